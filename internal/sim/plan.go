@@ -43,6 +43,7 @@ type plan struct {
 	holdsUnhurried    bool // see world.World
 	followsChanges    bool // a reader follows all changes, as a change feed does
 	alwaysUsesProxies bool // see route.Config
+	alwaysRelays      bool // see core.Config
 
 	faults   []fault
 	episodes []episode
@@ -89,6 +90,7 @@ func randomPlan(seed uint64) *plan {
 	}
 	p.limits.Elections = []int{0, 1, 1}[seed/7%3]
 	p.limits.GeneralEvery = []int{0, 0, 0, 0, 1, 3, 10}[seed%7]
+	p.alwaysRelays = seed/3%2 == 0
 	p.echoes = seed%3 != 1
 	if seed%16 == 7 {
 		p.bursts = true

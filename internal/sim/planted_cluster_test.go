@@ -31,7 +31,7 @@ var _ = plant([]plantedBug{
 	{"a silent member's address is waited for", "TwoNodesOfThreeServe", "cluster/clock/cold.go", " || unheard >= len(addresses)", ""},
 	{"three seats on one disk are a quorum", "TheFoundersFormerMachine", "cluster/clock/cold.go", "!m.confirmed && m.heldBy(m.self.Node).size() >= majority", "false"},
 	{"support without an echo", "Finding12", "cluster/liveness/liveness.go", "ok && hears && m.Gossip.Fit", "ok && (hears || true)"},
-	{"a gateway does not load the directory", "", "cluster/directory/publish.go", "d.send(node, &batch{Ask: true, After: s.have})", ""},
+	{"a gateway does not load the directory", "", "cluster/directory/publish.go", "d.send(&batch{Ask: true, After: s.have}, node)", ""},
 	{"a large entry makes its node sick", "ALargeCommitOnASlow", "cluster/health/probes.go", "bytes < largeMessage", "true"},
 	{"a cold start waits for a removed holder", "ABlackoutDuring", "cluster/clock/cold.go", "m.heldByRemoved(members) &^ slots", "seatSet(0)"},
 	{"a repeated application needs time", "AnApplicant", "cluster/membership/admit.go", "len(admitted) == len(applicants)", "false"},

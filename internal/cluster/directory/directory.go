@@ -4,7 +4,7 @@
 // publishes it to all nodes, in numbered batches that name only what changed. Each node holds the whole
 // picture in memory, and asks a publisher again for whatever it missed.
 //
-//	n1: "changes 41..42: r7 is mine in term 6, r9 is healthy"  -->  every node
+//	n1: "changes 41..42: r7 is mine in term 6, r9 is healthy"  -->  every node, or its region's relay (relay.go)
 //
 // So no range and no node is on the path of a look-up or of a failover. The picture may be stale, or
 // have gaps where no leaseholder has spoken yet; a request that goes to the wrong place is turned away.

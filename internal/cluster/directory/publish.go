@@ -2,6 +2,8 @@ package directory
 
 import (
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,9 @@ type Config struct {
 	Nodes   func() []base.NodeID
 	Learned func(*Entry) // called for each new entry of another node
 
+	Routes     func() Routes
+	Neighbours func() []base.NodeID // the other nodes of this one's region
+
 	Unanswered func(base.NodeID) // if not nil, called while a node has sent changes that do not arrive
 }
 
@@ -37,13 +42,17 @@ type Directory struct {
 	cfg  Config
 	wake host.Signal
 
-	inbox     inbox
-	delivered host.Signal
+	unapplied inbox
+	unrelayed inbox
+
+	ownCurrent int // the length of own after trimOwn, which only the sending task calls
 
 	mu          sync.Mutex
 	unsent      []Entry
-	urgent      bool          // some of those are more than minor
-	unsentSince time.Duration // when the first of them was published
+	urgent      bool                          // some of those are more than minor
+	unsentSince time.Duration                 // when the first of them was published
+	own         []*Entry                      // what this node has published, in order, with some that has been replaced
+	askedAt     map[base.NodeID]time.Duration // see directFor
 
 	// Pings use these, and so must never wait for the map, which in a storm of changes has a long queue.
 	changes    atomic.Uint64 // published here; raised under mu
@@ -81,6 +90,9 @@ type batch struct {
 	After, Through uint64
 	Asks           uint64 // in a sounding and its answer: how often the node had asked, plus one
 	Entries        []Entry
+
+	Relay  bool       // the receiver is to pass it on to its region
+	Bundle []delivery // the batches that a relay passes on; nothing else is set
 }
 
 func (b *batch) Code(c *codec.Coder) {
@@ -90,18 +102,23 @@ func (b *batch) Code(c *codec.Coder) {
 	codec.Uint(c, &b.After)
 	codec.Uint(c, &b.Through)
 	codec.Slice(c, &b.Entries, (*Entry).Code)
+	c.Bool(&b.Relay)
+	codec.Slice(c, &b.Bundle, (*delivery).Code)
 }
 
 // New returns an empty directory.
 func New(cfg Config) *Directory {
 	return &Directory{
-		cfg: cfg, wake: cfg.Host.NewSignal(), delivered: cfg.Host.NewSignal(), sources: map[base.NodeID]*source{},
+		cfg: cfg, wake: cfg.Host.NewSignal(), sources: map[base.NodeID]*source{},
+		unapplied: inbox{filled: cfg.Host.NewSignal()}, unrelayed: inbox{filled: cfg.Host.NewSignal()},
+		askedAt: map[base.NodeID]time.Duration{},
 	}
 }
 
 // Start sends batches, and applies those that are delivered, until ctx is done.
 func (d *Directory) Start(ctx context.Context) {
 	d.cfg.Host.Go(func() { d.applyInbox(ctx) })
+	d.cfg.Host.Go(func() { d.relay(ctx) })
 	d.cfg.Host.Go(func() {
 		for ctx.Err() == nil {
 			if wait := d.untilDue(); wait > 0 {
@@ -134,7 +151,34 @@ func (d *Directory) publish(e Entry, urgent bool) *Entry {
 	e.Change = d.changes.Add(1)
 	d.Learn(&e)
 	d.unsent = append(d.unsent, e)
+	d.own = append(d.own, &e)
 	return &e
+}
+
+// isCurrent reports whether nothing has replaced an entry.
+func (d *Directory) isCurrent(e *Entry) bool {
+	latest, _ := d.Find(e.Span.Start)
+	return latest == e
+}
+
+// trimOwn drops the replaced entries from d.own, once they may be half of it. Shards go on publishing meanwhile.
+func (d *Directory) trimOwn() {
+	own := d.ownAfter(0)
+	if len(own) <= 2*d.ownCurrent {
+		return
+	}
+	current := slices.DeleteFunc(slices.Clone(own), func(e *Entry) bool { return !d.isCurrent(e) })
+	d.ownCurrent = len(current)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.own = append(current, d.own[len(own):]...)
+}
+
+// ownAfter returns what this node has published after some change. The caller must not modify it.
+func (d *Directory) ownAfter(change uint64) []*Entry {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.own[sort.Search(len(d.own), func(i int) bool { return d.own[i].Change > change }):]
 }
 
 // untilDue returns how long the next batch may wait.
@@ -164,13 +208,9 @@ func (d *Directory) flush() {
 	if len(b.Entries) == 0 {
 		return
 	}
-	message := codec.Append(nil, &b)
-	for _, node := range d.cfg.Nodes() {
-		if node != d.cfg.Self.Node {
-			d.cfg.Network.Send(node, host.Live, host.DirectoryPort, message)
-		}
-	}
+	d.broadcast(b)
 	d.sent.Store(b.Through)
+	d.trimOwn()
 }
 
 func (d *Directory) source(of base.Process) *source {
@@ -198,7 +238,7 @@ func (d *Directory) Heard(from base.Process, published uint64, unreported ...bas
 	case s.known == 0 && s.have < published && !s.asking:
 		d.ask(from.Node, s)
 	case stuck:
-		d.send(from.Node, &batch{Sound: true, Asks: s.asks + 1})
+		d.send(&batch{Sound: true, Asks: s.asks + 1}, from.Node)
 		if d.cfg.Unanswered != nil {
 			d.cfg.Unanswered(from.Node)
 		}
@@ -210,7 +250,7 @@ func (d *Directory) Heard(from base.Process, published uint64, unreported ...bas
 func (d *Directory) ask(node base.NodeID, s *source) {
 	s.asks = s.asks + 1
 	s.asking = true
-	d.send(node, &batch{Ask: true, After: s.have})
+	d.send(&batch{Ask: true, After: s.have}, node)
 }
 
 // Withdrawn reports whether an entry's publisher is known to have a newer one for its keys, which this node lacks. If
@@ -225,7 +265,7 @@ func (d *Directory) Withdrawn(e *Entry) bool {
 	withdrawn := known && e.Change <= s.checked && !s.repeated[e.Change]
 	if now := d.cfg.Host.Now(); known && !withdrawn && now >= s.recheckAt {
 		s.recheckAt = now + recheckEvery
-		d.send(e.Publisher.Node, &batch{Ask: true})
+		d.send(&batch{Ask: true}, e.Publisher.Node)
 	}
 	d.sourcesMu.Unlock()
 	latest, _ := d.Find(e.Span.Start) // the answer may have brought the newer one
@@ -244,8 +284,14 @@ func (s *source) noteCurrent(b *batch) {
 	}
 }
 
-func (d *Directory) send(to base.NodeID, b *batch) {
-	d.cfg.Network.Send(to, host.Live, host.DirectoryPort, codec.Append(nil, b))
+func (d *Directory) send(b *batch, to ...base.NodeID) {
+	if len(to) == 0 {
+		return
+	}
+	message := codec.Append(nil, b)
+	for _, node := range to {
+		d.cfg.Network.Send(node, host.Live, host.DirectoryPort, message)
+	}
 }
 
 // Receive applies a message for host.DirectoryPort, which may take long: see Deliver.
@@ -254,22 +300,37 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 	if codec.Decode(message, &b) != nil {
 		return
 	}
-	if b.Ask {
-		d.answer(from.Node, b.After)
-		return
-	} else if sent := d.Published(); b.Sound {
-		d.send(from.Node, &batch{After: sent, Through: sent, Asks: b.Asks})
-		return
+	if b.Relay {
+		d.unrelayed.put(delivery{from, message})
 	}
-	for _, e := range b.Entries { // a copy each, so that one entry does not keep its whole batch alive
+	switch sent := d.Published(); {
+	case b.Ask:
+		d.noteAsker(from.Node)
+		d.answer(from.Node, b.After)
+	case b.Sound:
+		d.send(&batch{After: sent, Through: sent, Asks: b.Asks}, from.Node)
+	case len(b.Bundle) > 0:
+		d.applyBundle(b.Bundle)
+	default:
+		d.learnAll(b.Entries)
+		d.count(from, &b)
+	}
+}
+
+func (d *Directory) learnAll(entries []Entry) {
+	for _, e := range entries { // a copy each, so that one entry does not keep its whole batch alive
 		if d.Learn(&e) {
 			d.cfg.Learned(&e)
 		}
 	}
+}
+
+// count notes how far a batch has brought this node, and asks for what it has missed before that.
+func (d *Directory) count(from base.Process, b *batch) {
 	d.sourcesMu.Lock()
 	defer d.sourcesMu.Unlock()
 	s := d.source(from)
-	s.noteCurrent(&b)
+	s.noteCurrent(b)
 	if b.After > s.have {
 		if !s.asking || b.Asks > s.asks {
 			d.ask(from.Node, s)
@@ -282,10 +343,10 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 
 func (d *Directory) answer(to base.NodeID, after uint64) {
 	b := batch{After: after, Through: d.Published()}
-	for _, e := range d.Within(base.Everything) {
-		if e.Publisher == d.cfg.Self && e.Change > after {
+	for _, e := range d.ownAfter(after) {
+		if d.isCurrent(e) {
 			b.Entries = append(b.Entries, *e)
 		}
 	}
-	d.send(to, &b)
+	d.send(&b, to)
 }

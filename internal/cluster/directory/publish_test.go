@@ -35,6 +35,7 @@ func newPair() *pair {
 		return New(Config{
 			Self: base.Process{Node: id, Incarnation: 1}, Host: host.Machine{}, Network: link,
 			Nodes: func() []base.NodeID { return []base.NodeID{1, 2} }, Learned: func(*Entry) {},
+			Routes: func() Routes { return Routes{Direct: []base.NodeID{1, 2}} },
 		})
 	}
 	p := new(pair)

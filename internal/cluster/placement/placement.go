@@ -81,6 +81,9 @@ func (c *Cluster) Node(id base.NodeID) Node {
 // IDs returns every node, in order.
 func (c *Cluster) IDs() []base.NodeID { return slices.Sorted(maps.Keys(c.nodes)) }
 
+// Regions returns the nodes of each region, by bucket. The caller must not modify them.
+func (c *Cluster) Regions() [][]*Node { return c.regions }
+
 // SameBuckets reports whether the same nodes are wanted in the same buckets. If so, a range's targets differ only
 // where one of its own nodes has come or gone.
 func (c *Cluster) SameBuckets(other *Cluster) bool {

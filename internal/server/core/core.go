@@ -71,6 +71,7 @@ type Config struct {
 	BalanceEvery      time.Duration  // zero: placement.BalanceEvery
 	OrphanedAfter     time.Duration  // see txn.Config; zero: a minute
 	AlwaysUsesProxies bool           // see route.Config
+	AlwaysRelays      bool           // the directory goes through a relay even in a small region
 
 	Spend  func(replica.Work)                    // see replica.Config
 	Sealed func(group base.TxnID, runs []kv.Txn) // see txn.Config
@@ -186,6 +187,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.directory = directory.New(directory.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Nodes: c.members,
+		Routes: c.directoryRoutes, Neighbours: c.neighbours,
 		Learned:    func(e *directory.Entry) { c.replicas.Learned(e) },
 		Unanswered: func(node base.NodeID) { c.health.Suspect(node) },
 	})

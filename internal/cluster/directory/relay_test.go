@@ -1,0 +1,82 @@
+package directory
+
+import (
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+)
+
+// relayed returns a process whose batches go through node 2, whose only neighbour is node 3.
+func relayed(self base.Process, link *queue) *Directory {
+	return New(Config{
+		Self: self, Host: host.Machine{}, Network: link, Learned: func(*Entry) {},
+		Routes:     func() Routes { return Routes{Relays: []base.NodeID{2}} },
+		Neighbours: func() []base.NodeID { return []base.NodeID{3} },
+	})
+}
+
+func publishRange(d *Directory, id base.RangeID, term uint64) {
+	span := base.Span{Start: base.Key(rune(id)), End: base.Key(rune(id + 1))}
+	d.Publish(Entry{Descriptor: &Descriptor{ID: id, Span: span}, Term: term})
+	d.flush()
+}
+
+func TestARelaySendsOneMessageForManyPublishers(t *testing.T) {
+	const publishers = 50
+	var in, out, back queue
+	relay := relayed(base.Process{Node: 2, Incarnation: 1}, &out)
+	gateway := relayed(base.Process{Node: 3, Incarnation: 1}, &back)
+	for i := range publishers {
+		publisher := relayed(base.Process{Node: base.NodeID(10 + i), Incarnation: 1}, &in)
+		publishRange(publisher, base.RangeID(1+i), 1)
+		in.deliver(publisher, relay)
+	}
+	relay.sendBundle()
+	if len(out.messages) != 1 {
+		t.Errorf("the relay sent %d messages", len(out.messages))
+	}
+	out.deliver(relay, gateway)
+	for i := range publishers {
+		gateway.Heard(base.Process{Node: base.NodeID(10 + i), Incarnation: 1}, 1)
+	}
+	if gateway.sendBundle() || gateway.Len() != publishers || len(back.messages) > 0 {
+		t.Errorf("the gateway has %d ranges, and sent %d messages", gateway.Len(), len(back.messages))
+	}
+}
+
+func TestALateBundleDoesNotRestartTheCountOfALaterRun(t *testing.T) {
+	var in, out, back queue
+	relay := relayed(base.Process{Node: 2, Incarnation: 1}, &out)
+	gateway := relayed(base.Process{Node: 3, Incarnation: 1}, &back)
+	earlier := relayed(base.Process{Node: 1, Incarnation: 1}, &in)
+	later := base.Process{Node: 1, Incarnation: 2}
+	publishRange(earlier, 1, 1)
+	in.deliver(earlier, relay)
+	relay.sendBundle()
+	gateway.Heard(later, 0, 7)
+	out.deliver(relay, gateway)
+	if behind := gateway.Unreported(later); len(behind) != 1 {
+		t.Errorf("the later run has named n7, but the gateway has %v", behind)
+	}
+}
+
+func TestAPublisherKeepsAndRepeatsOnlyItsCurrentEntries(t *testing.T) {
+	const ranges, terms = 10, 100
+	p := newPair()
+	for term := range uint64(terms) {
+		for id := range base.RangeID(ranges) {
+			publishRange(p.publisher, 1+id, 1+term)
+		}
+	}
+	if kept := len(p.publisher.own); kept > 2*ranges {
+		t.Errorf("it keeps %d entries for %d ranges", kept, ranges)
+	}
+	p.out.messages = nil
+	p.ping()
+	p.back.deliver(p.gateway, p.publisher)
+	p.out.deliver(p.publisher, p.gateway)
+	if p.gateway.Len() != ranges || p.gateway.News() != ranges {
+		t.Errorf("the answer had %d entries for %d ranges", p.gateway.News(), p.gateway.Len())
+	}
+}
