@@ -122,8 +122,8 @@ func TestFinding07TwoAddsAtOneTimestampBothCount(t *testing.T) {
 		}
 		one, two := addAnd("c0"), addAnd("e0")
 		c.pass(60 * ms)
-		// One read sets the marks of both their other ranges, just before the prepares arrive.
-		c.send(near, &order{statements: []statement{doing(kv.Op{Key: "c1"}, kv.Op{Key: "e1"})}})
+		// One read sets the marks of both their other keys, just before the prepares arrive.
+		c.send(near, &order{statements: []statement{doing(kv.Op{Key: "c0"}, kv.Op{Key: "e0"})}})
 		c.pass(second)
 		if at := one.record.Version.Time; at == 0 || at != two.record.Version.Time {
 			c.fail("they did not tie: %v\n%v", one.record, two.record)

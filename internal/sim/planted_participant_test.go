@@ -4,7 +4,7 @@ package sim
 
 // The bugs that are planted in kv/replica/participant.
 var _ = plant([]plantedBug{
-	{"reads do not raise the mark", "", "kv/replica/participant/serve.go", "first.\n\tp.ServeRead(q.Time)", "first."},
+	{"reads do not raise the mark", "", "kv/replica/participant/serve.go", "first.\n\tp.serveReadOf(q)", "first."},
 	{"reads pass prepared writes", "", "kv/replica/participant/serve.go", "p.table.Readable(q.Footprint, q.Time)", "true"},
 	{"scans are not rechecked", "", "kv/replica/participant/locks/admit.go", "if t.changed(r.SpanItems) {", "if false {"},
 	{"the cache misses writes", "", "kv/replica/serve.go", "o.txns.OnPut(key, v, row)", ""},
@@ -17,8 +17,8 @@ var _ = plant([]plantedBug{
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},
 	{"peeked spans are not checked", "", "kv/replica/participant/locks/admit.go", "base.MaxTimestamp); found {", "base.MaxTimestamp); found && false {"},
 	{"a reader's peeks are not checked", "", "kv/replica/participant/slices.go", "len(q.conflicts) == 0 && ", ""},
-	{"a record goes below its keys' versions", "", "kv/replica/participant/locks/admit.go", "latest = max(latest, t.newest(s))", ""},
-	{"a record goes below a read", "", "kv/replica/participant/commit.go", "max(p.lease.MaxRead(), ", "max("},
+	{"a record goes below its keys' versions", "", "kv/replica/participant/commit.go", "p.lease.Serve(at)", "p.lease.ServeKeys(at)"},
+	{"a record goes below a read", "", "kv/replica/participant/readmarks.go", "if p.newestMark >= lowest {", "if false {"},
 	{"no recheck of locked reads", "Finding08ALost", "kv/replica/participant/locks/admit.go", "it.ReadAt != 0 && t.newest(s) > it.ReadAt", "own == nil && it.Mode == rpc.Read && it.ReadAt != 0 && t.newest(s) > it.ReadAt"},
 	{"a refusal only in memory", "Finding08ARefusal", "kv/replica/participant/commit.go", "case q.Flags&rpc.Resent != 0:", "case false:"},
 	{"prepares wait for any record", "Finding10", "kv/replica/participant/locks/admit.go", "if !r.Older(other.PreparedTxn) {", "if false {"},

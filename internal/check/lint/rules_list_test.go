@@ -57,8 +57,12 @@ var rules = []rule{
 		"kv/replica/participant/commit.go", "case q.Txn.Time <= p.state.OutcomeGCThreshold:", "case false:",
 	},
 	{
-		"Records get rising timestamps", "kv/replica.RecordsGetRisingTimestamps",
-		"kv/replica/participant/commit.go", "p.lease.ServeWrite(record.Time)", "",
+		"A record counts as served", "kv/replica.ARecordCountsAsServed",
+		"kv/replica/participant/commit.go", "p.lease.ServeKeys(record.Time)", "",
+	},
+	{
+		"A key's records are kept in order of timestamp", "kv/replica.AReadWaitsForARecordThatWentBelowAnother",
+		"kv/replica/participant/locks/table.go", "s.undecidedBelow(r.Time+1)", "len(s.undecided)",
 	},
 	{
 		"A new leader's records follow those that it inherits",
@@ -233,7 +237,7 @@ var rules = []rule{
 	// Reads at followers.
 	{
 		"No prepare lands below the closed timestamp", "kv/replica.NoPrepareLandsBelowTheClosedTimestamp",
-		"kv/replica/participant/commit.go", ", p.leader.NextClosed()+1)", ")",
+		"kv/replica/participant/readmarks.go", ", p.leader.NextClosed()+1)", ")",
 	},
 	{
 		"A range is named before its prepares are closed", "kv/replica.ARangeIsNamedBeforeItsPreparesAreClosed",
@@ -545,29 +549,20 @@ var rules = []rule{
 
 	// Speculation.
 	{
-		"A speculative record goes above the versions of its keys",
-		"kv/replica.ASpeculativeRecordGoes",
-		"kv/replica/participant/locks/admit.go", "latest = max(latest, t.newest(s))", "",
+		"A record goes above the range's commits", "kv/replica.ARecordGoesAboveOnly",
+		"kv/replica/participant/readmarks.go", "p.lease.Floor()+1, ", "",
 	},
 	{
-		"A speculative record goes above the undecided records on its keys",
-		"kv/replica.ASpeculativeRecordGoes",
-		"kv/replica/participant/locks/admit.go", "n := len(s.undecided); n > 0", "n := len(s.undecided); n < 0",
+		"A record goes above the reads of its keys", "kv/replica.ARecordGoesAboveOnly",
+		"kv/replica/participant/readmarks.go", "min(*first, *second)+1", "min(*first, *second)",
 	},
 	{
-		"A speculative record goes above every read",
-		"kv/replica.ASpeculativeRecordGoes",
-		"kv/replica/participant/commit.go", "max(p.lease.MaxRead(), ", "max(",
+		"A record goes above the scans of its keys", "kv/replica.ARecordGoesAboveOnly",
+		"kv/replica/participant/readmarks.go", "lowest = mark.at + 1", "",
 	},
 	{
-		"A speculative record goes above the commits that have read",
-		"kv/replica.ASpeculativeRecordGoes",
-		"kv/replica/participant/commit.go", "if !a.prepared.OnlyWrites() {", "if false {",
-	},
-	{
-		"A speculative record goes above the closed timestamp",
-		"kv/replica.ASpeculativeRecordGoes",
-		"kv/replica/participant/commit.go", "p.leader.NextClosed(), gcThreshold", "gcThreshold",
+		"A record goes above the scans that are forgotten", "kv/replica/participant.ReadMarks",
+		"kv/replica/participant/readmarks.go", "lowest = max(lowest, m.forgotten+1)", "",
 	},
 	{
 		"A prepare checks each row that was peeked at", "sim.OutdatedPeeksReachNoClient",

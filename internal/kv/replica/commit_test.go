@@ -151,12 +151,26 @@ func TestAnOutcomeIsKeptUntilItsAttemptIsFinished(t *testing.T) {
 	}
 }
 
-func TestRecordsGetRisingTimestamps(t *testing.T) {
+func TestAReadWaitsForARecordThatWentBelowAnother(t *testing.T) {
 	w := newStill(t)
 	w.serving()
-	first := w.mustPrepare(txnAt(soon), writeOf("a"))
-	if w.mustPrepare(firstTxn, writeOf("b")) <= first {
-		t.Error("the lock table takes its records to be in order, and would let reads pass the second")
+	w.mustPrepare(firstTxn, writeOf("a"))
+	w.ask(outcomeOf(firstTxn, stillTime+10, "a"))
+	w.mustPrepare(txnAt(soon), rpc.Footprint{Items: []rpc.Item{{Key: "a", Mode: rpc.Exists}}})
+	at := w.mustPrepare(secondTxn, writeOf("a"))
+	if at >= soon {
+		t.Fatalf("the record is %v above one that it does not conflict with", at.Sub(soon))
+	}
+	if reply := w.call(getOf("a", at)); accepted(reply) {
+		t.Errorf("a read passed an undecided write: %+v", reply)
+	}
+}
+
+func TestARecordCountsAsServed(t *testing.T) {
+	w := newStill(t)
+	l := w.serving()
+	if at := w.mustPrepare(txnAt(soon), writeOf("a")); l.lease.MaxServed() < at {
+		t.Error("the lease could be handed over before the record's timestamp is past")
 	}
 }
 
@@ -166,7 +180,7 @@ func TestANewLeadersRecordsFollowThoseThatItInherits(t *testing.T) {
 	w.initial.Prepare(&state.PreparedTxn{Txn: firstTxn, Time: soon, Footprint: writeOf("a")})
 	w.serving()
 	if w.mustPrepare(secondTxn, writeOf("b")) <= soon {
-		t.Error("the lock table takes its records to be in order, and would let reads pass the second")
+		t.Error("a record went below one that the leader has inherited")
 	}
 }
 

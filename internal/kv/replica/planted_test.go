@@ -23,7 +23,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ANewHalfThatIsGivenUp", "apply.go", "Spans.Reserve(d)", "Spans.Set(d)"},
 	{"ANewHalfThatIsGivenUp", "destroy.go", "s.receiver.Drop(id)", "s.rows.ClearFrom(id, in.State.Descriptor.Span.Start)"},
 	{"AnIdleRangeIsTicked", "reshape/move.go", "l.leader.TickIn(min(l.RestsTo-s.Loop.Now, restTick))", ""},
-	{"ARecordGoesAboveTheLastCommit", "participant/commit.go", "p.lease.ServeWrite(at)", ""},
+	{"ARecordGoesAboveTheLastCommit", "participant/commit.go", "p.lease.Serve(at)", ""},
 	{"AnOverrideFillsAGap", "repair/gaps.go", " && !s.Config.Directory.Withdrawn(e)", ""},
 	{"AnOverrideFillsAGap", "../../cluster/directory/publish.go", " && !s.repeated[e.Change]", ""},
 	{"ARowThatIsAppliedAmid", "transfer/receive.go", "r.State().Applied != in.applied", "false"},

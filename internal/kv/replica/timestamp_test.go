@@ -3,13 +3,18 @@ package replica
 import (
 	"testing"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv/rpc"
 )
 
-func TestASpeculativeRecordGoesAboveOnlyWhatItMust(t *testing.T) {
+func TestARecordGoesAboveOnlyWhatItMust(t *testing.T) {
 	commit := func(w *still, part rpc.Footprint) {
 		w.mustPrepare(firstTxn, part)
 		w.ask(outcomeOf(firstTxn, soon, "a"))
+	}
+	scanOf := func(start, end base.Key) rpc.Request {
+		spans := []rpc.SpanItem{{Span: base.Span{Start: start, End: end}}}
+		return rpc.Request{Kind: rpc.Scan, Time: soon, Footprint: rpc.Footprint{SpanItems: spans}}
 	}
 	exists := rpc.Footprint{Items: []rpc.Item{{Key: "a", Mode: rpc.Exists}}}
 	for name, c := range map[string]struct {
@@ -18,7 +23,10 @@ func TestASpeculativeRecordGoesAboveOnlyWhatItMust(t *testing.T) {
 		above  bool
 	}{
 		"a record on another key": {func(w *still) { w.mustPrepare(txnAt(soon), writeOf("a")) }, writeOf("b"), false},
-		"a commit of another key": {func(w *still) { commit(w, writeOf("a")) }, writeOf("b"), false},
+		"a commit of another key": {func(w *still) { commit(w, writeOf("a")) }, writeOf("b"), true},
+		"a read of another key":   {func(w *still) { w.call(getOf("a", soon)) }, writeOf("b"), false},
+		"a scan of other keys":    {func(w *still) { w.call(scanOf("a", "b")) }, writeOf("b"), false},
+		"a scan":                  {func(w *still) { w.call(scanOf("a", "c")) }, writeOf("b"), true},
 		"a commit of its key":     {func(w *still) { commit(w, writeOf("a")) }, writeOf("a"), true},
 		"a read":                  {func(w *still) { w.call(getOf("a", soon)) }, writeOf("a"), true},
 		"the closed timestamp":    {func(w *still) { w.closing.nextClosed = soon }, writeOf("a"), true},
@@ -31,15 +39,13 @@ func TestASpeculativeRecordGoesAboveOnlyWhatItMust(t *testing.T) {
 				w.ask(outcomeOf(firstTxn, stillTime+10, "a"))
 				w.mustPrepare(txnAt(soon), exists)
 			},
-			exists, true,
+			exists, false,
 		},
 	} {
 		w := newStill(t)
 		w.serving()
 		c.before(w)
-		reply := w.call(rpc.Request{
-			Kind: rpc.Prepare, Flags: rpc.Speculative, Txn: secondTxn, Owner: secondTxn, Footprint: c.then,
-		})
+		reply := w.call(rpc.Request{Kind: rpc.Prepare, Txn: secondTxn, Owner: secondTxn, Footprint: c.then})
 		if !accepted(reply) || reply.Time > soon != c.above {
 			t.Errorf("after %s at %d, the reply is %+v", name, soon, reply)
 		}

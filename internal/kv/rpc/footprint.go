@@ -250,11 +250,6 @@ func (p Footprint) WithoutBlocks() Footprint {
 	return p
 }
 
-// OnlyWrites reports whether the part relies on no key but those that it writes.
-func (p Footprint) OnlyWrites() bool {
-	return len(p.SpanItems) == 0 && !slices.ContainsFunc(p.Items, func(it Item) bool { return !it.Writes() })
-}
-
 // Code is the part's binary form.
 func (p *Footprint) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Items, (*Item).code)

@@ -24,7 +24,7 @@ const (
 type Holder struct {
 	end        base.Timestamp // as last worked out
 	maxServed  base.Timestamp // the highest timestamp read or written
-	maxRead    base.Timestamp // the same, without the writes. Every later write goes above it
+	floor      base.Timestamp // the same, without what binds only some keys. Every later write goes above it
 	unleasedAt time.Duration  // since when there has been no lease, or zero
 
 	transferee  directory.ReplicaID // set once a transfer has begun. The lease never resumes
@@ -53,17 +53,17 @@ func (h *Holder) ForgetEnd() { h.end = 0 }
 // MaxServed returns the highest timestamp that has been read or written under this lease or an earlier one.
 func (h *Holder) MaxServed() base.Timestamp { return h.maxServed }
 
-// MaxRead returns the highest timestamp at which anything may have been read. It is at most MaxServed.
-func (h *Holder) MaxRead() base.Timestamp { return h.maxRead }
+// Floor returns the timestamp that every new record must be above, whatever its keys. It is at most MaxServed.
+func (h *Holder) Floor() base.Timestamp { return h.floor }
 
-// Serve raises MaxServed and MaxRead to at least t.
+// Serve raises MaxServed and Floor to at least t.
 func (h *Holder) Serve(t base.Timestamp) {
-	h.maxRead = max(h.maxRead, t)
-	h.ServeWrite(t)
+	h.floor = max(h.floor, t)
+	h.ServeKeys(t)
 }
 
-// ServeWrite raises only MaxServed. It is for a timestamp that binds only some keys, which themselves remember it.
-func (h *Holder) ServeWrite(t base.Timestamp) { h.maxServed = max(h.maxServed, t) }
+// ServeKeys raises only MaxServed. It is for a timestamp that binds only some keys, which the caller remembers.
+func (h *Holder) ServeKeys(t base.Timestamp) { h.maxServed = max(h.maxServed, t) }
 
 // Leased reports whether the last Tick found a lease.
 func (h *Holder) Leased() bool { return h.unleasedAt == 0 }

@@ -127,8 +127,8 @@ func (p *Participant) prepare(q *Request) {
 	*record = state.PreparedTxn{
 		Txn: q.Txn, Owner: q.Owner, Urgent: q.Flags&rpc.Urgent != 0,
 		Footprint: q.Footprint, Anchor: q.Anchor, AllKeys: q.AllKeys,
-		Time: max(p.startOf(q.Txn), p.lease.MaxServed()+1, p.leader.NextClosed()+1),
 	}
+	record.Time = p.timestampFor(record)
 	status := p.admit(q, record)
 	if status != rpc.Waiting {
 		defer p.table.EndPreload(q.Txn)
@@ -163,7 +163,7 @@ func (p *Participant) prepare(q *Request) {
 	assert.That(record.Time > p.leader.NextClosed(), "a record is prepared at or below the closed timestamp")
 	s.prepares.Add(1)
 	s.slices.busyUntil = s.node.Now() + busyFor
-	p.lease.ServeWrite(record.Time)
+	p.lease.ServeKeys(record.Time)
 	p.reportServed(record.Time)
 	a.prepared = p.table.Add(record)
 	p.addAttempt(q.Txn, a).wait(q)
@@ -191,7 +191,7 @@ func timesReplication(q *Request) bool {
 	return q.CreditsInUse != 0 && q.ID%4 == 0 && len(q.Items) <= 16
 }
 
-// admit says whether a record may be proposed now. It may lower the record's timestamp.
+// admit says whether a record may be proposed now.
 func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	node := p.server.node
 	switch {
@@ -217,9 +217,6 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	if status != rpc.OK {
 		return status
 	}
-	if q.Flags&rpc.Speculative != 0 && len(q.SpanItems) == 0 && len(q.Items) <= fewItems {
-		record.Time = min(record.Time, p.lowestTimestamp(record))
-	}
 	status = p.table.CheckSize(record, node.Sizes())
 	if p.server.collected(record.Time, q.Footprint) {
 		status = rpc.TooOld
@@ -231,18 +228,6 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 		p.table.Abandon(record)
 	}
 	return status
-}
-
-// lowestTimestamp returns a timestamp for an admitted record that has no spans. It is above all reads of the range,
-// but only above those writes that are to the record's own keys.
-//
-// Ordinarily a record goes above MaxServed. But a gateway beside the leaseholder stamps its records some 30 ms ahead of
-// the true time, and a distant gateway whose record went above those would wait that much longer for it to be past.
-// Finding the lower timestamp costs a look-up for each key, so only speculative transactions get it.
-func (p *Participant) lowestTimestamp(record *state.PreparedTxn) base.Timestamp {
-	gcThreshold := p.server.node.GCThreshold()
-	bound := max(p.lease.MaxRead(), p.leader.NextClosed(), gcThreshold, p.table.LatestClaim(record.Items))
-	return max(p.startOf(record.Txn), bound+1)
 }
 
 // Fills reports whether some item adds to a table. A full disk still takes deletions and changes of the catalog and
@@ -308,11 +293,8 @@ func (p *Participant) dropParkedPrepare(id base.TxnID) {
 func (p *Participant) decide(a *attempt, at base.Timestamp) {
 	assert.That(at == 0 || at >= a.prepared.Time || p.leader.Recovered(),
 		"a transaction commits below its record's timestamp")
-	p.lease.ServeWrite(at)
+	p.lease.Serve(at)
 	p.newestCommit = max(p.newestCommit, at)
-	if !a.prepared.OnlyWrites() {
-		p.lease.Serve(at) // it has read at that timestamp, and no version will show that
-	}
 	if at == 0 {
 		p.leader.ProposeSoon(state.Command{Kind: state.Resolve, Txn: a.prepared.Txn})
 		if a.prepared.HasBarrier() || a.speculative { // peeks take the record for a commit until they hear

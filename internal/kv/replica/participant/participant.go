@@ -88,6 +88,7 @@ type Participant struct {
 	paces map[base.Key]pace // of the keys whose locks have queues
 
 	history      lockHistory    // see latecopy.go
+	newestMark   base.Timestamp // the highest that the range has put in the server's readMarks
 	newestCommit base.Timestamp // no decided write to the range is above this: see overtaken.go
 
 	// committedBarrier is the commit timestamp of the last schema change whose outcome is known here. The replicated
@@ -131,7 +132,7 @@ func (p *Participant) Start(held []locks.Held) {
 		p.addAttempt(record.Txn, &attempt{prepared: p.table.Add(record), applied: true})
 	}
 	if observer := p.server.Observer; observer != nil {
-		observer.Leases(p.observed(), p.lease.MaxRead())
+		observer.Leases(p.observed(), p.lease.Floor())
 	}
 	p.table.Inherit(held, p.state.Descriptor.Span)
 	if p.table.AnyHeld() {

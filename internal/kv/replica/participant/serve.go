@@ -85,8 +85,8 @@ func (p *Participant) readOrLock(q *Request) {
 		p.answer(q, rpc.Reply{Status: rpc.SchemaChanged, Time: p.SchemaBarrier()})
 		return
 	}
-	// MaxServed rises before any wait, so that the request waits only for the writes that were there first.
-	p.ServeRead(q.Time)
+	// The read is noted before any wait, so that it waits only for the writes that were there first.
+	p.serveReadOf(q)
 	switch {
 	case q.Kind == rpc.Lock && !q.hasTurns:
 		p.lock(q)

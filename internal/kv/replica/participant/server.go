@@ -22,6 +22,10 @@ type Request struct {
 
 	overtaken bool // see overtaken.go
 
+	// The lock table under which it was last noted as a read, and the timestamp: see readmarks.go.
+	markedIn *locks.Table
+	markedAt base.Timestamp
+
 	// Of a Lock.
 	blockedOn *rpc.Item  // the item that it waits for, or nil
 	blockedBy base.TxnID // the holder that its gateway was last told of
@@ -38,7 +42,7 @@ type Request struct {
 	preloadedBytes int            // the size of the rows that have been read for a large Prepare
 	conflicts      []rpc.Conflict // the digests that a Recheck has found wrong
 	// readableIn is the lock table in which every write below this read was found decided. That stays true, since the
-	// read has raised MaxServed, so it is not checked again for each slice.
+	// read has been noted, so it is not checked again for each slice.
 	readableIn *locks.Table
 
 	// Of a RaiseBarrier.
@@ -102,6 +106,7 @@ type Server struct {
 	node   Node           // the shard
 	rows   locks.Stored   // the rows that the shard's ranges have applied
 	spares locks.Spares   // what their lock tables have freed
+	marks  readMarks      // how late their keys have been read
 	slices sliceQueue     // the requests that are served in slices
 	woken  []*Participant // the participants whose parked requests may be able to go on
 

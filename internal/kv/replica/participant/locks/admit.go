@@ -70,18 +70,6 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 	return verdict // if OK, Add follows, and uses the rows that were loaded
 }
 
-// LatestClaim returns the highest timestamp of the versions, and of the undecided records, on admitted items' keys.
-func (t *Table) LatestClaim(items []rpc.Item) (latest base.Timestamp) {
-	for i := range items {
-		s := t.keyState(items[i].Key)
-		latest = max(latest, t.newest(s))
-		if n := len(s.undecided); n > 0 {
-			latest = max(latest, s.undecided[n-1].prepared.Time)
-		}
-	}
-	return latest
-}
-
 // Abandon is for a record that was admitted, but will not be added after all.
 func (t *Table) Abandon(r *state.PreparedTxn) { t.tidyAll(r.Items) }
 

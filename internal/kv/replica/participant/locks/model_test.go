@@ -127,8 +127,16 @@ func (m *model) prepare(id base.TxnID) {
 		r.SpanItems = []rpc.SpanItem{{Span: base.Span{Start: "b", End: "d"}, ReadAt: m.maxServed}}
 	}
 	m.table.Requeue()
-	if r.Time = m.maxServed + 1; m.table.Admit(r) == rpc.OK {
-		m.maxServed, m.pending[id] = r.Time, m.table.Add(r)
+	r.Time = m.maxServed + 1
+	ahead := m.rng.IntN(2) == 0 // so later records may go below it
+	if ahead {
+		r.Time += base.Timestamp(m.rng.IntN(8))
+	}
+	if m.table.Admit(r) == rpc.OK {
+		m.pending[id] = m.table.Add(r)
+		if !ahead {
+			m.maxServed = r.Time
+		}
 		m.log = append(m.log, &state.Command{Kind: state.Prepare, Prepared: r})
 		m.admitted++
 	}

@@ -15,6 +15,7 @@ package locks
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/apd/v3"
 
@@ -122,11 +123,12 @@ type keyState struct {
 
 type claim struct {
 	*rpc.Item
-	keyState *keyState // nil once it has left the key
-	owner    base.TxnID
-	prepared *Prepared // nil while only held
-	result   []byte    // once folded
-	sharing  bool      // the lock has been held ever since it was taken for kv.Txn.Share
+	keyState   *keyState // nil once it has left the key
+	owner      base.TxnID
+	prepared   *Prepared      // nil while only held
+	preparedAt base.Timestamp // its record's, kept here so that a search of a hot row's claims follows no pointer
+	result     []byte         // once folded
+	sharing    bool           // the lock has been held ever since it was taken for kv.Txn.Share
 }
 
 // Prepared is a record's claims.
@@ -222,8 +224,7 @@ func (t *Table) BarrierPending() bool { return t.barriers > 0 }
 // Changing reports whether one is committing, or waits to.
 func (t *Table) Changing() bool { return t.barriers > 0 || t.barrierQueued }
 
-// Add takes in a record that has been admitted, or that an earlier leaseholder left. Records that share
-// a key must come in order of timestamp.
+// Add takes in a record that has been admitted, or that an earlier leaseholder left.
 func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 	p := t.free().prepared.take()
 	p.PreparedTxn = r
@@ -231,8 +232,8 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 	for i := range r.Items {
 		s := t.keyState(r.Items[i].Key)
 		c := &p.claims[i]
-		*c = claim{Item: &r.Items[i], keyState: s, owner: r.Owner, prepared: p}
-		s.undecided = append(s.undecided, c)
+		*c = claim{Item: &r.Items[i], keyState: s, owner: r.Owner, prepared: p, preparedAt: r.Time}
+		s.undecided = slices.Insert(s.undecided, s.undecidedBelow(r.Time+1), c)
 		s.prepared[c.Mode]++
 		if changesRow(c.Item) {
 			t.reserve(s, c.Delta)
@@ -262,6 +263,11 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 	return p
 }
 
+// undecidedBelow returns how many of the undecided claims have records below a timestamp.
+func (s *keyState) undecidedBelow(at base.Timestamp) int {
+	return sort.Search(len(s.undecided), func(i int) bool { return s.undecided[i].preparedAt >= at })
+}
+
 // Decide notes that a record committed at a timestamp that is past, or aborted if that is zero. It
 // calls folded for each committed record, this or another, that can now be written, in the order in
 // which they must enter the log. The rows are valid until Remove, which the caller calls once an outcome is applied.
@@ -280,7 +286,8 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 	for i := range p.claims {
 		c := &p.claims[i]
 		s := p.claims[i].keyState
-		s.undecided = without(s.undecided, c)
+		first := s.undecidedBelow(p.Time)
+		s.undecided = withoutAt(s.undecided, first+slices.Index(s.undecided[first:], c))
 		s.prepared[c.Mode]--
 		if c.Mode == rpc.Delta {
 			s.escrow.remove(c.Delta)
@@ -385,15 +392,20 @@ func (t *Table) Remove(p *Prepared) {
 	}
 }
 
-// without removes an element, cheaply if it is the first, as it mostly is.
+// without removes an element, if it is there.
 func without[T comparable](list []T, element T) []T {
-	switch i := slices.Index(list, element); {
-	case i < 0:
-		return list
-	case i == 0 && len(list) > 1:
-		clear(list[:1])
-		return list[1:]
-	default:
+	if i := slices.Index(list, element); i >= 0 {
+		return withoutAt(list, i)
+	}
+	return list
+}
+
+// withoutAt removes an element by moving the shorter side of the list. That is mostly the front.
+func withoutAt[T any](list []T, i int) []T {
+	if i >= len(list)/2 {
 		return slices.Delete(list, i, i+1)
 	}
+	copy(list[1:], list[:i])
+	clear(list[:1])
+	return list[1:]
 }
