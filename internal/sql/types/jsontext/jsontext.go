@@ -142,8 +142,9 @@ func Elements(text string) []string { return slices.Collect(children(text, Array
 type Member struct{ Key, Value string }
 
 // Members returns the members of an object, and none for anything else.
-func Members(text string) []Member {
-	var members []Member
+func Members(text string) []Member { return appendMembers(nil, text) }
+
+func appendMembers(members []Member, text string) []Member {
 	isKey := true
 	for child := range children(text, Object) {
 		if isKey {
@@ -203,20 +204,27 @@ func NewArray(elements []string) string { return "[" + strings.Join(elements, ",
 
 // NewObject returns an object, which is canonical if its values are. Of members with one key the last counts.
 func NewObject(members []Member) string {
+	return string(appendObject(nil, members, func(buf []byte, value string) []byte { return append(buf, value...) }))
+}
+
+// appendObject sorts the members. It passes every value to appendValue, even one that a later member replaces.
+func appendObject(buf []byte, members []Member, appendValue func([]byte, string) []byte) []byte {
 	slices.SortStableFunc(members, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(len(a.Key), len(b.Key)), strings.Compare(a.Key, b.Key))
 	})
-	buf := []byte{'{'}
+	buf = append(buf, '{')
+	start := len(buf)
 	for i, m := range members {
 		if i+1 < len(members) && members[i+1].Key == m.Key {
+			buf = appendValue(buf, m.Value)[:len(buf)]
 			continue
 		}
-		if len(buf) > 1 {
+		if len(buf) > start {
 			buf = append(buf, ", "...)
 		}
-		buf = append(append(AppendQuoted(buf, m.Key), ": "...), m.Value...)
+		buf = appendValue(append(AppendQuoted(buf, m.Key), ": "...), m.Value)
 	}
-	return string(append(buf, '}'))
+	return append(buf, '}')
 }
 
 // Canonical turns any text into jsonb. It gives up if interrupted returns an error.
@@ -228,8 +236,11 @@ func Canonical(text string, interrupted func() error) (string, error) {
 		return "", err
 	}
 	c := canonicalizer{interrupted: interrupted}
-	text = c.value(Trim(text))
-	return text, c.err
+	buf := c.appendValue(make([]byte, 0, len(text)+len(text)/4), Trim(text))
+	if c.err != nil {
+		return "", c.err
+	}
+	return string(buf), nil
 }
 
 // CheckEscapes refuses the escapes that stand for nothing which text can hold.
@@ -263,37 +274,39 @@ type canonicalizer struct {
 	err         error
 }
 
-func (c *canonicalizer) value(text string) string {
+func (c *canonicalizer) appendValue(buf []byte, text string) []byte {
 	if c.err == nil {
 		c.err = c.interrupted()
 	}
 	if c.err != nil {
-		return ""
+		return buf
 	}
 	switch KindOf(text) {
 	case String:
 		if strings.Contains(text, `\`) {
-			return string(AppendQuoted(nil, Unquote(text)))
+			return AppendQuoted(buf, Unquote(text))
 		}
 	case Number:
-		return c.number(text)
+		text = c.number(text)
 	case Array:
-		elements := Elements(text)
-		for i, e := range elements {
-			elements[i] = c.value(e)
+		buf = append(buf, '[')
+		separator := ""
+		for element := range children(text, Array) {
+			buf = c.appendValue(append(buf, separator...), element)
+			separator = ", "
 		}
-		return NewArray(elements)
+		return append(buf, ']')
 	case Object:
-		members := Members(text)
-		for i, m := range members {
-			members[i].Value = c.value(m.Value)
-		}
-		return NewObject(members)
+		return appendObject(buf, appendMembers(make([]Member, 0, 8), text), c.appendValue)
 	}
-	return text
+	return append(buf, text...)
 }
 
 func (c *canonicalizer) number(text string) string {
+	// JSON allows no zeros in front, so only an exponent, a minus zero or too many digits can change a number.
+	if len(text) < decimal.MaxScale && !strings.ContainsAny(text, "eE") && !strings.HasPrefix(text, "-0") {
+		return text
+	}
 	d, err := decimal.Parse(text)
 	c.err = err
 	if err != nil {
