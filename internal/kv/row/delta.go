@@ -112,7 +112,7 @@ func (c *Delta) Apply(row []byte) []byte {
 			old.Int += add.Int
 			row = With(row, old)
 		} else {
-			row = With(row, combine(old, add, apd.BaseContext.Add))
+			row = With(row, combine(old, add, 1))
 		}
 	}
 	for _, set := range c.Sets {
@@ -130,7 +130,7 @@ func (c *Delta) Then(next *Delta) (*Delta, bool) {
 			return nil, false
 		}
 		if added >= 0 {
-			t.Operand = combine(t.Operand, c.Adds[added], apd.BaseContext.Sub)
+			t.Operand = combine(t.Operand, c.Adds[added], -1)
 		}
 		both.Tests = append(both.Tests, t)
 	}
@@ -141,7 +141,7 @@ func (c *Delta) Then(next *Delta) (*Delta, bool) {
 		case i < 0:
 			both.Adds = append(both.Adds, add)
 		default:
-			both.Adds[i] = combine(c.Adds[i], add, apd.BaseContext.Add)
+			both.Adds[i] = combine(c.Adds[i], add, 1)
 			if both.Adds[i].Kind != add.Kind {
 				return nil, false
 			}
@@ -164,12 +164,13 @@ func indexOf(fields []Field, column Column) int {
 	return slices.IndexFunc(fields, func(f Field) bool { return f.Column == column })
 }
 
-// combine does exact arithmetic on two numbers. Two Integers give an Integer if that can hold it.
-func combine(a, b Field, op func(d, x, y *apd.Decimal) (apd.Condition, error)) Field {
+// combine returns exactly a+b, or a-b if sign is negative. Two Integers give an Integer if that can hold it.
+func combine(a, b Field, sign int) Field {
 	var x, y apd.Decimal
 	a.Number(&x)
 	b.Number(&y)
-	op(&x, &x, &y) // fails only past apd's exponents, which SQL's numbers stay well within
+	y.Negative = y.Negative != (sign < 0)
+	apd.BaseContext.Add(&x, &x, &y) // fails only past apd's exponents, which SQL's numbers stay well within
 	if a.Kind == Integer && b.Kind == Integer {
 		if n, err := x.Int64(); err == nil {
 			return Field{Column: a.Column, Kind: Integer, Int: n}
@@ -184,6 +185,28 @@ func (c *Delta) Code(coder *codec.Coder) {
 	codec.Slice(coder, &c.Tests, (*Test).code)
 	codec.Slice(coder, &c.Adds, (*Field).Code)
 	codec.Slice(coder, &c.Sets, (*Field).Code)
+}
+
+// ReadDelta reads what Code has written. A change such as a debit takes one allocation.
+func ReadDelta(coder *codec.Coder) *Delta {
+	read := new(struct {
+		Delta
+		tests [2]Test
+		adds  [1]Add
+	})
+	read.Tests = readInto(coder, read.tests[:0], (*Test).code)
+	read.Adds = readInto(coder, read.adds[:0], (*Field).Code)
+	codec.Slice(coder, &read.Sets, (*Field).Code)
+	return &read.Delta
+}
+
+// readInto reads a list, into room if it fits. An empty list is nil.
+func readInto[T any](coder *codec.Coder, room []T, code func(*T, *codec.Coder)) []T {
+	codec.Refill(coder, &room, code)
+	if len(room) == 0 {
+		return nil
+	}
+	return slices.Clip(room)
 }
 
 func (t *Test) code(coder *codec.Coder) {

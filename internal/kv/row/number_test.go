@@ -8,11 +8,11 @@ import (
 )
 
 func TestShortNumbersAreReadAsApdReadsThem(t *testing.T) {
-	const alphabet = "00123456789999999999.-E"
+	const alphabet = "0001234567890123456789999999999999999999.-E"
 	rng := rand.New(rand.NewPCG(1, 0))
 	short := 0
 	for range 200_000 {
-		text := make([]byte, rng.IntN(22))
+		text := make([]byte, rng.IntN(44))
 		for i := range text {
 			text[i] = alphabet[rng.IntN(len(alphabet))]
 		}

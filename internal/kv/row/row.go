@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"github.com/cockroachdb/apd/v3"
 
@@ -105,8 +106,11 @@ func With(row []byte, f Field) []byte {
 
 // DecimalField returns a field that holds d, which must be finite.
 func DecimalField(column Column, d *apd.Decimal) Field {
-	return Field{Column: column, Kind: Decimal, Bytes: d.Append(nil, 'G')}
+	return Field{Column: column, Kind: Decimal, Bytes: AppendDecimal(make([]byte, 0, 32), d)}
 }
+
+// AppendDecimal appends the Bytes of a DecimalField.
+func AppendDecimal(buf []byte, d *apd.Decimal) []byte { return d.Append(buf, 'G') }
 
 // Number sets d to the field's value, and reports whether it has one that can be added to.
 func (f Field) Number(d *apd.Decimal) bool {
@@ -124,24 +128,32 @@ func (f Field) Number(d *apd.Decimal) bool {
 	return false
 }
 
-// setShort reads a number like -12.50 that surely fits in 64 bits, many times faster than apd would. It reports whether
-// the text was of that form.
+// setShort reads a number like -12.50 that surely fits in 128 bits, many times faster than apd would. It reports
+// whether the text was of that form. Amounts fit in 64, but a test against the limit of their type seldom does.
 func setShort(d *apd.Decimal, text []byte) bool {
-	const maxDigits = 18
+	const maxDigits = 38
 	digits, negative := bytes.CutPrefix(text, []byte("-"))
-	var coefficient int64
+	var high, low uint64
 	scale := 0
 	for i, c := range digits {
 		switch {
-		case c >= '0' && c <= '9' && i < maxDigits:
-			coefficient = 10*coefficient + int64(c-'0')
+		case c >= '0' && c <= '9' && i < maxDigits+min(scale, 1):
+			over, product := bits.Mul64(low, 10)
+			sum, carry := bits.Add64(product, uint64(c-'0'), 0)
+			high = 10*high + over + carry
+			low = sum
 		case c == '.' && scale == 0 && i < len(digits)-1:
 			scale = len(digits) - 1 - i
 		default:
 			return false
 		}
 	}
-	d.SetFinite(coefficient, int32(-scale))
+	d.SetFinite(0, int32(-scale))
+	if high == 0 {
+		d.Coeff.SetUint64(low)
+	} else {
+		d.Coeff.SetBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), high), low))
+	}
 	d.Negative = negative
 	return len(digits) > 0
 }

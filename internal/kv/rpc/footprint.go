@@ -286,9 +286,10 @@ func (it *Item) code(c *codec.Coder) {
 		return
 	}
 	if c.Reading() {
-		it.Delta = new(row.Delta)
+		it.Delta = row.ReadDelta(c)
+	} else {
+		it.Delta.Code(c)
 	}
-	it.Delta.Code(c)
 }
 
 // ReadWithoutDelta reads all of an item but its Delta, and so allocates nothing if the reader borrows. It returns what

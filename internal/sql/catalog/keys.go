@@ -167,7 +167,7 @@ const MaxColumns = 1600
 func (t *Table) AppendRow(buf []byte, values []types.Value) []byte {
 	for i, c := range t.Columns {
 		if !c.inKey && !values[i].IsNull() {
-			buf = row.Append(buf, c.Type.Field(c.ID, values[i]))
+			buf = c.Type.AppendField(buf, c.ID, values[i])
 		}
 	}
 	for i, c := range t.Columns {

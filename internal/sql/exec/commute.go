@@ -95,6 +95,14 @@ func (n number) decimal() *apd.Decimal {
 	return apd.New(n.small, 0)
 }
 
+// decimalIn is decimal, but uses room in place of new memory.
+func (n number) decimalIn(room *apd.Decimal) *apd.Decimal {
+	if n.big != nil {
+		return n.big
+	}
+	return room.SetInt64(n.small)
+}
+
 func (n number) sign() int {
 	switch {
 	case n.big != nil:
@@ -110,7 +118,8 @@ func (n number) minus(o number) number {
 		return number{small: d}
 	}
 	d := new(apd.Decimal)
-	apd.BaseContext.Sub(d, n.decimal(), o.decimal()) // exact, and cannot fail within maxDigits
+	var x, y apd.Decimal
+	apd.BaseContext.Sub(d, n.decimalIn(&x), o.decimalIn(&y)) // exact, and cannot fail within maxDigits
 	d.Negative = d.Negative && !d.IsZero()
 	return number{big: d}
 }
@@ -142,7 +151,8 @@ func (p *pendingChange) limit(column *catalog.Column, delta number, t *types.Typ
 	if t.IsInteger() {
 		lowest.small, highest.small = t.IntRange()
 	} else if precision, scale, ok := NumericMod(t); ok {
-		lowest.big, highest.big = apd.New(-1, precision-scale), apd.New(1, precision-scale)
+		lowest.big = new(apd.Decimal).SetFinite(-1, precision-scale)
+		highest.big = new(apd.Decimal).SetFinite(1, precision-scale)
 		above = row.Above
 		below = row.Below
 	} else {
@@ -177,10 +187,15 @@ func (p *pendingChange) sum(c *Context, s Sum, delta number) (number, bool) {
 		n, ok := evalNumber(c, term.Value)
 		if !ok {
 			return delta, false
-		} else if !term.Minus {
-			n = number{}.minus(n)
 		}
-		delta = delta.minus(n)
+		switch {
+		case term.Minus:
+			delta = delta.minus(n)
+		case delta == number{}:
+			delta = n
+		default:
+			delta = delta.minus(number{}.minus(n))
+		}
 		p.limit(s.Column, delta, term.Type)
 	}
 	return delta, true

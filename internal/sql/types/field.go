@@ -32,7 +32,7 @@ func (t *Type) Field(column row.Column, v Value) row.Field {
 	case KindFloat:
 		f.Bytes = wire.AppendUint64(nil, uint64(v.n))
 	case KindNumeric:
-		if d := v.Numeric(); decimal.IsFinite(d) && d.Coeff.BitLen() <= maxAddableBits {
+		if d := v.Numeric(); isAddable(d) {
 			return row.DecimalField(column, d)
 		}
 		f.Bytes = decimal.Append(nil, v.Numeric())
@@ -58,6 +58,23 @@ func (t *Type) partType(i int, v Value) *Type {
 	return t.FieldType(i, v)
 }
 
+func isAddable(d *decimal.Number) bool {
+	return decimal.IsFinite(d) && d.Coeff.BitLen() <= maxAddableBits
+}
+
+// AppendField adds a value's Field to a row. Times and amounts take no allocation on the way.
+func (t *Type) AppendField(stored []byte, column row.Column, v Value) []byte {
+	var room [48]byte
+	switch {
+	case v.kind == KindInt && !t.IsInteger():
+		return row.Append(stored, row.Field{Column: column, Kind: row.Opaque, Bytes: binary.AppendVarint(room[:0], v.n)})
+	case v.kind == KindNumeric && isAddable(v.Numeric()):
+		text := row.AppendDecimal(room[:0], v.Numeric())
+		return row.Append(stored, row.Field{Column: column, Kind: row.Decimal, Bytes: text})
+	}
+	return row.Append(stored, t.Field(column, v))
+}
+
 // FromField is the inverse of Field. The value does not point into f.
 func (t *Type) FromField(f row.Field) (Value, error) {
 	switch {
@@ -78,7 +95,7 @@ func (t *Type) FromField(f row.Field) (Value, error) {
 			return NewInt(n), nil
 		}
 	case KindNumeric:
-		return numericResult(decimal.Parse(string(f.Bytes)))
+		return numericResult(decimal.ParseBytes(f.Bytes))
 	case KindFloat:
 		if len(f.Bytes) == 8 {
 			return NewFloat(math.Float64frombits(wire.Uint64(f.Bytes))), nil

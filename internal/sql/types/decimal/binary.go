@@ -76,5 +76,11 @@ func ParseBinary(data []byte) (*Number, bool) {
 		}
 		d.Coeff.Add(d.Coeff.Mul(&d.Coeff, pow10(4)), digit.SetInt64(int64(word(4+i))))
 	}
-	return Trunc(Normalize(d), scale), true
+	if shift := scale + int(d.Exponent); shift >= 0 {
+		d.Coeff.Mul(&d.Coeff, pow10(shift))
+	} else {
+		d.Coeff.Quo(&d.Coeff, pow10(-shift))
+	}
+	d.Exponent = int32(-scale)
+	return Normalize(d), true
 }

@@ -151,6 +151,14 @@ func Parse(text string) (*Number, error) {
 	return Normalize(d), nil
 }
 
+// ParseBytes is Parse, but does not copy a short text.
+func ParseBytes(text []byte) (*Number, error) {
+	if d := parseShort(string(text)); d != nil {
+		return d, nil
+	}
+	return Parse(string(text))
+}
+
 // parseShort reads what nearly all amounts are: digits that fit a machine word, with a point and perhaps a
 // minus. It returns nil for anything else.
 func parseShort(text string) *Number {
