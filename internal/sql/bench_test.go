@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 
 	"regionfast/internal/base"
@@ -29,7 +30,7 @@ func (a *agreeable) Begin(options kv.Options) kv.Txn {
 
 func (*agreeable) Do(_ context.Context, ops []kv.Op) error {
 	for i := range ops {
-		if ops[i].Done = true; ops[i].Kind == kv.Get {
+		if ops[i].Done = true; ops[i].Kind == kv.Get || ops[i].Kind == kv.Lock {
 			ops[i].Row = someRow
 		}
 	}
@@ -79,7 +80,7 @@ var (
 
 // pipeline returns a function that runs a batch on the SQL layer alone, as pgx would send it.
 func pipeline(t testing.TB, calls []call, named bool) func() {
-	_, db := open(t, ledger...)
+	_, db := open(t, slices.Concat(ledger, otherLedgers)...)
 	store := &agreeable{DB: db}
 	c := connect(t, newEngine(t, store, db))
 	var batch []Request
