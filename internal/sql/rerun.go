@@ -2,6 +2,7 @@ package sql
 
 import (
 	"fmt"
+	"sync"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/exec"
@@ -53,17 +54,43 @@ func (s *Session) restoreLasting(to *lastingState) {
 
 // asStatement runs work as one statement of the transaction. Each run finds the session as the first did.
 func (s *Session) asStatement(run func() error) error {
-	from := s.statementStart()
-	runs := 0
-	return s.Txn().Statement(s.env.Context, func() error {
-		runs++
-		if runs > 1 {
-			if err := s.startOver(&from); err != nil {
-				return err
-			}
+	r := statementRuns.Get().(*statementRun)
+	r.session = s
+	r.from = s.statementStart()
+	r.work = run
+	err := s.Txn().Statement(s.env.Context, r.attempt)
+	*r = statementRun{attempt: r.attempt}
+	statementRuns.Put(r)
+	return err
+}
+
+// statementRun is a call of asStatement. A routine makes one for each of its statements, so they are reused.
+type statementRun struct {
+	session *Session
+	from    statementStart
+	work    func() error
+	runs    int
+	attempt func() error // its method run, bound once
+}
+
+var statementRuns sync.Pool
+
+func init() {
+	statementRuns.New = func() any {
+		r := new(statementRun)
+		r.attempt = r.run
+		return r
+	}
+}
+
+func (r *statementRun) run() error {
+	r.runs++
+	if r.runs > 1 {
+		if err := r.session.startOver(&r.from); err != nil {
+			return err
 		}
-		return run()
-	})
+	}
+	return r.work()
 }
 
 // keepReads is called when what has been read is used in a way that starting the statement again would not undo.

@@ -210,6 +210,7 @@ type Context struct {
 	triggers  map[triggerEvent]*statementTrigger
 
 	spareBatch *directBatch // or nil
+	borrowed   *runLists    // that those lists have come from, or nil
 	nesting
 }
 
@@ -219,6 +220,7 @@ func (c *Context) Value(slot Slot) types.Value { return c.slots[slot] }
 // Run runs a statement to its end, foreign keys included. If the plan has an input (see CTE), that is
 // given as rows one after another.
 func (c *Context) Run(p *Plan, input []types.Value, emit func() error) error {
+	c.borrow()
 	defer c.finish()
 	if err := c.run(p, input, emit); err != nil || len(c.writes.deferredChecks) == 0 {
 		return err
@@ -315,10 +317,13 @@ func (c *Context) finish() {
 	if cap(c.scratch) > 64<<10 {
 		c.scratch = nil
 	}
-	if cap(c.slots)+cap(c.caches)+cap(c.stack) > 4096 { // an idle session keeps little
+	if cap(c.slots)+cap(c.caches)+cap(c.stack) > 4096 { // spare lists stay small
 		c.slots = nil
 		c.caches = nil
 		c.stack = nil
+	}
+	if c.outer == nil {
+		c.Release()
 	}
 }
 

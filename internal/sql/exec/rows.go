@@ -131,6 +131,14 @@ func (l *Limit) Run(c *Context, emit func() error) error {
 	if err != nil || left == 0 {
 		return err
 	}
+	if scan, ok := l.Input.(*Scan); ok && skip == 0 && scan.readsOneRow() { // as in PL/pgSQL's SELECT INTO
+		return c.metered(scan).Run(c, emit)
+	}
+	return l.count(c, skip, left, emit)
+}
+
+// count skips some rows, and then emits as many as are left, or all if that is negative.
+func (l *Limit) count(c *Context, skip, left int64, emit func() error) error {
 	var last []types.Value
 	return runUntil(c, l.Input, func() (bool, error) {
 		switch {

@@ -74,9 +74,9 @@ func (s *Scan) Run(c *Context, emit func() error) error {
 	return s.run(c, nil, nil, emit)
 }
 
-// readsOneRow reports whether the scan only ever reads one primary key, at the snapshot.
+// readsOneRow reports whether the scan only ever reads or locks one primary key.
 func (s *Scan) readsOneRow() bool {
-	return s.Point && !s.Lock && s.Cache == 0 && s.Search == nil && s.Index == s.Table.Primary && len(s.Ranges) == 1 &&
+	return s.Point && s.Cache == 0 && s.Search == nil && s.Index == s.Table.Primary && len(s.Ranges) == 1 &&
 		!slices.ContainsFunc(s.Ranges[0].Equal, func(term KeyTerm) bool { return term.Many })
 }
 
@@ -87,12 +87,15 @@ func (s *Scan) readOneRow(c *Context, emit func() error) error {
 		return err
 	}
 	txn := s.txn(c)
-	if _, err := txn.Snapshot(c.ctx(), s.Table.Written); err != nil {
+	var selects *row.Pushdown
+	if s.Lock {
+		selects = s.selects(c)
+	} else if _, err := txn.Snapshot(c.ctx(), s.Table.Written); err != nil {
 		return err
 	}
-	ops := []kv.Op{s.rowOp(c, spans[0].Start, nil)}
+	ops := []kv.Op{s.rowOp(c, spans[0].Start, selects)}
 	op := &ops[0]
-	if err := c.doIn(txn, ops); err != nil || op.Row == nil || !op.Done {
+	if err := c.doIn(txn, ops); err != nil || op.Row == nil || !op.Done || s.ForClause && c.writes.touched(op.Key) {
 		return err
 	}
 	bytes := 0

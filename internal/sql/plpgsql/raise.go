@@ -2,7 +2,9 @@ package plpgsql
 
 import (
 	_ "embed"
+	"slices"
 	"strings"
+	"sync"
 
 	"regionfast/internal/sql/sqlerr"
 )
@@ -10,16 +12,22 @@ import (
 //go:embed conditions.txt
 var conditions string
 
+var codesByName = sync.OnceValue(func() map[string][]sqlerr.Code {
+	codes := map[string][]sqlerr.Code{}
+	for line := range strings.Lines(conditions) {
+		if words := strings.Fields(line); len(words) == 2 {
+			codes[words[0]] = slices.Clip(append(codes[words[0]], sqlerr.Code(words[1])))
+		}
+	}
+	return codes
+})
+
 // Codes returns the SQLSTATEs that a condition's name stands for, or the one that the text is.
 func Codes(name string) (codes []sqlerr.Code, _ error) {
 	if len(name) == 5 && strings.Trim(name, "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == "" {
 		return []sqlerr.Code{sqlerr.Code(name)}, nil
 	}
-	for line := range strings.Lines(conditions) {
-		if words := strings.Fields(line); len(words) == 2 && words[0] == name {
-			codes = append(codes, sqlerr.Code(words[1]))
-		}
-	}
+	codes = codesByName()[name]
 	if codes == nil {
 		return nil, sqlerr.New(sqlerr.UndefinedObject, "unrecognized exception condition %q", name)
 	}

@@ -26,6 +26,7 @@ type planned struct {
 	transitions plan.Transitions
 	maxRows     int64
 	underC      bool
+	record      *types.Type // of its rows
 }
 
 // maxPlans bounds the plans of one query. A trigger's function has one for each of its tables.
@@ -92,7 +93,8 @@ func (f *frame) planAnew(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*ex
 	return bind(in)
 }
 
-func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec.Plan, error) {
+// planIn returns a query's plan, and the type of its rows.
+func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (_ *exec.Plan, record *types.Type, _ error) {
 	f.renewLabels(in.Snapshot)
 	var known []*planned
 	if list := f.plans[q.Index].Load(); list != nil && (*list)[0].scope.Same(in.Snapshot) {
@@ -106,7 +108,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 		}
 		if fits && p.Suits(in.UserID) && p.Current() {
 			in.Reuse(p.CatalogReads)
-			return p.Plan, nil
+			return p.Plan, p.record, nil
 		}
 	}
 	p, err := f.planAnew(in, q, maxRows)
@@ -116,13 +118,16 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 	if err == nil {
 		in.Env = nil
 		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return !p.Current() })
-		latest := &planned{p, in, slices.Clone(f.types), slices.Clone(f.declared), f.transitions(), maxRows, f.routine.UnderC}
+		record = recordOf(p.Columns)
+		latest := &planned{
+			p, in, slices.Clone(f.types), slices.Clone(f.declared), f.transitions(), maxRows, f.routine.UnderC, record,
+		}
 		f.plans[q.Index].Store(new(append(slices.Clip(known[max(0, len(known)-maxPlans+1):]), latest)))
 	}
 	if err == nil && f.session != nil {
 		f.session.Cache().add(f.routine, p.Bytes+in.PathBytes()+8*len(f.types))
 	}
-	return p, err
+	return p, record, err
 }
 
 // rows is what a statement gave. Its plan is nil if it was not a query.
@@ -337,7 +342,7 @@ func (f *frame) rowsOf(s plpgsql.Source, keep wanted) (found rows, err error) {
 	} else {
 		found, err = f.execute(s, keep)
 	}
-	if keep == noRows { // nobody will ask for the type
+	if found.typ != nil || keep == noRows { // in the second case, nobody will ask for the type
 		return found, err
 	}
 	var columns []exec.Output
@@ -361,11 +366,13 @@ func (f *frame) written(q *plpgsql.Query, keep wanted) (rows, error) {
 	if !isQuery(q.Node) {
 		return f.utility(q.Node, f.options(f.session.Scope(), q), f.values)
 	}
-	p, err := f.planIn(f.session.Scope(), q, keep.maxRows())
+	p, record, err := f.planIn(f.session.Scope(), q, keep.maxRows())
 	if err != nil {
 		return rows{}, f.session.UnlessStale(err)
 	}
-	return f.run(p, f.values, keep)
+	found, err := f.run(p, f.values, keep)
+	found.typ = record
+	return found, err
 }
 
 func (f *frame) utility(n *pg.Node, o plan.Options, params []types.Value) (found rows, err error) {

@@ -134,7 +134,7 @@ func Check(in catalog.Scope, r *catalog.Routine) error {
 	for _, st := range body.Body.Body {
 		last = nil
 		if isQuery(st.(*plpgsql.Run).Query.Node) {
-			if last, err = f.planIn(in, st.(*plpgsql.Run).Query, 0); err != nil {
+			if last, _, err = f.planIn(in, st.(*plpgsql.Run).Query, 0); err != nil {
 				return err
 			}
 		}
@@ -281,6 +281,7 @@ func start(s Session, caller *exec.Context, r *catalog.Routine, fill func(*frame
 		return nil, err
 	}
 	defer leave()
+	defer f.inner.Release()
 	defer func() { caller.Grow(-f.bytes) }()
 	f.session = s
 	f.caller = caller
