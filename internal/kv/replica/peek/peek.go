@@ -10,10 +10,6 @@
 package peek
 
 import (
-	"slices"
-
-	"github.com/tidwall/btree"
-
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
@@ -39,15 +35,9 @@ const (
 type Index struct {
 	descriptor    *directory.Descriptor // of the range when the index was begun
 	through, term uint64                // the last entry of the log that is indexed
-	byKey         btree.Map[base.Key, []pendingWrite]
+	byKey         writesByKey
 	byTxn         map[base.TxnID]*state.PreparedTxn // those with no outcome yet
 	committed     []committedTxn                    // in the order of their outcomes in the log
-}
-
-// pendingWrite is one item of a record. A key's are kept in the order of their prepares.
-type pendingWrite struct {
-	*rpc.Item
-	prepared *state.PreparedTxn
 }
 
 // committedTxn is a record whose writes are stored once the entry at index is applied.
@@ -92,7 +82,7 @@ func (p *Index) Update(s *state.State, log *raftlog.Group, reader *codec.Coder) 
 		}
 	}
 	for len(p.committed) > 0 && p.committed[0].index <= s.Applied {
-		p.remove(p.committed[0].prepared)
+		p.byKey.remove(p.committed[0].prepared)
 		p.committed = p.committed[1:]
 	}
 	return p
@@ -114,7 +104,7 @@ func (p *Index) take(command state.Command, index uint64) {
 		record := p.byTxn[command.Txn]
 		delete(p.byTxn, command.Txn)
 		if record != nil && command.Time == 0 {
-			p.remove(record)
+			p.byKey.remove(record)
 		} else if record != nil {
 			p.committed = append(p.committed, committedTxn{record, index})
 		}
@@ -129,25 +119,7 @@ func (p *Index) add(record *state.PreparedTxn) {
 		p.byTxn = map[base.TxnID]*state.PreparedTxn{}
 	}
 	p.byTxn[record.Txn] = record
-	for i := range record.Items {
-		if it := &record.Items[i]; it.Writes() {
-			writes, _ := p.byKey.Get(it.Key)
-			p.byKey.Set(it.Key, append(writes, pendingWrite{it, record}))
-		}
-	}
-}
-
-func (p *Index) remove(record *state.PreparedTxn) {
-	for i := range record.Items {
-		key := record.Items[i].Key
-		writes, _ := p.byKey.Get(key)
-		writes = slices.DeleteFunc(writes, func(w pendingWrite) bool { return w.prepared == record })
-		if len(writes) == 0 {
-			p.byKey.Delete(key)
-		} else {
-			p.byKey.Set(key, writes)
-		}
-	}
+	p.byKey.add(record)
 }
 
 // peekedRows is a locks.Stored that shows the newest rows with the pending writes on top, whatever the timestamp.
@@ -172,16 +144,14 @@ func (v peekedRows) overlay(row []byte, writes []pendingWrite) []byte {
 
 func (v peekedRows) Get(key base.Key, _ base.Timestamp) ([]byte, base.Version) {
 	row, version := v.Stored.Get(key, base.MaxTimestamp)
-	writes, _ := v.pending.byKey.Get(key)
-	return v.overlay(row, writes), version
+	return v.overlay(row, v.pending.byKey.writes[key]), version
 }
 
 func (v peekedRows) Scan(span base.Span, only row.Member, _ base.Timestamp, reverse bool, fn locks.Visitor) {
-	written := v.pending.keysIn(span, reverse)
+	written := v.pending.byKey.keysIn(span, reverse)
 	more := true
 	emitWritten := func(stored []byte, version base.Version) {
-		writes, _ := v.pending.byKey.Get(written[0])
-		more = fn(written[0], v.overlay(stored, writes), version)
+		more = fn(written[0], v.overlay(stored, v.pending.byKey.writes[written[0]]), version)
 		written = written[1:]
 	}
 	v.Stored.Scan(span, only, base.MaxTimestamp, reverse, func(key base.Key, row []byte, version base.Version) bool {
@@ -198,21 +168,4 @@ func (v peekedRows) Scan(span base.Span, only row.Member, _ base.Timestamp, reve
 	for more && len(written) > 0 {
 		emitWritten(nil, base.Version{})
 	}
-}
-
-// keysIn returns the keys of a span that have pending writes, in the order of a scan, and no more than it could use.
-func (p *Index) keysIn(span base.Span, reverse bool) (keys []base.Key) {
-	visit := func(key base.Key, _ []pendingWrite) bool {
-		if !span.Contains(key) {
-			return reverse && key == span.End
-		}
-		keys = append(keys, key)
-		return len(keys) < rpc.MaxDigestedRows
-	}
-	if reverse {
-		p.byKey.Descend(span.End, visit)
-	} else {
-		p.byKey.Ascend(span.Start, visit)
-	}
-	return keys
 }
