@@ -339,6 +339,7 @@ func (p *Participant) OnResolved(id base.TxnID) {
 	if a == nil {
 		return
 	}
+	a.resolving = true
 	if a.prepared != nil {
 		if !a.prepared.Decided() {
 			assert.That(p.state.Outcomes.Get(id) == 0, "%v committed without the leader's knowing", id)

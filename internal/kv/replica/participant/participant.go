@@ -117,6 +117,9 @@ func (p *Participant) Start(held []locks.Held) {
 	for _, q := range p.takeWaiting() {
 		p.Park(q)
 	}
+	for _, q := range p.parked {
+		q.awaits = nil // the attempts are made anew
+	}
 	if p.Started() {
 		p.table.StopCounting()
 	} else {

@@ -97,6 +97,9 @@ func (p *Participant) readOrLock(q *Request) {
 		q.readableIn = p.table
 		p.server.read(q, p.table)
 	default:
+		if blocker, found := p.table.Blocker(q.Footprint, q.Time); found {
+			q.awaits = p.attempts.Get(blocker)
+		}
 		p.Park(q)
 	}
 }
@@ -156,11 +159,19 @@ func (p *Participant) resume() {
 	parked := p.parked
 	p.woken = false
 	p.parked = nil
+	if len(parked) > 1 { // most will wait again
+		p.parked = make([]*Request, 0, len(parked)+1)
+	}
 	if p.Started() {
 		p.table.Requeue()
 	}
 	orderQueues(parked)
 	for _, q := range parked {
+		if q.awaits != nil && !q.awaits.resolving { // a hot row wakes its hundreds of readers with each outcome
+			p.parked = append(p.parked, q)
+			continue
+		}
+		q.awaits = nil
 		awaited := q.blockedOn
 		q.blockedOn = nil
 		q.ahead = 0
@@ -201,6 +212,7 @@ func (p *Participant) Tick() {
 			q.Arrived = now
 			p.answer(q, waiting)
 		}
+		q.awaits = nil // whatever it waits for, it is served again now
 		expired := now-q.Arrived > parkFor
 		if expired && q.isLarge() {
 			p.server.TurnAway(q)

@@ -1,6 +1,8 @@
 package locks
 
 import (
+	"slices"
+
 	"regionfast/internal/base"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
@@ -38,6 +40,30 @@ func (t *Table) Readable(part rpc.Footprint, at base.Timestamp) bool {
 		}
 	}
 	return true
+}
+
+// Blocker returns an attempt whose write keeps one of some keys from being Readable. It picks the latest on its key,
+// which is likely to be decided last.
+func (t *Table) Blocker(part rpc.Footprint, at base.Timestamp) (txn base.TxnID, found bool) {
+	look := func(s *keyState) (more bool) {
+		for _, c := range slices.Backward(s.undecided[:s.undecidedBelow(at+1)]) {
+			if c.Writes() {
+				txn = c.prepared.Txn
+				found = true
+				break
+			}
+		}
+		return !found
+	}
+	for i := 0; i < len(part.Items) && !found; i++ {
+		if s, ok := t.keyStates.Get(part.Items[i].Key); ok {
+			look(s)
+		}
+	}
+	for i := 0; i < len(part.SpanItems) && !found; i++ {
+		t.eachKeyOf(part.SpanItems[i], look)
+	}
+	return txn, found
 }
 
 // Get returns a row that is Readable, and when it was written.

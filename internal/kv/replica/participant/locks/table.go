@@ -118,7 +118,7 @@ type keyState struct {
 	growth    growth
 	pins      int // preloads that keep it
 
-	firstUndecided, firstDecided [1]*claim // room for the only claim that most keys ever have
+	firstHeld, firstUndecided, firstDecided [1]*claim // room for the only claim that most keys ever have
 }
 
 type claim struct {
@@ -168,6 +168,7 @@ func (t *Table) keyState(key base.Key) *keyState {
 		s.key = key
 		s.hash = hash
 		s.indexed = true
+		s.held = s.firstHeld[:0]
 		s.undecided = s.firstUndecided[:0]
 		s.decided = s.firstDecided[:0]
 		t.keyStates.add(s)
