@@ -58,7 +58,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	t.noteHabits(ops)
 	t.locks.refusedBy = nil
 	t.locks.endedHolders = 0
-	var left []*kv.Op
+	left := make([]*kv.Op, 0, 4) // on the stack
 	for i := range ops {
 		if !t.local(&ops[i]) {
 			left = append(left, &ops[i])
@@ -176,7 +176,8 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 	if !slices.ContainsFunc(ops, t.needsMoreThanGet) {
 		return nil, t.getAll(ctx, ops)
 	}
-	var gets, turns, locks []*buffer.Entry
+	var gets, turns []*buffer.Entry
+	locks := make([]*buffer.Entry, 0, 4) // on the stack
 	changes := map[*buffer.Entry]*pendingDelta{}
 	policy := kv.Wait
 	for _, op := range ops {
@@ -220,7 +221,9 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 	} else if err != nil {
 		return nil, err
 	}
-	answered = map[*kv.Op]bool{}
+	if len(skipped)+len(changes) > 0 {
+		answered = map[*kv.Op]bool{}
+	}
 	var toLock []*buffer.Entry
 	for _, op := range ops {
 		e := t.buf.Entry(op.Key)

@@ -25,6 +25,7 @@ var errUselessWait = errors.New("the row whose lock it waits for would not be se
 // lookUps is the operations of one request for locks that have kv.Op.Selects.
 type lookUps struct {
 	ops     []*kv.Op
+	first   [1]*kv.Op // room for a lone one
 	sentAt  time.Duration
 	useless base.Key // whose row has last been shown to be of no use, if any
 }
@@ -34,7 +35,9 @@ func (t *Txn) lookUpsAmong(ops []*kv.Op) *lookUps {
 	if !slices.ContainsFunc(ops, func(op *kv.Op) bool { return op.Selects != nil }) {
 		return nil
 	}
-	return &lookUps{ops: ops, sentAt: t.c.cfg.Host.Now()}
+	l := &lookUps{sentAt: t.c.cfg.Host.Now()}
+	l.ops = append(l.first[:0], ops...)
+	return l
 }
 
 func selects(op *kv.Op, stored []byte) bool {
