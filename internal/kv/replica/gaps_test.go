@@ -48,7 +48,10 @@ func TestAnOverrideFillsAGapDespiteOldNewsOfALease(t *testing.T) {
 		var out, back heldLink
 		holder := base.Process{Node: 3, Incarnation: 1}
 		nobody := func() []base.NodeID { return nil } // gets its batches
-		theirs := directory.New(directory.Config{Self: holder, Host: host.Machine{}, Network: &back, Nodes: nobody})
+		theirs := directory.New(directory.Config{
+			Self: holder, Host: host.Machine{}, Network: &back, Nodes: nobody,
+			Routes: func() directory.Routes { return directory.Routes{} },
+		})
 		ours := directory.New(directory.Config{Self: w.cfg.Self, Host: w, Network: &out, Learned: func(*directory.Entry) {}})
 		w.cfg.Directory = ours
 		exchange := func() {
