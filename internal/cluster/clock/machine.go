@@ -115,13 +115,19 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 	return pollPeriod
 }
 
-func (m *machine) poll(now time.Duration, members []Member, running bool) {
+// newPoll returns a poll, which the caller must send.
+func (m *machine) newPoll(now time.Duration) message {
 	poll := message{run: m.self.Incarnation, asked: now, servers: m.stored.serverTable, fit: m.fit(now),
 		boot: m.stored.boot, bootsDigest: m.stored.boots.digest()}
 	m.checks.polledAt = now
 	if m.bid.after(poll.boot) {
 		poll.boot = m.bid
 	}
+	return poll
+}
+
+func (m *machine) poll(now time.Duration, members []Member, running bool) {
+	poll := m.newPoll(now)
 	ask := func(node base.NodeID) {
 		if node != 0 && node != m.self.Node {
 			m.out.sends = append(m.out.sends, envelope{node, poll})

@@ -19,7 +19,7 @@ import (
 // A node that notices has no time until three seats have answered anew. journal/stopped-clocks.md has the argument.
 
 const (
-	// After a call of Check, the seats are polled every checkPeriod for checkFor. Further calls then find that their
+	// After a call of Check, a witness is polled every checkPeriod for checkFor. Further calls then find that their
 	// poll has travelled beside their own request.
 	checkPeriod, checkFor = 10 * time.Millisecond, time.Second
 	// checkGapPerNode keeps those polls below 10,000 a second at each time server, even if all nodes send them.
@@ -226,13 +226,13 @@ func (s *Service) startPolling() {
 	}
 }
 
-// pollForChecks polls the seats until no call of Check has wanted that for a while.
+// pollForChecks sends extra polls until no call of Check has wanted that for a while.
 func (s *Service) pollForChecks() {
 	for s.life.Err() == nil {
 		gap := time.Duration(len(s.cfg.Members())) * checkGapPerNode
-		wanted := false
+		wanted, near := false, false
 		s.step(func(now time.Duration) {
-			s.m.poll(now, nil, true)
+			near = s.m.pollWitnesses(now)
 			gap = max(gap, min(s.m.width(now)/8, checkPeriod))
 			wanted = now < s.checkUntil
 			s.polling = wanted
@@ -241,8 +241,49 @@ func (s *Service) pollForChecks() {
 			return
 		}
 		_ = host.Sleep(s.life, s.cfg.Host, gap) // the loop checks the context
-		s.checkNow.Wait(s.life, max(checkPeriod-gap, 0))
+		pause := max(checkPeriod-gap, 0)
+		if near && !s.hasCheckers() { // polling ahead would save a check no time
+			pause = checkFor
+		}
+		s.checkNow.Wait(s.life, pause)
 	}
+}
+
+func (s *Service) hasCheckers() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.checkers) > 0
+}
+
+// pollWitnesses sends an extra poll to the one time server whose reply is enough for a check, or else to all. It reports
+// whether there is such a server, and so near that a check can just as well ask when it needs to.
+func (m *machine) pollWitnesses(now time.Duration) (near bool) {
+	witness, trip := m.soleWitness(now)
+	if witness == 0 {
+		m.poll(now, nil, true)
+		return false
+	}
+	m.out.sends = append(m.out.sends, envelope{witness, m.newPoll(now)})
+	return trip < checkPeriod/2
+}
+
+// soleWitness returns the quickest time server whose last reply was enough for a check, and which is not late with the
+// next. It returns zero if there is none.
+func (m *machine) soleWitness(now time.Duration) (witness base.NodeID, quickest time.Duration) {
+	usable := m.usable(now)
+	quickest = m.width(now)
+	for i := range m.views {
+		v := &m.views[i]
+		if !usable.has(i) || m.holders[i].node == m.self.Node || v.since > m.checks.checked {
+			continue
+		}
+		trip := v.bounds.at - v.reply.asked
+		if trip <= quickest && m.checks.polledAt-v.bounds.at < 2*checkPeriod {
+			witness = m.holders[i].node
+			quickest = trip
+		}
+	}
+	return witness, quickest
 }
 
 // NotePast implements base.SharedClock.
