@@ -164,6 +164,7 @@ func (c *cluster) start(n *node) {
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
 		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler, BalanceEvery: c.balanceEvery,
 		AlwaysUsesProxies: c.alwaysUsesProxies, AlwaysRelays: c.alwaysRelays, Observer: n.witness,
+		Tempo: c.tempoOf(p),
 	})
 	assert.NoError(err, "starting a node")
 	n.attachViews()

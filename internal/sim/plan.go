@@ -45,6 +45,9 @@ type plan struct {
 	alwaysUsesProxies bool // see route.Config
 	alwaysRelays      bool // see core.Config
 
+	// beat is the period of the nodes' beats, which start and stop now and then. Zero means none.
+	beat time.Duration
+
 	faults   []fault
 	episodes []episode
 	lossy    bool          // an operator gives commits up, so the history is not checked
@@ -92,6 +95,7 @@ func randomPlan(seed uint64) *plan {
 	p.limits.GeneralEvery = []int{0, 0, 0, 0, 1, 3, 10}[seed%7]
 	p.alwaysRelays = seed/3%2 == 0
 	p.echoes = seed%3 != 1
+	p.beat = []time.Duration{0, 0, 0, 0, 4 * ms, 8 * ms}[seed/11%6]
 	if seed%16 == 7 {
 		p.bursts = true
 		p.limits.RangeBytes = max(p.limits.RangeBytes, 200*smallRange) // or some range would always be splitting

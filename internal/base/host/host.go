@@ -79,6 +79,17 @@ func (c Class) Carrier() Class {
 	return c
 }
 
+// Tempo says whether a node replicates in batches, and how often: see package beat. Only one task uses it.
+type Tempo interface {
+	// Period returns the time from one beat to the next, or zero for no beat.
+	Period() time.Duration
+	// EndBeat has the network send what it has held back for the beat.
+	EndBeat()
+}
+
+// No period is above LongestBeat. Whatever has waited for a beat for BeatOverdue goes ahead without it.
+const LongestBeat, BeatOverdue = 8 * time.Millisecond, 20 * time.Millisecond
+
 // Port says which part of a node a message is for.
 type Port uint8
 

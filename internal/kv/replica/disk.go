@@ -65,9 +65,10 @@ func (st *Store) Sync(ctx context.Context) error { return st.syncer.Sync(ctx) }
 func (st *Store) wakeForSync() {
 	for _, s := range st.shards {
 		if s.awaitSync.Swap(false) {
-			s.loop.Wake()
+			s.loop.WakeOnBeat()
 		}
 	}
+	st.beat.Synced()
 }
 
 // SyncSoon starts a sync that nobody waits for.

@@ -185,4 +185,4 @@ func (o *participantNode) GCThreshold() base.Timestamp {
 
 func (o *participantNode) Unsynced() int64 { return int64(o.cfg.Log.Buffered()) }
 
-func (o *participantNode) HurrySync() { o.store.syncer.Hurry() }
+func (o *participantNode) HurrySync() { o.store.beat.Hurry() }

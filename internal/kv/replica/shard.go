@@ -124,6 +124,9 @@ func (s *shard) run() time.Duration {
 	if s.server.HasSlices() {
 		next = 0
 	}
+	if next > s.loop.Now { // a backlog does not wait for the beat
+		next = s.store.workers.OnBeat(next)
+	}
 	return max(next, s.loop.Now+time.Millisecond)
 }
 
@@ -220,7 +223,7 @@ func (s *shard) flush() {
 	s.loop.Flush()
 	if s.raft.AwaitsSync() || len(s.gatewayAcks) > 0 || s.flows.AwaitsSync() {
 		s.awaitSync.Store(true)
-		s.store.syncer.Soon()
+		s.store.beat.Sync()
 	}
 	s.rows.EndTurn()
 }

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/beat"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/logsync"
@@ -40,6 +41,7 @@ type Store struct {
 	shards  [rpc.Shards]*shard
 	workers *workerpool.Pool
 	syncer  logsync.Syncer
+	beat    *beat.Beat
 	storage storage.Store
 	links   transfer.Links
 
@@ -63,6 +65,7 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	st := &Store{cfg: cfg, workers: workerpool.New(cfg.Host)}
 	st.syncer.Init(&st.cfg)
+	st.beat = beat.New(cfg.Host, st.workers, &st.syncer)
 	st.storage.Init(&st.cfg)
 	st.reshape.Init(&st.cfg)
 	st.lockMemory.Limit = cfg.Limits.LockBytes
@@ -116,6 +119,9 @@ func (st *Store) Start(ctx context.Context) {
 		}
 	})
 	st.cfg.Host.Go(func() { st.syncer.Run(ctx, st.links.Receiver.Synced, st.wakeForSync) })
+	if st.cfg.Tempo != nil {
+		st.cfg.Host.Go(func() { st.beat.Run(ctx, st.cfg.Tempo) })
+	}
 	st.cfg.Host.Go(func() { st.storage.Flusher.Run(ctx, st.checkpoint) })
 	st.cfg.Host.Go(func() { st.repair.ExplainWaits(ctx) })
 	st.cfg.Host.Go(func() { st.repair.CheckConsistencyInTurn(ctx) })

@@ -12,6 +12,7 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"time"
 
 	"regionfast/internal/base"
@@ -57,6 +58,22 @@ const (
 
 	kinds // how many there are
 )
+
+// IsUrgent reports whether a message for a shard begins with a request that is no step of a commit. Such a request can
+// be answered without a trip to another region, so a wait of milliseconds would be most of its time.
+func IsUrgent(message []byte) bool {
+	if len(message) == 0 || message[0] != RequestTag {
+		return false
+	}
+	var field uint64
+	message = message[1:]
+	for range 3 { // the ID, the Range and the Kind
+		var size int
+		field, size = binary.Uvarint(message)
+		message = message[max(size, 0):]
+	}
+	return Kind(field) != Prepare && Kind(field) != Resolve
+}
 
 // Flags are a request's options.
 type Flags uint16

@@ -106,13 +106,13 @@ func notified(c chan struct{}) bool {
 	}
 }
 
-func (l *link) send(port host.Port, message []byte, hold bool) {
-	p := l.queue.push(port, message, hold)
+func (l *link) send(port host.Port, message []byte, u urgency) {
+	p := l.queue.push(port, message, u)
 	l.countDropped(p.dropped)
 	if p.wake {
 		l.wake()
 	} else if p.held {
-		l.net.holding.add(heldBatch{l, p.number})
+		l.net.holding.add(l, p.number, u)
 	}
 }
 
@@ -284,7 +284,10 @@ func (l *link) write(c *connection) {
 	if l.class == host.Live {
 		now := time.Since(epoch)
 		lastWrite := time.Duration(l.lastWrite.Load())
-		pause := max(l.net.pacer.pause(now, lastWrite, l.peer.roundTrip()), c.gatherFor(now, lastWrite))
+		pause := c.gatherFor(now, lastWrite)
+		if trip := l.peer.roundTrip(); trip <= distant || !l.net.holding.hasBeat(now) {
+			pause = max(pause, l.net.pacer.pause(now, lastWrite, trip))
+		}
 		if pause > 0 && l.queue.size() < frameSize {
 			time.Sleep(pause)
 		}

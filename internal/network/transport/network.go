@@ -8,7 +8,8 @@
 //
 // A write to a socket costs far more than the bytes in it, so whatever gathers in a queue while its
 // writer is busy goes out in one frame, and on a loaded node the writer pauses to let more gather.
-// Messages that nobody waits for start no frame of their own there (hold.go).
+// There, messages that nobody waits for start no frame of their own, and those to other regions wait for the node's
+// beat (hold.go).
 //
 // A message may be lost or late, but is never damaged and arrives at most once: nothing is ever sent
 // again. Once a newer run of a peer has connected, nothing more from an older run is delivered.
@@ -76,7 +77,6 @@ type Network struct {
 func NewNetwork(cfg Config) *Network {
 	n := &Network{cfg: cfg, started: make(chan struct{}), watchEvery: watchEvery}
 	n.pacer.gap = frameGap
-	n.holding.added = make(chan struct{}, 1)
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.peers.Store(&map[base.NodeID]*peer{})
 	return n
@@ -90,7 +90,6 @@ func (n *Network) Start(r Membership, receive host.Receiver) {
 	close(n.started)
 	n.running.Store(true)
 	n.spawn(n.watch)
-	n.spawn(func() { n.holding.run(n.ctx) })
 }
 
 // Close drops all connections and queued messages. Once it returns, only a Send that had already
@@ -141,7 +140,7 @@ func (n *Network) Send(to base.NodeID, class host.Class, port host.Port, message
 		return
 	}
 	l := &n.peer(to).links[class.Carrier()]
-	l.send(port, message, class == host.Unhurried && l.worthHolding())
+	l.send(port, message, l.urgencyOf(class))
 }
 
 func (n *Network) deliversAtOnce(port host.Port) bool {

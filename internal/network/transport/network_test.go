@@ -312,16 +312,16 @@ func TestDamagedFrameIsNotDelivered(t *testing.T) {
 
 func TestHeldMessagesLeaveWithTheNextOrWhenReleased(t *testing.T) {
 	q := queue{limit: 1 << 20}
-	first := q.push(0, nil, true)
-	if second := q.push(0, nil, true); !first.held || first.wake || second.held || second.wake || q.due() {
+	first := q.push(0, nil, unhurried)
+	if second := q.push(0, nil, unhurried); !first.held || first.wake || second.held || second.wake || q.due() {
 		t.Fatalf("two held messages: %+v, then %+v", first, second)
 	}
-	if !q.push(0, nil, false).wake {
+	if !q.push(0, nil, atOnce).wake {
 		t.Fatal("a Live message woke nobody")
 	}
 	var b batch
 	q.take(&b)
-	next := q.push(0, nil, true)
+	next := q.push(0, nil, unhurried)
 	if b.messages != 3 || q.release(first.number) || !q.release(next.number) || !q.due() {
 		t.Fatalf("took %d messages, or released the wrong batch", b.messages)
 	}
@@ -341,6 +341,31 @@ func TestUnhurriedMessagesOfABusyNodeArriveInOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestMessagesToADistantPeerWaitForTheBeatButNotForEver(t *testing.T) {
+	n := NewNetwork(Config{Self: base.Process{Node: 1}}) // never started, so nothing is taken from the queues
+	defer n.Close()
+	for id, trip := range map[base.NodeID]time.Duration{2: 2 * distant, 3: distant / 2} {
+		c := new(connection)
+		c.roundTrip.Store(int64(trip))
+		n.peer(id).links[host.Control].connections[dialled].Store(c)
+	}
+	send := func(to base.NodeID, class host.Class) *queue {
+		n.Send(to, class, 0, nil)
+		return &n.peer(to).links[class].queue
+	}
+	n.holding.beatUntil.Store(math.MaxInt64)
+	held := send(2, host.Live)
+	if held.due() || !send(2, host.Control).due() || !send(3, host.Live).due() {
+		t.Fatal("only a Live message to a distant peer should wait")
+	}
+	n.EndBeat()
+	if !held.due() {
+		t.Fatal("the beat left a message behind")
+	}
+	held.take(new(batch))
+	eventually(t, "a message leaves although no beat comes", send(2, host.Live).due)
 }
 
 func TestOnlyABusyNodePauses(t *testing.T) {

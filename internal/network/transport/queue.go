@@ -29,7 +29,7 @@ type batch struct {
 	frames   [][]byte
 	messages int
 	bytes    [2]int // ordinary, huge
-	due      bool   // it is to be written, and not only held
+	urgency  urgency
 }
 
 // recycle empties the batch.
@@ -58,12 +58,12 @@ type queue struct {
 type pushed struct {
 	dropped int    // messages
 	wake    bool   // the waiting batch has become due
-	held    bool   // a batch has begun, and is not due
+	held    bool   // the batch has begun or become more urgent, and is not due
 	number  uint64 // of the batch
 }
 
-// push copies a message in. With hold, it makes the batch due only by filling a frame.
-func (q *queue) push(port host.Port, message []byte, hold bool) (p pushed) {
+// push copies a message in. One that can wait makes the batch due only by filling a frame.
+func (q *queue) push(port host.Port, message []byte, u urgency) (p pushed) {
 	if len(message) > MaxMessage {
 		return pushed{dropped: 1}
 	}
@@ -99,9 +99,14 @@ func (q *queue) push(port host.Port, message []byte, hold bool) (p pushed) {
 	w.messages++
 	w.bytes[kind] += size
 	q.bytes[kind] += size
-	p.wake = !w.due && (!hold || w.bytes[0]+w.bytes[1] >= frameSize)
-	w.due = w.due || p.wake
-	p.held = !w.due && w.messages == 1
+	if w.bytes[0]+w.bytes[1] >= frameSize {
+		u = atOnce
+	}
+	if u > w.urgency {
+		w.urgency = u
+		p.wake = u == atOnce
+		p.held = u != atOnce
+	}
 	p.number = q.taken
 	return p
 }
@@ -110,17 +115,17 @@ func (q *queue) push(port host.Port, message []byte, hold bool) (p pushed) {
 func (q *queue) release(number uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.taken != number || q.waiting.due || q.waiting.messages == 0 {
+	if q.taken != number || q.waiting.urgency == atOnce || q.waiting.messages == 0 {
 		return false
 	}
-	q.waiting.due = true
+	q.waiting.urgency = atOnce
 	return true
 }
 
 func (q *queue) due() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.waiting.due
+	return q.waiting.urgency == atOnce
 }
 
 // take moves everything that waits into b, which must be empty. The bytes still count until done.

@@ -59,6 +59,8 @@ type Config struct {
 	// CPUSupply returns the CPU time that the node has used, and that which it could have had. If it is nil, the node
 	// takes no part in evening out the load.
 	CPUSupply func() (used, offered time.Duration)
+	// Tempo, if not nil, has a busy node replicate in batches.
+	Tempo host.Tempo
 	// Scheduler, if not nil, is told of the node's load, and needs CPU for that.
 	Scheduler *priority.Scheduler
 
@@ -219,6 +221,7 @@ func New(cfg Config) (*Core, error) {
 		Host: cfg.Host, Network: c.detours.ToGateways(), Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
 		Scheduler:     cfg.Scheduler,
+		Tempo:         cfg.Tempo,
 		Grantor:       &c.grantor,
 		Remove:        c.removeMissing,
 		Removed:       c.isRemoved,

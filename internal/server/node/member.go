@@ -221,6 +221,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,
+		Tempo: &tempo{Network: m.network},
 	})
 	if err != nil {
 		m.network.Close()

@@ -54,6 +54,8 @@ type Config struct {
 	TimeTolerance func() placement.Tolerance
 	// CoreWait, if set, returns how long the node's work has lately waited for a core.
 	CoreWait func() time.Duration
+	// Tempo, if set, gives the node a beat.
+	Tempo host.Tempo
 	// Synced is called after each sync of the log, before anything relies on it.
 	Synced func()
 	// Finished reports whether nobody needs an attempt's outcome any more.

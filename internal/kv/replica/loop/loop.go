@@ -19,11 +19,15 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/workerpool"
 	"regionfast/internal/kv/replica/config"
+	"regionfast/internal/kv/rpc"
 )
 
 // maxInbox bounds a shard's queue: about a second of work. Beyond it messages are dropped, as a network
 // would drop them.
 const maxInbox = 100_000
+
+// A message above largeMessage is worth a turn of its own.
+const largeMessage = 32 << 10
 
 // Event is a row of messages, or else something to do.
 type Event struct {
@@ -69,12 +73,23 @@ func (l *Loop) Init(cfg *config.Config, port host.Port, job *workerpool.Job) {
 // Wake asks for a turn. Any task may call it.
 func (l *Loop) Wake() { l.job.Wake() }
 
+// WakeOnBeat is Wake for work that can wait for the node's beat.
+func (l *Loop) WakeOnBeat() { l.job.WakeOnBeat() }
+
 // Post has the shard call do in its next turn. Any task may call it.
-func (l *Loop) Post(do func()) { l.deliver(Event{Do: do}) }
+func (l *Loop) Post(do func()) {
+	l.deliver(Event{Do: do})
+	l.Wake()
+}
 
 // Deliver puts a row of messages in the inbox, unless that is full. Any task may call it.
 func (l *Loop) Deliver(from base.Process, message []byte) {
 	l.deliver(Event{From: from, Message: message})
+	if rpc.IsUrgent(message) || len(message) > largeMessage {
+		l.Wake()
+	} else {
+		l.WakeOnBeat()
+	}
 }
 
 func (l *Loop) deliver(e Event) {
@@ -89,7 +104,6 @@ func (l *Loop) deliver(e Event) {
 		l.inbox = append(l.inbox, e)
 	}
 	l.mu.Unlock()
-	l.job.Wake()
 }
 
 // RunAndWait has the shard call do, and waits for that. If ctx ends first, it reports false and do is never called.

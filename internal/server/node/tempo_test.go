@@ -1,0 +1,28 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestThePeriodFollowsTheLoadAndTheDistance(t *testing.T) {
+	const ms = time.Millisecond
+	regions := []time.Duration{130 * ms, 65 * ms, 30 * ms, 90 * ms}
+	for _, c := range []struct {
+		name  string
+		busy  float64
+		trips []time.Duration
+		want  time.Duration
+	}{
+		{"idle cores", 0, regions, roomyPeriod},
+		{"half full", 0.5, regions, 2375 * time.Microsecond},
+		{"a reading above full", 1.3, regions, fullPeriod},
+		{"near regions", 1, []time.Duration{24 * ms, 90 * ms}, 3 * ms},
+		{"a majority in one building", 1, []time.Duration{ms, ms, 65 * ms, 90 * ms}, 0},
+		{"one node", 1, nil, 0},
+	} {
+		if got := periodFor(c.busy, c.trips); got != c.want {
+			t.Errorf("%s: the period is %v, want %v", c.name, got, c.want)
+		}
+	}
+}
