@@ -110,7 +110,7 @@ The last row's p99 is of two runs. With other seeds the new build took 4.4 s as 
 
 - A prepare reads the clock once more at its leaseholder, and a transaction that reads does so twice more at its gateway.
 - The first overtaken read after a quiet second waits for a trip to the nearest other time server.
-- While reads are overtaken a node sends 100 polls a second to each time server, in place of 4. In a large cluster it sends
+- While reads are overtaken a node sends 100 polls a second to [one time server](the-beat.md), in place of 4. In a large cluster it sends
   fewer, so that a server gets at most 10,000 a second.
 
 ## What failed, and wrong guesses

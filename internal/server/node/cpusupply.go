@@ -35,25 +35,33 @@ func (s *cpuSupply) read() (used, offered time.Duration) {
 
 // idleTime returns for how long the cores that this process may run on have been idle, if the system says.
 func idleTime() (idle time.Duration, known bool) {
+	idle, _, _ = coreTimes()
+	return idle, idle > 0
+}
+
+// coreTimes returns for how long those cores have been idle, for how long they have run threads of low priority, and
+// how many they are. All are zero if the system does not say.
+func coreTimes() (idle, niced time.Duration, cores int) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, false
+		return 0, 0, 0
 	}
 	machine, err := fs.Stat()
 	if err != nil {
-		return 0, false
+		return 0, 0, 0
 	}
 	self, err := fs.Self()
 	if err != nil {
-		return 0, false
+		return 0, 0, 0
 	}
 	status, err := self.NewStatus()
 	if err != nil {
-		return 0, false
+		return 0, 0, 0
 	}
 	for _, core := range status.CpusAllowedList {
 		times := machine.CPU[int64(core)]
 		idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
+		niced += time.Duration(times.Nice * float64(time.Second))
 	}
-	return idle, idle > 0
+	return idle, niced, len(status.CpusAllowedList)
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -26,11 +25,10 @@ const (
 // tempo is the host.Tempo of a real node. It trades a commit's time for CPU as far as CPU is short.
 type tempo struct {
 	*transport.Network
-	supply cpuSupply
+	cores coreGauge
 
 	at       time.Time
-	messages uint64        // the count at that time
-	spare    time.Duration // likewise, of the CPU that the node could have used and did not
+	messages uint64 // the count at that time
 	period   time.Duration
 }
 
@@ -48,24 +46,30 @@ func (t *tempo) Period() time.Duration {
 	}
 	t.period = 0
 	if rate >= fewestMessages {
-		t.period = periodFor(t.busy(), slices.Collect(maps.Values(t.RoundTrips())))
-		if d, err := time.ParseDuration(os.Getenv("XBEAT")); err == nil { //XX
-			t.period = d //XX
-		} //XX
+		t.period = periodFor(t.cores.busy(), slices.Collect(maps.Values(t.RoundTrips())))
 	}
 	return t.period
 }
 
-// busy returns how full the node's cores have been since the last call, with its own work or another program's.
-func (t *tempo) busy() float64 {
-	since := t.supply.at
-	used, offered := t.supply.read()
-	spare := offered - used - t.spare
-	t.spare = offered - used
-	if since.IsZero() {
+// coreGauge measures how full a node's cores are.
+type coreGauge struct {
+	at          time.Time
+	spare, used time.Duration // the readings at that time
+}
+
+// busy returns the share since the last call. Other programs count, but work of low priority does not.
+func (g *coreGauge) busy() float64 {
+	idle, niced, cores := coreTimes()
+	before := *g
+	*g = coreGauge{at: time.Now(), spare: idle + niced, used: cpuTimePerCore()}
+	if before.at.IsZero() {
 		return 0
 	}
-	return 1 - spare.Seconds()/time.Since(since).Seconds()/float64(priority.Cores())
+	elapsed := g.at.Sub(before.at).Seconds()
+	if cores == 0 || cores > priority.Cores() { // a container's quota is the limit
+		return (g.used - before.used).Seconds() / elapsed
+	}
+	return 1 - (g.spare-before.spare).Seconds()/elapsed/float64(cores)
 }
 
 // periodFor returns the period for cores that are so full, from 0 to 1, given the round trips to the other nodes.
