@@ -40,7 +40,7 @@ type Member interface {
 	Rehearse()
 	// Stall says that the present run waits for a trip, as for a sequence's values, until it calls resume.
 	Stall() (resume func())
-	// Contended reports whether the transaction has met others, so that it did well to be shipped.
+	// Contended reports whether the transaction has met others, and could not have commuted with them at its gateway.
 	Contended() bool
 }
 

@@ -62,6 +62,8 @@ type Options struct {
 	Optimistic bool
 	// Speculation, if not nil, lets a one-shot transaction read from nearby replicas, and leave the checks to Commit.
 	Speculation *Speculation
+	// Exactness is for an optimistic run.
+	Exactness Exactness
 	// MaxStaleness, above zero, lets a transaction that only reads use a nearby replica.
 	MaxStaleness time.Duration
 	// At, if not zero, is the transaction's snapshot: one that another has had.
@@ -197,11 +199,19 @@ type Txn interface {
 	// HoldRows comes before Newest and a draw. The transaction's changes so far cease to commute, so that it takes turns
 	// with the others that draw under the same rows, and is not refused for them.
 	HoldRows(ctx context.Context) error
-	// Drew says that the transaction has taken a place in a sequence's order, behind all that have committed up to a past
-	// timestamp. It then commits only if no later one has written a row that it has been shown so far, even with the same
-	// contents, or has drawn from the sequence under a row that both had locked or changed by then. A group's earlier
-	// members count as behind it if it has seen their writes.
+	// Drew says that the transaction has taken a place in a sequence's order, behind all that have committed, or will, up to a
+	// timestamp. It commits above that, and only if no later one has written a row that it has been shown so far, even
+	// with the same contents, or has drawn from the sequence under a row that both had locked or changed by then. A
+	// group's earlier members count as behind it if it has seen their writes. Commit succeeds only once the timestamp is
+	// past, even if nothing is written.
 	Drew(sequence base.Key, behind base.Timestamp)
+	// ExactFrom takes the place of HoldRows and Newest, for a sequence whose values follow the cluster's time. If the
+	// transaction has only added to its rows, and can commit at a timestamp of the caller's choice, it returns the
+	// earliest. Those additions then go on commuting. Otherwise it returns zero.
+	ExactFrom(ctx context.Context) (base.Timestamp, error)
+	// DrewInTick is Drew for such a sequence. Once one tick is exact, all later ones must be the same, and HoldRows fails
+	// with ErrInexact. So may Commit, or with ErrMissed or ErrLongQueue.
+	DrewInTick(sequence base.Key, tick Tick)
 	// ReadClock comes just before the transaction reads a wall clock. It is HoldRows and Drew, for a sequence whose order
 	// is that in which clocks are read.
 	ReadClock(ctx context.Context) error

@@ -140,6 +140,7 @@ func (s *session) runUntilSettled(o *order) error {
 	}
 	var next kvrun.Decision
 	for {
+		s.exactness = policy.Exactness()
 		if ships && policy.ShouldShip(kvrun.Heat{Most: o.shipsFirst}) {
 			policy.Shipped = true
 			if done, err := s.ship(o); done {
@@ -212,6 +213,7 @@ type session struct {
 
 	ticket     kv.Ticket       // or nil
 	queueing   *kv.Queueing    // or nil
+	exactness  kv.Exactness    // for the next run
 	offer      *kv.Speculation // for the next run, or nil
 	speculated bool            // the present run has taken up the offer
 	txn        kv.Txn
@@ -246,6 +248,7 @@ func (s *session) run(o *order, guess bool) error {
 	c.excuse(t, gateway)
 	c.txns = append(c.txns, t)
 	options := kv.Options{Optimistic: guess, MaxStaleness: o.staleness, Retry: s.retry, Ticket: s.ticket}
+	options.Exactness = s.exactness
 	options.Speculation = s.offer
 	options.Queueing = s.queueing
 	s.speculated = false

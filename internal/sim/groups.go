@@ -39,6 +39,8 @@ type shipment struct {
 	written  bool  // a run of it may have committed
 	forsworn bool  // its gateway has been told that it has not committed
 	err      error // for the client
+
+	contended bool // see kv.Member
 }
 
 // ship reports whether an order has come to its end at the executor, and with what error.
@@ -69,6 +71,7 @@ func (c *cluster) serveShipments(n *node) {
 		sent.started = true
 		s := &session{c: c, ctx: ctx, process: process, db: db, cached: cached, views: views}
 		sent.err = s.runAsMember(sent, member)
+		sent.contended = member.Contended()
 		return nil
 	})
 }

@@ -185,7 +185,7 @@ func (x *Executor) waitBehind(m *Member, o obstacle) error {
 func (m *Member) noteObstacle(o obstacle) error {
 	m.awaited = o.ends
 	m.lockedOut = o.locksOut
-	m.contended = true
+	m.metOthers = true
 	m.x.lackRoom.Delete(m.firstID.Time)
 	if o.keptFor != m.returnsFrom {
 		m.stopReturning()

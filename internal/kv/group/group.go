@@ -26,6 +26,7 @@ type group struct {
 	spans map[rpc.SpanItem]bool
 
 	owner   base.TxnID     // zero until it commits, unless it has a locker
+	after   base.Timestamp // the latest that its members have drawn behind
 	before  base.Timestamp // the earliest end of its members' windows, or zero
 	catalog catalogAt
 
@@ -102,6 +103,7 @@ func (g *group) add(run *Run) {
 	if run.buf.Overwrites() && run.window.Traced != nil { // its trails have what it has overwritten
 		whole.Bytes += run.buf.Bytes
 	}
+	g.after = max(g.after, run.after)
 	if before := run.window.Before; before != 0 {
 		g.before = min(cmp.Or(g.before, before), before)
 	}
@@ -185,7 +187,8 @@ func (x *Executor) commit(g *group) error {
 		return g.runs[i].buf, g.runs[i].window.Traced
 	})
 	terms := commit.Terms{
-		Owner: &g.owner, Catalog: &g.catalog, Before: g.before, Extender: g, Bytes: g.buf.Bytes, HearsAll: true,
+		Owner: &g.owner, Catalog: &g.catalog, After: g.after, Before: g.before, Extender: g,
+		Bytes: g.buf.Bytes, HearsAll: true,
 	}
 	result, err := x.cfg.Committer.Commit(x.life, prepare, terms)
 	g.committedAt = result.Version.Time

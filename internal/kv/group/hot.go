@@ -28,15 +28,18 @@ func (x *Executor) heat(key base.Key, viewed bool) {
 	}
 }
 
-// noteUse notes that a member has read a key.
+// noteUse notes that a member has read a key. Mere additions meet here only because they have been shipped.
 func (x *Executor) noteUse(m *Member, e *buffer.Entry) {
+	row := cmp.Or(e.PlaceOf, e)
+	viewed := row.Viewed || e.Viewed
+	m.misguesses = m.misguesses || e.Inserting && e.Stored != nil
 	if x.isUncommitted(e.Key) {
-		contended := cmp.Or(e.PlaceOf, e)
-		x.heat(contended.Key, contended.Viewed || e.PlaceOf != nil)
-		m.contended = true
-	} else if x.hot.Has(heat.Shortened(e.Key)) {
-		m.contended = true
+		x.heat(row.Key, viewed)
+	} else if !x.hot.Has(heat.Shortened(e.Key)) {
+		return
 	}
+	m.metOthers = true
+	m.contended = m.contended || viewed
 }
 
 // isUncommitted reports whether a member has written a key, and its group has not committed yet.

@@ -63,7 +63,9 @@ type Member struct {
 	moves       int           // see hasQueuedTooLong
 
 	// Only the member's own task changes the next four, so it may read them without Executor.mu.
-	contended  bool   // see kv.Member
+	contended  bool   // it has met others on a row that it must see or lock
+	metOthers  bool   // on any row
+	misguesses bool   // it inserts a key that has a row, so its gateway would run it with locks
 	crowdedOut bool   // it is a newcomer, and one of its rows has too long a queue
 	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys
 	awaited    *event // what must happen before its next run, or nil
@@ -109,7 +111,7 @@ func (m *Member) End() {
 }
 
 // Contended is as in kv.Member.
-func (m *Member) Contended() bool { return m.contended }
+func (m *Member) Contended() bool { return m.contended || m.metOthers && m.misguesses }
 
 // Rehearse is as in kv.Member.
 func (m *Member) Rehearse() {

@@ -26,6 +26,7 @@ type Run struct {
 
 	cameToJoin  bool           // it has come to its end, and so has fetched all its rows
 	window      kv.Window      // that its guard has given it
+	after       base.Timestamp // see Join
 	joins       uint64         // how many members had joined groups once it had
 	committedAt base.Timestamp // of its group
 }
@@ -113,9 +114,11 @@ func (r *Run) MayJoin() bool {
 	return r.buf.Len() <= MaxMemberKeys && r.buf.Bytes <= min(maxMemberBytes, m.x.maxBatchBytes()/2)
 }
 
-// Join joins a group with what the run has read and written, and waits for that group's outcome.
-func (r *Run) Join(ctx context.Context) error {
+// Join joins a group with what the run has read and written, and waits for that group's outcome. The group commits
+// above a timestamp that is at most a little ahead.
+func (r *Run) Join(ctx context.Context, after base.Timestamp) error {
 	m := r.member
+	r.after = after
 	r.cameToJoin = true
 	if m.serial && !m.x.turns.isHeldBy(m) {
 		m.overruns++

@@ -515,6 +515,10 @@ func (t *txn) UseKey(_ context.Context, key base.Key, value []byte) error {
 // Drew does nothing: only tests of the real transactions put a row back as it was.
 func (t *txn) Drew(base.Key, base.Timestamp) {}
 
+func (t *txn) DrewInTick(base.Key, kv.Tick) {}
+
+func (t *txn) ExactFrom(context.Context) (base.Timestamp, error) { return 0, nil }
+
 func (t *txn) HoldRows(context.Context) error { return nil }
 
 func (t *txn) ReadClock(context.Context) error { return nil }

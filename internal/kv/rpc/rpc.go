@@ -42,7 +42,7 @@ const (
 	Recheck                     // that what was read still holds at Time, and that Items with no ReadAt meet their conditions then
 	Lock                        // each Item in its mode, for Owner; if that is Read, wait for a turn and then Get
 	Release                     // Owner's locks; has no reply
-	Prepare                     // attempt Txn, at a timestamp no lower than its id's
+	Prepare                     // attempt Txn, at a timestamp no lower than its id's; at exactly Time, if that is set
 	Resolve                     // attempt Txn committed at Time, or aborted if that is zero
 	QueryTxn                    // after attempt Txn
 	CollectOutcomes             // answer once no record at or below Time is left, or can come

@@ -73,5 +73,8 @@ func (f *Failure) lostSpeculation() *kv.LostSpeculation {
 }
 
 func (f *Failure) isMisguess() bool {
+	if errors.Is(f.Err, kv.ErrMissed) || errors.Is(f.Err, kv.ErrInexact) {
+		return false
+	}
 	return errors.Is(f.Err, kv.ErrWrongAssumption) && f.lostSpeculation() == nil || f.Cause == CannotGuess
 }

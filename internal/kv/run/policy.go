@@ -17,6 +17,8 @@ const (
 	LongestLostRun = kv.MaxQueueing / 2
 	// pausePerTry parts rivals that keep meeting. It is far below a trip, and MaxTries of it are 80 ms.
 	pausePerTry = 5 * time.Millisecond
+	// An exact commit that keeps missing has met a lock, which is held for a trip or more.
+	pausePerMiss, maxMissPauses = 50 * time.Millisecond, 4
 )
 
 // Policy chooses the runs of one transaction, from those that it has had. It starts with only its Mode set.
@@ -32,6 +34,8 @@ type Policy struct {
 	// Impatient says that its runs must no longer put off any results until the commit.
 	Impatient bool
 
+	inexact   bool
+	misses    int
 	lost      int // the runs that count towards MaxTries
 	lastErr   error
 	lastCause Cause
@@ -62,6 +66,11 @@ func (p *Policy) Next(f Failure) Decision {
 	// Neither a wait nor a failure of speculation's own counts as a try, so the next run assumes as a first would.
 	switch {
 	case !d.Again, f.Cause == Migration, f.Cause == Gates:
+	case errors.Is(f.Err, kv.ErrInexact):
+		p.inexact = true
+	case errors.Is(f.Err, kv.ErrMissed):
+		d.MaxPause = time.Duration(min(p.misses, maxMissPauses)) * pausePerMiss
+		p.misses++
 	case f.Cause == WritesAfterAll:
 		p.Mode = Speculative
 	case f.Cause == Overdue:
@@ -71,10 +80,14 @@ func (p *Policy) Next(f Failure) Decision {
 		d.Corrections = lost.Corrections
 		p.Mode = ModeOf(p.Mode.Assumes(), len(lost.Corrections) > 0)
 	default:
+		p.inexact = p.inexact || p.LeftQueue()
 		d.MaxPause = p.countTry(f.isConflict())
 	}
 	return d
 }
+
+// Exactness returns the next run's kv.Options.Exactness.
+func (p *Policy) Exactness() kv.Exactness { return kv.Exactness{Allowed: !p.inexact, Misses: p.misses} }
 
 func (p *Policy) runsAgain(f *Failure) bool {
 	switch {

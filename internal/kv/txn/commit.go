@@ -39,14 +39,21 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return err
 	} else if t.mode.isMember() {
 		return t.CommitInGroup(ctx)
+	} else if err := t.awaitDraws(ctx); err != nil {
+		return err
 	} else if t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
+		if err := t.outwaitDraws(ctx); err != nil {
+			return err
+		}
 		return t.Validate(ctx)
 	}
 	if err := t.markSharedPlaces(ctx); err != nil {
 		return err
 	}
-	if err := t.lookUpKeyIfRepeatsAreCommon(ctx); err != nil {
-		return err
+	if t.options.Exactness.Misses == 0 { // or that trip would make every run late
+		if err := t.lookUpKeyIfRepeatsAreCommon(ctx); err != nil {
+			return err
+		}
 	}
 	if err := t.divide(ctx); err != nil {
 		return err
@@ -58,6 +65,10 @@ func (t *Txn) Commit(ctx context.Context) error {
 		switch {
 		case err == nil:
 			t.c.commits.Add(1)
+			if t.claims.exact != 0 {
+				t.c.exactCommits.Add(1)
+				t.c.lead.noteHit(t.claims.lead)
+			}
 			if t.key != nil {
 				t.c.heat.Repeats.Note(false)
 			}
@@ -69,6 +80,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 			await := route.NewCall(rpc.Await)
 			await.Footprint = t.footprint(await).Outline()
 			err = t.call(ctx, await, func(rpc.Footprint, *rpc.Reply) error { return nil })
+		case t.claims.exact != 0 && (err == refusal.ErrLate || err == refusal.ErrBusy):
+			return t.loseExactly(ctx, err == refusal.ErrLate)
 		case showsRows && t.buf.Blocks() != nil:
 			return occupied(refused.Conflicts)
 		case t.mode.peeks():
@@ -156,7 +169,8 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	}
 	result, err := t.c.committer.Commit(ctx, call, commit.Terms{
 		Owner: &t.owner, Catalog: t.options.Catalog,
-		After: t.attempts.window.After, Before: t.attempts.window.Before, Extender: (*windowExtender)(t),
+		After: max(t.attempts.window.After, t.claims.behind), Exact: t.claims.exact,
+		Before: t.attempts.window.Before, Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
 	})
 	call.Free()

@@ -10,7 +10,7 @@
 //
 // Its mode (mode.go) says where its rows come from: a snapshot and locks (read.go, lock.go), assumptions and replicas
 // near by (speculate.go), or earlier members of a group (member.go). Package heat says when those bets would be lost,
-// and package waits finds the deadlocks. drew.go, places.go and share.go keep serial ids in PostgreSQL's order.
+// and package waits finds the deadlocks. drew.go, places.go, share.go and exact.go keep serial ids in order.
 package txn
 
 import (
@@ -60,12 +60,13 @@ type Coordinator struct {
 	executor  *group.Executor
 	waits     *waits.Graph
 	heat      heat.Table
+	lead      lead
 
 	memory atomic.Int64 // that transactions have reserved
 
 	commits, retries, wrongAssumptions, deadlocks, overloaded, keyLookUps atomic.Int64
 	speculations, lostSpeculations, contendedSpeculations                 atomic.Int64
-	clockRestarts                                                         atomic.Int64
+	clockRestarts, exactCommits, missedCommits                            atomic.Int64
 }
 
 // Stats are counts since the node started.
@@ -79,6 +80,8 @@ type Stats struct {
 	Overloaded       int64 `counter:"" help:"Transactions turned away with 53000 before they began."`
 	KeyLookUps       int64 `counter:"" help:"Idempotency keys that were read ahead of the commit, as repeats were common."`
 	ClockRestarts    int64 `counter:"" help:"Statements run again because this node's clock may have been behind."`
+	ExactCommits     int64 `counter:"" help:"Additions with serial ids that committed at the time of those ids, with no lock."`
+	MissedCommits    int64 `counter:"" help:"Runs that tried to, and were late or found a row in use."`
 
 	Speculations          int64 `counter:"" help:"Runs of one-shot transactions that read from replicas near by."`
 	LostSpeculations      int64 `counter:"" help:"Those of them that a leaseholder refused."`
@@ -118,6 +121,8 @@ func (c *Coordinator) Stats() Stats {
 		Overloaded:       c.overloaded.Load(),
 		KeyLookUps:       c.keyLookUps.Load(),
 		ClockRestarts:    c.clockRestarts.Load(),
+		ExactCommits:     c.exactCommits.Load(),
+		MissedCommits:    c.missedCommits.Load(),
 
 		Speculations:          c.speculations.Load(),
 		LostSpeculations:      c.lostSpeculations.Load(),

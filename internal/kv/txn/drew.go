@@ -19,6 +19,12 @@ import (
 
 // Drew is as in kv.Txn. A transaction that does not speculate relies on the versions of what it has seen anyway.
 func (t *Txn) Drew(sequence base.Key, behind base.Timestamp) {
+	t.claims.needLocks = true
+	t.drew(sequence, behind)
+}
+
+func (t *Txn) drew(sequence base.Key, behind base.Timestamp) {
+	t.claims.behind = max(t.claims.behind, behind)
 	t.claims.noteDraw(sequence, behind)
 	t.shares.noteDraw(sequence, behind)
 	t.relyOnVersions(behind)
@@ -47,6 +53,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	t.claims.needLocks = true
 	t.claims.noteDraw(wallClock, now.Earliest)
 	t.shares.noteDraw(wallClock, now.Latest) // a mark must be above the Earliest of every earlier reading, on any node
 	t.relyOnVersions(now.Earliest)

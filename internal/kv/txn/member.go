@@ -34,7 +34,7 @@ func (t *Txn) CommitInGroup(ctx context.Context) error {
 	if _, err := t.speculates(ctx); err != nil {
 		return err
 	} else if t.buf.Peeks.Rows == 0 && t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
-		return nil
+		return t.outwaitDraws(ctx)
 	}
 	if !t.member.Serial() {
 		// It waits here, alone, for a range that has no leaseholder or no room. Its group will wait for neither.
@@ -42,7 +42,7 @@ func (t *Txn) CommitInGroup(ctx context.Context) error {
 			return err
 		}
 	}
-	return t.member.Join(ctx)
+	return t.member.Join(ctx, t.claims.behind)
 }
 
 // peekAsMember finds the rows of some entries: among the writes of earlier members, or else as the replicas have them.

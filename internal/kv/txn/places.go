@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -43,6 +44,14 @@ type claims struct {
 	room  [4]*buffer.Entry // for rows, to spare allocations
 	held  int              // how many of them HoldRows has seen
 	above base.Timestamp   // the next value must be reserved after this
+
+	behind    base.Timestamp // the highest of its draws'; it commits above this
+	needLocks bool           // it has drawn a value that no exact commit could have
+
+	// See exact.go.
+	exact    base.Timestamp // at which it must commit, or zero
+	lead     time.Duration
+	sawLater bool // it was shown a row from after that, and then drew
 
 	// A statement that reads the clock for each row that it locks has as many draws as rows, so none is searched for.
 	draws  []draw           // in the order of their first values
@@ -125,7 +134,9 @@ func (t *Txn) noteClaims(ops []kv.Op) {
 
 // HoldRows is as in kv.Txn.
 func (t *Txn) HoldRows(ctx context.Context) error {
-	if err := t.holdShares(ctx); err != nil {
+	if t.claims.exact != 0 {
+		return kv.ErrInexact
+	} else if err := t.holdShares(ctx); err != nil {
 		return err
 	}
 	c := &t.claims
@@ -197,6 +208,7 @@ func (t *Txn) takePlaces() error {
 	if len(t.claims.draws) == 0 || !t.buf.HasWrites() {
 		return nil
 	}
+	t.claims.needLocks = t.claims.needLocks || t.mode.peeks() && !t.isLikeExact()
 	placed := map[base.Key]int{} // for each sequence, how many of the claims an earlier value was drawn under
 	for _, d := range t.claims.draws {
 		for ; placed[d.sequence] < d.claims; placed[d.sequence]++ {
@@ -222,6 +234,7 @@ func (t *Txn) takePlace(row *buffer.Entry, d draw) {
 	}
 	e := t.buf.Entry(placeKey(d.sequence, row.Key))
 	e.PlaceOf = row
+	e.Viewed = t.claims.needLocks
 	if !t.mode.peeks() {
 		e.LockedAt = d.behind // as if a lock had shown then that it has no row
 	} else {

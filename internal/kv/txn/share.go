@@ -203,10 +203,11 @@ func (t *Txn) markSharedPlaces(ctx context.Context) error {
 	return nil
 }
 
-// markPlaces returns once each of some place keys has been written after a timestamp that is no later than Latest.
+// markPlaces returns once each of some place keys has been written after a timestamp.
 func (c *Coordinator) markPlaces(ctx context.Context, keys []base.Key, after base.Timestamp) error {
 	for range maxMarkTries {
-		marker := c.Begin(kv.Options{Optimistic: true}) // so that it waits for no lock
+		marker := c.Begin(kv.Options{Optimistic: true}).(*Txn) // so that it waits for no lock
+		marker.claims.behind = after
 		for _, key := range keys {
 			marker.Put(key, nil)
 		}

@@ -128,7 +128,7 @@ func (p *Participant) prepare(q *Request) {
 		Txn: q.Txn, Owner: q.Owner, Urgent: q.Flags&rpc.Urgent != 0,
 		Footprint: q.Footprint, Anchor: q.Anchor, AllKeys: q.AllKeys,
 	}
-	record.Time = p.timestampFor(record)
+	record.Time = max(p.timestampFor(record), q.Time)
 	status := p.admit(q, record)
 	if status != rpc.Waiting {
 		defer p.table.EndPreload(q.Txn)
@@ -163,8 +163,10 @@ func (p *Participant) prepare(q *Request) {
 	assert.That(record.Time > p.leader.NextClosed(), "a record is prepared at or below the closed timestamp")
 	s.prepares.Add(1)
 	s.slices.busyUntil = s.node.Now() + busyFor
-	p.lease.ServeKeys(record.Time)
-	p.reportServed(record.Time)
+	if q.Time == 0 { // an exact record lies ahead, and would make the large ones after it wait for longer
+		p.lease.ServeKeys(record.Time)
+		p.reportServed(record.Time)
+	}
 	a.prepared = p.table.Add(record)
 	p.addAttempt(q.Txn, a).wait(q)
 	if timesReplication(q) {
@@ -202,6 +204,8 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 		return rpc.SchemaChanged
 	case q.Before != 0 && record.Time >= q.Before:
 		return rpc.Late
+	case q.Time != 0 && record.Time > q.Time: // see kv/txn/exact.go
+		return rpc.Late
 	case p.leader.DiskFull() && Fills(q.Footprint):
 		return rpc.DiskFull
 	case node.Unsynced() > maxUnsynced:
@@ -220,6 +224,8 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	status = p.table.CheckSize(record, node.Sizes())
 	if p.server.collected(record.Time, q.Footprint) {
 		status = rpc.TooOld
+	} else if q.Time != 0 && p.table.WritesShared(record.Items) {
+		status = rpc.Busy // as the lock that it stands for would be
 	}
 	if status == rpc.OK && !p.leader.MakeRoom(q.Txn, p.table.Weight(record)) {
 		status = rpc.OutOfMemory

@@ -28,7 +28,7 @@ type Entry struct {
 
 	Asked     bool // for a lock or a turn, which may have been granted
 	ReadBack  bool // the transaction has read the row after writing it
-	Viewed    bool // it has asked for the row, and not only for a change of it
+	Viewed    bool // it has asked for the row, and not only for a change of it; for a place key, it needs the lock
 	Inserting bool // it is expected to have no row
 	Selected  bool // a Lock has had a use for its row: see kv.Op.Selects
 	ForUpdate bool // it would have been locked, had the transaction not speculated

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
@@ -38,6 +39,8 @@ type Terms struct {
 	// end when the attempt is late.
 	After, Before base.Timestamp
 	Extender      kv.Extender
+	// Exact, if not zero, is the timestamp of every record. A range that needs a higher one refuses it as late.
+	Exact base.Timestamp
 
 	Bytes   int  // of the footprint's keys and rows
 	WasSlow bool // an earlier attempt of the transaction had Result.Slow
@@ -65,12 +68,18 @@ type answers struct {
 // may have been admitted. Any error but kv.ErrAmbiguous means that this attempt never will commit.
 func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (result Result, err error) {
 	now, err := c.Now(ctx)
+	if err == nil && terms.Exact != 0 && terms.Exact <= max(now.Latest, terms.After) {
+		err = refusal.ErrLate
+	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		call.ReturnCredits()
 		return result, err
 	}
 	if terms.Owner.Time == 0 {
 		*terms.Owner = c.NewID(now.Latest, 0)
+	}
+	if terms.Exact != 0 {
+		terms.After = 0 // the ids of this gateway's later attempts are not to lie ahead too
 	}
 	a := c.newAttempt(max(now.Latest, terms.After+1))
 	signal := call.Signal
@@ -82,6 +91,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	call.SetAllKeys(&outcome.Footprint)
 	call.Owner = *terms.Owner
 	call.Txn = a.id
+	call.Time = terms.Exact
 	call.Before = terms.Before
 	if terms.Catalog != nil {
 		call.Catalog = terms.Catalog.ReadAt()
@@ -122,6 +132,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		c.cfg.Host.Go(func() { c.finish(a, whole, nil) })
 		return result, fmt.Errorf("%w: %v", kv.ErrAmbiguous, err)
 	}
+	assert.That(terms.Exact == 0 || heard.at == terms.Exact, "an exact commit has another timestamp")
 	result.Version = base.Version{Time: heard.at, Txn: a.id}
 	c.announceCommit(a, heard.at, outcome, call, terms.Plain)
 	return result, nil

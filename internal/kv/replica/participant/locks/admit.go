@@ -70,6 +70,13 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 	return verdict // if OK, Add follows, and uses the rows that were loaded
 }
 
+// WritesShared reports whether one of some admitted items writes a row that is held FOR SHARE.
+func (t *Table) WritesShared(items []rpc.Item) bool {
+	return t.AnyHeld() && slices.ContainsFunc(items, func(it rpc.Item) bool {
+		return it.Writes() && slices.ContainsFunc(t.keyState(it.Key).held, func(c *claim) bool { return c.sharing })
+	})
+}
+
 // Abandon is for a record that was admitted, but will not be added after all.
 func (t *Table) Abandon(r *state.PreparedTxn) { t.tidyAll(r.Items) }
 
@@ -156,7 +163,8 @@ func (t *Table) meetRivals(s *keyState, it *rpc.Item, meet func(*Prepared)) (met
 			met = true
 		}
 	}
-	if (it.Mode == rpc.Delta || it.Mode == rpc.Exists) && s.prepared[rpc.Write]+s.prepared[rpc.Read] == 0 {
+	commutes := it.Mode == rpc.Delta && !isOrdered(it) || it.Mode == rpc.Exists
+	if commutes && s.prepared[rpc.Write]+s.prepared[rpc.Read]+s.ordered == 0 {
 		return met // the hot row's case, with no walk through its thousand claims
 	}
 	for _, c := range s.undecided {
@@ -176,9 +184,15 @@ func conflict(a, b *rpc.Item) bool {
 	case rpc.Exists:
 		return a.Mode == rpc.Write && a.Row == nil
 	default:
+		if isOrdered(b) && a.Writes() {
+			return true
+		}
 		return a.Mode == rpc.Write
 	}
 }
+
+// isOrdered reports whether an item is a change that relies on its row's version, as its transaction has drawn since.
+func isOrdered(it *rpc.Item) bool { return it.Mode == rpc.Delta && it.ReadAt != 0 }
 
 // scanned reports whether a key may be in one of the record's spans. It can be wrong only by saying yes, when the
 // record has scanned several members in different places.

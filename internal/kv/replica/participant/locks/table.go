@@ -114,6 +114,7 @@ type keyState struct {
 	decided   []*claim // writers, in order of version; the first `folded` of them are
 	folded    int
 	prepared  [4]int // undecided, by mode
+	ordered   int    // those of them that isOrdered
 	escrow    escrow
 	growth    growth
 	pins      int // preloads that keep it
@@ -236,6 +237,9 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 		*c = claim{Item: &r.Items[i], keyState: s, owner: r.Owner, prepared: p, preparedAt: r.Time}
 		s.undecided = slices.Insert(s.undecided, s.undecidedBelow(r.Time+1), c)
 		s.prepared[c.Mode]++
+		if isOrdered(c.Item) {
+			s.ordered++
+		}
 		if changesRow(c.Item) {
 			t.reserve(s, c.Delta)
 		}
@@ -290,6 +294,9 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 		first := s.undecidedBelow(p.Time)
 		s.undecided = withoutAt(s.undecided, first+slices.Index(s.undecided[first:], c))
 		s.prepared[c.Mode]--
+		if isOrdered(c.Item) {
+			s.ordered--
+		}
 		if c.Mode == rpc.Delta {
 			s.escrow.remove(c.Delta)
 		}

@@ -1,0 +1,30 @@
+package kv
+
+import (
+	"fmt"
+
+	"regionfast/internal/base"
+)
+
+// Exactness lets an optimistic run commit at a timestamp that it has chosen beforehand: see Txn.ExactFrom.
+type Exactness struct {
+	Allowed bool
+	Misses  int // earlier runs of the transaction that have failed with ErrMissed
+}
+
+// Tick says when a value that follows the cluster's time was drawn: see Txn.DrewInTick.
+type Tick struct {
+	// Behind is as in Txn.Drew.
+	Behind base.Timestamp
+	// Exact, if not zero, is above Behind, and is the only timestamp at which the transaction may commit. Of two values
+	// that have one, the higher has the higher. Any other value that is higher has a Behind at or above it.
+	Exact base.Timestamp
+}
+
+// These end a run that has chosen its timestamp, and never reach a client.
+var (
+	// ErrMissed says that another run may do better, with another timestamp.
+	ErrMissed = fmt.Errorf("%w: the transaction could not commit at the time of its ids", ErrWrongAssumption)
+	// ErrInexact says that the next run must not choose one.
+	ErrInexact = fmt.Errorf("%w: the transaction needs locks to keep its ids in order", ErrWrongAssumption)
+)

@@ -1,0 +1,164 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/txn/buffer"
+)
+
+// Ids that are drawn under one row must commit in order, so additions that draw would have to take turns (places.go).
+// But if the ids follow the cluster's time, a one-shot transaction can draw at a time that lies a little ahead, and
+// commit at exactly that timestamp. Its ids are then in the order of commits, in whatever order the prepares arrive:
+//
+//	T  draws 5, for time 50 ....................... prepare arrives, and is recorded at 50
+//	U     draws 6, for time 60 .. prepare arrives, and is recorded at 60
+//
+// Such an exact commit takes no lock and no place key, so it commutes with the others. It is never the one that commits
+// late with a low id. Whoever else would do so has relied on the row's version, and the exact commit has written one.
+// A range that has served a read above the timestamp refuses the prepare, and the transaction runs again with new ids.
+
+const (
+	// maxLead bounds how far ahead of Latest an exact commit lies. It is nearly three times our longest one-way trip.
+	maxLead = 200 * time.Millisecond
+	// The lead grows by leadStep at a miss, and shrinks by as much over hitsPerMiss commits. So misses stay out of p99.
+	leadStep, hitsPerMiss = 4 * time.Millisecond, 400
+	// The misses of one stall come together, and say no more than one does.
+	leadStepEvery = 40 * time.Millisecond
+
+	// After minMisses a transaction gives up, and queues for its rows. That refuses other exact commits, which would
+	// give up in their turn for ever after. So all nodes give up only during the first giveUpFor of each giveUpPeriod,
+	// which is longer than a run takes, and leaves the queues time to drain.
+	minMisses, maxMisses    = 3, 24
+	giveUpFor, giveUpPeriod = 400 * time.Millisecond, 2 * time.Second
+
+	// maxPrepareAhead is how far ahead of Latest any other attempt may lie. It takes later ones along with it.
+	maxPrepareAhead = 5 * time.Millisecond
+)
+
+// lead is how far ahead a gateway's exact commits must lie, to reach every leaseholder before a later read does.
+type lead struct {
+	beyond   atomic.Int64 // a duration, beyond half the clock's width; it may be negative
+	raisedAt atomic.Int64 // on the host's clock
+}
+
+func (l *lead) of(now base.Interval, misses int) time.Duration {
+	half := now.Latest.Sub(now.Earliest) / 2
+	usual := max(half+time.Duration(l.beyond.Load()), 0)
+	return min(usual+time.Duration(misses)*(half+leadStep), maxLead)
+}
+
+func (l *lead) noteHit(used time.Duration) {
+	if used > 0 {
+		l.beyond.Add(-int64(leadStep / hitsPerMiss))
+	}
+}
+
+func (l *lead) noteMiss(used, now time.Duration) {
+	last := l.raisedAt.Load()
+	if used < maxLead && now-time.Duration(last) >= leadStepEvery && l.raisedAt.CompareAndSwap(last, int64(now)) {
+		l.beyond.Add(int64(leadStep))
+	}
+}
+
+// ExactFrom is as in kv.Txn.
+func (t *Txn) ExactFrom(ctx context.Context) (base.Timestamp, error) {
+	if !t.options.Exactness.Allowed || len(t.claims.draws) > 0 || !t.mayBeExact() {
+		return 0, nil
+	}
+	moment := t.c.cfg.Host.Now()
+	needsLock := func(e *buffer.Entry) bool { return !e.OnlyAdded() || t.c.heat.Contention.Has(e.Key, moment) }
+	if slices.ContainsFunc(t.claims.rows, needsLock) {
+		return 0, nil
+	}
+	now, err := t.c.now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	t.claims.lead = t.c.lead.of(now, t.options.Exactness.Misses)
+	return max(now.Latest.Add(t.claims.lead), t.newestShown()), nil
+}
+
+// mayBeExact reports whether the transaction has claimed a few rows, and will leave a version of each.
+func (t *Txn) mayBeExact() bool {
+	rows := t.claims.rows
+	if !t.mode.assumes() || len(rows) == 0 || len(rows) > fewClaims || t.locks.vertex.Added() || !t.shares.isEmpty() {
+		return false
+	}
+	scanned := t.mode.peeks() && len(t.buf.Peeks.Spans) > 0
+	unwritten := func(e *buffer.Entry) bool { return e == nil || !e.Put && (e.Delta == nil || !e.Delta.Writes()) }
+	return !scanned && t.buf.Reads() == 0 && !slices.ContainsFunc(rows, unwritten)
+}
+
+// isLikeExact reports whether a member has done only what an exact commit could, had it not been shipped.
+func (t *Txn) isLikeExact() bool {
+	isViewed := func(e *buffer.Entry) bool { return e == nil || e.Viewed }
+	rows := t.claims.rows
+	return len(t.buf.Peeks.Spans) == 0 && len(rows) <= fewClaims && !slices.ContainsFunc(rows, isViewed)
+}
+
+// DrewInTick is as in kv.Txn.
+func (t *Txn) DrewInTick(sequence base.Key, tick kv.Tick) {
+	if tick.Exact == 0 {
+		t.drew(sequence, tick.Behind)
+		return
+	}
+	t.claims.exact = tick.Exact
+	t.claims.behind = max(t.claims.behind, tick.Behind)
+	t.claims.sawLater = t.claims.sawLater || t.newestShown() > tick.Behind
+}
+
+// awaitDraws comes before a commit. It waits until the transaction's values no longer lie ahead.
+func (t *Txn) awaitDraws(ctx context.Context) error {
+	switch c := &t.claims; {
+	case c.behind == 0:
+		return nil
+	case c.exact == 0:
+		return t.c.awaitLatest(ctx, c.behind.Add(-maxPrepareAhead))
+	case c.sawLater || !t.mayBeExact():
+		return kv.ErrInexact
+	}
+	return nil
+}
+
+func (c *Coordinator) awaitLatest(ctx context.Context, at base.Timestamp) error {
+	for {
+		now, err := c.now(ctx)
+		if err != nil || now.Latest >= at {
+			return err
+		} else if err := host.Sleep(ctx, c.cfg.Host, at.Sub(now.Latest)); err != nil {
+			return err
+		}
+	}
+}
+
+// outwaitDraws stands in for commit wait in a transaction that writes nothing.
+func (t *Txn) outwaitDraws(ctx context.Context) error {
+	if t.claims.behind == 0 {
+		return nil
+	}
+	return t.c.committer.WaitPast(ctx, t.taskSignal(), t.claims.behind)
+}
+
+// loseExactly returns the error for an exact commit that was late, or that found a row in use.
+func (t *Txn) loseExactly(ctx context.Context, late bool) error {
+	t.c.missedCommits.Add(1)
+	misses := t.options.Exactness.Misses
+	if late && misses == 0 {
+		t.c.lead.noteMiss(t.claims.lead, t.c.cfg.Host.Now())
+	}
+	now, err := t.c.now(ctx)
+	if err != nil {
+		return err
+	}
+	mayGiveUp := time.Duration(now.Latest)%giveUpPeriod < giveUpFor
+	if misses+1 >= minMisses && mayGiveUp || misses+1 >= maxMisses {
+		return kv.ErrLongQueue
+	}
+	return kv.ErrMissed
+}
