@@ -73,18 +73,61 @@ func (c *checker) checkHolds() {
 	}
 }
 
-// checkDraws demands that no sequence gave a value twice.
+// checkDraws demands that no sequence gave a value twice, or out of order.
 func (c *checker) checkDraws() {
 	drawn := map[record.Draw]record.Draw{}
 	for _, draw := range c.Draws {
+		if draw.Read {
+			continue
+		}
 		value := record.Draw{Sequence: draw.Sequence, Value: draw.Value}
 		if first, given := drawn[value]; given {
 			c.violateWith(Serializable, "a sequence gave a value twice", draw.At, first, draw)
 		}
 		drawn[value] = draw
 	}
+	c.checkRisingDraws()
+	c.checkRanks()
 	if len(c.Draws) > 0 {
 		c.report.tested(Serializable, len(c.Draws), "sequences gave %d values", len(c.Draws))
+	}
+}
+
+// checkRisingDraws demands that a value is above all that were acknowledged before its transaction began.
+func (c *checker) checkRisingDraws() {
+	ends := slices.DeleteFunc(slices.Clone(c.Draws), func(d record.Draw) bool { return d.Start == 0 })
+	starts := slices.Clone(ends)
+	slices.SortFunc(ends, func(a, b record.Draw) int { return cmp.Compare(a.At, b.At) })
+	slices.SortFunc(starts, func(a, b record.Draw) int { return cmp.Compare(a.Start, b.Start) })
+	highest := map[string]record.Draw{}
+	for _, draw := range starts {
+		for ; len(ends) > 0 && ends[0].At < draw.Start; ends = ends[1:] {
+			if ended := ends[0]; ended.Value > highest[ended.Sequence].Value {
+				highest[ended.Sequence] = ended
+			}
+		}
+		before := highest[draw.Sequence]
+		if !draw.Read && draw.Value <= before.Value || draw.Lock == 0 && draw.Value < before.Value {
+			c.violateWith(Serializable, "a sequence went back", draw.At, before, draw)
+		}
+	}
+}
+
+// checkRanks demands that no id commits under a lock after a higher one, which a poller would miss.
+func (c *checker) checkRanks() {
+	committed := map[int64][]int64{}
+	for _, draw := range c.Draws {
+		if draw.Lock != 0 && !draw.Read {
+			committed[draw.Lock] = append(committed[draw.Lock], draw.Value)
+		}
+	}
+	for _, ids := range committed {
+		slices.Sort(ids)
+	}
+	for _, draw := range c.Draws {
+		if upTo, _ := slices.BinarySearch(committed[draw.Lock], draw.Value+1); draw.Rank != 0 && int64(upTo) > draw.Rank {
+			c.violateWith(Serializable, "an id committed after a higher one", draw.At, draw)
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ func TestEachFaultOfCountersLocksAndSequencesIsFound(t *testing.T) {
 		"above its additions":          func(h *record.History) { h.Counts[1].Outcome = record.Failed },
 		"two holders":                  func(h *record.History) { h.Holds[1].Lock = 1 },
 		"a value twice":                func(h *record.History) { h.Draws[1].Sequence = "a" },
+		"a sequence went back":         func(h *record.History) { h.Draws[3].Start = 4 },
+		"after a higher one":           func(h *record.History) { h.Draws[3].Lock = 1 },
 	} {
 		h := &record.History{
 			Counts: []record.Count{
@@ -31,7 +33,11 @@ func TestEachFaultOfCountersLocksAndSequencesIsFound(t *testing.T) {
 				{Counter: "other", Start: 9, End: 10, Outcome: record.Committed},
 			},
 			Holds: []record.Hold{{Lock: 1, From: 1, To: 4}, {Lock: 2, From: 2, To: 3}, {Lock: 1, From: 5, To: 6}},
-			Draws: []record.Draw{{Sequence: "a", At: 1, Value: 7}, {Sequence: "b", At: 2, Value: 7}},
+			Draws: []record.Draw{
+				{Sequence: "a", At: 1, Value: 7}, {Sequence: "b", At: 2, Value: 7},
+				{Sequence: "c", Start: 1, At: 3, Value: 9, Lock: 1, Rank: 1},
+				{Sequence: "c", Start: 2, At: 5, Value: 8, Lock: 2},
+			},
 		}
 		spoil(h)
 		c := &checker{History: h, report: newReport(h)}

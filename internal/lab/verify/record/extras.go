@@ -42,8 +42,26 @@ type Draw struct {
 	Node     string
 	At       Time
 	Value    int64
+
+	// The rest is for a rising sequence whose order is checked. At is then when its transaction was acknowledged.
+	Start Time `json:",omitempty"` // of that transaction
+	// Read says that the value was only read: as the sequence's last_value, or as the highest id under Lock.
+	Read bool  `json:",omitempty"`
+	Lock int64 `json:",omitempty"` // the row under whose lock it was drawn
+	Rank int64 `json:",omitempty"` // if not zero, how many ids had committed under that lock, this one included
 }
 
 func (d Draw) String() string {
-	return fmt.Sprintf("%.3f s  %s  draws %d from %s", d.At.Seconds(), d.Node, d.Value, d.Sequence)
+	verb := "draws"
+	if d.Read {
+		verb = "reads"
+	}
+	text := fmt.Sprintf("%.3f s  %s  %s %d from %s", d.At.Seconds(), d.Node, verb, d.Value, d.Sequence)
+	if d.Start != 0 {
+		text = fmt.Sprintf("%.3f-%s", d.Start.Seconds(), text)
+	}
+	if d.Rank != 0 {
+		text += fmt.Sprintf(", as the latest of %d under the lock of row %d", d.Rank, d.Lock)
+	}
+	return text
 }
