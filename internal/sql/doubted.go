@@ -136,7 +136,7 @@ func (s *Session) positionPastRows(seq *catalog.Table) (sequence.Position, error
 		} else if !c.Type.Is(types.Numeric) {
 			continue
 		}
-		furthest, found, err := ddl.Furthest(changer{s}, t, c, from.Last, from.Reach(def), def.Increment > 0)
+		furthest, found, err := ddl.Furthest(changer{s}, t, c, from.Last, from.Reach(def, c.Type), def.Increment > 0)
 		if err != nil {
 			return to, err
 		} else if found {

@@ -52,6 +52,8 @@ type Config struct {
 	Node      base.NodeID
 	ClusterID string
 	Memory    int64 // the node's budget in bytes, of which statements may hold half
+	// Processes returns those that are running, this one included. If it is nil, every nextval makes its trips.
+	Processes func() []base.Process
 	// StatementMemory, unless it is zero, replaces that half.
 	StatementMemory int64
 	// TransactionMemory is what DB has for the writes of all transactions, or zero for the usual gigabyte.
@@ -121,7 +123,10 @@ func NewEngine(config Config) *Engine {
 	life := func() context.Context { return e.background }
 	e.ordering = ordering.NewNode(life, config.DB, config.Cluster, e.lease, e.catalog)
 	e.lease.Attach(catalogCache{e})
-	e.sequences = sequence.NewAllocators(life, config.DB, e.lease)
+	e.sequences = sequence.NewAllocators(life, sequence.Config{
+		DB: config.DB, Lease: e.lease, AwaitPast: config.Cluster.AwaitPast,
+		Cluster: config.ClusterID, Node: config.Node, Processes: config.Processes,
+	})
 	e.notifications = notify.NewHub(life, config.DB, config.Cluster, config.Node)
 	e.auditQueue = audit.NewQueue(config.DB, config.Log)
 	e.usage.Limit = maxTracked

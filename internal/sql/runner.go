@@ -103,6 +103,7 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.Txn {
 	a := &r.attempt
 	options.Optimistic = a.policy.Mode.Assumes()
 	options.Speculation = r.speculationOffer()
+	options.Exactness = a.policy.Exactness()
 	options.MayWrite = writable && (!a.oneShot || a.mayAssume)
 	options.Ticket = r.ticket
 	options.Queueing = &r.queueing

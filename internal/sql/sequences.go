@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sequence"
@@ -122,23 +123,37 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 	if err := s.locks.PassGatesOfPartitions(); err != nil {
 		return 0, err
 	}
-	var seen base.Timestamp
-	if s.txn.kv != nil {
-		if err := s.txn.kv.HoldRows(s.env.Context); err != nil {
-			return 0, err
-		} else if seen, err = s.txn.kv.Newest(s.env.Context); err != nil {
-			return 0, err
-		}
+	txn := s.Txn() // whose commit waits for the value's time
+	call := sequence.Call{Pin: &s.pin, Table: table, Drawing: &s.drawing, Seen: s.locks.DrawAbove()}
+	value, exact, err := s.engine.sequences.NextExactly(s.env.Context, call, txn, &s.txn.stamp)
+	if err == nil && !exact {
+		value, err = s.drawUnderLocks(txn, call)
 	}
+	switch {
+	case err != nil:
+		return 0, err
+	case value.Scheduled:
+		txn.DrewInTick(table.SequenceKey(), value.Tick)
+	default:
+		txn.Drew(table.SequenceKey(), value.Behind)
+	}
+	return value.Number, nil
+}
+
+func (s *Session) drawUnderLocks(txn kv.Txn, call sequence.Call) (sequence.Value, error) {
+	if err := txn.HoldRows(s.env.Context); err != nil {
+		return sequence.Value{}, err
+	}
+	seen, err := txn.Newest(s.env.Context)
+	if err != nil {
+		return sequence.Value{}, err
+	}
+	call.Seen = max(call.Seen, seen)
 	if s.member != nil {
 		s.drawing.Repeats = true
 		s.drawing.Stall = s.member.Stall
 	}
-	n, err := s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, max(seen, s.locks.DrawAbove()))
-	if err == nil && s.txn.kv != nil {
-		s.txn.kv.Drew(table.SequenceKey(), s.drawing.Reserved)
-	}
-	return n, err
+	return s.engine.sequences.NextInOrder(s.env.Context, call)
 }
 
 // endDrawing comes before anything that may wait for another transaction, or that the client can tell the time of. So
@@ -258,7 +273,10 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 	if table.Sequence.Doubted {
 		return 0, false, catalog.ErrClosed
 	}
-	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table)
+	if s.txn.stamp.IsSet() { // its later values might lie behind what it is shown
+		return 0, false, kv.ErrInexact
+	}
+	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table, &s.drawing)
 	s.drawing.End() // the rest of its block may lie behind that
 	return at.Last, at.Called, err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
@@ -41,6 +42,7 @@ type sessionState struct {
 	settings, initial map[string]string // see settings.Values.Changes
 	currvals          map[catalog.ID]int64
 	lastSequence      catalog.ID
+	drawnUntil        base.Timestamp // see sequence.Drawing.Until
 }
 
 // receipt is the executor's reply.
@@ -75,7 +77,9 @@ func (p *prepared) signature() string {
 }
 
 func (s *Session) exportState() sessionState {
-	return sessionState{s.settings.session.Changes(), s.initial.Changes(), s.drawn.Current, s.drawn.Latest}
+	return sessionState{
+		s.settings.session.Changes(), s.initial.Changes(), s.drawn.Current, s.drawn.Latest, s.drawing.Until(),
+	}
 }
 
 // importState is for a session with no open transaction.
@@ -85,6 +89,7 @@ func (s *Session) importState(state sessionState) {
 	s.settings.current = s.settings.session
 	s.drawn.Current = state.currvals
 	s.drawn.Latest = state.lastSequence
+	s.drawing.ContinueFrom(state.drawnUntil)
 }
 
 // Code implements codec.Message.
@@ -142,6 +147,7 @@ func (state *sessionState) code(c *codec.Coder) {
 	codeMap(c, &state.currvals,
 		func(id *catalog.ID, c *codec.Coder) { codec.Uint(c, id) }, func(n *int64, c *codec.Coder) { codec.Uint(c, n) })
 	codec.Uint(c, &state.lastSequence)
+	codec.Uint(c, &state.drawnUntil)
 }
 
 func codeMap[K comparable, V any](

@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/sequence"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -35,8 +36,9 @@ type transaction struct {
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
 	loads      []ownLoad
-	exported   bool // others may read at its snapshot, which therefore stays
-	stale      bool // it reads with bounded staleness, or will if it starts now
+	stamp      sequence.Stamp // if it is to be an exact commit
+	exported   bool           // others may read at its snapshot, which therefore stays
+	stale      bool           // it reads with bounded staleness, or will if it starts now
 
 	staleness time.Duration  // the bound under which it has begun to read
 	imported  base.Timestamp // the snapshot that SET TRANSACTION SNAPSHOT has named, or zero
@@ -401,6 +403,7 @@ func (s *Session) commit() error {
 		s.committing.Store(true)
 		err = t.kv.Commit(s.env.Context)
 		s.committing.Store(false)
+		s.endDrawing() // or a procedure that commits row by row would count as one bulk statement
 	}
 	if occupied, ok := errors.AsType[*kv.OccupiedError](err); ok && t.explainOccupied != nil {
 		err = t.explainOccupied(occupied)

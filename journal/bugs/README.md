@@ -18,7 +18,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
-- [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
+- [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (partly fixed)
 - [Transfers that took their rows in one order deadlocked, if they then drew an id](new-additions-that-draw-deadlock.md) (partly fixed)
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (open)
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
@@ -83,6 +83,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An UPDATE by key skipped a CHECK that the catalog had changed, and a CASE's errors](new-update-by-key-skipped-a-redefined-check.md)
 - [V3. A sequence's `last_value` was ahead of `nextval`, and then fell](v3-last-value-was-ahead.md)
 - [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
+- [U4. After one long lock, payments stayed shipped](u4-payments-stay-shipped.md)
 
 ### Stored expressions and dumps
 

@@ -1,6 +1,6 @@
 # A transfer that draws a serial does not commit in one round
 
-Status: open.
+Status: partly fixed.
 
 **How it showed.** A transfer whose entry has a `bigserial` took 137 to 285 ms over five regions. Every other form of it
 took 70 to 135 ms.
@@ -10,16 +10,13 @@ any node has drawn before, and only the sequence's leaseholder knows those. The 
 make the rows that it commits. The turns are the cost of committing ids in order [under a lock](new-ids-under-a-lock-without-a-write.md)
 and [under a shared one](new-for-share-took-no-lock.md).
 
-**Fix.** None. To hand out a node's own block without asking is the wrong answer that K6 was. Left to try: use such a
-value speculatively, and have the commit check that the position has not moved. That would help only while a single node
-draws.
+**Fix.** A busy sequence takes no trip, and additions that draw from it commute: see [serial ids](../serial-ids.md). A quiet one
+still makes its trips, so as to leave no gaps. So does one whose columns are too narrow for the gaps, or are unknown.
 
-**Test.** `TestATransferWithASerialTakesOneRound` in `sql`, and the case "a serial" of the slow check that a transfer takes
-one round (D19). Both are expected to fail.
+**Test.** The case "a serial" of the slow check that a transfer takes one round (D19) now passes, once its sequence is busy.
+`TestATransferWithASerialTakesOneRound` in `sql` has a quiet sequence, and is expected to fail.
 
-**Cost.** None.
+**Cost.** See that entry.
 
-**Known issue.** A transaction that draws from a sequence with `CACHE 1`, as a `serial` column does, makes two trips
-before its commit. If it has first added to a row, and is sent one statement at a time, or has first taken a row `FOR SHARE`, such
-transactions take turns on a hot row: three or four a second, and a crowd gets `53000`. `ALTER SEQUENCE ... CACHE 100` or a
-`uuid` avoids all that.
+**Known issue.** `nextval` makes two trips if its sequence is quiet, or is busy on several nodes and fills no column or one that is not `bigint`,
+as a plain `serial` does. Use `bigserial`.

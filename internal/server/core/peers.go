@@ -134,6 +134,17 @@ func (c *Core) running(p base.Process) bool {
 	return peer.Live && peer.Incarnation == p.Incarnation || c.detours.Reaches(p)
 }
 
+// Processes returns this process, and the others that answer.
+func (c *Core) Processes() []base.Process {
+	all := []base.Process{c.cfg.Self}
+	for _, node := range c.members() {
+		if peer := c.liveness.View().Peers[node]; peer.Live && node != c.cfg.Self.Node {
+			all = append(all, base.Process{Node: node, Incarnation: peer.Incarnation})
+		}
+	}
+	return all
+}
+
 // answering is running, but false from the moment that a ping's answer is overdue, which is most of a second sooner.
 func (c *Core) answering(p base.Process) bool {
 	if peer := c.liveness.View().Peers[p.Node]; peer.Live && peer.Incarnation == p.Incarnation && !peer.Overdue {

@@ -234,7 +234,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
-		Scheduler: m.background.scheduler, TransactionMemory: room.transactions})
+		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes})
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{
 		TLS: n.security(false), Log: m.log, MaxSessions: maxSessions, Scheduler: m.background.scheduler,

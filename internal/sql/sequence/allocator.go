@@ -1,9 +1,20 @@
 // Package sequence hands out the values of SQL sequences.
 //
 // A sequence's position is a row, which moves outside any user's transaction. Moving it takes two trips. Under CACHE 1
-// every statement waits for those, so that values rise across the cluster: see ordered.go. With a larger CACHE, a node
-// reserves a block of values at a time, and larger ones the faster they go. A busy sequence's next block is reserved
-// in the background. Those values are unique, but rise only on one node and in one session.
+// values rise across the cluster, in one of three ways, which each node chooses by how the sequence is used:
+//
+//	now and then            every statement waits for a reservation of its own     ordered.go, shared.go
+//	busily, on one node     that node holds the right to count on, with no trip    right.go
+//	busily, on several      values follow the cluster's time, with no trip         schedule.go, scheduled.go
+//
+// One rule joins them. Each value comes with a timestamp, Behind. Its transaction commits above that, and all that
+// commit up to it have lower values. A right or a schedule is stored in the row with the time at which it ends, and
+// the position is then beyond all that it can yield. So any other reservation is in order too, if it commits after that
+// time. A backup needs only the position.
+//
+// With a larger CACHE, a node reserves a block of values at a time, and larger ones the faster they go. A busy
+// sequence's next block is reserved in the background. Those values are unique, but rise only on one node and in one
+// session.
 //
 // A block is cached state, like the catalog. So the catalog's lease covers it: setval and RESTART commit as schema
 // changes do, and every use of a block first confirms that lease.
@@ -12,10 +23,12 @@ package sequence
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retry"
 	"regionfast/internal/sql/catalog"
@@ -30,19 +43,40 @@ const (
 	blockLife = 10 * time.Second
 )
 
+// Config is what Allocators stand on.
+type Config struct {
+	DB        kv.DB
+	Lease     kv.CatalogLease
+	AwaitPast func(context.Context, base.Timestamp) error
+
+	Cluster string // its id
+	Node    base.NodeID
+	// Processes returns those that are running, this one included. If it is nil, the node takes no right or schedule.
+	Processes func() []base.Process
+}
+
 // Allocators is a node's blocks of all sequences. It is safe for concurrent use.
 type Allocators struct {
 	db    kv.DB
 	lease kv.CatalogLease
 	life  func() context.Context // ends when the node stops
+	cfg   Config
+	self  base.Process
+
+	stamps stamps
 
 	mu     sync.Mutex
 	blocks map[catalog.ID]*allocator
 }
 
 // NewAllocators returns a node's allocators, with no block reserved yet.
-func NewAllocators(life func() context.Context, db kv.DB, lease kv.CatalogLease) *Allocators {
-	return &Allocators{db: db, lease: lease, life: life, blocks: map[catalog.ID]*allocator{}}
+func NewAllocators(life func() context.Context, cfg Config) *Allocators {
+	q := &Allocators{db: cfg.DB, lease: cfg.Lease, life: life, cfg: cfg, blocks: map[catalog.ID]*allocator{}}
+	if cfg.Processes != nil {
+		all := cfg.Processes()
+		q.self = all[slices.IndexFunc(all, func(p base.Process) bool { return p.Node == cfg.Node })]
+	}
+	return q
 }
 
 // allocator hands out one sequence's values on one node.

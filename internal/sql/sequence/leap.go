@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
 )
 
 // An unsafe recovery may take a position back, while rows and the world outside keep the values that followed it. So
@@ -14,6 +15,8 @@ const (
 	// reach is how many values a sequence may have lost: six hours' worth, at 50,000 a second. A row that is further
 	// ahead has been given its value by hand, such as the highest integer, and must not use the sequence up.
 	reach = 1 << 30
+	// wideReach is that for a bigint column, whose values may have followed a schedule at its steepest.
+	wideReach = 1 << 36
 	// leap is five minutes' worth at that rate. No sequence gives up more than 1/leapShare of what it has left.
 	leap, leapShare = 1 << 24, 1024
 )
@@ -26,8 +29,12 @@ func Stored(ctx context.Context, txn kv.Txn, table *catalog.Table, how kv.OpKind
 }
 
 // Reach returns the furthest value that a sequence may have handed out, before it went back to this position.
-func (p Position) Reach(def *catalog.SequenceDef) int64 {
-	return p.Last + int64(min(p.room(def, def.Min, def.Max), reach))*def.Increment
+func (p Position) Reach(def *catalog.SequenceDef, column *types.Type) int64 {
+	steps := uint64(reach)
+	if column.Is(types.Int8) {
+		steps = wideReach
+	}
+	return p.Last + int64(min(p.room(def, def.Min, def.Max), steps))*def.Increment
 }
 
 // Past returns the first position at which a value has been handed out, or skipped.

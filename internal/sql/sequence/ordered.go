@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
 
-// This file is CACHE 1, under which a value is above all that were drawn before its statement began, through any node.
+// This file is CACHE 1, under which a value is above those of all that committed before its statement began.
 //
 // A block is above every value that was drawn before its reservation began to commit, and above those of every
 // transaction that committed before it did. A call may use the node's latest block if both were late enough for it, and
@@ -33,15 +34,58 @@ type Drawing struct {
 	// Stall, if not nil, is called before each wait for a reservation, and its result afterwards.
 	Stall func() (resume func())
 
-	// Reserved is when the latest value's block was. All that have committed up to then have drawn lower values.
-	Reserved base.Timestamp
+	behind base.Timestamp // the highest of the session's values'
+	// floor is the earliest time at which the session may draw, since it has values that the node's own order of
+	// drawing does not cover: from another node, from a block, or for an exact commit.
+	floor base.Timestamp
 
 	since time.Time // its first call
 	drawn map[*ordered]tally
 }
 
 // tally counts the values that a Drawing has had from one sequence.
-type tally struct{ all, sinceTrip int64 }
+type tally struct {
+	all, sinceTrip int64
+	inBlocks       bool           // some were of a block, and a schedule's may be lower
+	scheduled      base.Timestamp // the end of the tick of the latest that was of a schedule
+}
+
+// Until returns a time from which any node's values are above the session's, or zero if it has drawn none.
+func (d *Drawing) Until() base.Timestamp {
+	if d.behind == 0 {
+		return d.floor
+	}
+	return max(d.floor, d.behind+1)
+}
+
+// ContinueFrom takes the Until of the same session on another node.
+func (d *Drawing) ContinueFrom(until base.Timestamp) { d.floor = max(d.floor, until) }
+
+// note counts a value that the session gets.
+func (d *Drawing) note(o *ordered, v Value, afterTrip bool) {
+	drawn := d.drawn[o]
+	drawn.all++
+	drawn.sinceTrip++
+	if afterTrip {
+		drawn.sinceTrip = 1
+	}
+	if v.Scheduled {
+		drawn.scheduled = v.Behind + 1
+	} else {
+		drawn.inBlocks = true
+		d.ContinueFrom(v.Behind + 1)
+	}
+	d.drawn[o] = drawn
+	d.behind = max(d.behind, v.Behind)
+}
+
+// stall comes before a wait, and its result afterwards.
+func (d *Drawing) stall() (resume func()) {
+	if d.Stall == nil {
+		return func() {}
+	}
+	return d.Stall()
+}
 
 // End makes the next call's value higher than all that were drawn before that call.
 func (d *Drawing) End() {
@@ -65,15 +109,35 @@ type ordered struct {
 	epoch     int       // rises whenever a setval may have moved the position
 	repeaters int64     // values drawn for work that Repeats, since the last reservation
 
-	def         catalog.SequenceDef
-	rest        block     // of the latest block
-	beganAt     time.Time // before that block's reservation began to commit
-	committedAt base.Timestamp
+	def     catalog.SequenceDef
+	rest    block          // of the latest block
+	beganAt time.Time      // before that block's reservation began to commit
+	behind  base.Timestamp // of its values
 	leftover
 	floor Position // the latest that Read may have shown, on any node; GiveBack stops there
 
 	end    Position // of the latest block; zero if a setval may have come since
 	shared bool     // another node had reserved between that block and the one before
+
+	waits    waits
+	right    right
+	schedule schedule
+}
+
+// Call is one nextval.
+type Call struct {
+	Pin     *catalog.Pin // the catalog of the transaction that asks
+	Table   *catalog.Table
+	Drawing *Drawing
+	// The value is above those of all transactions that have committed up to Seen.
+	Seen base.Timestamp
+}
+
+// Value is what a Call gets. Its transaction must be told, by kv.Txn.DrewInTick if it is Scheduled, or else by Drew.
+type Value struct {
+	Number    int64
+	Scheduled bool
+	kv.Tick
 }
 
 // waiter is a call that waits for a reservation.
@@ -82,10 +146,8 @@ type waiter struct {
 	want  int64 // values, of which the first is for this call
 
 	done  chan struct{}
-	value int64
+	value Value
 	err   error
-
-	reserved base.Timestamp // see Drawing.Reserved
 }
 
 // invalidate forgets the latest block, and the one that is being reserved.
@@ -97,66 +159,114 @@ func (o *ordered) invalidate() {
 	o.shared = false
 	o.rest = block{}
 	o.leftover = leftover{}
+	o.right.until = 0
+	o.schedule.known = grants{}
 }
 
-// NextInOrder is Next for CACHE 1. The value is above those of all transactions that have committed up to seen, too.
-func (q *Allocators) NextInOrder(
-	ctx context.Context, pin *catalog.Pin, table *catalog.Table, d *Drawing, seen base.Timestamp,
-) (int64, error) {
-	if err := confirmPosition(ctx, pin, table); err != nil {
-		return 0, err
-	}
+// NextInOrder is Next for CACHE 1.
+func (q *Allocators) NextInOrder(ctx context.Context, c Call) (Value, error) {
+	d := c.Drawing
 	if d.since.IsZero() {
 		d.since = time.Now()
 	}
 	if d.drawn == nil {
 		d.drawn = map[*ordered]tally{}
 	}
-	o := &q.allocatorOf(table).ordered
-	value, w := q.takeOrWait(o, table, d, seen)
-	if w == nil {
-		d.drawn[o] = tally{d.drawn[o].all + 1, d.drawn[o].sinceTrip + 1}
-		return value, nil
+	o := &q.allocatorOf(c.Table).ordered
+	if v, err := q.nextOnSchedule(ctx, o, c); err != nil || v.Scheduled {
+		return v, err
 	}
-	d.drawn[o] = tally{d.drawn[o].all + 1, 1}
-	if d.Stall != nil {
-		defer d.Stall()()
+	v, w, err := q.takeOrWait(ctx, o, c)
+	if err != nil {
+		return v, err
 	}
-	select {
-	case <-w.done:
-	case <-ctx.Done():
+	if w != nil {
+		if v, err = o.await(ctx, w, d); err != nil {
+			return v, err
+		}
+		// The reservation may have found a schedule, whose values need not wait until it ends. This also confirms the
+		// catalog: a RESTART deletes the old position, so a block that was reserved after one repeats the first values.
+		if sooner, err := q.nextOnSchedule(ctx, o, c); err != nil || sooner.Scheduled {
+			return sooner, err
+		}
+	}
+	d.note(o, v, w != nil)
+	if d.Repeats {
+		return v, q.catchUpWith(ctx, o, d, v)
+	}
+	return v, nil
+}
+
+// catchUpWith has a member wait for a block's time by itself, so that its group need not. Later members draw above it.
+func (q *Allocators) catchUpWith(ctx context.Context, o *ordered, d *Drawing, v Value) error {
+	if q.cfg.Processes == nil {
+		return nil
+	}
+	now, err := q.lease.Now(ctx)
+	if err == nil && v.Behind.Sub(now) > tickLength {
+		err = d.pause(ctx, v.Behind.Sub(now), nil)
+	}
+	if err == nil {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.waiters = slices.DeleteFunc(o.waiters, func(other *waiter) bool { return other == w })
-		return 0, ctx.Err()
+		o.schedule.moveTo(tickOf(v.Behind + 1))
 	}
-	if w.err != nil {
-		return 0, w.err
-	}
-	d.Reserved = w.reserved
-	// A RESTART deletes the old position, so a block that was reserved after one repeats the first values.
-	return w.value, pin.ConfirmNow(ctx)
+	return err
 }
 
 // takeOrWait returns a value of the latest block, or else a waiter for the next.
-func (q *Allocators) takeOrWait(o *ordered, table *catalog.Table, d *Drawing, seen base.Timestamp) (int64, *waiter) {
+func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call) (Value, *waiter, error) {
+	d := c.Drawing
+	now, err := q.lease.Now(ctx)
+	if err != nil {
+		return Value{}, nil, err
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	seen := max(c.Seen, d.drawn[o].scheduled)
 	if d.Repeats {
 		o.repeaters++
+		seen = max(seen, o.schedule.behind+1) // as an earlier member may have drawn
 	}
-	lateEnough := o.beganAt.After(d.since) && o.committedAt >= seen && time.Since(o.beganAt) < restLife
-	if lateEnough && o.rest.count > 0 && o.def == *table.Sequence {
-		d.Reserved = o.committedAt
-		return o.take(), nil
+	if o.rest.count > 0 && o.def == *c.Table.Sequence {
+		if behind, ok := o.right.use(max(now, seen, d.floor)); ok {
+			return o.takeBehind(behind), nil, nil
+		}
+		lateEnough := o.beganAt.After(d.since) && o.behind >= seen && time.Since(o.beganAt) < restLife
+		if lateEnough {
+			o.schedule.demand.plain++ // so that a series of such statements comes to fit in the runs
+			return o.takeBehind(max(o.behind, o.right.behind)), nil, nil
+		}
 	}
-	w := &waiter{table: table, want: max(growth*d.drawn[o].sinceTrip, o.usual.Load(), 1), done: make(chan struct{})}
+	w := &waiter{table: c.Table, want: max(growth*d.drawn[o].sinceTrip, o.usual.Load(), 1), done: make(chan struct{})}
 	o.waiters = append(o.waiters, w)
+	q.startServing(o)
+	return Value{}, w, nil
+}
+
+// startServing is for a caller that holds the mutex.
+func (q *Allocators) startServing(o *ordered) {
 	if !o.reserving {
 		o.reserving = true
 		go q.serve(o)
 	}
-	return 0, w
+}
+
+func (o *ordered) await(ctx context.Context, w *waiter, d *Drawing) (Value, error) {
+	defer d.stall()()
+	select {
+	case <-w.done:
+		return w.value, w.err
+	case <-ctx.Done():
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.waiters = slices.DeleteFunc(o.waiters, func(other *waiter) bool { return other == w })
+		return Value{}, ctx.Err()
+	}
+}
+
+func (o *ordered) takeBehind(behind base.Timestamp) Value {
+	return Value{Number: o.take(), Tick: kv.Tick{Behind: behind}}
 }
 
 func (o *ordered) take() int64 {
@@ -170,12 +280,17 @@ func (o *ordered) take() int64 {
 func (q *Allocators) serve(o *ordered) {
 	for {
 		o.mu.Lock()
-		if len(o.waiters) == 0 {
+		if len(o.waiters) == 0 && o.right.due {
+			o.right.due = false
+			o.mu.Unlock()
+			q.tendRight(o)
+			continue
+		} else if len(o.waiters) == 0 {
 			o.reserving = false
 			o.mu.Unlock()
 			return
 		}
-		r := &reservation{ordered: o, table: o.waiters[0].table}
+		r := &reservation{node: q, ordered: o, askedAt: time.Now(), table: o.waiters[0].table}
 		shared := o.shared && o.def == *r.table.Sequence
 		o.mu.Unlock()
 		err := errNeedsLock
@@ -191,12 +306,16 @@ func (q *Allocators) serve(o *ordered) {
 
 // reservation is one move of the position, for the waiters that have the same definition of the sequence.
 type reservation struct {
+	node    *Allocators
 	ordered *ordered
 	table   *catalog.Table
+	askedAt time.Time
 
 	served  []*waiter
 	found   Position // before it
 	owned   bool     // nobody had written the position since the node's latest block
+	granted grants   // as it leaves them
+	right   bool     // they are the node's own right
 	epoch   int
 	beganAt time.Time
 	reserved
@@ -216,9 +335,13 @@ func (r *reservation) gather() {
 }
 
 // advance chooses the block, under the lock of the position's row.
-func (r *reservation) advance(stored version) (_ Position, err error) {
+func (r *reservation) advance(stored version, granted *grants) (Position, error) {
 	o := r.ordered
 	at := stored.Position
+	now, err := r.node.lease.Now(r.node.life())
+	if err != nil {
+		return at, err
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r.gather()
@@ -231,6 +354,12 @@ func (r *reservation) advance(stored version) (_ Position, err error) {
 	r.found = at
 	r.owned = o.owns(stored)
 	size := r.size()
+	r.right = r.takeRight(granted, now)
+	r.granted = *granted
+	if r.right {
+		size = max(size, o.right.stock())
+	}
+	o.right.until = 0 // since the latest block may be given back
 	if o.repeaters == 0 && o.def.Generation == r.table.Sequence.Generation {
 		at = o.actual(stored)
 		o.rest = block{}
@@ -275,12 +404,16 @@ func (r *reservation) finish(err error) {
 		o.floor = r.found
 	}
 	o.beganAt = r.beganAt
-	o.committedAt = r.committedAt
+	o.behind = max(r.committedAt, r.granted.until-1)
+	if r.right {
+		o.behind = max(r.committedAt, o.right.behind)
+		r.node.holdRight(o, r.table, r.granted.until)
+	}
+	o.waits.note(r.askedAt, len(r.served), o.shared)
 	o.leftover = leftover{reserved: version{o.end, r.committedAt}, mayGiveBack: true}
 	enough := min(int64(len(r.served)), r.block.count) // fewer at the end of the sequence
 	for _, w := range r.served[:enough] {
-		w.value = o.take()
-		w.reserved = r.committedAt
+		w.value = o.takeBehind(o.behind)
 		close(w.done)
 	}
 	o.waiters = slices.Concat(r.served[enough:], o.waiters)
@@ -289,6 +422,9 @@ func (r *reservation) finish(err error) {
 		o.shared = false
 		o.rest = block{}
 		o.leftover = leftover{}
+		o.right.until = 0
+	} else {
+		o.schedule.adopt(r.table, r.granted)
 	}
 }
 

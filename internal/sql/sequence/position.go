@@ -64,12 +64,13 @@ func decodePosition(def *catalog.SequenceDef, stored []byte) Position {
 // moveTries bounds the attempts to move a position.
 const moveTries = 3
 
+// mover returns the position that is to follow a stored one, and may change what has been granted.
+type mover func(version, *grants) (Position, error)
+
 // move advances a sequence's position, in a transaction of its own. The guard may be nil.
-func (q *Allocators) move(
-	ctx context.Context, table *catalog.Table, guard kv.Guard, change func(version) (Position, error),
-) error {
+func (q *Allocators) move(ctx context.Context, table *catalog.Table, guard kv.Guard, change mover) error {
 	for tries := 1; ; tries++ {
-		err := moveIn(ctx, q.db.Begin(kv.Options{Guard: guard}), table, change)
+		err := q.moveIn(ctx, q.db.Begin(kv.Options{Guard: guard}), table, change)
 		// If it is unknown whether this moved, at worst some values are skipped. The user's own
 		// transaction is not in doubt, and must not be told that it is.
 		ambiguous := errors.Is(err, kv.ErrAmbiguous)
@@ -91,7 +92,10 @@ func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position,
 	guard := q.lease.Change(catalog.Position(table.ID))
 	for tries := 1; ; tries++ {
 		txn := q.db.Begin(kv.Options{Guard: guard})
-		err := moveIn(ctx, txn, table, func(version) (Position, error) { return to, fence(txn) })
+		err := q.moveIn(ctx, txn, table, func(_ version, granted *grants) (Position, error) {
+			*granted = grants{}
+			return to, fence(txn)
+		})
 		if errors.Is(err, kv.ErrAmbiguous) {
 			return fmt.Errorf("%w: sequence %q may or may not have been set", kv.ErrUnavailable, table.Name)
 		} else if !errors.Is(err, kv.ErrConflict) || tries == moveTries {
@@ -101,17 +105,18 @@ func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position,
 }
 
 // moveIn changes a sequence's position in a new transaction, and ends that.
-func moveIn(ctx context.Context, txn kv.Txn, table *catalog.Table, change func(version) (Position, error)) error {
+func (q *Allocators) moveIn(ctx context.Context, txn kv.Txn, table *catalog.Table, change mover) error {
 	defer txn.Rollback()
 	ops := []kv.Op{{Kind: kv.Lock, Key: table.SequenceKey()}}
 	if err := txn.Do(ctx, ops); err != nil {
 		return err
 	}
-	next, err := change(versionOf(table.Sequence, &ops[0]))
+	granted := q.grantsIn(ops[0].Row, ops[0].Written)
+	next, err := change(versionOf(table.Sequence, &ops[0]), &granted)
 	if err != nil {
 		return err
 	}
-	txn.Put(ops[0].Key, next.Row())
+	txn.Put(ops[0].Key, granted.appendTo(next.Row()))
 	return txn.Commit(ctx)
 }
 
@@ -165,7 +170,7 @@ func (r *reserved) EndAttempt(committed base.Timestamp, _ bool) { r.committedAt 
 func (q *Allocators) reserve(
 	ctx context.Context, table *catalog.Table, size int64, actual func(version) Position,
 ) (r reserved, err error) {
-	err = q.move(ctx, table, &r, func(at version) (_ Position, err error) {
+	err = q.move(ctx, table, &r, func(at version, _ *grants) (_ Position, err error) {
 		r.block, err = blockAfter(table, actual(at), 1, size)
 		return r.end(table.Sequence), err
 	})

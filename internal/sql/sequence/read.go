@@ -21,7 +21,7 @@ const shownColumn = 3
 
 // Read returns a sequence's position. Unless the sequence is set or cycles, that does not go back, and a Drawing that
 // begins afterwards gets only values beyond it.
-func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.Table) (Position, error) {
+func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.Table, d *Drawing) (Position, error) {
 	pin.UsePosition(table.ID)
 	if err := pin.ConfirmSequence(ctx, table); err != nil {
 		return Position{}, err
@@ -31,49 +31,76 @@ func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.
 		return Position{}, err
 	}
 	defer a.release()
-	at, err := q.show(ctx, a, table)
+	at, err := q.show(ctx, a, table, d)
 	if err != nil {
 		return Position{}, err
 	}
 	return at, pin.ConfirmSequence(ctx, table)
 }
 
-func (q *Allocators) show(ctx context.Context, a *allocator, table *catalog.Table) (Position, error) {
-	read, err := kv.View(q.db, func(txn kv.Txn) (*kv.Op, error) {
-		ops := []kv.Op{{Kind: kv.Get, Key: table.SequenceKey()}}
-		return &ops[0], txn.Do(ctx, ops)
-	})
+func (q *Allocators) show(ctx context.Context, a *allocator, table *catalog.Table, d *Drawing) (Position, error) {
+	read, err := q.readRow(ctx, table)
 	if err != nil {
 		return Position{}, err
 	}
-	stored := versionOf(table.Sequence, read)
-	if at, isOurs := a.ordered.show(table.Sequence, stored); isOurs {
-		return at, nil
-	} else if a.owns(stored) {
-		return a.handed, nil
-	} else if !mayGoBack(read.Row) {
-		return stored.Position, nil
+	granted := q.grantsIn(read.Row, read.Written)
+	if len(granted.spans) > 0 {
+		now, err := q.lease.Now(ctx)
+		if err != nil {
+			return Position{}, err
+		}
+		present := max(tickOf(max(now, d.Until())), a.ordered.latestTick())
+		if s := granted.spanFrom(present); s != nil && s.from <= present {
+			return Position{s.lastOf(present), true}, q.cfg.AwaitPast(ctx, present.last())
+		}
 	}
+	stored := versionOf(table.Sequence, read)
+	at, isOurs, hasRight := a.ordered.show(table.Sequence, stored)
+	switch {
+	case hasRight:
+		return at, nil
+	case isOurs:
+	case a.owns(stored):
+		at = a.handed
+	case !mayGoBack(read.Row):
+		at = stored.Position
+	default:
+		at, granted, err = q.insistOnFixing(ctx, table)
+	}
+	if err != nil || granted.until == 0 {
+		return at, err
+	}
+	return at, q.cfg.AwaitPast(ctx, granted.until) // till when others may draw lower values
+}
+
+func (q *Allocators) readRow(ctx context.Context, table *catalog.Table) (*kv.Op, error) {
+	return kv.View(q.db, func(txn kv.Txn) (*kv.Op, error) {
+		ops := []kv.Op{{Kind: kv.Get, Key: table.SequenceKey()}}
+		return &ops[0], txn.Do(ctx, ops)
+	})
+}
+
+func (q *Allocators) insistOnFixing(ctx context.Context, table *catalog.Table) (Position, grants, error) {
 	for tries := 1; ; tries++ {
-		at, err := q.fix(ctx, table)
+		at, granted, err := q.fix(ctx, table)
 		if !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrAmbiguous) {
-			return at, err
+			return at, granted, err
 		} else if tries == moveTries { // the user's own transaction is not in doubt
-			return at, fmt.Errorf("%w: sequence %q could not be read", kv.ErrUnavailable, table.Name)
+			return at, granted, fmt.Errorf("%w: sequence %q could not be read", kv.ErrUnavailable, table.Name)
 		}
 	}
 }
 
 // show returns the last value that the node has handed out, if the stored position is the end of its block.
-func (o *ordered) show(def *catalog.SequenceDef, stored version) (_ Position, isOurs bool) {
+func (o *ordered) show(def *catalog.SequenceDef, stored version) (_ Position, isOurs, hasRight bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	// After GiveBack, handed is the next value. A client would take that for one that has been drawn.
 	if o.def.Generation != def.Generation || !o.owns(stored) || !o.handed.Called {
-		return Position{}, false
+		return Position{}, false, false
 	}
 	o.floor = o.handed
-	return o.handed, true
+	return o.handed, true, o.right.until != 0
 }
 
 // mayGoBack reports whether a position's row may be the end of a block of which a part can be given back.
@@ -84,16 +111,18 @@ func mayGoBack(stored []byte) bool {
 }
 
 // fix returns the stored position, once it has made sure that no node will give back any value up to it.
-func (q *Allocators) fix(ctx context.Context, table *catalog.Table) (Position, error) {
+func (q *Allocators) fix(ctx context.Context, table *catalog.Table) (Position, grants, error) {
 	txn := q.db.Begin(kv.Options{})
 	defer txn.Rollback()
 	ops := []kv.Op{{Kind: kv.Lock, Key: table.SequenceKey()}}
 	if err := txn.Do(ctx, ops); err != nil {
-		return Position{}, err
+		return Position{}, grants{}, err
 	}
+	granted := q.grantsIn(ops[0].Row, ops[0].Written)
 	at := decodePosition(table.Sequence, ops[0].Row)
 	if mayGoBack(ops[0].Row) {
-		txn.Put(ops[0].Key, row.Append(at.Row(), row.Field{Column: shownColumn, Kind: row.Integer, Int: at.Last}))
+		shown := row.Append(at.Row(), row.Field{Column: shownColumn, Kind: row.Integer, Int: at.Last})
+		txn.Put(ops[0].Key, granted.appendTo(shown))
 	}
-	return at, txn.Commit(ctx)
+	return at, granted, txn.Commit(ctx)
 }

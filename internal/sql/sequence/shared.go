@@ -83,6 +83,7 @@ func (q *Allocators) reserveByAdding(r *reservation) error {
 		return err
 	}
 	end := decodePosition(def, after)
+	r.granted = q.grantsIn(after, r.committedAt)
 	r.found = Position{end.Last - size*def.Increment, true}
 	r.block = block{r.found.Last + def.Increment, size}
 	return nil

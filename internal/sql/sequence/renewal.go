@@ -1,0 +1,205 @@
+package sequence
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// This file starts a schedule, and keeps it ahead of the calls. The node that added the last span adds the next, early
+// enough for the others to only read it. If it has not, any of them does. A schedule that is hardly used runs out.
+
+const (
+	// A sequence is busy on a node where busyCalls have waited for reservations within busyWindow, for busyWait in all.
+	busyCalls, busyWindow, busyWait = 6, 4 * time.Second, time.Second
+	// A node keeps a schedule going for as long as it has made keepingCalls calls since it last looked at the row.
+	keepingCalls = 2
+
+	// With readAhead left of a schedule a node reads the row, and with extendAhead the node that added the last span
+	// extends it. Each leaves time for some of the longest trips. A node that needs longer runs goes first.
+	readAhead, extendAhead, widenAhead = 600 * time.Millisecond, 1100 * time.Millisecond, 1300 * time.Millisecond
+
+	// maxRenewalWait is how long a call waits for a renewal, before it asks for a block. It outlasts a failover.
+	maxRenewalWait = 10 * time.Second
+	// After a renewal has failed, the next waits for retryAfter, or for unfitFor if the sequence is too short.
+	retryAfter, unfitFor = 100 * time.Millisecond, time.Minute
+)
+
+// waits is the node's latest reservations of one sequence.
+type waits struct {
+	since         time.Time
+	count, shared int // all, and those which found that another node had reserved
+	calls         int
+	total         time.Duration // that the calls have waited
+}
+
+func (w *waits) note(askedAt time.Time, calls int, shared bool) {
+	if time.Since(w.since) > busyWindow {
+		*w = waits{since: time.Now()}
+	}
+	w.count++
+	w.calls += calls
+	w.total += time.Duration(calls) * time.Since(askedAt)
+	if shared {
+		w.shared++
+	}
+}
+
+func (w *waits) areLong() bool {
+	return w.calls >= busyCalls && w.total >= busyWait && time.Since(w.since) <= busyWindow
+}
+
+// areShared reports whether the sequence is busy, and other nodes have drawn from it more than once.
+func (w *waits) areShared() bool { return w.shared >= 2 && w.areLong() }
+
+// areAlone reports whether the sequence is busy, and other nodes have had time to show that they draw too.
+func (w *waits) areAlone() bool { return w.shared == 0 && w.count >= busyCalls && w.areLong() }
+
+// renewal is what a node needs to keep a schedule going.
+type renewal struct {
+	running   chan struct{} // closed when the renewal under way ends; nil if there is none
+	addedLast bool          // this node has added the last span
+	retryAt   time.Time
+
+	// Since the last renewal began: the calls, the plain values, and the most places and values that stamps have had.
+	since  time.Time
+	calls  int
+	demand runs
+
+	checked *catalog.Snapshot // by fits
+	fit     bool
+}
+
+// wanted returns runs that are some times what the node has been using.
+func (r *renewal) wanted() runs {
+	ticks := int64(max(time.Since(r.since), spanLength/2) / tickLength)
+	return runs{4 * r.demand.plain / ticks, 2 * r.demand.places, r.demand.width}
+}
+
+// keepSchedule follows a call's search for a turn, and starts a renewal if that is due. It returns the one that is
+// running, or nil. The caller holds the mutex.
+func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found bool) <-chan struct{} {
+	s := &o.schedule
+	s.calls++
+	left := s.known.until.Sub(now)
+	if s.running != nil || found && left > widenAhead {
+		return s.running
+	}
+	ahead := readAhead
+	want := s.wanted()
+	if n := len(s.known.spans); found && s.known.spans[n-1].atLeast(want) != s.known.spans[n-1].runs {
+		ahead = widenAhead
+	} else if s.addedLast {
+		ahead = extendAhead
+	}
+	inUse := s.calls >= keepingCalls && len(s.known.spans) > 0 && left > -spanLength
+	if found && left > ahead || !inUse && !o.waits.areShared() || time.Now().Before(s.retryAt) {
+		return nil
+	}
+	s.running = make(chan struct{})
+	s.since = time.Now()
+	s.calls = 0
+	s.demand = runs{}
+	go q.renew(o, c.Table, o.epoch, ahead, want)
+	return s.running
+}
+
+var (
+	errLongEnough = errors.New("another node has extended the schedule")
+	errTooShort   = errors.New("the sequence has too few values left for a schedule")
+)
+
+func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, ahead time.Duration, want runs) {
+	granted, err := q.extendSchedule(table, ahead, want)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	s := &o.schedule
+	close(s.running)
+	s.running = nil
+	s.addedLast = err == nil
+	switch {
+	case errors.Is(err, errTooShort):
+		s.retryAt = time.Now().Add(unfitFor)
+	case err != nil && !errors.Is(err, errLongEnough):
+		s.retryAt = time.Now().Add(retryAfter)
+	case epoch == o.epoch:
+		s.adopt(table, granted)
+	}
+}
+
+// extendSchedule adds a span, unless this process has turns for so far ahead. It returns the schedule in either case.
+func (q *Allocators) extendSchedule(table *catalog.Table, ahead time.Duration, want runs) (result grants, err error) {
+	ctx := q.life()
+	now, err := q.lease.Now(ctx)
+	if err != nil {
+		return result, err
+	}
+	suffices := func(g *grants) bool { return g.turnFrom(tickOf(now.Add(ahead))+1, table, q.self).span != nil }
+	if ahead == readAhead {
+		read, err := q.readRow(ctx, table)
+		if err != nil {
+			return result, err
+		}
+		result = q.grantsIn(read.Row, read.Written)
+		if suffices(&result) {
+			return result, errLongEnough
+		}
+	}
+	err = q.move(ctx, table, nil, func(stored version, granted *grants) (Position, error) {
+		result = *granted
+		if suffices(granted) {
+			return Position{}, errLongEnough
+		} else if !stored.Called { // it has just been set, restarted or dropped
+			return Position{}, errNeedsLock
+		}
+		lockedAt, err := q.lease.Now(ctx)
+		if err != nil {
+			return Position{}, err
+		} else if granted.until.Sub(lockedAt) > widenAhead+2*spanLength { // newcomers must not add one each
+			return Position{}, errNeedsLock
+		}
+		end, ok := granted.extend(table, stored.Position, lockedAt, q.cfg.Processes(), want)
+		if !ok {
+			return end, errTooShort
+		}
+		result = *granted
+		return end, nil
+	})
+	return result, err
+}
+
+// fits reports whether a sequence may skip values by the million: it fills some column, and all those that have its
+// values are bigint.
+func (r *renewal) fits(snapshot *catalog.Snapshot, sequence *catalog.Table) bool {
+	if r.checked != nil && r.checked.Same(snapshot) {
+		return r.fit
+	}
+	r.checked = snapshot.Unnoted()
+	r.fit = false
+	for table, column := range r.checked.FilledBy(sequence) {
+		r.fit = !sequence.Sequence.Cycle && isWide(r.checked, table, column, map[*catalog.Column]bool{})
+		if !r.fit {
+			break
+		}
+	}
+	return r.fit
+}
+
+// isWide reports whether a column is bigint, and so are all that refer to it, however indirectly.
+func isWide(s *catalog.Snapshot, table *catalog.Table, column *catalog.Column, visited map[*catalog.Column]bool) bool {
+	if visited[column] {
+		return true
+	}
+	visited[column] = true
+	for _, reference := range s.ReferencesToRows(table) {
+		i := slices.Index(reference.Key.ParentColumns, column.ID)
+		if i >= 0 && !isWide(s, reference.Child, reference.Child.Column(reference.Key.Columns[i]), visited) {
+			return false
+		}
+	}
+	return column.Type.Is(types.Int8)
+}
