@@ -135,6 +135,8 @@ type Catalog interface {
 // Txn is one transaction, for use by one goroutine at a time. It sees its own writes, which are
 // buffered until Commit. It must end with Commit or Rollback, and may then forget the keys that it has used.
 type Txn interface {
+	BulkReads
+
 	// Statement runs one statement. If run fails, its writes are undone. If a lock shows that a row
 	// which this statement has read is out of date, its reads and writes are undone, the snapshot moves
 	// up, and run is called again: so run must return the errors that it gets (wrapped or not), and

@@ -39,12 +39,14 @@ type DB struct {
 	lagging    []laggingSpan // see FreezeReplica
 	recoveries atomic.Uint64 // see LoseCommits
 	waiver     atomic.Uint64
+	pieceKeys  atomic.Int64 // see DivideEvery
 }
 
 // Stats counts what would cost time on a cluster.
 type Stats struct {
 	Trips    int // reads, locks and commits that a gateway could not answer itself
 	Scanned  int // rows returned by scans
+	Sweeps   int // scans that several goroutines have shared
 	Locks    int // exclusive locks taken before commit
 	Barriers int // spans that commits have fenced
 	Waits    int // times that a transaction began to wait for a lock

@@ -378,7 +378,8 @@ func (r *replica) closedAt() base.Timestamp {
 // canAnswer reports whether a follower has everything that a read must see.
 func (r *replica) canAnswer(q *participant.Request) bool {
 	r.raft.ApplyLate()
-	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.state.Descriptor.Span) ||
+	reads := q.Kind == rpc.Get || q.Kind == rpc.Scan || q.Kind == rpc.Vouch
+	if !reads || r.gone || q.Empty() || !q.Within(r.state.Descriptor.Span) ||
 		q.Time > r.closedAt() || r.outdated(q) || r.wiped() {
 		return false
 	}

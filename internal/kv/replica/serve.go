@@ -27,7 +27,9 @@ func (s *shard) request(q *participant.Request) {
 	case r != nil && r.lead != nil:
 		r.lead.noteRequest(q)
 		r.lead.txns.Serve(q)
-	case r != nil && q.Flags&rpc.Stale != 0 && r.canAnswer(q):
+	case r != nil && q.Kind == rpc.Vouch && q.Flags&rpc.Stale != 0 && r.canAnswer(q):
+		s.server.Vouch(q, r.state)
+	case r != nil && q.Kind != rpc.Vouch && (r.honoursRequest(q) || q.Flags&rpc.Stale != 0 && r.canAnswer(q)):
 		s.count.followerReads.Add(1)
 		s.rows.Commit()
 		s.server.ReadClosed(q)

@@ -44,6 +44,7 @@ type Store struct {
 	beat    *beat.Beat
 	storage storage.Store
 	links   transfer.Links
+	direct  directReads
 
 	lockMemory   locks.Memory
 	largeCommits largeCommits
@@ -114,6 +115,7 @@ func RowsAreBehind(log *raftlog.Log, rows mvcc.Condition) bool {
 func (st *Store) Start(ctx context.Context) {
 	st.repair.Start(ctx)
 	st.workers.Start(ctx, func() {
+		st.direct.end()
 		for _, s := range st.shards {
 			s.close()
 		}

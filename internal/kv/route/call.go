@@ -29,6 +29,8 @@ type Call struct {
 
 	// Unhurried says that no client waits for the call, so it may wait a little to share a packet.
 	Unhurried bool
+	// Vouchers, if not nil, has a read try a replica in this region first, for each share that has a voucher.
+	Vouchers Vouchers
 
 	ranges []*directory.Entry // in order of key: where it is expected to go, and afterwards where it first went
 	news   uint64             // the directory's, when it was last looked at
@@ -64,6 +66,20 @@ type Call struct {
 	listRoom   [fewSubRequests]*subRequest
 	rangeRoom  [fewSubRequests]*directory.Entry
 	answerRoom [fewSubRequests]answer
+}
+
+// Vouchers is what leaseholders have vouched for at a call's timestamp.
+type Vouchers interface {
+	// For returns the voucher for all of one range's share, or nil.
+	For(share rpc.Footprint) *rpc.Voucher
+}
+
+// voucher returns the one for the sub-request, or nil.
+func (l *subRequest) voucher() *rpc.Voucher {
+	if l.call.Vouchers == nil {
+		return nil
+	}
+	return l.call.Vouchers.For(l.footprint)
 }
 
 // answer is a reply. Most say no more than how it went and when, and a whole one is six times as large.

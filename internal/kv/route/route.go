@@ -125,7 +125,7 @@ func (r *Router) start(ctx context.Context, c *Call) error {
 	if c.ranges == nil { // otherwise there may be news already
 		c.news = r.cfg.Directory.News()
 	}
-	whole := subRequest{footprint: c.Footprint, first: true, nearby: c.Flags&rpc.Stale != 0}
+	whole := subRequest{footprint: c.Footprint, first: true, nearby: c.Flags&rpc.Stale != 0 || c.Vouchers != nil}
 	r.dispatch(c, &whole, c.ranges, c.startedAt)
 	if c.Kind == rpc.Prepare {
 		c.rangesNews = c.news
@@ -389,7 +389,7 @@ func (r *Router) dispatch(c *Call, whole *subRequest, expected []*directory.Entr
 			continue
 		}
 		var to base.NodeID
-		if l.nearby {
+		if l.nearby && (c.Flags&rpc.Stale != 0 || l.voucher() != nil) {
 			to = r.cfg.Nearby(entry.Descriptor)
 		}
 		l.nearby = to != 0
@@ -462,6 +462,10 @@ func (r *Router) transmit(l *subRequest, to base.NodeID) {
 	*q = c.Request
 	q.ID, q.Range, q.Footprint = l.id, l.entry.ID, l.footprint
 	q.Via = l.via
+	if l.nearby && c.Vouchers != nil {
+		q.Flags |= rpc.Vouched
+		q.Voucher = l.voucher()
+	}
 	if q.Kind == rpc.Lock {
 		q.Term = l.entry.Term
 		q.Generation = l.entry.Generation

@@ -55,6 +55,7 @@ const (
 	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; has no reply
 	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
 	Hasten                      // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
+	Vouch                       // for the SpanItems at Time, so that any replica can serve them: see Voucher
 
 	kinds // how many there are
 )
@@ -85,7 +86,7 @@ const (
 	Recovered                     // this Resolve is not the gateway's own word
 	Stale                         // any replica that is sure of the answer may give it
 	Reverse                       // Scan from the end
-	NoWait                        // Lock what is free, and skip the rest
+	NoWait                        // Lock what is free, and skip the rest; Vouch only if no outcome must be waited for
 	Holding                       // this Lock's transaction has others, so its wait may be part of a deadlock
 	Peek                          // with Stale: a replica that has closed Time answers with its assumption at the newest rows
 	Speculative                   // this Prepare's transaction has peeked, here or in another range
@@ -94,6 +95,7 @@ const (
 	ShowFailed                    // if this Prepare is Unmet, the reply shows the rows that fail its changes' tests
 	OutcomeOnly                   // the reply to this QueryTxn need not list the participants
 	ShowRow                       // if this Lock must wait, it is told so at once, and is shown the row that it waits for
+	Vouched                       // this Get or Scan has a Voucher
 )
 
 // Request is one range's share of a call.
@@ -120,6 +122,7 @@ type Request struct {
 	AllKeys  Packed         // Prepare, at the anchor: an outline of all parts
 	Limit    int            // Scan: rows; with tallies, zero asks for a small reply
 	Pushdown *row.Pushdown  // Scan
+	Voucher  *Voucher       // Get, Scan: if it is Vouched
 	Home     string
 }
 
@@ -141,6 +144,9 @@ func (r *Request) Code(c *codec.Coder) {
 	r.Footprint.Code(c)
 	if r.Flags&Peek != 0 {
 		c.Txn(&r.Owner)
+	}
+	if r.Flags&Vouched != 0 {
+		codec.Optional(c, &r.Voucher, (*Voucher).Code)
 	}
 	switch r.Kind {
 	case Get:
@@ -220,6 +226,7 @@ type Reply struct {
 	Groups    []row.Group  // Scan
 	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Examined  int          // Scan: how many rows the range has looked at
+	Voucher   *Voucher     // Vouch: nil if the leaseholder declines
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
 	Overtaken bool         // Get, Scan, Recheck, Lock: a commit above the request's Time may have changed the answer
 	AllKeys   Packed       // QueryTxn, from the anchor
@@ -313,10 +320,13 @@ func (r *Reply) codeVoters(c *codec.Coder) {
 	}
 }
 
-// codeFlags codes Committed, Overtaken, and whether Examined and Holders follow, in one byte. Few replies have any.
+// codeFlags codes Committed, Overtaken, and whether Examined, Voucher and Holders follow, in one byte. Few have any.
 func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
-	const committed, holders, overtaken, examined = 1, 2, 4, 8
+	const committed, holders, overtaken, examined, voucher = 1, 2, 4, 8, 16
 	var flags uint8
+	if r.Voucher != nil {
+		flags |= voucher
+	}
 	if r.Examined > 0 {
 		flags |= examined
 	}
@@ -336,6 +346,9 @@ func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
 	}
 	if flags&examined != 0 {
 		codec.Uint(c, &r.Examined)
+	}
+	if flags&voucher != 0 {
+		codec.Optional(c, &r.Voucher, (*Voucher).Code)
 	}
 	return flags&holders != 0
 }

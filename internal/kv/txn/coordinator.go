@@ -60,6 +60,7 @@ type Coordinator struct {
 	executor  *group.Executor
 	waits     *waits.Graph
 	heat      heat.Table
+	replicas  Replicas
 	lead      lead
 
 	memory atomic.Int64 // that transactions have reserved

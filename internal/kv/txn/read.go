@@ -23,6 +23,7 @@ type view struct {
 	newest   base.Timestamp // of the rows read under locks
 	seen     validity       // of all that it has been told: see validate.go
 	began    time.Duration  // the moment before it first read the clock, or zero: see pauses.go
+	vouchers *vouchers      // of this snapshot or an earlier one, or nil: see vouch.go
 
 	unchecked bool // it relies on the clock's having been right then
 	stale     bool // the snapshot is old enough for a follower to answer
@@ -90,6 +91,9 @@ func (t *Txn) readCall(ctx context.Context, kind rpc.Kind) (*route.Call, error) 
 	if t.view.stale {
 		call.Flags = rpc.Stale
 	}
+	if v := t.vouchers(); v != nil {
+		call.Vouchers = v
+	}
 	return call, err
 }
 
@@ -119,16 +123,35 @@ func (t *Txn) get(ctx context.Context, entries []*buffer.Entry) error {
 		return err
 	}
 	call.Footprint = buffer.Keys(entries, call.Room(len(entries)))
-	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
-		for i, got := range reply.Rows {
-			if e := t.buf.Entry(share.Items[i].Key); !e.Agrees(got.Row) {
-				return t.disagreement()
-			} else if !e.Read {
-				t.noteGot(e, got)
+	if call.Vouchers != nil && len(call.Items) >= fewestDirectGets {
+		batches := t.sweeper().getDirectly(ctx, call.Items)
+		call.Items = nil
+		for _, batch := range batches {
+			if batch.rows == nil {
+				call.Items = append(call.Items, batch.items...)
+			} else if err := t.takeRows(batch.items, batch.rows); err != nil {
+				return err
 			}
 		}
-		return nil
+		if call.Empty() {
+			return t.account()
+		}
+	}
+	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
+		return t.takeRows(share.Items, reply.Rows)
 	})
+}
+
+// takeRows takes in the rows that the first of some items have at the snapshot.
+func (t *Txn) takeRows(items []rpc.Item, rows []rpc.Row) error {
+	for i, got := range rows {
+		if e := t.buf.Entry(items[i].Key); !e.Agrees(got.Row) {
+			return t.disagreement()
+		} else if !e.Read {
+			t.noteGot(e, got)
+		}
+	}
+	return nil
 }
 
 // noteGot takes in a row as it is at the snapshot.

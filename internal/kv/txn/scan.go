@@ -37,21 +37,7 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	if err := t.account(); err != nil || len(q.Spans) == 0 {
 		return page, err
 	}
-	var changed []*buffer.Entry
-	for _, span := range q.Spans {
-		t.buf.EachEntry(span, func(e *buffer.Entry) {
-			if !q.Only.Holds(e.Key) {
-				return
-			}
-			e.NoteRead()
-			if e.Delta != nil {
-				changed = append(changed, e)
-			}
-			if (e.Delta != nil || e.Put) && q.Pushdown.Counts() { // the range would count the row as it was
-				q.Pushdown = &row.Pushdown{Clauses: q.Pushdown.Clauses}
-			}
-		})
-	}
+	changed := t.noteEntriesRead(&q)
 	if speculative, err := t.speculates(ctx); err != nil {
 		return page, err
 	} else if speculative {
@@ -72,6 +58,26 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	page, covered = t.makePage(q, stored, covered)
 	t.noteRead(covered.Clip(q.Spans), q.Only)
 	return page, nil
+}
+
+// noteEntriesRead marks the buffer's entries that a query covers, and returns those that have deltas. If any has been
+// written, it takes the tallies off the query.
+func (t *Txn) noteEntriesRead(q *kv.Query) (changed []*buffer.Entry) {
+	for _, span := range q.Spans {
+		t.buf.EachEntry(span, func(e *buffer.Entry) {
+			if !q.Only.Holds(e.Key) {
+				return
+			}
+			e.NoteRead()
+			if e.Delta != nil {
+				changed = append(changed, e)
+			}
+			if (e.Delta != nil || e.Put) && q.Pushdown.Counts() { // the range would count the row as it was
+				q.Pushdown = &row.Pushdown{Clauses: q.Pushdown.Clauses}
+			}
+		})
+	}
+	return changed
 }
 
 // makePage takes the result of readRows. It also returns the part of covered that the page depends on.
@@ -134,6 +140,9 @@ func (t *Txn) ask(ctx context.Context, q kv.Query, asked base.Span, each func(rp
 	call.Footprint = part
 	call.Limit = q.Limit
 	call.Pushdown = q.Pushdown
+	if q.Pushdown.Counts() { // totals are small, and the leaseholders of all regions share the work
+		call.Vouchers = nil
+	}
 	if q.Reverse {
 		call.Flags |= rpc.Reverse
 	}
@@ -154,6 +163,14 @@ func appendPairs(pairs []kv.Pair, rows []rpc.Row) []kv.Pair {
 
 // readRows returns the stored rows, in ascending order, of a span at one end of the spans.
 func (t *Txn) readRows(ctx context.Context, q kv.Query) (rows []kv.Pair, covered base.Span, err error) {
+	if t.vouchers() != nil {
+		if _, err := t.Snapshot(ctx, 0); err != nil { // which may move up, and leave the vouchers behind
+			return nil, covered, err
+		}
+		if rows, covered, ok := t.readDirectly(ctx, q); ok {
+			return rows, covered, nil
+		}
+	}
 	fan := cmp.Or(t.scans.fan, firstFan)
 	spans := max(fan*spansPerFan, fewestSpans)
 	if q.Limit > 0 {

@@ -235,6 +235,7 @@ func New(cfg Config) (*Core, error) {
 		c.end()
 		return nil, err
 	}
+	c.txns.ReadFrom(c.replicas)
 	c.changes = changes.New(c.life, changes.Config{
 		Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Sizes: cfg.Limits.Sizes,
 		Nearby: c.liveNeighbours, Running: c.running, Survey: c.replicas.Survey,

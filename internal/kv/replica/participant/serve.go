@@ -37,7 +37,7 @@ func (p *Participant) Serve(q *Request) {
 		}
 	}
 	switch q.Kind {
-	case rpc.Get, rpc.Scan, rpc.Recheck, rpc.Lock:
+	case rpc.Get, rpc.Scan, rpc.Recheck, rpc.Lock, rpc.Vouch:
 		p.readOrLock(q)
 	case rpc.Release:
 		p.release(q.Owner)
@@ -90,6 +90,8 @@ func (p *Participant) readOrLock(q *Request) {
 	switch {
 	case q.Kind == rpc.Lock && !q.hasTurns:
 		p.lock(q)
+	case q.Kind == rpc.Vouch:
+		p.vouch(q)
 	case q.readableIn == p.table || p.table.Readable(q.Footprint, q.Time):
 		if q.readableIn != p.table {
 			q.overtaken = q.overtaken || p.overtaken(q)

@@ -1,0 +1,113 @@
+package mvcc
+
+import (
+	"cmp"
+	"unsafe"
+
+	"regionfast/internal/base"
+)
+
+// Page holds some rows end to end, so that reading them allocates nothing once it has grown.
+type Page struct {
+	data []byte
+	rows []pagedRow
+}
+
+type pagedRow struct {
+	start, keyEnd, end int
+	written            base.Timestamp
+}
+
+// Len returns the number of rows.
+func (p *Page) Len() int { return len(p.rows) }
+
+// Row returns a key and a row that are valid until the page is filled again.
+func (p *Page) Row(i int) (key base.Key, row []byte, written base.Timestamp) {
+	r := &p.rows[i]
+	return base.Key(unsafe.String(&p.data[r.start], r.keyEnd-r.start)), p.data[r.keyEnd:r.end:r.end], r.written
+}
+
+func (p *Page) add(key base.Key, row []byte, written base.Timestamp) {
+	start := len(p.data)
+	p.data = append(append(p.data, key...), row...)
+	p.rows = append(p.rows, pagedRow{start, start + len(key), len(p.data), written})
+}
+
+// Fill replaces a page's rows with those that some spans, which are in order and apart, have at a timestamp. It stops
+// once it has passed so many stored bytes, and returns the key below which the page is complete.
+func (s *Store) Fill(p *Page, spans []base.Span, at base.Timestamp, only Filter, bytes int) (base.Key, error) {
+	p.data, p.rows = p.data[:0], p.rows[:0]
+	it, err := s.iterate(spans[0])
+	if err != nil {
+		return "", err
+	}
+	for _, span := range spans {
+		it.SetBounds(bounds(span))
+		bytes = p.take(it, at, only, bytes)
+		if it.Valid() {
+			end := keyOf(it.Key())
+			return end, it.Close()
+		} else if it.Error() != nil {
+			break
+		}
+	}
+	return spans[len(spans)-1].End, it.Close()
+}
+
+// take adds the rows within an iterator's bounds, and returns how many bytes are left to pass. If those run out, the
+// iterator is left at the first key that has not been dealt with, which is never the page's first.
+func (p *Page) take(it *iterator, at base.Timestamp, only Filter, bytes int) int {
+	var target []byte
+	passed := 0 // keys of other tables, since the last that the filter held
+	for ok := it.First(); ok && bytes > 0; {
+		stored := it.Key()
+		prefix := prefixOf(stored)
+		key := base.Key(unsafe.String(&prefix[0], len(prefix)-1)) // valid until the iterator moves
+		cost := len(stored)
+		switch held := only.Holds(key); {
+		case !held && passed < stepsBeforeSkip:
+			passed++
+			ok = it.NextPrefix()
+		case !held:
+			target = append(only.AppendNextHeld(target[:0], key), isBare)
+			ok = it.SeekGE(target)
+		case timeOf(stored) > at:
+			target = appendSeek(append(target[:0], prefix...), at)
+			ok = it.SeekGE(target)
+			if ok && string(prefixOf(it.Key())) == string(prefixOf(target)) {
+				cost = 0 // the key is not done with
+			}
+		case deleted(stored):
+			ok = it.NextPrefix()
+		default:
+			passed = 0
+			row, err := it.ValueAndErr() // the iterator keeps the error
+			p.add(key, row, timeOf(stored))
+			cost += len(row)
+			ok = err == nil && it.NextPrefix()
+		}
+		bytes -= cost
+	}
+	return bytes
+}
+
+// Halve returns a key that has some of a span's rows on each side, unless the span's files take at most so many bytes.
+// It is much cheaper than Middle, and much less even.
+func (s *Store) Halve(span base.Span, bytes int64) (middle base.Key, ok bool, err error) {
+	if size, err := s.Size(span); err != nil || size <= bytes {
+		return "", false, err
+	}
+	it, err := s.iterate(span)
+	if err != nil {
+		return "", false, err
+	}
+	defer func() { err = cmp.Or(err, it.Close()) }()
+	if !it.First() {
+		return "", false, nil
+	}
+	first := keyOf(it.Key())
+	if !it.Last() || keyOf(it.Key()) == first {
+		return "", false, nil
+	}
+	return midpoint(first, keyOf(it.Key())), true, nil
+}

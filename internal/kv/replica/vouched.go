@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/base/probe"
+	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/rpc"
+)
+
+// A read that has an rpc.Voucher needs no lease. Any replica may serve it on its shard. A task on the replica's own node
+// may instead read the rows' store itself, and then the shard only looks at the replica before and afterwards.
+
+const (
+	// The entries that a voucher names were sent before it was, so a healthy replica is at most a moment behind.
+	catchUpWithin, catchUpLook = 100 * time.Millisecond, 2 * time.Millisecond
+	// shardPatience is how long a task waits for a shard's turn, before it takes the shard to have stopped.
+	shardPatience = 2 * time.Second
+)
+
+// directReads keeps the rows' store open while tasks other than the shards read it.
+type directReads struct {
+	mu    sync.RWMutex
+	ended bool
+}
+
+func (d *directReads) do(read func() error) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return !d.ended && read() == nil
+}
+
+func (d *directReads) end() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ended = true
+}
+
+// honours reports whether the replica has applied all that a read must see.
+func (r *replica) honours(read rpc.VouchedRead) bool {
+	if r.lead == nil && r.raft.Running() {
+		r.raft.LearnCommit(read.Term, read.Index)
+		r.raft.ApplyLate()
+	}
+	d := r.state.Descriptor
+	current := read.Catalog == 0 || read.Catalog >= r.effectiveBarrier()
+	same := d.ID == read.Range && d.Generation == read.Generation && d.Span.Covers(read.Span)
+	return same && current && !r.gone && !r.wiped() && r.state.Applied >= read.Index
+}
+
+// honoursRequest is honours for a request, which may have no voucher.
+func (r *replica) honoursRequest(q *participant.Request) bool {
+	if q.Voucher == nil || q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() {
+		return false
+	}
+	return r.honours(rpc.VouchedRead{Voucher: *q.Voucher, Span: q.Bounds(), Time: q.Time, Catalog: q.Catalog})
+}
+
+// ReadVouched lets the calling task read this node's replica. It reports whether what do has read is right. If not, the
+// rows must be asked for in the ordinary way, which also finds the reason. do must not wait.
+func (st *Store) ReadVouched(ctx context.Context, read rpc.VouchedRead, do func(*mvcc.Store) error) bool {
+	before, behind := st.honouring(ctx, read)
+	for giveUp := st.cfg.Host.Now() + catchUpWithin; behind && st.cfg.Host.Now() < giveUp; {
+		if host.Sleep(ctx, st.cfg.Host, catchUpLook) != nil {
+			return false
+		}
+		before, behind = st.honouring(ctx, read)
+	}
+	if before == nil || !st.direct.do(func() error { return do(st.cfg.Rows) }) {
+		return false
+	}
+	probe.Hit("a task reads its node's replica by a voucher")
+	// A replica that gives up any rows changes its generation, is wiped or is replaced, and none of those is undone.
+	after, _ := st.honouring(ctx, read)
+	return after == before && read.Time >= st.storage.GC.Threshold()
+}
+
+// honouring returns the replica that honours a read. If there is none, it reports whether one soon may.
+func (st *Store) honouring(ctx context.Context, read rpc.VouchedRead) (_ *replica, behind bool) {
+	type finding struct {
+		replica *replica
+		behind  bool
+	}
+	var found atomic.Pointer[finding]
+	s := st.shard(read.Range)
+	looked := st.cfg.Host.NewSignal()
+	s.loop.Post(func() {
+		r := s.replicas[read.Range]
+		if r != nil && r.honours(read) {
+			s.rows.Commit()
+			found.Store(&finding{replica: r})
+		} else {
+			found.Store(&finding{behind: r != nil && r.raft.Running() && r.state.Applied < read.Index})
+		}
+		looked.Notify()
+	})
+	looked.Wait(ctx, shardPatience)
+	if f := found.Load(); f != nil {
+		return f.replica, f.behind
+	}
+	return nil, false
+}
+
+// Halve is as in mvcc.Store.
+func (st *Store) Halve(span base.Span, bytes int64) (middle base.Key, ok bool) {
+	read := st.direct.do(func() (err error) {
+		middle, ok, err = st.cfg.Rows.Halve(span, bytes)
+		return err
+	})
+	return middle, ok && read
+}

@@ -1,0 +1,267 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
+)
+
+// This file reads rows that have been vouched for straight from this node's store. So a report takes no time from the
+// shards, which serve payments, and can use all the cores.
+
+const (
+	// pieceBytes is the most that a piece of a span takes in the compressed files: some 15,000 narrow rows.
+	pieceBytes = 384 << 10
+	// directPageBytes is how much is read between two looks at the replica, which is about a millisecond's work.
+	directPageBytes = 512 << 10
+	// A task looks up between these numbers of one range's keys at a time. Fewer are cheaper to send to the shard.
+	fewestDirectGets, mostDirectGets = 4, 256
+	// getTasks is how many tasks share the look-ups of one call.
+	getTasks = 8
+)
+
+// Replicas is this node's replicas. Package replica says what the methods do.
+type Replicas interface {
+	ReadVouched(ctx context.Context, read rpc.VouchedRead, do func(*mvcc.Store) error) bool
+	Halve(span base.Span, bytes int64) (middle base.Key, ok bool)
+}
+
+// ReadFrom must be called before any transaction begins.
+func (c *Coordinator) ReadFrom(replicas Replicas) { c.replicas = replicas }
+
+// pages holds memory for direct reads.
+var pages = sync.Pool{New: func() any { return new(mvcc.Page) }}
+
+// sweeper is a kv.Sweeper. It shares nothing with its transaction but the vouchers.
+type sweeper struct {
+	c        *Coordinator
+	vouchers *vouchers // or nil, and then it reads nothing
+	catalog  base.Timestamp
+}
+
+func (t *Txn) sweeper() sweeper {
+	s := sweeper{c: t.c, vouchers: t.vouchers()}
+	if s.vouchers != nil && t.options.Catalog != nil {
+		s.catalog = t.options.Catalog.ReadAt()
+	}
+	return s
+}
+
+// Sweep is as in kv.BulkReads.
+func (t *Txn) Sweep(ctx context.Context, sets []kv.KeySet) (kv.Sweeper, error) {
+	for _, set := range sets {
+		if t.buf.Holds(set.Span) {
+			return nil, nil
+		}
+	}
+	if v, err := t.openVouchers(ctx); v == nil {
+		return nil, err
+	}
+	for _, set := range sets {
+		t.noteEntriesRead(&kv.Query{Spans: []base.Span{set.Span}, Only: set.Only})
+		t.noteRead([]base.Span{set.Span}, set.Only)
+	}
+	return t.sweeper(), t.account()
+}
+
+// Divide is as in kv.BulkReads.
+func (t *Txn) Divide(span base.Span) iter.Seq2[base.Span, kv.PieceKind] {
+	return func(yield func(base.Span, kv.PieceKind) bool) {
+		for rest := span; !rest.Empty(); {
+			part, here := t.c.inOneRange(rest)
+			if here && !t.c.halveDown(part, kv.SmallRange, yield) || !here && !yield(part, kv.RangeElsewhere) {
+				return
+			}
+			rest.Start = part.End
+		}
+	}
+}
+
+// halveDown yields the pieces of a span, which is of some kind if it needs no cutting.
+func (c *Coordinator) halveDown(span base.Span, kind kv.PieceKind, yield func(base.Span, kv.PieceKind) bool) bool {
+	middle, ok := c.replicas.Halve(span, pieceBytes)
+	if !ok {
+		return yield(span, kind)
+	}
+	return c.halveDown(base.Span{Start: span.Start, End: middle}, kv.PartOfRange, yield) &&
+		c.halveDown(base.Span{Start: middle, End: span.End}, kv.PartOfRange, yield)
+}
+
+// Scan implements kv.Sweeper.
+func (s sweeper) Scan(
+	ctx context.Context, set kv.KeySet, filter *row.Pushdown, visit func(base.Key, []byte) error,
+) (base.Span, error) {
+	page := pages.Get().(*mvcc.Page)
+	defer pages.Put(page)
+	for !set.Span.Empty() {
+		end, ok := s.fill(ctx, page, []base.Span{set.Span}, set.Only)
+		for i := 0; ok && i < page.Len(); i++ {
+			key, stored, _ := page.Row(i)
+			if err := visit(key, stored); err != nil {
+				return set.Span, err
+			}
+		}
+		var sent []rpc.Row
+		if !ok {
+			sent, end, ok = s.askNearby(ctx, set, filter)
+		}
+		if !ok {
+			break
+		}
+		for i := range sent {
+			if err := visit(sent[i].Key, sent[i].Row); err != nil {
+				return set.Span, err
+			}
+		}
+		set.Span.Start = end
+	}
+	return set.Span, nil
+}
+
+// read reports whether this node's replica has honoured a voucher.
+func (s sweeper) read(ctx context.Context, v *voucher, do func(*mvcc.Store) error) bool {
+	if v == nil || v.notHere.Load() {
+		return false
+	}
+	read := rpc.VouchedRead{Voucher: *v.given, Span: v.span, Time: s.vouchers.at, Catalog: s.catalog}
+	ok := s.c.replicas.ReadVouched(ctx, read, do)
+	if !ok && ctx.Err() == nil {
+		v.notHere.Store(true)
+	}
+	return ok
+}
+
+// fill reads a page from the start of some spans, if this node can. The page is complete below end.
+func (s sweeper) fill(
+	ctx context.Context, page *mvcc.Page, spans []base.Span, only row.Member,
+) (end base.Key, ok bool) {
+	v := s.vouchers.of(spans[0].Start)
+	ok = s.read(ctx, v, func(rows *mvcc.Store) (err error) {
+		end, err = rows.Fill(page, v.span.Clip(spans), s.vouchers.at, only, min(directPageBytes, s.c.cfg.Sizes.Page()))
+		return err
+	})
+	return end, ok
+}
+
+// askNearby is fill for a replica on another node. That is the leaseholder, if none in this region honours the voucher.
+func (s sweeper) askNearby(
+	ctx context.Context, set kv.KeySet, filter *row.Pushdown,
+) (rows []rpc.Row, end base.Key, ok bool) {
+	v := s.vouchers.of(set.Span.Start)
+	if v == nil {
+		return nil, "", false
+	}
+	call := route.NewCall(rpc.Scan)
+	defer call.Free()
+	call.Time, call.Catalog, call.Pushdown = s.vouchers.at, s.catalog, filter
+	call.SpanItems = []rpc.SpanItem{{Span: set.Span.Intersect(v.span), Only: set.Only}}
+	call.Vouchers = s.vouchers
+	call.Signal = s.c.cfg.Host.NewSignal()
+	take := func(share rpc.Footprint, reply *rpc.Reply) error {
+		if reply.Status != rpc.OK || share.First() != set.Span.Start { // the range may have split
+			return nil
+		}
+		rows, end, ok = reply.Rows, share.Bounds().End, true
+		if !reply.Rest.Empty() {
+			end = reply.Rest.Start
+		}
+		return nil
+	}
+	err := s.c.cfg.Router.Do(ctx, call, route.Handlers{Each: take})
+	return rows, end, ok && err == nil
+}
+
+// readDirectly is readRows, if this node's replica can serve the query's start.
+func (t *Txn) readDirectly(ctx context.Context, q kv.Query) (rows []kv.Pair, covered base.Span, ok bool) {
+	if q.Reverse || q.Limit > 0 || t.vouchers() == nil {
+		return nil, covered, false
+	}
+	page := pages.Get().(*mvcc.Page)
+	defer pages.Put(page)
+	end, ok := t.sweeper().fill(ctx, page, q.Spans, q.Only)
+	if !ok {
+		return nil, covered, false
+	}
+	for i := range page.Len() {
+		key, stored, written := page.Row(i)
+		if q.Pushdown.Sift(string(key), stored, nil) {
+			rows = append(rows, kv.Pair{Key: key.Clone(), Row: bytes.Clone(stored), Written: written})
+		}
+	}
+	t.scans.examined += page.Len()
+	return rows, base.Span{Start: q.Spans[0].Start, End: end}, true
+}
+
+// getBatch is some keys that one voucher covers, or that none does.
+type getBatch struct {
+	voucher *voucher
+	items   []rpc.Item
+	rows    []rpc.Row // one for each item, or nil if they have not been read
+}
+
+// getDirectly reads those of some items, which are in order, that this node's replicas can serve.
+func (s sweeper) getDirectly(ctx context.Context, items []rpc.Item) (batches []getBatch) {
+	for len(items) > 0 {
+		v := s.vouchers.of(items[0].Key)
+		count := 1
+		if v != nil {
+			count = min(rpc.Footprint{Items: items}.From(v.span.End), mostDirectGets)
+		}
+		batches = append(batches, getBatch{voucher: v, items: items[:count]})
+		items = items[count:]
+	}
+	var next, running atomic.Int64
+	finished := s.c.cfg.Host.NewSignal()
+	work := func() {
+		for i := int(next.Add(1)); i <= len(batches); i = int(next.Add(1)) {
+			s.lookUp(ctx, &batches[i-1])
+		}
+		running.Add(-1)
+		finished.Notify()
+	}
+	tasks := min(len(batches), getTasks)
+	running.Store(int64(tasks))
+	for range tasks - 1 {
+		s.c.cfg.Host.Go(work)
+	}
+	work()
+	for running.Load() > 0 {
+		finished.Wait(context.WithoutCancel(ctx), host.Forever)
+	}
+	return batches
+}
+
+// lookUp leaves large rows to the ordinary way, which counts their memory as they come.
+func (s sweeper) lookUp(ctx context.Context, batch *getBatch) {
+	const mostBytesPerRow = 2 << 10
+	if len(batch.items) < fewestDirectGets {
+		return
+	}
+	rows := make([]rpc.Row, 0, len(batch.items))
+	ok := s.read(ctx, batch.voucher, func(store *mvcc.Store) error {
+		reader := store.NewReader()
+		defer reader.Close()
+		for room := mostBytesPerRow * len(batch.items); len(rows) < len(batch.items); {
+			stored, version, err := reader.Get(batch.items[len(rows)].Key, s.vouchers.at)
+			room -= len(stored)
+			if err != nil || room < 0 {
+				return err
+			}
+			rows = append(rows, rpc.Row{Row: stored, Written: version.Time})
+		}
+		return nil
+	})
+	if ok && len(rows) == len(batch.items) {
+		batch.rows = rows
+	}
+}

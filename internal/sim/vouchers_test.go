@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/history"
+)
+
+// reporting has some spans vouched for, and then reads in every way, within them and beyond. It may first write, and may
+// wait between its reads for ranges to split, merge and move.
+func reporting(c *cluster, o *order) {
+	o.statements = nil
+	o.speculative = false
+	if c.oneIn(4) {
+		o.statements = append(o.statements, changing(false, c.anyAccount(), c.add(c.amount())))
+	}
+	for range 1 + c.rand.IntN(2) {
+		spans := oneOf(c.rand, c.spans(), []base.Span{accounts}, []base.Span{accounts})
+		policy := oneOf(c.rand, kv.Wait, kv.Wait, kv.NoWait)
+		o.statements = append(o.statements, vouching(spans, oneOf(c.rand, 2, 100, 100), policy))
+		if pause := upTo(c.rand, 2*second); c.oneIn(4) {
+			o.statements = append(o.statements, func(s *session) error { return host.Sleep(s.ctx, s.process, pause) })
+		}
+		var gets []kv.Op
+		for range 12 {
+			gets = append(gets, kv.Op{Key: c.key()})
+		}
+		o.statements = append(o.statements, oneOf(c.rand, scanningInPieces(accounts), scanningInPieces(c.span()), doing(gets...)))
+		o.statements = append(o.statements, c.reading())
+	}
+	if c.oneIn(4) {
+		o.statements = append(o.statements, overwriting(c.anyAccount()))
+	}
+}
+
+func vouching(spans []base.Span, ranges int, policy kv.WaitPolicy) statement {
+	return func(s *session) error { return s.txn.Vouch(s.ctx, spans, ranges, policy) }
+}
+
+// scanningInPieces reads a span as the workers of a report do.
+func scanningInPieces(span base.Span) statement {
+	return func(s *session) error {
+		if span.Empty() {
+			return nil
+		}
+		sweeper, err := s.txn.Sweep(s.ctx, []kv.KeySet{{Span: span}})
+		if err != nil {
+			return err
+		} else if sweeper == nil {
+			return scanning(span, 0, false)(s)
+		}
+		for piece := range s.txn.Divide(span) {
+			var rows []kv.Pair
+			rest, err := sweeper.Scan(s.ctx, kv.KeySet{Span: piece}, nil, func(key base.Key, row []byte) error {
+				rows = append(rows, kv.Pair{Key: key.Clone(), Row: bytes.Clone(row)})
+				return nil
+			})
+			if !rest.Empty() {
+				piece.End = rest.Start
+			}
+			if !piece.Empty() {
+				s.note(history.Step{Kind: history.Scan, Span: piece, Rows: rows})
+			}
+			if err == nil && !rest.Empty() {
+				err = scanning(rest, 0, false)(s)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// runWithReports runs a seed in which about a third of the transactions read by vouchers.
+func runWithReports(seed uint64) Result {
+	p := randomPlan(seed)
+	for range 1 + len(p.programs)/2 {
+		p.programs = append(p.programs, reporting)
+	}
+	if seed%4 == 0 {
+		p.programs = append(p.programs, ingestion, ingestion, vacating)
+	}
+	return run(seed, p)
+}
+
+// TestReportsAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
+func TestReportsAmongOtherTransactions(t *testing.T) {
+	eachSeed(*first, (*seeds+3)/4, runWithReports, func(seed uint64, r Result) bool {
+		if r.Err != nil {
+			headline, _, _ := strings.Cut(r.Err.Error(), "\n\n")
+			t.Errorf("seed %d: %.2000s", seed, headline)
+		}
+		return r.Err == nil
+	})
+}
