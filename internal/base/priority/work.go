@@ -2,6 +2,8 @@ package priority
 
 import (
 	"context"
+	"math"
+	"runtime"
 	"time"
 )
 
@@ -106,4 +108,23 @@ func (w *Work) payIfDue(ctx context.Context) {
 	w.unpaid = 0
 	w.free = slice
 	w.isBulk = true
+}
+
+// Fork returns the Work of another task that does a part of this one's. That is bulk work from its start.
+func (w *Work) Fork() *Work {
+	if w == nil {
+		return nil
+	}
+	line, mayRest := w.line()
+	forked := &Work{scheduler: w.scheduler, line: func() (Line, bool) { return line, mayRest }, isBulk: true}
+	forked.Begin()
+	return forked
+}
+
+// Cores returns among how many tasks the work is worth dividing.
+func (w *Work) Cores() int {
+	if w == nil {
+		return runtime.GOMAXPROCS(0)
+	}
+	return int(math.Ceil(w.scheduler.cores))
 }

@@ -73,8 +73,9 @@ type Account struct {
 	// Reclaim, if not nil, is called when the Pool lacks so many bytes. It reports whether to ask the Pool once more.
 	Reclaim func(bytes int64) bool
 
-	held atomic.Int64 // taken from the Pool
-	work atomic.Int64 // see Work
+	parent *Account     // see Fork
+	held   atomic.Int64 // taken from the Pool
+	work   atomic.Int64 // see Work
 
 	// Only the session's own goroutine uses the rest.
 	scratch      Share // the working space of the function that is running
@@ -88,9 +89,26 @@ func (a *Account) Refusals() int { return a.refusals }
 
 // Close gives back whatever the session's Shares still hold. None of them may be used afterwards.
 func (a *Account) Close() {
-	a.Pool.Release(a.held.Swap(0))
+	held := a.Held()
+	a.Pool.Release(held)
+	a.addHeld(-held)
 	a.Pool.allowances.Add(-a.allowances)
 	a.allowances = 0
+}
+
+// Fork returns an Account for another goroutine that works for the session. What that holds and does counts as the
+// session's too. It must be closed.
+func (a *Account) Fork() *Account {
+	if a == nil {
+		return nil
+	}
+	return &Account{Pool: a.Pool, parent: a}
+}
+
+func (a *Account) addHeld(bytes int64) {
+	for ; a != nil; a = a.parent {
+		a.held.Add(bytes)
+	}
 }
 
 // takeAllowance reports whether one more of the session's Shares may have the whole Allowance.
@@ -112,7 +130,7 @@ func (a *Account) Work() int64 { return a.work.Load() }
 
 // AddWork adds to Work.
 func (a *Account) AddWork(bytes int) {
-	if a != nil {
+	for ; a != nil; a = a.parent {
 		a.work.Add(int64(bytes))
 	}
 }
@@ -191,8 +209,8 @@ func (s *Share) grow(a *Account, bytes int) error {
 		a.refusals++
 		return err
 	}
-	a.held.Add(more)
-	a.work.Add(more)
+	a.addHeld(more)
+	a.AddWork(int(more))
 	s.taken = bytes
 	return nil
 }
@@ -209,7 +227,7 @@ func (s *Share) Shrink(a *Account, bytes int) {
 	}
 	if less := int64(s.taken - bytes); less > 0 {
 		a.Pool.Release(less)
-		a.held.Add(-less)
+		a.addHeld(-less)
 		s.taken = bytes
 	}
 }

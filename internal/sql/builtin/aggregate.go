@@ -11,21 +11,21 @@ func aggregate(names string, args []*types.Type, result *types.Type, start func(
 }
 
 func init() {
-	aggregate("count", nil, types.Int8, func() Accumulator { return new(counter) })
-	aggregate("count", of(types.Any), types.Int8, func() Accumulator { return new(counter) })
+	aggregate("count", nil, types.Int8, func() Accumulator { return new(counter) }).combines()
+	aggregate("count", of(types.Any), types.Int8, func() Accumulator { return new(counter) }).combines()
 	for _, t := range of(types.Int2, types.Int4, types.Int8, types.Oid, types.Numeric, types.Float4, types.Float8, types.Text, types.Bpchar,
 		types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.Inet, types.Xid8, types.AnyEnum,
 		types.AnyArray) {
-		fold("min", t, extreme(-1)).comparing().picks()
-		fold("max", t, extreme(1)).comparing().picks()
+		fold("min", t, extreme(-1)).comparing().picks().combines()
+		fold("max", t, extreme(1)).comparing().picks().combines()
 	}
 	for _, t := range integers {
-		fold("bit_and", t.Type, bitwise(func(a, b int64) int64 { return a & b }))
-		fold("bit_or", t.Type, bitwise(func(a, b int64) int64 { return a | b }))
-		fold("bit_xor", t.Type, bitwise(func(a, b int64) int64 { return a ^ b }))
+		fold("bit_and", t.Type, bitwise(func(a, b int64) int64 { return a & b })).combines()
+		fold("bit_or", t.Type, bitwise(func(a, b int64) int64 { return a | b })).combines()
+		fold("bit_xor", t.Type, bitwise(func(a, b int64) int64 { return a ^ b })).combines()
 	}
-	fold("bool_and every", types.Bool, extreme(-1))
-	fold("bool_or", types.Bool, extreme(1))
+	fold("bool_and every", types.Bool, extreme(-1)).combines()
+	fold("bool_or", types.Bool, extreme(1)).combines()
 	for _, t := range of(types.Text, types.Bytea) {
 		aggregate("string_agg", of(t, t), t, func() Accumulator { return new(joiner) }).onNull().grows()
 	}
@@ -40,6 +40,8 @@ func (c *counter) Add(*env, []value) error { c.n++; return nil }
 func (c *counter) Result() (value, error)  { return types.NewInt(c.n), nil }
 
 func (c *counter) Merge(count, _ int64, _ number) error { c.n += count; return nil }
+
+func (c *counter) Combine(later Accumulator) error { return c.Merge(later.(*counter).n, 0, nil) }
 
 // fold declares an aggregate that starts from the first value, and combines each later one with it.
 func fold(names string, t *types.Type, combine func(sofar, next value) (value, error)) aliases {
@@ -61,6 +63,13 @@ func (f *folder) Add(_ *env, a []value) (err error) {
 }
 
 func (f *folder) Result() (value, error) { return f.sofar, nil }
+
+func (f *folder) Combine(later Accumulator) error {
+	if other := later.(*folder).sofar; !other.IsNull() {
+		return f.Add(nil, []value{other})
+	}
+	return nil
+}
 
 // extreme keeps the value that lies further in a direction. Of 1.0 and 1.00 it keeps the later, as
 // PostgreSQL does.

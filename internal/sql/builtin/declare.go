@@ -102,6 +102,7 @@ type aliases []*Func
 
 // declare registers f under each of the names, which spaces separate.
 func declare(names string, f Func) (all aliases) {
+	f.SelfContained = true
 	for f.Name = range strings.FieldsSeq(names) {
 		alias := f
 		declared[f.Name] = append(declared[f.Name], &alias)
@@ -122,6 +123,7 @@ func (all aliases) volatile() aliases { return all.with(func(f *Func) { f.Volati
 func (all aliases) onNull() aliases   { return all.with(func(f *Func) { f.CalledOnNull = true }) }
 func (all aliases) variadic() aliases { return all.with(func(f *Func) { f.Variadic = true }) }
 func (all aliases) grows() aliases    { return all.with(func(f *Func) { f.Grows = true }) }
+func (all aliases) combines() aliases { return all.with(func(f *Func) { f.Combines = true }) }
 func (all aliases) picks() aliases    { return all.with(func(f *Func) { f.Picks = true }) }
 
 // needs is for a function that can allocate far more than its arguments take. It reserves an estimate of that first,

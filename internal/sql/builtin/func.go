@@ -38,6 +38,8 @@ type Func struct {
 	// then NULL, Rows has none, and an Accumulator skips the row. Call, Open and Accumulate see to that.
 	CalledOnNull bool
 	IsUnderC     bool // it is called under the collation "C": see UnderC
+	// SelfContained says that the function is this package's own, and so does not use Env.Session.
+	SelfContained bool
 
 	Eval      Scalar
 	Aggregate func() Accumulator
@@ -48,6 +50,8 @@ type Func struct {
 	Columns []types.Field
 	// Grows says that an Accumulator keeps its input, so that the input counts as memory in use.
 	Grows bool
+	// Combines says that an Accumulator is a Combiner.
+	Combines bool
 	// Picks says that an Accumulator keeps one of its inputs, which its Result returns cheaply.
 	Picks bool
 	// WithinGroup says that an aggregate is called as f(a) WITHIN GROUP (ORDER BY b). Its arguments are then
@@ -79,6 +83,13 @@ type Accumulator interface {
 // small + large. Those of count, and of sum and avg over exact numbers, are.
 type Merger interface {
 	Merge(count, small int64, large *apd.Decimal) error
+}
+
+// Combiner is an Accumulator that can take all the rows of another of the same function, as if they came after its own.
+// The other is left as it is.
+type Combiner interface {
+	Accumulator
+	Combine(later Accumulator) error
 }
 
 // WindowRow is one row's place in its partition. Rows count from zero, and ends are exclusive.

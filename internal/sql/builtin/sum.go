@@ -24,7 +24,8 @@ func init() {
 	for _, t := range of(types.Float4, types.Float8) {
 		defineFloatSums(t)
 	}
-	fold("sum", types.Interval, func(a, b value) (value, error) { return interval.result(a.Interval().Add(b.Interval())) })
+	fold("sum", types.Interval, func(a, b value) (value, error) { return interval.result(a.Interval().Add(b.Interval())) }).
+		combines()
 	aggregate("avg", of(types.Interval), types.Interval, func() Accumulator { return new(intervalMean) })
 }
 
@@ -36,7 +37,7 @@ func defineExactSums(t *types.Type) {
 				s.squares = decimal.Zero
 			}
 			return s
-		})
+		}).combines()
 	}
 	if t == types.Int2 || t == types.Int4 {
 		exact("sum", types.Int8, false, func(s *exactSum) (value, error) {
@@ -56,21 +57,21 @@ func defineExactSums(t *types.Type) {
 	}
 }
 
-// exactSum adds integers or numerics. Integers stay in a machine word until it would overflow.
+// exactSum adds integers or numerics. Integers stay in a machine word until it would overflow, and so do numerics
+// of one scale.
 type exactSum struct {
 	count, small   int64
 	large, squares number // squares is nil unless it is needed
+	scaled         decimal.Tally
 	finish         func(*exactSum) (value, error)
 }
 
 func (s *exactSum) Add(_ *env, a []value) error {
 	s.count++
 	if a[0].Kind() == types.KindNumeric {
-		s.large = decimal.Add(s.large, a[0].Numeric())
-	} else if sum, err := addInts(s.small, a[0].Int()); err == nil {
-		s.small = sum
+		s.addNumeric(a[0].Numeric())
 	} else {
-		s.large, s.small = s.total(), a[0].Int()
+		s.addInt(a[0].Int())
 	}
 	if s.squares != nil {
 		x := decimal.Add(a[0].Numeric(), decimal.FromInt(a[0].Int())) // one of the two is zero
@@ -84,7 +85,43 @@ func (s *exactSum) Merge(count, small int64, large number) error {
 	return s.Add(nil, []value{types.NewInt(small)})
 }
 
-func (s *exactSum) total() number { return decimal.Add(s.large, decimal.FromInt(s.small)) }
+func (s *exactSum) addInt(n int64) {
+	if sum, err := addInts(s.small, n); err == nil {
+		s.small = sum
+	} else {
+		s.large, s.small = decimal.Add(s.large, decimal.FromInt(s.small)), n
+	}
+}
+
+func (s *exactSum) addNumeric(n number) {
+	if !s.scaled.Add(n) {
+		s.large = decimal.Add(decimal.Add(s.large, s.scaled.Sum()), n)
+		s.scaled = decimal.Tally{}
+	}
+}
+
+func (s *exactSum) Combine(later Accumulator) error {
+	other := later.(*exactSum)
+	s.count += other.count
+	s.addInt(other.small)
+	if other.scaled != (decimal.Tally{}) {
+		s.addNumeric(other.scaled.Sum())
+	}
+	if other.large != decimal.Zero {
+		s.large = decimal.Add(s.large, other.large)
+	}
+	if s.squares != nil {
+		s.squares = decimal.Add(s.squares, other.squares)
+	}
+	return nil
+}
+
+func (s *exactSum) total() number {
+	if s.large == decimal.Zero && s.small == 0 {
+		return s.scaled.Sum()
+	}
+	return decimal.Add(decimal.Add(s.large, s.scaled.Sum()), decimal.FromInt(s.small))
+}
 
 func (s *exactSum) Result() (value, error) {
 	if s.count == 0 {

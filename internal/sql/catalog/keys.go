@@ -232,6 +232,16 @@ func (t *Table) DecodeKey(key base.Key, slots []Slot, into []types.Value) error 
 	return nil
 }
 
+// MayKeepKey reports whether a value that Decode puts into some slots may point into the row's key.
+func (t *Table) MayKeepKey(slots []Slot) bool {
+	for i, c := range t.Columns {
+		if slots[i] != 0 && c.inKey && c.Type.Kind != types.KindInt {
+			return true
+		}
+	}
+	return false
+}
+
 // KeyPrefixes returns an index's key as far as its first column, its first two, and so on up to a count of columns, none
 // of which may be an expression.
 func (t *Table) KeyPrefixes(index *Index, key base.Key, count int) (prefixes []base.Key) {

@@ -144,78 +144,68 @@ func (a *AggregateCall) finish(c *Context, state accumulation) (types.Value, err
 
 // Run implements Node.
 func (a *Aggregate) Run(c *Context, emit func() error) error {
-	const stateBytes = 96
-	var groups keySet
-	var firsts buffer
-	var states []accumulation // each group's, one after another
-	kept := 0
-	defer func() { groups.free(c); firsts.free(c); c.used -= int64(kept) }()
-	open := func() error {
-		for _, call := range a.Calls {
-			states = append(states, call.start(c))
+	// If the ranges are small or on other nodes, they do better to count for themselves.
+	if s := c.planSweep(a.Input); s != nil && (s.isHere || a.Counting == nil) && a.suitsWorkers() {
+		if ok, err := s.begin(); err != nil {
+			return err
+		} else if ok {
+			return a.sweep(s, emit)
 		}
-		kept += stateBytes * len(a.Calls)
-		c.used += int64(stateBytes * len(a.Calls))
-		return firsts.add(c, a.Carry)
 	}
+	var groups groupTable
+	defer func() { c.used -= int64(groups.bytes()) }()
+	err := a.addInput(c, &groups)
+	if err == nil && groups.firsts.rows == 0 {
+		return a.emitOfNoRows(c, emit)
+	}
+	for group := 0; group < groups.firsts.rows && err == nil; group++ {
+		err = groups.emit(c, a, group, emit)
+	}
+	return err
+}
+
+// addInput adds all the input's rows to their groups.
+func (a *Aggregate) addInput(c *Context, groups *groupTable) error {
+	add := func() error {
+		group, err := groups.current(c, a)
+		if err != nil {
+			return err
+		}
+		return groups.accumulate(c, a, group)
+	}
+	scan, ok := a.Input.(*Scan)
+	if !ok || a.Counting == nil {
+		return c.metered(a.Input).Run(c, add)
+	}
+	merge := func(totals []row.Total) error {
+		group, err := groups.current(c, a)
+		for i := 0; i < len(a.Calls) && err == nil; i++ {
+			err = a.Calls[i].merge(c, groups.states[group*len(a.Calls)+i], &totals[i])
+		}
+		return err
+	}
+	return scan.run(c, a.Counting, merge, add)
+}
+
+// emitOfNoRows emits the groups that an empty input has.
+func (a *Aggregate) emitOfNoRows(c *Context, emit func() error) error {
+	var groups groupTable
+	defer func() { c.used -= int64(groups.bytes()) }()
+	count := len(a.Totals)
 	if len(a.Keys) == 0 {
-		if err := open(); err != nil {
+		count = 1
+	}
+	for group := range count {
+		c.setNull(a.Carry)
+		if len(a.Keys) > 0 {
+			c.slots[a.Set] = a.Totals[group]
+		}
+		if err := groups.open(c, a); err != nil {
+			return err
+		}
+		if err := groups.emit(c, a, group, emit); err != nil {
 			return err
 		}
 	}
-	// current returns the states of the group that the row in the slots is in.
-	current := func() (_ []accumulation, err error) {
-		group := 0
-		if len(a.Keys) > 0 {
-			var added bool
-			if _, err = groups.encode(c, a.Keys); err != nil {
-				return nil, err
-			}
-			if group, added, err = groups.add(c); added && err == nil {
-				err = open()
-			}
-		}
-		return states[group*len(a.Calls):], err
-	}
-	run := c.metered(a.Input).Run
-	if scan, ok := a.Input.(*Scan); ok && a.Counting != nil {
-		run = func(c *Context, emit func() error) error {
-			return scan.run(c, a.Counting, func(totals []row.Total) error {
-				own, err := current()
-				for i := 0; i < len(a.Calls) && err == nil; i++ {
-					err = a.Calls[i].merge(c, own[i], &totals[i])
-				}
-				return err
-			}, emit)
-		}
-	}
-	err := run(c, func() error {
-		own, err := current()
-		for i := 0; i < len(a.Calls) && err == nil; i++ {
-			var size int
-			size, err = a.Calls[i].add(c, own[i])
-			kept += size
-		}
-		return err
-	})
-	for i := 0; len(groups.numbers) == 0 && i < len(a.Totals) && err == nil; i++ {
-		c.setNull(a.Carry)
-		c.slots[a.Set] = a.Totals[i]
-		err = open()
-	}
-	for group := 0; group < firsts.rows && err == nil; group++ {
-		firsts.load(c, a.Carry, group)
-		for i, call := range a.Calls {
-			if err := c.tick(); err != nil {
-				return err
-			}
-			if c.slots[call.Slot], err = call.finish(c, states[group*len(a.Calls)+i]); err != nil {
-				return err
-			}
-		}
-		if err = c.tick(); err == nil {
-			err = emit()
-		}
-	}
-	return err
+	return nil
 }

@@ -15,6 +15,8 @@
 //
 // Round trips are the cost that matters. Look-ups, locks and constraint checks are gathered into one
 // kv.Do, and a statement's writes reach the transaction only at its end (see write.go).
+//
+// A long statement reads from its own region (nearby.go), and a large table on many cores (sweep.go).
 package exec
 
 import (
@@ -64,6 +66,7 @@ type Plan struct {
 	Height            int              // about how many operators and expressions may be running inside each other
 	Uses              []*catalog.Table // the definitions that it relies on
 	Scans             []*catalog.Table // those of them in which it reads more than rows found by key
+	Sources           []*Scan          // all its scans, at any depth
 	Needs             []access.Need    // the privileges that its user must hold
 	// Targets are the tables that it writes, and Changes those of them to which it does more than add rows.
 	Targets, Changes []*catalog.Table
@@ -207,6 +210,8 @@ type Context struct {
 	share     budget.Share  // covers used
 	large     map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
 	rehearsal *rehearsal
+	vouching  vouching
+	worker    *worker // that the Context belongs to, or nil if it is the session's
 	triggers  map[triggerEvent]*statementTrigger
 
 	spareBatch *directBatch // or nil
@@ -246,6 +251,7 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		err = c.admit(p)
 	}
 	c.plan = p
+	c.vouching = vouching{}
 	if err == nil && p.Triggers != nil {
 		err = c.statementTriggers(p, true)
 	}
@@ -494,6 +500,12 @@ func (s *keySet) add(c *Context) (n int, added bool, err error) {
 	s.numbers[string(s.key)] = n
 	s.bytes += len(s.key) + 48
 	return n, true, c.Grow(len(s.key) + 48)
+}
+
+// forWorker returns a set in which another goroutine can find this one's tuples. Neither may add any.
+func (s *keySet) forWorker() keySet {
+	const cacheLines = 128
+	return keySet{numbers: s.numbers, key: make([]byte, 0, cacheLines)}
 }
 
 func (s *keySet) free(c *Context) { c.used -= int64(s.bytes) }

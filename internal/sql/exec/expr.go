@@ -86,8 +86,14 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 	case List, Element, Slice, Replace:
 		return e.list(c)
 	case Once:
+		if c.worker != nil {
+			return c.worker.once(int(e.Slot), e)
+		}
 		return c.once(int(e.Slot), e.Args[0].Eval)
 	case Query:
+		if c.worker != nil && e.Sub.Kind != AnyRow {
+			return c.worker.once(e.Sub.Cache, e)
+		}
 		v, err := e.Sub.eval(c, e.Args)
 		if err != nil {
 			return types.Null, err
@@ -433,6 +439,9 @@ func (s *Subquery) anyRow(c *Context, test *Expr) (types.Value, error) {
 func (s *Subquery) rowSet(c *Context) (*rowSet, error) {
 	if set, ok := c.caches[s.Cache].(*rowSet); ok {
 		return set, nil
+	}
+	if c.worker != nil {
+		return c.worker.rowSet(s)
 	}
 	set := new(rowSet)
 	err := c.metered(s.Plan).Run(c, func() error {

@@ -55,6 +55,9 @@ func (j *Join) conclude(c *Context, matched bool, emit func() error) error {
 
 // Run implements Node.
 func (j *Join) Run(c *Context, emit func() error) error {
+	if done, err := c.trySweep(j, emit); done {
+		return err
+	}
 	if !j.Again {
 		return j.hash(c, emit)
 	}
@@ -97,16 +100,61 @@ func (t *hashTable) insert(c *Context, keys []*Expr, carry []Slot) error {
 	return t.add(c, carry)
 }
 
-func (j *Join) hash(c *Context, emit func() error) error {
-	var t hashTable
-	defer func() { t.free(c); t.keys.free(c) }()
-	var used []bool // nil until the table is built, which no left row may mean never
-	ensure := func() error {
-		if used != nil {
-			return nil
+func (t *hashTable) release(c *Context) {
+	t.free(c)
+	t.keys.free(c)
+}
+
+func (j *Join) build(c *Context, t *hashTable) error {
+	return c.metered(j.Right).Run(c, func() error { return t.insert(c, j.RightKeys, j.RightCarry) })
+}
+
+// builtTable is the right side of a join in a sweep.
+type builtTable struct {
+	table *hashTable
+	err   error
+}
+
+// table returns the right side of a join, which the session builds when the first worker needs it.
+func (w *worker) table(j *Join) (*hashTable, error) {
+	if t := w.tables[j]; t != nil {
+		return t, nil
+	}
+	shared, err := ask(w, func(c *Context) (*hashTable, error) {
+		built, ok := w.sweep.tables[j]
+		if !ok {
+			built.table = new(hashTable)
+			built.err = j.build(c, built.table)
+			w.sweep.tables[j] = built
 		}
-		err := c.metered(j.Right).Run(c, func() error { return t.insert(c, j.RightKeys, j.RightCarry) })
-		used = make([]bool, t.rows)
+		return built.table, built.err
+	})
+	if err != nil {
+		return nil, err
+	}
+	own := *shared
+	own.keys = shared.keys.forWorker()
+	w.tables[j] = &own
+	return &own, nil
+}
+
+func (j *Join) hash(c *Context, emit func() error) error {
+	var own hashTable
+	defer own.release(c)
+	var t *hashTable // nil until it is built, which no left row may mean never
+	var used []bool  // of a full join's right rows
+	ensure := func() (err error) {
+		switch {
+		case t != nil:
+		case c.worker != nil:
+			t, err = c.worker.table(j)
+		default:
+			t = &own
+			err = j.build(c, t)
+			if j.Kind == FullOuter {
+				used = make([]bool, t.rows)
+			}
+		}
 		return err
 	}
 	err := c.metered(j.Left).Run(c, func() error {
@@ -125,7 +173,9 @@ func (j *Join) hash(c *Context, emit func() error) error {
 					return err
 				}
 				matched = matched || ok
-				used[i] = used[i] || ok
+				if ok && j.Kind == FullOuter {
+					used[i] = true
+				}
 				if matched && j.Kind >= Semi {
 					break
 				}

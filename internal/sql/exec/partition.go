@@ -34,6 +34,12 @@ func (p *Partitions) Parts() Parts {
 
 // Run implements Node.
 func (p *Partitions) Run(c *Context, emit func() error) error {
+	if c.worker != nil {
+		return c.worker.scan(emit)
+	}
+	if done, err := c.trySweep(p, emit); done {
+		return err
+	}
 	each := int64(-1)
 	if p.Each != nil {
 		if v, err := p.Each.Eval(c); err == nil && !v.IsNull() {

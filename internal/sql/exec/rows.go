@@ -69,6 +69,9 @@ func (p *Project) Run(c *Context, emit func() error) error {
 		}
 		return emit()
 	}
+	if done, err := c.trySweep(p, emit); done {
+		return err
+	}
 	return c.metered(p.Input).Run(c, func() error {
 		if err := c.assign(p.Slots, p.Exprs); err != nil {
 			return err
@@ -88,6 +91,9 @@ func (f *Filter) Parts() Parts { return Parts{Inputs: []Node{f.Input}, Exprs: []
 
 // Run implements Node.
 func (f *Filter) Run(c *Context, emit func() error) error {
+	if done, err := c.trySweep(f, emit); done {
+		return err
+	}
 	return c.metered(f.Input).Run(c, func() error {
 		if ok, err := f.Condition.Holds(c); !ok || err != nil {
 			return err

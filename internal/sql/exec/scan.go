@@ -25,6 +25,8 @@ type Scan struct {
 	Only     bool      // it leaves out the table's partitions
 	Barriers uint8     // how many it was written behind: see Barrier
 	Prunings []Pruning // of a partition, one for each of its ancestors whose key has conditions
+	// IsPartition says that the scan is one of a Partitions.
+	IsPartition bool
 
 	Index   *catalog.Index
 	Ranges  []KeyRange // a union; none means the whole index
@@ -70,6 +72,12 @@ const maxBatchKeyBytes = 2 << 20
 func (s *Scan) Run(c *Context, emit func() error) error {
 	if s.readsOneRow() && c.rehearsal == nil && c.plan != nil && !c.plan.Calls {
 		return s.readOneRow(c, emit)
+	}
+	if c.worker != nil {
+		return c.worker.scan(emit)
+	}
+	if done, err := c.trySweep(s, emit); done {
+		return err
 	}
 	return s.run(c, nil, nil, emit)
 }
@@ -221,12 +229,13 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 
 func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, visit visitor) error {
 	q.Only = s.Index.Member()
+	rows := 0
 	for q.Reverse = s.Reverse; len(q.Spans) > 0; {
-		page, err := s.txn(c).Read(c.ctx(), q)
+		page, err := s.readPage(c, q, rows)
 		if err != nil {
 			return err
 		}
-		c.Env.Work.AddScanned(c.ctx(), page.Examined)
+		rows += len(page.Rows)
 		for _, group := range page.Groups {
 			if q.Pushdown.Group.Any() {
 				err = s.Table.Decode(base.Key(group.Key), group.Row, s.Slots, c.slots)
@@ -250,6 +259,21 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 		}
 	}
 	return nil
+}
+
+// readPage reads a page that follows so many rows. Totals come from the leaseholders in any case.
+func (s *Scan) readPage(c *Context, q kv.Query, rows int) (page kv.Page, err error) {
+	read := func(txn kv.Txn) (err error) {
+		page, err = txn.Read(c.ctx(), q)
+		return err
+	}
+	if q.Pushdown.Counts() {
+		err = read(s.txn(c))
+	} else {
+		err = c.timedRead(s, rows, read)
+	}
+	c.Env.Work.AddScanned(c.ctx(), page.Examined)
+	return page, err
 }
 
 func (s *Scan) rowOp(c *Context, key base.Key, selects *row.Pushdown) kv.Op {
@@ -279,7 +303,7 @@ func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
 				ops[i] = s.rowOp(c, spans[i].Start, selects)
 			}
 		}
-		if err := c.doIn(s.txn(c), ops); err != nil {
+		if err := s.lookUp(c, ops); err != nil {
 			return err
 		}
 		page := slices.Grow(make([]kv.Pair, 0, 1), len(ops)) // a lone row's stays on the stack
@@ -344,7 +368,7 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 		for i := range ops {
 			ops[i] = s.rowOp(c, s.Table.RowKeyOf(page[i].Key, page[i].Row), selects)
 		}
-		if err := c.doIn(s.txn(c), ops); err != nil {
+		if err := s.lookUp(c, ops); err != nil {
 			return err
 		}
 		if err := s.visitFetched(c, page, ops, visit); err != nil {

@@ -40,6 +40,7 @@ func (b *builder) optimizePartitions(whole *exec.Scan, d demand) (_ node, ordere
 		if table.Partitioning == nil {
 			scan := *whole
 			scan.Table = table
+			scan.IsPartition = true
 			scan.Last = b.newCache()
 			if !table.Doubted { // or else it may have rows outside its bounds
 				scan.Prunings = prunings

@@ -326,6 +326,7 @@ func (b *builder) finish(q *query) *exec.Plan {
 		b.check(nowhere, checkBarriers(p.Root))
 	}
 	p.Outdated = b.outdated()
+	p.Sources = b.scans
 	for _, scan := range b.scans {
 		p.ReadsInSteps = p.ReadsInSteps || len(b.scans) > 1 || scan.Index != scan.Table.Primary || scan.Search != nil
 		if !scan.Point && !slices.Contains(p.Scans, scan.Table) {

@@ -35,6 +35,7 @@ var (
 	wide       = flag.Bool("wide", true, "generate views, routines, partitions, parameters and schema changes too")
 	histories  = flag.Bool("histories", false, "generate transactions that may fail, over constraints and triggers")
 	verbose    = flag.Bool("v", false, "for rights: print every statement, with both answers")
+	pieces = flag.Int("pieces", 0, "have the engine in this process sweep its tables in pieces of so many rows")
 	count      = flag.Int("n", 10000, "number of statements")
 )
 

@@ -1,0 +1,263 @@
+package exec
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
+)
+
+// A sweep runs a pipeline over a large table on many cores. The session's goroutine cuts the table into pieces, and takes
+// their results in order. So rows, and the first error, are those of a run on one core.
+//
+//	session --pieces--> workers, each with a Context of its own (worker.go)
+//	        <--rows---  or only the first rows in some order, or none if they go into groups (groups.go)
+//	        <--asks---  for what only the session can do, such as to build a join's table
+
+const (
+	// A table is large if it has so many pieces, or a range that has been cut into several.
+	manyPieces = 64
+	// maxWorkers bounds those of one sweep.
+	maxWorkers = 16
+	// A piece's rows are handed over in batches of batchBytes, and a worker waits once batchesAhead have not been taken.
+	batchBytes, batchesAhead = 128 << 10, 16
+	// workerBytes is about the most that a worker holds for the rows that it reads and hands over.
+	workerBytes = 1<<20 + batchBytes*batchesAhead
+	// A sweep's workers take at most one part in memoryShares of the memory that is free.
+	memoryShares = 8
+)
+
+// sweep is one run of a pipeline.
+type sweep struct {
+	c            *Context // the session's
+	root, source Node
+	stretches    []piece // all that is to be read, in order
+	workers      int
+	// isHere says that most of the rows seem to be in large ranges, of which this node has replicas.
+	isHere bool
+
+	sweeper kv.Sweeper
+	asks    chan func() error
+	tables  map[*Join]builtTable
+}
+
+// piece is a span of one scan.
+type piece struct {
+	scan   *Scan
+	span   base.Span
+	filter *row.Pushdown
+}
+
+// job is a piece that is given to a worker.
+type job struct {
+	piece
+	number  int
+	batches chan *buffer // closed at the end, after the next two are set
+	err     error
+	panic   any
+}
+
+// planSweep returns nil unless a tree is a pipeline over a large table, and workers can run it.
+func (c *Context) planSweep(root Node) *sweep {
+	source, scans := sourceOf(root)
+	if source == nil || !c.maySweep() || !pipelineSuitsWorkers(root, scans) {
+		return nil
+	}
+	s := &sweep{c: c, root: root, source: source, workers: min(c.Env.Work.Cores(), maxWorkers)}
+	for _, scan := range scans {
+		if !scan.hasFixedKeys() || c.caches[scan.Last] != nil { // it runs for each row of another
+			return nil
+		}
+		spans, err := scan.spans(c, nil)
+		if err != nil { // which the scan will meet again
+			return nil
+		}
+		for _, span := range spans {
+			s.stretches = append(s.stretches, piece{scan, span, scan.pushdown(c, nil)})
+		}
+	}
+	if account := c.Env.Account(); account != nil {
+		s.workers = min(s.workers, int((account.Pool.Limit-account.Pool.Used())/memoryShares/workerBytes))
+	}
+	if s.workers < 1 || !s.measure() {
+		return nil
+	}
+	return s
+}
+
+// maySweep is false where something else may come between a statement's reads, or may depend on their order.
+func (c *Context) maySweep() bool {
+	p := c.plan
+	return c.worker == nil && c.rehearsal == nil && p != nil && !p.Calls && p.Changes == nil && p.Writes != ForUpdate
+}
+
+// measure looks at the first pieces, and reports whether the table is large.
+func (s *sweep) measure() bool {
+	var counts [kv.PieceKinds]int
+	seen := 0
+	for _, kind := range s.pieces {
+		counts[kind]++
+		seen++
+		if seen == manyPieces || counts[kv.PartOfRange] == manyPieces/8 {
+			break
+		}
+	}
+	s.isHere = counts[kv.RangeElsewhere] == 0 && counts[kv.PartOfRange] > 0
+	return seen == manyPieces || counts[kv.PartOfRange] > 0
+}
+
+func (s *sweep) pieces(yield func(piece, kv.PieceKind) bool) {
+	for _, stretch := range s.stretches {
+		for span, kind := range s.c.Session.Txn().Divide(stretch.span) {
+			if !yield(piece{stretch.scan, span, stretch.filter}, kind) {
+				return
+			}
+		}
+	}
+}
+
+// begin readies the transaction. If it returns false, the tree must be run in the ordinary way. The sweep may be nil.
+func (s *sweep) begin() (ok bool, err error) {
+	if s == nil {
+		return false, nil
+	}
+	c := s.c
+	txn := c.Session.Txn()
+	var sets []kv.KeySet
+	for _, stretch := range s.stretches {
+		if _, err := txn.Snapshot(c.ctx(), stretch.scan.Table.Written); err != nil {
+			return false, err
+		}
+		sets = append(sets, kv.KeySet{Span: stretch.span, Only: stretch.scan.Index.Member()})
+	}
+	if s.sweeper, err = txn.Sweep(c.ctx(), sets); s.sweeper == nil || err != nil {
+		return false, err
+	}
+	err = c.vouchForPlan()
+	return err == nil, err
+}
+
+// run has workers call work for each piece, and gives the batches that they hand over to take.
+func (s *sweep) run(work func(*worker) error, take func(*buffer) error) error {
+	c := s.c
+	defer c.Grow(-s.workers * workerBytes)
+	if err := c.Grow(s.workers * workerBytes); err != nil {
+		return err
+	}
+	ahead := s.workers
+	if take == nil { // a piece that is done holds nothing
+		ahead *= 4
+	}
+	queue := make(chan *job, ahead)
+	stop := s.startWorkers(queue, work)
+	defer stop()
+
+	var pending []*job
+	number, vouchedAt := 0, 0
+	for next := range s.pieces {
+		if len(pending) == ahead {
+			if err := s.await(pending[0], take); err != nil {
+				return err
+			}
+			pending = pending[1:]
+		}
+		if number-vouchedAt >= manyPieces && !c.Session.Txn().IsVouched(next.span) {
+			vouchedAt = number
+			if err := s.vouchFrom(next); err != nil {
+				return err
+			}
+		}
+		pending = append(pending, &job{piece: next, number: number, batches: make(chan *buffer, batchesAhead)})
+		queue <- pending[len(pending)-1]
+		number++
+	}
+	for _, j := range pending {
+		if err := s.await(j, take); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// vouchFrom covers the rest of a piece's table. That may have more ranges than were covered at first, or one that has split.
+func (s *sweep) vouchFrom(next piece) error {
+	rest := base.Span{Start: next.span.Start, End: base.MaxKey}
+	var spans []base.Span
+	for _, stretch := range s.stretches {
+		if stretch.scan == next.scan {
+			spans = append(spans, stretch.span)
+		}
+	}
+	return s.c.Session.Txn().Vouch(s.c.ctx(), rest.Clip(spans), mostVouched, kv.Wait)
+}
+
+// startWorkers returns the function that ends them.
+func (s *sweep) startWorkers(queue chan *job, work func(*worker) error) (stop func()) {
+	// A cursor outlives the context of the statement that opens it, so only the session watches that.
+	ctx, cancel := context.WithCancel(context.Background())
+	s.asks = make(chan func() error)
+	s.tables = map[*Join]builtTable{}
+	var running sync.WaitGroup
+	workers := make([]*worker, s.workers)
+	for i := range workers {
+		workers[i] = s.newWorker(ctx, i)
+		running.Go(func() {
+			for j := range queue {
+				workers[i].do(j, work)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		close(queue)
+		running.Wait()
+		for _, w := range workers {
+			w.end()
+		}
+		for _, built := range s.tables {
+			built.table.release(s.c)
+		}
+	}
+}
+
+// await takes a job's batches until it has ended, and meanwhile does what any worker asks for.
+func (s *sweep) await(j *job, take func(*buffer) error) (err error) {
+	for err == nil {
+		select {
+		case batch, more := <-j.batches:
+			if !more && j.panic != nil {
+				panic(j.panic)
+			} else if !more {
+				return cmp.Or(j.err, s.c.tick())
+			}
+			err = take(batch)
+		case asked := <-s.asks:
+			err = asked()
+		case <-s.c.ctx().Done():
+			err = context.Cause(s.c.ctx())
+		}
+	}
+	return err
+}
+
+// gather emits the rows that a tree, which has the sweep's pipeline in it, gives for each piece.
+func (s *sweep) gather(tree Node, emit func() error) error {
+	slots := slotsOfPipeline(s.root)
+	work := func(w *worker) error { return w.handOver(tree, slots) }
+	return s.run(work, func(batch *buffer) error { return batch.replay(s.c, slots, emit) })
+}
+
+// trySweep runs a tree on workers if it can, and reports whether there is no more for the caller to do.
+func (c *Context) trySweep(root Node, emit func() error) (done bool, _ error) {
+	s := c.planSweep(root)
+	if ok, err := s.begin(); !ok {
+		return err != nil, err
+	}
+	if c.Meters != nil {
+		c.Meters.of(root).Workers = s.workers
+	}
+	return true, s.gather(root, emit)
+}
