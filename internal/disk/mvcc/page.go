@@ -94,7 +94,8 @@ func (p *Page) take(it *iterator, at base.Timestamp, only Filter, bytes int) int
 // Halve returns a key that has some of a span's rows on each side, unless the span's files take at most so many bytes.
 // It is much cheaper than Middle, and much less even.
 func (s *Store) Halve(span base.Span, bytes int64) (middle base.Key, ok bool, err error) {
-	if size, err := s.Size(span); err != nil || size <= bytes {
+	size, err := s.Size(span)
+	if err != nil || size <= bytes {
 		return "", false, err
 	}
 	it, err := s.iterate(span)
@@ -109,5 +110,8 @@ func (s *Store) Halve(span base.Span, bytes int64) (middle base.Key, ok bool, er
 	if !it.Last() || keyOf(it.Key()) == first {
 		return "", false, nil
 	}
-	return midpoint(first, keyOf(it.Key())), true, nil
+	// A block of a sparse file may reach over the whole span, and be large. It would count for every part of it.
+	middle = midpoint(first, keyOf(it.Key()))
+	floor, err := s.Size(base.Point(middle))
+	return middle, size-floor > bytes, err
 }

@@ -44,13 +44,16 @@ func (d *directReads) end() {
 
 // honours reports whether the replica has applied all that a read must see.
 func (r *replica) honours(read rpc.VouchedRead) bool {
+	if r.of != read.Range || r.state.Descriptor.Generation > read.Generation {
+		return false // the index may be of another log
+	}
 	if r.lead == nil && r.raft.Running() {
 		r.raft.LearnCommit(read.Term, read.Index)
 		r.raft.ApplyLate()
 	}
 	d := r.state.Descriptor
 	current := read.Catalog == 0 || read.Catalog >= r.effectiveBarrier()
-	same := d.ID == read.Range && d.Generation == read.Generation && d.Span.Covers(read.Span)
+	same := d.Generation == read.Generation && d.Span.Covers(read.Span)
 	return same && current && !r.gone && !r.wiped() && r.state.Applied >= read.Index
 }
 
