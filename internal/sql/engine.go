@@ -31,6 +31,7 @@ import (
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/feed"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/ordering"
@@ -63,6 +64,8 @@ type Config struct {
 	AutoAnalyze bool
 	// Scheduler, if not nil, makes long statements give way to short ones.
 	Scheduler *priority.Scheduler
+	// Spilling says where large sorts, joins and groupings put their rows.
+	Spilling exec.Spilling
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
@@ -254,3 +257,6 @@ func (e *Engine) newRowID(now time.Time) string {
 	binary.BigEndian.PutUint64(bytes[8:], e.instance)
 	return string(bytes[:])
 }
+
+// Spilling implements exec.Session.
+func (s *Session) Spilling() exec.Spilling { return s.engine.config.Spilling }

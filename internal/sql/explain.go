@@ -21,22 +21,25 @@ import (
 )
 
 // explainOptions are the options of EXPLAIN that change anything.
-type explainOptions struct{ analyze, json bool }
+type explainOptions struct{ analyze, json, untimed bool }
 
 func readExplainOptions(options []*pg.Node) (o explainOptions, err error) {
 	for _, n := range options {
 		def := n.GetDefElem()
 		value := strings.ToLower(def.Arg.GetString_().GetSval())
+		isZero := def.Arg.GetInteger() != nil && def.Arg.GetInteger().Ival == 0
+		isOff := value == "false" || value == "off" || isZero
 		switch def.Defname {
 		case "analyze":
-			isZero := def.Arg.GetInteger() != nil && def.Arg.GetInteger().Ival == 0
-			o.analyze = value != "false" && value != "off" && !isZero
+			o.analyze = !isOff
+		case "timing":
+			o.untimed = isOff
 		case "format":
 			if value != "text" && value != "json" {
 				return o, sqlerr.Unsupported("EXPLAIN in format %s", value)
 			}
 			o.json = value == "json"
-		case "verbose", "costs", "buffers", "timing", "summary", "settings", "wal": // there is no more to show
+		case "verbose", "costs", "buffers", "summary", "settings", "wal": // there is no more to show
 		default:
 			return o, sqlerr.New(sqlerr.SyntaxError, "unrecognized EXPLAIN option %q", def.Defname)
 		}
@@ -70,9 +73,9 @@ func (s *Session) explain(n *pg.ExplainStmt, p *portal, at *step) error {
 			return err
 		}
 		if options.json {
-			lines, err = s.explainAsJSON(current, p.values, options.analyze)
+			lines, err = s.explainAsJSON(current, p.values, options)
 		} else {
-			lines, err = s.explainAsText(current, p.values, options.analyze)
+			lines, err = s.explainAsText(current, p.values, options)
 		}
 		return err
 	})
@@ -87,29 +90,30 @@ func (s *Session) explain(n *pg.ExplainStmt, p *portal, at *step) error {
 	return s.sendRows(p, at, "EXPLAIN", rows)
 }
 
-func (s *Session) explainAsText(p *exec.Plan, params []types.Value, analyze bool) ([]string, error) {
-	lines, err := plan.Explain(&s.env, p)
-	if err != nil || !analyze {
-		return lines, err
+func (s *Session) explainAsText(p *exec.Plan, params []types.Value, o explainOptions) ([]string, error) {
+	if !o.analyze {
+		return plan.Explain(&s.env, p, nil)
 	}
-	run, err := s.analyze(p, params)
+	run, err := s.analyze(p, params, o)
+	if err != nil {
+		return nil, err
+	}
+	lines, err := plan.Explain(&s.env, p, run.meters)
 	return append(lines, run.lines()...), err
 }
 
 // explainAsJSON returns one line, which is the whole document.
-func (s *Session) explainAsJSON(p *exec.Plan, params []types.Value, analyze bool) (_ []string, err error) {
+func (s *Session) explainAsJSON(p *exec.Plan, params []types.Value, o explainOptions) (_ []string, err error) {
 	var document struct {
 		Plan *plan.Explained
 		*analysis
 	}
 	var meters *exec.Meters
-	if analyze {
-		meters = &exec.Meters{Plan: p, Counts: map[exec.Node]*exec.Count{}, BehindBarriers: s.isSuperuser()}
-		s.run.Meters = meters
-		defer func() { s.run.Meters = nil }()
-		if document.analysis, err = s.analyze(p, params); err != nil {
+	if o.analyze {
+		if document.analysis, err = s.analyze(p, params, o); err != nil {
 			return nil, err
 		}
+		meters = document.meters
 	}
 	if document.Plan, err = plan.ExplainTree(&s.env, p, meters); err != nil {
 		return nil, err
@@ -127,6 +131,7 @@ type analysis struct {
 	Rows         int64
 	*traffic             // nil if it would tell of rows that are hidden from the user
 	Milliseconds float64 `json:"Execution Time"`
+	meters       *exec.Meters
 }
 
 // traffic is what a statement has asked of the ranges.
@@ -140,7 +145,11 @@ type traffic struct {
 }
 
 // analyze runs a plan, and drops its result.
-func (s *Session) analyze(p *exec.Plan, params []types.Value) (*analysis, error) {
+func (s *Session) analyze(p *exec.Plan, params []types.Value, o explainOptions) (*analysis, error) {
+	meters := &exec.Meters{Plan: p, BehindBarriers: s.isSuperuser(), Timed: !o.untimed}
+	meters.Counts = map[exec.Node]*exec.Count{}
+	s.run.Meters = meters
+	defer func() { s.run.Meters = nil }()
 	config := &s.engine.config
 	s.Txn()
 	trace := &tracer{Txn: s.txn.kv, ranges: config.Cluster.Ranges(), groups: config.Groups}
@@ -155,12 +164,14 @@ func (s *Session) analyze(p *exec.Plan, params []types.Value) (*analysis, error)
 	s.txn.traced = trace
 	rows, err := s.runPlan(p, params, nil, nil)
 	s.txn.traced = nil
-	a := &analysis{Rows: rows, Milliseconds: float64(time.Since(start).Microseconds()) / 1000}
+	a := &analysis{Rows: rows, Milliseconds: float64(time.Since(start).Microseconds()) / 1000, meters: meters}
 	if !trace.sawHidden || s.isSuperuser() {
 		a.traffic = &traffic{
 			Ranges: len(trace.touched), Regions: trace.regions(), Trips: trace.trips, RemoteTrips: trace.remote,
 			ScannedRows: trace.rows, HotRows: len(trace.hot),
 		}
+	} else {
+		meters.Timed = false
 	}
 	return a, err
 }
@@ -230,7 +241,8 @@ func (t *tracer) noteIfHot(key base.Key) {
 func (t *tracer) Do(ctx context.Context, ops []kv.Op) error {
 	remote := false
 	for _, op := range ops {
-		remote = t.touch(base.Point(op.Key)) || remote
+		point := base.Point(op.Key)
+		remote = t.touch(point) && (op.Kind != kv.Get || !t.IsVouched(point)) || remote
 		t.noteIfHot(op.Key)
 	}
 	t.trip(remote)
@@ -246,13 +258,27 @@ func (t *tracer) Read(ctx context.Context, q kv.Query) (kv.Page, error) {
 	done := base.Key("")
 	for _, unread := range append(slices.Clip(page.Rest), base.Point(base.MaxKey)) {
 		for _, span := range (base.Span{Start: done, End: unread.Start}).Clip(q.Spans) {
-			remote = t.touch(span) || remote
+			remote = t.touch(span) && (q.Pushdown.Counts() || !t.IsVouched(span)) || remote
 		}
 		done = unread.End
 	}
 	t.trip(remote)
 	t.rows += len(page.Rows)
 	return page, err
+}
+
+func (t *tracer) Vouch(ctx context.Context, spans []base.Span, ranges int, policy kv.WaitPolicy) error {
+	asked := slices.DeleteFunc(slices.Clone(spans), t.IsVouched)
+	err := t.Txn.Vouch(ctx, spans, ranges, policy)
+	asked = slices.DeleteFunc(asked, func(span base.Span) bool { return !t.IsVouched(base.Point(span.Start)) })
+	remote := false
+	for _, span := range asked {
+		remote = t.touch(span) || remote
+	}
+	if len(asked) > 0 {
+		t.trip(remote)
+	}
+	return err
 }
 
 func (t *tracer) Put(key base.Key, value []byte) {

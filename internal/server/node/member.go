@@ -27,8 +27,10 @@ import (
 	"regionfast/internal/server/backup"
 	"regionfast/internal/server/core"
 	"regionfast/internal/sql"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/pgwire"
 	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/spill"
 )
 
 // SIGKILL is always safe, so no step of a shutdown is worth waiting long for.
@@ -234,7 +236,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
-		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes})
+		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes,
+		Spilling: exec.Spilling{Folder: &spill.Folder{Path: n.dir.NodeDir(), Room: n.roomForBacklogs}}})
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{
 		TLS: n.security(false), Log: m.log, MaxSessions: maxSessions, Scheduler: m.background.scheduler,
@@ -243,7 +246,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 }
 
 // roomForBacklogs offers half of the disk's free space beyond a tenth. A backlog also takes about an 800th of its size
-// in memory, which bounds it too.
+// in memory, which bounds it too. The files that statements spill to have a bound of the same size.
 func (n *node) roomForBacklogs() int64 {
 	space, err := n.dir.Space()
 	if err != nil {

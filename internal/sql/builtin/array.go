@@ -68,7 +68,7 @@ func defineArrayEdits() {
 	array := types.AnyCompatibleArray
 	element := types.AnyCompatible
 	define("|| array_append", of(array, element), array, func(_ *env, a []value) (value, error) {
-		return like(a[0], slices.Concat(a[0].List(), a[1:]))
+		return a[0].Appended(a[1])
 	}).onNull()
 	define("|| array_prepend", of(element, array), array, func(_ *env, a []value) (value, error) {
 		return like(a[1], slices.Concat(a[:1], a[1].List()))
@@ -77,7 +77,7 @@ func defineArrayEdits() {
 		if len(a[0].List()) == 0 && !a[1].IsNull() || a[0].IsNull() {
 			return a[1], nil
 		}
-		return like(a[0], slices.Concat(a[0].List(), a[1].List()))
+		return a[0].Appended(a[1].List()...)
 	}).onNull()
 	define("array_remove", of(array, element), array, func(env *env, a []value) (value, error) {
 		if a[0].IsNull() {

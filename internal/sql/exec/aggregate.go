@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/types"
@@ -14,6 +16,7 @@ type Aggregate struct {
 	Keys  []*Expr // none: one group, even of no rows
 	Calls []*AggregateCall
 	Carry []Slot
+	Reads []Slot // all of the input's that are read here or above
 	// With grouping sets, Set is the key that numbers them. Totals are the empty ones, which have a group
 	// even if there are no rows.
 	Set    Slot
@@ -146,35 +149,73 @@ func (a *AggregateCall) finish(c *Context, state accumulation) (types.Value, err
 func (a *Aggregate) Run(c *Context, emit func() error) error {
 	// If the ranges are small or on other nodes, they do better to count for themselves.
 	if s := c.planSweep(a.Input); s != nil && (s.isHere || a.Counting == nil) && a.suitsWorkers() {
-		if ok, err := s.begin(); err != nil {
+		if done, err := s.try(func() error { return a.sweep(s, emit) }); done {
 			return err
-		} else if ok {
-			return a.sweep(s, emit)
 		}
 	}
 	var groups groupTable
 	defer func() { c.used -= int64(groups.bytes()) }()
-	err := a.addInput(c, &groups)
+	others := largeSorter{sorter: sorter{keys: byKeyAndNumber[:1]}}
+	defer others.release(c)
+	err := a.addInput(c, &groups, &others)
 	if err == nil && groups.firsts.rows == 0 {
 		return a.emitOfNoRows(c, emit)
 	}
 	for group := 0; group < groups.firsts.rows && err == nil; group++ {
 		err = groups.emit(c, a, group, emit)
 	}
+	if err != nil || !groups.isFull {
+		return err
+	}
+	c.used -= int64(groups.bytes())
+	groups = groupTable{}
+	return a.emitSorted(c, &others, emit)
+}
+
+// emitSorted emits the groups of the rows that have been set aside, one at a time.
+func (a *Aggregate) emitSorted(c *Context, rows *largeSorter, emit func() error) error {
+	if err := rows.finish(c); err != nil {
+		return err
+	}
+	row, err := rows.next(c)
+	for row != nil && err == nil {
+		var group groupTable
+		c.load(a.Reads, row[1:])
+		err = group.open(c, a)
+		for key := row[0].Str(); err == nil && row != nil && row[0].Str() == key; {
+			c.load(a.Reads, row[1:])
+			if err = group.accumulate(c, a, 0); err == nil {
+				row, err = rows.next(c)
+			}
+		}
+		if err == nil {
+			err = group.emit(c, a, 0, emit)
+		}
+		c.used -= int64(group.bytes())
+	}
 	return err
 }
 
-// addInput adds all the input's rows to their groups.
-func (a *Aggregate) addInput(c *Context, groups *groupTable) error {
+// addInput adds the input's rows to their groups. Once those fill their memory, it sets the rows of any others aside.
+func (a *Aggregate) addInput(c *Context, groups *groupTable, others *largeSorter) error {
 	add := func() error {
-		group, err := groups.current(c, a)
+		if _, err := groups.keys.encode(c, a.Keys); err != nil {
+			return err
+		}
+		if groups.isFull {
+			if _, found := groups.keys.find(); !found {
+				return others.addKeyed(c, []types.Value{types.NewString(string(groups.keys.key))}, a.Reads)
+			}
+		}
+		group, err := groups.find(c, a)
 		if err != nil {
 			return err
 		}
 		return groups.accumulate(c, a, group)
 	}
 	scan, ok := a.Input.(*Scan)
-	if !ok || a.Counting == nil {
+	if !ok || a.Counting == nil || slices.Contains(c.largeJoins, Node(a)) {
+		groups.mayFill = len(a.Keys) > 0
 		return c.metered(a.Input).Run(c, add)
 	}
 	merge := func(totals []row.Total) error {
@@ -184,7 +225,7 @@ func (a *Aggregate) addInput(c *Context, groups *groupTable) error {
 		}
 		return err
 	}
-	return scan.run(c, a.Counting, merge, add)
+	return c.measured(scan, add, func(add func() error) error { return scan.run(c, a.Counting, merge, add) })
 }
 
 // emitOfNoRows emits the groups that an empty input has.

@@ -158,6 +158,7 @@ type Session interface {
 	// CanDeferReturning reports whether a row that the statement emits can be completed after the commit: see Late.
 	CanDeferReturning() bool
 	Use(*Plan) error
+	Spilling() Spilling
 	// EnterPartition comes before a row is written to a partition through one of its ancestors.
 	EnterPartition(partition, through *catalog.Table) error
 	// AuditWrites adds the entries for Plan.Audited to the transaction.
@@ -195,24 +196,26 @@ type Context struct {
 	Sink  Sink
 	Given []kv.Pair
 
-	slots     []types.Value
-	caches    []any         // of subqueries, CTEs and virtual tables
-	stack     []types.Value // arguments of the calls in progress
-	scratch   []byte
-	loaded    []byte // the key and the row that are on their way to Sink
-	writes    writeSet
-	aside     kv.Txn // of the running LockRows
-	overran   bool   // see NoteOverrun
-	spoiled   error  // see spoil
-	ticks     uint
-	used      int64         // bytes that the statement holds
-	planBytes int           // the part of used that is for the plan itself
-	share     budget.Share  // covers used
-	large     map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
-	rehearsal *rehearsal
-	vouching  vouching
-	worker    *worker // that the Context belongs to, or nil if it is the session's
-	triggers  map[triggerEvent]*statementTrigger
+	slots      []types.Value
+	caches     []any         // of subqueries, CTEs and virtual tables
+	stack      []types.Value // arguments of the calls in progress
+	scratch    []byte
+	loaded     []byte // the key and the row that are on their way to Sink
+	writes     writeSet
+	aside      kv.Txn // of the running LockRows
+	overran    bool   // see NoteOverrun
+	spoiled    error  // see spoil
+	ticks      uint
+	used       int64         // bytes that the statement holds
+	planBytes  int           // the part of used that is for the plan itself
+	share      budget.Share  // covers used
+	large      map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
+	rehearsal  *rehearsal
+	largeJoins []Node // joins and aggregates whose tables a sweep has found not to fit in memory
+	lists      map[*Expr]*listSet
+	vouching   vouching
+	worker     *worker // that the Context belongs to, or nil if it is the session's
+	triggers   map[triggerEvent]*statementTrigger
 
 	spareBatch *directBatch // or nil
 	borrowed   *runLists    // that those lists have come from, or nil
@@ -303,6 +306,8 @@ func (c *Context) spoil(err error) {
 func (c *Context) prepare(slots, caches int) {
 	clear(c.slots)
 	clear(c.caches)
+	c.lists = nil
+	c.largeJoins = nil
 	c.slots = slices.Grow(c.slots[:0], slots)[:slots]
 	c.caches = slices.Grow(c.caches[:0], caches)[:caches]
 }

@@ -43,6 +43,8 @@ type Expr struct {
 	Op Op
 	// Clearance is one more than the number of Barriers that it was written behind, or 0 if the planner has not noted it.
 	Clearance uint8
+	// Hashes says that the test of an Any is x = element or NOT x <> element, of values that are alike.
+	Hashes bool
 	// Collation, if there is one, overrides those of Args. Only binding reads it.
 	Collation types.Collation
 	Slot      Slot
@@ -85,6 +87,8 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 		return e.pick(c)
 	case List, Element, Slice, Replace:
 		return e.list(c)
+	case Any:
+		return e.anyElement(c)
 	case Once:
 		if c.worker != nil {
 			return c.worker.once(int(e.Slot), e)
@@ -117,21 +121,8 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 	}
 	if v.IsNull() {
 		return v, nil
-	} else if e.Op == Not {
-		return types.NewBool(!v.Bool()), nil
 	}
-	result := types.NewBool(false)
-	for _, c.slots[e.Slot] = range v.List() {
-		if err := c.tick(); err != nil {
-			return types.Null, err
-		}
-		if v, err := e.Args[1].Eval(c); err != nil || v.Bool() {
-			return v, err
-		} else if v.IsNull() {
-			result = v
-		}
-	}
-	return result, nil
+	return types.NewBool(!v.Bool()), nil
 }
 
 func (e *Expr) call(c *Context) (types.Value, error) {
@@ -345,7 +336,9 @@ type Subquery struct {
 	Volatile bool
 	// Probe and Build, if set, say that an AnyRow's test is Probe = Build, of which only Build reads Outputs.
 	Probe, Build *Expr
-	KeepsValues  bool // some expression may ask such an AnyRow for its values
+	// Probes and Builds are the same for a test of several columns, which are all equal.
+	Probes, Builds []*Expr
+	KeepsValues    bool // some expression may ask such an AnyRow for its values
 }
 
 // rowSet is the rows of an uncorrelated AnyRow.
@@ -353,6 +346,7 @@ type rowSet struct {
 	buffer
 	keys    keySet
 	hasNull bool
+	partial []int // of a test of several columns, the rows that have a NULL
 }
 
 func (s *Subquery) eval(c *Context, args []*Expr) (types.Value, error) {
@@ -417,18 +411,23 @@ func (s *Subquery) anyRow(c *Context, test *Expr) (types.Value, error) {
 		return types.Null, err
 	}
 	if s.Probe != nil && len(set.keys.numbers) > 0 {
-		isNull, err := set.keys.encode(c, []*Expr{s.Probe})
-		if _, found := set.keys.find(); isNull || !found && set.hasNull {
-			return types.Null, err
-		} else {
-			return types.NewBool(found), err
+		return set.keys.has(c, s.Probe, set.hasNull)
+	}
+	// Without an equal row, only a NULL on one side or the other can make the answer anything but false.
+	count, row := set.rows, func(i int) int { return i }
+	if s.Probes != nil && set.rows > 0 {
+		hasNull, err := set.keys.encode(c, s.Probes)
+		if _, found := set.keys.find(); found && !hasNull || err != nil {
+			return types.NewBool(true), err
+		} else if !hasNull {
+			count, row = len(set.partial), func(i int) int { return set.partial[i] }
 		}
 	}
-	for i := range set.rows {
+	for i := range count {
 		if err := c.tick(); err != nil {
 			return types.Null, err
 		}
-		set.load(c, s.Outputs, i)
+		set.load(c, s.Outputs, row(i))
 		if found, err := visit(); found || err != nil {
 			return result, err
 		}
@@ -445,7 +444,9 @@ func (s *Subquery) rowSet(c *Context) (*rowSet, error) {
 	}
 	set := new(rowSet)
 	err := c.metered(s.Plan).Run(c, func() error {
-		if s.Probe == nil {
+		if s.Probes != nil {
+			return set.addTuple(c, s)
+		} else if s.Probe == nil {
 			return set.add(c, s.Outputs)
 		}
 		isNull, err := set.keys.encode(c, []*Expr{s.Build})
@@ -462,4 +463,19 @@ func (s *Subquery) rowSet(c *Context) (*rowSet, error) {
 		c.caches[s.Cache] = set
 	}
 	return set, err
+}
+
+// addTuple adds a row of several columns, unless the set has it.
+func (set *rowSet) addTuple(c *Context, s *Subquery) error {
+	hasNull, err := set.keys.encode(c, s.Builds)
+	if err != nil {
+		return err
+	}
+	if _, added, err := set.keys.add(c); !added || err != nil {
+		return err
+	}
+	if hasNull {
+		set.partial = append(set.partial, set.rows)
+	}
+	return set.add(c, s.Outputs)
 }

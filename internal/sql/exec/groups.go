@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"regionfast/internal/sql/builtin"
 )
@@ -19,6 +20,9 @@ type groupTable struct {
 	states []accumulation // each group's, one after another
 	kept   int            // bytes of those
 	places []place        // in a sweep, where each group's first row is
+
+	// A table that mayFill isFull once it has had its share of memory.
+	mayFill, isFull bool
 }
 
 // place is a row's position in a sweep.
@@ -51,6 +55,7 @@ func (g *groupTable) find(c *Context, a *Aggregate) (int, error) {
 	group, added, err := g.keys.add(c)
 	if added && err == nil {
 		err = g.open(c, a)
+		g.isFull = g.mayFill && c.mustSpill(g.bytes()/2)
 	}
 	return group, err
 }
@@ -203,11 +208,21 @@ func (a *Aggregate) sweep(s *sweep, emit func() error) error {
 	c := s.c
 	shared := &sharedGroups{seed: maphash.MakeSeed()}
 	owns := make([]*groupTable, s.workers)
+	var held atomic.Int64
+	room, maySpill := int64(c.workMemory()), c.Session.Spilling().Folder != nil
 	work := func(w *worker) error {
 		owns[w.number] = &w.groups
-		return a.addPiece(w, shared)
+		before := w.used
+		err := a.addPiece(w, shared)
+		if held.Add(w.used-before)/2 > room && maySpill && err == nil {
+			return errTableTooLarge
+		}
+		return err
 	}
 	if err := s.run(work, nil); err != nil {
+		if err == errTableTooLarge && s.tooLarge == nil {
+			s.tooLarge = a
+		}
 		return err
 	}
 	defer func() { c.used -= int64(shared.bytes()) }()

@@ -2,23 +2,25 @@ package exec
 
 import "slices"
 
-// Hashed is a scan that runs for each row of an outer query, and whose conditions on that row no index serves. From its
+// Hashed is a tree that runs for each row of an outer query, and whose conditions on that row no index serves. From its
 // second run on, it finds its rows in a hash table, which it builds by reading them once.
 type Hashed struct {
 	Input Node // which reads nothing of the outer row
 	// Keys are of the input's rows, and must equal Probes, which are of the outer row.
 	Keys, Probes []*Expr
+	Ways         []Way
 	Carry        []Slot
 	Cache        int
 }
 
-// maxHashedBytes bounds the table. A larger input is read again for each run.
-const maxHashedBytes = 64 << 20
+// leastHashedBytes is what the table may take even on a small node.
+const leastHashedBytes = 64 << 20
 
 // hashedRows is what a Hashed keeps for its statement.
 type hashedRows struct {
 	hashTable
-	built, tooLarge bool
+	// If the table would be too large, or a key fails for some row, the input is read again for each run.
+	built, forgone bool
 }
 
 // Parts implements Node.
@@ -33,28 +35,27 @@ func (h *Hashed) Run(c *Context, emit func() error) error {
 		c.caches[h.Cache] = new(hashedRows)
 		return c.metered(h.Input).Run(c, emit)
 	}
-	if !t.built && !t.tooLarge {
+	if !t.built && !t.forgone {
 		if err := h.build(c, t); err != nil {
 			return err
 		}
 	}
-	if t.tooLarge {
+	if t.forgone {
 		return c.metered(h.Input).Run(c, emit)
 	}
 	if t.rows == 0 {
 		return nil
 	}
-	if _, err := t.keys.encode(c, h.Probes); err != nil {
+	if _, err := t.keys.encode(c, h.Probes); ownFault(err) { // which the conditions report, if a row comes to it
+		return t.replay(c, h.Carry, emit)
+	} else if err != nil {
 		return err
 	}
-	n, found := t.keys.find()
-	for i := 0; found && i < len(t.buckets[n]); i++ {
-		t.load(c, h.Carry, int(t.buckets[n][i]))
-		if err := emit(); err != nil {
-			return err
-		}
+	bucket, found := t.keys.find()
+	if !found {
+		return nil
 	}
-	return nil
+	return t.eachCandidate(c, bucket, h.Ways, h.Carry, func(int32) (bool, error) { return false, emit() })
 }
 
 func (h *Hashed) build(c *Context, t *hashedRows) error {
@@ -62,10 +63,14 @@ func (h *Hashed) build(c *Context, t *hashedRows) error {
 	c.rehearsal = nil // which would only put off this one read
 	defer func() { c.rehearsal = rehearsal }()
 	err := runUntil(c, h.Input, func() (enough bool, err error) {
-		t.tooLarge = t.bytes+t.keys.bytes > maxHashedBytes
-		return t.tooLarge, t.insert(c, h.Keys, h.Carry)
+		err = t.insert(c, h.Keys, h.Carry)
+		t.forgone = ownFault(err) || t.size() > max(c.workMemory(), leastHashedBytes)
+		if ownFault(err) {
+			err = nil
+		}
+		return t.forgone, err
 	})
-	if err != nil || t.tooLarge {
+	if err != nil || t.forgone {
 		t.free(c)
 		t.keys.free(c)
 		t.hashTable = hashTable{}

@@ -23,6 +23,7 @@ type Join struct {
 	Left, Right         Node
 	On                  *Expr
 	LeftKeys, RightKeys []*Expr
+	Ways                []Way // in which On can hold, if that is known
 	// LeftCarry and RightCarry are the slots of each side that are read here or above.
 	LeftCarry, RightCarry []Slot
 }
@@ -78,9 +79,12 @@ func (j *Join) Run(c *Context, emit func() error) error {
 // hashTable is the right side of a hash join.
 type hashTable struct {
 	buffer
-	keys    keySet
-	buckets [][]int32
+	keys     keySet
+	buckets  [][]int32
+	narrowed map[int]*narrowed // by bucket
 }
+
+func (t *hashTable) size() int { return t.bytes + t.keys.bytes }
 
 // insert adds the row that is in the slots.
 func (t *hashTable) insert(c *Context, keys []*Expr, carry []Slot) error {
@@ -105,8 +109,20 @@ func (t *hashTable) release(c *Context) {
 	t.keys.free(c)
 }
 
-func (j *Join) build(c *Context, t *hashTable) error {
-	return c.metered(j.Right).Run(c, func() error { return t.insert(c, j.RightKeys, j.RightCarry) })
+// build reads the right side into a table. If that grows too large, it calls overflow, and gives the remaining rows to the
+// function that this returns. A plan with effects must take its left rows one by one, and so cannot do without the table.
+func (j *Join) build(c *Context, t *hashTable, overflow func() (add func() error, _ error)) error {
+	mayOverflow := j.RightKeys != nil && c.plan != nil && !c.plan.Effects && !c.plan.Calls && c.plan.Writes != ForUpdate
+	var add func() error
+	return c.metered(j.Right).Run(c, func() (err error) {
+		if add != nil {
+			return add()
+		}
+		if err = t.insert(c, j.RightKeys, j.RightCarry); err == nil && mayOverflow && c.mustSpill(t.size()/2) {
+			add, err = overflow()
+		}
+		return err
+	})
 }
 
 // builtTable is the right side of a join in a sweep.
@@ -124,7 +140,10 @@ func (w *worker) table(j *Join) (*hashTable, error) {
 		built, ok := w.sweep.tables[j]
 		if !ok {
 			built.table = new(hashTable)
-			built.err = j.build(c, built.table)
+			built.err = j.build(c, built.table, func() (func() error, error) {
+				w.sweep.tooLarge = j
+				return nil, errTableTooLarge
+			})
 			w.sweep.tables[j] = built
 		}
 		return built.table, built.err
@@ -138,65 +157,93 @@ func (w *worker) table(j *Join) (*hashTable, error) {
 	return &own, nil
 }
 
-func (j *Join) hash(c *Context, emit func() error) error {
-	var own hashTable
-	defer own.release(c)
-	var t *hashTable // nil until it is built, which no left row may mean never
-	var used []bool  // of a full join's right rows
-	ensure := func() (err error) {
-		switch {
-		case t != nil:
-		case c.worker != nil:
-			t, err = c.worker.table(j)
-		default:
-			t = &own
-			err = j.build(c, t)
-			if j.Kind == FullOuter {
-				used = make([]bool, t.rows)
-			}
+// match pairs the left row with those of a bucket, if it has one. For a full join, it marks the right rows that match.
+func (j *Join) match(c *Context, t *hashTable, bucket int, found bool, used []bool, emit func() error) error {
+	matched := false
+	visit := func(row int32) (enough bool, _ error) {
+		ok, err := j.pair(c, emit)
+		matched = matched || ok
+		if ok && j.Kind == FullOuter {
+			used[row] = true
 		}
+		return matched && j.Kind >= Semi, err
+	}
+	if found {
+		if err := t.eachCandidate(c, bucket, j.Ways, j.RightCarry, visit); err != nil {
+			return err
+		}
+	}
+	return j.conclude(c, matched, emit)
+}
+
+// hashJoin is one run of a join that reads its right side once.
+type hashJoin struct {
+	*Join
+	table    *hashTable // nil until it is built, which no left row may mean never
+	own      hashTable  // that, unless it is a sweep's
+	used     []bool     // for each of a full join's right rows
+	large    *largeJoin // if it has taken over
+	leftRows int
+}
+
+func (h *hashJoin) ensureTable(c *Context) (err error) {
+	if h.table != nil {
+		return nil
+	} else if c.worker != nil {
+		h.table, err = c.worker.table(h.Join)
 		return err
 	}
-	err := c.metered(j.Left).Run(c, func() error {
-		if err := ensure(); err != nil {
-			return err
-		}
-		if _, err := t.keys.encode(c, j.LeftKeys); err != nil {
-			return err
-		}
-		matched := false
-		if n, found := t.keys.find(); found {
-			for _, i := range t.buckets[n] {
-				t.load(c, j.RightCarry, int(i))
-				ok, err := j.pair(c, emit)
-				if err != nil {
-					return err
-				}
-				matched = matched || ok
-				if ok && j.Kind == FullOuter {
-					used[i] = true
-				}
-				if matched && j.Kind >= Semi {
-					break
-				}
-			}
-		}
-		return j.conclude(c, matched, emit)
+	h.table = &h.own
+	err = h.build(c, h.table, func() (func() error, error) {
+		h.large = newLargeJoin(h.Join)
+		add := func() error { return h.large.addRight(c) }
+		err := h.own.replay(c, h.RightCarry, add)
+		h.own.release(c)
+		h.own = hashTable{}
+		return add, err
 	})
-	if err != nil || j.Kind != FullOuter {
+	if h.Kind == FullOuter {
+		h.used = make([]bool, h.table.rows)
+	}
+	return err
+}
+
+func (h *hashJoin) takeLeftRow(c *Context, emit func() error) error {
+	if err := h.ensureTable(c); err != nil {
 		return err
 	}
-	if err := ensure(); err != nil {
+	if h.large != nil {
+		h.leftRows++
+		return h.large.addSide(c, &h.large.left, h.LeftKeys, h.LeftCarry, h.leftRows)
+	}
+	if _, err := h.table.keys.encode(c, h.LeftKeys); err != nil {
 		return err
 	}
-	for i, matched := range used {
-		if !matched {
+	bucket, found := h.table.keys.find()
+	return h.match(c, h.table, bucket, found, h.used, emit)
+}
+
+func (j *Join) hash(c *Context, emit func() error) error {
+	h := hashJoin{Join: j}
+	defer func() {
+		h.own.release(c)
+		if h.large != nil {
+			h.large.release(c)
+		}
+	}()
+	err := c.metered(j.Left).Run(c, func() error { return h.takeLeftRow(c, emit) })
+	if err == nil && j.Kind == FullOuter {
+		err = h.ensureTable(c)
+	}
+	if err == nil && h.large != nil {
+		return h.large.finish(c, emit)
+	}
+	for i := 0; i < len(h.used) && err == nil; i++ {
+		if !h.used[i] {
 			c.setNull(j.LeftCarry)
-			t.load(c, j.RightCarry, i)
-			if err := emit(); err != nil {
-				return err
-			}
+			h.table.load(c, j.RightCarry, i)
+			err = emit()
 		}
 	}
-	return nil
+	return err
 }

@@ -64,10 +64,18 @@ func (m meter) Run(c *Context, emit func() error) error {
 	if m.Node == c.Meters.Plan.Root { // a statement may start again, and only its last run counts
 		c.Meters.Counts = map[Node]*Count{}
 	}
-	count := c.Meters.of(m.Node)
+	return c.measured(m.Node, emit, func(emit func() error) error { return m.Node.Run(c, emit) })
+}
+
+// measured calls run, and counts that as a run of a node if the Context has Meters.
+func (c *Context) measured(n Node, emit func() error, run func(emit func() error) error) error {
+	if c.Meters == nil {
+		return run(emit)
+	}
+	count := c.Meters.of(n)
 	count.Runs++
 	if !c.Meters.Timed {
-		return m.Node.Run(c, func() error {
+		return run(func() error {
 			count.Rows++
 			return emit()
 		})
@@ -84,7 +92,7 @@ func (m meter) Run(c *Context, emit func() error) error {
 		}
 	}
 	defer pause()
-	return m.Node.Run(c, func() error {
+	return run(func() error {
 		pause()
 		count.Rows++
 		err := emit()

@@ -6,7 +6,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/builtin"
 )
 
 // A statement can pay one trip to have all its later reads stay in this region: see kv.BulkReads. In a table that is being
@@ -103,7 +102,9 @@ func (s *Scan) appendReach(c *Context, spans []base.Span) []base.Span {
 		reach = base.Span{Start: own[0].Start, End: max(last.End, last.Start.Next())}
 	}
 	if s.Search != nil {
-		spans = append(spans, s.Search.Index.Span())
+		for _, index := range s.Table.Indexes {
+			spans = append(spans, index.Span())
+		}
 	}
 	if s.Index != s.Table.Primary {
 		spans = append(spans, s.Table.Primary.Span())
@@ -113,8 +114,7 @@ func (s *Scan) appendReach(c *Context, spans []base.Span) []base.Span {
 
 // hasFixedKeys reports whether the scan's spans can be worked out at any time, with no effect.
 func (s *Scan) hasFixedKeys() bool {
-	varies := func(e *Expr) bool {
-		return e.Op == Column || e.Op == Query || e.Op == Call && (e.Routine != nil || e.Func.Volatility == builtin.Volatile)
-	}
-	return !slices.ContainsFunc(s.Parts().Exprs[1:], func(e *Expr) bool { return e.Contains(varies) })
+	hasList := func(r KeyRange) bool { return slices.ContainsFunc(r.Equal, func(t KeyTerm) bool { return t.Many }) }
+	varies := func(e *Expr) bool { return e.Contains((*Expr).varies) }
+	return !slices.ContainsFunc(s.Ranges, hasList) && !slices.ContainsFunc(s.Parts().Exprs[1:], varies)
 }

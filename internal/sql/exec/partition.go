@@ -35,7 +35,7 @@ func (p *Partitions) Parts() Parts {
 // Run implements Node.
 func (p *Partitions) Run(c *Context, emit func() error) error {
 	if c.worker != nil {
-		return c.worker.scan(emit)
+		return c.measured(c.worker.job.scan, emit, c.worker.scan)
 	}
 	if done, err := c.trySweep(p, emit); done {
 		return err

@@ -52,10 +52,13 @@ func (s *Scan) isSelective() bool {
 	return byKey || s.Lock || s.ForClause || s.Stored != 0 || s.Cache != 0
 }
 
-// pipelineSuitsWorkers reports whether a worker can evaluate all of a pipeline's expressions.
-func pipelineSuitsWorkers(root Node, scans []*Scan) bool {
+// pipelineSuitsWorkers reports whether a worker can evaluate all of a pipeline's expressions, and make its joins.
+func (c *Context) pipelineSuitsWorkers(root Node, scans []*Scan) bool {
 	var exprs []*Expr
 	for n := root; upstream(n) != nil; n = upstream(n) {
+		if slices.Contains(c.largeJoins, n) {
+			return false
+		}
 		exprs = append(exprs, n.Parts().Exprs...)
 	}
 	for _, scan := range scans {

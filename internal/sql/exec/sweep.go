@@ -39,9 +39,10 @@ type sweep struct {
 	// isHere says that most of the rows seem to be in large ranges, of which this node has replicas.
 	isHere bool
 
-	sweeper kv.Sweeper
-	asks    chan func() error
-	tables  map[*Join]builtTable
+	sweeper  kv.Sweeper
+	asks     chan func() error
+	tables   map[*Join]builtTable
+	tooLarge Node // whose table has not fitted in memory, or nil
 }
 
 // piece is a span of one scan.
@@ -63,7 +64,7 @@ type job struct {
 // planSweep returns nil unless a tree is a pipeline over a large table, and workers can run it.
 func (c *Context) planSweep(root Node) *sweep {
 	source, scans := sourceOf(root)
-	if source == nil || !c.maySweep() || !pipelineSuitsWorkers(root, scans) {
+	if source == nil || !c.maySweep() || !c.pipelineSuitsWorkers(root, scans) {
 		return nil
 	}
 	s := &sweep{c: c, root: root, source: source, workers: min(c.Env.Work.Cores(), maxWorkers)}
@@ -119,11 +120,25 @@ func (s *sweep) pieces(yield func(piece, kv.PieceKind) bool) {
 	}
 }
 
-// begin readies the transaction. If it returns false, the tree must be run in the ordinary way. The sweep may be nil.
-func (s *sweep) begin() (ok bool, err error) {
+// try calls run, unless the tree must be run in the ordinary way. It reports whether there is no more for the caller to do.
+// The sweep may be nil.
+func (s *sweep) try(run func() error) (done bool, _ error) {
 	if s == nil {
 		return false, nil
 	}
+	if ok, err := s.begin(); !ok {
+		return err != nil, err
+	}
+	err := run()
+	if err != errTableTooLarge || s.tooLarge == nil { // the error may be that of a sweep whose table this one fills
+		return true, err
+	}
+	s.c.largeJoins = append(s.c.largeJoins, s.tooLarge)
+	return false, nil
+}
+
+// begin readies the transaction, and reports whether that lets workers read.
+func (s *sweep) begin() (ok bool, err error) {
 	c := s.c
 	txn := c.Session.Txn()
 	var sets []kv.KeySet
@@ -253,11 +268,10 @@ func (s *sweep) gather(tree Node, emit func() error) error {
 // trySweep runs a tree on workers if it can, and reports whether there is no more for the caller to do.
 func (c *Context) trySweep(root Node, emit func() error) (done bool, _ error) {
 	s := c.planSweep(root)
-	if ok, err := s.begin(); !ok {
-		return err != nil, err
-	}
-	if c.Meters != nil {
-		c.Meters.of(root).Workers = s.workers
-	}
-	return true, s.gather(root, emit)
+	return s.try(func() error {
+		if c.Meters != nil {
+			c.Meters.of(root).Workers = s.workers
+		}
+		return s.gather(root, emit)
+	})
 }

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -153,11 +154,13 @@ func (b FrameBound) measure(c *Context) error {
 }
 
 // running is an aggregate over the rows [start, end) of a partition. A frame that only grows costs one
-// addition a row.
+// addition a row. If the frame's start has moved, tails has the aggregates over each [i, start) that a frame may yet
+// begin with, the shortest first. A row is then added twice: once to the running aggregate, and once to a tail.
 type running struct {
 	accumulation
 	start, end int
-	kept       int // bytes that the accumulator holds
+	tails      []builtin.Accumulator
+	kept       int // bytes that the accumulators hold
 }
 
 func (r *running) free(c *Context) {
@@ -229,19 +232,55 @@ func (w *Window) compute(c *Context, p windowPartition, at *builtin.WindowRow, c
 		}
 		return call.Func.Window(at)
 	}
-	if state.Accumulator == nil || state.start != at.FrameStart || state.end > at.FrameEnd {
-		state.free(c)
-		*state = running{accumulation: call.start(c), start: at.FrameStart, end: at.FrameStart}
+	load := func(row int) { p.load(c, w.Carry, position(row)) }
+	return state.over(c, call, at.FrameStart, at.FrameEnd, load)
+}
+
+// over returns the aggregate over the rows [start, end).
+func (r *running) over(c *Context, call *AggregateCall, start, end int, load func(row int)) (types.Value, error) {
+	if r.Accumulator == nil || start > r.start || start < r.start-len(r.tails) || r.end > end {
+		const shortFrame = 4
+		slides := r.Accumulator != nil && call.combines() && end-start > shortFrame
+		r.free(c)
+		*r = running{accumulation: call.start(c), start: start, end: start}
+		if slides {
+			r.start, r.end = end, end
+		}
 	}
-	for ; state.end < at.FrameEnd; state.end++ {
-		p.load(c, w.Carry, position(state.end))
-		kept, err := call.add(c, state.accumulation)
-		state.kept += kept
+	for r.start-len(r.tails) > start {
+		load(r.start - len(r.tails) - 1)
+		if err := r.addTail(c, call); err != nil {
+			return types.Null, err
+		}
+	}
+	for ; r.end < end; r.end++ {
+		load(r.end)
+		kept, err := call.add(c, r.accumulation)
+		r.kept += kept
 		if err != nil {
 			return types.Null, err
 		}
 	}
-	return state.Result()
+	if start == r.start {
+		return r.Result()
+	}
+	whole := call.Func.Aggregate().(builtin.Combiner)
+	if err := cmp.Or(whole.Combine(r.tails[r.start-start-1]), whole.Combine(r.Accumulator)); err != nil {
+		return types.Null, err
+	}
+	return whole.Result()
+}
+
+// addTail adds the tail that begins with the row in the slots.
+func (r *running) addTail(c *Context, call *AggregateCall) error {
+	tail := call.start(c)
+	kept, err := call.add(c, tail)
+	if err == nil && len(r.tails) > 0 {
+		err = tail.Accumulator.(builtin.Combiner).Combine(r.tails[len(r.tails)-1])
+	}
+	r.tails = append(r.tails, tail.Accumulator)
+	r.kept += kept + stateBytes
+	return cmp.Or(c.Grow(stateBytes), err)
 }
 
 // locate returns the first row of the frame (after is 0), or the first row after it (after is 1).

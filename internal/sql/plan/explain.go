@@ -10,13 +10,16 @@ import (
 )
 
 // Explain returns the lines that EXPLAIN shows for a plan. They take the square of its depth, so they are reserved.
-func Explain(env *types.Env, p *exec.Plan) (lines []string, err error) {
+// They say what each operator has done, if meters is not nil.
+func Explain(env *types.Env, p *exec.Plan, meters *exec.Meters) (lines []string, err error) {
+	x := newExplainer(env, p, meters)
 	var visit func(n node, indent, arrow string)
 	visit = func(n node, indent, arrow string) {
 		if err != nil {
 			return
 		}
 		title, details := describe(n)
+		title += x.actual(n)
 		bytes := len(indent) + len(title)
 		for _, detail := range details {
 			bytes += len(indent) + len(detail)
@@ -38,6 +41,26 @@ func Explain(env *types.Env, p *exec.Plan) (lines []string, err error) {
 	}
 	visit(p.Root, "", "")
 	return lines, err
+}
+
+// actual spells what an operator has done, as PostgreSQL does.
+func (x *explainer) actual(n node) string {
+	var out Explained
+	x.measure(n, &out)
+	if out.ActualLoops == nil {
+		return ""
+	} else if *out.ActualLoops == 0 {
+		return " (never executed)"
+	}
+	text := " (actual "
+	if out.TotalTime != nil {
+		text += fmt.Sprintf("time=%.3f..%.3f ", *out.StartupTime, *out.TotalTime)
+	}
+	text += fmt.Sprintf("rows=%d loops=%d)", *out.ActualRows, *out.ActualLoops)
+	if out.Workers > 0 {
+		text += fmt.Sprintf(" (workers=%d)", out.Workers)
+	}
+	return text
 }
 
 // subqueriesOf returns the subqueries in a node's own expressions.

@@ -11,21 +11,24 @@ import (
 
 // Explained is an operator as EXPLAIN (FORMAT JSON) shows it. It has PostgreSQL's names for whatever PostgreSQL has too.
 type Explained struct {
-	NodeType     string `json:"Node Type"`
-	Operation    string `json:",omitempty"`
-	Command      string `json:",omitempty"`
-	Relationship string `json:"Parent Relationship,omitempty"`
-	SubplanName  string `json:"Subplan Name,omitempty"`
-	JoinType     string `json:"Join Type,omitempty"`
-	Direction    string `json:"Scan Direction,omitempty"`
-	IndexName    string `json:"Index Name,omitempty"`
-	RelationName string `json:"Relation Name,omitempty"`
-	CTEName      string `json:"CTE Name,omitempty"`
-	Alias        string `json:",omitempty"`
-	ActualRows   *int64 `json:"Actual Rows,omitempty"` // for each loop
-	ActualLoops  *int64 `json:"Actual Loops,omitempty"`
-	Filter       string `json:",omitempty"`
-	JoinFilter   string `json:"Join Filter,omitempty"`
+	NodeType     string   `json:"Node Type"`
+	Operation    string   `json:",omitempty"`
+	Command      string   `json:",omitempty"`
+	Relationship string   `json:"Parent Relationship,omitempty"`
+	SubplanName  string   `json:"Subplan Name,omitempty"`
+	JoinType     string   `json:"Join Type,omitempty"`
+	Direction    string   `json:"Scan Direction,omitempty"`
+	IndexName    string   `json:"Index Name,omitempty"`
+	RelationName string   `json:"Relation Name,omitempty"`
+	CTEName      string   `json:"CTE Name,omitempty"`
+	Alias        string   `json:",omitempty"`
+	StartupTime  *float64 `json:"Actual Startup Time,omitempty"` // in milliseconds, for each loop
+	TotalTime    *float64 `json:"Actual Total Time,omitempty"`
+	ActualRows   *int64   `json:"Actual Rows,omitempty"` // for each loop
+	ActualLoops  *int64   `json:"Actual Loops,omitempty"`
+	Workers      int      `json:"Workers Launched,omitempty"`
+	Filter       string   `json:",omitempty"`
+	JoinFilter   string   `json:"Join Filter,omitempty"`
 	// Description is the operator's lines in the text format.
 	Description []string
 	Plans       []*Explained `json:",omitempty"`
@@ -33,13 +36,37 @@ type Explained struct {
 
 // ExplainTree returns a plan's operators, with what they have done if meters is not nil.
 func ExplainTree(env *types.Env, p *exec.Plan, meters *exec.Meters) (*Explained, error) {
-	x := explainer{env: env, meters: meters}
+	x := newExplainer(env, p, meters)
+	root := x.operator(p.Root, 0)
+	return root, x.err
+}
+
+func newExplainer(env *types.Env, p *exec.Plan, meters *exec.Meters) *explainer {
+	x := &explainer{env: env, meters: meters}
 	if meters != nil && p.Hides && !meters.BehindBarriers {
 		x.hidden = map[node]bool{}
 		walkBehind(p.Root, func(n node, barriers uint8) { x.hidden[n] = x.hidden[n] || barriers > 0 })
 	}
-	root := x.operator(p.Root, 0)
-	return root, x.err
+	return x
+}
+
+// measure fills in what an operator has done, if the user may know that.
+func (x *explainer) measure(n node, out *Explained) {
+	if x.meters == nil || x.hidden[n] {
+		return
+	}
+	count := cmp.Or(x.meters.Counts[n], new(exec.Count))
+	loops := float64(max(count.Runs, 1))
+	out.ActualLoops = new(count.Runs)
+	out.ActualRows = new(int64(math.Round(float64(count.Rows) / loops)))
+	if x.hidden != nil { // times and workers would tell of the rows behind a barrier
+		return
+	}
+	out.Workers = count.Workers
+	if x.meters.Timed {
+		out.StartupTime = new(math.Round(float64(count.Startup.Microseconds())/loops) / 1000)
+		out.TotalTime = new(math.Round(float64(count.Total.Microseconds())/loops) / 1000)
+	}
 }
 
 type explainer struct {
@@ -100,11 +127,7 @@ func (x *explainer) withInputs(n node, depth int) *Explained {
 		bytes += 2 * len(line)
 	}
 	x.err = cmp.Or(x.env.Interrupted(), x.env.Reserve(bytes))
-	if x.meters != nil && !x.hidden[n] {
-		count := cmp.Or(x.meters.Counts[n], new(exec.Count))
-		out.ActualLoops = new(count.Runs)
-		out.ActualRows = new(int64(math.Round(float64(count.Rows) / float64(max(count.Runs, 1)))))
-	}
+	x.measure(n, out)
 	inputs := slices.DeleteFunc(n.Parts().Inputs, func(input node) bool { return input == node(exec.OneEmptyRow) })
 	for i, input := range inputs {
 		relationship := "Member"
@@ -112,10 +135,6 @@ func (x *explainer) withInputs(n node, depth int) *Explained {
 			relationship = [...]string{"Outer", "Inner"}[min(i, 1)]
 		}
 		out.Plans = append(out.Plans, x.child(input, relationship, depth))
-	}
-	if a, ok := n.(*exec.Aggregate); ok && a.Counting != nil && len(out.Plans) == 1 { // its scan does not run by itself
-		out.Plans[0].ActualRows = nil
-		out.Plans[0].ActualLoops = nil
 	}
 	return out
 }

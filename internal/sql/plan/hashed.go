@@ -6,28 +6,140 @@ import (
 	"regionfast/internal/sql/exec"
 )
 
-// optimizeScan is access, except that a scan which would read the same rows for each row of an outer query hashes them.
-func (b *builder) optimizeScan(scan *exec.Scan, d demand) (_ node, ordered bool) {
-	own := makes(scan)
+// This file keeps a correlated subquery, or a join with no equality, from looking at every pair of rows.
+
+// hashed optimizes a tree that would give the same rows for each row of an outer query, but for conditions that no index
+// serves. It returns nil for any other.
+func (b *builder) hashed(n node, d demand) node {
+	if len(d.filters) == 0 || b.callsRoutine || !b.takesNoFilterFurther(n) {
+		return nil
+	}
+	own := makes(n)
 	outer := reads(d.filters...).minus(own)
-	if outer.empty() || b.callsRoutine || b.locked.has(scan.Key) {
-		return scan, b.access(scan, d)
+	if outer.empty() || b.locked.meets(own) {
+		return nil
 	}
 	correlated, local := divide(d.filters, func(e *expr) bool { return reads(e).meets(outer) || volatile(e) })
-	probes, keys, _ := hashKeys(correlated, outer, own)
-	best := b.bestPath(scan, d)
-	// A key that is not a column could fail for a row that the other conditions would have turned down.
-	computed := slices.ContainsFunc(keys, func(e *expr) bool { return bare(e).Op != exec.Column })
-	if keys == nil || computed || best.readsFrom(outer) || slices.ContainsFunc(correlated, hasSubquery) {
-		return scan, b.access(scan, d)
+	probes, keys, rest := hashKeys(slices.DeleteFunc(slices.Clone(correlated), isOpaque), outer, own)
+	ways := waysOf(rest, outer, own)
+	if keys == nil && ways == nil || slices.ContainsFunc(correlated, hasSubquery) || !free(n).empty() {
+		return nil
+	}
+	if _, isScan := n.(*exec.Scan); !isScan && !b.harmless(n) || b.looksUp(n, d, outer) {
+		return nil
 	}
 	need := d.need.union(reads(correlated...))
-	b.access(scan, demand{filters: local, need: need})
-	h := &exec.Hashed{Input: scan, Keys: keys, Probes: probes, Carry: makes(scan).within(need).list(), Cache: b.newCache()}
-	return filtered(h, correlated), false
+	input, _ := b.optimize(n, demand{filters: local, need: need})
+	h := &exec.Hashed{Input: input, Keys: keys, Probes: probes, Ways: ways, Cache: b.newCache()}
+	h.Carry = makes(input).within(need).list()
+	return filtered(h, correlated)
+}
+
+// takesNoFilterFurther reports whether a tree is where conditions on an outer row are best applied, if no index serves them.
+func (b *builder) takesNoFilterFurther(n node) bool {
+	switch n := n.(type) {
+	case *exec.Scan, *exec.Join, *exec.Limit:
+		return true
+	case *exec.Values:
+		return len(n.Rows) > listRows
+	case *exec.CTEScan: // a lazy one may have no end
+		return n.CTE.Node != nil && !n.CTE.Lazy && !b.ctes[n.CTE].inlined()
+	}
+	return false
+}
+
+// looksUp reports whether a tree may find its rows through an index, by the values of an outer row.
+func (b *builder) looksUp(n node, d demand, outer slotSet) bool {
+	own := makes(n)
+	d.filters, _ = divide(d.filters, func(e *expr) bool { return reads(e).minus(outer).minus(own).empty() })
+	switch n := n.(type) {
+	case *exec.Scan:
+		return b.bestPath(n, d).readsFrom(outer) || divided(n) && b.prunesBy(n, d.filters, outer)
+	case *exec.Project:
+		for i, e := range d.filters {
+			if !hasSubquery(e) {
+				d.filters[i] = b.substituted(e, n.Slots, n.Exprs)
+			}
+		}
+	case *exec.SetOp:
+		return reads(d.filters...).meets(outer)
+	case *exec.CTEScan:
+		return reads(d.filters...).meets(outer) && !b.takesNoFilterFurther(n)
+	}
+	return slices.ContainsFunc(n.Parts().Inputs, func(input node) bool { return b.looksUp(input, d.anyOrder(), outer) })
+}
+
+func (b *builder) prunesBy(whole *exec.Scan, filters []*expr, outer slotSet) bool {
+	keys := b.prunable(whole.Table, whole, filters)
+	return keys != nil && ownReads(keys.Parts()).meets(outer)
 }
 
 // readsFrom reports whether a path's keys depend on some slots.
 func (p path) readsFrom(slots slotSet) bool {
 	return ownReads((&exec.Scan{Ranges: p.ranges}).Parts()).meets(slots)
+}
+
+// isOpaque reports whether a condition must be evaluated only where the statement has it.
+func isOpaque(e *expr) bool {
+	return volatile(e) || hasSubquery(e) || e.Contains(func(e *expr) bool { return e.Routine != nil })
+}
+
+// waysOf returns the ways in which an inner row can meet some conditions, or nil if they do not narrow those rows down.
+func waysOf(conditions []*expr, outer, inner slotSet) []exec.Way {
+	if slices.ContainsFunc(conditions, volatile) {
+		return nil
+	}
+	for _, e := range conditions {
+		var ways []exec.Way
+		for _, branch := range terms(exec.Or, e) {
+			ways = append(ways, wayOf(conjuncts(branch), outer, inner))
+		}
+		const mostWays = 8
+		unbounded := func(w exec.Way) bool { return w.Bounds == nil }
+		if e.Op == exec.Or && len(ways) <= mostWays && !slices.ContainsFunc(ways, unbounded) {
+			return ways
+		}
+	}
+	if way := wayOf(conditions, outer, inner); way.Bounds != nil {
+		return []exec.Way{way}
+	}
+	return nil
+}
+
+func wayOf(conditions []*expr, outer, inner slotSet) (way exec.Way) {
+	for len(conditions) > 0 {
+		e := conditions[0]
+		conditions = conditions[1:]
+		if isOpaque(e) {
+			continue
+		} else if e.Op == exec.Let { // as for BETWEEN on an expression
+			conditions = slices.Concat(conjuncts(substitute(e.Args[1], []slot{e.Slot}, e.Args[:1])), conditions)
+			continue
+		}
+		name, key, value, ok := comparison(e)
+		if ok && reads(value).meets(inner) {
+			name, key, value = flipped[name], value, key
+		}
+		if ok && name != "<>" && reads(key).meets(inner) && !reads(key).meets(outer) && !reads(value).meets(inner) {
+			addBound(&way, name, key, value)
+		}
+	}
+	return way
+}
+
+// addBound adds a comparison to a way, if that has room for it.
+func addBound(way *exec.Way, name string, key, value *expr) {
+	bound := exec.Bound{Value: value, Lower: name[0] == '>', Inclusive: name != "<" && name != ">"}
+	if len(way.Keys) == 0 || !equal(way.Keys[0], key) {
+		if len(way.Keys) == 2 {
+			return
+		}
+		bound.Key = len(way.Keys)
+		way.Keys = append(way.Keys, key)
+	}
+	way.Bounds = append(way.Bounds, bound)
+	if name == "=" && bound.Key == 0 {
+		bound.Lower = true
+		way.Bounds = append(way.Bounds, bound)
+	}
 }

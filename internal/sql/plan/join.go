@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 )
 
@@ -306,24 +307,52 @@ func hashKeys(conditions []*expr, left, right slotSet) (leftKeys, rightKeys, res
 // to look-ups, so as not to conflict over rows that it does not need.
 func (b *builder) dwarfs(lookups float64, right *leaf, own []*expr) bool {
 	scan := right.root.(*exec.Scan)
-	if lookups < minRows || b.plan.Writes != "" || b.estimates(scan.Table) == nil {
+	if lookups < minRows || b.plan.Writes != "" {
 		return false
 	}
-	const maxHashedRows = 200_000
-	rows := b.sizedPath(scan, demand{filters: own}).rows
-	return rows <= min(lookups, maxHashedRows)
+	// A row that is read in passing, on many cores, costs about an eighth of one that is looked up.
+	const maxHashedRows, rowsPerLookup = 2_000_000, 8
+	rows := b.tableRows(scan.Table)
+	if rows > 0 && !divided(scan) {
+		rows = b.sizedPath(scan, demand{filters: own}).rows
+	}
+	return rows > 0 && rows <= min(max(lookups, (lookups-exec.BatchRows)*rowsPerLookup), maxHashedRows)
 }
 
-// knownRows estimates the rows of an optimized tree that reads a whole table, and returns 0 for any other.
-func (b *builder) knownRows(n node) float64 {
+// tableRows returns how many rows a table and its partitions are known to have, or 0.
+func (b *builder) tableRows(table *catalog.Table) (rows float64) {
+	if known := b.estimates(table); known != nil {
+		return max(known.Rows, 1)
+	} else if table.Partitioning != nil {
+		for _, part := range b.Scope.Partitions(table) {
+			rows += b.tableRows(part)
+		}
+	}
+	return rows
+}
+
+// knownRows estimates the rows of an optimized tree that reads whole tables, and returns 0 for any other. A condition
+// counts only if it is a bound, as on the period of a report, since any other may leave next to nothing.
+func (b *builder) knownRows(n node) (rows float64) {
 	switch n := n.(type) {
 	case *exec.Scan:
-		if n.Point || n.Ranges != nil || n.Search != nil || n.Filter != nil {
+		isNoBound := func(e *expr) bool {
+			name, _, _, ok := comparison(e)
+			return !ok || name == "=" || name == "<>"
+		}
+		if n.Point || n.Ranges != nil || n.Search != nil || slices.ContainsFunc(conjuncts(n.Filter), isNoBound) {
 			return 0
+		} else if n.Filter != nil {
+			return b.tableRows(n.Table) * conditionShare
 		}
-		if known := b.estimates(n.Table); known != nil {
-			return known.Rows
+		return b.tableRows(n.Table)
+	case *exec.Partitions:
+		for _, scan := range n.Scans {
+			rows += b.knownRows(scan)
 		}
+		return rows
+	case *exec.Project:
+		return b.knownRows(n.Input)
 	case *exec.Prefetch:
 		return b.knownRows(n.Input)
 	case *exec.Join:
@@ -348,6 +377,7 @@ func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr,
 		own = movable
 	} else {
 		j.LeftKeys, j.RightKeys, stay = hashKeys(append(stay, across...), leftSlots, right.makes)
+		j.Ways = waysOf(stay, leftSlots, right.makes)
 	}
 	j.On = cheapFirst(stay)
 	d := demand{filters: own, need: need.union(reads(j.On)).union(reads(j.RightKeys...))}

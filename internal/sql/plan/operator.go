@@ -338,7 +338,9 @@ func (b *builder) anyElement(name string, left, array *expr, all bool, location 
 		if all {
 			test = not(test)
 		}
-		return &expr{Op: exec.Any, Slot: element.Slot, Type: types.Bool, Args: []*expr{array, test}}
+		probes, _ := equalPairs(test)
+		hashes := len(probes) == 1
+		return &expr{Op: exec.Any, Hashes: hashes, Slot: element.Slot, Type: types.Bool, Args: []*expr{array, test}}
 	})
 	if all {
 		return not(e)
@@ -413,8 +415,28 @@ func (s site) anyRow(n *pg.SubLink) *expr {
 			sub.Probe = l
 			sub.Build = r
 		}
+		if sub.Probe == nil {
+			sub.Probes, sub.Builds = equalPairs(test)
+		}
 		return &expr{Op: exec.Query, Sub: sub, Type: types.Bool, Args: []*expr{test}}
 	})
+}
+
+// equalPairs takes apart a test that holds just if some values are equal to others, and is NULL just as those equalities
+// together are. It returns nil for any other.
+func equalPairs(test *expr) (left, right []*expr) {
+	parts, wanted := conjuncts(test), "="
+	if test.Op == exec.Not {
+		parts, wanted = terms(exec.Or, test.Args[0]), "<>"
+	}
+	for _, part := range parts {
+		name, l, r, ok := comparison(part)
+		if !ok || name != wanted || part.Routine != nil {
+			return nil, nil
+		}
+		left, right = append(left, l), append(right, r)
+	}
+	return left, right
 }
 
 func subLinkName(n *pg.SubLink) string {

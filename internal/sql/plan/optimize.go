@@ -90,12 +90,15 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 	b.descend(0)
 	defer b.ascend()
 	b.checkRoom(b.nesting * (b.plan.Slots/4 + 8*len(d.filters))) // each level keeps its demand
+	if h := b.hashed(n, d); h != nil {
+		return h, false
+	}
 	switch n := n.(type) {
 	case *exec.Scan:
 		if divided(n) {
 			return b.optimizePartitions(n, d)
 		}
-		return b.optimizeScan(n, d)
+		return n, b.access(n, d)
 	case *exec.Join:
 		return b.optimizeJoin(n, d)
 	case *exec.Filter:
@@ -412,6 +415,7 @@ func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 	if ordered {
 		a.Input = &exec.Limit{Input: input, Count: below.wanted}
 	}
+	a.Reads = makes(input).within(below.need).list()
 	a.Carry, a.Counting = makes(input).within(d.need.union(reads(above...))).list(), counting(a)
 	return filtered(a, above)
 }

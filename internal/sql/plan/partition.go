@@ -80,6 +80,7 @@ func (b *builder) sharable(whole *exec.Scan, filters []*expr) []*expr {
 			array := valuesOf(sub, sub.Build.Type.Array())
 			test := b.operator("=", sub.Probe, element, nowhere)
 			filters[i] = &expr{Op: exec.Any, Type: types.Bool, Slot: element.Slot, Args: []*expr{array, test}}
+			_, _, filters[i].Hashes = equality(test)
 		}
 	}
 	return filters

@@ -108,6 +108,7 @@ const (
 	CollationMismatch                 Code = "42P21"
 	InsufficientResources             Code = "53000"
 	DiskFull                          Code = "53100"
+	IOError                           Code = "58030"
 	OutOfMemory                       Code = "53200"
 	TooManyConnections                Code = "53300"
 	ProgramLimitExceeded              Code = "54000"

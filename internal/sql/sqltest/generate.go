@@ -9,6 +9,7 @@ import (
 // Generator makes random tables and statements that have exactly one right answer: no expression can
 // fail, so the order of evaluation does not show, and rows are limited only under a total order.
 type Generator struct {
+	reports bool // see NewReportGenerator
 	random  *rand.Rand
 	aliases int
 	wide    bool // see NewWideGenerator
@@ -57,6 +58,9 @@ func (g *Generator) anyKind() kind                 { return "iiinnssbd"[g.random
 
 // Setup returns statements that make the tables anew, with random keys, indexes and rows.
 func (g *Generator) Setup() []string {
+	if g.reports {
+		return g.reportSetup()
+	}
 	if g.history {
 		return g.historySetup()
 	}

@@ -7,6 +7,9 @@ import (
 
 // Statement returns a query or, now and then, a write that returns the rows that it wrote.
 func (g *Generator) Statement() string {
+	if g.reports {
+		return g.report()
+	}
 	g.aliases = 0
 	if g.history {
 		return g.historyStatement()

@@ -67,7 +67,9 @@ func (t *Type) KeyIsExact() bool {
 }
 
 // EqualMeansIdentical reports whether values that compare as equal cannot be told apart, as 1.0 and 1.00 can.
-func (t *Type) EqualMeansIdentical() bool { return t.KeyIsExact() || t.Kind == KindNumeric && t.Mod >= 0 }
+func (t *Type) EqualMeansIdentical() bool {
+	return t.KeyIsExact() || t.Kind == KindNumeric && t.Mod >= 0
+}
 
 // KeyShape says how a range can find the end of a key of this type, ascending and not NULL, if it can.
 func (t *Type) KeyShape() (_ row.Shape, ok bool) {

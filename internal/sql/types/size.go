@@ -38,6 +38,9 @@ func (v Value) extent(quote, limit int) int {
 		exponent := int(v.Numeric().Exponent)
 		size += int(v.Numeric().Size()) + max(exponent, -exponent)
 	case KindList:
+		if v.roomy && quote == 1 {
+			return v.room().sums[v.n].extent
+		}
 		for _, e := range v.List() {
 			if size > limit {
 				break
@@ -60,6 +63,7 @@ func (v Value) Detached() Value {
 			elements[i] = e.Detached()
 		}
 		v.p = unsafe.Pointer(unsafe.SliceData(elements))
+		v.roomy = false
 	}
 	return v
 }

@@ -38,6 +38,7 @@ type Value struct {
 type shape struct {
 	shift int32 // an array's lower bound, minus one
 	kind  Kind
+	roomy bool // an array has a header before its elements: see appended.go
 }
 
 // Null is SQL's NULL, of every type.
@@ -198,6 +199,9 @@ func (v Value) Size() int {
 	case KindInterval:
 		size += 16
 	case KindList:
+		if v.roomy {
+			return v.room().sums[v.n].size
+		}
 		for _, e := range v.List() {
 			size += e.Size()
 		}

@@ -34,8 +34,10 @@ var (
 	inStep     = flag.Bool("in-step", false, "for suite: keep from PostgreSQL what we refuse, so that no difference is due to that")
 	wide       = flag.Bool("wide", true, "generate views, routines, partitions, parameters and schema changes too")
 	histories  = flag.Bool("histories", false, "generate transactions that may fail, over constraints and triggers")
+	reports    = flag.Bool("reports", false, "generate reports over tables of some hundreds of rows")
 	verbose    = flag.Bool("v", false, "for rights: print every statement, with both answers")
-	pieces = flag.Int("pieces", 0, "have the engine in this process sweep its tables in pieces of so many rows")
+	pieces     = flag.Int("pieces", 0, "have the engine in this process sweep its tables in pieces of so many rows")
+	workMemory = flag.Int("work-memory", 0, "have its operators spill to the disk beyond so many bytes")
 	count      = flag.Int("n", 10000, "number of statements")
 )
 
@@ -74,6 +76,9 @@ func main() {
 }
 
 func newGenerator(seed uint64) *sqltest.Generator {
+	if *reports {
+		return sqltest.NewReportGenerator(seed)
+	}
 	if *histories {
 		return sqltest.NewHistoryGenerator(seed)
 	} else if *wide {
@@ -144,7 +149,9 @@ func record(pg *sqltest.Client, path string) error {
 func withBoth(f func(pg, ours *sqltest.Client) error) error {
 	address := *regionfast
 	if address == "" {
-		server, err := sqltest.StartServer(memkv.New())
+		store := memkv.New()
+		store.DivideEvery(*pieces)
+		server, err := sqltest.StartSpillingServer(store, *workMemory)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,163 @@
+// Package spill keeps on the disk the rows of a sort that does not fit in memory.
+//
+//	Folder (a node's) --> File (one sort's) --> Run, Run, ... (each written once, and read in order)
+//
+// A File has no name, so it is gone when it is closed or its process ends. It is always encrypted, under a key that is
+// only ever in memory.
+package spill
+
+import (
+	"bufio"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"regionfast/internal/base/codec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// BufferBytes is the memory that a Run takes while it is read, beside its present row.
+const BufferBytes = 32 << 10
+
+// Folder is where a node's sessions spill. It is safe for concurrent use.
+type Folder struct {
+	Path string
+	// Room returns how many bytes all Files together may take now.
+	Room func() int64
+
+	used, written atomic.Int64
+}
+
+// Used returns how many bytes the open Files take.
+func (d *Folder) Used() int64 { return d.used.Load() }
+
+// Written returns how many bytes have ever been spilled.
+func (d *Folder) Written() int64 { return d.written.Load() }
+
+// File is some runs of rows. It is for one goroutine, and must be closed.
+type File struct {
+	folder *Folder
+	file   *os.File
+	cipher cipher.Block
+	size   int64
+}
+
+// Create returns an empty File.
+func (d *Folder) Create() (*File, error) {
+	var key [32]byte
+	rand.Read(key[:])
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, failure(err)
+	}
+	file, err := os.CreateTemp(d.Path, "spill-")
+	if err != nil {
+		return nil, failure(err)
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, failure(errors.Join(err, file.Close()))
+	}
+	return &File{folder: d, file: file, cipher: block}, nil
+}
+
+// Close gives the file's room back.
+func (f *File) Close() {
+	_ = f.file.Close() // nothing in it is needed any more
+	f.folder.used.Add(-f.size)
+}
+
+// stream returns the cipher of the run that starts at an offset.
+func (f *File) stream(start int64) cipher.Stream {
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[:], uint64(start))
+	return cipher.NewCTR(f.cipher, counter[:])
+}
+
+// appender is a File as an io.Writer of its end.
+type appender File
+
+func (a *appender) Write(p []byte) (int, error) {
+	a.size += int64(len(p))
+	a.folder.written.Add(int64(len(p)))
+	if a.folder.used.Add(int64(len(p))) > a.folder.Room() {
+		return 0, sqlerr.New(sqlerr.DiskFull, "there is no more room for temporary files on this node").
+			WithHint("Work on less at a time, or give the node more disk and --memory.")
+	}
+	return a.file.Write(p)
+}
+
+// Write adds a run of rows that are all of one width. There must be one. After an error the File can only be closed.
+func (f *File) Write(rows [][]types.Value) (*Run, error) {
+	run := &Run{file: f, start: f.size, rows: len(rows), width: len(rows[0])}
+	w := bufio.NewWriterSize(cipher.StreamWriter{S: f.stream(f.size), W: (*appender)(f)}, 8*BufferBytes)
+	var coder codec.Coder
+	for _, row := range rows {
+		coder.Reset()
+		for i := range row {
+			row[i].Code(&coder)
+		}
+		_, _ = w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(coder.Written())))) // w keeps its error
+		if _, err := w.Write(coder.Written()); err != nil {
+			return nil, failure(err)
+		}
+	}
+	return run, failure(w.Flush())
+}
+
+// Run is some rows, which can be read once.
+type Run struct {
+	file        *File
+	start       int64
+	rows, width int
+	reader      *bufio.Reader
+	encoded     []byte
+}
+
+// Next returns the next row, or nil at the end.
+func (r *Run) Next() ([]types.Value, error) {
+	if r.rows == 0 {
+		return nil, nil
+	}
+	if f := r.file; r.reader == nil {
+		encrypted := io.NewSectionReader(f.file, r.start, f.size-r.start)
+		r.reader = bufio.NewReaderSize(cipher.StreamReader{S: f.stream(r.start), R: encrypted}, BufferBytes)
+	}
+	r.rows--
+	size, err := binary.ReadUvarint(r.reader)
+	if err != nil || size > uint64(r.file.size) {
+		return nil, failure(errors.Join(err, io.ErrUnexpectedEOF))
+	}
+	r.encoded = slices.Grow(r.encoded[:0], int(size))[:size]
+	if _, err := io.ReadFull(r.reader, r.encoded); err != nil {
+		return nil, failure(err)
+	}
+	var coder codec.Coder
+	coder.Borrow(r.encoded)
+	row := make([]types.Value, r.width)
+	for i := range row {
+		row[i].Code(&coder)
+	}
+	return row, failure(coder.Err())
+}
+
+func failure(err error) error {
+	if _, explained := err.(*sqlerr.Error); err == nil || explained {
+		return err
+	}
+	code := sqlerr.IOError
+	if errors.Is(err, syscall.ENOSPC) {
+		code = sqlerr.DiskFull
+	}
+	if named, ok := errors.AsType[*os.PathError](err); ok { // a client is not told the node's paths
+		err = named.Err
+	}
+	return sqlerr.New(code, "could not use a temporary file: %v", err)
+}

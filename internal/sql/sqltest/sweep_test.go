@@ -1,0 +1,84 @@
+package sqltest
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"regionfast/internal/kv/memkv"
+)
+
+var (
+	sweepSeeds = flag.Uint64("sweep-seeds", 12, "how many sets of tables TestSweepsAndSpillsChangeNoAnswer tries")
+	firstSweep = flag.Uint64("sweep-first", 1, "the first of those seeds")
+)
+
+func serveSpilling(t *testing.T, store *memkv.DB, workMemory int) *Server {
+	server, err := StartSpillingServer(store, workMemory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Stop)
+	return server
+}
+
+var finalOrder = regexp.MustCompile(` ORDER BY 1(, \d)*$`)
+
+// One engine runs each statement on one core and in memory. The other cuts its tables into pieces of a few rows, and in
+// every other seed spills all but a few rows. If it does not spill, even the order of unsorted rows must be the same.
+func TestSweepsAndSpillsChangeNoAnswer(t *testing.T) {
+	for seed := *firstSweep; seed < *firstSweep+*sweepSeeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			spills, reports := seed%2 == 0, seed%3 != 0
+			g, pieces, workMemory := NewWideGenerator(seed), 2, 0
+			if reports {
+				g, pieces = NewReportGenerator(seed), 1+int(seed*7%40)
+			}
+			if spills {
+				workMemory = 100 * pieces
+			}
+			store := memkv.New()
+			store.DivideEvery(pieces)
+			server := serveSpilling(t, store, workMemory)
+			plain, clever := connect(t, serve(t, memkv.New()), "admin"), connect(t, server, "admin")
+			statements := g.Setup()
+			for range 100 {
+				statement := g.Statement()
+				if reports && !spills {
+					statement = finalOrder.ReplaceAllString(statement, "")
+				}
+				statements = append(statements, statement)
+			}
+			for _, statement := range statements {
+				want, wantErr := plain.Play(statement)
+				got, err := clever.Play(statement)
+				if err != nil || wantErr != nil || !slices.Equal(got, want) || reports && plain.Message != "" {
+					t.Fatalf("%s\n got %.999s %s %v\nwant %.999s %s %v", statement,
+						strings.Join(got, " ¶ "), clever.Message, err, strings.Join(want, " ¶ "), plain.Message, wantErr)
+				}
+			}
+			if reports && (store.Stats().Sweeps == 0 || spills && server.Spilled.Written() == 0) {
+				t.Error("nothing has been swept, or nothing spilled")
+			}
+			if spills && server.Spilled.Used() != 0 {
+				t.Errorf("%d bytes of temporary files are left", server.Spilled.Used())
+			}
+		})
+	}
+}
+
+func TestScriptsWithEveryTableSwept(t *testing.T) {
+	for path, steps := range scripts(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			store := memkv.New()
+			store.DivideEvery(3)
+			replay(t, connect(t, serve(t, store), "admin"), path, steps, func(Step) {})
+		})
+	}
+}
