@@ -70,6 +70,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)
 - [An arena in place of the memtable, and a cheaper collection](arena.md)
 - [Bulk loads: sorted blocks in ordinary commits, and a new space for any size](bulk-loads.md)
+- [Reports: vouchers, and sweeps of the region's own replicas](reports.md)
 - [The first steps of the new data path, measured together](first-steps-of-the-new-data-path.md)
 
 ## SQL

@@ -80,6 +80,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V6, V10, V11. Settings outlasted their scope](v6-settings-outlast-their-scope.md)
 - [W4. An UPDATE by key skipped a CHECK that reads the time or a setting](w4-update-by-key-skipped-a-check.md)
 - [W9. An UPDATE with a CASE branch for each row took cubic time](w9-long-case-took-cubic-time.md)
+- [W10, W11, W14, W15. Ordinary statements took quadratic time](w10-quadratic-statements.md)
 - [An UPDATE by key skipped a CHECK that the catalog had changed, and a CASE's errors](new-update-by-key-skipped-a-redefined-check.md)
 - [V3. A sequence's `last_value` was ahead of `nextval`, and then fell](v3-last-value-was-ahead.md)
 - [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
