@@ -17,7 +17,7 @@ with an OR were quadratic too.
 | IN, NOT IN or `= ANY` over eight values or more | It is hashed from its second use (`exec/lists.go`). |
 | A correlated subquery that no index serves | Its scan, join, LIMIT or WITH query is hashed, by expressions too (`plan/hashed.go`). If a key fails for some row, the table is given up, so that errors stay as they were. |
 | A join or a subquery on bounds, or on an OR | Each bucket is narrowed by binary search (`exec/narrow.go`). |
-| `array_append` and `\|\|` | The array has room behind it, and the sums of its sizes (`types/appended.go`). Measuring it cost as much as copying it. |
+| `array_append`, `\|\|`, and `a[i] :=` at the end | The array has room behind it, and the sums of its sizes (`types/appended.go`). Measuring it cost as much as copying it. |
 
 **Test.** `TestStatementsDoWorkInProportionToTheirRows` in `sql/sqltest` counts evaluations, and `TestAppendedArraysShareNoChanges` in
 `sql/types` counts copies. `oracle -reports compare` checks such statements against PostgreSQL.
@@ -25,5 +25,5 @@ with an OR were quadratic too.
 **Cost.** A sliding frame keeps an accumulator for each of its rows. An appended array of 32 elements or more takes about twice the memory.
 
 **Still quadratic.** Frames with EXCLUDE, and moving frames of float sums, `string_agg` or a user's aggregate, as in PostgreSQL. So is a
-loop that assigns to `a[i]`, which PostgreSQL does in place, and a correlated subquery whose condition is on the result of an aggregate
+loop that assigns to elements within an array, which PostgreSQL does in place, and a correlated subquery whose condition is on the result of an aggregate
 or a window.

@@ -104,17 +104,14 @@ func (s sweeper) Scan(
 	page := pages.Get().(*mvcc.Page)
 	defer pages.Put(page)
 	for !set.Span.Empty() {
-		end, ok := s.fill(ctx, page, []base.Span{set.Span}, set.Only)
-		for i := 0; ok && i < page.Len(); i++ {
-			key, stored, _ := page.Row(i)
-			if err := visit(key, stored); err != nil {
+		if end, ok := s.fill(ctx, page, []base.Span{set.Span}, set.Only); ok {
+			if err := visitPage(page, filter, visit); err != nil {
 				return set.Span, err
 			}
+			set.Span.Start = end
+			continue
 		}
-		var sent []rpc.Row
-		if !ok {
-			sent, end, ok = s.askNearby(ctx, set, filter)
-		}
+		sent, end, ok := s.askNearby(ctx, set, filter)
 		if !ok {
 			break
 		}
@@ -126,6 +123,24 @@ func (s sweeper) Scan(
 		set.Span.Start = end
 	}
 	return set.Span, nil
+}
+
+// visitPage stops filtering once many rows in a row have passed, since the visitor tests those again.
+func visitPage(page *mvcc.Page, filter *row.Pushdown, visit func(base.Key, []byte) error) error {
+	const manyPassed = 32
+	passed := 0
+	for i := range page.Len() {
+		key, stored, _ := page.Row(i)
+		if passed < manyPassed && !filter.Sift(string(key), stored, nil) {
+			passed = 0
+			continue
+		}
+		passed++
+		if err := visit(key, stored); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // read reports whether this node's replica has honoured a voucher.

@@ -288,6 +288,8 @@ func WithElement(array, subscript, element types.Value) (types.Value, error) {
 		return types.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "array subscript in assignment must not be null")
 	} else if before+after > maxGrowth {
 		return types.Null, types.ErrTooLarge()
+	} else if after == 1 && len(list) > 0 && array.Size()+element.Size() <= types.MaxValueBytes {
+		return array.Appended(element)
 	}
 	list = slices.Concat(make([]types.Value, before), list, make([]types.Value, after))
 	list[i-first+before] = element
@@ -410,7 +412,7 @@ func (s *Subquery) anyRow(c *Context, test *Expr) (types.Value, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	if s.Probe != nil && len(set.keys.numbers) > 0 {
+	if s.Probe != nil && set.keys.len() > 0 {
 		return set.keys.has(c, s.Probe, set.hasNull)
 	}
 	// Without an equal row, only a NULL on one side or the other can make the answer anything but false.

@@ -146,9 +146,9 @@ func (s *sharedGroups) with(c *Context, a *Aggregate, key []byte, at place, do f
 
 // absorb takes in a worker's own groups.
 func (s *sharedGroups) absorb(c *Context, a *Aggregate, own *groupTable) error {
-	for key, from := range own.keys.numbers {
+	for key, from := range own.keys.all {
 		own.firsts.load(c, a.Carry, from)
-		err := s.with(c, a, []byte(key), own.places[from], func(g *groupTable, into int) (err error) {
+		err := s.with(c, a, key, own.places[from], func(g *groupTable, into int) (err error) {
 			for i := 0; i < len(a.Calls) && err == nil; i++ {
 				state := g.states[into*len(a.Calls)+i].Accumulator.(builtin.Combiner)
 				err = state.Combine(own.states[from*len(a.Calls)+i].Accumulator)

@@ -81,10 +81,20 @@ type hashTable struct {
 	buffer
 	keys     keySet
 	buckets  [][]int32
+	spare    []int32           // room for the first rows of buckets, most of which have no more
 	narrowed map[int]*narrowed // by bucket
 }
 
 func (t *hashTable) size() int { return t.bytes + t.keys.bytes }
+
+func (t *hashTable) newBucket() []int32 {
+	if len(t.spare) == 0 {
+		t.spare = make([]int32, min(t.rows+4, 1024))
+	}
+	bucket := t.spare[:0:1]
+	t.spare = t.spare[1:]
+	return bucket
+}
 
 // insert adds the row that is in the slots.
 func (t *hashTable) insert(c *Context, keys []*Expr, carry []Slot) error {
@@ -97,7 +107,7 @@ func (t *hashTable) insert(c *Context, keys []*Expr, carry []Slot) error {
 		if err != nil {
 			return err
 		} else if added {
-			t.buckets = append(t.buckets, nil)
+			t.buckets = append(t.buckets, t.newBucket())
 		}
 		t.buckets[n] = append(t.buckets[n], int32(t.rows))
 	}

@@ -161,10 +161,10 @@ func (c *Context) mustSpill(bytes int) bool {
 // largeSorter sorts any number of rows. It writes them to the disk in sorted runs if need be, and merges those.
 type largeSorter struct {
 	sorter
-	file  *spill.File
-	heads []runHead // a heap, once all rows are in
-	runs  int
-	taken int // of the rows in memory
+	file    *spill.File
+	heads   []runHead // a heap, once all rows are in
+	buffers int       // bytes for reading the runs
+	taken   int       // of the rows in memory
 }
 
 // runHead is the next row of a run.
@@ -200,10 +200,10 @@ func (s *largeSorter) spill(c *Context) (err error) {
 		return err
 	}
 	s.heads = append(s.heads, runHead{run: run, number: len(s.heads)})
-	s.runs++
+	s.buffers += run.Memory()
 	s.free(c)
 	s.sorter = sorter{keys: s.keys}
-	return c.Grow(spill.BufferBytes)
+	return c.Grow(run.Memory())
 }
 
 // finish comes after the last row has been added, and before next.
@@ -267,7 +267,7 @@ func (s *largeSorter) release(c *Context) {
 	s.free(c)
 	if s.file != nil {
 		s.file.Close()
-		c.used -= int64(s.runs * spill.BufferBytes)
+		c.used -= int64(s.buffers)
 	}
 	*s = largeSorter{}
 }

@@ -76,11 +76,11 @@ func (w *Window) Parts() Parts {
 	return callParts(w.Input, exprs, w.Calls)
 }
 
-// windowPartition is the rows [first, first+size) of a sorter, divided into groups of peers.
+// windowPartition is the sorted rows of one partition, divided into groups of peers.
 type windowPartition struct {
 	*sorter
-	first, size int
-	groups      []int // where each group of peers starts, and then size
+	size   int
+	groups []int // where each group of peers starts, and then size
 }
 
 // Run implements Node.
@@ -93,29 +93,49 @@ func (w *Window) Run(c *Context, emit func() error) error {
 	if w.onlyNumbers() {
 		return w.number(c, emit)
 	}
-	rows := &sorter{keys: slices.Concat(w.Partition, w.Order)}
-	defer rows.free(c)
-	if err := c.metered(w.Input).Run(c, func() error { return rows.add(c, w.Carry, nil) }); err != nil {
-		return err
-	}
-	if err := rows.sort(c); err != nil {
-		return err
-	}
-	for first := 0; first < len(rows.rows); {
-		p := windowPartition{sorter: rows, first: first}
-		for i := first; i < len(rows.rows) && compareKeys(w.Partition, rows.rows[first], rows.rows[i]) == 0; i++ {
-			if i == first || compareKeys(rows.keys, rows.rows[i-1], rows.rows[i]) != 0 {
-				p.groups = append(p.groups, p.size)
-			}
-			p.size++
-		}
-		p.groups = append(p.groups, p.size)
-		if err := w.runPartition(c, p, emit); err != nil {
+	rows := &largeSorter{sorter: sorter{keys: slices.Concat(w.Partition, w.Order)}}
+	defer rows.release(c)
+	err := c.metered(w.Input).Run(c, func() error {
+		keys, err := c.pushKeys(rows.keys)
+		if err != nil {
 			return err
 		}
-		first += p.size
+		defer c.pop(keys)
+		return rows.addKeyed(c, keys, w.Carry)
+	})
+	if err != nil {
+		return err
+	} else if err := rows.finish(c); err != nil {
+		return err
 	}
-	return nil
+	row, err := rows.next(c)
+	for row != nil && err == nil {
+		p := windowPartition{sorter: &sorter{keys: rows.keys}}
+		if row, err = w.readPartition(c, &p, row, rows); err == nil {
+			err = w.runPartition(c, p, emit)
+		}
+		p.free(c)
+	}
+	return err
+}
+
+// readPartition fills a partition from its first row on, and returns the first row of the next, or nil.
+func (w *Window) readPartition(
+	c *Context, p *windowPartition, first []types.Value, rest *largeSorter,
+) (row []types.Value, err error) {
+	for row = first; row != nil && err == nil && compareKeys(w.Partition, first, row) == 0; p.size++ {
+		if p.size == 0 || compareKeys(p.keys, p.rows[p.size-1], row) != 0 {
+			p.groups = append(p.groups, p.size)
+		}
+		if rest.file == nil { // then it still counts the row
+			p.rows = append(p.rows, row)
+		} else if err := p.keep(c, row); err != nil {
+			return nil, err
+		}
+		row, err = rest.next(c)
+	}
+	p.groups = append(p.groups, p.size)
+	return row, err
 }
 
 // onlyNumbers reports whether the window is just row_number() OVER (), which need not wait for the end of its input.
@@ -185,7 +205,7 @@ func (w *Window) runPartition(c *Context, p windowPartition, emit func() error) 
 		}
 		at.PeerStart = p.groups[at.PeerGroup]
 		at.PeerEnd = p.groups[at.PeerGroup+1]
-		p.load(c, w.Carry, p.first+at.Index)
+		p.load(c, w.Carry, at.Index)
 		if at.FrameStart, err = w.locate(c, p, &at, w.Start, 0); err != nil {
 			return err
 		}
@@ -198,7 +218,7 @@ func (w *Window) runPartition(c *Context, p windowPartition, emit func() error) 
 				return err
 			}
 		}
-		p.load(c, w.Carry, p.first+at.Index)
+		p.load(c, w.Carry, at.Index)
 		for i, call := range w.Calls {
 			c.slots[call.Slot] = results[i]
 		}
@@ -213,7 +233,7 @@ func (w *Window) compute(c *Context, p windowPartition, at *builtin.WindowRow, c
 	if err := c.tick(); err != nil {
 		return types.Null, err
 	}
-	position := func(row int) int { return p.first + row }
+	position := func(row int) int { return row }
 	if w.Exclude != 0 && (call.Func.Window == nil || strings.HasSuffix(call.Func.Name, "_value")) {
 		// A function that looks at the frame is shown one with the gaps closed, and the current row before it.
 		rows := append([]int{at.Index}, w.Exclude.kept(at)...)
@@ -222,7 +242,7 @@ func (w *Window) compute(c *Context, p windowPartition, at *builtin.WindowRow, c
 		closed.FrameEnd = len(rows)
 		at = &closed
 		state = new(running)
-		position = func(row int) int { return p.first + rows[row] }
+		position = func(row int) int { return rows[row] }
 		defer state.free(c)
 	}
 	if call.Func.Window != nil {
@@ -289,7 +309,7 @@ func (w *Window) locate(c *Context, p windowPartition, at *builtin.WindowRow, b 
 		return after * p.size, nil
 	}
 	if b.Beyond != nil {
-		key := func(i int) types.Value { return p.rows[p.first+i][len(w.Partition)] }
+		key := func(i int) types.Value { return p.rows[i][len(w.Partition)] }
 		if key(at.Index).IsNull() {
 			return p.groups[at.PeerGroup+after], nil
 		}

@@ -24,8 +24,8 @@ import (
 	"regionfast/internal/sql/types"
 )
 
-// BufferBytes is the memory that a Run takes while it is read, beside its present row.
-const BufferBytes = 32 << 10
+// bufferBytes is how much of a Run is read at once.
+const bufferBytes = 32 << 10
 
 // Folder is where a node's sessions spill. It is safe for concurrent use.
 type Folder struct {
@@ -97,7 +97,7 @@ func (a *appender) Write(p []byte) (int, error) {
 // Write adds a run of rows that are all of one width. There must be one. After an error the File can only be closed.
 func (f *File) Write(rows [][]types.Value) (*Run, error) {
 	run := &Run{file: f, start: f.size, rows: len(rows), width: len(rows[0])}
-	w := bufio.NewWriterSize(cipher.StreamWriter{S: f.stream(f.size), W: (*appender)(f)}, 8*BufferBytes)
+	w := bufio.NewWriterSize(cipher.StreamWriter{S: f.stream(f.size), W: (*appender)(f)}, 2*bufferBytes)
 	var coder codec.Coder
 	for _, row := range rows {
 		coder.Reset()
@@ -109,17 +109,22 @@ func (f *File) Write(rows [][]types.Value) (*Run, error) {
 			return nil, failure(err)
 		}
 	}
-	return run, failure(w.Flush())
+	err := w.Flush()
+	run.size = f.size - run.start
+	return run, failure(err)
 }
 
 // Run is some rows, which can be read once.
 type Run struct {
 	file        *File
-	start       int64
+	start, size int64
 	rows, width int
 	reader      *bufio.Reader
 	encoded     []byte
 }
+
+// Memory returns how much the run takes while it is read, beside its present row.
+func (r *Run) Memory() int { return int(min(r.size, bufferBytes)) }
 
 // Next returns the next row, or nil at the end.
 func (r *Run) Next() ([]types.Value, error) {
@@ -127,12 +132,12 @@ func (r *Run) Next() ([]types.Value, error) {
 		return nil, nil
 	}
 	if f := r.file; r.reader == nil {
-		encrypted := io.NewSectionReader(f.file, r.start, f.size-r.start)
-		r.reader = bufio.NewReaderSize(cipher.StreamReader{S: f.stream(r.start), R: encrypted}, BufferBytes)
+		encrypted := io.NewSectionReader(f.file, r.start, r.size)
+		r.reader = bufio.NewReaderSize(cipher.StreamReader{S: f.stream(r.start), R: encrypted}, r.Memory())
 	}
 	r.rows--
 	size, err := binary.ReadUvarint(r.reader)
-	if err != nil || size > uint64(r.file.size) {
+	if err != nil || size > uint64(r.size) {
 		return nil, failure(errors.Join(err, io.ErrUnexpectedEOF))
 	}
 	r.encoded = slices.Grow(r.encoded[:0], int(size))[:size]
