@@ -45,8 +45,9 @@ nodes were killed three times.
 
 PostgreSQL never computes a stored value again. But here the old value came from our bug, and a unique constraint on it takes a
 second row with the same input. So the nodes compute it again, and write only rows that differ. At first they left alone a column in a key,
-and one that calls a routine, which may have been replaced on purpose. That kept our bug's values, so now those are computed too, as
-a restore of a dump would do. The values of a replaced routine go with them, since nothing tells the two kinds apart.
+and one that calls a routine, which may have been replaced on purpose. That kept our bug's values, so 1b32e406 computed both kinds.
+For routines that was a mistake, and it was taken back. Nothing tells our bug's values from those of a replaced routine, such as last
+year's fees, and those exist nowhere else. An upgrade must not overwrite them. So they stay, as in PostgreSQL, and the log names the column.
 
 A value stays if the new one would take another row's primary key, break a constraint, or leave children behind. No `ON UPDATE` action
 runs: `SET NULL` would lose a link, and `CASCADE` would fire triggers. The row's other columns are still renewed, and the table stays

@@ -189,11 +189,11 @@ func TestGeneratedColumnsAreComputedAgainAfterAnUpgrade(t *testing.T) {
 	c.expect("INSERT INTO t VALUES (0, '1')", "ERROR 55P03")
 	c.settle()
 	c.expect("SELECT id, g FROM t WHERE g <> id::text", "7|new7; SELECT 1") // its new value would break the CHECK
-	c.expect("SELECT count(*) FROM t WHERE called = id::text", "2500; SELECT 1")
+	c.expect("SELECT count(*) FROM t WHERE called = a", "2500; SELECT 1")   // its routine may have been replaced
 	c.expect("SELECT g FROM keyed", "1; SELECT 1")
 	c.expect("INSERT INTO t VALUES (0, '1')", "ERROR 23505 once")
 	checkIndexes(c, db, "t")
-	c.must("DELETE FROM t WHERE id = 7")
+	c.must("DELETE FROM t WHERE id = 7", "DROP TRIGGER fires ON t", "UPDATE t SET called = DEFAULT")
 	c.settle()
 	c.expectNothingOutdated()
 }

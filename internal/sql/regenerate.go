@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -33,6 +34,7 @@ type regeneration struct {
 	// In the latest pass, kept is how many values could not be renewed, and refusals says why, by column.
 	kept     int
 	refusals map[row.Column]*refusedValues
+	spared   map[string]bool // the columns that call a routine
 }
 
 type refusedValues struct {
@@ -42,7 +44,7 @@ type refusedValues struct {
 
 func (e *Engine) regenerate(ctx context.Context, table catalog.ID) error {
 	return e.whileDoubted(ctx, table, (*catalog.Table).HasOutdatedColumns, func(s *Session, t *catalog.Table) error {
-		r := &regeneration{Session: s, table: t}
+		r := &regeneration{Session: s, table: t, spared: map[string]bool{}}
 		for range maxRegenerations {
 			before := r.kept
 			if err := r.pass(ctx); err != nil {
@@ -146,6 +148,11 @@ func (r *regeneration) renewAtOnce(columns []row.Column, rows []kv.Pair) error {
 		if err != nil {
 			return err
 		}
+		for i, set := range p.Root.(*exec.Regenerate).Set {
+			if c := now.Columns[i]; set == nil && c.Generated != "" && slices.Contains(columns, c.ID) {
+				r.spared[c.Name] = true
+			}
+		}
 		r.txn.wrote = true
 		return changer{r.Session}.As(now.OwnerID(), func() error {
 			return r.asStatement(func() error { return changer{r.Session}.Run(p, func([]types.Value) error { return nil }) })
@@ -154,6 +161,10 @@ func (r *regeneration) renewAtOnce(columns []row.Column, rows []kv.Pair) error {
 }
 
 func (r *regeneration) report() {
+	for column := range r.spared {
+		r.engine.config.Log.Warn("a generated column keeps its values, as it calls a routine; "+
+			"to renew them, run UPDATE ... SET column = DEFAULT", "table", r.table.Name, "column", column)
+	}
 	const message = "rows keep the old values of a generated column, as the new ones do not fit; " +
 		"mend what the error names, and run UPDATE ... SET column = DEFAULT"
 	for id, refused := range r.refusals {

@@ -30,7 +30,7 @@ func Regenerate(in catalog.Scope, table *catalog.Table, columns []row.Column, ro
 		n := &exec.Regenerate{Target: t, Rows: rows, Old: b.newSlots(width)}
 		n.Set = make([]*expr, width)
 		for i, e := range t.Generated {
-			if c := table.Columns[i]; e != nil && slices.Contains(columns, c.ID) {
+			if c := table.Columns[i]; regenerates(c, e) && slices.Contains(columns, c.ID) {
 				n.Set[i] = constant(c.Type, types.Null)
 			}
 		}
@@ -40,6 +40,12 @@ func Regenerate(in catalog.Scope, table *catalog.Table, columns []row.Column, ro
 		b.plan.Root = n
 		return b.plan
 	})
+}
+
+// regenerates reports whether a column is to get new values from its expression. One that calls a routine keeps its
+// own: if that has been replaced, the old values exist nowhere else.
+func regenerates(c *catalog.Column, e *expr) bool {
+	return c.Outdated && e != nil && !e.Contains(func(e *expr) bool { return e.Routine != nil })
 }
 
 // guardForeignKeys has a target refuse a row that would lose its parent or its children. No action runs, since SET NULL

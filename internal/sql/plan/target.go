@@ -228,7 +228,7 @@ func (b *builder) unlinkedTarget(table *catalog.Table, slots []slot) *exec.Targe
 			positions = append(positions, slices.Index(t.Row, at))
 		}
 		// A row must not take its old value along to a key that Regenerate has passed.
-		if e != nil && table.Columns[i].Outdated {
+		if regenerates(table.Columns[i], e) {
 			for _, id := range table.Primary.Uses {
 				positions = append(positions, table.Ordinal(id))
 			}
