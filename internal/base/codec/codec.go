@@ -30,7 +30,10 @@ var ErrMalformed = errors.New("malformed message")
 
 // Coder writes or reads, according to how it was made. The zero Coder writes.
 type Coder struct {
+	// Neither reading nor writing stores a new pointer here for each field. While Go's collector marks, such a store
+	// costs more than the field. So a reader counts, and a writer appends in place.
 	buf     []byte
+	read    int
 	reading bool
 	failed  bool
 	borrows bool
@@ -67,7 +70,7 @@ func (c *Coder) Keep() { c.borrows = false }
 func (c *Coder) Reading() bool { return c.reading }
 
 // More reports whether a reader has input left.
-func (c *Coder) More() bool { return len(c.buf) > 0 }
+func (c *Coder) More() bool { return c.read < len(c.buf) }
 
 // Written returns what a writer has written, valid until Reset.
 func (c *Coder) Written() []byte { return c.buf }
@@ -75,13 +78,14 @@ func (c *Coder) Written() []byte { return c.buf }
 // Reset empties a writer, keeping its buffer unless that has grown large.
 func (c *Coder) Reset() {
 	c.buf = c.buf[:0]
+	c.read = 0
 	if cap(c.buf) > 1<<20 {
 		c.buf = nil
 	}
 }
 
 // Fail marks the input as malformed.
-func (c *Coder) Fail() { c.failed, c.buf = true, nil }
+func (c *Coder) Fail() { c.failed, c.buf, c.read = true, nil, 0 }
 
 // Err returns ErrMalformed if any read has failed.
 func (c *Coder) Err() error {
@@ -98,26 +102,35 @@ type integer interface {
 // Uint codes an integer that is seldom negative.
 func Uint[T integer](c *Coder, v *T) {
 	if !c.reading {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		c.putUvarint(uint64(*v))
 		return
 	}
 	*v = T(c.uvarint())
 }
 
+func (c *Coder) putUvarint(u uint64) {
+	if cap(c.buf)-len(c.buf) < binary.MaxVarintLen64 {
+		c.buf = binary.AppendUvarint(c.buf, u)
+		return
+	}
+	length := len(binary.AppendUvarint(c.buf, u))
+	c.buf = c.buf[:length]
+}
+
 func (c *Coder) uvarint() uint64 {
-	b := c.buf
+	b := c.Rest()
 	if len(b) > 0 && b[0] < 0x80 {
-		c.buf = b[1:]
+		c.read++
 		return uint64(b[0])
 	}
 	if len(b) > 8 { // a timestamp or a range's id takes nine bytes, so they are read a word at a time
 		word := binary.LittleEndian.Uint64(b)
 		if ends := ^word & 0x8080808080808080; ends != 0 {
-			c.buf = b[bits.TrailingZeros64(ends)/8+1:]
+			c.read += bits.TrailingZeros64(ends)/8 + 1
 			return joinGroups(word & (ends ^ (ends - 1)))
 		}
 		if b[8] < 0x80 {
-			c.buf = b[9:]
+			c.read += 9
 			return joinGroups(word) | uint64(b[8])<<56
 		}
 	}
@@ -126,7 +139,7 @@ func (c *Coder) uvarint() uint64 {
 		c.Fail()
 		return 0
 	}
-	c.buf = b[n:]
+	c.read += n
 	return u
 }
 
@@ -140,7 +153,7 @@ func joinGroups(w uint64) uint64 {
 // Count reads the length of a list that Slice wrote, for a caller that takes the elements one at a time.
 func (c *Coder) Count() int {
 	n := c.uvarint()
-	if n > uint64(len(c.buf)) {
+	if n > c.left() {
 		c.Fail()
 		return 0
 	}
@@ -148,18 +161,20 @@ func (c *Coder) Count() int {
 }
 
 // Rest returns a reader's remaining input.
-func (c *Coder) Rest() []byte { return c.buf }
+func (c *Coder) Rest() []byte { return c.buf[c.read:] }
+
+func (c *Coder) left() uint64 { return uint64(len(c.buf) - c.read) }
 
 // Put has a writer add bytes that are already in binary form.
 func (c *Coder) Put(coded []byte) { c.buf = append(c.buf, coded...) }
 
 func (c *Coder) take(n uint64) []byte {
-	if n > uint64(len(c.buf)) {
+	if n > c.left() {
 		c.Fail()
 		return nil
 	}
-	b := c.buf[:n:n]
-	c.buf = c.buf[n:]
+	b := c.Rest()[:n:n]
+	c.read += int(n)
 	return b
 }
 
@@ -186,14 +201,16 @@ func (c *Coder) Bytes(v *[]byte) {
 	case *v == nil:
 		c.buf = append(c.buf, 0)
 	default:
-		c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))+1), *v...)
+		c.putUvarint(uint64(len(*v)) + 1)
+		c.buf = append(c.buf, *v...)
 	}
 }
 
 // String codes a string or a key.
 func String[T ~string](c *Coder, v *T) {
 	if !c.reading {
-		c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))), *v...)
+		c.putUvarint(uint64(len(*v)))
+		c.buf = append(c.buf, *v...)
 	} else if b := c.take(c.uvarint()); c.borrows && len(b) > 0 {
 		*v = T(unsafe.String(&b[0], len(b)))
 	} else {
@@ -206,7 +223,7 @@ func Slice[T any](c *Coder, v *[]T, code func(*T, *Coder)) {
 	n := uint64(len(*v))
 	Uint(c, &n)
 	if c.reading && n > 0 {
-		if n > uint64(len(c.buf)) {
+		if n > c.left() {
 			c.Fail()
 			return
 		}
