@@ -297,11 +297,15 @@ func (l *link) write(c *connection) {
 	defer l.queue.done(b)
 	now := time.Since(epoch)
 	l.lastWrite.Store(int64(now))
+	usual := frameSize
+	if l.net.holding.hasBeat(now) { // a batch is then held until it is a little over a frame
+		usual *= 2
+	}
 	size := 0
 	for i, f := range b.frames {
 		var flags uint32
 		if l.class == host.Live { // Bulk keeps within the link by itself, and counts on knowing what it sends
-			f, flags = c.compress(now, f, b.bytes[0] > frameSize)
+			f, flags = c.compress(now, f, b.bytes[0] > usual)
 			b.frames[i] = f
 		}
 		seal(f, uint32(now.Microseconds()), flags)
