@@ -19,9 +19,14 @@ import (
 // maxJobWait is how long a ready job waits for a busy worker before another is woken.
 const maxJobWait = 500 * time.Microsecond
 
+// crowdedJobWait replaces it on a node with a beat, once each core has a job. Another worker then helps only if one of
+// those waits for the disk. Otherwise it takes their locks, and the processors that the sockets need.
+const crowdedJobWait = host.LongestBeat
+
 // Pool is jobs and their workers. It is safe for concurrent use.
 type Pool struct {
 	host      host.Host
+	cores     int
 	beatUntil atomic.Int64 // on the host's clock: the next beat is then overdue
 	drained   host.Signal  // unfinished has fallen to zero
 
@@ -32,6 +37,7 @@ type Pool struct {
 	tasks   int // that may run a job
 	stopped func()
 	awake   int
+	running int // jobs
 	wokeAt  time.Duration
 
 	inBeat     bool // the beat's task is taking jobs
@@ -54,8 +60,8 @@ type worker struct {
 	until  time.Duration
 }
 
-// New returns a worker pool with no jobs.
-func New(h host.Host) *Pool { return &Pool{host: h, drained: h.NewSignal()} }
+// New returns a worker pool with no jobs, for so many cores. Zero means plenty.
+func New(h host.Host, cores int) *Pool { return &Pool{host: h, cores: cores, drained: h.NewSignal()} }
 
 // Add adds a job, before Start. run returns when it should run again if nobody asks sooner, on the host's clock.
 func (c *Pool) Add(run func() (due time.Duration)) *Job {
@@ -207,8 +213,12 @@ func (c *Pool) enqueue(j *Job, now time.Duration) {
 }
 
 func (c *Pool) callForHelp(now time.Duration) {
+	patience := maxJobWait
+	if c.cores > 0 && c.running >= c.cores && c.beatUntil.Load() != 0 {
+		patience = crowdedJobWait
+	}
 	attended := c.awake > 0 || c.inBeat && now < time.Duration(c.beatUntil.Load())
-	if len(c.ready) == 0 || attended && now-max(c.ready[0].readyAt, c.wokeAt) < maxJobWait {
+	if len(c.ready) == 0 || attended && now-max(c.ready[0].readyAt, c.wokeAt) < patience {
 		return
 	}
 	for _, w := range c.workers {
@@ -255,6 +265,7 @@ func (c *Pool) takeReady(now time.Duration) *Job {
 	c.ready = c.ready[:copy(c.ready, c.ready[1:])]
 	j.queued = false
 	j.running = true
+	c.running++
 	j.awaitsBeat = false
 	c.callForHelp(now)
 	return j
@@ -264,6 +275,7 @@ func (c *Pool) finish(j *Job, due time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	j.running = false
+	c.running--
 	c.setDue(j, due)
 	if j.ofBeat {
 		j.ofBeat = false

@@ -20,7 +20,7 @@ func (b bubble) Now() time.Duration { return time.Since(b.start) + time.Second }
 func TestASlowJobHoldsUpNoOtherAndNoWakeIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := bubble{start: time.Now()}
-		c, ran, release, stopped := New(h), make(chan string, 100), make(chan bool), make(chan bool)
+		c, ran, release, stopped := New(h, 0), make(chan string, 100), make(chan bool), make(chan bool)
 		slow := c.Add(func() time.Duration { ran <- "slow"; <-release; return h.Now() + time.Hour })
 		quick := c.Add(func() time.Duration { ran <- "quick"; return h.Now() + time.Minute })
 		expect := func(want ...string) {

@@ -64,7 +64,7 @@ type Store struct {
 
 // Open loads the replicas that the disk has.
 func Open(cfg Config) (*Store, error) {
-	st := &Store{cfg: cfg, workers: workerpool.New(cfg.Host)}
+	st := &Store{cfg: cfg, workers: workerpool.New(cfg.Host, cfg.Limits.Cores)}
 	st.syncer.Init(&st.cfg)
 	st.beat = beat.New(cfg.Host, st.workers, &st.syncer)
 	st.storage.Init(&st.cfg)

@@ -14,6 +14,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
@@ -212,6 +213,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	// An hour's log at full load is some 10 GB. If the disk fills all the same, the log goes first.
 	room := ownLimits(n.cfg.Memory)
 	limits := replica.DefaultLimits
+	limits.Cores = priority.Cores()
 	limits.LockBytes = room.transactions
 	limits.CacheBytes = min(n.cfg.Memory/32, maxRowCacheBytes)
 	if space, err := n.dir.Space(); err == nil {

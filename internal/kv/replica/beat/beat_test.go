@@ -64,7 +64,7 @@ func startNode(t *testing.T, turns ...func(*node)) *node {
 	n := &node{start: time.Now()}
 	n.period.Store(int64(period))
 	n.syncTime.Store(int64(period / 8))
-	n.pool = workerpool.New(n)
+	n.pool = workerpool.New(n, 1)
 	n.beat = New(n, n.pool, n)
 	var started atomic.Bool
 	for _, turn := range turns {
@@ -179,4 +179,18 @@ func TestNoWakeIsLostWhileTheBeatStartsAndStops(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+func TestOneCoreGetsASecondWorkerOnlyForALongTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNode(t, func(n *node) { n.note("read") }, func(*node) { <-t.Context().Done() })
+		n.jobs[1].WakeOnBeat()
+		expect(t, n.after(period+period/4))
+		n.jobs[0].Wake()
+		time.Sleep(period)
+		n.jobs[0].Wake()
+		expect(t, n.after(period))
+		n.jobs[0].Wake()
+		expect(t, n.after(0), "read")
+	})
 }

@@ -81,6 +81,9 @@ type Work struct {
 
 // Limits are the sizes and times that tests make smaller.
 type Limits struct {
+	// Cores is how many shards can compute at once. Zero means all.
+	Cores int
+
 	RangeBytes  int64         // a larger range splits
 	RangeRate   int           // requests a second; a busier range splits
 	LogBytes    int64         // log kept for absent replicas; beyond it, they get snapshots

@@ -17,7 +17,7 @@ func (stillHost) Now() time.Duration { return time.Hour }
 
 func TestAShardThatWaitsForItsDiskQueuesOnlySoMuch(t *testing.T) {
 	var l Loop
-	l.Init(&config.Config{Host: stillHost{}}, host.ShardPort, workerpool.New(stillHost{}).Add(nil))
+	l.Init(&config.Config{Host: stillHost{}}, host.ShardPort, workerpool.New(stillHost{}, 0).Add(nil))
 	l.busySince.Store(int64(time.Hour - 2*config.StalledAfter))
 	for range 2 * config.MaxStalledBytes >> 20 {
 		l.Deliver(base.Process{Node: 1}, make([]byte, 1<<20))
