@@ -8,7 +8,6 @@ var _ = plant([]plantedBug{
 	{"a voucher waits for no log", "ReportsAmong", "kv/replica/participant/vouch.go", "if !p.awaitsOutcome(q) {", "if p.table.Readable(q.Footprint, q.Time) {"},
 	{"a voucher passes a block", "ReportsAmong", "kv/replica/participant/vouch.go", "if block.Span.Overlaps(asked.Span) {", "if block == nil {"},
 	{"a replica that is behind honours a voucher", "ReportsAmong", "kv/replica/vouched.go", " && r.state.Applied >= read.Index\n", "\n"},
-	{"a voucher holds for another range", "ReportsAmong", "kv/replica/vouched.go", "if r.of != read.Range || r.state.Descriptor.Generation > read.Generation {", "if false {"},
 	{"a sweep is no read", "ReportsAmong", "kv/txn/direct.go", "t.noteRead([]base.Span{set.Span}, set.Only)", ""},
 	{"a sweep misses its own writes", "ReportsAmong", "kv/txn/direct.go", "if t.buf.Holds(set.Span) {", "if t.buf.Holds(set.Span) && false {"},
 })

@@ -26,6 +26,13 @@ type Join struct {
 	Ways                []Way // in which On can hold, if that is known
 	// LeftCarry and RightCarry are the slots of each side that are read here or above.
 	LeftCarry, RightCarry []Slot
+	Fallback              *Fallback // or nil
+}
+
+// Fallback is a hash join that takes over from look-ups, once there have been so many left rows. It has no Left.
+type Fallback struct {
+	Join  *Join
+	After int
 }
 
 // Parts implements Node.
@@ -60,9 +67,9 @@ func (j *Join) Run(c *Context, emit func() error) error {
 		return err
 	}
 	if !j.Again {
-		return j.hash(c, emit)
+		return j.hash(c, emit, func(probe func() error) error { return c.metered(j.Left).Run(c, probe) })
 	}
-	return c.metered(j.Left).Run(c, func() error {
+	lookUp := func() error {
 		matched := false
 		err := runUntil(c, j.Right, func() (bool, error) {
 			ok, err := j.pair(c, emit)
@@ -73,6 +80,15 @@ func (j *Join) Run(c *Context, emit func() error) error {
 			return err
 		}
 		return j.conclude(c, matched, emit)
+	}
+	batches, ok := j.Left.(*Prefetch)
+	if !ok || j.Fallback == nil || c.rehearsal != nil {
+		return c.metered(j.Left).Run(c, lookUp)
+	}
+	return j.Fallback.Join.hash(c, emit, func(probe func() error) error {
+		return c.measured(batches, lookUp, func(lookUp func() error) error {
+			return batches.run(c, lookUp, j.Fallback.After, probe)
+		})
 	})
 }
 
@@ -233,7 +249,8 @@ func (h *hashJoin) takeLeftRow(c *Context, emit func() error) error {
 	return h.match(c, h.table, bucket, found, h.used, emit)
 }
 
-func (j *Join) hash(c *Context, emit func() error) error {
+// hash joins the rows for which runLeft calls probe.
+func (j *Join) hash(c *Context, emit func() error, runLeft func(probe func() error) error) error {
 	h := hashJoin{Join: j}
 	defer func() {
 		h.own.release(c)
@@ -241,7 +258,7 @@ func (j *Join) hash(c *Context, emit func() error) error {
 			h.large.release(c)
 		}
 	}()
-	err := c.metered(j.Left).Run(c, func() error { return h.takeLeftRow(c, emit) })
+	err := runLeft(func() error { return h.takeLeftRow(c, emit) })
 	if err == nil && j.Kind == FullOuter {
 		err = h.ensureTable(c)
 	}

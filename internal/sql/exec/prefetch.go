@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"regionfast/internal/base"
@@ -30,7 +31,10 @@ const (
 )
 
 // Run implements Node.
-func (p *Prefetch) Run(c *Context, emit func() error) error {
+func (p *Prefetch) Run(c *Context, emit func() error) error { return p.run(c, emit, math.MaxInt, nil) }
+
+// run is Run, until its batches have had enough rows. It gives the others to bypass, as they come.
+func (p *Prefetch) run(c *Context, emit func() error, enough int, bypass func() error) error {
 	most := BatchRows
 	if p.Deep != nil || slices.ContainsFunc(p.Scans, func(s *Scan) bool { return !s.Point }) {
 		most = SpanBatch
@@ -46,6 +50,7 @@ func (p *Prefetch) Run(c *Context, emit func() error) error {
 	flush := func() error {
 		defer rows.free(c)
 		defer keys.free(c)
+		enough -= rows.rows
 		for i, scan := range p.Scans {
 			f := new(fetched)
 			defer func() { c.caches[scan.Cache], c.used = nil, c.used-int64(f.bytes) }()
@@ -68,6 +73,9 @@ func (p *Prefetch) Run(c *Context, emit func() error) error {
 		return rows.replay(c, p.Carry, emit)
 	}
 	err := c.metered(p.Input).Run(c, func() error {
+		if enough <= 0 {
+			return bypass()
+		}
 		for i, scan := range p.Scans {
 			// An error is the scan's to report, if it comes to run for this row.
 			more, err := scan.spans(c, wanted[i])

@@ -96,6 +96,9 @@ func describe(n node) (title string, details []string) {
 	case *exec.Join:
 		title = map[bool]string{false: "Hash", true: "Nested Loop"}[n.Again] + [...]string{"", " Left", " Full", " Semi", " Anti"}[n.Kind] + " Join"
 		condition("Join Filter", n.On)
+		if n.Fallback != nil {
+			details = append(details, "Becomes a Hash Join if there are many rows")
+		}
 	case *exec.Partitions:
 		title = "Partitions of " + n.Whole.Table.Name
 		condition("Rows of each", n.Each)

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 )
 
@@ -303,74 +302,18 @@ func hashKeys(conditions []*expr, left, right slotSet) (leftKeys, rightKeys, res
 	return leftKeys, rightKeys, rest
 }
 
-// dwarfs reports whether so many look-ups are known to cost more than reading a table once. A statement that writes keeps
-// to look-ups, so as not to conflict over rows that it does not need.
-func (b *builder) dwarfs(lookups float64, right *leaf, own []*expr) bool {
-	scan := right.root.(*exec.Scan)
-	if lookups < minRows || b.plan.Writes != "" {
-		return false
-	}
-	// A row that is read in passing, on many cores, costs about an eighth of one that is looked up.
-	const maxHashedRows, rowsPerLookup = 2_000_000, 8
-	rows := b.tableRows(scan.Table)
-	if rows > 0 && !divided(scan) {
-		rows = b.sizedPath(scan, demand{filters: own}).rows
-	}
-	return rows > 0 && rows <= min(max(lookups, (lookups-exec.BatchRows)*rowsPerLookup), maxHashedRows)
-}
-
-// tableRows returns how many rows a table and its partitions are known to have, or 0.
-func (b *builder) tableRows(table *catalog.Table) (rows float64) {
-	if known := b.estimates(table); known != nil {
-		return max(known.Rows, 1)
-	} else if table.Partitioning != nil {
-		for _, part := range b.Scope.Partitions(table) {
-			rows += b.tableRows(part)
-		}
-	}
-	return rows
-}
-
-// knownRows estimates the rows of an optimized tree that reads whole tables, and returns 0 for any other. A condition
-// counts only if it is a bound, as on the period of a report, since any other may leave next to nothing.
-func (b *builder) knownRows(n node) (rows float64) {
-	switch n := n.(type) {
-	case *exec.Scan:
-		isNoBound := func(e *expr) bool {
-			name, _, _, ok := comparison(e)
-			return !ok || name == "=" || name == "<>"
-		}
-		if n.Point || n.Ranges != nil || n.Search != nil || slices.ContainsFunc(conjuncts(n.Filter), isNoBound) {
-			return 0
-		} else if n.Filter != nil {
-			return b.tableRows(n.Table) * conditionShare
-		}
-		return b.tableRows(n.Table)
-	case *exec.Partitions:
-		for _, scan := range n.Scans {
-			rows += b.knownRows(scan)
-		}
-		return rows
-	case *exec.Project:
-		return b.knownRows(n.Input)
-	case *exec.Prefetch:
-		return b.knownRows(n.Input)
-	case *exec.Join:
-		return b.knownRows(n.Left)
-	}
-	return 0
-}
-
 // joinTo joins an optimized tree with a leaf, choosing the method.
 func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr, need slotSet, wanted *expr) node {
 	j := &exec.Join{Kind: kind, Left: left}
 	leftSlots := makes(left)
 	stay, movable := divide(on, func(e *expr) bool { return kind == exec.FullOuter || volatile(e) })
 	across, own := divide(movable, func(e *expr) bool { return reads(e).meets(leftSlots) })
-	_, byKey := b.lookupPath(right, leftSlots, movable, own)
-	if byKey && wanted == nil && b.dwarfs(b.knownRows(left), right, own) {
+	lookup, byKey := b.lookupPath(right, leftSlots, movable, own)
+	if byKey && wanted == nil && b.dwarfs(b.knownRows(left), right, lookup, own) {
 		keys, _, _ := hashKeys(across, leftSlots, right.makes)
 		byKey = keys == nil
+	} else if byKey && wanted == nil {
+		j.Fallback = b.fallback(j, right, lookup, on, need)
 	}
 	if byKey || right.free.meets(leftSlots) {
 		j.Again = true

@@ -82,3 +82,36 @@ func TestScriptsWithEveryTableSwept(t *testing.T) {
 		})
 	}
 }
+
+// The twins hide the join's key from its index, and so are hash joins from the start. There are also more groups than the
+// workers keep to themselves.
+func TestAJoinThatChangesItsMethodMidwayChangesNoAnswer(t *testing.T) {
+	for _, workMemory := range []int{0, 20_000} {
+		store := memkv.New()
+		store.DivideEvery(3000)
+		clever, plain := connect(t, serveSpilling(t, store, workMemory), "admin"), connect(t, serve(t, memkv.New()), "admin")
+		for _, client := range []*Client{clever, plain} {
+			expect(t, client, `
+				CREATE TABLE l (id int PRIMARY KEY, k int); CREATE TABLE r (id int PRIMARY KEY, k int); CREATE INDEX ON r (k)
+				INSERT INTO l SELECT i, nullif(i * 7 % 3001, 5) FROM generate_series(1, 9000) i
+				INSERT INTO r SELECT i, i % 700 FROM generate_series(1, 1500) i
+				ANALYZE l, r`)
+		}
+		for _, query := range []string{
+			"SELECT l.id, r.k FROM l LEFT JOIN r ON l.k = r.id @ AND r.k > 9 WHERE l.id > 3 ORDER BY l.id",
+			"SELECT l.id, r.id FROM l LEFT JOIN r ON l.k = r.k @ AND r.id < l.id WHERE l.id > 3 ORDER BY 1, 2",
+			"SELECT id FROM l WHERE id > 3 AND NOT EXISTS (SELECT FROM r WHERE l.k = r.k @) ORDER BY 1",
+			"SELECT k, sum(id), count(*) FROM l GROUP BY k + 1, k ORDER BY 1",
+		} {
+			plan, _ := clever.Play("EXPLAIN " + strings.ReplaceAll(query, "@", ""))
+			if text := strings.Join(plan, "\n"); strings.Contains(query, "@") && !strings.Contains(text, "Becomes") {
+				t.Errorf("%s is planned as\n%s", query, text)
+			}
+			got, _ := clever.Play(strings.ReplaceAll(query, "@", ""))
+			want, _ := plain.Play(strings.ReplaceAll(query, "@", "+ 0"))
+			if len(want) < 3000 || !slices.Equal(got, want) {
+				t.Errorf("%s differs from its twin, with %d lines for %d %s", query, len(got), len(want), clever.Message)
+			}
+		}
+	}
+}
