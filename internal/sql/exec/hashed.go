@@ -63,7 +63,7 @@ func (h *Hashed) build(c *Context, t *hashedRows) error {
 	c.rehearsal = nil // which would only put off this one read
 	defer func() { c.rehearsal = rehearsal }()
 	err := runUntil(c, h.Input, func() (enough bool, err error) {
-		err = t.insert(c, h.Keys, h.Carry)
+		err = t.insert(c, h.Keys, h.Carry, false)
 		t.forgone = ownFault(err) || t.size() > max(c.workMemory(), leastHashedBytes)
 		if ownFault(err) {
 			err = nil

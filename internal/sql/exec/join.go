@@ -112,15 +112,15 @@ func (t *hashTable) newBucket() []int32 {
 	return bucket
 }
 
-// insert adds the row that is in the slots.
-func (t *hashTable) insert(c *Context, keys []*Expr, carry []Slot) error {
+// insert adds the row that is in the slots, unless one row for each key will do and the table has that.
+func (t *hashTable) insert(c *Context, keys []*Expr, carry []Slot, oneWillDo bool) error {
 	hasNull, err := t.keys.encode(c, keys)
 	if err != nil {
 		return err
 	}
 	if !hasNull {
 		n, added, err := t.keys.add(c)
-		if err != nil {
+		if err != nil || oneWillDo && !added {
 			return err
 		} else if added {
 			t.buckets = append(t.buckets, t.newBucket())
@@ -144,7 +144,8 @@ func (j *Join) build(c *Context, t *hashTable, overflow func() (add func() error
 		if add != nil {
 			return add()
 		}
-		if err = t.insert(c, j.RightKeys, j.RightCarry); err == nil && mayOverflow && c.mustSpill(t.size()/2) {
+		err = t.insert(c, j.RightKeys, j.RightCarry, j.Kind >= Semi && j.On == nil)
+		if err == nil && mayOverflow && c.mustSpill(t.size()/2) {
 			add, err = overflow()
 		}
 		return err
