@@ -162,6 +162,9 @@ type Txn interface {
 	Read(ctx context.Context, q Query) (Page, error)
 	// Scan is Read for one span, which may be empty, and no pushdown. The rest is empty at the end.
 	Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []Pair, rest base.Span, err error)
+	// RelyOn counts some keys as read at the snapshot, which must have been taken. The caller reads them in other
+	// transactions, at any later times. It makes no trip.
+	RelyOn(KeySet)
 	// Put writes a row, or deletes it if value is nil. It makes no trip. The key is usually one that Lock
 	// or Absent has returned; otherwise the write is blind.
 	Put(key base.Key, value []byte)

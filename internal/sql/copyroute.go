@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/bulk"
 	"regionfast/internal/sql/catalog"
@@ -34,7 +35,7 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	sizes := s.engine.loadSizes
 	data := in.data
 	hasBytes := func(bytes int) bool { return data.readAhead(func() bool { return data.bytes >= bytes }) }
-	alone := s.runner.isOneShot() && s.runner.shape().isLoneStatement()
+	alone := s.copiesAlone()
 	if !hasBytes(sizes.blocksFrom) || !in.suitsBulk(p, alone) {
 		return asInserts, nil
 	}
@@ -47,7 +48,7 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	// A new space needs new ranges, more work by feeds, and the turn to change the catalog until the commit.
 	costsLittle := (alone || s.pin.Locked()) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
 	if costsLittle && hasBytes(min(sizes.spaceFrom, sizes.oneStatement)) {
-		if empty, err := s.haveFewRows(tables, 0); empty || err != nil {
+		if empty, err := s.haveFewRows(tables, 0); empty && !s.isBackingUp() || err != nil {
 			return intoNewSpace, err
 		}
 	}
@@ -66,14 +67,33 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	}
 
 	const mostCopied = 16 << 30 // which keeps the table's writers out for up to an hour
-	possible, err := s.haveFewRows(tables, sizes.largeRows)
-	if !possible && err == nil && stored <= mostCopied {
+	few := 0
+	if s.mayCloseTables() {
+		few = sizes.largeRows
+	}
+	possible, err := s.haveFewRows(tables, few)
+	if !possible && err == nil && stored <= mostCopied && s.mayCloseTables() {
 		possible, err = s.areAtRest(tables)
 	}
 	if possible {
 		return intoNewSpace, err
 	}
 	return asInserts, err // the sizes are only estimates
+}
+
+func (s *Session) copiesAlone() bool {
+	return s.runner.isOneShot() && s.runner.shape().isLoneStatement()
+}
+
+// mayCloseTables is false for a client that may only insert, and could then keep all writers out by sitting idle.
+func (s *Session) mayCloseTables() bool { return s.copiesAlone() || !s.clientIsOrdinary() }
+
+// isBackingUp reports whether a backup may be under way, which would fail if a table got new keys.
+func (s *Session) isBackingUp() bool {
+	holds, err := kv.View(s.engine.config.DB, func(txn kv.Txn) ([]*retention.Hold, error) {
+		return retention.List(s.env.Context, txn, retention.BackupPrefix)
+	})
+	return len(holds) > 0 || err != nil
 }
 
 // suitsBulk reports whether nothing needs to see the rows before the statement has ended.
@@ -255,7 +275,7 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 // hasTooManyParents reports whether a load should close the tables that its rows refer to, at its end, in place of locking
 // each parent as it comes. That is for tables which are huge, and at rest.
 func (s *Session) hasTooManyParents(tables []*catalog.Table) (tooMany bool, _ error) {
-	if s.AsReplica() {
+	if s.AsReplica() || !s.mayCloseTables() {
 		return false, nil
 	}
 	scope := s.Scope()

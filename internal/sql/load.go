@@ -131,6 +131,14 @@ func (s *Session) loadOf(t *catalog.Table) *catalog.Load {
 	return nil
 }
 
+func (c changer) RelyOn(t *catalog.Table) error {
+	if err := c.catchUp(); err != nil {
+		return err
+	}
+	c.Txn().RelyOn(kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
+	return nil
+}
+
 func (c changer) EachPage(t *catalog.Table, inOrder bool, visit func([]kv.Pair) error) error {
 	readers := bulk.Readers
 	if inOrder {
@@ -217,7 +225,15 @@ func (s *Session) fill(load *catalog.Load, p *exec.Plan, produce func(_ *bulk.Si
 	writer := bulk.NewWriter(s.env.Context, config)
 	defer writer.Cancel()
 	sink.To = &writer.Buffer
-	if err := produce(sink, writer.Flush); err != nil {
+	caughtUp := time.Now()
+	flush := func() error {
+		if time.Since(caughtUp) < loadLifeEvery {
+			return writer.Flush()
+		}
+		caughtUp = time.Now() // or what the transaction has read would be too old to be checked at its commit
+		return cmp.Or(s.catchUp(), writer.Flush())
+	}
+	if err := produce(sink, flush); err != nil {
 		return err
 	}
 	return writer.Finish()

@@ -344,3 +344,21 @@ func TestTheCheckOfALargeTableFindsItsOneOrphan(t *testing.T) {
 		}
 	}
 }
+
+// Closing the table only spares the rewrite a conflict.
+func TestALargeRewriteLosesNoWriteThatGetsPastItsClosedTable(t *testing.T) {
+	db := memkv.New()
+	c, hook := loader(t, db)
+	c.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 50)", "SELECT FROM t")
+	table, _ := c.Scope().FindRelation("", "t")
+	first := scanAll(db, table.Primary.Span())[0].Key
+	var done atomic.Bool
+	hook.commit = func(really func() error) error {
+		if !done.Swap(true) {
+			_ = kv.Update(t.Context(), db, func(txn kv.Txn) error { txn.Put(first, nil); return nil })
+		}
+		return really()
+	}
+	c.must("ALTER TABLE t ALTER id TYPE bigint USING id + 1")
+	c.expect("SELECT count(*) FROM t", "49; SELECT 1")
+}

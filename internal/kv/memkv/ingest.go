@@ -21,6 +21,10 @@ func (t *txn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 	return nil
 }
 
+func (t *txn) RelyOn(keys kv.KeySet) {
+	t.reads = append(t.reads, read{span: keys.Span, only: keys.Only})
+}
+
 // checkBlocks fails unless the keys of the transaction's blocks are vacant.
 func (t *txn) checkBlocks() error {
 	var occupied kv.OccupiedError

@@ -12,6 +12,9 @@ import (
 // span's start, and its row is the span's end.
 const notePrefix base.Key = "\x02discard"
 
+// BackupPrefix begins the name of the hold of a backup that is under way.
+const BackupPrefix = "backup/"
+
 // Discard is kv.Cluster.Discard for a span whose last changes a feed may have yet to read. If there is any hold, it
 // only leaves a note for DiscardDue.
 func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) error {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/sorted"
@@ -23,6 +24,9 @@ func (t *Txn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 	}
 	return t.account()
 }
+
+// RelyOn counts some keys as read.
+func (t *Txn) RelyOn(keys kv.KeySet) { t.noteRead([]base.Span{keys.Span}, keys.Only) }
 
 // occupied returns the error for the keys that a leaseholder has named.
 func occupied(conflicts []rpc.Conflict) error {

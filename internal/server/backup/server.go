@@ -254,7 +254,7 @@ func starts(spans []base.Span) (keys []base.Key) {
 
 // holdOf returns the hold that keeps a backup's versions. It is renewed by writing it again.
 func holdOf(at base.Timestamp) retention.Hold {
-	return retention.Hold{Name: fmt.Sprint("backup/", at), At: at, Life: holdLife}
+	return retention.Hold{Name: fmt.Sprint(retention.BackupPrefix, at), At: at, Life: holdLife}
 }
 
 func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err error) {

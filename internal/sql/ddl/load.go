@@ -31,6 +31,8 @@ type Loading interface {
 	BeginLoad(...*catalog.Table) (space uint32, _ error)
 	// IsLoading reports whether a table is in such a space, where no other transaction can see it.
 	IsLoading(*catalog.Table) bool
+	// RelyOn lets the transaction commit only if no other writes a table's rows from now on.
+	RelyOn(*catalog.Table) error
 	// EachPage reads the committed rows of a table that nobody writes, without making the transaction rely on them.
 	EachPage(t *catalog.Table, inOrder bool, visit func([]kv.Pair) error) error
 	// AllHaveParents reports true only if a foreign key that all writers obey holds for a table's committed rows.
@@ -51,6 +53,7 @@ func (d *change) pagesOf(t *catalog.Table, large, inOrder bool) Pages {
 		check(d.Announce(d.Committed().WithPendingElement(t.ID, catalog.PendingElement{Closed: true})))
 	}
 	if large && !d.holds(t) {
+		check(d.RelyOn(t))
 		return func(visit func([]kv.Pair) error) error { return d.EachPage(t, inOrder, visit) }
 	}
 	return func(visit func([]kv.Pair) error) error {
@@ -173,7 +176,11 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table, unchecked bool) err
 			d.abandonRows(old)
 			d.put(t.Clone())
 			for i := 0; unchecked && i < len(t.ForeignKeys); i++ {
-				d.close(d.Scope().Tree(d.table(t.ForeignKeys[i].Parent))...)
+				parents := d.Scope().Tree(d.table(t.ForeignKeys[i].Parent))
+				d.close(parents...)
+				for _, parent := range parents {
+					check(d.RelyOn(parent))
+				}
 				d.checkCommittedParents(d.table(t.ID), t.ForeignKeys[i])
 			}
 			if !d.hasRows(old) {
