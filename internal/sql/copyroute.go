@@ -151,7 +151,7 @@ func (s *Session) haveFewRows(tables []*catalog.Table, most int) (bool, error) {
 		} else if (changer{s}).MayBeFed(t) {
 			rows = 0
 		}
-		many, err := s.engine.source(t).Exceeds(s.env.Context, rows, s.engine.loadSizes.largeBytes)
+		many, err := s.engine.source(t.Primary).Exceeds(s.env.Context, rows, s.engine.loadSizes.largeBytes)
 		if many || err != nil {
 			return false, err
 		}

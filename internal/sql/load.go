@@ -57,20 +57,20 @@ type ownLoad struct {
 	end   context.CancelFunc
 }
 
-func (e *Engine) source(t *catalog.Table) bulk.Source {
-	return bulk.Source{DB: e.config.DB, Cluster: e.config.Cluster, Rows: t.Primary}
+func (e *Engine) source(x *catalog.Index) bulk.Source {
+	return bulk.Source{DB: e.config.DB, Cluster: e.config.Cluster, Rows: x}
 }
 
 func (c changer) Large(t *catalog.Table) (bool, error) {
 	sizes := c.engine.loadSizes
-	return c.engine.source(t).Exceeds(c.env.Context, sizes.largeRows, sizes.largeBytes)
+	return c.engine.source(t.Primary).Exceeds(c.env.Context, sizes.largeRows, sizes.largeBytes)
 }
 
 func (c changer) Huge(t *catalog.Table) (bool, error) {
 	sizes := c.engine.loadSizes
 	keys := min(sizes.oneCommit/2/perInsert, sizes.oneStatement/perBlockRow)
 	bytes := min(sizes.oneCommit/2/perByte, sizes.oneStatement)
-	return c.engine.source(t).Exceeds(c.env.Context, keys/(1+len(t.Indexes)), bytes)
+	return c.engine.source(t.Primary).Exceeds(c.env.Context, keys/(1+len(t.Indexes)), bytes)
 }
 
 func (c changer) MayBeFed(t *catalog.Table) bool {
@@ -139,12 +139,12 @@ func (c changer) RelyOn(t *catalog.Table) error {
 	return nil
 }
 
-func (c changer) EachPage(t *catalog.Table, inOrder bool, visit func([]kv.Pair) error) error {
+func (c changer) EachPage(x *catalog.Index, inOrder bool, visit func([]kv.Pair) error) error {
 	readers := bulk.Readers
 	if inOrder {
 		readers = 1
 	}
-	return c.engine.source(t).Each(c.env.Context, readers, visit)
+	return c.engine.source(x).Each(c.env.Context, readers, visit)
 }
 
 func (c changer) AllHaveParents(t *catalog.Table, key *catalog.ForeignKey) (bool, error) {
@@ -163,7 +163,7 @@ func (c changer) AllHaveParents(t *catalog.Table, key *catalog.ForeignKey) (bool
 		defer twin.closeInternal()
 		return exec.NewIndexer(p, *twin.newContext()).Parents(rows)
 	}
-	all, err := c.engine.source(t).AllHaveParents(c.env.Context, config.RunBytes*bulk.RunsHeld, parentsOf)
+	all, err := c.engine.source(t.Primary).AllHaveParents(c.env.Context, config.RunBytes*bulk.RunsHeld, parentsOf)
 	if _, ofSomeRow := err.(*sqlerr.Error); ofSomeRow {
 		return false, nil
 	}

@@ -6,11 +6,13 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/types"
 )
 
 // A table that is too large to be rewritten by one commit is copied into a space of its own: see catalog.Load.
@@ -33,8 +35,8 @@ type Loading interface {
 	IsLoading(*catalog.Table) bool
 	// RelyOn lets the transaction commit only if no other writes a table's rows from now on.
 	RelyOn(*catalog.Table) error
-	// EachPage reads the committed rows of a table that nobody writes, without making the transaction rely on them.
-	EachPage(t *catalog.Table, inOrder bool, visit func([]kv.Pair) error) error
+	// EachPage reads the committed rows or entries of an index, without making the transaction rely on them.
+	EachPage(x *catalog.Index, inOrder bool, visit func([]kv.Pair) error) error
 	// AllHaveParents reports true only if a foreign key that all writers obey holds for a table's committed rows.
 	AllHaveParents(*catalog.Table, *catalog.ForeignKey) (bool, error)
 	// RunOn runs a plan with some rows as exec.Context.Given.
@@ -54,7 +56,7 @@ func (d *change) pagesOf(t *catalog.Table, large, inOrder bool) Pages {
 	}
 	if large && !d.holds(t) {
 		check(d.RelyOn(t))
-		return func(visit func([]kv.Pair) error) error { return d.EachPage(t, inOrder, visit) }
+		return func(visit func([]kv.Pair) error) error { return d.EachPage(t.Primary, inOrder, visit) }
 	}
 	return func(visit func([]kv.Pair) error) error {
 		for rest := t.Primary.Span(); !rest.Empty(); {
@@ -117,10 +119,37 @@ func (d *change) loadRows(old, t *catalog.Table, using map[row.Column]*pg.Node, 
 	return nil
 }
 
-// checkLoaded finds the duplicates that a load does not.
+// checkLoaded finds the duplicates that a load does not: those of a deferrable constraint, whose entries are neighbours.
 func (d *change) checkLoaded(t *catalog.Table, index *catalog.Index) {
-	if index.Deferrable {
-		d.checkDistinct(t, index)
+	if !index.Deferrable {
+		return
+	}
+	var last, allowed base.Key
+	check(d.EachPage(index, true, func(entries []kv.Pair) error {
+		for _, e := range entries {
+			rowKey := t.RowKeyOf(e.Key, e.Row)
+			indexed := e.Key[:len(e.Key)-len(rowKey)+len(t.Primary.Prefix())]
+			if indexed == last && indexed != allowed {
+				d.checkMayRepeat(t, index, rowKey)
+				allowed = indexed
+			}
+			last = indexed
+		}
+		return nil
+	}))
+}
+
+// checkMayRepeat fails unless a NULL excuses a row from a unique constraint.
+func (d *change) checkMayRepeat(t *catalog.Table, index *catalog.Index, rowKey base.Key) {
+	ops := []kv.Op{t.Primary.Get(rowKey)}
+	check(d.Txn().Do(d.Env().Context, ops))
+	values := must(t.Values(rowKey, ops[0].Row))
+	var key []types.Value
+	for _, id := range keyColumns(index) {
+		key = append(key, values[t.Ordinal(id)])
+	}
+	if index.NullsNotDistinct || !slices.ContainsFunc(key, types.Value.IsNull) {
+		d.failDuplicated(t, index, key)
 	}
 }
 

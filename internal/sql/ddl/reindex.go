@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
 )
 
 // reindex rebuilds secondary indexes. One is out of date once a function that it calls has been replaced, or after an
@@ -127,8 +128,12 @@ func (d *change) checkDistinct(t *catalog.Table, index *catalog.Index) {
 	twice := d.first(t, "SELECT %s FROM ONLY %s WHERE %s GROUP BY %[1]s HAVING pg_catalog.count(*) > 1",
 		strings.Join(names, ", "), d.Scope().FullName(t), strings.Join(conditions, " AND "))
 	if twice != nil {
-		err := sqlerr.New(sqlerr.UniqueViolation, "could not create unique index %q", index.Name)
-		err.Constraint = index.Name
-		check(err.WithDetail("Key %s is duplicated.", exec.DescribeKey(d.Env(), t, keyColumns(index), twice)))
+		d.failDuplicated(t, index, twice)
 	}
+}
+
+func (d *change) failDuplicated(t *catalog.Table, index *catalog.Index, key []types.Value) {
+	err := sqlerr.New(sqlerr.UniqueViolation, "could not create unique index %q", index.Name)
+	err.Constraint = index.Name
+	check(err.WithDetail("Key %s is duplicated.", exec.DescribeKey(d.Env(), t, keyColumns(index), key)))
 }
