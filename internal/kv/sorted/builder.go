@@ -58,6 +58,15 @@ func (b *Builder) All() iter.Seq2[base.Key, []byte] {
 	return Block{stringOf(b.offsets), stringOf(b.data)}.All()
 }
 
+// Successor returns an empty builder with room for a few more rows than this one has.
+func (b *Builder) Successor() Builder {
+	room := func(used int) int { return used + used/16 }
+	return Builder{
+		offsets: make([]byte, 0, room(len(b.offsets))), data: make([]byte, 0, room(len(b.data))),
+		tags: make([]int64, 0, room(len(b.tags))),
+	}
+}
+
 // Reset empties the builder, and keeps its memory.
 func (b *Builder) Reset() { *b = Builder{offsets: b.offsets[:0], data: b.data[:0], tags: b.tags[:0]} }
 

@@ -109,22 +109,26 @@ func (w *Writer) Flush() error {
 	if w.bytes < w.cfg.RunBytes && time.Since(w.flushedAt) < longestRun {
 		return w.tasks.Err()
 	}
-	return w.handOver()
+	var next Buffer
+	for i := range w.streams {
+		next.streams = append(next.streams, w.streams[i].Successor())
+	}
+	return w.handOver(next)
 }
 
-func (w *Writer) handOver() error {
+func (w *Writer) handOver(next Buffer) error {
 	select {
 	case w.full <- w.Buffer:
 	case <-w.tasks.ctx.Done():
 	}
-	w.Buffer = Buffer{}
+	w.Buffer = next
 	w.flushedAt = time.Now()
 	return w.tasks.Err()
 }
 
 // Finish returns once every row is written.
 func (w *Writer) Finish() error {
-	if w.handOver() == nil {
+	if w.handOver(Buffer{}) == nil {
 		close(w.full)
 	}
 	return w.tasks.Wait()
