@@ -190,11 +190,11 @@ func (in *copyInput) parseRow() (more bool, _ error) {
 	short := err != nil && !reader.Binary && len(row) < len(in.fields) && sqlerr.CodeOf(err) == sqlerr.BadCopyFileFormat
 	for i := 0; i < len(row) && (err == nil || short); i++ {
 		if err := in.parseField(&in.fields[i], row[i]); err != nil {
-			return false, in.at(reader.Line(), in.describe(&in.fields[i], row[i]), err)
+			return false, in.atThisLine(in.describe(&in.fields[i], row[i]), err)
 		}
 	}
 	if err != nil {
-		return false, in.at(reader.Line(), reader.Text(), err)
+		return false, in.atThisLine(reader.Text(), err)
 	}
 	if len(in.fields) == 0 { // see plan.CopyFrom
 		in.values = append(in.values, types.Null)
@@ -224,6 +224,15 @@ func (in *copyInput) describe(field *types.Field, data []byte) string {
 		return ", column " + field.Name
 	}
 	return ", column " + field.Name + copyio.Quote(data)
+}
+
+// atThisLine is at for the line that is being parsed.
+func (in *copyInput) atThisLine(more string, err error) error {
+	err = in.at(in.reader.Line(), more, err)
+	if placed, ok := err.(*sqlerr.Error); ok {
+		placed.Hint = cmp.Or(in.reader.Hint(), placed.Hint)
+	}
+	return err
 }
 
 // at says in an error of the statement's own at which line it arose.

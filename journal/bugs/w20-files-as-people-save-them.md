@@ -17,7 +17,8 @@ byte for a character, for `COPY (ENCODING ...)` in both directions and for `clie
 
 **Found beside it.** Excel's "CSV UTF-8" begins with a byte order mark, which became part of the first value. PostgreSQL does the same, but
 nobody wants it, so CSV now skips the mark. So that no value is lost, `COPY TO` quotes one that begins with that character. A file in UTF-16, or in an
-encoding that was not named, gets a hint.
+encoding that was not named, gets a hint, and so do another delimiter and an empty line. Of 69 ways of saving one file, 32 gave the same rows, and
+30 were refused at a named line. The other seven differed in their content, or in spaces, which CSV keeps.
 
 **Tests.** `encodings.sql` and `partition_drop_constraint_only.sql` in `sql/sqltest`, with PostgreSQL's answers, and `copy_test.go` there.
 

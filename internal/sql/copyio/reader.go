@@ -74,6 +74,21 @@ func (r *Reader) Text() string {
 	return Quote(r.line)
 }
 
+// Hint returns advice for the last row if that looks as files do when people save them in another way, or else "".
+func (r *Reader) Hint() string {
+	if !r.whole || len(r.fields) != 1 || len(r.columns) < 2 {
+		return ""
+	} else if len(bytes.TrimSpace(r.line)) == 0 {
+		return "The line is empty. COPY takes every line for a row, so remove it."
+	}
+	for _, other := range []string{";", "\t", ",", "|"} {
+		if other[0] != r.delimiter && bytes.Count(r.line, []byte(other)) >= len(r.columns)-1 {
+			return fmt.Sprintf("The fields seem to be separated by %q. Name that with the option DELIMITER.", other)
+		}
+	}
+	return ""
+}
+
 // Quote returns the start of some text as PostgreSQL has it in the context of an error, or "" if it is not UTF-8.
 func Quote(text []byte) string {
 	const longest = 100

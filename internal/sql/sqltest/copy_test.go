@@ -110,3 +110,13 @@ func TestAClientsEncodingCoversParametersNamesAndErrors(t *testing.T) {
 		t.Errorf("the error is %q", err)
 	}
 }
+
+func TestAFileThatWasSavedInAnotherWayGetsAHint(t *testing.T) {
+	conn := copyConn(t, "CREATE TABLE pay (id int, note text)")
+	for data, want := range map[string]string{"1;a\n": `by ";"`, "1,a\n\n": "is empty", "1,\xe9\n": "ENCODING"} {
+		_, err := conn.CopyFrom(t.Context(), strings.NewReader(data), "COPY pay FROM STDIN (FORMAT csv)")
+		if failure, _ := err.(*pgconn.PgError); failure == nil || !strings.Contains(failure.Hint, want) {
+			t.Errorf("%q gave %#v", data, err)
+		}
+	}
+}
