@@ -18,6 +18,8 @@ const (
 	// admission.MaxWait. A few waiting clients are best served by an answer, however late. Thousands would time out and
 	// connect again, at ten times the cost of a refusal.
 	maxLongWaiters = 256
+	// crowdLasts is for how long after that they are refused all the same. The others are back within it.
+	crowdLasts = time.Second
 	// A call that waits for a leaseholder looks at the directory this often, and less often for each other such call.
 	// All together then look at most 25,000 times a second.
 	lookForLeaseholder, lookPerWaiter = 10 * time.Millisecond, 40 * time.Microsecond
@@ -89,8 +91,9 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 	var wantAt time.Duration
 	for waited := time.Duration(0); waited < CallTimeout; waited = r.cfg.Host.Now() - began {
 		waiters := r.awaiting.Load()
+		crowded := r.isCrowded(waiters, began+waited)
 		// An admitted transaction is not refused, because its work so far would be wasted.
-		if waited >= admission.MaxWait && waiters > maxLongWaiters && !ticket.Admitted() {
+		if waited >= admission.MaxWait && crowded && !ticket.Admitted() {
 			return r.refusal("a range that it needs has no leaseholder yet, and many transactions wait already")
 		}
 		// A lease that its holder has given up is as a rule being transferred, which needs no reminder.
@@ -108,6 +111,15 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 		}
 	}
 	return unavailable(c.unserved)
+}
+
+// isCrowded reports whether too many calls wait for leaseholders, or lately have. Refusals alone soon bring their
+// number down to the limit, and those that were left would then all outlast their clients.
+func (r *Router) isCrowded(waiters int64, now time.Duration) bool {
+	if waiters > maxLongWaiters {
+		r.crowdedUntil.Store(int64(now + crowdLasts))
+	}
+	return now < time.Duration(r.crowdedUntil.Load())
 }
 
 // turnsClientsAway reports whether this node is cut off with many clients. It then answers none of them, not even from

@@ -93,3 +93,24 @@ func TestABusyNodeThatIsCutOffSendsItsClientsAway(t *testing.T) {
 		}
 	})
 }
+
+// Nothing follows the burst, so the refusals alone bring the crowd down to its limit.
+func TestNoneOfABurstWithoutALeaseholderOutwaitsItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := gateway(2, false)
+		began := time.Now()
+		var calls sync.WaitGroup
+		for i := range 2 * maxLongWaiters {
+			calls.Go(func() {
+				time.Sleep(time.Duration(i) * 100 * time.Microsecond)
+				request := rpc.Request{Kind: rpc.Prepare, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: "a"}}}}
+				call := &Call{Request: request, Signal: r.cfg.Host.NewSignal()}
+				_ = r.Admit(t.Context(), call, r.cfg.Limiter.NewTicket(nil))
+			})
+		}
+		calls.Wait()
+		if took := time.Since(began); took > admission.AnswerWithin {
+			t.Errorf("the last was answered after %v", took)
+		}
+	})
+}

@@ -71,8 +71,9 @@ type Router struct {
 	serial  atomic.Uint64 // see table
 	stalled atomic.Int64  // calls
 
-	awaiting  atomic.Int64 // calls that Admit holds until their ranges have leaseholders
-	lateReads atomic.Int64 // see maxLateReads
+	awaiting     atomic.Int64 // calls that Admit holds until their ranges have leaseholders
+	crowdedUntil atomic.Int64 // see isCrowded
+	lateReads    atomic.Int64 // see maxLateReads
 
 	largeRepliesAt sync.Map // by node, when it last sent largeReplies
 
