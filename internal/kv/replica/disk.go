@@ -103,9 +103,23 @@ func (s *shard) afterFlushWithin(delay time.Duration, do func()) {
 }
 
 func (st *Store) checkpoint() {
-	st.everyShard((*shard).checkpoint)
+	st.everyShard((*shard).checkpointUnlessBusy)
 	st.everyShard((*shard).releasePeers)
 	st.trimLog()
+}
+
+// maxSkippedCheckpoints bounds the log that a restart applies again, however many nodes fail one after another.
+const maxSkippedCheckpoints = 2
+
+// checkpointUnlessBusy leaves the cores to a failover and its backlog. A checkpoint would then save nearly every range,
+// and set off a flush and compactions.
+func (s *shard) checkpointUnlessBusy() {
+	if s.skippedCheckpoints < maxSkippedCheckpoints && s.peers.FailoverUnderWay() && !s.store.storage.Full.Load() {
+		s.skippedCheckpoints++
+		return
+	}
+	s.skippedCheckpoints = 0
+	s.checkpoint()
 }
 
 // checkpoint saves the states that have changed. Each need only go with its own rows, so they are saved a few

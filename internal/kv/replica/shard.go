@@ -65,6 +65,8 @@ type shard struct {
 	receiver  *transfer.Receiver
 	reshape   *reshape.Shard
 	repair    *repair.Shard
+
+	skippedCheckpoints int // in a row
 }
 
 // scratch means nothing between two turns. It is kept to spare allocations.
