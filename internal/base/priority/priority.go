@@ -16,14 +16,11 @@
 //   - Work that can pause pays for each slice of CPU with a rest. It holds nothing while it rests, or while it waits for
 //     anything else, so it cannot deadlock here. A container's quota is heeded, because rests use none of it.
 //   - Work that cannot pause, such as a compaction, runs on a thread of low priority, which the kernel interrupts. Go is
-//     given spare processors, so that the threads which wait for a core hold up nobody.
+//     given spare processors meanwhile, so that the threads which wait for a core hold up nobody.
 //   - Work that mostly costs other tasks and nodes, such as a backup, finds its rate with a Pacer.
 package priority
 
 import "runtime"
-
-// SpareProcessors is how many processors Go has beyond the cores: one for a flush, and one for a compaction.
-const SpareProcessors = 2
 
 var cores = runtime.GOMAXPROCS(0)
 
@@ -33,6 +30,7 @@ func Cores() int { return cores }
 
 // Demote moves the calling goroutine to a thread of low priority, for good: only a privileged process could raise it
 // again. The thread ends with the goroutine. It may wait long for a core, so it should hold locks only briefly.
+// Call BorrowProcessor first.
 func Demote() {
 	runtime.LockOSThread()
 	lowerThread()

@@ -239,9 +239,13 @@ func (s *Scheduler) rest(ctx context.Context, d time.Duration) {
 	}
 }
 
-// Demote is the function of that name, for protocol code. The simulator's tasks have no threads, so there it does nothing.
-func (s *Scheduler) Demote() {
+// RunDemoted does some work on a spare processor, and leaves the task demoted. The simulator's tasks have no threads,
+// so there it only does the work.
+func (s *Scheduler) RunDemoted(work func()) {
 	if s != nil && s.host == (host.Machine{}) {
+		BorrowProcessor()
+		defer ReturnProcessor()
 		Demote()
 	}
+	work()
 }

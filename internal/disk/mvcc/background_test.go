@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -11,7 +12,15 @@ import (
 
 func TestFlushesAndCompactionsRunInTheBackground(t *testing.T) {
 	var begun atomic.Int64
-	s, err := Open(Options{FS: vfs.NewMem(), Dir: "rows", Repeatable: true, Background: func() { begun.Add(1) }})
+	var running sync.WaitGroup
+	defer running.Wait() // each must also end, and only once
+	s, err := Open(Options{
+		FS: vfs.NewMem(), Dir: "rows", Repeatable: true, BackgroundDone: running.Done,
+		Background: func() {
+			begun.Add(1)
+			running.Add(1)
+		},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -199,6 +199,7 @@ func (s *Store) startFlush() {
 func (s *Store) flush(oldest *arena) {
 	if s.background != nil {
 		s.background()
+		defer s.backgroundDone()
 	}
 	err := s.ingestPatiently(oldest.now())
 	if err == nil {

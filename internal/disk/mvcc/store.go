@@ -56,7 +56,8 @@ type Options struct {
 	// that even Size depends only on the calls that were made.
 	Repeatable bool
 	// Background, if not nil, is called first by each goroutine that flushes or compacts, which ends with that work.
-	Background func()
+	// BackgroundDone must then be set too, and is called when that work is over.
+	Background, BackgroundDone func()
 	// Compactions is how many may run at once; 0 means one.
 	Compactions int
 	// Watcher is nil but in the simulator.
@@ -69,12 +70,13 @@ type Store struct {
 	db  *pebble.DB
 	log *slog.Logger
 
-	fs          vfs.FS
-	dir         string
-	fileOptions sstable.WriterOptions
-	fileBytes   int           // of entries, from which a file is full
-	stagedFiles atomic.Uint64 // how many have been named
-	background  func()
+	fs             vfs.FS
+	dir            string
+	fileOptions    sstable.WriterOptions
+	fileBytes      int           // of entries, from which a file is full
+	stagedFiles    atomic.Uint64 // how many have been named
+	background     func()
+	backgroundDone func()
 
 	arenaBytes int
 	view       atomic.Pointer[view] // changed under queue.mu
@@ -120,7 +122,8 @@ func newStore(opts Options) *Store {
 	memory := cmp.Or(opts.Memory, 256<<20)
 	s := &Store{
 		log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), dir: opts.Dir, repeatable: opts.Repeatable,
-		watcher: opts.Watcher, background: opts.Background, onCorruption: opts.Corrupt,
+		watcher: opts.Watcher, onCorruption: opts.Corrupt,
+		background: opts.Background, backgroundDone: opts.BackgroundDone,
 		cacheBytes: memory * 3 / 8, arenaBytes: int(min(max(memory/32, 1<<20), 128<<20)),
 		partial: map[base.Key]struct{}{},
 	}
@@ -171,6 +174,10 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	}
 	if opts.Background != nil {
 		events.CompactionBegin = func(pebble.CompactionInfo) { opts.Background() }
+		events.CompactionEnd = func(info pebble.CompactionInfo) {
+			s.compacted(info)
+			opts.BackgroundDone()
+		}
 	}
 	o := &pebble.Options{
 		FS:                      &stagingFS{&checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption}},

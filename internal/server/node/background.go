@@ -40,7 +40,9 @@ func newBackground() *background {
 // govern has a store that is about to be opened ask for its CPU.
 func (b *background) govern(rows *mvcc.Options) {
 	rows.Compactions = min(priority.Cores()/2, 4) // each keeps a processor, even while it waits for a core
+	rows.BackgroundDone = priority.ReturnProcessor
 	rows.Background = func() {
+		priority.BorrowProcessor()
 		if !b.behind.Load() {
 			priority.Demote()
 		}

@@ -27,7 +27,7 @@ func fitProcessors(ctx context.Context) {
 	}
 	most := priority.Cores() + priority.SpareProcessors
 	current := min(fewestProcessors, most)
-	runtime.GOMAXPROCS(current)
+	priority.WantProcessors(current)
 	if current == most {
 		return
 	}
@@ -47,7 +47,7 @@ func fitProcessors(ctx context.Context) {
 			current = peak
 			peak = 0
 			since = now
-			runtime.GOMAXPROCS(current)
+			priority.WantProcessors(current)
 		}
 	}
 }
