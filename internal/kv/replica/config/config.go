@@ -108,7 +108,7 @@ type Limits struct {
 var DefaultLimits = Limits{
 	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute,
 	Checkpoints: 10 * time.Second, MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
-	CacheBytes: 8 << 20, FiltersAfter: 15 * time.Second, Elections: 512,
+	CacheBytes: 8 << 20, FiltersAfter: 15 * time.Second, Elections: 4096,
 }
 
 const (

@@ -11,6 +11,11 @@ const (
 	slowElection = time.Second
 	// longestElection is when one stops counting. A replica that is cut off from a live leader never ends its campaign.
 	longestElection = 4 * time.Second
+	// An election of under quickElection has mostly waited for its round trips, so the cores have room for more. One of
+	// twice that length is still inside backFor, and seldom has a request sent again.
+	quickElection = 750 * time.Millisecond
+	// firstBound is about one round for 60,000 ranges on five nodes.
+	firstBound = 512
 	// narrowest is by how much the bound can shrink.
 	narrowest = 16
 )
@@ -42,8 +47,15 @@ type begun[R comparable] struct {
 	at      time.Duration
 }
 
-// NewQueue returns a queue that allows at most so many elections at once, and as many again for waiting requests.
-func NewQueue[R comparable](most int) Queue[R] { return Queue[R]{most: most, bound: most} }
+// NewQueue returns a queue that allows at most so many elections at once, and some more for waiting requests.
+func NewQueue[R comparable](most int) Queue[R] {
+	q := Queue[R]{most: most}
+	q.bound = q.first()
+	return q
+}
+
+// first returns the bound with which a failover begins.
+func (q *Queue[R]) first() int { return min(q.most, firstBound) }
 
 func (q *Queue[R]) anyWaiting() bool {
 	return slices.ContainsFunc(q.waiting[:], func(line []R) bool { return len(line) > 0 })
@@ -61,7 +73,7 @@ func (q *Queue[R]) Next(now time.Duration) (r R, found bool) {
 	for i, line := range q.waiting {
 		room := q.bound
 		if Line(i) == wantedLine {
-			room += q.most
+			room += q.first()
 		}
 		if len(line) == 0 || len(q.underWay) >= room {
 			continue
@@ -90,11 +102,11 @@ func (q *Queue[R]) expire(now time.Duration) {
 		}
 	}
 	if q.underWay != nil && len(q.underWay) == 0 && !q.anyWaiting() {
-		*q = Queue[R]{most: q.most, bound: q.most, servedAt: q.servedAt}
+		*q = Queue[R]{most: q.most, bound: q.first(), servedAt: q.servedAt}
 	}
 }
 
-func (q *Queue[R]) narrow() { q.bound = max(q.bound-1, q.most/narrowest, 1) }
+func (q *Queue[R]) narrow() { q.bound = max(q.bound-1, q.first()/narrowest, 1) }
 
 // Begin counts a replica's election.
 func (q *Queue[R]) Begin(r R, now time.Duration) {
@@ -120,9 +132,10 @@ func (q *Queue[R]) Serve(r R, now time.Duration) {
 	}
 	q.End(r)
 	q.servedAt = now
-	if now-began > slowElection {
+	switch took := now - began; {
+	case took > slowElection:
 		q.narrow()
-	} else {
+	case took < quickElection || q.bound < q.first():
 		q.bound = min(q.bound+1, q.most)
 	}
 }
