@@ -37,7 +37,7 @@ func TestAgainstTheLibrary(t *testing.T) {
 		run.converge()
 	}
 	t.Logf("%+v", sum)
-	fast := min(sum.fastAppends, sum.fastHeartbeats, sum.fastVotes, sum.lateApplies)
+	fast := min(sum.fastAppends, sum.fastHeartbeats, sum.fastVotes, sum.fastWins, sum.lateApplies)
 	if min(fast, sum.ledCommits, sum.rejections, sum.overwrites) < int(*seeds)/4 {
 		t.Error("the runs have become too tame to show much")
 	}
@@ -45,8 +45,8 @@ func TestAgainstTheLibrary(t *testing.T) {
 
 // coverage counts what our groups have been through.
 type coverage struct {
-	fastAppends, fastHeartbeats, fastVotes, lateApplies int
-	ledCommits, rejections, overwrites                  int
+	fastAppends, fastHeartbeats, fastVotes, fastWins, lateApplies int
+	ledCommits, rejections, overwrites                            int
 }
 
 // pair is one member of the group.
@@ -99,6 +99,7 @@ func newRun(t *testing.T, seed uint64, sum *coverage) *run {
 		p.startTwin()
 		if r.rand.IntN(4) > 0 {
 			p.ours = newOwner(r.members, member.ID)
+			p.ours.Group.scheduler.FastCampaigns = seed%2 == 0
 			p.ours.stalls = func() bool { return r.rand.IntN(8) == 0 }
 		}
 		r.pairs = append(r.pairs, p)
@@ -172,6 +173,7 @@ func (r *run) deliver(m raftpb.Message) {
 	_ = p.twin.Step(m)
 	if o := p.ours; o != nil {
 		wasFast, last, commit := o.OnFastPath() && !o.leads(), o.log.Last(), o.Commit()
+		counted := o.ballot != nil
 		if r.rand.IntN(4) == 0 || !o.receiveTyped(m) {
 			o.receive(m)
 		}
@@ -182,6 +184,7 @@ func (r *run) deliver(m raftpb.Message) {
 		count(&r.lateApplies, o.late > 0 && o.Commit() > commit)
 		count(&r.fastHeartbeats, stayedFast && m.Type == raftpb.MsgHeartbeat)
 		count(&r.fastVotes, stayedFast && m.Type == raftpb.MsgVote)
+		count(&r.fastWins, counted && o.ballot == nil && o.leads())
 		count(&r.ledCommits, o.leads() && o.Commit() > commit)
 		count(&r.rejections, o.leads() && m.Reject && m.Type == raftpb.MsgAppResp)
 		count(&r.overwrites, err != nil || term != last.Term)

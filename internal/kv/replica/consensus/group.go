@@ -12,6 +12,8 @@
 //	a vote that is plainly yes                    any other vote
 //	all that a leader does in its term            asking for votes, counting them, and changing terms
 //
+// With Scheduler.FastCampaigns, a plain voter also asks for votes and counts them by itself (candidate.go).
+//
 // differential_test.go checks the two against each other on random messages.
 //
 // The two messages that make nearly all of the traffic have calls of their own, AppendPlain and OnAck, which touch
@@ -84,6 +86,8 @@ type Group struct {
 	// What the next call of Process has to do for the fast path.
 	starting      bool // apply what the log showed to be committed at the start
 	owesHeartbeat bool // answer a heartbeat
+
+	ballot *ballot // of its last campaign on the fast path, unless it has won that
 }
 
 // Init must be called before any other method, once the group has its place in memory.
@@ -102,6 +106,7 @@ func (g *Group) Start() {
 	g.term = hard.Term
 	g.commit = hard.Commit
 	g.library = nil
+	g.ballot = nil
 	g.starting = true
 	g.schedule()
 }
@@ -173,7 +178,7 @@ func (g *Group) Step(m *raftpb.Message) {
 		return
 	}
 	g.Resign()
-	if !g.appendFast(m) && !g.heartbeatFast(m) && !g.voteFast(m) {
+	if !g.appendFast(m) && !g.heartbeatFast(m) && !g.voteFast(m) && !g.countVote(m) {
 		g.stepLibrary(*m)
 	}
 }
@@ -181,6 +186,9 @@ func (g *Group) Step(m *raftpb.Message) {
 // Campaign asks for votes in a later term. It does nothing while a change of members is committed and not yet applied.
 func (g *Group) Campaign(term uint64) {
 	assert.That(g.lead == nil && term > g.term, "a replica in term %d campaigns for term %d", g.term, term)
+	if g.campaignFast(term) {
+		return
+	}
 	if term-1 > g.term {
 		g.raiseTerm(term - 1)
 	}
@@ -224,6 +232,7 @@ func (g *Group) ForceCommit(index uint64) {
 	g.log.SetState(hard)
 	if g.running {
 		g.library = nil // the library has no way to be told, but reads it from the log when it starts
+		g.ballot = nil  // the members may be about to change
 		g.blocked = false
 		g.wake()
 		g.observe()

@@ -15,6 +15,8 @@ type Scheduler struct {
 	Observer    observe.Observer
 	AppendBytes int // replaces MaxAppendBytes
 
+	FastCampaigns bool // see config.Limits
+
 	log      *raftlog.Log
 	ready    []*Group
 	unsynced []unsynced // in order of written
@@ -109,7 +111,9 @@ func (g *Group) onDurable(u *unsynced) {
 		for _, m := range u.messages {
 			if m.To != uint64(g.id) {
 				g.sendForLibrary(m)
-			} else if node != nil && g.library == node {
+			} else if node == nil {
+				g.countVote(&m)
+			} else if g.library == node {
 				g.stepLibrary(m)
 			}
 		}
