@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
@@ -46,7 +45,7 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 			forOthers = append(forOthers, p.Node)
 		}
 	}
-	s.tickElectionsFirst(func(r *replica) bool {
+	s.tickEach(func(r *replica) bool {
 		switch l := r.lead; {
 		case l != nil:
 			// One that has yet to move may be waiting for any node, unless it is in line.
@@ -90,27 +89,6 @@ func (s *shard) tickAll() {
 func (s *shard) tickEach(concerned func(*replica) bool) {
 	for _, r := range s.inOrder(concerned) {
 		r.tickIn(0)
-	}
-}
-
-const (
-	// leadersAtOnce is how many leaders a shard ticks at once for another node's news, in about 20 ms.
-	leadersAtOnce = 2048
-	// leaderEvery spaces the rest. With 600,000 ranges on five nodes the last is ticked after 6 s.
-	leaderEvery = 500 * time.Microsecond
-)
-
-// tickElectionsFirst is tickEach, but a crowd of leaders takes its time. They only have a follower less or more, and
-// would hold up the ranges that have lost their leader.
-func (s *shard) tickElectionsFirst(concerned func(*replica) bool) {
-	leaders := 0
-	for _, r := range s.inOrder(concerned) {
-		if r.lead == nil {
-			r.tickIn(0)
-			continue
-		}
-		leaders++
-		r.tickIn(time.Duration(max(leaders-leadersAtOnce, 0)) * leaderEvery)
 	}
 }
 
