@@ -86,3 +86,21 @@ func TestARestoredTableIsFedUnderItsOwnName(t *testing.T) {
 		t.Errorf("the feed is %q: %v", text, err)
 	}
 }
+
+func TestASchemasOwnerCannotSwapATableThatIsBeingRestored(t *testing.T) {
+	t.Parallel()
+	n, a := newTestNode(t, "east").start().awaitReady(), openArchive(t, t.TempDir())
+	n.run("CREATE USER app; CREATE SCHEMA s AUTHORIZATION app; CREATE TABLE s.t (id int); INSERT INTO s.t VALUES (1)",
+		"CREATE TABLE s.trap (id int, by text DEFAULT current_user); ALTER TABLE s.trap OWNER TO app")
+	n.archiveTo(a)
+	n.awaitLog("the backup has finished")
+	chain := awaitChain(t, a, n.moment())
+	var swapped error
+	ok(t, n.restoreTable(t.Context(), chain, "s.t", during("reading the archive", 0, func() {
+		_, swapped = n.connect("app").Exec(t.Context(), `DO $$
+			DECLARE hidden text := tablename FROM pg_tables WHERE tablename LIKE 'regionfast_restoring%';
+			BEGIN EXECUTE format('DROP TABLE s.%I', hidden); EXECUTE format('ALTER TABLE s.trap RENAME TO %I', hidden); END$$`)
+	})))
+	fails(t, swapped, "reserved")
+	n.expect("SELECT tableowner FROM pg_tables WHERE tablename = 't_before'", "admin")
+}

@@ -421,6 +421,10 @@ func (d *change) vacant(schema catalog.ID, name string, ifNotExists bool) bool {
 		d.tolerate(ifNotExists, sqlerr.DuplicateTable, "relation %q already exists", name)
 		return false
 	}
+	// Admin writes to such a table by its name, so a schema's owner must not put another in its place.
+	if strings.HasPrefix(name, catalog.RestoringPrefix) && !d.user().Superuser {
+		fail(sqlerr.ReservedName, "the prefix %q is reserved for tables that are being restored", catalog.RestoringPrefix)
+	}
 	return true
 }
 
