@@ -141,16 +141,24 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 	if schema == nil {
 		return nil
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	step := func(change func(*Session, *catalog.Table) error) error {
 		return e.contain("rebuilding an index", func() error {
 			s := e.internalSession(ctx, schema.Parent)
 			defer s.closeInternal()
+			defer s.endYielding()
 			s.confinement.mending = true
 			return s.alterIfStale(table, index, change)
 		})
 	}
-	err := step(func(s *Session, t *catalog.Table) error { return ddl.Reindex(changer{s}, t.ID, t.Index(index)) })
-	if err == nil || retry.IsTransient(err) {
+	err := step(func(s *Session, t *catalog.Table) error {
+		if ddl.CallsRoutines(changer{s}.Scope(), t, t.Index(index)) {
+			s.yieldTurn(t.OwnerID(), stop)
+		}
+		return ddl.Reindex(changer{s}, t.ID, t.Index(index))
+	})
+	if err == nil || retry.IsTransient(err) || ctx.Err() != nil {
 		return err
 	}
 	// The writes that wait for it must be told.

@@ -22,6 +22,8 @@ import (
 //   - after maxBorrowedTurn, if it may only make temporary objects, truncate tables or change its password;
 //   - after turnsOfMigration times that if it owns or may create permanent objects, or once it has been idle for one;
 //   - in any case, once a superuser has waited for maxBorrowedTurn.
+//
+// A node's own work may run an ordinary owner's code while it has the turn. Only the last rule applies to that.
 
 const (
 	// maxBorrowedTurn is enough for a commit that meets a failover.
@@ -47,7 +49,19 @@ type loan struct {
 type borrowers struct {
 	places sync.Map    // by the role's ID, a channel that has room for one
 	asking atomic.Bool // some waiter other than a superuser speaks for them all
+	// unattended has, by session, the function that stops a node's own work.
+	unattended sync.Map
 }
+
+// yieldTurn is for a session with no client that is about to run an owner's code. If it has the turn, stop is called
+// once a superuser has waited for too long.
+func (s *Session) yieldTurn(owner catalog.ID, stop context.CancelFunc) {
+	if s.pin.Locked() && access.CheckSuperuser(catalog.Get[*catalog.Role](s.pin.Snapshot(), owner), "") != nil {
+		s.engine.borrowers.unattended.Store(s, stop)
+	}
+}
+
+func (s *Session) endYielding() { s.engine.borrowers.unattended.Delete(s) }
 
 func (b *borrowers) placeOf(role catalog.ID) chan struct{} {
 	place, _ := b.places.LoadOrStore(role, make(chan struct{}, 1))
@@ -150,6 +164,13 @@ func (e *Engine) recallTurn(overdue bool) {
 				"user", s.user, "pid", s.id)
 			terminate()
 		}
+	}
+	if !overdue {
+		return
+	}
+	for _, stop := range e.borrowers.unattended.Range {
+		e.config.Log.Warn("putting off work that has kept a superuser from changing the schema")
+		stop.(context.CancelFunc)()
 	}
 }
 

@@ -199,3 +199,20 @@ func TestALongSearchIsCountedEvenIfItsPatternIsCached(t *testing.T) {
 	}
 	c.expect(`SELECT repeat('a', 10000) || '@b.c' ~ '^\w+@\w+\.\w+$'`, "t; SELECT 1")
 }
+
+func TestARebuildThatRunsAnOwnersCodeGivesWayToASuperuser(t *testing.T) {
+	_, db := open(t, owners, "SET ROLE app", "CREATE TABLE t (id int); INSERT INTO t VALUES (1)",
+		"CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0); RETURN 1; END'",
+		"CREATE INDEX x ON t (f(id))")
+	admin := upgraded(t, db, unnumbered, "pg_sleep(0)", "pg_advisory_lock(1), pg_sleep(1000)")
+	e := admin.engine
+	e.maxBorrowedTurn = 16 * time.Millisecond
+	admin.must("SET lock_timeout = 0", "SET statement_timeout = '20s'")
+	var work sync.WaitGroup
+	t.Cleanup(work.Wait)
+	work.Go(func() { e.watchRecoveries(t.Context()) })
+	for admin.ask("SELECT pg_try_advisory_xact_lock(1)") == "t; SELECT 1" {
+		time.Sleep(time.Millisecond)
+	}
+	admin.must("DROP INDEX x")
+}

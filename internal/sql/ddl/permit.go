@@ -117,13 +117,20 @@ func (d *change) runAsOwner(t *catalog.Table, p *exec.Plan) error {
 // asRewriter runs a plan that computes a table's rows anew. PostgreSQL does that as the user, and then builds the
 // indexes as the owner. Here one plan does both, so if an index calls a routine, all of it has the owner's rights.
 func (d *change) asRewriter(t *catalog.Table, run func() error) error {
-	calls := func(text string) bool {
-		return text != "" && len(must(plan.Define(d.Scope(), t, parseExpr(text), "a definition", nil)).Routines) > 0
-	}
-	for _, index := range t.Indexes {
-		if calls(index.Where) || slices.ContainsFunc(index.Keys, func(k catalog.IndexKey) bool { return calls(k.Expr) }) {
-			return d.As(t.OwnerID(), run)
-		}
+	if slices.ContainsFunc(t.Indexes, func(index *catalog.Index) bool { return CallsRoutines(d.Scope(), t, index) }) {
+		return d.As(t.OwnerID(), run)
 	}
 	return run()
+}
+
+// CallsRoutines reports whether an index may run a user's code.
+func CallsRoutines(in catalog.Scope, t *catalog.Table, index *catalog.Index) bool {
+	calls := func(text string) bool {
+		if text == "" {
+			return false
+		}
+		defined, err := plan.Define(in, t, parseExpr(text), "a definition", nil)
+		return err != nil || len(defined.Routines) > 0
+	}
+	return calls(index.Where) || slices.ContainsFunc(index.Keys, func(k catalog.IndexKey) bool { return calls(k.Expr) })
 }
