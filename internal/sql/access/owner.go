@@ -38,12 +38,16 @@ func isNeeded(s *catalog.Snapshot, role *catalog.Role) bool {
 		if t, ok := object.(*catalog.Table); ok && t.Policy != nil {
 			return slices.Contains(t.Policy.Roles, role.ID)
 		}
-		if database, ok := object.(*catalog.Database); ok &&
-			(ownsAny(role, database.Publications) || ownsAny(role, database.Extensions)) {
+		if database, ok := object.(*catalog.Database); ok && ownsPartOf(role, database) {
 			return true
 		}
 		return object.Header().OwnerID() == role.ID || role.Grants[object.Header().ID] != 0
 	})
+}
+
+func ownsPartOf(role *catalog.Role, database *catalog.Database) bool {
+	return ownsAny(role, database.Publications) || ownsAny(role, database.Extensions) ||
+		slices.ContainsFunc(database.Subscriptions, func(s catalog.Meta) bool { return s.OwnerID() == role.ID })
 }
 
 func ownsAny[T catalog.Object](role *catalog.Role, objects []T) bool {
