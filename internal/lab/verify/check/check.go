@@ -10,6 +10,7 @@
 //	schema.go      each use of a view, a function or a privilege, and each permanent error, against the schema's changes
 //	chain.go       the running balance of one hot account, against every answer and decline
 //	extras.go      counters that span many rows, advisory locks and sequences
+//	loads.go       each COPY shows whole or not at all, in its table and in an index
 //	feed.go        a copy built from the change feed, against the database
 //	faults.go      nothing commits without a majority, and every range comes back in time
 //
@@ -100,6 +101,7 @@ func Check(h *record.History) *Report {
 	c.checkCounts()
 	c.checkHolds()
 	c.checkDraws()
+	c.checkLoads()
 	c.checkFeed()
 	c.checkMinorities()
 	c.checkSweeps()

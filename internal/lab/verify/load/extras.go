@@ -46,6 +46,8 @@ var Extras = []Extra{
 		schema: advisorySchema, clients: 8, pause: 300 * time.Millisecond, request: (*Load).holdLock},
 	{Name: "builds", About: "indexes are built that a row does not allow",
 		schema: buildSchema, clients: 1, pause: 20 * time.Second, request: (*Load).failBuild},
+	{Name: "loads", About: "COPYs of the same keys race, while their table is counted, rewritten and indexed",
+		clients: 4, pause: time.Second, request: (*Load).useLoads},
 }
 
 // ValidateExtras finds a name that is not that of an Extra.

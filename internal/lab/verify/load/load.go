@@ -53,7 +53,8 @@ type Load struct {
 	book     atomic.Int64        // the newest that is open
 	payments atomic.Int64        // begun in all books
 
-	counters sync.Map // the names of those that have their rows
+	counters     sync.Map // the names of those that have their rows
+	loadedTables sync.Map // the names of those that have been made
 
 	mu      sync.Mutex
 	targets []target           // the first key of every range

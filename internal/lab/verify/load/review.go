@@ -55,6 +55,9 @@ func (l *Load) ReadEverything(ctx context.Context) error {
 		err = l.readCounters(ctx)
 	}
 	if err == nil {
+		err = l.readLoads(ctx)
+	}
+	if err == nil {
 		err = l.awaitFailedBuilds(ctx)
 	}
 	if err == nil {

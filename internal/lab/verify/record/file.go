@@ -30,6 +30,8 @@ type Event struct {
 	Count *Count `json:",omitempty"`
 	Hold  *Hold  `json:",omitempty"`
 	Draw  *Draw  `json:",omitempty"`
+	Batch *Batch `json:",omitempty"`
+	Tally *Tally `json:",omitempty"`
 }
 
 // Recorder owns the run's clock and writes its file. It is safe for concurrent use.
@@ -126,6 +128,10 @@ func Read(path string) (*History, error) {
 			h.Holds = append(h.Holds, *e.Hold)
 		case e.Draw != nil:
 			h.Draws = append(h.Draws, *e.Draw)
+		case e.Batch != nil:
+			h.Batches = append(h.Batches, *e.Batch)
+		case e.Tally != nil:
+			h.Tallies = append(h.Tallies, *e.Tally)
 		case e.Trouble != nil:
 			h.Troubles = append(h.Troubles, *e.Trouble)
 		}

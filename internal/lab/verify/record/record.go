@@ -43,6 +43,9 @@ type History struct {
 	Counts []Count
 	Holds  []Hold
 	Draws  []Draw
+
+	Batches []Batch
+	Tallies []Tally
 }
 
 // Run says how the record was made.
