@@ -77,5 +77,6 @@ again, and so needs EXECUTE on their routines.
 
 - An owner of a permanent object can fail one other role's open transactions, by granting that role something.
 - An owner can make a running backup fail, by dropping or rewriting a table. Nothing bounds its splits.
-- After an upgrade or an unsafe recovery a node rebuilds indexes under the catalog's lock. A function that never returns
-  would keep that lock.
+- After an upgrade or an unsafe recovery, a check or a generated column whose function never returns holds up one node's
+  other mending until that node restarts. [The rebuild of an index gives way](bugs/new-owners-code-in-a-nodes-own-work.md).
+- A default that a subscription computes runs with triggers off, also for other tables that its owner may write.

@@ -428,6 +428,9 @@ func (s *Session) runStep(st *step) error {
 	}
 	defer s.account.ReleaseScratch()
 	defer s.locks.ReleaseAdvisoryAside()
+	if s.subscriber != nil {
+		return s.subscriber.runStep(st)
+	}
 	return s.confirmStep(st)
 }
 

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/subscription"
@@ -43,7 +44,7 @@ func resetSubscription(s *Session, args []types.Value) (types.Value, error) {
 func (e *Engine) subscriptions() *subscription.Node {
 	return &subscription.Node{
 		ID: e.config.Node, DB: e.config.DB, Cluster: e.config.Cluster, Catalog: e.catalog, Log: e.config.Log,
-		Open: e.openSubscriber, Contain: e.contain,
+		Open: e.openSubscriber, Contain: e.contain, CommitBytes: e.loadSizes.oneCommit,
 	}
 }
 
@@ -103,11 +104,12 @@ func (c subscriptionCaller) Commit() error {
 // subscriber is a session of a subscription's worker, and that session's client. It implements subscription.Session.
 type subscriber struct {
 	noClient
-	session *Session
-	work    []subscription.Statement
-	finish  func(kv.Txn) error
-	value   string
-	err     error
+	session   *Session
+	work      []subscription.Statement
+	byRequest map[*Request]*subscription.Statement
+	finish    func(kv.Txn) error
+	stop      context.CancelFunc
+	err       error
 }
 
 func (e *Engine) openSubscriber(ctx context.Context, database, role catalog.ID) (_ subscription.Session, err error) {
@@ -134,23 +136,81 @@ func (c *subscriber) ID() uint32 { return c.session.id }
 func (c *subscriber) Close()     { c.session.Close() }
 
 // Commit sends the statements as one batch, so that they are a one-shot transaction.
-func (c *subscriber) Commit(ctx context.Context, work []subscription.Statement, finish func(kv.Txn) error) (string, error) {
-	*c = subscriber{session: c.session, work: work, finish: finish}
-	defer func() { c.work = nil }()
+func (c *subscriber) Commit(ctx context.Context, work []subscription.Statement, finish func(kv.Txn) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer c.session.endYielding()
+	*c = subscriber{session: c.session, work: work, finish: finish, stop: stop}
+	defer func() { *c = subscriber{session: c.session} }()
 	if len(work) == 0 {
-		return "", kv.Update(ctx, c.session.engine.config.DB, finish)
+		return kv.Update(ctx, c.session.engine.config.DB, finish)
 	}
+	lost := c.session.Run(ctx, c.requests())
+	return cmp.Or(lost, c.err)
+}
+
+func (c *subscriber) requests() []Request {
+	c.byRequest = map[*Request]*subscription.Statement{}
+	if load := &c.work[0]; load.Data != nil { // a Sync before the data of a COPY would not count
+		requests := []Request{{Kind: Query, SQL: load.SQL}}
+		c.byRequest[&requests[0]] = load
+		return requests
+	}
+	const perStatement = 3
 	var requests []Request
-	for _, s := range work {
+	for _, s := range c.work {
 		requests = append(requests, Request{Kind: Parse, SQL: s.SQL}, Request{Kind: Bind, Params: s.Params},
 			Request{Kind: Execute})
 	}
 	requests = append(requests, Request{Kind: Sync})
-	if work[0].Data != nil { // a Sync before the data of a COPY would not count
-		requests = []Request{{Kind: Query, SQL: work[0].SQL}}
+	for i := range perStatement * len(c.work) {
+		c.byRequest[&requests[i]] = &c.work[i/perStatement]
 	}
-	lost := c.session.Run(ctx, requests)
-	return c.value, cmp.Or(lost, c.err)
+	return requests
+}
+
+// runStep runs a step as the owner of its table, whose code the defaults, checks and indexes are.
+func (c *subscriber) runStep(st *step) error {
+	s := c.session
+	statement := c.byRequest[st.request]
+	in := s.pin.Snapshot()
+	table := catalog.Get[*catalog.Table](in, statement.Table)
+	if table == nil {
+		return catalog.ErrOutdated
+	} else if access.Restricted(in, catalog.Get[*catalog.Role](in, table.OwnerID()), table) {
+		return sqlerr.New(sqlerr.FeatureNotSupported,
+			"cannot replicate into relation %q while row-level security is forced on its owner", table.Name)
+	}
+	if statement.Check != nil && st.request.Kind == Execute {
+		if err := s.asStatement(func() error { return statement.Check(s.Txn(), s.Scope().Tree(table)) }); err != nil {
+			return err
+		}
+	}
+	s.yieldTurn(table.OwnerID(), c.stop)
+	var unique []exec.DeferredCheck // which run nobody's code, and so may wait for the commit
+	err := changer{s}.As(table.OwnerID(), func() error {
+		err := s.confirmStep(st)
+		if !slices.ContainsFunc(s.txn.deferred, exec.DeferredCheck.MayRunCode) {
+			unique, s.txn.deferred = s.txn.deferred, nil
+		}
+		return err
+	})
+	s.txn.deferred = append(s.txn.deferred, unique...)
+	return err
+}
+
+// IsCrowded implements subscription.Session.
+func (c *subscriber) IsCrowded() bool {
+	const noticeable = 16 // as a share of each kind of memory
+	e := c.session.engine
+	var statements, transactions int64
+	for _, other := range e.sessionList.all() {
+		if other != c.session {
+			statements += other.account.Held()
+			transactions += other.holds.txns.Load()
+		}
+	}
+	return statements > e.budget.Limit/noticeable || transactions > int64(e.loadSizes.oneCommit)/noticeable
 }
 
 // beforeCommit is called in each try at the transaction.
@@ -163,7 +223,6 @@ func (c *subscriber) beforeCommit() error {
 	return s.asStatement(func() error { return c.finish(s.Txn()) })
 }
 
-func (c *subscriber) DataRow(values [][]byte) { c.value = string(values[0]) }
 func (c *subscriber) Error(err *sqlerr.Error) { c.err = err }
 
 func (c *subscriber) CopyIn(bool, int) (io.Reader, error) {

@@ -351,6 +351,8 @@ func TestASubscriptionOutlivesItsWorker(t *testing.T) {
 	p.both(`CREATE TABLE accounts (id int PRIMARY KEY, balance int);
 		CREATE TABLE entries (account int, amount int);
 		CREATE TABLE holds (id int PRIMARY KEY, account int REFERENCES accounts)`)
+	p.from.must("CREATE TABLE padded (n text)")
+	p.to.must("CREATE TABLE padded (n int)")
 	p.from.must(`INSERT INTO accounts SELECT i, 0 FROM generate_series(0, 99999) i; INSERT INTO holds VALUES (1, 1);
 		CREATE PUBLICATION p FOR ALL TABLES`)
 	stop := p.writeAtRandom(100000, `UPDATE accounts SET balance = balance - 1 WHERE id = #;
@@ -376,12 +378,13 @@ func TestASubscriptionOutlivesItsWorker(t *testing.T) {
 	sleeper.Resume() // with a batch in hand that its successor has applied
 	p.to.expect("SELECT sum(balance) FROM accounts", "0")
 
-	// This transaction is too large for one commit.
-	p.from.must("INSERT INTO entries SELECT i, 0 FROM generate_series(1, 600000) i")
+	// This transaction is too large for one commit, by its 900 MB of text.
+	p.from.must(`INSERT INTO entries SELECT i, 0 FROM generate_series(1, 600000) i;
+		INSERT INTO padded SELECT lpad(i::text, 100000) FROM generate_series(1, 9000) i`)
 	follower := p.worker()
 	p.to.await("SELECT bool_and(srsubstate = 's') FROM pg_subscription_rel")
 	follower.Kill()
 	stop()
-	p.compare("accounts", "entries", "holds")
+	p.compare("accounts", "entries", "holds", "(SELECT n::int FROM padded)")
 	p.check(p.cluster.Crashed())
 }

@@ -61,6 +61,9 @@ type DeferredCheck struct {
 	values  []types.Value // old, then new
 }
 
+// MayRunCode is false for the check of a unique key, which only reads its index.
+func (o DeferredCheck) MayRunCode() bool { return o.trigger != nil || o.index == nil }
+
 // Timing is what decides when a constraint is checked.
 type Timing struct {
 	ID                   catalog.ID // of the foreign key, the index or the trigger

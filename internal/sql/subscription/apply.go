@@ -12,15 +12,10 @@ import (
 // This file commits the source's transactions. Whatever has arrived during one commit goes into the next, so the rate
 // does not depend on the round trip, and readers see only states that the source has had.
 
-// A weight estimates the bytes that changes take until they have committed.
-const (
-	// batchWeight bounds a commit of many transactions, to about 40,000 narrow rows.
-	batchWeight = 32 << 20
-	// wholeWeight is the largest transaction that is one commit here: about 300,000 narrow rows, or 80 MiB of values.
-	// With its index entries, that is near the least memory that a node has for transactions.
-	wholeWeight = 256 << 20
-)
+// batchWeight bounds a commit of many transactions, and a part of a large one, to about 40,000 narrow rows.
+const batchWeight = 32 << 20
 
+// weight estimates the bytes that a change takes until it has committed.
 func (c change) weight() int {
 	const perRow, perValue, perByte = 400, 64, 3
 	weight := perRow
@@ -42,6 +37,7 @@ type applier struct {
 	session Session
 	queue   *queue
 	at      position
+	held    []Statement // for the parts of a large transaction that have arrived
 }
 
 func (a *applier) run(ctx context.Context) error {
@@ -58,7 +54,7 @@ func (a *applier) run(ctx context.Context) error {
 			}
 		}
 		a.queue.weight.Add(-int64(weight))
-		if err := a.apply(ctx, batch); err != nil {
+		if err := a.take(ctx, batch); err != nil {
 			return err
 		} else if err := a.endSkip(ctx); err != nil {
 			return err
@@ -76,8 +72,10 @@ func (a *applier) apply(ctx context.Context, batch []*transaction) error {
 		return err
 	}
 	if t := batch[0]; len(batch) == 1 {
-		if !tooLarge(err) || len(t.changes) < minPart*2 {
-			return fmt.Errorf("applying the transaction that finished at %s: %w", t.commit, err)
+		if !tooLarge(err) || len(t.changes) < 2 {
+			return failedAt(t, err)
+		} else if !a.mayDivide(t.commit) {
+			return a.afterTooLarge(t, err)
 		}
 		batch = t.halves()
 	}
@@ -88,8 +86,9 @@ func (a *applier) apply(ctx context.Context, batch []*transaction) error {
 	return a.apply(ctx, batch[half:])
 }
 
-// minPart keeps a passing want of memory from cutting an ordinary transaction in two.
-const minPart = 10000
+func failedAt(t *transaction, err error) error {
+	return fmt.Errorf("applying the transaction that finished at %s: %w", t.commit, err)
+}
 
 func (t *transaction) halves() []*transaction {
 	first, second := *t, *t
@@ -100,8 +99,17 @@ func (t *transaction) halves() []*transaction {
 }
 
 func (a *applier) commit(ctx context.Context, batch []*transaction, careful bool) error {
+	work, to, err := a.translate(batch, careful)
+	if err != nil {
+		return err
+	}
+	return a.commitUpTo(ctx, work, to)
+}
+
+// translate returns the statements for a batch, and the position after them.
+func (a *applier) translate(batch []*transaction, careful bool) (_ []Statement, to position, _ error) {
 	m := merger{scope: a.scope(), members: a.def.Tables, careful: careful}
-	to := a.at
+	to = a.at
 	for _, t := range batch {
 		changes := t.changes
 		if t.commit == to.Partial { // an earlier worker may have cut it elsewhere
@@ -109,15 +117,19 @@ func (a *applier) commit(ctx context.Context, batch []*transaction, careful bool
 		}
 		if t.commit != a.def.Skip && t.commit >= to.LSN {
 			if err := m.add(t.commit, changes); err != nil {
-				return err
+				return nil, to, err
 			}
 		}
 		to = to.after(t)
 	}
+	return m.finish(), to, nil
+}
+
+func (a *applier) commitUpTo(ctx context.Context, work []Statement, to position) error {
 	if to == a.at {
 		return nil
 	}
-	if err := advance(ctx, a.worker, a.session, m.finish(), a.keys.position(), a.at, to); err != nil {
+	if err := advance(ctx, a.worker, a.session, work, a.keys.position(), a.at, to, nil); err != nil {
 		return err
 	}
 	if to.Partial != 0 && to.Partial != a.at.Partial {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -101,6 +100,7 @@ func (w *worker) setState(ctx context.Context, state string, since lsn, tables .
 func (w *worker) forgetCounts(txn kv.Txn, t *tableCopy) {
 	for lane := range lanes {
 		txn.Put(w.keys.copied(t.id, lane), nil)
+		txn.Put(w.keys.stamps(t.id, lane), nil)
 	}
 }
 
@@ -116,31 +116,6 @@ func (k keys) copiedRows(ctx context.Context, txn kv.Txn, tables ...catalog.ID) 
 		sum += count
 	}
 	return sum, err
-}
-
-// undoCopy empties a table of what an interrupted copy has left. It refuses if the table has other rows too.
-func (w *worker) undoCopy(ctx context.Context, session Session, t *tableCopy) error {
-	copied, err := kv.View(w.DB, func(txn kv.Txn) (int64, error) { return w.keys.copiedRows(ctx, txn, t.id) })
-	if err != nil || copied == 0 {
-		return err
-	}
-	if _, err := w.localTable(t); err != nil {
-		return err
-	}
-	count, err := session.Commit(ctx, []Statement{{SQL: "SELECT count(*) FROM " + t.quoted()}}, nil)
-	if err != nil || count == "0" {
-		return err
-	} else if count != strconv.FormatInt(copied, 10) {
-		return notNow("the copy of table %q was interrupted after %d rows, and the table has %s: "+
-			"empty it, and the copy starts again", t.tableName, copied, count)
-	}
-	w.log.Info("the copy of a table was interrupted, and starts again", "table", t.tableName, "rows", copied)
-	truncate := Statement{SQL: "TRUNCATE " + t.quoted(), IgnoresReferences: true}
-	_, err = session.Commit(ctx, []Statement{truncate}, func(txn kv.Txn) error {
-		w.forgetCounts(txn, t)
-		return w.checkEpoch(ctx, txn)
-	})
-	return err
 }
 
 func (w *worker) localTable(t *tableCopy) (*catalog.Table, error) {
@@ -360,7 +335,10 @@ func (l *lane) load(lines []byte) error {
 	}
 	done := &l.table.rows[l.number]
 	key := l.worker.keys.copied(l.table.id, l.number)
-	err := advance(l.ctx, l.worker, l.session, []Statement{{SQL: l.table.load, Data: lines}}, key, *done, *done+rows)
+	work := []Statement{{SQL: l.table.load, Data: lines, Table: l.table.id}}
+	err := advance(l.ctx, l.worker, l.session, work, key, *done, *done+rows, func(txn kv.Txn) error {
+		return addStamps(l.ctx, txn, l.worker.keys.stamps(l.table.id, l.number), rows)
+	})
 	if err == nil {
 		*done += rows
 		return nil

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -112,23 +113,33 @@ func (m *merger) subscribed(commit lsn, r *relation) (*catalog.Table, error) {
 }
 
 func (m *merger) truncate(commit lsn, c change) error {
-	var names []tableName
+	var byOwner [][]*catalog.Table
+	names := map[*catalog.Table]tableName{}
 	for _, r := range c.truncated {
-		if table, err := m.subscribed(commit, r); err != nil {
+		table, err := m.subscribed(commit, r)
+		if err != nil {
 			return err
-		} else if table != nil {
-			names = append(names, r.name())
+		} else if table == nil {
+			continue
 		}
+		names[table] = r.name()
+		i := slices.IndexFunc(byOwner, func(same []*catalog.Table) bool { return same[0].OwnerID() == table.OwnerID() })
+		if i < 0 {
+			i = len(byOwner)
+			byOwner = append(byOwner, nil)
+		}
+		byOwner[i] = append(byOwner[i], table)
 	}
-	if names == nil {
-		return nil
+	for _, tables := range byOwner {
+		s := Statement{Table: tables[0].ID}
+		s.SQL = "TRUNCATE " + list(tables, func(t *catalog.Table) string { return names[t].quoted() })
+		// A table that is left out may refer to these. It has another owner, or was copied after the truncation.
+		s.IgnoresReferences = len(tables) < len(c.truncated)
+		if c.restart {
+			s.SQL += " RESTART IDENTITY"
+		}
+		m.statements = append(m.finish(), s)
 	}
-	// A table that is left out may refer to these, and have been copied after the truncation.
-	s := Statement{SQL: "TRUNCATE " + list(names, tableName.quoted), IgnoresReferences: len(names) < len(c.truncated)}
-	if c.restart {
-		s.SQL += " RESTART IDENTITY"
-	}
-	m.statements = append(m.finish(), s)
 	return nil
 }
 
@@ -153,7 +164,7 @@ func (m *merger) merge(t *mergedTable, c change) {
 	}
 	// Statements find rows by their origins. So an origin stands for one row, and no other row may move there.
 	reused := t.origins[from] && len(t.live[from]) == 0
-	if t.unique && c.old != nil && (reused || from != to && t.origins[to]) {
+	if t.unique && c.old != nil && (reused || t.hasNamesake(from, c.old) || from != to && t.origins[to]) {
 		m.flush(t)
 	}
 	var row *netChange
@@ -171,6 +182,19 @@ func (m *merger) merge(t *mergedTable, c change) {
 	if to != "" {
 		t.live[to] = append(t.live[to], row)
 	}
+}
+
+// hasNamesake reports whether the row that has come to a key is not the one that a change names. Our key need not be
+// unique at the source, as when its constraint there is deferrable.
+func (t *mergedTable) hasNamesake(key string, old tuple) bool {
+	for _, row := range t.live[key] {
+		for i, value := range row.new {
+			if t.identifies(i) && (value.DataType != old[i].DataType || !bytes.Equal(value.Data, old[i].Data)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func isUnchanged(value *pglogrepl.TupleDataColumn) bool {

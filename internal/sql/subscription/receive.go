@@ -114,7 +114,7 @@ type queue struct {
 	committed atomic.Uint64 // the LSN of the position
 }
 
-// transaction is one of the source's, or a part of a very large one. One with no commit only moves the position.
+// transaction is one of the source's, or a part of a large one. One with no commit only moves the position.
 type transaction struct {
 	commit  lsn
 	end     lsn // zero if another part follows
@@ -283,7 +283,7 @@ func (r *receiver) add(ctx context.Context, c change) error {
 	}
 	t.changes = append(t.changes, c)
 	t.weight += c.weight()
-	if t.weight < wholeWeight {
+	if t.weight < batchWeight {
 		return nil
 	}
 	r.open = &transaction{commit: t.commit, earlier: t.earlier + len(t.changes)}

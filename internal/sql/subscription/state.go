@@ -37,6 +37,9 @@ func (k keys) copied(table catalog.ID, lane int) base.Key {
 	return base.Key(fmt.Sprintf("%scopied %d %d", k, table, lane))
 }
 
+// stamps has the stampSum of those rows.
+func (k keys) stamps(table catalog.ID, lane int) base.Key { return k.copied(table, lane) + " stamps" }
+
 // definition is what the statements have said, and which tables are copied.
 type definition struct {
 	Connection        string

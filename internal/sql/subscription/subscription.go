@@ -32,13 +32,17 @@ type Node struct {
 	Open func(ctx context.Context, database, role catalog.ID) (Session, error)
 	// Contain turns a panic into an error, since another node would take the same work over.
 	Contain func(what string, work func() error) error
+	// CommitBytes is more than the text of the rows of any one commit.
+	CommitBytes int
 }
 
 // Session runs SQL for a worker.
 type Session interface {
 	// Commit runs statements as one transaction, and calls finish in it just before it commits. It may run all of that
-	// more than once. It returns the first value of the last row that a statement has returned.
-	Commit(ctx context.Context, statements []Statement, finish func(kv.Txn) error) (string, error)
+	// more than once.
+	Commit(ctx context.Context, statements []Statement, finish func(kv.Txn) error) error
+	// IsCrowded reports whether other sessions hold much of the node's memory.
+	IsCrowded() bool
 	// ID returns the session's process id.
 	ID() uint32
 	Close()
@@ -49,6 +53,10 @@ type Statement struct {
 	SQL    string
 	Params [][]byte
 	Data   []byte
+	// Table is one that it writes. It runs with the rights of that table's owner, and can leave nothing in the session.
+	Table catalog.ID
+	// Check, if not nil, comes just before it in its transaction. It is given the table and any partitions.
+	Check func(kv.Txn, []*catalog.Table) error
 	// IgnoresReferences lets TRUNCATE empty a table that foreign keys refer to.
 	IgnoresReferences bool
 }

@@ -77,6 +77,7 @@ type worker struct {
 	log   *slog.Logger
 	epoch uint64
 	def   definition // as each try has found it
+	large largeTries
 
 	mu    sync.Mutex
 	shown claim // what the next renewal writes
@@ -106,8 +107,12 @@ func (w *worker) run(ctx context.Context) {
 		if ctx.Err() != nil || errors.Is(err, errFenced) {
 			return
 		}
-		w.report(ctx, err)
-		if sleep.For(ctx, retryAfter) != nil {
+		pause := renewEvery // for the source to let go of the slot
+		if !errors.Is(err, errReadAgain) {
+			w.report(ctx, err)
+			pause = retryAfter
+		}
+		if sleep.For(ctx, pause) != nil {
 			return
 		}
 	}
@@ -190,8 +195,10 @@ func (w *worker) editDefinition(ctx context.Context, txn kv.Txn, change func(*de
 }
 
 // advance commits statements, and moves the value of a key on with them, exactly once. After an outcome that is
-// unknown, the key tells whether they have committed.
-func advance[T comparable](ctx context.Context, w *worker, s Session, work []Statement, key base.Key, from, to T) error {
+// unknown, the key tells whether they have committed. If also is not nil, it is called in the same transaction.
+func advance[T comparable](
+	ctx context.Context, w *worker, s Session, work []Statement, key base.Key, from, to T, also func(kv.Txn) error,
+) error {
 	errMoved := errors.New("the subscription's progress is not as its worker has left it")
 	stored := func(txn kv.Txn) (now T, _ error) {
 		err := w.checkEpoch(ctx, txn, slot{key, &now})
@@ -199,13 +206,18 @@ func advance[T comparable](ctx context.Context, w *worker, s Session, work []Sta
 	}
 	inDoubt := false
 	return persist(ctx, func() error {
-		_, err := s.Commit(ctx, work, func(txn kv.Txn) error {
+		err := s.Commit(ctx, work, func(txn kv.Txn) error {
 			if now, err := stored(txn); err != nil {
 				return err
 			} else if now != from {
 				return errMoved
 			}
 			put(txn, key, to)
+			if also != nil {
+				if err := also(txn); err != nil {
+					return err
+				}
+			}
 			return w.checkRecoveries(ctx, txn)
 		})
 		if err == nil {

@@ -36,7 +36,7 @@ func (t *target) write(shape string, rows []*netChange, careful bool) Statement 
 	default:
 		sql = b.update(shape, careful)
 	}
-	return Statement{SQL: sql, Params: b.params}
+	return Statement{SQL: sql, Params: b.params, Table: t.table.ID}
 }
 
 // param makes a parameter of one value from each row, and returns its name in v.

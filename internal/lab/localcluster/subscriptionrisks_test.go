@@ -1,0 +1,114 @@
+package localcluster_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+func TestASubscriptionRunsATablesCodeAsItsOwner(t *testing.T) {
+	p := startPair(t)
+	p.from.must(`CREATE TABLE a (id int PRIMARY KEY, v int); CREATE TABLE b (id int PRIMARY KEY, u int UNIQUE DEFERRABLE);
+		CREATE TABLE c (id int); CREATE PUBLICATION p FOR ALL TABLES; INSERT INTO a VALUES (1, 1)`)
+	p.to.must(`CREATE ROLE ann; CREATE ROLE bob; CREATE USER boss SUPERUSER; GRANT CREATE ON SCHEMA public TO ann, bob;
+		SET ROLE ann;
+		CREATE FUNCTION who(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+			IF current_user <> 'ann' THEN RAISE 'run by %', current_user; END IF;
+			RETURN current_user;
+		END$$;
+		CREATE DOMAIN checked AS int CHECK (who(VALUE) <> '');
+		CREATE TABLE a (id int PRIMARY KEY CHECK (who(id) <> ''), v checked, by text DEFAULT current_user,
+			leaves text DEFAULT set_config('my.setting', 'ann', false));
+		CREATE INDEX ON a (who(id));
+		CREATE TABLE c (id int, wakes text DEFAULT set_config('session_replication_role', 'origin', false));
+		CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'fired by %', current_user; END$$;
+		CREATE CONSTRAINT TRIGGER late AFTER INSERT ON c INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tell();
+		SET ROLE bob;
+		CREATE TABLE b (id int PRIMARY KEY, u int UNIQUE INITIALLY DEFERRED,
+			by text DEFAULT concat(current_user, current_setting('my.setting', true)))`)
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
+	p.to.must("ALTER SUBSCRIPTION s OWNER TO boss")
+	p.to.refuses("BEGIN; DROP ROLE boss", "2BP01")
+	p.to.await("SELECT bool_and(srsubstate = 'r' OR NOT subenabled) FROM pg_subscription_rel, pg_subscription")
+	if failure := p.to.must("SELECT last_error FROM regionfast.subscriptions"); failure != "" {
+		t.Fatal(failure)
+	}
+	p.from.must("UPDATE a SET v = 2; TRUNCATE a, b; INSERT INTO a VALUES (2, 2); INSERT INTO b VALUES (1, 1), (2, 2)")
+	p.compare()
+	p.from.must("UPDATE a SET id = 3; UPDATE b SET u = 3 - u")
+	p.compare("(SELECT id, v FROM a)", "(SELECT id, u FROM b)")
+	p.to.expect("SELECT by FROM a UNION SELECT by FROM b ORDER BY 1", "ann\nbob")
+
+	p.to.must("ALTER TABLE b ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
+	p.from.must("DELETE FROM b")
+	p.awaitError("row-level security")
+	p.to.must("ALTER ROLE bob BYPASSRLS; ALTER SUBSCRIPTION s ENABLE")
+	p.compare("(SELECT id FROM b)")
+	p.from.must("INSERT INTO c VALUES (1), (2)")
+	p.awaitError("security-restricted")
+
+	p.to.must("CREATE DATABASE other")
+	other := database{t, p.to.dsn + "&dbname=other"}
+	other.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (connect = false)")
+	p.to.refuses("DROP DATABASE other", "55006")
+}
+
+// awaitError waits until an error has disabled the subscription.
+func (p *pair) awaitError(words string) {
+	p.Helper()
+	p.to.await("SELECT NOT subenabled FROM pg_subscription")
+	p.to.expect("SELECT coalesce(substring(last_error FROM '"+words+"'), last_error) FROM regionfast.subscriptions", words)
+}
+
+// Two rows at the source have one key for a moment, so the second change is not to the row that the first has moved.
+func TestASubscriptionDoesNotMistakeOneRowForAnother(t *testing.T) {
+	p := startPair(t)
+	p.both("CREATE TABLE same (id int UNIQUE DEFERRABLE, v text); ALTER TABLE same REPLICA IDENTITY FULL")
+	p.to.must("CREATE TABLE strict (id int PRIMARY KEY, v text)")
+	p.from.must(`CREATE TABLE strict (id int PRIMARY KEY DEFERRABLE, v text); ALTER TABLE strict REPLICA IDENTITY FULL;
+		INSERT INTO same VALUES (1, 'a'), (2, 'b'); INSERT INTO strict TABLE same; CREATE PUBLICATION p FOR ALL TABLES`)
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
+	p.compare()
+	p.from.must("UPDATE same SET id = id + 1")
+	p.compare("same")
+	p.from.must("UPDATE strict SET id = id + 1")
+	p.to.await("SELECT NOT subenabled OR EXISTS (SELECT FROM strict WHERE id = 3) FROM pg_subscription")
+	p.to.expect("SELECT string_agg(id || v, ' ' ORDER BY id) FROM strict", "1a 2b")
+}
+
+func TestAnInterruptedCopyLeavesAUsersRowsAlone(t *testing.T) {
+	p := startPair(t)
+	p.from.must(`CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100000);
+		CREATE PUBLICATION p FOR ALL TABLES`)
+	p.to.must("CREATE TABLE t (id int PRIMARY KEY)")
+	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
+	p.check(err)
+	p.check(blocker.Exec(t.Context(), "BEGIN; INSERT INTO t VALUES (50000)").Close())
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
+	p.to.await("SELECT EXISTS (SELECT FROM t WHERE id = 1)")
+	p.to.must("ALTER SUBSCRIPTION s DISABLE")
+	p.check(blocker.Close(t.Context()))
+
+	p.to.must("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (-1)")
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.to.await("SELECT srsubstate = 'r' OR NOT subenabled FROM pg_subscription_rel, pg_subscription")
+	p.to.expect("SELECT min(id) FROM t", "-1")
+
+	p.to.must("TRUNCATE t; ALTER SUBSCRIPTION s ENABLE")
+	p.compare("t")
+}
+
+func TestALargeTransactionThatFitsInOneCommitIsNotSplit(t *testing.T) {
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, round int, pad text)")
+	p.from.must(`INSERT INTO t SELECT i, i, 0, repeat('x', 1500) FROM generate_series(1, 1000) i;
+		CREATE PUBLICATION p FOR ALL TABLES`)
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p")
+	p.compare()
+	p.from.must(`DO $$BEGIN FOR i IN 1..70 LOOP UPDATE t SET round = i; END LOOP; END$$;
+		UPDATE t SET u = -u WHERE id < 3; UPDATE t SET u = 3 + u WHERE id < 3`)
+	p.to.await("SELECT max(round) > 0 FROM t")
+	p.to.expect("SELECT DISTINCT round FROM t", "70")
+	p.compare("t")
+	p.to.expect("SELECT last_error FROM regionfast.subscriptions", "")
+}

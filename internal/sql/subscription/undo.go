@@ -1,0 +1,95 @@
+package subscription
+
+import (
+	"context"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+)
+
+// This file empties a table whose copy was interrupted, if all of its rows are the copy's. Their number does not prove
+// that, as a user may have changed or replaced some. So the copy also adds up the timestamps at which its rows commit.
+
+// stampSum is that sum for one lane. The last commit's timestamp is not in it yet, but is that of the sum's own row.
+type stampSum struct {
+	Earlier  uint64
+	LastRows int64
+}
+
+func readStamps(ctx context.Context, txn kv.Txn, keys ...base.Key) (total uint64, _ error) {
+	ops := make([]kv.Op, len(keys))
+	for i, key := range keys {
+		ops[i] = kv.Op{Kind: kv.Get, Key: key}
+	}
+	err := txn.Do(ctx, ops)
+	for i := 0; i < len(ops) && err == nil; i++ {
+		var sum stampSum
+		err = decode(ops[i].Row, &sum)
+		total += sum.Earlier + uint64(sum.LastRows)*uint64(ops[i].Written)
+	}
+	return total, err
+}
+
+// addStamps is called in a transaction that copies so many rows.
+func addStamps(ctx context.Context, txn kv.Txn, key base.Key, rows int64) error {
+	earlier, err := readStamps(ctx, txn, key)
+	put(txn, key, stampSum{earlier, rows})
+	return err
+}
+
+// undoCopy empties a table of what an interrupted copy has left. It refuses if the table has other rows too.
+func (w *worker) undoCopy(ctx context.Context, session Session, t *tableCopy) error {
+	copied, err := kv.View(w.DB, func(txn kv.Txn) (int64, error) { return w.keys.copiedRows(ctx, txn, t.id) })
+	if err != nil || copied == 0 {
+		return err
+	}
+	if _, err := w.localTable(t); err != nil {
+		return err
+	}
+	truncate := Statement{SQL: "TRUNCATE " + t.quoted(), Table: t.id, IgnoresReferences: true}
+	truncate.Check = func(txn kv.Txn, parts []*catalog.Table) error { return w.checkUntouched(ctx, txn, t, parts) }
+	err = session.Commit(ctx, []Statement{truncate}, func(txn kv.Txn) error {
+		w.forgetCounts(txn, t)
+		return w.checkEpoch(ctx, txn)
+	})
+	if err == nil {
+		w.log.Info("the copy of a table was interrupted, and starts again", "table", t.tableName, "rows", copied)
+	}
+	return err
+}
+
+// checkUntouched fails unless the parts of a table are empty, or as its copy has left them.
+func (w *worker) checkUntouched(ctx context.Context, txn kv.Txn, t *tableCopy, parts []*catalog.Table) error {
+	var keys []base.Key
+	for lane := range lanes {
+		keys = append(keys, w.keys.stamps(t.id, lane))
+	}
+	want, err := readStamps(ctx, txn, keys...)
+	if err != nil {
+		return err
+	}
+	var sum uint64
+	empty := true
+	for _, part := range parts {
+		if part.Partitioning != nil {
+			continue
+		}
+		for rest := part.Primary.Span(); !rest.Empty(); {
+			rows, after, err := part.Primary.Scan(ctx, txn, rest, 0)
+			if err != nil {
+				return err
+			}
+			for _, row := range rows {
+				sum += uint64(row.Written)
+				empty = false
+			}
+			rest = after
+		}
+	}
+	if !empty && sum != want {
+		return notNow("the copy of table %q was interrupted, and others have written the table: "+
+			"empty it, and the copy starts again", t.tableName)
+	}
+	return nil
+}
