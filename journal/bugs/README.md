@@ -44,10 +44,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V13. After folders were put back, backups verified and lacked commits](v13-backup-after-a-folder-was-put-back.md)
 - [A place could still mix two histories](new-second-history-in-a-place.md)
 - [Two clones could race for one place](new-clones-race-for-a-place.md)
-- [An ordinary owner's code ran with a superuser's rights, or kept the catalog's lock](new-owners-code-in-a-nodes-own-work.md)
-- [An interrupted copy emptied a table of a user's rows](new-interrupted-copy-emptied-a-users-rows.md)
-- [A subscription took one row for another](new-subscription-took-one-row-for-another.md)
-- [A subscription divided a transaction that fitted in one commit](new-subscription-divided-what-fitted.md)
 - [V7. `restore` without `--at` left the archive out](v7-restore-leaves-the-archive-out.md)
 - [V12. The backup of an encrypted cluster was plain](v12-plain-backup-of-an-encrypted-cluster.md)
 - [Y2, Y3. A folder that could not be read, or was a link, looked empty](y2-unreadable-folder-looks-empty.md)
@@ -103,6 +99,11 @@ Each has a line in [the README](../../README.md#known-issues).
 ### Loads
 
 - [U3. `pg_restore` ran out of memory at ADD PRIMARY KEY](u3-primary-key-after-the-rows.md)
+- [An ordinary owner's code ran with a superuser's rights, or kept the catalog's lock](new-owners-code-in-a-nodes-own-work.md)
+- [An interrupted copy emptied a table of a user's rows](new-interrupted-copy-emptied-a-users-rows.md)
+- [A subscription took one row for another](new-subscription-took-one-row-for-another.md)
+- [A subscription divided a transaction that fitted in one commit](new-subscription-divided-what-fitted.md)
+- [A large COPY failed a running backup](new-large-copy-failed-a-backup.md)
 - [W17, W19, W20. Dumps and files as people save them were refused, and an error named no line](w20-files-as-people-save-them.md)
 
 ### Other SQL
@@ -502,6 +503,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Attacks on the fixes of SQL and founding](ruled-out/attacks-on-the-fixes-of-sql-and-founding.md)
 - [Attacks on the fixes of time and the fast paths](ruled-out/attacks-on-the-fixes-of-time-and-fast-paths.md)
 - [Attacks on the later fixes](ruled-out/attacks-on-the-later-fixes.md)
+- [Attacks on loads, subscriptions and the new index paths](ruled-out/attacks-on-loads-and-subscriptions.md)
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: how the executor reads and adds](ruled-out/executor.md)
 - [Ruled out: losses and overloads](ruled-out/losses.md)

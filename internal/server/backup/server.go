@@ -151,7 +151,7 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 	case opCheckHistory:
 		return s.checkHistory(ctx, q)
 	case opHold:
-		retention.Put(txn, holdOf(q.at))
+		err = renewHold(ctx, txn, q.at)
 	case opRelease:
 		retention.Release(txn, holdOf(q.at).Name)
 	case opRead:
@@ -354,7 +354,11 @@ func (s *Server) confirm(ctx context.Context, at base.Timestamp) error {
 	after, err := catalog.NewStore(s.DB, nil).Reload(ctx)
 	if err != nil {
 		return err
-	} else if table := catalog.Dropped(before.Snapshot, after.Snapshot); table != nil {
+	}
+	table, err := s.mayLack(ctx, at, before.Snapshot, after.Snapshot)
+	if err != nil {
+		return err
+	} else if table != nil {
 		return fmt.Errorf("the table %q, or an index of it, was dropped, truncated or rewritten meanwhile; take the backup again", table.Name)
 	}
 	return nil
