@@ -95,6 +95,7 @@ Restoring in blocks, sizing a run by the last, and not counting chunks as traffi
 1. **Compactions.** Cut a flush where it passes over much stored data, so that it does not drag that along. Merge the runs of a random index before they are sent.
 2. **`pg_restore -j` is nearly serial,** since TRUNCATE, ADD PRIMARY KEY and a partitioned table's foreign key hold the one turn to change the catalog. A rewrite could fill its space
    first, as COPY does, and TRUNCATE of an empty table needs no turn.
-3. **Index builds run at about 330,000 rows a second,** all through one gateway. Each node could index its own ranges. We did not find out whether the pacer or the readers are the limit.
+3. **Index builds run at about 330,000 rows a second,** all through one gateway. Each node could index its own ranges. First try a looser pacer: that rate is about 11 MB/s, near its floor of 8,
+   and p99 had 140 ms to spare. We did not check that it is the limit.
 4. Pace the blocks of a single commit. Compress a block once, and not on each of four links (2.3 µs a row).
 5. CREATE TABLE AS, INSERT ... SELECT and REFRESH could use the same sink. Snapshots still travel as rows.
