@@ -47,6 +47,7 @@ type File struct {
 	folder *Folder
 	file   *os.File
 	cipher cipher.Block
+	writer *bufio.Writer
 	size   int64
 }
 
@@ -65,7 +66,7 @@ func (d *Folder) Create() (*File, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, failure(errors.Join(err, file.Close()))
 	}
-	return &File{folder: d, file: file, cipher: block}, nil
+	return &File{folder: d, file: file, cipher: block, writer: bufio.NewWriterSize(nil, 2*bufferBytes)}, nil
 }
 
 // Close gives the file's room back.
@@ -94,12 +95,22 @@ func (a *appender) Write(p []byte) (int, error) {
 	return a.file.Write(p)
 }
 
-// Write adds a run of rows that are all of one width. There must be one. After an error the File can only be closed.
-func (f *File) Write(rows [][]types.Value) (*Run, error) {
-	run := &Run{file: f, start: f.size, rows: len(rows), width: len(rows[0])}
-	w := bufio.NewWriterSize(cipher.StreamWriter{S: f.stream(f.size), W: (*appender)(f)}, 2*bufferBytes)
+// Write adds a run of the rows that next returns before nil, which are all of one width. They may come from other runs of
+// this File. After an error the File can only be closed.
+func (f *File) Write(next func() ([]types.Value, error)) (*Run, error) {
+	run := &Run{file: f, start: f.size}
+	w := f.writer
+	w.Reset(cipher.StreamWriter{S: f.stream(f.size), W: (*appender)(f)})
 	var coder codec.Coder
-	for _, row := range rows {
+	for {
+		row, err := next()
+		if err != nil {
+			return nil, err
+		} else if row == nil {
+			break
+		}
+		run.rows++
+		run.width = len(row)
 		coder.Reset()
 		for i := range row {
 			row[i].Code(&coder)

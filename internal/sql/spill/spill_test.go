@@ -3,7 +3,6 @@ package spill
 import (
 	"bytes"
 	"os"
-	"slices"
 	"testing"
 
 	"regionfast/internal/sql/sqlerr"
@@ -17,7 +16,14 @@ func TestAFileIsEncryptedNamelessAndBounded(t *testing.T) {
 		t.Fatal(err)
 	}
 	const secret = "a customer's name"
-	rows := slices.Repeat([][]types.Value{{types.NewString(secret)}}, 100)
+	count := 0
+	rows := func() ([]types.Value, error) {
+		count++
+		if count%100 == 0 {
+			return nil, nil
+		}
+		return []types.Value{types.NewString(secret)}, nil
+	}
 	run, err := file.Write(rows)
 	if err != nil {
 		t.Fatal(err)
