@@ -237,7 +237,11 @@ func TestAnUpdateOfTooManyLargeRowsIsRefusedBeforeAllAreRead(t *testing.T) {
 			w.rows.Led.Put(numberedKey(i), base.Version{Time: 1}, stored)
 			part.Items = append(part.Items, rpc.Item{Key: numberedKey(i), Mode: rpc.Delta, Delta: delta})
 		}
-		id := w.ask(rpc.Request{Kind: kind, Txn: firstTxn, Owner: firstTxn, Time: stillTime, Footprint: part})
+		request := rpc.Request{Kind: kind, Txn: firstTxn, Owner: firstTxn, Footprint: part}
+		if kind == rpc.Lock { // a Prepare with a time is an exact commit
+			request.Time = stillTime
+		}
+		id := w.ask(request)
 		for w.server.HasSlices() {
 			w.loop.Now += sliceEvery
 			w.server.ServeSlices()
