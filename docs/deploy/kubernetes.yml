@@ -57,7 +57,8 @@ spec:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: regionfast}}}
       containers:
         - name: regionfast
-          image: regionfast # build it from ../Containerfile
+          # Build it from ../Containerfile. Give each build a tag of its own, or any restart may be an upgrade.
+          image: regionfast:0.1.0
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             # In the machine's memory and not the pod's, so that a new pod does not count as a reboot.
