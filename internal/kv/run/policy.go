@@ -87,7 +87,7 @@ func (p *Policy) Next(f Failure) Decision {
 }
 
 // Exactness returns the next run's kv.Options.Exactness.
-func (p *Policy) Exactness() kv.Exactness { return kv.Exactness{Allowed: false, Misses: p.misses} }
+func (p *Policy) Exactness() kv.Exactness { return kv.Exactness{Allowed: !p.inexact, Misses: p.misses} }
 
 func (p *Policy) runsAgain(f *Failure) bool {
 	switch {
