@@ -16,10 +16,14 @@ type Habit struct {
 	score     atomic.Int32 // how much more often, of late, the operation was followed than not
 	contended atomic.Bool
 	draws     atomic.Bool
+	sinceDraw atomic.Int32 // above zero once drawMemory transactions in a row have not drawn, or the very first
 }
 
 // maxScore is how many transactions it takes to unlearn a habit.
 const maxScore = 32
+
+// drawMemory is how many it takes to forget a draw. It is more, since to be wrong about that can cause a deadlock.
+const drawMemory = 1024
 
 // Observe notes whether, in one transaction, a Delta was followed by a read of its row, or a Get by a write.
 func (h *Habit) Observe(followed bool) {
@@ -48,7 +52,15 @@ func (h *Habit) SetDraws(draws bool) {
 	if draws != h.Draws() {
 		h.draws.Store(draws)
 	}
+	if since := h.sinceDraw.Load(); draws && since != -drawMemory {
+		h.sinceDraw.Store(-drawMemory)
+	} else if !draws && since <= 0 {
+		h.sinceDraw.Store(since + 1)
+	}
 }
+
+// MayDraw reports whether some recent transaction has drawn after a Delta, or nothing is known yet.
+func (h *Habit) MayDraw() bool { return h.sinceDraw.Load() <= 0 }
 
 // Draws returns what was last set.
 func (h *Habit) Draws() bool { return h.draws.Load() }

@@ -337,7 +337,8 @@ func TestAdditionsInOneOrderThatDrawDoNotDeadlock(t *testing.T) {
 	}
 }
 
-// The slow one is overtaken on its first row before the node has learned that a draw follows, and then locks its second.
+// The slow one begins before the node has learned that a draw follows. If it were overtaken on its first row while it
+// had its second, it would deadlock with the later one.
 func TestAnAdditionBeforeALockAndADrawDoesNotDeadlock(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		n := c.pin(world.USEast)
@@ -345,8 +346,39 @@ func TestAnAdditionBeforeALockAndADrawDoesNotDeadlock(t *testing.T) {
 		var habit kv.Habit
 		add, lock := addingWith(&habit, "a0"), doing(kv.Op{Kind: kv.Lock, Key: "a1"})
 		slow := c.sendLearning(n, add, lock, pausing(4*second), events.posting(ms))
-		c.within(3*second, "one overtakes the others", allCommitted(
-			c.sendLearning(n, add, pausing(200*ms), events.posting(ms)), c.sendLearning(n, add, pausing(200*ms), events.posting(ms))))
+		first := c.sendLearning(n, add, pausing(200*ms), events.posting(ms))
+		other := c.sendLearning(n, add, pausing(200*ms), events.posting(ms))
+		c.pass(3 * second)
+		later := c.sendLearning(n, add, lock, events.posting(ms))
+		c.within(patience, "all commit", allCommitted(slow, first, other, later))
+	})
+}
+
+// Nothing is known of them, so all queue for the row that they have added to. In turns they would take 20 s.
+func TestAdditionsBeforeALockStopQueueingOnceNoDrawHasFollowed(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var habit kv.Habit
+		var calls []*call
+		for i := range 50 {
+			lock := doing(kv.Op{Kind: kv.Lock, Key: base.Key(fmt.Sprint("b", i))})
+			calls = append(calls, c.sendLearning(n, addingWith(&habit, "a0"), lock, pausing(400*ms)))
+		}
+		c.within(5*second, "all commit", allCommitted(calls...))
+	})
+}
+
+// The node has learned that no draw follows. So the slow one is overtaken on its first row, while it has its second.
+func TestADrawThatNothingForetellsDoesNotDeadlock(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		var habit kv.Habit
+		add, lock := addingWith(&habit, "a0"), doing(kv.Op{Kind: kv.Lock, Key: "a1"})
+		c.within(patience, "one does not draw", allCommitted(c.sendLearning(n, add)))
+		slow := c.sendLearning(n, add, lock, pausing(4*second), events.posting(ms))
+		quick := []statement{add, pausing(200 * ms), events.posting(ms)}
+		c.within(3*second, "one overtakes the others", allCommitted(c.sendLearning(n, quick...), c.sendLearning(n, quick...)))
 		later := c.sendLearning(n, add, lock, events.posting(ms))
 		c.within(patience, "both end", func() bool { return slow.done && later.done })
 		knownbug.Expect(t, "new-additions-that-draw-deadlock", errors.Join(slow.err, later.err))

@@ -134,6 +134,7 @@ var _ = plant([]plantedBug{
 	{"additions that draw go on commuting", "InteractiveAdditionsThatDraw", "kv/txn/places.go", "for len(ops) > 0 {",
 		"for false {"},
 	{"a draw teaches only those that shared", "AdditionsThatDrawKeep", "kv/txn/habits.go", "ReadBack || drew", "ReadBack"},
+	{"a draw goes back behind a lock", "AnAdditionBeforeALock", "kv/txn/lock.go", "t.lockAheadOfDraw(ctx)", "error(nil)"},
 	{"a habit is followed halfway", "AdditionsInOneOrder", "kv/txn/habits.go", "op.Habit.Draws() &&", "false &&"},
 	{"a draw locks in order of key", "AdditionsInOneOrder", "kv/txn/places.go", "(anyOrder ||", "(anyOrder || true ||"},
 	{"a sharer draws speculatively", "NoLowerIdCommits", "kv/txn/share.go", "if len(s.sinceDraw) > 0 {",

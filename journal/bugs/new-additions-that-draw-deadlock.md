@@ -16,16 +16,21 @@ have overtaken the shared lock, and be waiting for a later row. Three things mad
 **Fix.** Every draw teaches the habit. A transaction that has shared one row goes on sharing until it draws. It then locks
 up to sixteen rows in the order of its statements.
 
-What is left is a lock that the application itself asks for between the addition and the draw. We tried having overtaken
+That left a lock that the application itself asks for between the addition and the draw. We tried having overtaken
 sharers keep newcomers out. That cut the failing seeds from 49 of 60 to 11 of 150, but left some requests unanswered for
-10 s, and was dropped. To lock the earlier additions first whenever nothing is known would stall a hot account after each
-restart, also for those who never draw.
+10 s, and was dropped. Now such a lock is preceded by those of the earlier additions, if nothing is known of their statements
+or one of the last 1,024 users has drawn (`lockAheadOfDraw`). We had feared that this would stall a hot account after each
+restart. But the first transaction to end shows that no draw follows, and those that wait then withdraw.
 
-**Test.** `TestAdditionsInOneOrderThatDrawDoNotDeadlock` and `TestAdditionsThatDrawKeepTheHabitOfLocking` in `sim`, with
-three planted bugs. `TestAnAdditionBeforeALockAndADrawDoesNotDeadlock` is expected to fail.
+What is left is a draw that nothing has foretold. Only to lock every addition at once would mend that.
 
-**Cost.** Until its node has learned, a draw takes a trip more wherever the transaction's rows went down in key.
+**Test.** `TestAdditionsInOneOrderThatDrawDoNotDeadlock`, `TestAdditionsThatDrawKeepTheHabitOfLocking`,
+`TestAnAdditionBeforeALockAndADrawDoesNotDeadlock` and `TestAdditionsBeforeALockStopQueueingOnceNoDrawHasFollowed` in `sim`,
+with four planted bugs. `TestADrawThatNothingForetellsDoesNotDeadlock` is expected to fail.
 
-**Known issue.** Transactions that are sent one statement at a time, and that add to one row, lock another and then draw a
-serial, can get `40P01` although they all keep one order. That lasts until each node has seen one of them end, after a restart or
-a change of the table, or for as long as most users of that UPDATE draw nothing. Retry, or lock the first row `FOR UPDATE`.
+**Cost.** Until its node has learned, a draw takes a trip more wherever the transaction's rows went down in key, and a lock
+takes a trip more for each earlier addition.
+
+**Known issue.** A transaction that is sent one statement at a time, and that adds to one row, locks another and then calls `nextval`, can
+get `40P01` although all keep one order, if the earlier users of that UPDATE have not called it, or not the last thousand. Retry,
+or lock the first row `FOR UPDATE`.

@@ -86,6 +86,32 @@ func (t *Txn) sharesEarlierRows() bool {
 	return slices.ContainsFunc(t.claims.rows[t.claims.held:], (*buffer.Entry).OnlyAdded)
 }
 
+var errNoDrawFollows = errors.New("other transactions have shown that no draw follows")
+
+// lockAheadOfDraw comes before an operation's exclusive lock. A later draw would go back for the locks of the rows that
+// the transaction has only added to, and so take them out of the application's order. If one may follow, this takes them
+// now. It stops waiting once that is known to be needless, so that a hot row does not stall after each restart.
+func (t *Txn) lockAheadOfDraw(ctx context.Context) error {
+	for _, use := range t.locks.habits {
+		e := use.entry
+		if use.kind != kv.Delta || e.Claim == 0 || !e.OnlyAdded() || !use.habit.MayDraw() {
+			continue
+		}
+		t.locks.aheadOf = use.habit
+		_, err := t.lock(ctx, []*buffer.Entry{e}, kv.Wait)
+		t.locks.aheadOf = nil
+		if err != nil && err != errNoDrawFollows {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitsForAnotherRow reports whether an operation waits for the lock of a row that the transaction has not added to.
+func (t *Txn) waitsForAnotherRow(op *kv.Op) bool {
+	return op.Kind == kv.Lock && op.Wait == kv.Wait && t.buf.Entry(op.Key).Delta == nil
+}
+
 // takesTurn reports whether a Get had better wait for its turn.
 func (t *Txn) takesTurn(op *kv.Op) bool { return t.predicts(op) && op.Habit.Contended() }
 

@@ -17,8 +17,9 @@ import (
 
 // lockState is what a transaction keeps in order to take real locks.
 type lockState struct {
-	vertex waits.Vertex // added with its first request for locks
-	habits []habitUse
+	vertex  waits.Vertex // added with its first request for locks
+	habits  []habitUse
+	aheadOf *kv.Habit // while lockAheadOfDraw waits
 
 	// These are of the Do or the request that is under way, or else of the latest.
 	lookUps      *lookUps                // or nil
@@ -62,6 +63,11 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	for i := range ops {
 		if !t.local(&ops[i]) {
 			left = append(left, &ops[i])
+		}
+	}
+	if len(t.locks.habits) > 0 && slices.ContainsFunc(left, t.waitsForAnotherRow) {
+		if err := t.lockAheadOfDraw(ctx); err != nil {
+			return err
 		}
 	}
 	drewEarly := t.inStatement && !t.mode.peeks() && slices.ContainsFunc(left, t.drewBeforeLocking)

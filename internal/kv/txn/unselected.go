@@ -66,6 +66,9 @@ func (t *Txn) noteShownRow(reply *rpc.Reply) {
 
 // checkUseOfWait fails once the request has waited long enough for a row that is of no use.
 func (t *Txn) checkUseOfWait() error {
+	if habit := t.locks.aheadOf; habit != nil && !habit.MayDraw() {
+		return errNoDrawFollows
+	}
 	l := t.locks.lookUps
 	if l == nil || l.useless == "" {
 		return nil
