@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"context"
 	"maps"
 	"time"
 
@@ -279,4 +280,11 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table, &s.drawing)
 	s.drawing.End() // the rest of its block may lie behind that
 	return at.Last, at.Called, err
+}
+
+// ReleaseSequences gives back the values that the node has reserved under CACHE 1. It follows the last client's leaving.
+func (e *Engine) ReleaseSequences(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // three of the longest trips; a gap does no harm
+	defer cancel()
+	e.sequences.GiveUpRights(ctx)
 }

@@ -117,19 +117,7 @@ func TestASequenceThatIsBusyOnOneNodeLeavesNoGaps(t *testing.T) {
 	a := nodes[0].openSession(createEvents)
 	b := nodes[1].openSession()
 	const insert = "INSERT INTO events DEFAULT VALUES"
-	awaitRight := func() {
-		eventually(t, func() error {
-			before := sumOfMetric(nodes, "commits_total")
-			for range 200 {
-				a.integer(nextEvent)
-			}
-			if commits := sumOfMetric(nodes, "commits_total") - before; commits > 100 {
-				return fmt.Errorf("200 values took %v commits", commits)
-			}
-			return nil
-		})
-	}
-	awaitRight()
+	awaitRight(nodes, a)
 	first := a.integer(nextEvent)
 	stop := keepRunning(t, nodes[:1], insert)
 	for b.integer("SELECT count(*) FROM events") < 3000 {
@@ -138,8 +126,8 @@ func TestASequenceThatIsBusyOnOneNodeLeavesNoGaps(t *testing.T) {
 	nodes[2].expect("SELECT max(id) - count(*) FROM events", fmt.Sprint(first))
 
 	mustRise := rising(t)
-	for _, query := range []string{nextEvent, lastEvent} {
-		awaitRight()
+	for _, query := range []string{lastEvent, nextEvent} {
+		awaitRight(nodes, a)
 		mustRise(b, query)
 		mustRise(a, nextEvent)
 		mustRise(b, nextEvent)
@@ -162,4 +150,29 @@ func TestABusySequenceSkipsLittleIfAnIntegerRefersToItsValues(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// awaitRight returns once a session's values take no trips.
+func awaitRight(nodes []*testNode, s openSession) {
+	eventually(s.t, func() error {
+		before := sumOfMetric(nodes, "commits_total")
+		for range 200 {
+			s.integer(nextEvent)
+		}
+		if commits := sumOfMetric(nodes, "commits_total") - before; commits > 100 {
+			return fmt.Errorf("200 values took %v commits", commits)
+		}
+		return nil
+	})
+}
+
+func TestANodeThatStopsLeavesNoGapInABusySequence(t *testing.T) {
+	n := newTestNode(t, "east").start().awaitReady()
+	s := n.openSession(createEvents)
+	stop := keepRunning(t, []*testNode{n}, nextEvent)
+	awaitRight([]*testNode{n}, s)
+	stop()
+	last := s.integer(nextEvent)
+	n.stop()
+	n.start().awaitReady().expect(nextEvent, fmt.Sprint(last+1))
 }

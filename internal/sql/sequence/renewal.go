@@ -16,6 +16,8 @@ import (
 const (
 	// A sequence is busy on a node where busyCalls have waited for reservations within busyWindow, for busyWait in all.
 	busyCalls, busyWindow, busyWait = 6, 4 * time.Second, time.Second
+	// It takes no right until others have left the sequence to it for aloneFor, as their next call would wait it out.
+	aloneFor = 15 * time.Second
 	// A node keeps a schedule going for as long as it has made keepingCalls calls since it last looked at the row.
 	keepingCalls = 2
 
@@ -35,17 +37,19 @@ type waits struct {
 	count, shared int // all, and those which found that another node had reserved
 	calls         int
 	total         time.Duration // that the calls have waited
+	sharedAt      time.Time     // of the last that was shared, even before since
 }
 
 func (w *waits) note(askedAt time.Time, calls int, shared bool) {
 	if time.Since(w.since) > busyWindow {
-		*w = waits{since: time.Now()}
+		*w = waits{since: time.Now(), sharedAt: w.sharedAt}
 	}
 	w.count++
 	w.calls += calls
 	w.total += time.Duration(calls) * time.Since(askedAt)
 	if shared {
 		w.shared++
+		w.sharedAt = time.Now()
 	}
 }
 
@@ -57,7 +61,9 @@ func (w *waits) areLong() bool {
 func (w *waits) areShared() bool { return w.shared >= 2 && w.areLong() }
 
 // areAlone reports whether the sequence is busy, and other nodes have had time to show that they draw too.
-func (w *waits) areAlone() bool { return w.shared == 0 && w.count >= busyCalls && w.areLong() }
+func (w *waits) areAlone() bool {
+	return w.count >= busyCalls && w.areLong() && time.Since(w.sharedAt) > aloneFor
+}
 
 // renewal is what a node needs to keep a schedule going.
 type renewal struct {

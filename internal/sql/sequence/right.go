@@ -1,7 +1,10 @@
 package sequence
 
 import (
+	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -71,6 +74,35 @@ func (q *Allocators) holdRight(o *ordered, table *catalog.Table, until base.Time
 		o.right.due = true
 		q.startServing(o)
 	})
+}
+
+// GiveUpRights is for a node that has no clients left, so that its stopping leaves no gaps.
+func (q *Allocators) GiveUpRights(ctx context.Context) {
+	q.mu.Lock()
+	all := slices.Collect(maps.Values(q.blocks))
+	q.mu.Unlock()
+	for _, a := range all {
+		q.giveUpRight(&a.ordered)
+	}
+	isServing := func(a *allocator) bool {
+		a.ordered.mu.Lock()
+		defer a.ordered.mu.Unlock()
+		return a.ordered.reserving
+	}
+	for slices.ContainsFunc(all, isServing) && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (q *Allocators) giveUpRight(o *ordered) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.right.until != 0 {
+		o.right.used = 0
+		o.right.usedAt = time.Time{}
+		o.right.due = true
+		q.startServing(o)
+	}
 }
 
 var errRightLost = errors.New("another node has written the sequence's row")

@@ -55,7 +55,7 @@ func (l *Load) useIDs(_ context.Context, g *gateway, rng *rand.Rand) {
 		}
 		p.statements = []statement{into(&draw.Value, sql(text))}
 	default:
-		if rng.IntN(100) > 0 {
+		if rng.IntN(500) > 0 {
 			g = l.gateways[0]
 		}
 		draw = record.Draw{Sequence: "verify_lone"}
