@@ -65,6 +65,13 @@ func (w *waits) areAlone() bool {
 	return w.count >= busyCalls && w.areLong() && time.Since(w.sharedAt) > aloneFor
 }
 
+// wantsSchedule reports whether the node should start one. A sequence that has lately had one needs only a queue of calls,
+// or else every burst would begin with some seconds in groups.
+func (o *ordered) wantsSchedule() bool {
+	const lately = 10 * time.Minute
+	return o.waits.areShared() || len(o.waiters) >= busyCalls && time.Since(o.schedule.since) < lately
+}
+
 // renewal is what a node needs to keep a schedule going.
 type renewal struct {
 	running   chan struct{} // closed when the renewal under way ends; nil if there is none
@@ -103,7 +110,7 @@ func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found 
 		ahead = extendAhead
 	}
 	inUse := s.calls >= keepingCalls && len(s.known.spans) > 0 && left > -spanLength
-	if found && left > ahead || !inUse && !o.waits.areShared() || time.Now().Before(s.retryAt) {
+	if found && left > ahead || !inUse && !o.wantsSchedule() || time.Now().Before(s.retryAt) {
 		return nil
 	}
 	s.running = make(chan struct{})

@@ -160,7 +160,7 @@ func (q *Allocators) mayFollowSchedule(o *ordered, c Call) bool {
 	switch {
 	case drawn.inBlocks && !c.Drawing.Repeats:
 		return false
-	case len(spans) == 0 && !o.waits.areShared():
+	case len(spans) == 0 && !o.wantsSchedule():
 		return false
 	case len(spans) > 0 && drawn.all >= bulkTicks*spans[0].plain && !c.Drawing.Repeats:
 		return false
