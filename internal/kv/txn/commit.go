@@ -50,7 +50,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	if err := t.markSharedPlaces(ctx); err != nil {
 		return err
 	}
-	if t.options.Exactness.Misses == 0 { // or that trip would make every run late
+	if t.claims.exact == 0 { // or that trip would make it late, and lengthen the lead of all others
 		if err := t.lookUpKeyIfRepeatsAreCommon(ctx); err != nil {
 			return err
 		}
