@@ -85,6 +85,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V3. A sequence's `last_value` was ahead of `nextval`, and then fell](v3-last-value-was-ahead.md)
 - [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
 - [U4. After one long lock, payments stayed shipped](u4-payments-stay-shipped.md)
+- [An index build did not wait for an exact commit](new-barrier-passes-an-exact-commit.md)
 
 ### Stored expressions and dumps
 

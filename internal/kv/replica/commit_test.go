@@ -174,6 +174,26 @@ func TestARecordCountsAsServed(t *testing.T) {
 	}
 }
 
+func TestABarrierWaitsForAnExactRecordThatLiesAhead(t *testing.T) {
+	w := newStill(t)
+	w.serving()
+	exact := prepareOf(firstTxn, "a")
+	exact.Time = soon
+	if reply := w.call(exact); !accepted(reply) {
+		t.Fatalf("the prepare has the answer %+v", reply)
+	}
+	table := rpc.Footprint{SpanItems: []rpc.SpanItem{{Span: base.Span{Start: "a", End: "b"}}}}
+	barrier := w.ask(rpc.Request{Kind: rpc.RaiseBarrier, Time: stillTime, Footprint: table})
+	w.replicateAll()
+	if w.answerTo(barrier) != nil {
+		t.Fatal("an index would be filled at a snapshot that lacks a row which was written without its entry")
+	}
+	w.call(outcomeOf(firstTxn, soon, "a"))
+	if reply := w.answerTo(barrier); !accepted(reply) {
+		t.Errorf("after the outcome, the barrier has the answer %+v", reply)
+	}
+}
+
 func TestANewLeadersRecordsFollowThoseThatItInherits(t *testing.T) {
 	w := newStill(t)
 	w.initial = state.New(w.descriptor)

@@ -124,6 +124,11 @@ func (p *Participant) await(q *Request) {
 func (p *Participant) raiseBarrier(q *Request) {
 	if p.state.SchemaBarrier >= q.Time && q.admitted == 0 {
 		q.admitted = p.lease.MaxServed()
+		for _, a := range p.attempts.All() {
+			if a.prepared != nil { // an exact record does not count as served
+				q.admitted = max(q.admitted, a.prepared.Time)
+			}
+		}
 	} else if p.state.SchemaBarrier < q.Time && !q.proposed {
 		q.proposed = true
 		p.leader.Propose(state.Command{Kind: state.RaiseBarrier, Time: q.Time})

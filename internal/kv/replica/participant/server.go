@@ -49,7 +49,7 @@ type Request struct {
 
 	// Of a RaiseBarrier.
 	proposed bool           // its log entry has been proposed
-	admitted base.Timestamp // the lease's MaxServed when that entry was applied, or zero
+	admitted base.Timestamp // at or above all the records from before that entry was applied, or zero
 }
 
 // Outdated reports whether the request was planned before a schema change with this timestamp.
