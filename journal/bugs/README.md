@@ -86,6 +86,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
 - [U4. After one long lock, payments stayed shipped](u4-payments-stay-shipped.md)
 - [An index build did not wait for an exact commit](new-barrier-passes-an-exact-commit.md)
+- [`last_value` was below committed ids just after `CACHE` was raised](new-last-value-behind-a-cached-block.md)
 
 ### Stored expressions and dumps
 

@@ -112,6 +112,22 @@ func TestASequenceThatIsBusyOnSeveralNodesKeepsItsOrder(t *testing.T) {
 	}
 }
 
+func TestLastValueCoversTheBlocksThatFollowASchedule(t *testing.T) {
+	nodes := threeRegions(t)
+	a := nodes[0].openSession(createEvents)
+	defer keepRunning(t, nodes, "INSERT INTO events DEFAULT VALUES")()
+	eventually(t, func() error {
+		if a.integer("SELECT coalesce(max(id), 0) - 2 * count(*) FROM events") < 10000 {
+			return errors.New("the sequence does not follow the time")
+		}
+		return nil
+	})
+	a.ends("ALTER SEQUENCE events_id_seq CACHE 100", "")
+	mustRise := rising(t)
+	mustRise(a, nextEvent)
+	mustRise(a, lastEvent)
+}
+
 func TestASequenceThatIsBusyOnOneNodeLeavesNoGaps(t *testing.T) {
 	nodes := threeRegions(t)
 	a := nodes[0].openSession(createEvents)

@@ -50,7 +50,8 @@ func (q *Allocators) show(ctx context.Context, a *allocator, table *catalog.Tabl
 			return Position{}, err
 		}
 		present := max(tickOf(max(now, d.Until())), a.ordered.latestTick())
-		if s := granted.spanFrom(present); s != nil && s.from <= present {
+		// Since an older definition's span was granted, a larger CACHE may have handed out values beyond it.
+		if s := granted.spanFrom(present); s != nil && s.from <= present && s.definition == table.Written {
 			return Position{s.lastOf(present), true}, q.cfg.AwaitPast(ctx, present.last())
 		}
 	}
