@@ -43,6 +43,13 @@ and earlier 35 and 95. Vouchers and workers were not timed apart.
 
 A transfer's entries over 14 partitions, inside BEGIN and from far, take one trip: 154 ms, where 85308f66 took 1,690.
 
+Beside 50 payments a second, and through the loss of a region, eight sums took 0.5 to 1.3 s and eight reconciliations 1.5 to 2.9 s, and
+the ledger balanced each time. No payment failed, but their p99 was 540 ms. That run cannot tell the reports' share of it from the loss's
+and the machine's.
+
+**The aim is not shown to be met.** It is PostgreSQL's time plus 200 ms on 10 million entries, with payments' p99 at most 250 ms.
+Of the reports above, only the volume by day is within it. A quiet machine, and that size, are yet to be tried.
+
 ## What failed, and wrong guesses
 
 - The simulator found that the new half of a split took its parent's voucher, and applied its own log up to that index as if it were
