@@ -85,9 +85,8 @@ func (b *arrivals) read(c *codec.Coder, a *arrival, now time.Duration) {
 		a.of = m.Range
 		a.needs = ackPart
 	case rpc.RequestTag:
-		q := &participant.Request{From: a.from, Arrived: now}
+		q := participant.ReadRequest(c, a.from, now)
 		*grow(&b.requests, &a.index) = q
-		q.Code(c)
 		a.of = q.Range
 		a.needs = statePart
 		if q.Kind == rpc.Prepare {
