@@ -85,8 +85,9 @@ func (b *arrivals) read(c *codec.Coder, a *arrival, now time.Duration) {
 		a.of = m.Range
 		a.needs = ackPart
 	case rpc.RequestTag:
-		q := participant.ReadRequest(c, a.from, now)
+		q := &participant.Request{From: a.from, Arrived: now}
 		*grow(&b.requests, &a.index) = q
+		q.Code(c)
 		a.of = q.Range
 		a.needs = statePart
 		if q.Kind == rpc.Prepare {

@@ -250,13 +250,9 @@ func (p Footprint) WithoutBlocks() Footprint {
 	return p
 }
 
-// Code is the part's binary form. A reader uses the room that Items has, if any.
+// Code is the part's binary form.
 func (p *Footprint) Code(c *codec.Coder) {
-	if cap(p.Items) > 0 {
-		codec.Refill(c, &p.Items, (*Item).code)
-	} else {
-		codec.Slice(c, &p.Items, (*Item).code)
-	}
+	codec.Slice(c, &p.Items, (*Item).code)
 	codec.Slice(c, &p.SpanItems, (*SpanItem).Code)
 }
 

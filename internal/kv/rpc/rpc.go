@@ -128,7 +128,19 @@ type Request struct {
 
 // Code is the request's binary form.
 func (r *Request) Code(c *codec.Coder) {
-	r.codeHead(c)
+	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Range)
+	codec.Uint(c, &r.Kind)
+	if c.Reading() && r.Kind >= kinds {
+		c.Fail()
+	}
+	codec.Uint(c, &r.Flags)
+	codec.Uint(c, &r.Time)
+	codec.Uint(c, &r.Catalog)
+	codec.Uint(c, &r.CreditsInUse)
+	if r.Flags&ByProxy != 0 {
+		codec.Uint(c, &r.Via)
+	}
 	r.Footprint.Code(c)
 	if r.Flags&Peek != 0 {
 		c.Txn(&r.Owner)
@@ -160,29 +172,6 @@ func (r *Request) Code(c *codec.Coder) {
 	case SetHome:
 		codec.String(c, &r.Home)
 	}
-}
-
-func (r *Request) codeHead(c *codec.Coder) {
-	codec.Uint(c, &r.ID)
-	codec.Uint(c, &r.Range)
-	codec.Uint(c, &r.Kind)
-	if c.Reading() && r.Kind >= kinds {
-		c.Fail()
-	}
-	codec.Uint(c, &r.Flags)
-	codec.Uint(c, &r.Time)
-	codec.Uint(c, &r.Catalog)
-	codec.Uint(c, &r.CreditsInUse)
-	if r.Flags&ByProxy != 0 {
-		codec.Uint(c, &r.Via)
-	}
-}
-
-// RequestAhead returns the kind of the request that a reader is about to read, and how many items it has.
-func RequestAhead(c codec.Coder) (_ Kind, items int) {
-	var r Request
-	r.codeHead(&c)
-	return r.Kind, c.Count()
 }
 
 // CodeParty is a party's binary form.

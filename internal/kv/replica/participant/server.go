@@ -7,7 +7,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/participant/rowcache"
@@ -51,34 +50,6 @@ type Request struct {
 	// Of a RaiseBarrier.
 	proposed bool           // its log entry has been proposed
 	admitted base.Timestamp // at or above all the records from before that entry was applied, or zero
-}
-
-// ReadRequest decodes a request. A small one shares an allocation with its items, unless it is a Lock, whose items may
-// be kept for long.
-func ReadRequest(c *codec.Coder, from base.Process, now time.Duration) *Request {
-	var q *Request
-	switch kind, items := rpc.RequestAhead(*c); {
-	case kind == rpc.Lock || items == 0 || items > 3:
-		q = new(Request)
-	case items == 1:
-		both := new(struct {
-			Request
-			items [1]rpc.Item
-		})
-		q = &both.Request
-		q.Items = both.items[:0]
-	default:
-		both := new(struct {
-			Request
-			items [3]rpc.Item
-		})
-		q = &both.Request
-		q.Items = both.items[:0:items]
-	}
-	q.From = from
-	q.Arrived = now
-	q.Code(c)
-	return q
 }
 
 // Outdated reports whether the request was planned before a schema change with this timestamp.
