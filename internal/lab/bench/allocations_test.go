@@ -14,19 +14,36 @@ import (
 	"regionfast/internal/lab/wan"
 )
 
-// maxAllocations bounds what five nodes allocate for one transfer, from pgwire to the stores. Lower it with each gain,
-// to about a tenth above what the test logs.
-const maxAllocations = 130
+// maxAllocations bounds what five nodes allocate for one transfer of each shape, from pgwire to the stores. Lower a
+// bound with each gain, to about a tenth above what the test logs.
+var maxAllocations = []struct {
+	shape    string
+	workload ledger.Workload
+	most     float64
+}{
+	{"standard", ledger.Workload{Ranges: 400}, 75},
+	{"function", ledger.Workload{Ranges: 400, Function: true}, 145},
+	{"one by one", ledger.Workload{Ranges: 400, OneByOne: true, ForUpdate: true}, 165},
+	{"mixed", ledger.Workload{Schema: ledger.Mixed}, 150},
+}
+
+func TestATransferAllocatesLittle(t *testing.T) {
+	config := localcluster.Config{Binary: testbinary.Build(t)}
+	for _, bound := range maxAllocations {
+		t.Run(bound.shape, func(t *testing.T) { checkAllocations(t, config, bound.workload, bound.most) })
+	}
+}
 
 // Whatever else happens in a round, such as a retry, a flush or a slow machine, can only add to its count. So the
-// test passes at the first round that is within the bound, and fails only if none of many is.
-func TestATransferAllocatesLittle(t *testing.T) {
+// check passes at the first round that is within the bound, and fails only if none of many is.
+func checkAllocations(t *testing.T, config localcluster.Config, workload ledger.Workload, most float64) {
 	const rounds = 20
-	config := localcluster.Config{Binary: testbinary.Build(t)}
+	workload.Seed = 1
+	workload.Accounts = 50_000
+	workload.Layout = ledger.Together
 	err := WithCluster(t.Context(), config, func(ctx context.Context, c *localcluster.Cluster) error {
 		quiet := func(string, int64, int64) {}
 		target := Local(c)
-		workload := ledger.Workload{Seed: 1, Accounts: 50_000, Ranges: 400, Layout: ledger.Together}
 		bank, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: target.Endpoints()})
 		if err != nil {
 			return err
@@ -39,7 +56,7 @@ func TestATransferAllocatesLittle(t *testing.T) {
 			return err
 		}
 		least := math.Inf(1)
-		for round := 0; round < rounds && least > maxAllocations; round++ {
+		for round := 0; round < rounds && least > most; round++ {
 			each, err := allocationsOfATransfer(ctx, target, bank)
 			if err != nil {
 				return err
@@ -47,9 +64,9 @@ func TestATransferAllocatesLittle(t *testing.T) {
 			t.Logf("round %d: %.0f allocations for a transfer", round, each)
 			least = min(least, each)
 		}
-		if least > maxAllocations {
-			t.Errorf("a transfer takes %.0f allocations, and may take %d; 'bench ledger --cost' profiles them",
-				least, maxAllocations)
+		if least > most {
+			t.Errorf("a transfer takes %.0f allocations, and may take %.0f; 'bench ledger --cost' profiles them",
+				least, most)
 		}
 		return nil
 	})
@@ -58,15 +75,17 @@ func TestATransferAllocatesLittle(t *testing.T) {
 	}
 }
 
-// allocationsOfATransfer sends a fixed number of transfers that share no account, each to three ranges. It leaves out
+// allocationsOfATransfer sends a fixed number of transfers that seldom share an account. It leaves out
 // what the nodes allocate when they are idle for as long, so that the result does not depend on the machine's speed.
 func allocationsOfATransfer(ctx context.Context, target *Target, bank *ledger.Bank) (float64, error) {
 	const sweeps = 10
+	sweepers := wan.Regions * max(1, 30/int(bank.Probes())) // a ledger that is not split has one probe
 	start := time.Now()
 	busy, err := allocationsDuring(ctx, target, func() error {
-		return client.InParallel(ctx, wan.Regions, wan.Regions, func(ctx context.Context, i int) (err error) {
+		return client.InParallel(ctx, sweepers, sweepers, func(ctx context.Context, i int) (err error) {
+			region := wan.Region(i % wan.Regions)
 			for sweep := 0; sweep < sweeps && err == nil; sweep++ {
-				_, err = bank.Sweep(ctx, wan.Region(i), wan.Region(i), 0)
+				_, err = bank.Sweep(ctx, region, region, 0)
 			}
 			return err
 		})
@@ -76,7 +95,7 @@ func allocationsOfATransfer(ctx context.Context, target *Target, bank *ledger.Ba
 	}
 	length := time.Since(start)
 	idle, err := allocationsDuring(ctx, target, func() error { return sleep(ctx, length) })
-	return float64(busy-idle) / float64(sweeps*wan.Regions*bank.Probes()), err
+	return float64(busy-idle) / float64(sweeps*sweepers*int(bank.Probes())), err
 }
 
 func allocationsDuring(ctx context.Context, target *Target, work func() error) (int64, error) {
