@@ -7,9 +7,8 @@ import (
 	"regionfast/internal/sql/types"
 )
 
-// runLists is the lists that a Context needs only while it runs, all empty. A node's sessions share a few of them.
-// One that was used a moment ago is still in the processor's cache, as a session's own would not be, and a routine's
-// Context need not grow new lists for each call.
+// runLists is the lists that a Context needs only while it runs, all empty. A session's Context keeps its own. A
+// routine's lasts for one call, so it borrows them.
 type runLists struct {
 	slots, stack []types.Value
 	caches       []any
@@ -39,8 +38,7 @@ func (c *Context) borrow() {
 	c.spareBatch = w.batch
 }
 
-// Release lets others use the Context's memory. A routine calls it after its last statement, and any other Context
-// does so by itself after each. The Context may run again.
+// Release lets others use the lists of an Inner Context, after its last statement. It may run again all the same.
 func (c *Context) Release() {
 	w := c.borrowed
 	if w == nil {

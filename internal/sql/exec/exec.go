@@ -228,7 +228,9 @@ func (c *Context) Value(slot Slot) types.Value { return c.slots[slot] }
 // Run runs a statement to its end, foreign keys included. If the plan has an input (see CTE), that is
 // given as rows one after another.
 func (c *Context) Run(p *Plan, input []types.Value, emit func() error) error {
-	c.borrow()
+	if c.outer != nil {
+		c.borrow()
+	}
 	defer c.finish()
 	if err := c.run(p, input, emit); err != nil || len(c.writes.deferredChecks) == 0 {
 		return err
@@ -328,13 +330,10 @@ func (c *Context) finish() {
 	if cap(c.scratch) > 64<<10 {
 		c.scratch = nil
 	}
-	if cap(c.slots)+cap(c.caches)+cap(c.stack) > 4096 { // spare lists stay small
+	if cap(c.slots)+cap(c.caches)+cap(c.stack) > 4096 { // an idle session keeps little
 		c.slots = nil
 		c.caches = nil
 		c.stack = nil
-	}
-	if c.outer == nil {
-		c.Release()
 	}
 }
 
