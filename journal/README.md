@@ -50,6 +50,8 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A transfer's CPU, after table groups](cost-of-a-transfer.md)
 - [Repeated batches: trim the general path, and do not compile it](repeated-batches.md)
 - [The leaseholder's memory: a cache of rows, filters for new keys, and a hash table](leaseholders-memory.md)
+- [A record goes above the reads of its keys, and not of its range](read-marks.md)
+- [The cost of other shapes of a transfer](other-shapes.md)
 - [A short path for replication, and followers that apply late](flat-raft.md)
 - [What grows with a node's data](growing-data.md)
 - [No request holds a shard for long](holding-a-shard.md)

@@ -135,6 +135,7 @@ past another 45 ms later.
 
 Strong reads from the leaseholder's own region still raise the mark for the whole range. If they are frequent, the
 distant regions' wait goes back towards 122 ms. To cure that, a range would have to remember reads by key.
+[It now does](read-marks.md), for every small transaction.
 
 ## Wrong guesses
 
