@@ -129,6 +129,8 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 	value, exact, err := s.engine.sequences.NextExactly(s.env.Context, call, txn, &s.txn.stamp)
 	if err == nil && !exact {
 		value, err = s.drawUnderLocks(txn, call)
+	} else if err == nil {
+		s.runner.noteExact()
 	}
 	switch {
 	case err != nil:

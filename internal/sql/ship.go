@@ -44,6 +44,27 @@ type contentionShare struct {
 	millionths  atomic.Int64
 	contendedAt atomic.Pointer[time.Time] // of the latest that was; set before millionths leaves zero
 	shipAll     atomic.Bool
+
+	exactIn, probedIn atomic.Int64 // the latest periods in which a run was exact, and in which one was let try
+}
+
+// Groups and exact commits refuse each other, and those refusals count as contention. So a statement that has been exact
+// within exactFor periods is shipped only for a row of its own. One that draws is let try that once in each period.
+const probePeriod, exactFor = 250 * time.Millisecond, 40
+
+func presentPeriod() int64 { return time.Now().UnixNano() / int64(probePeriod) }
+
+// noteExact follows a draw for an exact commit.
+func (r *runner) noteExact() {
+	a := &r.attempt
+	if now := presentPeriod(); a.lastQuery != nil && a.lastQuery.contention.exactIn.Load() != now {
+		a.lastQuery.contention.exactIn.Store(now)
+	}
+}
+
+func (c *contentionShare) mayBeExact() bool {
+	now := presentPeriod()
+	return now-c.exactIn.Load() < exactFor || c.probedIn.Swap(now) != now
 }
 
 func (c *contentionShare) note(contended bool) {
@@ -81,7 +102,8 @@ func (r *runner) shouldShip() bool {
 		return false
 	}
 	share := &r.attempt.lastQuery.contention
-	return r.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: share.shipsAll()})
+	most := share.shipsAll() && !(r.s.drawing.Until() != 0 && share.mayBeExact())
+	return r.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: most})
 }
 
 // mayShip reports whether the running transaction is of a kind that is shipped, and has not been yet.
