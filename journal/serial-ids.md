@@ -23,7 +23,53 @@ rule, and a reservation beside a span is in order if it commits after that span.
 
 ## Groups or exact commits
 
-With all five regions on three shared cores, at 300 transfers a second, exact commits gave a p50 of 114 ms and a p99 of 159 ms.
+Ids under a hot row must still commit in order. Groups give that already. The rival is the *exact commit* (`kv/txn/exact.go`), at a
+timestamp that is chosen with the ids, so that additions commute. Commit 3092c0b3 has groups alone.
+
+These are three alternating runs on a machine of 32 cores. It was not quiet: its CPUs waited for the host's for 7, 97 and 133 s in
+the runs with groups, and for 522, 133 and 573 s in the others. Steps lasted 5 s, and the first includes the cold start.
+
+```sh
+regionfast bench ledger --schema serial --cores-per-region 2 --accounts 200000 --ranges 400 --memory 3GiB --duration 5s --drain 3s
+```
+
+| | Offered | Achieved | p99, ms |
+| --- | --- | --- | --- |
+| Groups | 500 | 750; 707; 729 | 1,475; 1,442; 2,347 |
+| | 4,000 | 1,535; 1,358; 1,185 | 8,700; 8,913; 9,110 |
+| | 8,000 | 1,638; 1,240; 973 | 10,043; 10,093; 10,109 |
+| Exact | 500 | 420; 736; 607 | 8,241; 2,716; 4,874 |
+| | 4,000 | 397; **3,996**; 674 | 10,158; **163**; 9,732 |
+| | 8,000 | 103; 2,103; 603 | 10,043; 9,994; 10,322 |
+| No serial ids | 11,000 | 5,225; 11,016; 11,286 | 9,077; 161; 541 |
+| | 15,000 | 13,933; 15,072; 7,779 | 1,704; 166; 9,519 |
+
+The exact runs were stopped during a higher step, so their ledgers were not checked. **The target, a p99 of 200 ms at 70% of the
+plain peak, is missed:** the one fair run held 27% of it. Groups held no step. But exact commits could also stay collapsed, and
+were then worse than groups. We found that again with all five regions on three shared cores, at 300 a second, 9 s after a cold start:
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| Groups | 202; 193; 194 | 609; 650; 648 |
+| Exact, as above | 139; 247; 112 | 2,462; 5,571; 161 |
+| With no look-up of the idempotency key before an exact commit | 166; 4,645 | 4,809; 14,500 |
+| And such a statement is never shipped wholesale | 126; 124; 118; 115 | 885; 319; 329; 520 |
+
+The cold start ships everything. Groups and exact commits then refused each other, and those refusals and the clients' repeats
+counted as contention, which kept half of the runs shipped. The last two changes have not been measured on the larger machine.
+
+## The ORM ledger
+
+`--schema orm --accounts 100000 --rate 100`, on the same three cores, one run of 20 s each. It makes no exact commits, so this is
+the gain of the schedule by itself. Medians are from us-east, us-central, us-west, eu-west and eu-central.
+
+| | p99, ms | Medians, ms |
+| --- | --- | --- |
+| Before | 25,035 | 473; 1,055; 1,413; 1,528; 1,815 |
+| After | 921 | 72; 262; 486; 532; 663 |
+| PostgreSQL | 1,507 | 321; 45; 411; 906; 1,085 |
+
+The right's gain has not been timed.
 
 ## Wrong guesses
 
@@ -33,3 +79,11 @@ With all five regions on three shared cores, at 300 transfers a second, exact co
 - "After one miss, take locks" cannot recover. One exclusive lock on the hot row refuses every exact commit for a trip, and all of
   those then take locks. So a run that misses draws again, and all nodes give up only in the same fifth of each two seconds.
 - Members that only add made their row count as hot, so nobody ever went back from groups. That was [U4](bugs/u4-payments-stay-shipped.md).
+
+## What to do next
+
+- Profile 4,000 to 8,000 a second. We do not know what gives way. Every transfer prepares at the last ranges of two tables, which
+  nothing splits ahead of their keys. And a busy node makes exact commits late, whose reruns make it busier.
+- A cold start under load spends four to ten seconds between groups and exact commits, until its hot rows have cooled.
+- Place keys still share one prefix. Exact commits have none, but each interactive transfer prepares in that range too.
+- A node whose clock has been stopped can draw a low value until it notices. The guarantees now say so.
