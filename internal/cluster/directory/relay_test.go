@@ -50,14 +50,16 @@ func TestALateBundleDoesNotRestartTheCountOfALaterRun(t *testing.T) {
 	relay := relayed(base.Process{Node: 2, Incarnation: 1}, &out)
 	gateway := relayed(base.Process{Node: 3, Incarnation: 1}, &back)
 	earlier := relayed(base.Process{Node: 1, Incarnation: 1}, &in)
-	later := base.Process{Node: 1, Incarnation: 2}
+	later := relayed(base.Process{Node: 1, Incarnation: 2}, &in)
 	publishRange(earlier, 1, 1)
 	in.deliver(earlier, relay)
 	relay.sendBundle()
-	gateway.Heard(later, 0, 7)
+	publishRange(later, 1, 2)
+	in.deliver(later, gateway)
 	out.deliver(relay, gateway)
-	if behind := gateway.Unreported(later); len(behind) != 1 {
-		t.Errorf("the later run has named n7, but the gateway has %v", behind)
+	gateway.Heard(later.cfg.Self, later.Published())
+	if len(back.messages) > 0 {
+		t.Error("the gateway asks again for what it has")
 	}
 }
 
