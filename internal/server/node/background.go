@@ -52,10 +52,27 @@ func (b *background) govern(rows *mvcc.Options) {
 	}
 }
 
-// watch notes whether the store is behind, until ctx ends.
+// muchBulkWork is how much of each core long statements and the like must use in a second, for Go to get its spare
+// processors. Without those, each step of a commit waits for the end of a slice. It is half of their least share.
+const muchBulkWork = 50 * time.Millisecond
+
+// watch notes whether the store is behind, and whether there is much bulk work, until ctx ends.
 func (b *background) watch(ctx context.Context, store *mvcc.Store) {
+	var charged time.Duration
+	giveBack := func() {}
+	defer func() { giveBack() }()
 	for sleep(ctx, time.Second) {
 		b.behind.Store(store.Metrics().ReadAmplification > mostRuns)
+
+		before := charged
+		charged = time.Duration(b.scheduler.Stats().BulkMicros) * time.Microsecond
+		giveBackLast := giveBack
+		giveBack = func() {}
+		if charged-before >= muchBulkWork*time.Duration(priority.Cores()) {
+			priority.BorrowProcessor()
+			giveBack = priority.ReturnProcessor
+		}
+		giveBackLast()
 	}
 }
 
