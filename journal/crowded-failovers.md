@@ -81,10 +81,41 @@ advance". It was ahead until 12 s. Then one node lost 22,000 leases, and few ele
 full. No node was sick, and no link broken. **The cause is not known, and the first design may share it.** The nodes
 were near their limit of memory, so Go's collector is one suspect. Another is transfers, which still time out in 1.5 s.
 
+## Quicker elections with 600,000 ranges
+
+Five idle nodes had two cores and `--memory 6GiB` each, on a shared machine. A script killed us-east, and read the
+survivors' counts of leaders about every 0.6 s. The times are when 99% had one, between two readings. A lease serves a
+round trip later. Each figure is one run.
+
+| Design | Leaders after | CPU of the survivors, once all had one |
+| --- | --- | --- |
+| 512 elections a shard | 6.6 s; 7.2 s* | 38 s; 39 s* |
+| **The bound grows to 4,096 while elections take under 750 ms** (046ede6d) | 5.4 s; 6.8 s* | 31 s; 36 s* |
+| And `FastCampaigns` (2ae7b8dd), which is off | 5.3 s; 5.2 s* | 27 s; 25 s* |
+
+The readings are coarse: in the last row over 90% had a leader at 4.7 s, against 84% and 66% in the row before.
+
+- **The bound was the first limit.** A node won 4,096 elections in each 0.55 s, and a third of the cores were idle.
+- **`FastCampaigns`** lets a candidate count its own votes. Building etcd's node and stepping it took a sixth of the profile.
+  It passes the comparison with the library on 20,000 seeds, which catches four planted bugs in it, and half of the
+  simulator's seeds turn it on. It stays off until somebody who did not write it has tried to break it.
+- **A wrong guess** (\*, 7aedbc49, undone in 47177fa5). The first leader comes only after 1.9 s, and we blamed the ticks of
+  120,000 leaders that had lost a follower. The runs with a star spread those over 6 s. The first leader came no sooner.
+  The walks of `takeNews` over all replicas are the next suspect.
+
+**Why taking over by node was not built.** Votes already travel in one frame for each turn of a shard, and share a sync.
+In the profile the links and the coding of messages took under a tenth. The rest is work for each range, which lists
+would not remove: the library 16%, ticks 15%, announcements 9%, the directory 8%, and `takeNews` 6%. Lists would save the
+pre-votes, about a tenth, and one round trip. The large gain in that design is from setting a leader up at its first
+request, and from a directory that names successors. Both can be had without a new way of voting.
+
+**1.5 s with 60,000 ranges is not a matter of CPU.** Support lapses 1.0 to 1.2 s after a death. Three round trips to the
+second nearest survivor follow, and the simulator, with free CPU, needs 1.55 to 1.65 s until all nodes know. Real
+nodes had 99% of their leaders after 1.6 and 2.0 s, and the last after 2.1 and 2.3 s. That figure needs a shorter support period, and so pings that never wait.
+
 ## What to do next
 
 - Repeat those runs on a quiet machine, with more memory and a profile.
 - In the profile of 570,000 ranges `takeNews` took 29% and `sendUpdates` 21%.
   They walk all replicas or all leaders whenever a node's fitness or support changes.
 - A node whose links are judged broken still lets its leases lapse during a failover.
-- The directory's `answer` still walks every range for each question.

@@ -33,6 +33,8 @@ Two earlier tries with the fix collapsed in their first two minutes (p99 27 s at
 programs had about half of the same cores. Priorities make no CPU. On a quiet machine of 32 cores, at 4,000 a second and 98% busy,
 40 s gave a p99 of 311, 301 and 356 ms. With priorities off, none of three runs had a result when it was stopped after 72 s.
 
+Since 8e8a270c the spare processors are there [only while bulk work runs](loss-under-load.md). The soak was not repeated.
+
 Low priority has three traps.
 
 - It cannot be undone without privileges, so a thread is never reused. Long statements therefore cannot use it.

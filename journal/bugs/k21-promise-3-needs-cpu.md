@@ -40,6 +40,8 @@ ten times as long. At best they shortened the longest waits. In the simulator ne
 processes the runs differed more among themselves. Collections take about a fiftieth of a survivor's CPU, and an overloaded run
 without them was no better.
 
+[Later work](../loss-under-load.md) shortened the waits after a loss under load. It did not make the test below pass.
+
 **Test.** `TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare` in `sim` is expected to fail. It also demands that
 the overload ends by itself once the CPU is back, which it does.
 
