@@ -52,6 +52,13 @@ All three together, in alternating runs. Both builds have [the beat](the-beat.md
 | Without | 5.5; 9.6; 7.5 | 6.0; 10.2; 7.1 | 5,207; 10,165; 6,053 | 8,194; 23,306; 16,712 | met; missed; met |
 | With | 5.1; 7.2; 6.1 | 5.1; 7.9; 6.4 | 3,473; 6,172; 3,632 | 5,059; 9,373; 7,073 | met in all |
 
+**At full size, one run with all three missed the verdict,** with a longest wait of 30.7 s. Its ledger passed the check. The
+generator shared two cores with the relay and ran 5.2 s late at the 99th percentile, and the nodes were 70% busy. So that
+run cannot show what the nodes can do, and it must be repeated on a quiet machine of 32 cores.
+
+With no loss, five nodes of one core at 2,500 a second took 924 µs for a transfer in place of 1,089, and p99 was 162 ms
+against 161. At 300 a second it was 163 against 161. That is one pair of runs, side by side.
+
 **A cost that we first missed.** Long statements need the spares too. Beside sixteen heavy queries the median rose from 84 ms
 to 93, 97 and 102, and p99 from 160 ms to 165, 171 and 427. They now bring the spares back within a second, which gave 86 and
 163 ms in one run. Its threshold was 3% of a core, and is now 5%, so that the collection of old versions stays below it.

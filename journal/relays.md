@@ -46,4 +46,5 @@ views that the cluster was rebuilt for. It now makes at most 60 (`TestPassivePee
   1,000 nodes a round takes 4 s, so a lost batch may be missed for 8 s or more.
 - A tick still walks all peers, and copies the view if any has changed. A view that is changed in place would touch
   some sixty callers.
-- None of this has run on more than 25 real nodes.
+- None of this has run on more than 25 real nodes, and all three loaded losses there with relays missed their verdict.
+  [The generator was short of cores](loss-under-load.md), as it was in one of two runs without them.
