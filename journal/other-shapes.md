@@ -45,9 +45,23 @@ profiles showed before them, and so bound their gains.
 | A peek's index is a hash table, and is put in order only after 16 scans (de58568b). | 48 µs, of which 28 were the B-tree |
 | A parked read is served again only when its writer is decided (679a3a0f). | 25 µs, with the reads themselves |
 
+## Against 85308f66
+
+The new build is 5105fbb2 with 3b6950f1, so it has the whole new data path of that time, and not only these steps. Two alternating
+runs of 12 s each, with 100,000 accounts. **They are from six shared cores, of which other programs took 9 to 37%,** so only the
+allocations are firm. No quiet machine was free. Every run passed the ledger's check.
+
+| | CPU, µs: old | new | Allocations: old | new | p99, ms: old | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--function --uniform`, 2,000/s | 1,718; 1,761 | 1,304; 1,371 | 491; 494 | 208; 209 | 238; 205 | 197; 173 |
+| `--one-by-one --for-update --uniform`, 1,200/s | 2,363; 2,728 | 2,230; 2,505 | 540; 545 | 244; 247 | 671; 501 | 498; 479 |
+| `--schema mixed`, 2,000/s | collapsed; 1,684 | 1,226; 1,412 | 654 | 253; 245 | 20,480; 324 | 379; 333 |
+
+The mixed ledger's p99 is not shown to be mended. On quieter cores, at 1,500/s, two steps of 25 s had 179 and 162 ms.
+
 ## What ends `--fee`
 
-85308f66 against these steps on top of edb2cffc, so with all the new data path of that time. A quiet machine of 32 cores, four
+85308f66 against these steps on top of 494508b4, so with all the new data path of that time. A quiet machine of 32 cores, four
 for each region, with 200,000 accounts and 2,000 ranges. Steps lasted 7 s, so no rate here is a true peak. The host kept the
 cores waiting most in the new build's first run.
 
@@ -63,7 +77,7 @@ cores waiting most in the new build's first run.
 
 Both builds lose their p99 when the cores are about 70% busy on average, at 13,000 and at just under 18,000/s. That is about 1.3 times.
 
-**The hot row's lock table is not the limit.** At 24,000/s, deciding and escrow took about 3% of all CPU, for all rows together. On shared
+**The hot row's lock table is not the limit.** At 24,000/s, deciding and escrow took about 3% of all CPU, for all rows together. In one overloaded run on shared
 cores the fee account's node used a fifth more CPU than the others' mean, and its shards about 16 µs more for a transfer than another node's.
 By that, one shard could take some 50,000 a second. So we take the limit to be that node's four cores, which fill first.
 It was not shown: the quiet runs have no figures by node. The peak should rise with every gain in the common path.
@@ -72,7 +86,7 @@ It was not shown: the quiet runs have no figures by node. The peak should rise w
 
 - **Lending lists to every statement** (b71f8b18), so that a session would find them in the processor's cache. The table above shows it 1 to 9% slower
   for plain statements. A cold benchmark cannot show the gain, and nothing else did. Now only routines borrow.
-- **A request and its items in one allocation** (committed, and removed in the next commit). Seven requests took 3.5, 2.7 and 4.0 µs, against
+- **A request and its items in one allocation** (6fe51864, removed in 843a945d). Seven requests took 3.5, 2.7 and 4.0 µs, against
   4.4, 2.7 and 3.1, and a tenth more bytes.
 
 ## What to do next
