@@ -38,19 +38,32 @@ const (
 // BenchmarkReplication runs the shards of five nodes on one goroutine and a made-up clock, with no sockets, disks or
 // SQL. One operation is a prepare of two rows and its outcome, on all five replicas. A transfer has three.
 func BenchmarkReplication(b *testing.B) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	useHugePages()
 	c := newBenchCluster(b)
 	for range 2 * closeAfter / benchStep {
 		c.step(preparesPerStep)
 	}
+	if c.committed == 0 {
+		b.Fatal("nothing commits")
+	}
 	c.committed = 0
 	b.ReportAllocs()
+	start := threadTime()
 	for prepares := 1; b.Loop(); prepares++ {
 		if prepares%preparesPerStep == 0 {
 			c.step(preparesPerStep)
 		}
 	}
 	b.ReportMetric(float64(c.committed)/float64(b.N), "commits/op")
+	b.ReportMetric(float64(threadTime()-start)/float64(b.N), "cpu-ns/op")
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	assert.NoError(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t), "reading the thread's time")
+	return time.Duration(t.Nano())
 }
 
 // useHugePages maps the heap as a server does. Without that, half of each cache miss is the walk of the page tables.
@@ -203,7 +216,7 @@ func (c *benchCluster) prepare() {
 	i := c.random.IntN(len(c.ranges))
 	now, _ := benchClock{cluster: c}.Now()
 	txn := base.TxnID{Time: now.Latest + base.Timestamp(c.lastID%1000), Gateway: base.Process{Node: leaderOf(i)}}
-	q := rpc.Request{Kind: rpc.Prepare, Time: txn.Time, Owner: txn, Txn: txn}
+	q := rpc.Request{Kind: rpc.Prepare, Owner: txn, Txn: txn}
 	key := c.ranges[i].Span.Start + base.Key(fmt.Sprint(c.lastID))
 	row := make([]byte, 32)
 	q.Items = []rpc.Item{{Key: key + "a", Mode: rpc.Write, Row: row}, {Key: key + "b", Mode: rpc.Write, Row: row}}
