@@ -28,3 +28,13 @@ func Slice[T any](list []T) {
 		lines(unsafe.Pointer(&list[0]), min(uintptr(len(list))*unsafe.Sizeof(list[0]), mostBytes))
 	}
 }
+
+// End asks for the last few items of a list, and for the room that the next will take.
+func End[T any](list []T, last int) { Slice(list[max(len(list)-last, 0):min(len(list)+1, cap(list))]) }
+
+// String asks for the start of a string.
+func String[T ~string](s T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(unsafe.StringData(string(s))), min(uintptr(len(s)), mostBytes))
+	}
+}

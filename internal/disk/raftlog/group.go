@@ -55,34 +55,60 @@ func (g *Group) publish() {
 	}
 }
 
-// Warm has what an append touches fetched from memory.
-func (g *Group) Warm() { prefetch.Value(g.summary.held) }
+// Warm has the headers of the group's lists fetched from memory. That is enough for Term, Last and Bytes.
+func (g *Group) Warm() {
+	if h := g.summary.held; h != nil {
+		prefetch.Before(h, &h.short.trees)
+	}
+}
 
-// WarmEnd, a little later, does that for the ends of any lists that have outgrown their room.
+// WarmEnd, a little later, does that for the rest of what an append touches.
 func (g *Group) WarmEnd() {
 	if h := g.summary.held; h != nil {
-		warmEnd(h.trees, len(h.short.trees))
-		warmEnd(h.terms, len(h.short.terms))
-		warmEnd(h.pins, len(h.short.pins))
-		warmEnd(h.cache, len(h.short.cache))
+		prefetch.End(h.trees, 2)
+		prefetch.End(h.cache, 1)
+		h.warmLongLists()
 	}
 }
 
-func warmEnd[T any](list []T, room int) {
-	if cap(list) != room {
-		prefetch.Slice(list[max(len(list)-2, 0):min(len(list)+1, cap(list))])
+func (h *held) warmLongLists() {
+	if cap(h.terms) != len(h.short.terms) {
+		prefetch.End(h.terms, 1)
+	}
+	if cap(h.pins) != len(h.short.pins) {
+		prefetch.Slice(h.pins)
 	}
 }
 
-// WarmEntries does the same for the oldest entries that have not been released.
-func (g *Group) WarmEntries() {
+// WarmEntries is WarmEnd for a View of the first few entries from an index on.
+func (g *Group) WarmEntries(from uint64) {
 	if h := g.summary.held; h != nil {
-		warmEnd(h.terms, len(h.short.terms))
-		for i := range h.cache[:min(len(h.cache), 2)] {
-			prefetch.Slice(h.cache[i].Data)
-		}
+		prefetch.Slice(g.fewCached(from))
+		h.warmLongLists()
 	}
 }
+
+// WarmData, later again, is for those entries' data.
+func (g *Group) WarmData(from uint64) {
+	entries := g.fewCached(from)
+	for i := range entries {
+		prefetch.Slice(entries[i].Data)
+	}
+}
+
+// fewCached returns the first few entries from an index on that have not been released. It reads none of them.
+func (g *Group) fewCached(from uint64) []raftpb.Entry {
+	const few = 6 // three transactions
+	h := g.summary.held
+	if h == nil || from > g.summary.last {
+		return nil
+	}
+	entries := h.cache[max(from, g.firstCached())-g.firstCached():]
+	return entries[:min(len(entries), few)]
+}
+
+// firstCached returns the index of the first entry that has not been released. The log must not be empty.
+func (g *Group) firstCached() uint64 { return g.summary.last + 1 - uint64(len(g.summary.held.cache)) }
 
 // State returns the state, which is zero for a new group.
 func (g *Group) State() State { return g.summary.state }
@@ -176,7 +202,7 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 		return nil, nil
 	}
 	w := gathering{next: lo, room: maxBytes, entries: make([]raftpb.Entry, 0, min(hi-lo, 64))}
-	if released := min(hi, s.last+1-uint64(len(s.held.cache))); lo < released {
+	if released := min(hi, g.firstCached()); lo < released {
 		if err := g.gatherForest(&w, s.held.trees, released); err != nil {
 			return nil, fmt.Errorf("entry %d of range %d: %w", w.next, g.id, err)
 		}
@@ -188,10 +214,10 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 // View is Entries, but spares the copy if it can. The slice must not be changed, and lasts until the group next is.
 func (g *Group) View(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	h := g.summary.held
-	if h == nil || len(h.cache) == 0 || lo < h.cache[0].Index || lo >= hi || hi > g.summary.last+1 {
+	if h == nil || lo < g.firstCached() || lo >= hi || hi > g.summary.last+1 {
 		return g.Entries(lo, hi, maxBytes)
 	}
-	entries := h.cache[lo-h.cache[0].Index : hi-h.cache[0].Index]
+	entries := h.cache[lo-g.firstCached() : hi-g.firstCached()]
 	for i, size := 0, uint64(0); i < len(entries); i++ {
 		size += uint64(len(entries[i].Data)) + entryOverhead
 		if size > maxBytes && i > 0 {
@@ -207,10 +233,10 @@ const maxKeptCache = 128
 // Release lets the entries up to an index leave memory. They are read back if they are asked for.
 func (g *Group) Release(index uint64) {
 	h := g.summary.held
-	if h == nil || len(h.cache) == 0 || index < h.cache[0].Index {
+	if h == nil || len(h.cache) == 0 || index < g.firstCached() {
 		return
 	}
-	n := min(index-h.cache[0].Index, uint64(len(h.cache)-1)) + 1
+	n := min(index-g.firstCached(), uint64(len(h.cache)-1)) + 1
 	// What is left moves to the front if that is cheap, so that the next Append need not allocate.
 	switch left := h.cache[n:]; {
 	case len(left) <= len(h.short.cache) && cap(h.cache) > maxKeptCache:

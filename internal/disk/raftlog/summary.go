@@ -30,12 +30,12 @@ type held struct {
 	cache []raftpb.Entry
 
 	// The lists of a short log lie beside their header. An append touches them all, and among 60,000 groups each
-	// separate allocation is a cache miss.
+	// separate allocation is a cache miss. The whole takes eight cache lines.
 	short struct {
 		terms [1]termRun
-		trees [4]root
 		pins  [3]pin
-		cache [3]raftpb.Entry
+		trees [6]root
+		cache [4]raftpb.Entry
 	}
 }
 

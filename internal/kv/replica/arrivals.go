@@ -89,7 +89,7 @@ func (b *arrivals) read(c *codec.Coder, a *arrival, now time.Duration) {
 		*grow(&b.requests, &a.index) = q
 		q.Code(c)
 		a.of = q.Range
-		a.needs = statePart
+		a.needs = statePart | attemptsPart
 		if q.Kind == rpc.Prepare {
 			a.needs |= logPart | followersPart
 		}
@@ -142,8 +142,9 @@ func (s *shard) takeArrival(a *arrival) {
 	s.arrived = a.at
 	if a.kind == rpc.RequestTag {
 		s.work.Requests++
-		s.noteLoad(b.requests[a.index], s.loop.Now-a.at)
-		s.request(b.requests[a.index])
+		q := b.requests[a.index]
+		s.noteLoad(q, s.loop.Now-a.at)
+		s.request(q)
 		return
 	}
 	s.work.Messages++

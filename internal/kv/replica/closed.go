@@ -178,7 +178,7 @@ func (s *shard) sendUpdates() {
 	c.written = nil
 	s.visitMidway()
 	for ; s.loop.Now-c.waiting[0].at >= closeAfter; c.waiting = c.waiting[1:] {
-		eachLeader(c.waiting[0].written, (*leader).beforeClosing)
+		eachLeader(c.waiting[0].written, tickParts, (*leader).beforeClosing)
 		c.visited--
 		c.closed = c.waiting[0].nextClosed
 		c.waiting[0].written = nil
@@ -231,18 +231,17 @@ func (s *shard) sendUpdates() {
 	}
 }
 
-func eachLeader(leaders []*leader, do func(*leader)) {
+func eachLeader(leaders []*leader, needs parts, do func(*leader)) {
 	for _, l := range leaders {
 		prefetch.Before(l, &l.shard)
 	}
-	const needs = allParts &^ unappliedPart
 	eachWarm(leaders, func(l **leader) want { return wantOf((*l).r, needs) }, func(l **leader, _ *replica) { do(*l) })
 }
 
 func (s *shard) visitMidway() {
 	c := &s.closing
 	for ; s.loop.Now-c.waiting[c.visited].at >= midwayAfter; c.visited++ {
-		eachLeader(c.waiting[c.visited].written, (*leader).midway)
+		eachLeader(c.waiting[c.visited].written, tickParts|logPart, (*leader).midway)
 	}
 	c.midwayAt = 0
 	if i := slices.IndexFunc(c.waiting[c.visited:], func(u unclosed) bool { return len(u.written) > 0 }); i >= 0 {

@@ -133,7 +133,7 @@ func (s *shard) checkpoint() {
 	s.store.storage.Flusher.BeginSaving()
 	unsaved := s.unsaved
 	s.unsaved = nil
-	s.jobs.Add(&loop.Job[replica]{Items: unsaved, Each: func(r *replica) {
+	s.jobs.Add(&loop.Job[replica]{Items: unsaved, Warm: warmToSave, Each: func(r *replica) {
 		keepFrom := min(now.Earliest.Add(-keepOutcomes), r.oldestPreload())
 		r.state.Forget(func(id base.TxnID, outcome base.Timestamp) bool {
 			return id.Time < keepFrom && s.cfg.Finished(id, outcome)
@@ -158,7 +158,7 @@ func (s *shard) checkpoint() {
 			for i, r := range saved {
 				r.stored.durable = max(r.stored.durable, indexes[i])
 			}
-			s.jobs.Add(&loop.Job[replica]{Items: saved, Each: (*replica).afterCheckpoint})
+			s.jobs.Add(&loop.Job[replica]{Items: saved, Warm: warmToTick, Each: (*replica).afterCheckpoint})
 		})
 	}})
 }

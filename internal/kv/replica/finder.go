@@ -51,6 +51,14 @@ func (f *finder) expect(id base.RangeID) {
 	}
 }
 
+// find returns a range's replica, or nil.
+func (f *finder) find(id base.RangeID) *replica {
+	if f.used == 0 {
+		return nil
+	}
+	return f.slots[f.search(id)].replica
+}
+
 // want is wantOf for a range, which may have no replica here.
 func (f *finder) want(id base.RangeID, p parts) want {
 	if f.used == 0 {

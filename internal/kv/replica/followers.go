@@ -32,26 +32,28 @@ type follower struct {
 	recoveries bool // it is in recovery
 	run        uint32
 
-	// An append or an acknowledgement touches nothing beyond this one's first field.
+	goal     uint64
+	goalAt   time.Duration
+	nudgeAt  time.Duration
+	owed     int64 // bytes, as counted in its flow
+	snapshot *transfer.Outgoing
+
+	hasAtMost uint64 // while it is silent: where the log ended at a roll call, or zero
+
+	// While it keeps up, nothing beyond this one's first field is touched. That ends its second cache line.
 	lag
 	queued catchup.Priority // at which it is in line, or zero
-	owed   int64            // bytes, as counted in its flow
+	nudged uint64           // the epoch of its support, when it was last nudged
 
-	goal    uint64
-	goalAt  time.Duration
-	nudgeAt time.Duration
-	nudged  uint64 // the epoch of its support at the time
-
-	snapshot   *transfer.Outgoing
 	restartsAt uint64        // the index of the last snapshot that it was sent, until it has caught up or gone away
 	snapshotAt time.Duration // no new one before this
 	offerAt    time.Duration // the same, while its disk is full: see room.go
 
-	hasAtMost uint64 // while it is silent: where the log ended at a roll call, or zero
-
 	// A run that is in recovery, and the entry whose commit will vouch for it.
 	doubter uint32
 	barrier uint64
+
+	_ [16]byte // Go puts an object of over 240 bytes at the start of a cache line
 }
 
 func (l *leader) follower(id directory.ReplicaID) *follower {

@@ -43,19 +43,18 @@ type leader struct {
 	deferred   []raftpb.Entry // the entries that wait to be sent with the next proposal
 	deferredAt time.Duration  // the time at which the first of them was queued
 
-	txns participant.Participant // the transactions that use the range
+	updateQueued bool // the range will be in the shard's next update to its followers
+	unclosed     bool // the range has new entries, and will be in an update before those are closed
+	closes       bool // its last update told followers that the shard's closed timestamp applies to it
 
-	shape     reshape.Range    // the progress of moves, splits and merges
-	published *directory.Entry // the entry that the directory was last given, or nil
-
-	routineUntil time.Duration // see isRoutine
+	published    *directory.Entry // the entry that the directory was last given, or nil
+	routineUntil time.Duration    // see isRoutine
 
 	unreported []base.NodeID // the nodes that are behind, though that entry does not say so: see unreported.go
 	reportAt   time.Duration // when one of those that is back must be reported, or zero
 
-	updateQueued bool // the range will be in the shard's next update to its followers
-	unclosed     bool // the range has new entries, and will be in an update before those are closed
-	closes       bool // its last update told followers that the shard's closed timestamp applies to it
+	txns  participant.Participant // the transactions that use the range
+	shape reshape.Range           // the progress of moves, splits and merges
 }
 
 func newLeader(r *replica) *leader {

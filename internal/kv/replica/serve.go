@@ -18,7 +18,7 @@ import (
 
 // request gives a gateway's request to whatever can answer it here: the leader, or for some reads a follower.
 func (s *shard) request(q *participant.Request) {
-	r := s.replicas[q.Range]
+	r := s.finder.find(q.Range)
 	switch {
 	case r != nil && q.Flags&rpc.Peek != 0 && r.canPeek(q):
 		r.servePeek(q)

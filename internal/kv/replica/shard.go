@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/env"
@@ -149,6 +150,9 @@ func (s *shard) turn(events []loop.Event) {
 func (s *shard) take(events []loop.Event) {
 	s.takeSynced()
 	for i := range events {
+		if i+1 < len(events) {
+			prefetch.Slice(events[i+1].Message) // another core may have written it
+		}
 		if e := &events[i]; e.Do != nil {
 			s.takeArrived()
 			e.Do()
@@ -193,7 +197,7 @@ func (s *shard) tickDue() {
 		s.due = append(s.due, s.timers.TakeFirst())
 	}
 	s.work.Visits += len(s.due)
-	eachWarm(s.due, func(t *timer) want { return wantOf(t.For, allParts) }, func(t *timer, r *replica) {
+	eachWarm(s.due, func(t *timer) want { return wantOf(t.For, tickParts) }, func(t *timer, r *replica) {
 		if r.due == t.At && !r.gone {
 			r.due = 0
 			r.tick()
@@ -205,7 +209,6 @@ func (s *shard) tickDue() {
 // visit does a background job's work on some replicas.
 func (s *shard) visit(replicas []*replica, each func(*replica)) {
 	s.work.Visits += len(replicas)
-	warmAll(replicas, logPart|statePart|leaderPart)
 	for _, r := range replicas {
 		if !r.gone {
 			each(r)

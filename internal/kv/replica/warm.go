@@ -13,14 +13,16 @@ const warmBatch = 64
 type parts uint8
 
 const (
-	logPart       parts = 1 << iota // the end of the log
-	unappliedPart                   // the oldest entries that are in memory, and the records that they may resolve
-	statePart                       // the state, and a leader's transactions
+	logPart       parts = 1 << iota // the end of the log, to append to it
+	unappliedPart                   // the entries that are to be applied next, and all that they may change or answer
+	statePart                       // the state and its members, and a leader's own fields
+	attemptsPart                    // a leader's transactions, and the newest outcomes; only with statePart
 	followersPart                   // how far a leader's followers are
 	ackPart                         // the same of only one
-	leaderPart                      // all the rest, which a tick looks at
+	savedPart                       // all that a checkpoint writes; only with statePart
 
-	allParts = logPart | unappliedPart | statePart | followersPart | leaderPart
+	tickParts = statePart | followersPart
+	allParts  = logPart | unappliedPart | statePart | followersPart
 )
 
 // want is some parts of a replica. It is zero for none.
@@ -46,7 +48,7 @@ func wantOf(r *replica, p parts) want {
 }
 
 // warm has the memory of some replicas fetched before they are worked on. Each pass follows the pointers that the
-// last one fetched, so the batch waits for memory four times, and not forty times each.
+// last one fetched, so the batch waits for memory five times at most, and not forty times each.
 func warm(batch []want) {
 	for _, w := range batch {
 		w.warmHeaders()
@@ -56,6 +58,11 @@ func warm(batch []want) {
 	}
 	for _, w := range batch {
 		w.warmItems()
+	}
+	for _, w := range batch {
+		if w.has(unappliedPart) {
+			w.warmData()
+		}
 	}
 }
 
@@ -68,11 +75,13 @@ func (w want) warmHeaders() {
 	if w.has(statePart) {
 		prefetch.Value(w.state)
 	}
-	if !w.has(ackPart|followersPart|statePart|leaderPart) || w.lead == nil {
+	if !w.has(ackPart|followersPart|statePart) || w.lead == nil {
 		return
 	}
-	w.raft.Warm(!w.has(ackPart))
-	if l := w.lead; w.has(statePart | leaderPart) {
+	if w.has(ackPart | followersPart) {
+		w.raft.Warm(!w.has(ackPart))
+	}
+	if l := w.lead; w.has(statePart) {
 		prefetch.Value(l)
 	} else {
 		prefetch.Before(l, &l.deferred)
@@ -80,37 +89,46 @@ func (w want) warmHeaders() {
 }
 
 func (w want) warmLists() {
-	if w.has(logPart | unappliedPart) {
+	if w.has(logPart | unappliedPart | followersPart) {
 		w.log.Warm()
 	}
-	if w.has(statePart) {
+	if w.has(unappliedPart | attemptsPart) {
 		w.state.Outcomes.Warm()
+	}
+	if w.has(unappliedPart) {
 		w.state.Records.Warm()
-		if w.lead != nil || w.has(leaderPart) {
-			prefetch.Value(w.state.Descriptor)
-		}
-		if w.lead != nil {
-			w.lead.txns.Warm()
-		}
 	}
-	if w.has(leaderPart) && w.lead != nil {
-		prefetch.Value(w.lead.published)
+	if w.has(savedPart) {
+		w.state.Outcomes.WarmStart()
+		w.state.Records.WarmStart()
 	}
-	if w.has(followersPart) && w.lead != nil {
-		for _, f := range w.lead.followers {
-			if w.has(leaderPart) {
-				prefetch.Value(f)
-			} else {
-				f.warmProgress()
-			}
-		}
+	if w.has(savedPart | attemptsPart | followersPart) {
+		prefetch.Value(w.state.Descriptor)
 	}
-	if w.has(ackPart) && w.lead != nil {
-		w.lead.likelyFollower(w.from).warmProgress()
+	if w.has(ackPart|followersPart|attemptsPart) && w.lead != nil {
+		w.warmLeadersLists()
 	}
 }
 
-func (f *follower) warmProgress() {
+func (w want) warmLeadersLists() {
+	l := w.lead
+	if w.has(ackPart) {
+		l.likelyFollower(w.from).warm()
+		return
+	}
+	if w.has(unappliedPart | attemptsPart) {
+		l.txns.Warm()
+	} else {
+		prefetch.Value(l.published)
+	}
+	if w.has(followersPart) {
+		for _, f := range l.followers {
+			f.warm()
+		}
+	}
+}
+
+func (f *follower) warm() {
 	if f != nil { // which also spares the compiler's own check, a read of f
 		prefetch.Before(f, &f.lag.from)
 	}
@@ -120,13 +138,36 @@ func (w want) warmItems() {
 	if w.has(logPart) {
 		w.log.WarmEnd()
 	}
+	if !w.has(statePart) {
+		return
+	}
+	d := w.state.Descriptor
 	if w.has(unappliedPart) {
-		w.log.WarmEntries()
+		w.log.WarmEntries(w.state.Applied + 1)
 		prefetch.Slice(w.state.Records.First())
 	}
-	if w.has(statePart) && w.lead != nil {
-		prefetch.Slice(w.state.Descriptor.Replicas)
-		w.lead.txns.WarmOldestAttempt()
+	if w.has(savedPart | followersPart) {
+		prefetch.Slice(d.Replicas)
+	}
+	if w.has(savedPart | attemptsPart) {
+		prefetch.String(d.Span.Start)
+		prefetch.String(d.Span.End)
+	}
+	if w.has(savedPart) {
+		prefetch.String(d.Home)
+	}
+	if l := w.lead; l != nil && w.has(logPart|attemptsPart) {
+		prefetch.End(l.deferred, 2)
+	}
+	if l := w.lead; l != nil && w.has(unappliedPart|attemptsPart) && !w.has(logPart) { // a prepare makes a new one
+		l.txns.WarmAttempts()
+	}
+}
+
+func (w want) warmData() {
+	w.log.WarmData(w.state.Applied + 1)
+	if w.lead != nil && !w.has(logPart) {
+		w.lead.txns.WarmWaiting()
 	}
 }
 
@@ -134,6 +175,9 @@ func (w want) warmItems() {
 func warmAll(replicas []*replica, p parts) {
 	eachWarm(replicas, func(r **replica) want { return wantOf(*r, p) }, func(**replica, *replica) {})
 }
+
+func warmToSave(replicas []*replica) { warmAll(replicas, statePart|savedPart) }
+func warmToTick(replicas []*replica) { warmAll(replicas, tickParts) }
 
 // eachWarm calls do for the items in order, with their replicas warm. One may be nil, or have gone meanwhile.
 func eachWarm[T any](items []T, of func(*T) want, do func(*T, *replica)) {

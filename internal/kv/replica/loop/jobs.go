@@ -12,6 +12,7 @@ const itemsPerTurn, jobInterval = 24, 4 * time.Millisecond
 // shard's transactions for longer than they take.
 type Job[T any] struct {
 	Items []*T
+	Warm  func([]*T) // has the memory of the next few items fetched; or nil
 	Each  func(*T)
 	Done  func() // or nil
 }
@@ -44,6 +45,9 @@ func (j *Jobs[T]) Run(now time.Duration, visit func(items []*T, each func(*T))) 
 	j.at = now + jobInterval
 	job := j.queue[0]
 	n := min(itemsPerTurn, len(job.Items))
+	if job.Warm != nil {
+		job.Warm(job.Items[:n])
+	}
 	visit(job.Items[:n], job.Each)
 	job.Items = job.Items[n:]
 	if len(job.Items) == 0 {

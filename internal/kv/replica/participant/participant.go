@@ -253,8 +253,35 @@ func (p *Participant) Warm() {
 	p.attempts.Warm()
 }
 
-// WarmOldestAttempt does the same for the attempt that is likely to be resolved next. It comes after Warm.
-func (p *Participant) WarmOldestAttempt() { prefetch.Value(p.attempts.First()) }
+// WarmAttempts comes after Warm. It is for the oldest attempt and the newest, whose outcome and whose record are likely
+// to be applied next.
+func (p *Participant) WarmAttempts() {
+	prefetch.Value(p.attempts.First())
+	if p.attempts.Len() > 1 {
+		prefetch.Value(p.attempts.Last())
+	}
+}
+
+// WarmWaiting comes after that. It is for the requests that those entries answer.
+func (p *Participant) WarmWaiting() {
+	if p.attempts.Len() > 0 {
+		p.attempts.First().warmWaiting()
+	}
+	if p.attempts.Len() > 1 {
+		p.attempts.Last().warmWaiting()
+	}
+}
+
+func (a *attempt) warmWaiting() {
+	if q := a.firstWaiting[0]; q != nil {
+		prefetch.Before(q, &q.Term)
+		prefetch.Value(&q.From)
+	}
+	if a.resolving {
+		prefetch.Value(a.prepared)
+		prefetch.Slice(a.record.Items)
+	}
+}
 
 // answer replies to a request.
 func (p *Participant) answer(q *Request, reply rpc.Reply) { p.server.Answer(q, reply) }

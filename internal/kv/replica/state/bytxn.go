@@ -117,10 +117,19 @@ func (m *ByTxn[V]) First() (value V) {
 	return value
 }
 
-// Warm has the end of the list fetched.
-func (m *ByTxn[V]) Warm() {
-	prefetch.Slice(m.list[max(len(m.list)-2, 0):min(len(m.list)+1, cap(m.list))])
+// Last returns the newest attempt's value, or zero.
+func (m *ByTxn[V]) Last() (value V) {
+	if len(m.list) > 0 {
+		value = m.list[len(m.list)-1].value
+	}
+	return value
 }
+
+// Warm has the end of the list fetched.
+func (m *ByTxn[V]) Warm() { prefetch.End(m.list, 2) }
+
+// WarmStart does that for a walk through the list.
+func (m *ByTxn[V]) WarmStart() { prefetch.Slice(m.list) }
 
 // Clone returns a copy.
 func (m *ByTxn[V]) Clone() ByTxn[V] { return ByTxn[V]{slices.Clone(m.list)} }
