@@ -101,29 +101,36 @@ type integer interface {
 
 // Uint codes an integer that is seldom negative.
 func Uint[T integer](c *Coder, v *T) {
+	if u := c.varint(uint64(*v)); c.reading { // one call, so that the compiler can inline the rest
+		*v = T(u)
+	}
+}
+
+func (c *Coder) putUvarint(u uint64) { c.varint(u) }
+func (c *Coder) uvarint() uint64     { return c.varint(0) }
+
+// varint has a writer add u, or returns a reader's next integer. The form is that of package encoding/binary. A
+// timestamp or a range's id takes nine bytes, so long ones are coded a word at a time.
+func (c *Coder) varint(u uint64) uint64 {
 	if !c.reading {
-		c.putUvarint(uint64(*v))
-		return
+		switch n := len(c.buf); {
+		case cap(c.buf)-n < binary.MaxVarintLen64:
+			c.buf = binary.AppendUvarint(c.buf, u)
+		case u>>56 != 0 && u>>63 == 0:
+			c.buf = c.buf[:n+9]
+			binary.LittleEndian.PutUint64(c.buf[n:], splitGroups(u)|0x8080808080808080)
+			c.buf[n+8] = byte(u >> 56)
+		default:
+			c.buf = c.buf[:n+binary.PutUvarint(c.buf[n:n+binary.MaxVarintLen64], u)]
+		}
+		return u
 	}
-	*v = T(c.uvarint())
-}
-
-func (c *Coder) putUvarint(u uint64) {
-	if cap(c.buf)-len(c.buf) < binary.MaxVarintLen64 {
-		c.buf = binary.AppendUvarint(c.buf, u)
-		return
-	}
-	length := len(binary.AppendUvarint(c.buf, u))
-	c.buf = c.buf[:length]
-}
-
-func (c *Coder) uvarint() uint64 {
 	b := c.Rest()
 	if len(b) > 0 && b[0] < 0x80 {
 		c.read++
 		return uint64(b[0])
 	}
-	if len(b) > 8 { // a timestamp or a range's id takes nine bytes, so they are read a word at a time
+	if len(b) > 8 {
 		word := binary.LittleEndian.Uint64(b)
 		if ends := ^word & 0x8080808080808080; ends != 0 {
 			c.read += bits.TrailingZeros64(ends)/8 + 1
@@ -141,6 +148,13 @@ func (c *Coder) uvarint() uint64 {
 	}
 	c.read += n
 	return u
+}
+
+// splitGroups puts each seven of the low 56 bits in a byte of a word.
+func splitGroups(u uint64) uint64 {
+	u = u&0x000000000fffffff | u<<4&0x0fffffff00000000
+	u = u&0x00003fff00003fff | u<<2&0x3fff00003fff0000
+	return u&0x007f007f007f007f | u<<1&0x7f007f007f007f00
 }
 
 // joinGroups joins the low seven bits of each byte of a word.

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
@@ -24,5 +25,20 @@ func TestIntegersAreReadAsTheStandardLibraryReadsThem(t *testing.T) {
 		if got != want || (c.Err() != nil) != (size <= 0) || size > 0 && len(c.Rest()) != len(input)-size {
 			t.Fatalf("%x is read as %d (%v) and leaves %x, but is %d in %d bytes", input, got, c.Err(), c.Rest(), want, size)
 		}
+	}
+}
+
+func TestIntegersAreWrittenAsTheStandardLibraryWritesThem(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var c Coder
+	var want []byte
+	for range 200_000 {
+		shift := random.IntN(64)
+		u := []uint64{random.Uint64() >> shift, 1 << shift, 1<<shift - 1}[random.IntN(3)]
+		Uint(&c, &u)
+		want = binary.AppendUvarint(want, u)
+	}
+	if !bytes.Equal(c.Written(), want) {
+		t.Error("the bytes differ")
 	}
 }
