@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync"
+
+	"regionfast/internal/base/prefetch"
 )
 
 // index is a B+ tree of an arena's entries, by stored key and then newest first.
@@ -18,9 +20,13 @@ type index struct {
 	shape sync.RWMutex
 	root  *node
 
-	// last is the leaf of the last entry, and inOrder says that the entry before went there too, as those of a block do.
+	// last is the leaf of the last entry. inOrder counts how many in a row have gone right after the one before them,
+	// as those of a block do.
 	last    *node
-	inOrder bool
+	lastAt  offset
+	inOrder int
+
+	waiting []descent // the entries that have been added, and are not yet in the tree
 }
 
 const (
@@ -65,18 +71,31 @@ func head(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-// search returns how many of a node's entries come before a position that lies in it.
-func (x *index) search(n *node, p *position) int {
+// ties returns the span of a node's entries whose heads are that of a position in it.
+func (n *node) ties(p *position) (low, high int) {
 	wanted := head(p.prefix[n.shared:])
 	heads := n.heads[:n.count]
-	low := 0
-	for low < len(heads) && heads[low] < wanted { // the misses of a scan overlap, and those of a bisection would not
+	const stride = 8                                               // a cache line
+	for low+stride <= len(heads) && heads[low+stride-1] < wanted { // a scan's misses overlap, and a bisection's do not
+		low += stride
+	}
+	for low < len(heads) && heads[low] < wanted {
 		low++
 	}
-	high := low
+	high = low
 	for high < len(heads) && heads[high] == wanted {
 		high++
 	}
+	return low, high
+}
+
+// search returns how many of a node's entries come before a position that lies in it.
+func (x *index) search(n *node, p *position) int {
+	low, high := n.ties(p)
+	return x.breakTies(n, p, low, high)
+}
+
+func (x *index) breakTies(n *node, p *position, low, high int) int {
 	for low < high {
 		if middle := (low + high) / 2; x.precedes(n.entries[middle], p) {
 			low = middle + 1
@@ -97,21 +116,96 @@ func (x *index) precedes(at offset, p *position) bool {
 	return order < 0 || order == 0 && at >= p.below
 }
 
-// insert adds the newest entry.
-func (x *index) insert(at offset) {
+// descent is a new entry on its way down the tree.
+type descent struct {
+	position
+	at        offset
+	node      *node
+	end       offset // the node's high when it was reached, which a split would change
+	low, high int    // its ties there
+}
+
+const (
+	// abreast is how many entries go down the tree together, so that they wait for each level's memory only once.
+	abreast = 32
+	// After so many entries in order, the next is first looked for beside the last.
+	blockLength = 8
+)
+
+// add takes the newest entry. It is in the tree after the next settle at the latest.
+func (x *index) add(at offset) {
 	p := positionOf(x.keyAt(at), noOffset)
-	n := x.last
-	if !x.inOrder || !x.holds(n, &p) {
-		n = x.leafFor(&p)
-		x.inOrder = n == x.last
-	} else if n.count == fanout {
-		n = x.leafFor(&p)
+	if x.inOrder >= blockLength && len(x.waiting) == 0 && x.holds(x.last, &p) {
+		x.insert(x.last, at, &p)
+		return
+	}
+	x.waiting = append(x.waiting, descent{position: p, at: at, node: x.root})
+	if len(x.waiting) == abreast {
+		x.settle()
+	}
+}
+
+// settle puts the entries that wait in the tree.
+func (x *index) settle() {
+	if len(x.waiting) == 0 {
+		return
+	}
+	x.findTies()
+	for x.waiting[0].node.children != nil { // all leaves are equally deep
+		for i := range x.waiting {
+			d := &x.waiting[i]
+			d.node = d.node.children[x.breakTies(d.node, &d.position, d.low, d.high)]
+			prefetch.Value(d.node)
+		}
+		x.findTies()
+	}
+	for i := range x.waiting {
+		d := &x.waiting[i]
+		if d.node.high != d.end {
+			d.node = x.leafFor(&d.position)
+		}
+		x.insert(d.node, d.at, &d.position)
+	}
+	x.waiting = x.waiting[:0]
+}
+
+// findTies searches the heads of each waiting entry's node, and has what the rest of the search will read fetched.
+func (x *index) findTies() {
+	for i := range x.waiting {
+		d := &x.waiting[i]
+		n := d.node
+		d.end = n.high
+		d.low, d.high = n.ties(&d.position)
+		if d.low < d.high {
+			x.warmKey(n.entries[(d.low+d.high)/2])
+		}
+		if n.children != nil {
+			prefetch.Slice(n.children[d.low : d.high+1])
+		}
+	}
+}
+
+func (x *index) warmKey(at offset) {
+	const usualBytes = 80 // with the entry's header
+	prefetch.Slice(x.data[at:min(int(at)+usualBytes, len(x.data))])
+}
+
+// insert adds an entry to the leaf in which its position lies.
+func (x *index) insert(n *node, at offset, p *position) {
+	if n.count == fanout {
+		n = x.leafFor(p)
+	}
+	i := n.count
+	if i == 0 || n.entries[i-1] != x.lastAt || !x.precedes(x.lastAt, p) {
+		i = x.search(n, p)
+	}
+	if i > 0 && n.entries[i-1] == x.lastAt {
+		x.inOrder++
+	} else {
+		x.inOrder = 0
 	}
 	x.last = n
-	i := n.count
-	if !x.inOrder || !x.precedes(n.entries[i-1], &p) {
-		i = x.search(n, &p)
-	}
+	x.lastAt = at
 	n.mu.Lock()
 	n.insert(i, at, p.prefix)
 	n.mu.Unlock()
