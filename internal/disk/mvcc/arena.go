@@ -43,28 +43,28 @@ type arena struct {
 func footprint(bytes, entries int) int { return bytes + entries*indexBytesPerEntry }
 
 // newArena returns an empty arena over some memory. The caller is its one user.
-func newArena(data []byte) *arena {
-	a := &arena{data: data, index: index{data: data, root: newNode(noOffset, noOffset)}}
+func newArena(data []byte, compare pebble.Compare) *arena {
+	a := &arena{data: data, index: index{data: data, compare: compare, root: newNode(noOffset, noOffset)}}
 	a.clears.Store(new(clearsAsOf))
 	a.users.Store(1)
 	return a
 }
 
 // arenaOf makes an arena of some entries, where they lie.
-func arenaOf(entries []byte) *arena {
-	a := newArena(entries)
+func arenaOf(entries []byte, compare pebble.Compare) *arena {
+	a := newArena(entries, compare)
 	a.publish(len(entries))
 	return a
 }
 
 // mapArena returns an empty arena outside Go's heap, where the collector would count it several times. Its pages take
 // no memory until they are written.
-func mapArena(bytes int) (*arena, error) {
+func mapArena(bytes int, compare pebble.Compare) (*arena, error) {
 	data, err := syscall.Mmap(-1, 0, bytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("allocating %d bytes for new rows: %w", bytes, err)
 	}
-	a := newArena(data)
+	a := newArena(data, compare)
 	a.mapped = true
 	return a, nil
 }
@@ -179,7 +179,7 @@ func (l layer) extract(lower, upper []byte) layer {
 		entries = append(entries, e[:e.size()]...)
 		return nil
 	})
-	return arenaOf(entries).now()
+	return arenaOf(entries, l.index.compare).now()
 }
 
 // clearedSpan is the stored keys [start, end), with the last entry that cleared them.

@@ -52,7 +52,7 @@ func (c *cursor) next() {
 	for c.i < c.run.count || c.readOn() {
 		at := c.run.entries[c.i]
 		key := c.index.keyAt(at)
-		if c.upper != nil && compare(key, c.upper) >= 0 {
+		if c.upper != nil && c.index.compare(key, c.upper) >= 0 {
 			return
 		}
 		c.i++
@@ -69,7 +69,7 @@ func (c *cursor) prev() {
 	for c.i > 0 || c.readBack() {
 		at := c.run.entries[c.i-1]
 		key := c.index.keyAt(at)
-		if c.key != nil && !bytes.Equal(key, c.key) || compare(key, c.lower) < 0 {
+		if c.key != nil && !bytes.Equal(key, c.key) || c.index.compare(key, c.lower) < 0 {
 			return
 		}
 		c.i--

@@ -106,7 +106,7 @@ func (s *Store) commit(entries []byte, count int) error {
 	}
 	var err error
 	if size := footprint(len(entries), count); s.isLarge(size) {
-		err = s.addArena(arenaOf(entries))
+		err = s.addArena(arenaOf(entries, s.fileOptions.Comparer.Compare))
 	} else {
 		err = s.addEntries(entries, size)
 	}
@@ -123,7 +123,7 @@ func (s *Store) addEntries(entries []byte, size int) error {
 		if err := s.makeRoom(maxArenas - 1); err != nil {
 			return err
 		}
-		a, err := mapArena(s.arenaBytes)
+		a, err := mapArena(s.arenaBytes, s.fileOptions.Comparer.Compare)
 		if err != nil {
 			return err
 		}

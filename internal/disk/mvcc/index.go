@@ -1,9 +1,10 @@
 package mvcc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"regionfast/internal/base/prefetch"
 )
@@ -16,9 +17,10 @@ import (
 //
 // There is one writer, which needs no lock to read. It locks a leaf to add to it, and the tree to split a node.
 type index struct {
-	data  []byte
-	shape sync.RWMutex
-	root  *node
+	data    []byte
+	compare pebble.Compare // the store's, so that a test can count all comparisons
+	shape   sync.RWMutex
+	root    *node
 
 	// last is the leaf of the last entry. inOrder counts how many in a row have gone right after the one before them,
 	// as those of a block do.
@@ -50,13 +52,12 @@ func newNode(low, high offset) *node { return &node{low: low, high: high} }
 
 // position is a place in the index: after a key's entries from an offset up, and before those below it.
 type position struct {
-	prefix, suffix []byte
+	stored, prefix []byte
 	below          offset
 }
 
 func positionOf(stored []byte, below offset) position {
-	n := split(stored)
-	return position{stored[:n], stored[n:], below}
+	return position{stored, prefixOf(stored), below}
 }
 
 func (x *index) keyAt(at offset) []byte { return entry(x.data[at:]).key() }
@@ -107,12 +108,7 @@ func (x *index) breakTies(n *node, p *position, low, high int) int {
 }
 
 func (x *index) precedes(at offset, p *position) bool {
-	key := x.keyAt(at)
-	n := split(key)
-	order := bytes.Compare(key[:n], p.prefix)
-	if order == 0 {
-		order = bytes.Compare(key[n:], p.suffix)
-	}
+	order := x.compare(x.keyAt(at), p.stored)
 	return order < 0 || order == 0 && at >= p.below
 }
 

@@ -293,7 +293,7 @@ func TestAnIndexOfManyLevelsIsInOrder(t *testing.T) {
 		entries = appendEntry(entries, setEntry, key, []byte(model[string(key)]))
 	}
 	want := model.sorted(nil, nil)
-	must(t, arenaOf(entries).now().each(nil, nil, func(e entry) error {
+	must(t, arenaOf(entries, compare).now().each(nil, nil, func(e entry) error {
 		if !bytes.Equal(e.key(), want[0]) || string(e.value()) != model[string(want[0])] {
 			t.Fatalf("%q is where %q should be", e.key(), want[0])
 		}
@@ -399,7 +399,7 @@ func BenchmarkBlock(b *testing.B) {
 	const rows, keyBytes = 8192, 12
 	s := newStore(Options{Memory: 4 << 30})
 	memory := make([]byte, s.arenaBytes)
-	a := newArena(memory)
+	a := newArena(memory, compare)
 	batch := s.NewBatch()
 	key := make([]byte, keyBytes)
 	for i := uint64(1); b.Loop(); i++ {
@@ -408,7 +408,7 @@ func BenchmarkBlock(b *testing.B) {
 		if i%rows != 0 {
 			continue
 		} else if !a.hasRoom(2 * batch.Len()) {
-			a = newArena(memory)
+			a = newArena(memory, compare)
 		}
 		a.add(batch.entries)
 		batch.discard()

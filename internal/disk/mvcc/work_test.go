@@ -12,7 +12,8 @@ import (
 	"regionfast/internal/base"
 )
 
-// openCounting returns a store that counts its comparisons of keys. It flushes only when it is told to.
+// openCounting returns a store that counts its comparisons of keys, in files and in arenas. It flushes only when it is
+// told to, or is given a large batch.
 func openCounting(t *testing.T) (*Store, *atomic.Int64) {
 	opts := Options{FS: vfs.NewMem(), Memory: 32 << 20, Repeatable: true}
 	s, count := newStore(opts), new(atomic.Int64)
@@ -27,7 +28,8 @@ func openCounting(t *testing.T) (*Store, *atomic.Int64) {
 	return s, count
 }
 
-// A load is one large batch, which is an arena of its own. All its keys lie above those that are scanned.
+// A load is one large batch, which is an arena of its own. One is in the files by now, and one is not. All their
+// keys lie above those that are scanned.
 func TestABackwardScanAfterALoadTakesLinearTime(t *testing.T) {
 	const rows, scanned = 6000, 1000
 	s, comparisons := openCounting(t)
@@ -36,7 +38,17 @@ func TestABackwardScanAfterALoadTakesLinearTime(t *testing.T) {
 	fill(t, s, 0, scanned, 1)
 	must(t, s.Flush())
 	fill(t, s, 2*rows, 3*rows, 1)
-	must(t, r.open()) // which keeps the batch, whether or not it is flushed meanwhile
+	load := s.NewBatch()
+	for i := 2 * rows; i < 3*rows; i++ {
+		load.Put(numbered(i), at(2), noise(i, 100))
+	}
+	s.writing.Lock()
+	s.push(arenaOf(load.entries, s.fileOptions.Comparer.Compare)) // as Commit does, but this store would then flush it
+	s.writing.Unlock()
+	must(t, r.open())
+	if len(r.it.cursors) != 1 {
+		t.Fatalf("the reader has %d arenas", len(r.it.cursors))
+	}
 
 	before := comparisons.Load()
 	if got := scan(t, r, base.Span{End: numbered(rows)}, 1, true, scanned); len(got) != scanned {
