@@ -3,6 +3,7 @@ package storage
 import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/participant/locks"
@@ -19,7 +20,9 @@ type Rows struct {
 	Led    *mvcc.Batch // the row versions that leaders have applied
 	Batch  *mvcc.Batch // all other writes. After a Clear it must be committed at once, or Led could overtake it
 	Reader *mvcc.Reader
-	store  *Store
+
+	store   *Store
+	encoder codec.Coder // for states
 }
 
 // NewRows returns a way to the store for one shard, which must close its Reader.
@@ -133,7 +136,7 @@ func (r *Rows) Size(span base.Span) int64 {
 }
 
 // Save puts a range's state in the batch. It must follow the rows that it has applied.
-func (r *Rows) Save(s *state.State) { save(r.Batch, s) }
+func (r *Rows) Save(s *state.State) { save(r.Batch, &r.encoder, s) }
 
 // DeleteState puts the removal of a range's saved state in the batch.
 func (r *Rows) DeleteState(id base.RangeID) {

@@ -96,7 +96,7 @@ func (st *Store) Load() ([]*state.State, error) {
 // Found makes the state of a cluster's first range durable.
 func (st *Store) Found(first *state.State) error {
 	batch := st.cfg.Rows.NewBatch()
-	save(batch, first)
+	save(batch, new(codec.Coder), first)
 	if err := batch.Commit(); err != nil {
 		return err
 	}
@@ -127,11 +127,14 @@ func (st *Store) TakeUp(states []*state.State) error {
 }
 
 // StateName returns the name of a range's saved state among the store's metadata.
-func StateName(id base.RangeID) string { return string(binary.BigEndian.AppendUint64(nil, uint64(id))) }
+func StateName(id base.RangeID) string {
+	return string(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(id)))
+}
 
-func save(batch *mvcc.Batch, s *state.State) {
-	const usualBytes = 256 // without the outcomes
-	batch.SetMeta(StateName(s.Descriptor.ID), codec.Append(make([]byte, 0, usualBytes+s.OutcomeBytes()), s))
+func save(batch *mvcc.Batch, encoder *codec.Coder, s *state.State) {
+	s.Code(encoder)
+	batch.SetMeta(StateName(s.Descriptor.ID), encoder.Written())
+	encoder.Reset()
 	if len(s.Young) > 0 {
 		batch.SetMeta(youngName(s.Descriptor.ID), codec.Append(nil, &s.Young))
 	}
