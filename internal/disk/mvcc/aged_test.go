@@ -122,6 +122,16 @@ func (l *agedLedger) lastEntries(t agedTransfer) {
 	must(l.b, l.reader.Scan(base.Prefix(t.keys[0]+"\xff\x01"), base.MaxTimestamp, true, more))
 }
 
+// sweep reads every row, and returns the CPU time for each.
+func (l *agedLedger) sweep(reverse bool) (nanoseconds float64) {
+	rows := 0
+	start := threadTime()
+	count := func(base.Key, []byte, base.Version) bool { rows++; return true }
+	l.reader.Refresh()
+	must(l.b, l.reader.Scan(base.Everything, base.MaxTimestamp, reverse, count))
+	return float64(threadTime()-start) / float64(rows)
+}
+
 func (l *agedLedger) collect(part, parts int, threshold base.Timestamp) {
 	const perRange = benchAccounts/agedRanges + 1
 	for i := part; i < agedRanges; i += parts {
@@ -194,6 +204,8 @@ func BenchmarkAgedLedger(b *testing.B) {
 	for stage, n := range per {
 		b.ReportMetric(float64(l.spent[stage])/1e3/float64(max(n, 1)), stage+"-µs")
 	}
+	b.ReportMetric(l.sweep(false), "forward-ns/row")
+	b.ReportMetric(l.sweep(true), "backward-ns/row")
 	m := s.Metrics()
 	b.ReportMetric(float64(m.WrittenBytes)/float64(total), "written-B")
 	b.ReportMetric(float64(s.flushedBytes.Load())/float64(total), "disk-B")

@@ -207,6 +207,9 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
+	// Blocks of rows cost two fifths less to write and rewrite than blocks of columns: see journal/flat-raft.md. Each file
+	// names its own format, so those of earlier builds are read as they are.
+	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.Experimental.ReadSamplingMultiplier = -1 // reads start no compactions
 	// Pebble would set old versions aside in blocks of their own, and hold 256 KiB for each 4 until the file is done.
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
