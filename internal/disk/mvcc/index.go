@@ -93,18 +93,19 @@ func (n *node) ties(p *position) (low, high int) {
 // search returns how many of a node's entries come before a position that lies in it.
 func (x *index) search(n *node, p *position) int {
 	low, high := n.ties(p)
-	return x.breakTies(n, p, low, high)
-}
-
-func (x *index) breakTies(n *node, p *position, low, high int) int {
 	for low < high {
-		if middle := (low + high) / 2; x.precedes(n.entries[middle], p) {
-			low = middle + 1
-		} else {
-			high = middle
-		}
+		low, high = x.bisect(n, p, low, high)
 	}
 	return low
+}
+
+// bisect halves the ties among which a position lies.
+func (x *index) bisect(n *node, p *position, low, high int) (int, int) {
+	middle := (low + high) / 2
+	if x.precedes(n.entries[middle], p) {
+		return middle + 1, high
+	}
+	return low, middle
 }
 
 func (x *index) precedes(at offset, p *position) bool {
@@ -117,8 +118,11 @@ type descent struct {
 	position
 	at        offset
 	node      *node
-	end       offset // the node's high when it was reached, which a split would change
-	low, high int    // its ties there
+	low, high int // the ties there among which it lies
+
+	// The node's high and count when it was reached. A split changes the first, and a new entry the second.
+	end   offset
+	count int
 }
 
 const (
@@ -146,44 +150,62 @@ func (x *index) settle() {
 	if len(x.waiting) == 0 {
 		return
 	}
-	x.findTies()
+	x.searchAbreast()
 	for x.waiting[0].node.children != nil { // all leaves are equally deep
 		for i := range x.waiting {
 			d := &x.waiting[i]
-			d.node = d.node.children[x.breakTies(d.node, &d.position, d.low, d.high)]
+			d.node = d.node.children[d.low]
 			prefetch.Value(d.node)
 		}
-		x.findTies()
+		x.searchAbreast()
 	}
 	for i := range x.waiting {
-		d := &x.waiting[i]
-		if d.node.high != d.end {
-			d.node = x.leafFor(&d.position)
+		switch d := &x.waiting[i]; {
+		case d.node.high != d.end:
+			x.insert(x.leafFor(&d.position), d.at, &d.position)
+		case d.node.count != d.count || d.count == fanout:
+			x.insert(d.node, d.at, &d.position)
+		default:
+			x.insertAt(d.node, d.low, d.at, &d.position)
 		}
-		x.insert(d.node, d.at, &d.position)
 	}
 	x.waiting = x.waiting[:0]
 }
 
-// findTies searches the heads of each waiting entry's node, and has what the rest of the search will read fetched.
-func (x *index) findTies() {
+// searchAbreast is search for each waiting entry, in its node. Each round has the keys of the next fetched.
+func (x *index) searchAbreast() {
+	tied := make([]*descent, 0, abreast)
 	for i := range x.waiting {
 		d := &x.waiting[i]
-		n := d.node
-		d.end = n.high
-		d.low, d.high = n.ties(&d.position)
-		if d.low < d.high {
-			x.warmKey(n.entries[(d.low+d.high)/2])
+		d.end = d.node.high
+		d.count = d.node.count
+		d.low, d.high = d.node.ties(&d.position)
+		if x.warmNextStep(d) {
+			tied = append(tied, d)
 		}
-		if n.children != nil {
-			prefetch.Slice(n.children[d.low : d.high+1])
+	}
+	for len(tied) > 0 {
+		round := tied
+		tied = tied[:0]
+		for _, d := range round {
+			d.low, d.high = x.bisect(d.node, &d.position, d.low, d.high)
+			if x.warmNextStep(d) {
+				tied = append(tied, d)
+			}
 		}
 	}
 }
 
-func (x *index) warmKey(at offset) {
-	const usualBytes = 80 // with the entry's header
-	prefetch.Slice(x.data[at:min(int(at)+usualBytes, len(x.data))])
+// warmNextStep has what a descent reads next fetched, and reports whether that is a key.
+func (x *index) warmNextStep(d *descent) (tied bool) {
+	const usualBytes = 64 // of a key, with its entry's header
+	if d.low < d.high {
+		at := int(d.node.entries[(d.low+d.high)/2])
+		prefetch.Slice(x.data[at:min(at+usualBytes, len(x.data))])
+	} else if d.node.children != nil {
+		prefetch.Value(&d.node.children[d.low])
+	}
+	return d.low < d.high
 }
 
 // insert adds an entry to the leaf in which its position lies.
@@ -195,6 +217,10 @@ func (x *index) insert(n *node, at offset, p *position) {
 	if i == 0 || n.entries[i-1] != x.lastAt || !x.precedes(x.lastAt, p) {
 		i = x.search(n, p)
 	}
+	x.insertAt(n, i, at, p)
+}
+
+func (x *index) insertAt(n *node, i int, at offset, p *position) {
 	if i > 0 && n.entries[i-1] == x.lastAt {
 		x.inOrder++
 	} else {
