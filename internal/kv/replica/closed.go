@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/prefetch"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/wire"
@@ -32,6 +33,10 @@ const (
 	midwayAfter = 750 * time.Millisecond
 	// routineFor is how long writes that go well can do without a whole tick, which looks at placement too.
 	routineFor = 10 * time.Second
+	// A range with more attempts than routineAttempts may be hot, and its whole ticks cost each of them little.
+	routineAttempts = 4
+	// An attempt that goes well has its outcome after two round trips, which take less than decidedWithin.
+	decidedWithin = 500 * time.Millisecond
 
 	closeAfter         = 1200 * time.Millisecond
 	busyUpdateInterval = 50 * time.Millisecond
@@ -249,11 +254,15 @@ func (s *shard) visitMidway() {
 	}
 }
 
-// isRoutine reports whether the range is as it should be, and has nothing under way but outcomes to propose.
+// isRoutine reports whether the range is as it should be, and has nothing under way but a few commits that go well.
 func (l *leader) isRoutine() bool {
 	last := l.published
 	whole := last != nil && last.FullyReplicated && last.Descriptor == l.state.Descriptor
-	return whole && len(l.unreported) == 0 && l.open() && l.txns.Attempts() <= len(l.deferred)
+	if !whole || len(l.unreported) > 0 || !l.open() {
+		return false
+	}
+	attempts := l.txns.Attempts()
+	return attempts <= len(l.deferred) || attempts <= routineAttempts && l.txns.OnTime(decidedWithin, closeAfter)
 }
 
 // tickRoutine is the part of a tick that any write calls for.
@@ -278,21 +287,27 @@ func (l *leader) midway() {
 
 // beforeClosing has a range named whose writes are about to be closed, and ticks it while it is at hand.
 func (l *leader) beforeClosing() {
-	if l.r.lead == l {
-		l.tickBeforeClosing()
-		last := l.r.raft.LastProposed()
-		awaited := func(f *follower) bool { return f.current && f.Match() < last }
-		if l.state.Applied < last || len(l.deferred) > 0 || slices.ContainsFunc(l.followers, awaited) {
-			l.r.tickIn(idleTick)
-		}
-		l.queueUpdate()
+	if l.r.lead != l {
+		l.unclosed = false
+		return
 	}
+	routine := l.isRoutine()
+	l.tickBeforeClosing(routine)
+	l.queueUpdate()
 	l.unclosed = false
+	last := l.r.raft.LastProposed()
+	awaited := func(f *follower) bool { return f.current && f.Match() < last }
+	if routine && l.txns.Attempts() > 0 {
+		probe.Hit("a range stays on the lists for an attempt that is under way")
+		l.deferUpdate() // their entries will need an update anyway, and its visits stand in for a timer
+	} else if l.state.Applied < last || len(l.deferred) > 0 || slices.ContainsFunc(l.followers, awaited) {
+		l.r.tickIn(idleTick)
+	}
 }
 
-func (l *leader) tickBeforeClosing() {
+func (l *leader) tickBeforeClosing(routine bool) {
 	now := l.shard.loop.Now
-	if l.isRoutine() && now < l.routineUntil {
+	if routine && now < l.routineUntil {
 		l.tickRoutine()
 		return
 	}

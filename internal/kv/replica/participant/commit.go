@@ -381,6 +381,18 @@ func (p *Participant) takeWaiting() (waiting []*Request) {
 	return waiting
 }
 
+// OnTime reports whether every attempt is too young to have been decided, or else has been, and is too young for its
+// outcome to have been applied. Without time it is false.
+func (p *Participant) OnTime(decidedWithin, appliedWithin time.Duration) bool {
+	earliest := p.server.node.Earliest()
+	for id, a := range p.attempts.All() {
+		if age := earliest.Sub(id.Time); age >= appliedWithin || age >= decidedWithin && !a.resolving {
+			return false
+		}
+	}
+	return earliest != 0
+}
+
 // tickAttempts starts the recovery of the records whose gateways are gone, or take too long.
 func (p *Participant) tickAttempts() {
 	if p.attempts.Len() == 0 {
