@@ -203,7 +203,7 @@ func (m *Map) Learn(e *Entry) bool {
 func (m *Map) replace(e *Entry) (learned, sameBounds bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	s, found := m.byEnd.Get(e.Span.End)
+	s, found := m.slotEnding(e.Span)
 	for found {
 		old := s.Load()
 		switch {
@@ -219,6 +219,16 @@ func (m *Map) replace(e *Entry) (learned, sameBounds bool) {
 		}
 	}
 	return false, false
+}
+
+// slotEnding returns the slot of the range that ends where a span does. The caller holds m.mu.
+func (m *Map) slotEnding(span base.Span) (_ *slot, found bool) {
+	if f := m.flat.Load(); f != nil {
+		if s, end := f.slotOf(span.Start); s != nil && end == span.End {
+			return s, true
+		}
+	}
+	return m.byEnd.Get(span.End)
 }
 
 // LimitSpan returns as much of one end of a span as n entries hold, and any gaps between them.

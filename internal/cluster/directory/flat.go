@@ -93,6 +93,15 @@ func (n *nextFlat) finish() *flat {
 
 // find returns the entry for a key and its end, or nil if the tree must be asked.
 func (f *flat) find(key base.Key) (*Entry, base.Key) {
+	s, end := f.slotOf(key)
+	if s == nil {
+		return nil, ""
+	}
+	return s.Load(), end
+}
+
+// slotOf is find for the entry's slot.
+func (f *flat) slotOf(key base.Key) (*slot, base.Key) {
 	p := prefixOf(key)
 	i := 0
 	for _, level := range slices.Backward(f.levels) {
@@ -113,7 +122,7 @@ func (f *flat) find(key base.Key) (*Entry, base.Key) {
 	if s.slot == nil || s.slot.retired.Load() {
 		return nil, ""
 	}
-	return s.slot.Load(), s.end
+	return s.slot, s.end
 }
 
 // firstAbove returns the first stretch, from some place on, that ends above a key. That is seldom far.

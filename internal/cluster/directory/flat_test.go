@@ -36,7 +36,11 @@ func TestTheFlatCopyAnswersAsTheTreeDoes(t *testing.T) {
 				left := base.Span{Start: old.Span.Start, End: start}
 				m.Learn(&Entry{Descriptor: &Descriptor{ID: old.ID, Generation: step, Span: left}})
 			}
-			m.Learn(&Entry{Descriptor: d, Term: step})
+			newest := &Entry{Descriptor: d, Term: step}
+			learned := m.Learn(newest)
+			if got, _ := m.findInTree(d.Span.Start); !learned || got != newest {
+				t.Fatalf("seed %d, step %d: %v is not learned", seed, step, newest)
+			}
 			for range 20 {
 				key := randomKey()
 				got, gotEnd := m.Find(key)
