@@ -217,8 +217,9 @@ func scanForward(it *iterator, at base.Timestamp, visit func(prefix []byte, visi
 	}
 }
 
-// stepsBeforeSeek is how many versions of one key a backward walk steps through. A seek costs about as much.
-const stepsBeforeSeek = 4
+// stepsBeforeSeek is how many versions of one key a backward walk steps through. The two seeks that pass
+// the rest cost more than that. A large version counts as a step for each bytesPerStep.
+const stepsBeforeSeek, bytesPerStep = 16, 256
 
 // walkBackward is Walk from the last key. Going back it meets a key's oldest version first, so it knows the right one
 // only once it has passed that.
@@ -232,6 +233,7 @@ func walkBackward(it *iterator, at base.Timestamp, fn visitor) {
 		for steps := 0; steps < stepsBeforeSeek && atKey() && timeOf(it.Key()) <= at; steps++ {
 			row, v, valid = current(it)
 			valid = valid && it.Prev()
+			steps += len(row) / bytesPerStep
 		}
 		if atKey() {
 			if timeOf(it.Key()) <= at {
