@@ -207,8 +207,8 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
-	// Blocks of rows cost two fifths less to write and rewrite than blocks of columns: see journal/flat-raft.md. Each file
-	// names its own format, so those of earlier builds are read as they are.
+	// Blocks of rows cost two fifths less to write and rewrite than blocks of columns. Each file names its own format, so
+	// those of earlier builds are read as they are. See journal/row-blocks-and-upkeep.md.
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.Experimental.ReadSamplingMultiplier = -1 // reads start no compactions
 	// Pebble would set old versions aside in blocks of their own, and hold 256 KiB for each 4 until the file is done.

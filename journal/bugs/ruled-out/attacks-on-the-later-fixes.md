@@ -45,5 +45,5 @@ answered it with 501, or denied the probe. A store that ignores it only in uploa
 - The router's tests, and the store's tests of a full disk and of background work, are as strict as at 85308f66. That of the
   reader's iterator asks for the same rows, and fewer new iterators.
 - Raft's differential test now lets a follower apply a few plain entries late, as designed. It catches all 16 planted bugs.
-- **`TestABackwardScanAfterALoadTakesLinearTime` is less strict.** It counts Pebble's comparisons, and the load is now in an
-  arena, whose comparisons nothing counts. It has not been replaced.
+- **`TestABackwardScanAfterALoadTakesLinearTime` was less strict.** It counted only Pebble's comparisons, and the load
+  had come to be in an arena. It now [counts the arena's too](../../row-blocks-and-upkeep.md#a-test-that-had-lost-its-strictness).
