@@ -1,6 +1,6 @@
 # Testing each safety rule by itself
 
-**Status:** built. The list is [docs/safety-rules.md](../docs/safety-rules.md).
+**Status:** built. The list is [rules_list_test.go](../internal/check/lint/rules_list_test.go).
 
 **Problem, and how we knew.** Our planted bugs had been chosen with the tests in view. A review took out sixteen other
 rules of eb4638d. Thirteen passed the default tests, and twelve of those, all out at once, gave no wrong answer in 3,000
@@ -32,3 +32,18 @@ to end at a multiple of three versions, which was the harmless place.
 
 **The price.** A planted bug names a piece of source text, so whoever rewords that line must update the entry.
 `TestSafetyRulesStillFit` says which, in a second.
+
+## Checks that another rule covers
+
+Taking one of these out alone gives no wrong answer, so none has a planted bug.
+
+- **`prepare` asks for no word to the gateway while a change of members is proposed.** `Stored` then leaves the voters
+  out of the leader's word, and the gateway counts nothing without those. Each of the two covers the other, and
+  `TestAGatewayCountsNoVotersWhileTheyChange` has the case.
+- **`prepare` proposes the deferred outcomes first.** `proposeEntry` does the same for every entry.
+- **`takeAnnouncements` ignores an announcement that is not newer.** Its number would not be the next, which ends the
+  promise.
+- **A peer's restart clears the support received from it.** That support was promised, and the restarted node waits it
+  out before it votes.
+- **`Admit` refuses a write to a row that another transaction has locked.** Locks are a courtesy. The holder's own
+  prepare checks that the row is unchanged.

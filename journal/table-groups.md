@@ -141,5 +141,5 @@ were measured, that is 19, against a target of 18. These were [tried next](fewer
 - At 200 to 400 transfers a second, `bench ledger` checked every answer through a region's loss, a backup and its
   restore, an index build under `--function`, accounts leaving and rejoining the group, and another table of the group
   being made and dropped.
-- Six [safety rules](../docs/safety-rules.md#table-groups) have planted bugs. The simulator's random runs do not scan
+- Six [safety rules](../internal/check/lint/rules_list_test.go) have planted bugs. The simulator's random runs do not scan
   members, since they have no SQL keys.

@@ -510,3 +510,72 @@ The last five have no new cause. Four were deferred checks that came due at an A
 fails for another reason or goes on. One was again the cascade of a WITH query.
 The run that stopped met the comparison's limit of a minute, at seed 255000327, on a busy machine. That query joins a
 large WITH query to itself and has an EXISTS over it too. b3e511a5 met the same limit there.
+
+## Scenarios under more seeds
+
+At 1616261 every scenario was run under 40 more seeds (`-first 81 -stories 40`), and at a1363c0 under 70.
+Three failed now and then beyond their usual four seeds, and [were replaced](bugs/flaky-tests.md). In one seed at
+1616261, the hash that spreads a lost region's leases gave 25 of 41 to one of three regions, where
+`TestALostRegionsLeasesSpreadAndStaySpread` allows 24.
+
+## What the rare faults and requests found
+
+| `--scenario` | What happens | What it finds at a1363c0 |
+| --- | --- | --- |
+| `former-machine` | A region moves, and returns to its former machines and their old folders while the current replicas are cut off | R1 |
+| `unmounted-disks` | Three nodes in turn start with empty folders, and then with their own | R2 |
+| `reboots-first` | Two regions reboot, and a third is lost 5 s after they are ready | R7, with `--ranges 20000` |
+| `slow-rebuild` | Two regions reboot while an emptied node is being rebuilt | R8 |
+| `wide-commit` | A region is lost just after it has acknowledged a commit across 1,000 ranges | A1 |
+| `large-values` | Two regions miss three values of 20 MiB, and must catch up | R5 |
+
+| `--with` | What is checked | What it finds at a1363c0 |
+| --- | --- | --- |
+| `wide`, `large` | A counter in 1,000 ranges, and one beside large values, is the same in all its rows, and fits its additions and real time | |
+| `cursors`, `triggers` | Lists that are read through a cursor, or appended to by a deferred trigger, join the checks of all other lists | T2, T3 |
+| `advisory` | No two sessions or transactions hold one lock at once and then release it without an error | T6 |
+| `ids` | Always runs. Serial ids rise in real time, and commit in order under a row's lock, beside pollers and running balances | |
+| `sequences` | No value is given twice | |
+| `builds` | An index that a row does not allow fails with that row's error, ends no node, and is gone at the end | T1 |
+| `loads` | Of COPYs that race for the same keys, each shows whole or not at all, in its table and in an index, also after a rewrite | |
+
+To see it catch a feed that misses changes, build a `--bin` in which `hasAllWritesThrough` (`kv/replica/changes.go`)
+ignores a follower's closed timestamp, and play `--scenario cut-region,one-way`.
+
+With `--bin` at eb4638d, 40 s of `--scenario kill-gateway,cut-region --seed 1` found 95 wrong answers about the schema.
+The search left 2 of 990 accounts undecided in one run, and 21 of 1,029 at `--rate 500`.
+
+## What a seed plays and checks, in detail
+
+**A run** founds a cluster of one to five regions with one to three nodes each, and starts 3 to 24 clients on 18 small accounts. They read, scan, total several spans,
+lock, add within bounds, insert, delete, use savepoints and idempotency keys, read with a staleness bound, change the schema and cancel, both whole
+and statement by statement. In one seed of four they also use and replace views, from caches under
+[the catalog's lease](catalog-lease.md). Each seed picks about half of those programs and half of these faults:
+
+- kills, losses of power, pauses, stalled and full disks, of one node, a few, a region or all;
+- machines that stand still with their clocks for up to 300 ms, in about one seed in ten (`-episode migrations`);
+- partitions, one-way cuts, bridges, cuts of one kind of traffic; lost, late, reordered and repeated messages; clocks that drift as far as is allowed;
+- old disks, moves to another machine and back, torn copies and wipes, of no more than a minority at a time, also while another node is being decommissioned,
+  and at the moment that a small cluster has grown to five voters;
+- up to four machines that start without their disks, and later with them;
+- splits (asked for, by load and by size), merges, dropped tables, new homes, drains, joins and decommissions, often with a fault aimed at the leaseholder in the middle.
+
+A crash may keep any prefix of the batches of rows that were not flushed. A loss of power may keep any prefix of the
+log's unsynced writes, and tear the last. One seed in four begins with *duels*, which depose each leader of a range soon
+after its election. One in sixteen adds bursts of 48 transactions, so that batches are large. Two in five cut appends to
+an entry or two, and two in three repeat inquiries and resent prepares some seconds late.
+
+These rules are checked at the moment that they apply, in every seed and every story. A mistake need not reach a client.
+
+| When | What must hold |
+| --- | --- |
+| A replica sends a vote | The vote is synced, is its only one in that term, and is not for a shorter log. |
+| It acknowledges an entry, to its leader or to a gateway | It has synced that entry, in the leader's term. |
+| It is elected | It is the term's only leader, has a majority's votes, and holds every committed entry. |
+| A leader commits | The entry is of its own term, a majority has synced it, and every later leader holds it. |
+| A replica applies an entry | The entry is committed, and all replicas apply the same one there. A transaction has one outcome. |
+| A gateway announces a commit | Each participant has the record on the synced disks of a majority. |
+| A batch of rows is written | No range's stored state is ahead of the rows of its newest commits. |
+| A log is cut | The rows and the state are flushed up to there. |
+| A lease begins, or serves | No two leases of a key share a timestamp. |
+| A leaseholder answers from its cache of rows or from a filter | The store has the same newest version, or none. |

@@ -1,6 +1,6 @@
 package sim
 
-// The safety rules of a gateway that random runs seldom put to the test. docs/safety-rules.md lists them.
+// The safety rules of a gateway that random runs seldom put to the test. Package check/lint lists them.
 
 import (
 	"testing"

@@ -1,6 +1,6 @@
 package lint
 
-// rules is the safety rules that were found by going through the protocol's code. docs/safety-rules.md explains them.
+// rules is the safety rules that were found by going through the protocol's code. docs/testing.md explains them.
 var rules = []rule{
 	// A range in a commit.
 	{

@@ -1,8 +1,6 @@
 package lint
 
 import (
-	"os"
-	"strings"
 	"testing"
 
 	"regionfast/internal/check/planted"
@@ -17,17 +15,10 @@ type rule struct {
 	file, right, wrong string
 }
 
-// TestSafetyRulesStillFit is quick, and names the rules that a change to the code or the document has left behind.
+// TestSafetyRulesStillFit is quick, and names the rules that a change to the code has left behind.
 func TestSafetyRulesStillFit(t *testing.T) {
-	document, err := os.ReadFile("../../../docs/safety-rules.md")
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, r := range rules {
 		planted.Source(t, internal+r.file, r.right)
-		if !strings.Contains(string(document), r.says) {
-			t.Errorf("docs/safety-rules.md does not list %q", r.says)
-		}
 	}
 	if t.Failed() {
 		t.Log("If you have moved or reworded a rule's code, bring its entry in rules_list_test.go up to date.")

@@ -1,6 +1,6 @@
 package clock
 
-// Safety rules whose absence the random runs do not show. docs/safety-rules.md lists them.
+// Safety rules whose absence the random runs do not show. Package check/lint lists them.
 
 import (
 	"testing"

@@ -1,6 +1,6 @@
 package liveness
 
-// The rules that leases rest on. docs/safety-rules.md lists them.
+// The rules that leases rest on. Package check/lint lists them.
 
 import (
 	"testing"

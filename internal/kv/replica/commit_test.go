@@ -1,6 +1,6 @@
 package replica
 
-// The safety rules of a range as a participant in commits. docs/safety-rules.md lists them.
+// The safety rules of a range as a participant in commits. Package check/lint lists them.
 
 import (
 	"testing"

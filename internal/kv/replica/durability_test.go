@@ -1,6 +1,6 @@
 package replica
 
-// The safety rules of the log, of old disks and of snapshots. docs/safety-rules.md lists them.
+// The safety rules of the log, of old disks and of snapshots. Package check/lint lists them.
 
 import (
 	"testing"

@@ -1,6 +1,6 @@
 package replica
 
-// The safety rules of leases and closed timestamps. docs/safety-rules.md lists them.
+// The safety rules of leases and closed timestamps. Package check/lint lists them.
 
 import (
 	"slices"

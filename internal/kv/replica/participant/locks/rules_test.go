@@ -1,6 +1,6 @@
 package locks
 
-// Safety rules whose absence the model test does not show. docs/safety-rules.md lists them.
+// Safety rules whose absence the model test does not show. Package check/lint lists them.
 
 import (
 	"testing"
