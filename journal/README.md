@@ -110,6 +110,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Bugs, one file each](bugs/README.md), and [those before a1363c0](bugs.md)
 - [The simulator: what to check, and how to know that it can fail](simulator.md)
 - [Testing each safety rule by itself](safety-rules.md)
+- [Prior art, and what is different here](prior-art.md)
 - [Trying to break the protocol's latest changes](reviewing-the-protocol.md)
 - [Running real protocol code from a seed](simulated-world.md)
 - [Checking hot balances from outside](outside-check.md)

@@ -24,4 +24,28 @@ foreign key, and fails with `23503` when its own key changes. To skip that check
 **Cost.** None.
 
 **Known issue.** A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are
-accepted. [docs/sql.md](../../docs/sql.md) lists them. A row that breaks a NOT VALID foreign key cannot change its primary key.
+accepted. They are listed below. A row that breaks a NOT VALID foreign key cannot change its primary key.
+
+## Accepted here
+
+- Some statements that PostgreSQL 15 refuses are accepted, 61 in its regression suite. Among them are the use of
+  an enum's new value before the commit, a change to a table that has deferred checks pending, a fetch after one that
+  failed, a zone such as `MSK` before a date, regular expressions such as `a{256}`, `a{1`, `^*` and `a(?i)b`, and some syntax
+  of later versions, such as a subquery without an alias.
+
+## Refused with another code
+
+These statements work in PostgreSQL, and fail here with another code than `0A000`:
+
+| Statement | Code |
+| --- | --- |
+| Comparing a timestamp with a date beyond its range, or a local time on the day before the first timestamp | `22008` |
+| The offset `-1:` in `make_timestamptz` | `22023` |
+| `generate_series` whose step past the end overflows `numeric` | `22003` |
+| `SET j['a'][-1] = ...`, where `j['a']` is missing | `22023` |
+| A float or a `cidr` in hexadecimal, and a few other rare spellings of values | `22P02` |
+| Dropping a column, if a view takes another from `(t.*)`, or a body with BEGIN ATOMIC gives it an alias | `2BP01` |
+| `ALTER TABLE ONLY` that drops a partitioned table's foreign key | `42P16` |
+| Making a view that reads itself, which PostgreSQL reports when it is read | `42P17` |
+| An error in a row of a cursor whose WHERE calls a STABLE function of yours, which comes at DECLARE | that error's |
+| An error in an expression that PostgreSQL skips, because it inlines a function or needs no row | that error's |

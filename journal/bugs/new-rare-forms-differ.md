@@ -42,3 +42,50 @@ mistakes: it drops the half day of `interval '04:05 1.5 days'`, and `'ǅ' ~* '[�
 **Cost.** A picture such as `SSSSYYYY` that was used for five digits must say `SSSSS`, and `JHH24` needs a separator. Dates
 that PostgreSQL refuses, such as `Fri 2020-01-03`, are no longer read. An index or a generated column over one of the forms
 above holds the old results, and must be made again.
+
+## Rare differences that remain
+
+- `ON UPDATE CASCADE` fails with `23503` if the child's column would round the new key back to the old one. PostgreSQL
+  leaves that child dangling.
+- A cursor `FOR UPDATE` locks all its rows when it is opened. Any cursor or `FOR` loop may compute a row before it is
+  fetched, so a SET in between need not affect it. A loop over a query `FOR UPDATE` comes to every row that it has
+  locked, even one that its body has changed since. PostgreSQL does that for the rows that it has read ahead: ten at
+  first in a function, and none in a procedure that may commit.
+- A `RETURN QUERY` that fails adds no rows. If its error is caught, PostgreSQL keeps those that its plan had come to.
+- `inet_server_addr` and `pg_postmaster_start_time` describe the node that the client is connected to.
+- If a `json` value has an escape that text cannot hold, such as `\u0000`, its other parts can still be picked out.
+- An array of a domain's values, as from `array_agg`, is an array of the domain's base type.
+- `width_bucket` gives the right bucket where PostgreSQL 15 overflows. `interval '04:05 1.5 days'` keeps the half day
+  that PostgreSQL drops, and `'ǅ' ~* '[ǅ]'` is true.
+- `xmax` exists only in the RETURNING of an upsert, where it is an `oid`: 0 for a row that was inserted, and 1 otherwise.
+- A cascade from several parents changes their children in one pass, and not parent by parent. Triggers can see that, and
+  [a few other matters of order](ruled-out/schemas-and-triggers.md).
+- A data-modifying CTE runs to its end when it is first read. If two parts of a statement write one row, only one does,
+  or the statement fails with `21000`. PostgreSQL calls their order unpredictable.
+- A client is told that a table's whole row has the type `record`. Its value is the same.
+- As in PostgreSQL, how often a volatile function is called in a join depends on the plan. Here a condition that calls
+  one is tested on the joined rows.
+
+## Rare forms that are refused
+
+- `ntile` of a column that is NULL in the first row of a partition, and not in all; reading a `J` that another number
+  follows at once.
+- **Spellings:** dates with labelled fields (`Y2001M12D27`); intervals in ISO 8601's alternative format or with an
+  exponent; rare abbreviations of time zones, and POSIX zones with summer time; `f(row)` for a column, and `row.f` for
+  a function; `RN` and `V` in a number's picture, `J` and the ISO fields in an interval's, and reading `W`, `WW`, `CC`,
+  `RM` or `Y,YYY` in a date's.
+
+## Refused so as not to differ
+
+Some rare forms are refused because they would otherwise differ from PostgreSQL: grouping sets that have one expression
+under two names; anonymous records in one column whose fields have types such as a date and a timestamp,
+or other names if those are used;
+in a statement that makes an array of a domain's values, a function that is overloaded on that domain, or a cast to it
+that could change a collation; a word boundary on text with letters beyond ASCII, and `\m` or `\M` that need not touch a word;
+the `plpgsql.*` settings, other than at their defaults; dropping a column of a table whose whole row a
+CHECK or an index uses, or adding one under such an index; `ON CONFLICT ... WHERE` with another condition on the same
+columns than its index's; a column with the name of its table, if a CHECK or an index uses the whole row by that name;
+renaming an enum's label if an index, a generated column or a partition key casts that enum to or from text;
+a picture of `to_char` with a decimal point or `TH` and no digit, or with a sign after `PR`, or with a trailing sign and no
+fraction, or with anything after a fraction for which a float has no digit left; and adding or renaming
+a column of a table if a view would then read it, because it takes a value of the row type apart, as in `(f()).*`.
