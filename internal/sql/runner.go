@@ -122,3 +122,5 @@ func (r *runner) noteTxnEnd() {
 		r.queueing.Spent = 0
 	}
 }
+
+func (r *runner) keepsLosing() bool { return r.attempt.policy.KeepsLosing() }

@@ -195,3 +195,6 @@ func (s *Session) ownTransaction(work func() error) (err error) {
 
 // Alone implements ddl.Session.
 func (c changer) Alone() bool { return c.runner.shape().isLoneStatement() }
+
+// KeepsLosing implements ddl.Session.
+func (c changer) KeepsLosing() bool { return c.runner.keepsLosing() }

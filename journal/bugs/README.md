@@ -87,6 +87,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [U4. After one long lock, payments stayed shipped](u4-payments-stay-shipped.md)
 - [An index build did not wait for an exact commit](new-barrier-passes-an-exact-commit.md)
 - [`last_value` was below committed ids just after `CACHE` was raised](new-last-value-behind-a-cached-block.md)
+- [TRUNCATE of a small, busy table lost every run](new-truncate-of-a-busy-table.md)
 
 ### Stored expressions and dumps
 

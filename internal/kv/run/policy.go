@@ -153,5 +153,8 @@ func (p *Policy) isFirstRun() bool { return p.lastErr == nil || p.lastCause == W
 // HasLost reports whether the last run has failed in a way that speaks of rivals.
 func (p *Policy) HasLost() bool { return !p.isFirstRun() && !p.Misguessed }
 
+// KeepsLosing reports whether more runs have been lost than bad luck would explain.
+func (p *Policy) KeepsLosing() bool { return p.lost >= 2 }
+
 // LeftQueue reports whether the last run has left a long queue for a lock.
 func (p *Policy) LeftQueue() bool { return errors.Is(p.lastErr, kv.ErrLongQueue) }

@@ -399,7 +399,7 @@ func (d *change) rewriteIn(old *catalog.Table, in *catalog.Area, using map[row.C
 }
 
 // truncateInPlace is how many keys TRUNCATE deletes one by one, which keeps the table's splits and homes.
-// A larger table moves to new keys.
+// A larger table moves to new keys. So does a busy one, since each write conflicts with the scan for those keys.
 const truncateInPlace = 10000
 
 func (d *change) truncate(s *pg.TruncateStmt) {
@@ -440,7 +440,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	for _, id := range tables {
 		switch {
 		case slices.Contains(replaced, id):
-		case d.deleteAll(d.table(id), truncateInPlace):
+		case !d.KeepsLosing() && d.deleteAll(d.table(id), truncateInPlace):
 			d.cutOffBuilds(d.table(id))
 		default:
 			replaced = append(replaced, d.replaceKeys(d.table(id), tables)...)
