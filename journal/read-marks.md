@@ -61,3 +61,15 @@ no key only at seed 532, so `TestARecordGoesAboveTheLastCommitOfItsKey` is what 
 Four tests stated the old rule. `TestRecordsGetRisingTimestamps` guarded against a read that passes an undecided write, and its
 replacement checks just that. `TestARecordGoesAboveOnlyWhatItMust` has two answers reversed and three new cases. One script prints a lower
 timestamp. `TestFinding07TwoAddsAtOneTimestampBothCount` made its tie by reading the neighbours of two keys, and now reads the keys.
+
+## An attack, by reading
+
+Someone who had not written it read the marks, the parked reads and the hash table of peeks, and found no counterexample.
+
+- Keys that collide, and spans that leave the ring, only raise a record. An absent key is marked like any other.
+- Splits, merges and new leases start their floor from `MaxServed` or `Latest`, which cover all marks, on whichever shard.
+- The feed and backups raise the floor. A voucher leaves a span's mark. A load in blocks goes above `MaxServed`.
+- A lock whose timestamp is raised while it waits is marked again, since a request remembers the timestamp of its mark.
+- A parked read is checked again before it is answered, and every peek is validated. So a mistake in either costs only time.
+
+One user of `MaxServed` was wrong, though for [exact commits](bugs/new-barrier-passes-an-exact-commit.md).

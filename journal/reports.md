@@ -69,3 +69,15 @@ Of the reports above, only the volume by day is within it. A quiet machine, and 
 - Workers are on the gateway only. With several nodes in a region, the others serve pages on their shards, at their old pace.
 - Rows that are not yet flushed have no size, so a table that has just been written may be read on one core.
 - A grouping that the leaseholders count does not spill, nor does a join in a statement that has effects.
+
+## An attack
+
+Someone who had not written it found no wrong answer.
+
+- 115 statements were compared with PostgreSQL, on a table that is swept by 16 workers. They had the transaction's own writes,
+  savepoints, large COPYs, a rewrite, TRUNCATE, cursors and a loop that are overtaken by writes, and row security that reads a
+  setting. Only settings and functions that we refuse differed.
+- Five regions summed 60,000 balances beside transfers, while nodes were killed, paused and cut off. In one of two runs the table
+  was split into 16 ranges meanwhile. All 1,267 reports had every row, a sum of zero, and at least as many transfers as had been
+  acknowledged before they began.
+- No run forced a merge, or a snapshot in the middle of a sweep. Those were only read.

@@ -87,3 +87,26 @@ The right's gain has not been timed.
 - A cold start under load spends four to ten seconds between groups and exact commits, until its hot rows have cooled.
 - Place keys still share one prefix. Exact commits have none, but each interactive transfer prepares in that range too.
 - A node whose clock has been stopped can draw a low value until it notices. The guarantees now say so.
+
+## An attack
+
+Someone who had not written it found two faults, both by reading:
+[an index build did not wait for an exact commit](bugs/new-barrier-passes-an-exact-commit.md), and
+[`last_value` fell behind after `CACHE` was raised](bugs/new-last-value-behind-a-cached-block.md).
+
+Then 35 clients in five regions sent 18 shapes of transaction, whole and one statement at a time, for 55 to 150 s a run. Their
+record was checked for unique ids, order in each session, order in real time, `last_value`, running balances, sums and three pollers.
+
+| Beside the load | Transactions | Wrong |
+| --- | --- | --- |
+| Nothing | 16,000 | 0 |
+| Kills, pauses and cuts, in two runs | 40,000 | 0 |
+| The same faults at the one node that had all clients but one | 21,000 | 0 |
+| `setval`, `INCREMENT`, `RESTART`, COPY, a new `integer` column, a dump and a backup | 14,000 | 0 |
+| Index builds, splits, `TRUNCATE ... RESTART IDENTITY` of a second table, and a restore | 27,000 | 0 |
+
+The dump and the restore both had the sequence above every row. The new indexes were not compared with their tables.
+The runs did find that [TRUNCATE lost to steady inserts](bugs/new-truncate-of-a-busy-table.md), which is older.
+
+There was about one miss for each exact commit, where the lead aims at one in 400. The machine was overloaded and some clients
+locked the same rows, and we did not tell those causes apart.
