@@ -134,6 +134,19 @@ func Local(c *localcluster.Cluster) *Target {
 	return t
 }
 
+// Usages measures each server, if they are this process's own.
+func (t *Target) Usages() (all []proc.Usage) {
+	switch s := t.supervisor.(type) {
+	case postgresSupervisor:
+		return s.Usages()
+	case localSupervisor:
+		for _, n := range s.Nodes {
+			all = append(all, n.Usage())
+		}
+	}
+	return all
+}
+
 // mostMemory returns what the largest node has resident, if the nodes are this process's own.
 func (t *Target) mostMemory() (most int64) {
 	if c, local := t.supervisor.(localSupervisor); local {

@@ -223,6 +223,16 @@ func (p *Postgres) awaitTrue(ctx context.Context, question string) error {
 	}
 }
 
+// Usages measures each server, with all its processes.
+func (p *Postgres) Usages() (all []proc.Usage) {
+	for _, server := range p.servers {
+		if server != nil {
+			all = append(all, server.FamilyUsage())
+		}
+	}
+	return all
+}
+
 // Stop ends a region's server at once, with no checkpoint. Nothing takes over from a primary.
 func (p *Postgres) Stop(region wan.Region) {
 	if server := p.servers[region]; server != nil {

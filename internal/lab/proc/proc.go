@@ -122,23 +122,35 @@ func OwnCPU() time.Duration {
 	return time.Duration(r.Utime.Nano() + r.Stime.Nano())
 }
 
+// The fields of /proc/PID/stat, as proc(5) numbers them.
+const utime, stime, childrenUtime, childrenStime, rss = 14, 15, 16, 17, 24
+
+const tick = 10 * time.Millisecond // USER_HZ is 100 on every Linux
+
 func measure(pid string) (Usage, error) {
-	stat, err := os.ReadFile("/proc/" + pid + "/stat")
+	stat, err := readStat(pid)
 	if err != nil {
 		return Usage{}, err
 	}
-	// The second field is a name in brackets, which may hold spaces. proc(5) numbers from 1.
+	return Usage{time.Duration(stat(utime)+stat(stime)) * tick, stat(rss) * int64(os.Getpagesize())}, nil
+}
+
+// readStat returns a process's fields by number.
+func readStat(pid string) (func(field int) int64, error) {
+	stat, err := os.ReadFile("/proc/" + pid + "/stat")
+	if err != nil {
+		return nil, err
+	}
+	// The second field is a name in brackets, which may hold spaces.
 	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
-	const first, utime, stime, rss = 3, 14, 15, 24
+	const first = 3
 	if len(fields) <= rss-first {
-		return Usage{}, fmt.Errorf("/proc/%s/stat is too short", pid)
+		return nil, fmt.Errorf("/proc/%s/stat is too short", pid)
 	}
-	field := func(number int) int64 {
-		n, _ := strconv.ParseInt(fields[number-first], 10, 64)
+	return func(field int) int64 {
+		n, _ := strconv.ParseInt(fields[field-first], 10, 64)
 		return n
-	}
-	const tick = 10 * time.Millisecond // USER_HZ is 100 on every Linux
-	return Usage{time.Duration(field(utime)+field(stime)) * tick, field(rss) * int64(os.Getpagesize())}, nil
+	}, nil
 }
 
 // AwaitStopped returns once a SIGSTOP has reached every thread, or the process has ended.
