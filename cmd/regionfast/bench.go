@@ -26,7 +26,7 @@ func benchCommand() *cobra.Command {
 	}
 	cmd.AddCommand(benchLedgerCommand(), benchFailoverCommand(), benchStressCommand(),
 		benchIdleCommand(), benchReturnCommand(), benchPgledgerCommand(), benchLocksCommand(), benchQueueCommand())
-	cmd.AddCommand(benchFollowCommand())
+	cmd.AddCommand(benchFollowCommand(), benchMonthEndCommand())
 	return cmd
 }
 
