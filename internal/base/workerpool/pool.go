@@ -128,6 +128,14 @@ func (j *Job) WakeOnBeat() {
 	}
 }
 
+// MeantWait returns how long the job may wait after WakeOnBeat although no core is busy.
+func (j *Job) MeantWait() time.Duration {
+	if j.pool.HasBeat() {
+		return host.LongestBeat
+	}
+	return 0
+}
+
 // OnBeat returns what a job should give as its next time, to run with the first beat after due, or at due without one.
 func (c *Pool) OnBeat(due time.Duration) time.Duration {
 	if c.HasBeat() {

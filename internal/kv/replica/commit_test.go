@@ -145,7 +145,7 @@ func TestAnOutcomeIsKeptUntilItsAttemptIsFinished(t *testing.T) {
 	w.cfg.Finished = func(base.TxnID, base.Timestamp) bool { return false }
 	w.moveClock(time.Minute)
 	w.checkpoint()
-	w.jobs.Run(w.loop.Now, w.visit)
+	w.jobs.Run(w.loop.Now, 0, w.visit)
 	if reply := w.call(inquiryOf(firstTxn, "a")); !reply.Committed {
 		t.Error("another participant's recovery would abort its share")
 	}

@@ -175,7 +175,7 @@ func (s *shard) take(events []loop.Event) {
 		s.repair.SweepLeftovers()
 		s.early.expire(s.loop.Now)
 	}
-	s.jobs.Run(s.loop.Now, s.visit)
+	s.jobs.Run(s.loop.Now, s.loop.MeantWait(), s.visit)
 	s.settle()
 	if s.cfg.Spend != nil {
 		s.cfg.Spend(s.work)

@@ -158,7 +158,7 @@ func TestALargePrepareOutlastsACheckpoint(t *testing.T) {
 	w.commit(txnAt(slow.Time+1), "a")
 	w.cfg.Finished = func(base.TxnID, base.Timestamp) bool { return true }
 	w.checkpoint()
-	w.jobs.Run(w.loop.Now, w.visit)
+	w.jobs.Run(w.loop.Now, 0, w.visit)
 	w.finishSlices(counted)
 	if !l.hasAttempt(slow) {
 		t.Error("the floor has passed it")

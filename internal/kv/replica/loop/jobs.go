@@ -37,14 +37,16 @@ func (j *Jobs[T]) Due(latest time.Duration) time.Duration {
 	return min(latest, j.at)
 }
 
-// Run has visit call the first job's Each for the next few items, if it is time for those.
-func (j *Jobs[T]) Run(now time.Duration, visit func(items []*T, each func(*T))) {
+// Run has visit call the first job's Each for the next few items, if it is time for those. It takes more to make up for
+// a turn that is late, by at most meantWait.
+func (j *Jobs[T]) Run(now, meantWait time.Duration, visit func(items []*T, each func(*T))) {
 	if !j.Busy() || now < j.at {
 		return
 	}
+	share := itemsPerTurn + int(itemsPerTurn*min(now-j.at, meantWait)/jobInterval)
 	j.at = now + jobInterval
 	job := j.queue[0]
-	n := min(itemsPerTurn, len(job.Items))
+	n := min(share, len(job.Items))
 	if job.Warm != nil {
 		job.Warm(job.Items[:n])
 	}

@@ -166,8 +166,14 @@ func (l *Loop) Due(latest time.Duration) time.Duration {
 // BusyFor returns how long the present turn has taken, or zero between turns. Any task may call it.
 func (l *Loop) BusyFor() time.Duration { return Age(l.cfg.Host, &l.busySince) }
 
-// QueuedFor returns how long the oldest event in the inbox has waited, or zero. Any task may call it.
-func (l *Loop) QueuedFor() time.Duration { return Age(l.cfg.Host, &l.queuedSince) }
+// QueuedFor returns how long the oldest event in the inbox has waited, or zero. A wait for the beat does not count,
+// since it shows no lack of CPU. Any task may call it.
+func (l *Loop) QueuedFor() time.Duration {
+	return max(Age(l.cfg.Host, &l.queuedSince)-l.MeantWait(), 0)
+}
+
+// MeantWait returns how late the beat may make a turn. Any task may call it.
+func (l *Loop) MeantWait() time.Duration { return l.job.MeantWait() }
 
 // Age returns how long ago a time on the host's clock was, or zero if that is zero.
 func Age(h host.Host, since *atomic.Int64) time.Duration {
