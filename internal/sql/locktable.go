@@ -14,8 +14,11 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// Two of the modes of LOCK TABLE, as PostgreSQL numbers them.
-const accessShareMode, rowExclusiveMode = 1, 3
+// Some of the modes of LOCK TABLE, as PostgreSQL numbers them.
+const accessShareMode, rowExclusiveMode, shareMode = 1, 3, 5
+
+// lockPrivileges each allow every mode.
+const lockPrivileges = access.Update | access.Delete | access.Truncate
 
 // lockTables does nothing for the modes that only keep a definition from changing, as any statement's use of
 // a table does here. Those who ask for a stronger one take turns with each other. From SHARE up, the table's writers
@@ -112,7 +115,7 @@ func (s *Session) permitLock(needs []access.Need, mode int32) error {
 
 // mayLock returns an error unless there is, for each relation, one of the privileges that allow a mode.
 func (s *Session) mayLock(needs []access.Need, mode int32) error {
-	enough := access.Update | access.Delete | access.Truncate
+	enough := lockPrivileges
 	switch mode {
 	case accessShareMode:
 		enough = access.Select

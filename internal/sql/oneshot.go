@@ -129,6 +129,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 		s.drawn.Rewind()
 		s.endDrawing()
 		a.retry = r.lastEnded
+		r.chooseTablesToLock(err, planned)
 		if err := r.prepareRerun(failure.Cause, next, &found, planned); err != nil {
 			return err
 		}

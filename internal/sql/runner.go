@@ -41,6 +41,7 @@ type attempt struct {
 	policy      run.Policy
 	speculation speculation
 	gateWait    gateWait
+	job         batchJob
 
 	portable     bool      // its session could be shipped when it began
 	leftQueue    bool      // it is shipped only because of a queue for locks
@@ -60,12 +61,13 @@ func (r *runner) init(s *Session) {
 
 // beginAttempt starts to hold back the answers of a whole transaction.
 func (r *runner) beginAttempt(found shape) {
-	r.attempt = attempt{shape: found, heldAnswers: heldAnswers{mark: r.s.client.Buffered(), undo: r.attempt.undo[:0]}}
+	held := heldAnswers{mark: r.s.client.Buffered(), undo: r.attempt.undo[:0]}
+	r.attempt = attempt{shape: found, heldAnswers: held, job: r.attempt.job.emptied()}
 }
 
 func (r *runner) endAttempt() {
 	clear(r.attempt.undo)
-	r.attempt = attempt{heldAnswers: heldAnswers{undo: r.attempt.undo[:0]}}
+	r.attempt = attempt{heldAnswers: heldAnswers{undo: r.attempt.undo[:0]}, job: r.attempt.job.emptied()}
 }
 
 // shape returns what is known of the running transaction, which is nothing unless it is whole.
@@ -116,10 +118,19 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.Txn {
 // noteKey follows the setting of an idempotency key.
 func (r *runner) noteKey() { r.attempt.keyed = true }
 
+// noteRelease follows the end of the run's transaction in package kv.
+func (r *runner) noteRelease(txn kv.Txn) {
+	r.lastEnded = txn.ID()
+	if job := &r.attempt.job; len(job.reads) > 0 {
+		job.snapshot, _ = txn.Observed()
+	}
+}
+
 // noteTxnEnd follows a commit or a rollback.
 func (r *runner) noteTxnEnd() {
 	if r.s.member == nil && !r.holdsBack() { // or else it may run again
 		r.queueing.Spent = 0
+		r.attempt.job.toLock = nil // a procedure may go on to other transactions
 	}
 }
 

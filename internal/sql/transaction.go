@@ -167,6 +167,9 @@ func (s *Session) Use(p *exec.Plan) error {
 	if err == nil && (p.Targets != nil || s.locks.HasPassedAny()) && s.pin.UsesClosedView() {
 		return catalog.ErrClosed
 	}
+	if err == nil {
+		err = s.runner.lockChosenTables()
+	}
 	if at := s.asOf(); at != 0 && err == nil {
 		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
 		if err == nil {
@@ -460,7 +463,7 @@ func (s *Session) release() {
 	s.locks.ReleaseAdvisoryAside()
 	if t.kv != nil {
 		t.kv.Rollback()
-		s.runner.lastEnded = t.kv.ID()
+		s.runner.noteRelease(t.kv)
 	}
 	s.locks.EndTxn()
 	if t.tried {

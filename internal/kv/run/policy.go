@@ -86,6 +86,9 @@ func (p *Policy) Next(f Failure) Decision {
 	return d
 }
 
+// Losses returns how many runs have counted towards MaxTries.
+func (p *Policy) Losses() int { return p.lost }
+
 // Exactness returns the next run's kv.Options.Exactness.
 func (p *Policy) Exactness() kv.Exactness { return kv.Exactness{Allowed: !p.inexact, Misses: p.misses} }
 

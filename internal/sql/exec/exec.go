@@ -158,6 +158,7 @@ type Session interface {
 	// CanDeferReturning reports whether a row that the statement emits can be completed after the commit: see Late.
 	CanDeferReturning() bool
 	Use(*Plan) error
+	NoteRead(Read)
 	Spilling() Spilling
 	// EnterPartition comes before a row is written to a partition through one of its ancestors.
 	EnterPartition(partition, through *catalog.Table) error

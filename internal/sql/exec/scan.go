@@ -103,6 +103,7 @@ func (s *Scan) readOneRow(c *Context, emit func() error) error {
 	}
 	ops := []kv.Op{s.rowOp(c, spans[0].Start, selects)}
 	op := &ops[0]
+	s.noteRead(c, 1)
 	if err := c.doIn(txn, ops); err != nil || op.Row == nil || !op.Done || s.ForClause && c.writes.touched(op.Key) {
 		return err
 	}
@@ -273,6 +274,7 @@ func (s *Scan) readPage(c *Context, q kv.Query, rows int) (page kv.Page, err err
 		err = c.timedRead(s, rows, read)
 	}
 	c.Env.Work.AddScanned(c.ctx(), page.Examined)
+	s.noteRead(c, max(page.Examined, len(page.Rows)))
 	return page, err
 }
 
@@ -306,6 +308,7 @@ func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
 		if err := s.lookUp(c, ops); err != nil {
 			return err
 		}
+		s.noteRead(c, len(ops))
 		page := slices.Grow(make([]kv.Pair, 0, 1), len(ops)) // a lone row's stays on the stack
 		for _, op := range ops {
 			if op.Row != nil && op.Done {

@@ -151,6 +151,9 @@ func (s *sweep) begin() (ok bool, err error) {
 	if s.sweeper, err = txn.Sweep(c.ctx(), sets); s.sweeper == nil || err != nil {
 		return false, err
 	}
+	for _, stretch := range s.stretches {
+		stretch.scan.noteRead(c, sweptRows)
+	}
 	err = c.vouchForPlan()
 	return err == nil, err
 }

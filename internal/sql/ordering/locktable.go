@@ -69,6 +69,11 @@ func (l *Locks) LockTables(tables []*catalog.Table, mode int32, wait bool) error
 	return l.closeGates(ids, closings)
 }
 
+// HasLockedGate reports whether the transaction keeps a table's writers out.
+func (l *Locks) HasLockedGate(table catalog.ID) bool {
+	return slices.Contains(l.forTxn, catalog.GateKey(table))
+}
+
 // noteTableLock records for pg_locks that the session has locked a table in a mode.
 func (l *Locks) noteTableLock(table *catalog.Table, mode int32) {
 	l.mu.Lock()

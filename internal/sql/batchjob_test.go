@@ -1,0 +1,65 @@
+package sql
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
+	"regionfast/internal/sql/catalog"
+)
+
+// busy is a database in which a payment commits just before each commit that writes a table, unless that has a gate.
+type busy struct {
+	*memkv.DB
+	pay     func()
+	stopped int // payments
+}
+
+func (b *busy) Begin(options kv.Options) kv.Txn { return busyTxn{b.DB.Begin(options), b} }
+
+type busyTxn struct {
+	kv.Txn
+	db *busy
+}
+
+func (t busyTxn) Commit(ctx context.Context) error {
+	writesTable := false
+	for _, key := range t.Writes() {
+		writesTable = writesTable || key >= kv.FirstTableKey
+	}
+	if writesTable && t.Holds(catalog.Gates) {
+		t.db.stopped++
+	} else if writesTable {
+		t.db.pay()
+	}
+	return t.Txn.Commit(ctx)
+}
+
+func TestABatchJobFinishesBesidePayments(t *testing.T) {
+	for _, c := range []struct{ name, accounts, job, want string }{
+		{"a copy", "2000", "INSERT INTO saved SELECT * FROM accounts", "INSERT 0 2000"},
+		{"a sum", "2000", "INSERT INTO saved SELECT 0, sum(v) FROM accounts", "INSERT 0 1"},
+		{"a small table", "20", "INSERT INTO saved SELECT * FROM accounts", "INSERT 0 20"},
+		{"a new table", "2000", "DROP TABLE saved; CREATE TABLE saved AS TABLE accounts", "DROP TABLE; SELECT 2000"},
+		{"a routine", "2000", "DO 'DECLARE n int := (SELECT sum(v) FROM accounts); BEGIN INSERT INTO saved VALUES (0, n); END'", "DO"},
+		{"a role that may only read", "2000", "SET ROLE reader; INSERT INTO saved TABLE accounts", "ERROR 40001"},
+		{"a few rows", "2000", "INSERT INTO saved SELECT * FROM accounts WHERE id < 9", "ERROR 40001"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			payer, db := open(t, "CREATE TABLE accounts (id int PRIMARY KEY, v int); CREATE TABLE saved (id int, v int)",
+				"INSERT INTO accounts SELECT generate_series(1, "+c.accounts+"), 0",
+				"CREATE ROLE reader; GRANT SELECT ON accounts TO reader; GRANT INSERT ON saved TO reader")
+			cluster := &busy{DB: db, pay: func() { payer.must("UPDATE accounts SET v = v + 1 WHERE id = 1") }}
+			got := connect(t, newEngine(t, cluster, cluster)).ask("%s", c.job)
+			finishes := !strings.Contains(c.want, "ERROR")
+			if !strings.HasSuffix(got, c.want) || (cluster.stopped > 0) != finishes {
+				t.Fatalf("it gave %q, and stopped payments %d times", got, cluster.stopped)
+			}
+			if finishes {
+				payer.expect("SELECT sum(v) > 0 AND sum(v) = (SELECT sum(v) FROM saved) FROM accounts", "t; SELECT 1")
+			}
+		})
+	}
+}

@@ -1,0 +1,32 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/sql/catalog"
+)
+
+// Read is some rows of one table that a statement has looked at, and that its transaction's commit will check.
+type Read struct {
+	Table   *catalog.Table
+	Rows    int
+	Keyed   bool // they were found by the values of an index's first columns
+	Whole   bool // the scan has no bound and no limit
+	Changed bool // the statement updates or deletes rows of the table
+}
+
+// sweptRows stands for the rows of a sweep, which are many, and which nobody counts.
+const sweptRows = 1 << 16
+
+// noteRead tells the session of so many rows.
+func (s *Scan) noteRead(c *Context, rows int) {
+	if s.Lock || s.Stored != 0 || c.plan == nil || c.worker != nil {
+		return
+	}
+	c.Session.NoteRead(Read{
+		Table: s.Table, Rows: rows,
+		Keyed:   s.Search != nil || len(s.Ranges) > 0 && len(s.Ranges[0].Equal) > 0,
+		Whole:   s.Search == nil && len(s.Ranges) == 0 && s.Wanted == nil,
+		Changed: slices.Contains(c.plan.Changes, s.Table),
+	})
+}
