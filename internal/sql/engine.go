@@ -79,6 +79,7 @@ type Engine struct {
 	ordering    *ordering.Node
 	wideSlots   wideSlots
 	sessionList sessionList
+	snapshots   snapshotHold
 	budget      budget.Pool
 	largePage   feed.LargePage
 	issuedLSNs  feed.IssuedLSNs
@@ -154,6 +155,9 @@ const catalogPoll = time.Second
 func (e *Engine) Start(ctx context.Context) error {
 	e.background = ctx
 	err := e.persist(retry.Forever, func(ctx context.Context) error {
+		if _, err := e.raiseSnapshotFloor(ctx); err != nil {
+			return err
+		}
 		if err := e.lease.Renew(ctx); err != nil || !e.catalog.Current().Untouched() {
 			return err
 		}
@@ -175,6 +179,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.watchForOrphans(ctx)
 		go e.watchPendingElements(ctx)
 		go e.watchStranded(ctx)
+		go e.holdSnapshots(ctx)
 		go e.watchRecoveries(ctx)
 		go e.subscriptions().Watch(ctx)
 		go e.auditQueue.Run(ctx, e.stamp)

@@ -102,6 +102,7 @@ type Session struct {
 	account    budget.Account
 	holds      holdings
 	committing atomic.Bool
+	readsFrom  atomic.Int64 // a base.Timestamp at or below its transaction's snapshot, or zero: see snapshothold.go
 
 	mu        sync.Mutex // guards what Cancel uses
 	evictions int        // how often Relieve has chosen the session, since ctx was made

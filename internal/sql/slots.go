@@ -95,7 +95,7 @@ func init() {
 	}, holdRows)
 }
 
-// holdRows lists the slots, the archives and the running backups, for each of which all nodes keep old versions.
+// holdRows lists the slots, archives, backups and long transactions, for each of which all nodes keep old versions.
 func holdRows(env *types.Env, emit func([]types.Value) error) error {
 	txn := env.Session.(*Session).engine.config.DB.Begin(kv.Options{})
 	defer txn.Rollback()

@@ -113,6 +113,7 @@ func (s *Session) Txn() kv.Txn {
 	if at := s.wantedPast(); at != 0 && t.kv == nil {
 		// With MaxStaleness a replica in this region may answer. The snapshot is At all the same.
 		options := kv.Options{At: at, MaxStaleness: 1, Ticket: s.runner.ticket, Catalog: &s.pin, Holder: txnHolder{s}}
+		s.holdSnapshot(at)
 		t.kv = pastTxn{s.engine.config.DB.Begin(options), at}
 	}
 	if t.kv == nil {
@@ -125,6 +126,7 @@ func (s *Session) Txn() kv.Txn {
 			options.MaxStaleness = t.staleness
 			options.NotBefore = s.pin.MinReadTime()
 		}
+		s.holdSnapshot(0)
 		t.kv = s.runner.beginKV(options, !t.readOnly && !t.stale)
 	}
 	if s.member != nil {
@@ -464,6 +466,7 @@ func (s *Session) release() {
 	if t.kv != nil {
 		t.kv.Rollback()
 		s.runner.noteRelease(t.kv)
+		s.readsFrom.Store(0)
 	}
 	s.locks.EndTxn()
 	if t.tried {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -172,6 +173,13 @@ func (db *DB) Discard(_ context.Context, span base.Span, _ base.Timestamp) error
 	}
 	db.homes.Set(span.Start, "")
 	return nil
+}
+
+// Advance moves the time on, which otherwise only commits do.
+func (db *DB) Advance(d time.Duration) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.now = db.now.Add(d)
 }
 
 // AwaitPast implements kv.Cluster.

@@ -1,4 +1,5 @@
-// Package retention keeps MVCC history for those who have yet to read it: backups, replication slots and the archive.
+// Package retention keeps MVCC history for those who have yet to read it: backups, replication slots, the archive and
+// long transactions.
 //
 // A hold is a row that names a timestamp. Every node reads the holds every few seconds, and collects no version that a
 // read at the oldest of them would need. The rows of a dropped table are kept in the same way (discard.go).
@@ -11,6 +12,7 @@ package retention
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"regionfast/internal/base"
@@ -20,6 +22,9 @@ import (
 
 // The holds are among the cluster's own keys, so backups do not have them.
 const holdPrefix base.Key = "\x02hold"
+
+// SnapshotPrefix and a node's number name the hold for the transactions of that node's clients.
+const SnapshotPrefix = "transactions/n"
 
 // Hold keeps the history from a timestamp on.
 type Hold struct {
@@ -50,7 +55,7 @@ func (h *Hold) Lapsed(now base.Timestamp) bool {
 	return h.Life == Ended || h.Life > 0 && now.Sub(h.Written) > h.Life
 }
 
-// EndOverdue ends the Limited holds that have fallen behind by more than a limit.
+// EndOverdue ends the Limited holds that have fallen behind by more than a limit, and removes those of dead nodes.
 // One node calls it now and then, and it does no harm if several do.
 func EndOverdue(ctx context.Context, db kv.DB, limit time.Duration) error {
 	// The scan is apart, since the renewals of the other holds would conflict with it.
@@ -62,8 +67,9 @@ func EndOverdue(ctx context.Context, db kv.DB, limit time.Duration) error {
 	}
 	now, err := scan.Snapshot(ctx, 0)
 	overdue := func(h *Hold) bool { return h != nil && h.Limited && now.Sub(h.At) > limit && !h.Lapsed(now) }
+	orphaned := func(h *Hold) bool { return h != nil && strings.HasPrefix(h.Name, SnapshotPrefix) && h.Lapsed(now) }
 	for _, listed := range holds {
-		if err != nil || !overdue(listed) {
+		if err != nil || !overdue(listed) && !orphaned(listed) {
 			continue
 		}
 		err = kv.Update(ctx, db, func(txn kv.Txn) error {
@@ -71,6 +77,8 @@ func EndOverdue(ctx context.Context, db kv.DB, limit time.Duration) error {
 			if overdue(h) {
 				h.Life = Ended
 				Put(txn, *h)
+			} else if orphaned(h) {
+				Release(txn, h.Name)
 			}
 			return err
 		})

@@ -39,7 +39,8 @@ func (n *node) followSettings(ctx context.Context, m *member) {
 		}
 		if holding != held {
 			holding = held
-			m.log.Info("a backup, a replication slot or an archive has begun or ended", "old_versions_held", holding)
+			m.log.Info("a backup, a replication slot, an archive or a long transaction has begun or ended",
+				"old_versions_held", holding)
 		}
 		m.core.KeepHistoryFrom(keepFrom)
 		tuning := core.Tuning{Retention: now.VersionRetention, DeadAfter: now.DeadNodeDelay, MergeAfter: now.MergeDelay, CatchUpRate: now.CatchUpRate}
@@ -48,6 +49,7 @@ func (n *node) followSettings(ctx context.Context, m *member) {
 			tuning.CatchUpRate = own
 		}
 		m.core.Tune(tuning)
+		m.engine.SetSnapshotRetention(now.SnapshotRetention)
 		m.engine.SetGroupCommit(now.GroupCommit != 0)
 	}
 }

@@ -16,14 +16,15 @@ import (
 
 // Cluster is the settings that hold for all nodes, which ALTER SYSTEM changes.
 type Cluster struct {
-	VersionRetention time.Duration
-	ChangeRetention  time.Duration
-	KeyRetention     time.Duration // zero: for ever
-	DeadNodeDelay    time.Duration
-	MergeDelay       time.Duration
-	CatchUpRate      int64 // zero: no cap
-	GroupCommit      int64 // zero: off
-	BalanceLoad      int64 // zero: off
+	VersionRetention  time.Duration
+	ChangeRetention   time.Duration
+	SnapshotRetention time.Duration
+	KeyRetention      time.Duration // zero: for ever
+	DeadNodeDelay     time.Duration
+	MergeDelay        time.Duration
+	CatchUpRate       int64 // zero: no cap
+	GroupCommit       int64 // zero: off
+	BalanceLoad       int64 // zero: off
 }
 
 // ClusterSetting describes one of them. Its value is kept as the text that was given.
@@ -56,7 +57,9 @@ var ClusterSettings = []ClusterSetting{
 		timeUnits, "1h", "36500d", func(c *Cluster) *int64 { return (*int64)(&c.KeyRetention) }},
 	{"regionfast.merge_delay", "2min", "How long small neighbouring ranges are cold before they merge.",
 		timeUnits, "1s", "365d", func(c *Cluster) *int64 { return (*int64)(&c.MergeDelay) }},
-	{"regionfast.version_retention", "5min", "How long old versions of rows are kept, and so how long a transaction may read.",
+	{"regionfast.snapshot_retention", "6h", "How long a running transaction keeps the versions that it may read.",
+		timeUnits, "5min", "7d", func(c *Cluster) *int64 { return (*int64)(&c.SnapshotRetention) }},
+	{"regionfast.version_retention", "5min", "How long old versions of rows are kept, and so how far back a session may read.",
 		timeUnits, "5min", "7d", func(c *Cluster) *int64 { return (*int64)(&c.VersionRetention) }},
 }
 
