@@ -323,6 +323,8 @@ type Op struct {
 	// If it has none, the transaction may read that at its snapshot, and not wait for another's lock. Row is then nil,
 	// and Done false.
 	Selects *row.Pushdown
+	// Choice, if not nil, is the same for all the operations of a Do.
+	Choice *Choice
 	// After, if not nil, is given the row as a Delta that writes, and is Done, leaves it, by the time that Commit
 	// succeeds. That takes no lock, but a trip after the commit; if that trip fails, Commit returns ErrAmbiguous.
 	After *[]byte

@@ -13,6 +13,9 @@ type Query struct {
 	Only    row.Member  // the other keys of the spans are neither returned nor relied on
 	Limit   int         // on the rows returned; 0 is as many as fit in a few megabytes
 	Reverse bool
+	// SkipDeleting lets the ranges leave out the rows whose deletion is committing, and not wait for its outcome. It is for
+	// SKIP LOCKED, in a transaction that writes nothing.
+	SkipDeleting bool
 	// Pushdown, if not nil, lets the ranges drop or count rows. They need not, so the caller must treat every
 	// row that it gets as if there were no pushdown. With tallies, the order and the limit mean nothing.
 	Pushdown *row.Pushdown

@@ -266,6 +266,9 @@ func (t *txn) checkBarriers(ctx context.Context, span base.Span) error {
 }
 
 func (t *txn) Do(ctx context.Context, ops []kv.Op) error {
+	if len(ops) > 1 && ops[0].Choice != nil {
+		return t.choose(ctx, ops)
+	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -663,4 +666,22 @@ func (t *txn) Rollback() {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
 	t.unlockAll()
+}
+
+// choose tries the candidates of a kv.Choice one by one.
+func (t *txn) choose(ctx context.Context, ops []kv.Op) error {
+	for i, wanted := 0, ops[0].Choice.Rows; i < len(ops) && wanted > 0; i++ {
+		t.db.mu.Lock()
+		written := t.db.read(ops[i].Key, t.db.now).at
+		t.db.mu.Unlock()
+		if written > ops[i].Choice.ReadAt {
+			continue
+		}
+		if err := t.Do(ctx, ops[i:i+1]); err != nil {
+			return err
+		} else if ops[i].Done {
+			wanted--
+		}
+	}
+	return nil
 }

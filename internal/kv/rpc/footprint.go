@@ -37,6 +37,7 @@ type Item struct {
 	Shares bool
 	Absent bool // there must be no row
 	Mode   Mode
+	Rank   uint16 // for a Lock with a Limit: the lowest are preferred
 }
 
 // Writes reports whether committing the item makes a new version.

@@ -86,7 +86,7 @@ const (
 	Recovered                     // this Resolve is not the gateway's own word
 	Stale                         // any replica that is sure of the answer may give it
 	Reverse                       // Scan from the end
-	NoWait                        // Lock what is free, and skip the rest; Vouch only if no outcome must be waited for
+	NoWait                        // Lock what is free, and skip the rest; Vouch only if no outcome must be waited for; Scan past rows that are being deleted
 	Holding                       // this Lock's transaction has others, so its wait may be part of a deadlock
 	Peek                          // with Stale: a replica that has closed Time answers with its assumption at the newest rows
 	Speculative                   // this Prepare's transaction has peeked, here or in another range
@@ -120,7 +120,7 @@ type Request struct {
 	Anchor   base.Key       // Prepare: a key of the range that gets AllKeys
 	Before   base.Timestamp // Prepare: unless it is zero, the record's timestamp must be below this
 	AllKeys  Packed         // Prepare, at the anchor: an outline of all parts
-	Limit    int            // Scan: rows; with tallies, zero asks for a small reply
+	Limit    int            // Scan: rows; with tallies, zero asks for a small reply. Lock: if not zero, see kv.Choice
 	Pushdown *row.Pushdown  // Scan
 	Voucher  *Voucher       // Get, Scan: if it is Vouched
 	Home     string
@@ -158,6 +158,10 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Uint(c, &r.Term)
 		codec.Uint(c, &r.Generation)
 		CodeParty(&r.Party, c)
+		codec.Uint(c, &r.Limit)
+		for i := 0; r.Limit > 0 && i < len(r.Items); i++ {
+			codec.Uint(c, &r.Items[i].Rank)
+		}
 		fallthrough
 	case Release, Unlock, Overtake, Hasten:
 		c.Txn(&r.Owner)

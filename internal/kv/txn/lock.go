@@ -23,6 +23,7 @@ type lockState struct {
 
 	// These are of the Do or the request that is under way, or else of the latest.
 	lookUps      *lookUps                // or nil
+	choice       *choice                 // or nil
 	early        *earlyRecheck           // if one was begun
 	refusedBy    map[base.Key]base.TxnID // the holders of the locks that it has not waited for
 	endedHolders int                     // that it has found to have ended
@@ -36,6 +37,9 @@ type lockState struct {
 
 // Do runs operations. Nearly always that takes one trip, or none.
 func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
+	if len(ops) > 0 && ops[0].Choice != nil && t.locks.choice == nil {
+		return t.choose(ctx, ops)
+	}
 	if err := t.account(); err != nil {
 		return err
 	}
@@ -368,6 +372,9 @@ func (t *Txn) hold(
 		}
 		return rpc.Item{Key: e.Key, Mode: rpc.Write}
 	})
+	if c := t.locks.choice; c != nil && policy == kv.SkipLocked && len(request.Items) > 1 {
+		c.addTo(&request)
+	}
 	t.locks.early = nil
 	if t.locks.justWaited {
 		t.recheckEarly(0)

@@ -146,6 +146,9 @@ func (t *Txn) ask(ctx context.Context, q kv.Query, asked base.Span, each func(rp
 	if q.Reverse {
 		call.Flags |= rpc.Reverse
 	}
+	if q.SkipDeleting {
+		call.Flags |= rpc.NoWait
+	}
 	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		t.scans.examined += reply.Examined
 		each(share, reply)

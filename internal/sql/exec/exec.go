@@ -203,9 +203,9 @@ type Context struct {
 	scratch    []byte
 	loaded     []byte // the key and the row that are on their way to Sink
 	writes     writeSet
-	aside      kv.Txn // of the running LockRows
-	overran    bool   // see NoteOverrun
-	spoiled    error  // see spoil
+	aside      *candidates // of the running LockRows
+	overran    bool        // see NoteOverrun
+	spoiled    error       // see spoil
 	ticks      uint
 	used       int64         // bytes that the statement holds
 	planBytes  int           // the part of used that is for the plan itself

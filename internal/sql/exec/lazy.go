@@ -3,7 +3,6 @@ package exec
 import (
 	"iter"
 
-	"regionfast/internal/kv"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -19,7 +18,7 @@ type lazyRows struct {
 
 	// These are the coroutine's own values of the Context's fields, or while it runs those of its reader.
 	rehearsal *rehearsal
-	aside     kv.Txn
+	aside     *candidates
 }
 
 func (l *lazyRows) swap(c *Context) {

@@ -1,7 +1,9 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -20,6 +22,11 @@ type LockRows struct {
 	// relies only on the rows that it has locked, and skips one that has changed meanwhile as well. Otherwise
 	// the workers of a queue would all conflict, over the jobs that each had passed by.
 	Peek *Scan
+	// MayReadAhead lets Peek read more rows than are wanted: see candidates.go.
+	MayReadAhead bool
+
+	spare   atomic.Int64 // how many more its next run is to read
+	rejects atomic.Bool  // Peek's filter has turned down a row that its index has named
 }
 
 // Parts implements Node.
@@ -33,63 +40,110 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 			wanted = v.Int()
 		}
 	}
-	var aside kv.Txn
+	r := &rowLocker{LockRows: l, c: c, emit: emit, wanted: wanted}
 	if l.Peek != nil {
-		var err error
-		if aside, err = l.beginAside(c); err != nil {
+		txn, err := l.beginAside(c)
+		if err != nil {
 			return err
 		}
-		if aside != nil {
-			defer aside.Rollback()
+		if txn != nil {
+			r.aside = newCandidates(r, txn)
+			defer r.aside.end()
 		}
-		defer func(outer kv.Txn) { c.aside = outer }(c.aside)
-		c.aside = aside
+		defer func(outer *candidates) { c.aside = outer }(c.aside)
+		c.aside = r.aside
 	}
-	missed := func(op kv.Op) bool {
-		if c.writes.touched(op.Key) { // as in PostgreSQL, a row that this statement has updated or deleted is skipped
-			return true
-		}
-		return !op.Done || aside != nil && (op.Row == nil || string(op.Row) != c.slots[l.Peek.Stored].Str())
-	}
-	var rows buffer
-	var ops []kv.Op
-	var ends []int // of each row's ops
-	flush := func() error {
-		if err := l.lock(c, ops, aside != nil); err != nil {
-			return err
-		}
-		start := 0
-		for i, end := range ends {
-			rows.load(c, l.Carry, i)
-			if !slices.ContainsFunc(ops[start:end], missed) {
-				wanted--
-				if err := emit(); err != nil {
-					return err
-				}
-			}
-			start = end
-		}
-		rows.free(c)
-		ops = ops[:0]
-		ends = ends[:0]
-		return nil
-	}
-	err := c.metered(l.Input).Run(c, func() error {
-		for _, slot := range l.Keys {
-			if key := c.slots[slot]; !key.IsNull() {
-				ops = append(ops, kv.Op{Kind: kv.Lock, Wait: l.Wait, Key: base.Key(key.Str())})
-			}
-		}
-		ends = append(ends, len(ops))
-		if err := rows.add(c, l.Carry); err != nil || int64(rows.rows) < min(wanted, BatchRows) {
-			return err
-		}
-		return flush()
-	})
-	if err != nil {
+	err := c.metered(l.Input).Run(c, r.add)
+	if isOfOneRow(err) { // which may be one that is not needed
+		return cmp.Or(r.flushAhead(), err)
+	} else if err != nil {
 		return err
 	}
-	return flush()
+	return r.flush()
+}
+
+// rowLocker is one run of a LockRows.
+type rowLocker struct {
+	*LockRows
+	c      *Context
+	emit   func() error
+	wanted int64
+	aside  *candidates // nil if the transaction reads the rows itself
+
+	// These are the rows that have yet to be locked.
+	rows buffer
+	ops  []kv.Op
+	ends []int // of each row's ops
+}
+
+// add takes the row that is in the slots.
+func (r *rowLocker) add() error {
+	for _, slot := range r.Keys {
+		if key := r.c.slots[slot]; !key.IsNull() {
+			r.ops = append(r.ops, kv.Op{Kind: kv.Lock, Wait: r.Wait, Key: base.Key(key.Str())})
+		}
+	}
+	r.ends = append(r.ends, len(r.ops))
+	full := int64(len(r.ends)) >= min(r.wanted+int64(r.aside.spareRows()), BatchRows)
+	if err := r.rows.add(r.c, r.Carry); err != nil || !full {
+		return err
+	}
+	return r.flush()
+}
+
+// flushAhead is flush, if the rows in hand may be enough.
+func (r *rowLocker) flushAhead() error {
+	if int64(len(r.ends)) < r.wanted {
+		return nil
+	}
+	return r.flush()
+}
+
+// flush locks the rows in hand, and emits those that it gets.
+func (r *rowLocker) flush() error {
+	ops, ends := r.ops, r.ends
+	r.ops = ops[:0]
+	r.ends = ends[:0]
+	defer r.rows.free(r.c)
+	start, tried := 0, 0
+	for i, end := range ends {
+		if end > tried {
+			n, err := r.lockSome(ops[tried:])
+			if err != nil {
+				return err
+			}
+			tried += n
+		}
+		r.rows.load(r.c, r.Carry, i)
+		missed := slices.ContainsFunc(ops[start:end], r.missed)
+		start = end
+		if missed {
+			r.aside.noteMiss()
+			continue
+		}
+		r.wanted--
+		if err := r.emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockSome runs ops from the first on, and returns how many. It stops once it has the rows that are wanted.
+func (r *rowLocker) lockSome(ops []kv.Op) (int, error) {
+	wanted := max(r.wanted, 1)
+	if r.aside.spareRows() == 0 || int64(len(ops)) <= wanted {
+		return len(ops), r.lock(r.c, ops, r.aside != nil)
+	}
+	return r.aside.choose(r.c, ops, int(wanted))
+}
+
+// missed reports whether the row that is in the slots is to be skipped, for what one of its ops has found.
+func (r *rowLocker) missed(op kv.Op) bool {
+	if r.c.writes.touched(op.Key) { // as in PostgreSQL, a row that this statement has updated or deleted is skipped
+		return true
+	}
+	return !op.Done || r.aside != nil && (op.Row == nil || string(op.Row) != r.c.slots[r.Peek.Stored].Str())
 }
 
 // beginAside returns the transaction for Peek, or nil. A sharer is shown the rows of its snapshot, and not the newest.

@@ -190,13 +190,16 @@ func (s *Scan) load(c *Context, key base.Key, stored []byte) (bool, error) {
 		return false, err
 	}
 	ok, err := s.Filter.Holds(c)
+	if !ok && s.Stored != 0 && c.aside.comeFrom(s) {
+		c.aside.of.rejects.Store(true)
+	}
 	return ok && err == nil, err
 }
 
 // txn returns the transaction that the scan reads through.
 func (s *Scan) txn(c *Context) kv.Txn {
 	if s.Stored != 0 && c.aside != nil {
-		return c.aside
+		return c.aside.txn
 	}
 	return c.Session.Txn()
 }
@@ -232,6 +235,9 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 	q.Only = s.Index.Member()
 	rows := 0
 	for q.Reverse = s.Reverse; len(q.Spans) > 0; {
+		if s.Stored != 0 && c.aside != nil {
+			c.aside.shape(&q)
+		}
 		page, err := s.readPage(c, q, rows)
 		if err != nil {
 			return err
@@ -249,6 +255,11 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 		}
 		if err := s.resolve(c, page.Rows, visit); err != nil {
 			return err
+		}
+		if c.aside.comeFrom(s) { // so that spare rows never cost a trip of their own
+			if err := c.aside.of.flushAhead(); err != nil {
+				return err
+			}
 		}
 		// A filter above has turned rows down, so ask for more each time.
 		q.Spans = page.Rest
@@ -361,6 +372,12 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 			}
 		}
 		return nil
+	}
+	if c.aside.comeFrom(s) {
+		var err error
+		if page, err = c.aside.lockByIndex(s, page); err != nil {
+			return err
+		}
 	}
 	var selects *row.Pushdown
 	if s.Lock {

@@ -382,9 +382,11 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	}
 	if scan != nil && l.Wait == kv.SkipLocked && scan.Stored == 0 {
 		l.Peek, scan.Stored = scan, b.newSlot()
+		l.MayReadAhead = isHarmlessFilter(scan)
 		if partitions != nil {
 			for _, part := range partitions.Scans {
 				part.Stored = scan.Stored
+				l.MayReadAhead = l.MayReadAhead && isHarmlessFilter(part)
 			}
 		}
 		l.Carry = append(l.Carry, scan.Stored)
@@ -394,6 +396,9 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	}
 	return filtered(l, above)
 }
+
+// isHarmlessFilter reports whether a scan's filter may be applied to rows that the query turns out not to need.
+func isHarmlessFilter(scan *exec.Scan) bool { return scan.Filter == nil || !volatile(scan.Filter) }
 
 func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 	can := none

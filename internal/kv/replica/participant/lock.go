@@ -23,6 +23,10 @@ func (p *Participant) lock(q *Request) {
 		p.takeTurns(q)
 		return
 	}
+	if q.Limit > 0 {
+		p.choose(q)
+		return
+	}
 	room := p.server.node.Sizes().Page()
 	declined := false
 	for i := range q.Items {
@@ -30,12 +34,7 @@ func (p *Participant) lock(q *Request) {
 			rows = rows[:i]
 			break
 		}
-		fits, hogs := p.table.MakeRoomFor(q.Owner, q.Party)
-		for _, hog := range hogs {
-			p.server.node.AskToGiveWay(hog, p.state.Descriptor.ID)
-		}
-		if !fits {
-			p.answer(q, rpc.Reply{Status: rpc.OutOfMemory})
+		if !p.makeRoomForLock(q) {
 			return
 		}
 		it := &q.Items[i]
@@ -88,6 +87,18 @@ func (p *Participant) lock(q *Request) {
 	q.overtaken = p.leaseEndsSoon(q) || declined && p.overtaken(q)
 	p.history.noteAnswer(q)
 	p.answer(q, rpc.Reply{Rows: rows, Holders: refusedBy})
+}
+
+// makeRoomForLock reports whether a request may take one more lock. If not, it has been refused.
+func (p *Participant) makeRoomForLock(q *Request) bool {
+	fits, hogs := p.table.MakeRoomFor(q.Owner, q.Party)
+	for _, hog := range hogs {
+		p.server.node.AskToGiveWay(hog, p.state.Descriptor.ID)
+	}
+	if !fits {
+		p.answer(q, rpc.Reply{Status: rpc.OutOfMemory})
+	}
+	return fits
 }
 
 // release drops all the locks of a transaction, and its request for more.

@@ -69,6 +69,9 @@ func (q *Request) overdue(now time.Duration) bool {
 	return q.Kind == rpc.Scan && (now-q.Arrived > countFor || now-q.Arrived > scanFor && !q.Pushdown.Counts())
 }
 
+// skipsDeletions reports whether the request is a scan that leaves out the rows which are being deleted.
+func (q *Request) skipsDeletions() bool { return q.Kind == rpc.Scan && q.Flags&rpc.NoWait != 0 }
+
 // HasSlices reports whether a request waits for ServeSlices.
 func (s *Server) HasSlices() bool { return len(s.slices.queue) > 0 }
 
@@ -154,7 +157,7 @@ func (q *Request) readSlice(table *locks.Table, rows int) (left int, full bool) 
 				return false
 			}
 			foreign = 0
-			if row == nil {
+			if row == nil || q.skipsDeletions() && table.IsUndecided(key, q.Time) {
 				passed++
 				if passed%emptyPerRow != 0 {
 					return true

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -134,6 +135,9 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 		item.Mode = rpc.Write
 		item.Row = []byte(txnName(id))
 	}
+	if d.HasArg("deletes") {
+		item.Row = nil
+	}
 	if d.HasArg("large") {
 		item.Row = make([]byte, 1<<20)
 	}
@@ -150,6 +154,11 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 	}
 	for i := 1; d.HasArg("page") && i < rpc.MaxPageItems; i++ {
 		q.Items = append(q.Items, rpc.Item{Key: item.Key + base.Key([]byte{byte(i >> 8), byte(i)})})
+	}
+	if d.HasArg("skip-deleting") {
+		q.Kind = rpc.Scan
+		q.Flags = rpc.NoWait
+		q.Footprint = rpc.Footprint{SpanItems: []rpc.SpanItem{{Span: base.Span{Start: "a", End: "e"}}}}
 	}
 	if d.HasArg("resent") {
 		q.Flags = rpc.Resent
@@ -264,7 +273,7 @@ func (*script) DiskFull() bool                { return false }
 func (*script) Unsynced() int64               { return 0 }
 func (*script) HurrySync()                    {}
 
-// versions is the stored rows: each key's versions, oldest first. The scripts read no spans.
+// versions is the stored rows: each key's versions, oldest first. The scripts scan only forwards.
 type versions map[base.Key][]version
 
 type version struct {
@@ -289,8 +298,12 @@ func (v versions) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
 
 func (versions) Before(base.Key, base.Version) []byte { panic("not scripted") }
 
-func (versions) Scan(base.Span, row.Member, base.Timestamp, bool, locks.Visitor) {
-	panic("not scripted")
+func (v versions) Scan(span base.Span, _ row.Member, at base.Timestamp, _ bool, visit locks.Visitor) {
+	for _, key := range slices.Sorted(maps.Keys(v)) {
+		if stored, version := v.Get(key, at); span.Contains(key) && !visit(key, stored, version) {
+			return
+		}
+	}
 }
 
 func (versions) ChangedAfter([]base.Span, row.Member, base.Timestamp) bool { panic("not scripted") }

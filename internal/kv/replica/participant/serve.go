@@ -92,14 +92,15 @@ func (p *Participant) readOrLock(q *Request) {
 		p.lock(q)
 	case q.Kind == rpc.Vouch:
 		p.vouch(q)
-	case q.readableIn == p.table || p.table.Readable(q.Footprint, q.Time):
+	case q.readableIn == p.table || p.table.Readable(q.Footprint, q.Time),
+		q.skipsDeletions() && p.table.ReadableButForDeletions(q.Footprint, q.Time):
 		if q.readableIn != p.table {
 			q.overtaken = q.overtaken || p.overtaken(q)
 		}
 		q.readableIn = p.table
 		p.server.read(q, p.table)
 	default:
-		if blocker, found := p.table.Blocker(q.Footprint, q.Time); found {
+		if blocker, found := p.table.Blocker(q.Footprint, q.Time); found && !q.skipsDeletions() {
 			q.awaits = p.attempts.Get(blocker)
 		}
 		p.Park(q)

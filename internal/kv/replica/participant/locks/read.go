@@ -42,6 +42,21 @@ func (t *Table) Readable(part rpc.Footprint, at base.Timestamp) bool {
 	return true
 }
 
+// ReadableButForDeletions is Readable for spans whose reader leaves out each key that IsUndecided. It reports whether
+// those are all being deleted.
+func (t *Table) ReadableButForDeletions(part rpc.Footprint, at base.Timestamp) bool {
+	leavesRow := func(c *claim) bool { return c.Writes() && (c.Mode != rpc.Write || c.Row != nil) }
+	onlyDeleted := func(s *keyState) bool { return !slices.ContainsFunc(s.undecided[:s.undecidedBelow(at+1)], leavesRow) }
+	mustWait := func(stretch rpc.SpanItem) bool { return !t.eachKeyOf(stretch, onlyDeleted) }
+	return !t.Ingesting(part, at) && !slices.ContainsFunc(part.SpanItems, mustWait)
+}
+
+// IsUndecided reports whether a write of a key may yet commit at or below a timestamp.
+func (t *Table) IsUndecided(key base.Key, at base.Timestamp) bool {
+	s, ok := t.keyStates.Get(key)
+	return ok && s.blocksRead(at)
+}
+
 // Blocker returns an attempt whose write keeps one of some keys from being Readable. It picks the latest on its key,
 // which is likely to be decided last.
 func (t *Table) Blocker(part rpc.Footprint, at base.Timestamp) (txn base.TxnID, found bool) {

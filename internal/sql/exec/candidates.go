@@ -1,0 +1,147 @@
+package exec
+
+import (
+	"errors"
+	"strings"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// By the time that a far worker of a queue has read the first job, near ones have taken it, and dozens more. So a query
+// with SKIP LOCKED that has had to skip rows reads spare ones, and has their leaseholder lock the first that is still free:
+//
+//	gateway --read 1 + 40 jobs--------> leaseholder
+//	        --lock the first of 7..47->             7 to 25 have been taken meanwhile
+//	        <------------- 26 ---------
+//
+// The plan remembers how many it has needed. See journal/queues.md.
+
+const (
+	// After a miss it reads leastSpare rows, and sparePerMiss for each that it has skipped. mostSpare is what a queue of
+	// 5,000 jobs a second loses in two of the longest trips.
+	leastSpare, sparePerMiss, mostSpare = 16, 2, 1500
+)
+
+// candidates is the reading of a LockRows' Peek, outside the session's transaction.
+type candidates struct {
+	of  *rowLocker
+	txn kv.Txn
+
+	spare, missed int
+}
+
+func newCandidates(of *rowLocker, txn kv.Txn) *candidates {
+	return &candidates{of: of, txn: txn, spare: int(of.spare.Load())}
+}
+
+// comeFrom reports whether a scan's rows are locked in the order in which it finds them. The receiver may be nil.
+func (a *candidates) comeFrom(s *Scan) bool { return a != nil && a.of.Input == Node(s) }
+
+// end leaves the next run a little less to read, so that a queue which has fallen quiet costs nothing extra.
+func (a *candidates) end() {
+	a.txn.Rollback()
+	a.of.spare.Store(int64(a.spare * 15 / 16))
+}
+
+// spareRows returns how many rows to read beyond those that are wanted. The receiver may be nil.
+func (a *candidates) spareRows() int {
+	if a == nil {
+		return 0
+	}
+	return a.spare
+}
+
+// noteMiss counts a row that has been skipped. The receiver may be nil.
+func (a *candidates) noteMiss() {
+	if a != nil && a.of.MayReadAhead && !a.of.Shares && len(a.of.Keys) == 1 {
+		a.missed++
+		a.spare = max(a.spare, min(leastSpare+sparePerMiss*a.missed, mostSpare))
+	}
+}
+
+// shape readies the query for a page. A row that is being deleted would be skipped in any case, and the head of a busy queue
+// always has some, so it does not wait for those.
+func (a *candidates) shape(q *kv.Query) {
+	q.SkipDeleting = !a.of.Shares
+	if q.Limit > 0 {
+		q.Limit += a.spare
+	}
+}
+
+// choose locks at most so many rows, and returns how many of the ops it has gone through for them.
+func (a *candidates) choose(c *Context, ops []kv.Op, wanted int) (int, error) {
+	readAt, _ := a.txn.Observed()
+	choice := &kv.Choice{Rows: wanted, ReadAt: readAt}
+	for i := range ops {
+		ops[i].Choice = choice
+	}
+	err := c.do(ops)
+	tried := 0
+	for i := range ops {
+		ops[i].Choice = nil
+		if wanted > 0 {
+			tried++
+		}
+		if ops[i].Done {
+			wanted--
+		}
+	}
+	return tried, err
+}
+
+// lockByIndex chooses among the rows that some entries of an index name, without the trip to read them first. It emits
+// those that it gets, and returns the entries that it has not gone through. It is for a busy queue whose index has only
+// rows that pass the filter.
+func (a *candidates) lockByIndex(s *Scan, entries []kv.Pair) (rest []kv.Pair, _ error) {
+	r := a.of
+	c := r.c
+	// A lock can be given back only if the transaction has had none before.
+	if a.spare == 0 || len(entries) == 0 || len(r.ends) > 0 || s.Search != nil || r.rejects.Load() ||
+		c.Session.Txn().Holds(s.Table.Primary.Span()) {
+		return entries, nil
+	}
+	ops := make([]kv.Op, min(len(entries), BatchRows))
+	for i := range ops {
+		ops[i] = kv.Op{Kind: kv.Lock, Wait: kv.SkipLocked, Key: s.Table.RowKeyOf(entries[i].Key, entries[i].Row)}
+	}
+	tried, err := a.choose(c, ops, int(min(max(r.wanted, 1), BatchRows)))
+	if err != nil {
+		return nil, err
+	}
+	readAt, _ := a.txn.Observed()
+	var got []kv.Op
+	for i, op := range ops[:tried] {
+		switch {
+		case !op.Done:
+			a.noteMiss()
+			continue
+		case i < tried && op.Row != nil && op.Written <= readAt:
+			if ok, _ := s.load(c, op.Key, op.Row); ok {
+				got = append(got, op)
+				continue
+			}
+			tried = i // the ordinary way goes on from here, and reports any error
+		}
+		c.Session.Txn().Unlock(op.Key)
+	}
+	for _, op := range got {
+		if c.writes.touched(op.Key) {
+			continue
+		}
+		if _, err := s.load(c, op.Key, op.Row); err != nil {
+			return nil, err
+		}
+		r.wanted--
+		if err := r.emit(); err != nil {
+			return nil, err
+		}
+	}
+	return entries[tried:], nil
+}
+
+// isOfOneRow reports whether an error is a data exception, such as a filter's division by zero.
+func isOfOneRow(err error) bool {
+	failure, ok := errors.AsType[*sqlerr.Error](err)
+	return ok && strings.HasPrefix(string(failure.Code), "22")
+}

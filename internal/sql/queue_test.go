@@ -1,0 +1,101 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
+)
+
+// far is a database in which something happens while each request for locks is on its way.
+type far struct {
+	*memkv.DB
+	meanwhile func()
+}
+
+func (f *far) Begin(options kv.Options) kv.Txn { return farTxn{f.DB.Begin(options), f} }
+
+type farTxn struct {
+	kv.Txn
+	db *far
+}
+
+func (t farTxn) Do(ctx context.Context, ops []kv.Op) error {
+	if len(ops) > 0 && ops[0].Wait == kv.SkipLocked {
+		t.db.meanwhile()
+	}
+	return t.Txn.Do(ctx, ops)
+}
+
+const jobsTable = `CREATE TABLE jobs (id int PRIMARY KEY, due int, unindexed int); CREATE INDEX ON jobs (due);
+	INSERT INTO jobs SELECT i, -i, i FROM generate_series(1, 2000) i`
+
+func TestAFarWorkerOfAQueueDoesNotStarve(t *testing.T) {
+	for _, order := range []string{"id", "due", "unindexed"} {
+		near, db := open(t, jobsTable)
+		trips := 0
+		cluster := &far{db, func() {
+			trips++
+			near.must("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY " + order + " LIMIT 5 FOR UPDATE SKIP LOCKED)")
+		}}
+		worker := connect(t, newEngine(t, cluster, cluster))
+		first := "SELECT id FROM jobs ORDER BY " + order + " LIMIT 1"
+		for _, most := range []int{2, 1, 1} {
+			trips = 0
+			near.expect(first, worker.ask("%s FOR UPDATE SKIP LOCKED", first))
+			if trips > most {
+				t.Fatalf("by %s, a claim asked for locks %d times, and not %d", order, trips, most)
+			}
+		}
+	}
+}
+
+// However many spare rows it reads, a claim must return the first that are free and pass its filter, and lock no others.
+func TestSkipLockedTakesTheFirstFreeRows(t *testing.T) {
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c, _ := open(t, jobsTable, "DELETE FROM jobs WHERE id > 60")
+		workers := []conn{c, connect(t, c.engine), connect(t, c.engine)}
+		order := []string{"id", "due DESC", "unindexed"}[seed%3]
+		holders := map[int]*Session{}
+		for range 60 {
+			w := workers[random.IntN(len(workers))]
+			if random.IntN(2) == 0 {
+				w.must("ROLLBACK")
+				for id, holder := range holders {
+					if holder == w.Session {
+						delete(holders, id)
+					}
+				}
+			}
+			limit, unwanted := 1+random.IntN(3), random.IntN(40)
+			var want []string
+			for id := 1; id <= 60 && len(want) < limit; id++ {
+				if id != unwanted && (holders[id] == nil || holders[id] == w.Session) {
+					holders[id] = w.Session
+					want = append(want, fmt.Sprint(id))
+				}
+			}
+			w.must("BEGIN")
+			got := w.ask("SELECT id FROM jobs WHERE unindexed + 0 <> %d ORDER BY %s LIMIT %d FOR UPDATE SKIP LOCKED",
+				unwanted, order, limit)
+			if got != strings.Join(append(want, fmt.Sprint("SELECT ", len(want))), "; ") {
+				t.Fatalf("seed %d: a claim gave %q, and not %v", seed, got, want)
+			}
+		}
+	}
+}
+
+func TestSkipLockedShowsNoErrorOrEffectOfASpareRow(t *testing.T) {
+	a, _ := open(t, jobsTable, "CREATE SEQUENCE looks")
+	b := connect(t, a.engine)
+	a.must("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE")
+	const claim = " ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+	b.expect("SELECT id FROM jobs WHERE 9 / (3 - unindexed) > 0"+claim, "2; SELECT 1")
+	b.expect("SELECT id FROM jobs WHERE nextval('looks') >= id"+claim, "2; SELECT 1")
+	b.expect("SELECT currval('looks')", "2; SELECT 1")
+}
