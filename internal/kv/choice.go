@@ -8,5 +8,6 @@ import "regionfast/internal/base"
 type Choice struct {
 	Rows int // the most that are Done
 	// ReadAt is when the candidates were read. One that has been written since may be skipped, as if it were locked.
+	// Its Op.Written then says when.
 	ReadAt base.Timestamp
 }

@@ -99,3 +99,25 @@ func TestSkipLockedShowsNoErrorOrEffectOfASpareRow(t *testing.T) {
 	b.expect("SELECT id FROM jobs WHERE nextval('looks') >= id"+claim, "2; SELECT 1")
 	b.expect("SELECT currval('looks')", "2; SELECT 1")
 }
+
+// Each claim has the last one's entries for a guess.
+func TestAClaimFromABusyQueueSeesWhatHasChangedSinceTheLast(t *testing.T) {
+	holder, _ := open(t, jobsTable)
+	worker, other := connect(t, holder.engine), connect(t, holder.engine)
+	holder.must("BEGIN", "SELECT FROM jobs WHERE id = 2000 FOR UPDATE")
+	for _, step := range [][2]string{
+		{"SELECT", "1999"}, {"SELECT", "1999"}, {"SELECT", "1999"},
+		{"UPDATE jobs SET unindexed = 0 WHERE id = 1999", "1999"},
+		{"INSERT INTO jobs VALUES (0, -9999)", "0"},
+		{"UPDATE jobs SET due = 0 WHERE id = 0", "1999"},
+		{"DELETE FROM jobs WHERE id BETWEEN 1001 AND 1999", "1000"},
+		{"ALTER TABLE jobs ADD note text", "1000"},
+	} {
+		other.must(step[0])
+		worker.must("BEGIN")
+		worker.expect("SELECT id FROM jobs ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED", step[1]+"; SELECT 1")
+		other.expect("SELECT count(*) - (SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) free) FROM jobs",
+			"2; SELECT 1")
+		worker.must("ROLLBACK")
+	}
+}

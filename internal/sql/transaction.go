@@ -154,6 +154,18 @@ func (s *Session) Aside(at base.Timestamp) kv.Txn {
 	return s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin})
 }
 
+// Beside implements exec.Session.
+func (s *Session) Beside(at base.Timestamp) kv.Txn {
+	return s.engine.config.DB.Begin(kv.Options{At: at, Catalog: catalogAsOf(s.pin.ReadAt())})
+}
+
+// catalogAsOf is a kv.Catalog that cannot be read again.
+type catalogAsOf base.Timestamp
+
+func (c catalogAsOf) ReadAt() base.Timestamp { return base.Timestamp(c) }
+
+func (catalogAsOf) Refresh(context.Context, base.Timestamp) error { return catalog.ErrOutdated }
+
 // Use implements exec.Session.
 func (s *Session) Use(p *exec.Plan) error {
 	if trace, ok := s.txn.traced.(*tracer); ok && (p.Hides || s.definer != 0 && p.Stored()) {

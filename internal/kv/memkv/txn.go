@@ -675,6 +675,7 @@ func (t *txn) choose(ctx context.Context, ops []kv.Op) error {
 		written := t.db.read(ops[i].Key, t.db.now).at
 		t.db.mu.Unlock()
 		if written > ops[i].Choice.ReadAt {
+			ops[i].Written = written
 			continue
 		}
 		if err := t.Do(ctx, ops[i:i+1]); err != nil {

@@ -15,13 +15,14 @@ const maxCandidates = 4096
 // choice is the kv.Choice of the request for locks that is under way.
 type choice struct {
 	kv.Choice
-	ranks map[base.Key]uint16
+	ranks   map[base.Key]uint16
+	written map[base.Key]base.Timestamp // as the leaseholders have answered
 }
 
 // choose is Do for the candidates of a kv.Choice. Each range grants the best that it has. If several ranges do, the
 // surplus is given back at once.
 func (t *Txn) choose(ctx context.Context, ops []kv.Op) error {
-	c := &choice{Choice: *ops[0].Choice, ranks: map[base.Key]uint16{}}
+	c := &choice{Choice: *ops[0].Choice, ranks: map[base.Key]uint16{}, written: map[base.Key]base.Timestamp{}}
 	t.locks.choice = c
 	defer func() { t.locks.choice = nil }()
 	// A row that the transaction has a claim on must never be given back, so it is asked for alone.
@@ -47,6 +48,8 @@ func (t *Txn) choose(ctx context.Context, ops []kv.Op) error {
 				t.Unlock(op.Key)
 				op.Row = nil
 				op.Done = false
+			} else {
+				op.Written = c.written[op.Key]
 			}
 		}
 		ops = ops[len(some):]

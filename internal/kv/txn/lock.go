@@ -389,6 +389,9 @@ func (t *Txn) hold(
 		switch p := changes[e]; {
 		case !got.Granted && skipped != nil && (p == nil || !p.shares || got.Written == 0):
 			skipped[e] = true
+			if c := t.locks.choice; c != nil {
+				c.written[e.Key] = got.Written
+			}
 		case p != nil:
 			if got.Written == consistentAt && consistentAt != 0 {
 				holds.until = consistentAt // the leaseholder has looked at that one timestamp, and no other

@@ -176,7 +176,9 @@ func (t *Txn) readRows(ctx context.Context, q kv.Query) (rows []kv.Pair, covered
 	}
 	fan := cmp.Or(t.scans.fan, firstFan)
 	spans := max(fan*spansPerFan, fewestSpans)
-	if q.Limit > 0 {
+	if q.Limit > 0 && q.SkipDeleting { // a queue's tail may be far from its head, and be waiting for inserts
+		fan = cmp.Or(t.scans.fan, 1)
+	} else if q.Limit > 0 {
 		fan = cmp.Or(t.scans.fan, 2)
 	}
 	asked := t.reach(q, fan, spans)

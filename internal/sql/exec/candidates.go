@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -29,6 +30,7 @@ type candidates struct {
 	txn kv.Txn
 
 	spare, missed int
+	begun         bool // the first page has been read
 }
 
 func newCandidates(of *rowLocker, txn kv.Txn) *candidates {
@@ -69,9 +71,14 @@ func (a *candidates) shape(q *kv.Query) {
 	}
 }
 
-// choose locks at most so many rows, and returns how many of the ops it has gone through for them.
-func (a *candidates) choose(c *Context, ops []kv.Op, wanted int) (int, error) {
-	readAt, _ := a.txn.Observed()
+// snapshot returns the timestamp at which they are read.
+func (a *candidates) snapshot() base.Timestamp {
+	at, _ := a.txn.Observed()
+	return at
+}
+
+// lockFirstFree locks at most so many rows, and returns how many of the ops it has gone through for them.
+func lockFirstFree(c *Context, ops []kv.Op, wanted int, readAt base.Timestamp) (int, error) {
 	choice := &kv.Choice{Rows: wanted, ReadAt: readAt}
 	for i := range ops {
 		ops[i].Choice = choice
@@ -88,56 +95,6 @@ func (a *candidates) choose(c *Context, ops []kv.Op, wanted int) (int, error) {
 		}
 	}
 	return tried, err
-}
-
-// lockByIndex chooses among the rows that some entries of an index name, without the trip to read them first. It emits
-// those that it gets, and returns the entries that it has not gone through. It is for a busy queue whose index has only
-// rows that pass the filter.
-func (a *candidates) lockByIndex(s *Scan, entries []kv.Pair) (rest []kv.Pair, _ error) {
-	r := a.of
-	c := r.c
-	// A lock can be given back only if the transaction has had none before.
-	if a.spare == 0 || len(entries) == 0 || len(r.ends) > 0 || s.Search != nil || r.rejects.Load() ||
-		c.Session.Txn().Holds(s.Table.Primary.Span()) {
-		return entries, nil
-	}
-	ops := make([]kv.Op, min(len(entries), BatchRows))
-	for i := range ops {
-		ops[i] = kv.Op{Kind: kv.Lock, Wait: kv.SkipLocked, Key: s.Table.RowKeyOf(entries[i].Key, entries[i].Row)}
-	}
-	tried, err := a.choose(c, ops, int(min(max(r.wanted, 1), BatchRows)))
-	if err != nil {
-		return nil, err
-	}
-	readAt, _ := a.txn.Observed()
-	var got []kv.Op
-	for i, op := range ops[:tried] {
-		switch {
-		case !op.Done:
-			a.noteMiss()
-			continue
-		case i < tried && op.Row != nil && op.Written <= readAt:
-			if ok, _ := s.load(c, op.Key, op.Row); ok {
-				got = append(got, op)
-				continue
-			}
-			tried = i // the ordinary way goes on from here, and reports any error
-		}
-		c.Session.Txn().Unlock(op.Key)
-	}
-	for _, op := range got {
-		if c.writes.touched(op.Key) {
-			continue
-		}
-		if _, err := s.load(c, op.Key, op.Row); err != nil {
-			return nil, err
-		}
-		r.wanted--
-		if err := r.emit(); err != nil {
-			return nil, err
-		}
-	}
-	return entries[tried:], nil
 }
 
 // isOfOneRow reports whether an error is a data exception, such as a filter's division by zero.

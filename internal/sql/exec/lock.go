@@ -25,8 +25,9 @@ type LockRows struct {
 	// MayReadAhead lets Peek read more rows than are wanted: see candidates.go.
 	MayReadAhead bool
 
-	spare   atomic.Int64 // how many more its next run is to read
-	rejects atomic.Bool  // Peek's filter has turned down a row that its index has named
+	spare   atomic.Int64              // how many more its next run is to read
+	rejects atomic.Bool               // Peek's filter has turned down a row that its index has named
+	head    atomic.Pointer[queueHead] // as its last run has read it, or nil
 }
 
 // Parts implements Node.
@@ -135,7 +136,7 @@ func (r *rowLocker) lockSome(ops []kv.Op) (int, error) {
 	if r.aside.spareRows() == 0 || int64(len(ops)) <= wanted {
 		return len(ops), r.lock(r.c, ops, r.aside != nil)
 	}
-	return r.aside.choose(r.c, ops, int(wanted))
+	return lockFirstFree(r.c, ops, int(wanted), r.aside.snapshot())
 }
 
 // missed reports whether the row that is in the slots is to be skipped, for what one of its ops has found.

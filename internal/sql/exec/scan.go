@@ -281,6 +281,8 @@ func (s *Scan) readPage(c *Context, q kv.Query, rows int) (page kv.Page, err err
 	}
 	if q.Pushdown.Counts() {
 		err = read(s.txn(c))
+	} else if c.aside.comeFrom(s) && !c.aside.begun {
+		page, err = c.aside.takeHead(s, q)
 	} else {
 		err = c.timedRead(s, rows, read)
 	}
@@ -372,12 +374,6 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 			}
 		}
 		return nil
-	}
-	if c.aside.comeFrom(s) {
-		var err error
-		if page, err = c.aside.lockByIndex(s, page); err != nil {
-			return err
-		}
 	}
 	var selects *row.Pushdown
 	if s.Lock {

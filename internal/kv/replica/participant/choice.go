@@ -22,6 +22,7 @@ func (p *Participant) choose(q *Request) {
 		it := &q.Items[order[0]]
 		newest, written := p.table.Get(it.Key, base.MaxTimestamp)
 		if newest == nil || written > it.ReadAt {
+			rows[order[0]].Written = written
 			continue
 		}
 		if !p.leader.Covers(written) { // as in lock
