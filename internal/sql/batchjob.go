@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -41,6 +42,7 @@ const (
 type batchJob struct {
 	reads    []tableReads
 	snapshot base.Timestamp // of that run, once it has ended
+	writes   bool
 	toLock   []catalog.ID
 }
 
@@ -109,7 +111,7 @@ func (j *batchJob) suspects(losses int) (found []tableReads) {
 func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	job := &r.attempt.job
 	var suspects []tableReads
-	if errors.Is(failure, kv.ErrConflict) && job.snapshot != 0 {
+	if job.writes && job.snapshot != 0 && mayBeOfReads(failure) {
 		suspects = job.suspects(r.attempt.policy.Losses())
 	}
 	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !read.mayLock(planned) })
@@ -134,6 +136,12 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	slices.Sort(toLock) // so that two jobs lock in one order
 	*job = job.emptied()
 	job.toLock = toLock
+}
+
+// mayBeOfReads reports whether a run may have failed because a row that it had read was written.
+func mayBeOfReads(err error) bool {
+	isOfCatalog := errors.Is(err, catalog.ErrReplan) || errors.Is(err, catalog.ErrOutdated)
+	return errors.Is(err, kv.ErrConflict) && causeOf(err) == run.Plain && !isOfCatalog
 }
 
 // mayLock reports whether the reader could have sent that LOCK TABLE itself. One that may only read must not stop writers.
@@ -161,9 +169,11 @@ func (s *Session) isWrittenSince(table *catalog.Table, at base.Timestamp) bool {
 }
 
 // lockChosenTables comes before each plan runs, since a return to a savepoint gives those locks up.
-func (r *runner) lockChosenTables() error {
+func (r *runner) lockChosenTables(p *exec.Plan) error {
+	job := &r.attempt.job
+	job.writes = job.writes || p.Targets != nil
 	var tables []*catalog.Table
-	for _, id := range r.attempt.job.toLock {
+	for _, id := range job.toLock {
 		if table := catalog.Get[*catalog.Table](r.s.pin.Snapshot(), id); table != nil && !r.s.locks.HasLockedGate(id) {
 			tables = append(tables, table)
 		}

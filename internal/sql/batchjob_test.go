@@ -63,3 +63,38 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 		})
 	}
 }
+
+// doubting is a database in which the first commit of a transaction that has read loses.
+type doubting struct {
+	*memkv.DB
+	lose   func()
+	locked bool
+}
+
+func (d *doubting) Begin(options kv.Options) kv.Txn { return doubtingTxn{d.DB.Begin(options), d} }
+
+type doubtingTxn struct {
+	kv.Txn
+	db *doubting
+}
+
+func (t doubtingTxn) Commit(ctx context.Context) error {
+	t.db.locked = t.db.locked || t.Holds(catalog.Gates)
+	if snapshot, _ := t.Observed(); snapshot != 0 && t.db.lose != nil {
+		t.db.lose()
+		t.db.lose = nil
+		return kv.ErrConflict
+	}
+	return t.Txn.Commit(ctx)
+}
+
+func TestAReportThatRunsAgainStopsNoWriter(t *testing.T) {
+	payer, db := open(t, "CREATE TABLE accounts AS SELECT generate_series(1, 2000) id, 0 v")
+	cluster := &doubting{DB: db}
+	reader := connect(t, newEngine(t, cluster, cluster))
+	cluster.lose = func() { payer.must("UPDATE accounts SET v = 1 WHERE id = 1") }
+	reader.expect("LOCK TABLE accounts IN ACCESS SHARE MODE; SELECT sum(DISTINCT v) FROM accounts", "LOCK TABLE; 1; SELECT 1")
+	if cluster.locked {
+		t.Error("the report has kept the writers out")
+	}
+}

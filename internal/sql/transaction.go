@@ -182,7 +182,7 @@ func (s *Session) Use(p *exec.Plan) error {
 		return catalog.ErrClosed
 	}
 	if err == nil {
-		err = s.runner.lockChosenTables()
+		err = s.runner.lockChosenTables(p)
 	}
 	if at := s.asOf(); at != 0 && err == nil {
 		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
