@@ -79,6 +79,8 @@ Entries name code as it was called when they were written. [The models](models/R
 - [The first steps of the new data path, measured together](first-steps-of-the-new-data-path.md)
 
 ## SQL
+- [Batch jobs and long reports beside payments](batch-jobs.md)
+- [A queue with workers in every region](queues.md)
 - [One-shot transactions run optimistically, with their answers held back](whole-transactions-in-sql.md)
 - [One array of slots, and trips as the only cost](executor.md)
 - [How a SQL value is held](values.md)

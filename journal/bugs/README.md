@@ -74,6 +74,8 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ### Locks, order and settings
 
+- [U1. SKIP LOCKED gave far regions no job](u1-far-workers-starve.md)
+- [U2. A statement that read a busy table and also wrote never finished](u2-batch-jobs-never-finish.md)
 - [V17. An upsert whose WHERE failed took no lock](v17-declined-upsert-took-no-lock.md)
 - [V9. Mere locks and additions ordered no times](new-shared-locks-order-nothing.md)
 - [No lock ordered `statement_timestamp()` inside a routine](new-statement-time-in-routines.md)

@@ -1,0 +1,55 @@
+# Batch jobs and long reports beside payments
+
+## A statement that reads a busy table and writes another
+
+**Problem, and how we knew.** Beside 100 payments a second, `INSERT INTO month_end SELECT -1, sum(balance) FROM accounts`
+gave `40001` after 14 s. A copy of all balances, and `CREATE TABLE AS`, were cancelled after 45 s. A commit checks all that
+its transaction has read, and nothing made the next run likelier to win.
+
+**The choice: a later run keeps the writers out** (`sql/batchjob.go`). A run that has lost asks which of the tables that it
+has read widely have been written since its snapshot. The next begins as if with `LOCK TABLE ... IN SHARE MODE` on those.
+Its commit still checks every read, so a lost lock or a wrong choice of tables costs time, and never an answer. The search
+for deadlocks, `pg_locks`, `lock_timeout` and the release after a gateway's death all come with the gates.
+
+Five regions on one overloaded machine (a load average of 100 to 150), beside 100 one-row updates a second. One run each.
+Each cell has the statement's time, and then the longest that an update took. None failed.
+
+| Rows | The sum | `INSERT ... SELECT *` | `CREATE TABLE AS` |
+| --- | --- | --- | --- |
+| 20,000 | 0.8 s; 0.4 s | 0.9 s; 0.6 s | 1.5 s; 0.6 s |
+| 200,000 | 1.6 s; 1.0 s | 5.3 s; 3.3 s | 5.9 s; 2.3 s |
+| 1,000,000 | 3.0 s; 1.3 s | 22 s; 14 s | 23 s; 9.8 s |
+
+**Its costs.** PostgreSQL stops no payment for such a job, though it is not serializable there by default. Here:
+
+- The work is done twice, and the writers wait for all of the second run.
+- For 4 s after the gate closes each payment makes a trip to it. The demo's medians went from 68, 43, 68, 73 and 93 ms to
+  74, 107, 146, 175 and 198. Hot rows [fare worse](bugs/new-lock-table-let-writers-pass.md).
+- An interactive transaction that has written the table when the gate closes gets `40001`.
+
+**Whom it leaves out.** A role that could not send that `LOCK TABLE` must not stop payments, so it still gets `40001`.
+So does a transaction that is sent one statement at a time. Its client's retry could take the lock, but an idle client
+would then stop all payments without having asked to. A payment that adds up one account's many entries reads widely too,
+so a transaction that reads only by keys first loses twelve runs. Those thresholds are judgements, and were not tuned.
+
+**The rival: commit at the snapshot's timestamp.** It was not built. The reads are then true at the commit's timestamp by
+construction, and no payment waits. It is strictly serializable for a lone statement, since that timestamp lies between its
+start and its answer. Exact commits do not give it: theirs is a timestamp a little ahead, and this one is seconds behind,
+below the target's read marks and its closed timestamp. So every span that may be written, and a new table's name, needs a
+replicated reservation from before the snapshot, which the gateway keeps alive, and which goes through splits and
+failovers. The target's readers, the feed and backups wait for it. Serial ids must come from a block that was reserved
+earlier, and the statement must never wait for a lock. `CREATE TABLE AS` is the nearest case, since `sql/bulk` can fill a
+hidden span. But its catalog entry would also have to commit in the past, below what the catalog's lease has vouched for.
+To publish it later is [what REFRESH does](bugs/new-refresh-is-two-transactions.md), and is not serializable. The table's
+last row says that this rival is the better design for large tables.
+
+## A report is never too old
+
+**Problem.** A transaction's reads could fail with `72000` once it was older than `version_retention`, which is five minutes.
+
+**The choice** (`sql/snapshothold.go`). Each node keeps one hold, for its oldest transaction between two minutes and
+`snapshot_retention` old. It renews that every 15 s. A dead node's hold lapses in four minutes, and is then removed.
+A hold for each transaction would cost a commit for each, and a timer on the transfer's path. As it is, a session copies a
+timestamp that the node refreshes, and reads no clock. The hold is thus up to 25 s earlier than it need be.
+
+**Its cost.** As in PostgreSQL, one idle transaction keeps all old versions, here for six hours at most.
