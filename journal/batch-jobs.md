@@ -20,6 +20,14 @@ Each cell has the statement's time, and then the longest that an update took. No
 | 200,000 | 1.6 s; 1.0 s | 5.3 s; 3.3 s | 5.9 s; 2.3 s |
 | 1,000,000 | 3.0 s; 1.3 s | 22 s; 14 s | 23 s; 9.8 s |
 
+In `regionfast bench month-end` at 100 payments a second, saving the balances and paying interest in batches had failed with
+`40001`. Now every step finishes, and no payment fails. The cells are as above, from one run each.
+
+| Entries | Saving the balances | Interest at once | Interest in batches |
+| --- | --- | --- | --- |
+| 330,000 | 1.2 s; 0.7 s | 1.7 s; 1.8 s | 5.3 s; 4.3 s |
+| 2,000,000 | 2.0 s; 1.2 s | 9.0 s; 9.9 s | 10 s; 0.9 s |
+
 **Its costs.** PostgreSQL stops no payment for such a job, though it is not serializable there by default. Here:
 
 - The work is done twice, and the writers wait for all of the second run.
