@@ -42,7 +42,16 @@ the skip list and the noise hid the gain.
 | **Rows** | 12.9, 13.1, 12.8 | 7.9, 8.0, 8.1 | 842; 225 | 17.7, 16.9, 17.4 | 44, 47, 45 |
 
 On five replicas that saves 43 µs, and collection takes 5 back. A read of the files costs up to a tenth more.
-These variants had 30 flushes:
+
+Two clusters that differed only in this ran side by side for 190 s, once, with 4,000 ranges at 2,500 transfers a second.
+Their other stages agreed within 3 µs.
+
+| Blocks | Compaction | Flush | Go's scheduler | The store's reads | All stages | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Columns | 66 | 16 | 160 | 42 | 1,339 | 172 |
+| **Rows** | 38 | 14 | 138 | 42 | 1,286 | 173 |
+
+These variants of the benchmark had 30 flushes:
 
 | Blocks | Flushes and compactions | Bytes on disk |
 | --- | --- | --- |
@@ -77,15 +86,30 @@ nothing commits. Its figures are µs of its thread's CPU for a prepare and its o
 | Step | What changed | By itself |
 | --- | --- | --- |
 | 1. Fetching less | A follower's hot fields fill two lines, where a tick fetched five. The log's lists are fetched only at their ends. Applying had fetched the oldest entries in memory, which at a leader are applied already. | See above. |
-| 2. The arena's index | 32 rows go down the tree abreast, and wait once for each level and for each round of ties. | Its share of the shards' time in the benchmark fell from 13% to 7%; one run each. **Nothing in `BenchmarkAgedLedger`** (4.6, 4.6 against 4.7, 4.8 µs), where the tree stays in the cache. |
+| 2. The arena's index; **removed again** | 32 rows go down the tree abreast, and wait once for each level and for each round of ties. | Its share of the shards' time in the benchmark fell from 13% to 7%; one run each. **Nothing in `BenchmarkAgedLedger`** (4.6, 4.6 against 4.7, 4.8 µs), where the tree stays in the cache. |
 | 3. Integers | One call for a field, and long ones written by the word. | Not shown: 16.7 and 10.3 ns before, 10.0 and 13.8 after. |
 | 4. Saving a state | It uses the shard's buffer, and its descriptor is fetched in the batch. | With step 1, checkpoints fell from 2.0 s to 1.5 s of a cluster's profile; one run each. |
 | 5. Commits that are on time | A range that was named while its next commit was under way took a whole tick, and then another from a timer. It now stays on the shard's lists. | With 0.8 writes a second to each range, a prepare has 0.21 whole ticks, not 0.54, and 0.10 timers, not 0.37. It has 0.61 updates, not 0.60. |
 | 6. The directory | News of a range finds its slot in the flat copy. | The search that it replaces was 0.7% of a young cluster's CPU. Not timed after. |
 
-**A whole cluster did not show the gain.** Two ran side by side, one with steps 1 to 4 and row blocks. The older took
-930 µs and the newer 992, with the loop at 125 and 144. The newer probably got more of the machine, and so took smaller
-turns: its median was 98 ms against 136, and its scheduler, transport and syncs, which had not changed, were dearer too.
+### In a cluster
+
+Builds before and after all of this entry's steps ran side by side for 60 s, once, with 60,000 ranges at 4,000 transfers
+a second. Neither held its p99. Stages that had not changed agreed within 3 µs.
+
+| µs | Raft | Log's append | Applying | Decoding | Loop and upkeep | Leaseholder | Store's writes | Flush and compaction | All | Allocations | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 27 | 44 | 34 | 40 | 140 | 90 | 37 | 52 | 1,072 | 151 | 267 |
+| After | 26 | 36 | 31 | 36 | 141 | 85 | 37 | 31 | 1,024 | 143 | 312 |
+
+So replication with the loop fell by only 15 µs of 285. Checkpoints fell by a third, from 4.6 s of the profile to 3.0.
+
+- **Step 2 gained nothing:** indexing took 6.2 s, against 5.8 before. Its gain in `BenchmarkReplication` did not carry
+  over to a ledger's keys, so it was removed. It is in 54f0ee1e and 234c6f74.
+- **Step 5 did not show:** whole ticks took 2.1 s, against 1.9. At this rate a range's commits seldom overlap, which may
+  be why. It stays for its counts at higher rates. What asks for the remaining ticks was not found out.
+- An earlier pair, with steps 1 to 4, gave 930 µs before and 992 after. Its unchanged stages differed by up to two fifths,
+  and its medians were 136 and 98 ms, so the two had probably not had equal shares of the machine.
 
 ## A test that had lost its strictness
 

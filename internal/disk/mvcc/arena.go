@@ -124,12 +124,11 @@ func (a *arena) publish(end int) {
 			}
 			spans = spans.add(clearedSpan{e.key(), e.value(), offset(at)})
 		} else {
-			a.index.add(offset(at))
+			a.index.insert(offset(at))
 			a.noteEntry(offset(at))
 		}
 		at += e.size()
 	}
-	a.index.settle()
 	a.size.Add(int64(footprint(end-int(a.visible.Load()), count)))
 	if spans != nil {
 		a.clears.Store(&clearsAsOf{spans, offset(end)})

@@ -5,8 +5,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"regionfast/internal/base/prefetch"
 )
 
 // index is a B+ tree of an arena's entries, by stored key and then newest first.
@@ -22,13 +20,9 @@ type index struct {
 	shape   sync.RWMutex
 	root    *node
 
-	// last is the leaf of the last entry. inOrder counts how many in a row have gone right after the one before them,
-	// as those of a block do.
+	// last is the leaf of the last entry, and inOrder says that the entry before went there too, as those of a block do.
 	last    *node
-	lastAt  offset
-	inOrder int
-
-	waiting []descent // the entries that have been added, and are not yet in the tree
+	inOrder bool
 }
 
 const (
@@ -72,40 +66,26 @@ func head(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-// ties returns the span of a node's entries whose heads are that of a position in it.
-func (n *node) ties(p *position) (low, high int) {
+// search returns how many of a node's entries come before a position that lies in it.
+func (x *index) search(n *node, p *position) int {
 	wanted := head(p.prefix[n.shared:])
 	heads := n.heads[:n.count]
-	const stride = 8                                               // a cache line
-	for low+stride <= len(heads) && heads[low+stride-1] < wanted { // a scan's misses overlap, and a bisection's do not
-		low += stride
-	}
-	for low < len(heads) && heads[low] < wanted {
+	low := 0
+	for low < len(heads) && heads[low] < wanted { // the misses of a scan overlap, and those of a bisection would not
 		low++
 	}
-	high = low
+	high := low
 	for high < len(heads) && heads[high] == wanted {
 		high++
 	}
-	return low, high
-}
-
-// search returns how many of a node's entries come before a position that lies in it.
-func (x *index) search(n *node, p *position) int {
-	low, high := n.ties(p)
 	for low < high {
-		low, high = x.bisect(n, p, low, high)
+		if middle := (low + high) / 2; x.precedes(n.entries[middle], p) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
 	}
 	return low
-}
-
-// bisect halves the ties among which a position lies.
-func (x *index) bisect(n *node, p *position, low, high int) (int, int) {
-	middle := (low + high) / 2
-	if x.precedes(n.entries[middle], p) {
-		return middle + 1, high
-	}
-	return low, middle
 }
 
 func (x *index) precedes(at offset, p *position) bool {
@@ -113,121 +93,21 @@ func (x *index) precedes(at offset, p *position) bool {
 	return order < 0 || order == 0 && at >= p.below
 }
 
-// descent is a new entry on its way down the tree.
-type descent struct {
-	position
-	at        offset
-	node      *node
-	low, high int // the ties there among which it lies
-
-	// The node's high and count when it was reached. A split changes the first, and a new entry the second.
-	end   offset
-	count int
-}
-
-const (
-	// abreast is how many entries go down the tree together, so that they wait for each level's memory only once.
-	abreast = 32
-	// After so many entries in order, the next is first looked for beside the last.
-	blockLength = 8
-)
-
-// add takes the newest entry. It is in the tree after the next settle at the latest.
-func (x *index) add(at offset) {
+// insert adds the newest entry.
+func (x *index) insert(at offset) {
 	p := positionOf(x.keyAt(at), noOffset)
-	if x.inOrder >= blockLength && len(x.waiting) == 0 && x.holds(x.last, &p) {
-		x.insert(x.last, at, &p)
-		return
-	}
-	x.waiting = append(x.waiting, descent{position: p, at: at, node: x.root})
-	if len(x.waiting) == abreast {
-		x.settle()
-	}
-}
-
-// settle puts the entries that wait in the tree.
-func (x *index) settle() {
-	if len(x.waiting) == 0 {
-		return
-	}
-	x.searchAbreast()
-	for x.waiting[0].node.children != nil { // all leaves are equally deep
-		for i := range x.waiting {
-			d := &x.waiting[i]
-			d.node = d.node.children[d.low]
-			prefetch.Value(d.node)
-		}
-		x.searchAbreast()
-	}
-	for i := range x.waiting {
-		switch d := &x.waiting[i]; {
-		case d.node.high != d.end:
-			x.insert(x.leafFor(&d.position), d.at, &d.position)
-		case d.node.count != d.count || d.count == fanout:
-			x.insert(d.node, d.at, &d.position)
-		default:
-			x.insertAt(d.node, d.low, d.at, &d.position)
-		}
-	}
-	x.waiting = x.waiting[:0]
-}
-
-// searchAbreast is search for each waiting entry, in its node. Each round has the keys of the next fetched.
-func (x *index) searchAbreast() {
-	tied := make([]*descent, 0, abreast)
-	for i := range x.waiting {
-		d := &x.waiting[i]
-		d.end = d.node.high
-		d.count = d.node.count
-		d.low, d.high = d.node.ties(&d.position)
-		if x.warmNextStep(d) {
-			tied = append(tied, d)
-		}
-	}
-	for len(tied) > 0 {
-		round := tied
-		tied = tied[:0]
-		for _, d := range round {
-			d.low, d.high = x.bisect(d.node, &d.position, d.low, d.high)
-			if x.warmNextStep(d) {
-				tied = append(tied, d)
-			}
-		}
-	}
-}
-
-// warmNextStep has what a descent reads next fetched, and reports whether that is a key.
-func (x *index) warmNextStep(d *descent) (tied bool) {
-	const usualBytes = 64 // of a key, with its entry's header
-	if d.low < d.high {
-		at := int(d.node.entries[(d.low+d.high)/2])
-		prefetch.Slice(x.data[at:min(at+usualBytes, len(x.data))])
-	} else if d.node.children != nil {
-		prefetch.Value(&d.node.children[d.low])
-	}
-	return d.low < d.high
-}
-
-// insert adds an entry to the leaf in which its position lies.
-func (x *index) insert(n *node, at offset, p *position) {
-	if n.count == fanout {
-		n = x.leafFor(p)
-	}
-	i := n.count
-	if i == 0 || n.entries[i-1] != x.lastAt || !x.precedes(x.lastAt, p) {
-		i = x.search(n, p)
-	}
-	x.insertAt(n, i, at, p)
-}
-
-func (x *index) insertAt(n *node, i int, at offset, p *position) {
-	if i > 0 && n.entries[i-1] == x.lastAt {
-		x.inOrder++
-	} else {
-		x.inOrder = 0
+	n := x.last
+	if !x.inOrder || !x.holds(n, &p) {
+		n = x.leafFor(&p)
+		x.inOrder = n == x.last
+	} else if n.count == fanout {
+		n = x.leafFor(&p)
 	}
 	x.last = n
-	x.lastAt = at
+	i := n.count
+	if !x.inOrder || !x.precedes(n.entries[i-1], &p) {
+		i = x.search(n, &p)
+	}
 	n.mu.Lock()
 	n.insert(i, at, p.prefix)
 	n.mu.Unlock()
