@@ -114,6 +114,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ### Other SQL
 
 - [W21, W23 to W26. Five small differences from PostgreSQL](w21-small-differences.md)
+- [W22. A BEFORE trigger could not write its own table](w22-trigger-writes-own-table.md)
 - [W8. DROP DATABASE dropped a database that was in use](w8-drop-database-in-use.md)
 - [Y11. A cancel request through a load balancer did nothing](y11-cancel-through-a-proxy.md)
 - [W16. Two long lists on the columns of one key gave `54000`](w16-lists-were-multiplied-out.md)

@@ -11,7 +11,7 @@ import (
 // Package sqltest plays its scripts over a store in memory. These rest on how the real store keeps its writes.
 func TestScriptsOfOwnWritesOnANode(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"own_writes.sql", "volatile_function_in_cursor.sql"} {
+	for _, name := range []string{"own_writes.sql", "trigger_writes_own_table.sql", "volatile_function_in_cursor.sql"} {
 		t.Run(name, func(t *testing.T) { playOnANode(t, name) })
 	}
 }

@@ -73,6 +73,9 @@ type Plan struct {
 	Named            []*catalog.Table // Targets, with a partitioned table in place of the partitions written through it
 	Triggers         []*Trigger       // FOR EACH STATEMENT
 	Audited          []AuditedWrite
+	// Reentrant are the Targets that a trigger may write meanwhile. Only one operator writes each, and it has BEFORE
+	// triggers for each row, so it reads its rows first and makes no Commute.
+	Reentrant []*catalog.Table
 	// Cascades are the tables in which it may give up a key, to which a foreign key would respond by changing children.
 	Cascades []catalog.ID
 
@@ -268,6 +271,8 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 	}
 	c.plan = nil
 	c.dirty = nil
+	c.reentered = false
+	c.displaced = nil
 	if err != nil {
 		return c.earliest(c.reclaim(err))
 	} else if err := c.applyWrites(); err != nil {

@@ -498,6 +498,8 @@ func (ch *Child) runAction(c *Context, action catalog.Action, planner Planner, o
 	if input == nil {
 		return nil
 	}
+	c.manyActions = len(obligations) > 1
+	defer func() { c.manyActions = false }()
 	err = c.run(plan, input, func() error {
 		if !plan.ReturnsRows {
 			return nil

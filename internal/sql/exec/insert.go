@@ -225,9 +225,9 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 		p.load(c, t.Row, i)
 		conflict := -1
 		for j := start; j < end && conflict < 0; j++ {
-			if earlier := c.writes.find(p.ops[j].Key); earlier != nil && earlier.exists() || earlier == nil && p.ops[j].Row != nil {
+			if earlier := c.writes.pending(p.ops[j].Key); earlier != nil && earlier.exists() || earlier == nil && p.ops[j].Row != nil {
 				conflict = j
-			} else if earlier == nil {
+			} else if c.writes.find(p.ops[j].Key) == nil {
 				err = c.stage(p.ops[j].Key, nil, vacant)
 			}
 		}
@@ -295,7 +295,7 @@ func (n *Insert) lockHolders(c *Context, p *proposals) ([]kv.Op, error) {
 
 func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (bool, error) {
 	on := n.Conflict
-	if c.writes.touched(arbiter) || c.writes.touched(holder.Key) {
+	if c.writes.touched(arbiter) || c.writes.touched(holder.Key) || c.changedByTrigger(holder.Key) {
 		return false, sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
 			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
 	}

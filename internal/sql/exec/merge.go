@@ -62,7 +62,7 @@ func (m *Merge) write(c *Context, clause MergeClause) error {
 		return t.insert(c)
 	}
 	old := m.old(c)
-	if c.writes.touched(old.key) {
+	if c.changedByStatement(old.key) {
 		return errMergedTwice()
 	}
 	c.ask(kv.Op{Kind: kv.Lock, Key: old.key}, question{})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
@@ -17,8 +18,9 @@ import (
 //   - The planner has the outer statement read its rows before it calls anything that may write.
 //   - A routine that is not volatile reads with all that the outer statement has caused to be written out of sight.
 //     A volatile one that it calls sees that again.
+//   - A trigger may write the table that the outer statement is changing: see twice.go.
 //   - Where that is not enough, because it has yet to read a table that has been written meanwhile, or is itself
-//     updating that table, the statement fails with 0A000.
+//     updating a table that a function writes, the statement fails with 0A000.
 
 // maxNesting bounds the calls within calls.
 const maxNesting = 200
@@ -40,6 +42,12 @@ type nesting struct {
 	dirty    []*catalog.Table // what has been written behind the plan's back
 	clean    kv.Savepoint     // the transaction's writes before the first of those
 	hiding   bool             // the writes since then are out of sight
+
+	reentered bool              // a trigger has written one of the plan's Changes
+	displaced map[base.Key]bool // see noteDisplaced
+	// manyActions says that the plan is a foreign key's action for several parents. In PostgreSQL each has a statement of
+	// its own, which sees what the triggers of the earlier ones have written.
+	manyActions bool
 }
 
 // Inner returns a Context for the statements of a routine that this one calls.
@@ -96,10 +104,13 @@ func (c *Context) admit(p *Plan) error {
 			o.ReadAhead.noteReads(p)
 		}
 		for _, table := range p.Targets {
-			if slices.Contains(o.plan.Changes, table) {
+			if !slices.Contains(o.plan.Changes, table) {
+				continue
+			} else if !o.firing || o.manyActions || !slices.Contains(o.plan.Reentrant, table) {
 				return sqlerr.Unsupported("writing %q from a function, while the statement that called it is changing rows of that table,", table.Name).
 					WithHint("Use an AFTER trigger, or a FOR loop.")
 			}
+			o.reentered = true
 		}
 		o.soil(p.Targets)
 		if slices.ContainsFunc(o.plan.Targets, func(t *catalog.Table) bool { return slices.Contains(p.Uses, t) }) {
@@ -225,6 +236,9 @@ func (c *Context) Mark() (undo func()) {
 	return func() {
 		for i, o := 0, c.outer; o != nil; i, o = i+1, o.outer {
 			o.writes.handed = handed[i]
+			if o.dirty != nil {
+				o.clean = min(o.clean, c.Session.Txn().Savepoint())
+			}
 		}
 	}
 }

@@ -264,6 +264,11 @@ func (t *Target) rowKey(c *Context, oldKey base.Key) base.Key {
 
 // claim stages a write to a key that must be free.
 func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, rowKey base.Key, stored []byte) error {
+	if index == t.Primary {
+		if err := c.noteDisplaced(key); err != nil {
+			return err
+		}
+	}
 	if earlier := c.writes.pending(key); earlier == nil {
 		c.ask(kv.Op{Kind: kv.Absent, Key: key}, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
 	} else if earlier.exists() {
@@ -282,6 +287,9 @@ type oldRow struct {
 
 // write stages the completed row in t.Row, in place of old.
 func (t *Target) write(c *Context, old oldRow) error {
+	if err := c.checkFirstChange(old, "updated"); err != nil {
+		return err
+	}
 	// Many columns may hold one value, which has been counted once and is now copied for each.
 	if err := c.checkRoom(SizeOf(t.values(c))); err != nil {
 		return err
@@ -412,6 +420,8 @@ func (t *Target) removeEntry(c *Context, index *Index, e entry) error {
 // remove stages the deletion of a row.
 func (t *Target) remove(c *Context, old oldRow) error {
 	if err := t.before(c, catalog.OnDelete, old); err != nil {
+		return err
+	} else if err := c.checkFirstChange(old, "deleted"); err != nil {
 		return err
 	}
 	var room [4]entry

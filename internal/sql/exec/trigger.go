@@ -166,6 +166,9 @@ func (t *Target) rows(c *Context, event catalog.Event, was oldRow) (old, now typ
 
 // before fires the BEFORE triggers for a row, which may change it in t.Row.
 func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
+	if err := c.checkFirstChange(was, "updated"); err != nil { // PostgreSQL's word here, also for a DELETE
+		return err
+	}
 	for _, trigger := range t.Triggers {
 		if trigger.Event != event || !trigger.Def.Before {
 			continue

@@ -29,7 +29,7 @@ func (s *Source) old(c *Context) oldRow {
 func (s *Source) each(c *Context, visit func(oldRow) error) error {
 	return c.metered(s.Input).Run(c, func() error {
 		old := s.old(c)
-		if c.writes.touched(old.key) {
+		if c.changedByStatement(old.key) {
 			return nil
 		}
 		if !s.Scan.Lock {
@@ -103,7 +103,7 @@ func (t *Target) assign(c *Context, old oldRow, set []*Expr) (err error) {
 			}
 		}
 	}
-	if c.writes.touched(old.key) {
+	if c.changedByStatement(old.key) {
 		return errOvertaken
 	}
 	if t.Generated == nil || !slices.ContainsFunc(t.Triggers, (*Trigger).mayChangeUpdate) {
@@ -209,7 +209,7 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 	}
 	selects := u.Scan.selects(c)
 	for _, span := range spans {
-		if c.writes.touched(span.Start) {
+		if c.changedByStatement(span.Start) {
 			continue
 		}
 		op := kv.Op{Kind: kv.Lock, Key: span.Start}
@@ -255,6 +255,9 @@ func (b *directBatch) repeats(key base.Key) bool {
 func (u *Update) fire(c *Context, b *directBatch, emit func() error) error {
 	c.withdrawChanges(b.ops)
 	if err := c.do(b.ops); err != nil {
+		return err
+	}
+	if err := c.readOriginals(b.ops); err != nil {
 		return err
 	}
 	if err := c.stageChanges(b.ops); err != nil {
@@ -311,7 +314,7 @@ func (c *Context) stageChanges(ops []kv.Op) error {
 // finish updates a row in the ordinary way. For a Change that was declined, that gives PostgreSQL's
 // error or no row; if it comes to a write after all, the row must first be locked.
 func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
-	if op.Row == nil || c.writes.touched(op.Key) {
+	if op.Row == nil || c.changedByStatement(op.Key) {
 		return nil
 	}
 	if m := u.Commute; m != nil && m.Pinned != nil {

@@ -75,6 +75,7 @@ type builder struct {
 	scans         []*exec.Scan
 	indexes       map[*exec.Scan][]*exec.Index
 	updates       []*exec.Update
+	writers       []*exec.Target // of each operator that writes
 	watched       []*watched
 	locked        slotSet                      // the keys of the scans that some FOR UPDATE or FOR SHARE names
 	lockNeeds     map[*exec.Scan][]access.Need // see needToLock
@@ -319,6 +320,7 @@ func (b *builder) finish(q *query) *exec.Plan {
 		b.optimizeSubquery(sub)
 	}
 	b.withdrawCommutes()
+	p.Reentrant = b.reentrant()
 	for _, c := range b.ctes { // any other may be lazy too, which shows only in errors, if that can do no harm
 		c.Lazy = c.Lazy || c.Node != nil && !c.effects && c.Marker == 0 && !p.Calls
 	}

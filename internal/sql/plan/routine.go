@@ -354,11 +354,7 @@ func (b *builder) readFirst(input node, writes func() bool) node {
 
 // writeLast is readFirst for the input of an operator that writes a target.
 func (b *builder) writeLast(input node, t *exec.Target) node {
-	return b.readFirst(input, func() bool {
-		return b.callsRoutine || slices.ContainsFunc(t.Leaves(), func(leaf *exec.Target) bool {
-			return slices.ContainsFunc(leaf.Triggers, func(t *exec.Trigger) bool { return t.Def.Before })
-		})
-	})
+	return b.readFirst(input, func() bool { return b.callsRoutine || firesBefore(t) })
 }
 
 // noteStatementTime has the statement take its time before it runs, if a routine is likely to ask for that.

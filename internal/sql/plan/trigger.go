@@ -49,6 +49,31 @@ func (b *builder) writes(t *exec.Target, event catalog.Event, set []*expr) {
 		}
 		slices.SortStableFunc(leaf.Triggers, func(a, b *exec.Trigger) int { return strings.Compare(a.Def.Name, b.Def.Name) })
 	}
+	if !slices.Contains(b.writers, t) {
+		b.writers = append(b.writers, t)
+	}
+}
+
+// firesBefore reports whether a write to a target may fire a BEFORE trigger for a row.
+func firesBefore(t *exec.Target) bool {
+	return slices.ContainsFunc(t.Leaves(), func(leaf *exec.Target) bool {
+		return slices.ContainsFunc(leaf.Triggers, func(t *exec.Trigger) bool { return t.Def.Before })
+	})
+}
+
+// reentrant returns the plan's Reentrant.
+func (b *builder) reentrant() (tables []*catalog.Table) {
+	counts := map[*catalog.Table]int{}
+	for _, t := range b.writers {
+		fires := firesBefore(t)
+		for _, leaf := range t.Leaves() {
+			counts[leaf.Table]++
+			if fires {
+				tables = append(tables, leaf.Table)
+			}
+		}
+	}
+	return slices.DeleteFunc(tables, func(t *catalog.Table) bool { return counts[t] > 1 })
 }
 
 // inFiringOrder sorts the triggers for each statement of a MERGE or an upsert, as PostgreSQL fires them.
