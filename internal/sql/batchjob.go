@@ -42,14 +42,14 @@ const (
 type batchJob struct {
 	reads    []tableReads
 	snapshot base.Timestamp // of that run, once it has ended
-	writes   bool
+	writers  []catalog.ID   // the roles with whose rights that run has written
 	toLock   []catalog.ID
 }
 
-// tableReads sums up a run's reads of one table.
+// tableReads sums up a run's reads of one table, with the rights of one role.
 type tableReads struct {
 	table          *catalog.Table
-	role           catalog.ID // that first read it
+	role, caller   catalog.ID // which differ inside a SECURITY DEFINER routine
 	rows, unkeyed  int
 	whole, changed bool
 }
@@ -63,10 +63,11 @@ func (r *runner) noteRead(read exec.Read) {
 	if !a.oneShot || s.member != nil {
 		return
 	}
-	i := slices.IndexFunc(a.job.reads, func(r tableReads) bool { return r.table.ID == read.Table.ID })
+	role := s.roleID()
+	i := slices.IndexFunc(a.job.reads, func(r tableReads) bool { return r.table.ID == read.Table.ID && r.role == role })
 	if i < 0 {
 		i = len(a.job.reads)
-		a.job.reads = append(a.job.reads, tableReads{table: read.Table, role: s.roleID()})
+		a.job.reads = append(a.job.reads, tableReads{table: read.Table, role: role, caller: s.callerID()})
 	}
 	sum := &a.job.reads[i]
 	sum.rows += read.Rows
@@ -80,7 +81,7 @@ func (r *runner) noteRead(read exec.Read) {
 // emptied returns a batchJob that has only this one's memory.
 func (j *batchJob) emptied() batchJob {
 	clear(j.reads)
-	return batchJob{reads: j.reads[:0]}
+	return batchJob{reads: j.reads[:0], writers: j.writers[:0]}
 }
 
 // suspects returns the reads that may be why so many runs have been lost.
@@ -111,10 +112,10 @@ func (j *batchJob) suspects(losses int) (found []tableReads) {
 func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	job := &r.attempt.job
 	var suspects []tableReads
-	if job.writes && job.snapshot != 0 && mayBeOfReads(failure) {
+	if len(job.writers) > 0 && job.snapshot != 0 && mayBeOfReads(failure) {
 		suspects = job.suspects(r.attempt.policy.Losses())
 	}
-	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !read.mayLock(planned) })
+	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !job.mayLock(read, planned) })
 	written := make([]bool, len(suspects))
 	if len(suspects) > 0 {
 		var probes errgroup.Group
@@ -135,7 +136,7 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	}
 	slices.Sort(toLock) // so that two jobs lock in one order
 	*job = job.emptied()
-	job.toLock = toLock
+	job.toLock = slices.Compact(toLock)
 }
 
 // mayBeOfReads reports whether a run may have failed because a row that it had read was written.
@@ -145,8 +146,13 @@ func mayBeOfReads(err error) bool {
 }
 
 // mayLock reports whether the reader could have sent that LOCK TABLE itself. One that may only read must not stop writers.
-func (r *tableReads) mayLock(in *catalog.Snapshot) bool {
-	role := catalog.Get[*catalog.Role](in, r.role)
+// So a routine lends its owner's right only to a job that also writes with that owner's rights.
+func (j *batchJob) mayLock(read tableReads, in *catalog.Snapshot) bool {
+	return read.isLockableBy(read.role, in) && (slices.Contains(j.writers, read.role) || read.isLockableBy(read.caller, in))
+}
+
+func (r *tableReads) isLockableBy(id catalog.ID, in *catalog.Snapshot) bool {
+	role := catalog.Get[*catalog.Role](in, id)
 	table := catalog.Get[*catalog.Table](in, r.table.ID)
 	if role == nil || table == nil || catalog.IsSystem(table) || !isLockable(table) {
 		return false
@@ -171,7 +177,11 @@ func (s *Session) isWrittenSince(table *catalog.Table, at base.Timestamp) bool {
 // lockChosenTables comes before each plan runs, since a return to a savepoint gives those locks up.
 func (r *runner) lockChosenTables(p *exec.Plan) error {
 	job := &r.attempt.job
-	job.writes = job.writes || p.Targets != nil
+	if p.Targets != nil {
+		if role := r.s.roleID(); !slices.Contains(job.writers, role) {
+			job.writers = append(job.writers, role)
+		}
+	}
 	var tables []*catalog.Table
 	for _, id := range job.toLock {
 		if table := catalog.Get[*catalog.Table](r.s.pin.Snapshot(), id); table != nil && !r.s.locks.HasLockedGate(id) {

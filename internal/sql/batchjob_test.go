@@ -45,11 +45,19 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 		{"a new table", "2000", "DROP TABLE saved; CREATE TABLE saved AS TABLE accounts", "DROP TABLE; SELECT 2000"},
 		{"a routine", "2000", "DO 'DECLARE n int := (SELECT sum(v) FROM accounts); BEGIN INSERT INTO saved VALUES (0, n); END'", "DO"},
 		{"a role that may only read", "2000", "SET ROLE reader; INSERT INTO saved TABLE accounts", "ERROR 40001"},
+		{"a definer that only reads", "2000", "SET ROLE reader; INSERT INTO saved VALUES (0, total(2000))", "ERROR 40001"},
+		{"a definer's job", "2000", "SET ROLE reader; CALL save(2000)", "CALL"},
+		{"a definer's read for an owner", "2000", "INSERT INTO saved VALUES (0, total(2000))", "INSERT 0 1"},
+		{"a reader after a definer", "2000", "SET ROLE reader; CALL save(1); INSERT INTO saved TABLE accounts", "ERROR 40001"},
 		{"a few rows", "2000", "INSERT INTO saved SELECT * FROM accounts WHERE id < 9", "ERROR 40001"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			payer, db := open(t, "CREATE TABLE accounts (id int PRIMARY KEY, v int); CREATE TABLE saved (id int, v int)",
 				"INSERT INTO accounts SELECT generate_series(1, "+c.accounts+"), 0",
+				`CREATE FUNCTION total(n int) RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+					AS 'BEGIN RETURN (SELECT sum(DISTINCT v) FROM accounts WHERE id <= n); END'`,
+				`CREATE PROCEDURE save(n int) LANGUAGE plpgsql SECURITY DEFINER
+					AS 'BEGIN INSERT INTO saved VALUES (0, total(n)); END'`,
 				"CREATE ROLE reader; GRANT SELECT ON accounts TO reader; GRANT INSERT ON saved TO reader")
 			cluster := &busy{DB: db, pay: func() { payer.must("UPDATE accounts SET v = v + 1 WHERE id = 1") }}
 			got := connect(t, newEngine(t, cluster, cluster)).ask("%s", c.job)
