@@ -96,6 +96,10 @@ func TestSkipLockedShowsNoErrorOrEffectOfASpareRow(t *testing.T) {
 	a.must("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE")
 	const claim = " ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
 	b.expect("SELECT id FROM jobs WHERE 9 / (3 - unindexed) > 0"+claim, "2; SELECT 1")
+	b.must(`CREATE FUNCTION is_ready(id int) RETURNS bool STABLE LANGUAGE plpgsql
+		AS $$ BEGIN IF id = 3 THEN RAISE 'a bad job'; END IF; RETURN true; END $$`)
+	b.expect("SELECT id FROM jobs WHERE is_ready(id)"+claim, "2; SELECT 1")
+	b.expect("SELECT id FROM jobs WHERE (SELECT n FROM (VALUES (3), (3)) v (n) WHERE n = id) IS NULL"+claim, "2; SELECT 1")
 	b.expect("SELECT id FROM jobs WHERE nextval('looks') >= id"+claim, "2; SELECT 1")
 	b.expect("SELECT currval('looks')", "2; SELECT 1")
 }

@@ -90,6 +90,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An index build did not wait for an exact commit](new-barrier-passes-an-exact-commit.md)
 - [`last_value` was below committed ids just after `CACHE` was raised](new-last-value-behind-a-cached-block.md)
 - [TRUNCATE of a small, busy table lost every run](new-truncate-of-a-busy-table.md)
+- [SKIP LOCKED failed with the error of a row that it did not need](new-skip-locked-showed-a-spare-rows-error.md)
 - [A role that may only read stopped a table's writers, through a definer's routine](new-reader-stopped-writers-through-a-definer.md)
 
 ### Stored expressions and dumps

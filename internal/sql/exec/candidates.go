@@ -2,6 +2,7 @@ package exec
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"regionfast/internal/base"
@@ -97,8 +98,12 @@ func lockFirstFree(c *Context, ops []kv.Op, wanted int, readAt base.Timestamp) (
 	return tried, err
 }
 
-// isOfOneRow reports whether an error is a data exception, such as a filter's division by zero.
+// classesOfNoRow are those of the errors that concern the connection, the transaction, the plan or the node.
+var classesOfNoRow = []string{"08", "0A", "25", "40", "53", "54", "55", "57", "58", "72", "XX"}
+
+// isOfOneRow reports whether an error may be one row's own, such as a filter's division by zero, or its routine's RAISE.
 func isOfOneRow(err error) bool {
 	failure, ok := errors.AsType[*sqlerr.Error](err)
-	return ok && strings.HasPrefix(string(failure.Code), "22")
+	isOf := func(class string) bool { return strings.HasPrefix(string(failure.Code), class) }
+	return ok && !errors.Is(err, kv.ErrConflict) && !slices.ContainsFunc(classesOfNoRow, isOf)
 }
