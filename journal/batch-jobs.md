@@ -61,3 +61,13 @@ A hold for each transaction would cost a commit for each, and a timer on the tra
 timestamp that the node refreshes, and reads no clock. The hold is thus up to 25 s earlier than it need be.
 
 **Its cost.** As in PostgreSQL, one idle transaction keeps all old versions, here for six hours at most.
+
+## Attacks
+
+- Three jobs ran over and over beside one-shot, hot and interactive transfers with serial ids, through timeouts, pauses and the deaths
+  of their gateways. All 52 saved copies of two runs summed to zero, and no session hung. But transfers fell to about a sixth
+  of their rate beside index builds under the same faults.
+- A role that may only read stopped no payment directly or through a view. It
+  [did through a definer's routine](bugs/new-reader-stopped-writers-through-a-definer.md).
+- Two reports gave the same rows for 430 s, while the table was rewritten 1,139 times, three nodes were killed in turn, and one report's
+  gateway was paused for 25 s. A killed gateway's hold was gone within 260 s.

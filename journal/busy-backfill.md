@@ -32,3 +32,6 @@ Before, there was one chunk of 4,096 at a time, and no index on 10 million rows 
 
 **A wrong guess.** We thought that a chunk held a shard for too long, but smaller ones were worse. Chunks that start whenever another ends travel in a convoy, and a shard takes all that has arrived in one turn. What mattered was to space them evenly, and to
 slow down when the node's queues grow.
+
+**An attack with serial ids.** Five indexes and a foreign key were built beside 6,000 transfers with serial ids, while two nodes were
+killed and two were paused. Each index then equalled its table.

@@ -39,3 +39,9 @@ ranges at once, and that the index's second range was in another region: a claim
 primary key, and whose jobs are updated, still waits for the commits at its head. A filter that turns rows down costs
 the third trip. `FOR SHARE`, a join, a volatile filter and a claim after the transaction's first write read no spare rows, so a far
 worker can still starve with those.
+
+**Attacks.** For 50 s, workers in five regions claimed from both ends, and deleted, moved or gave back their jobs. Two nodes were
+killed, two were paused, and splits were asked for. Of 6,040 jobs none was done twice or lost, and each claim had its order and its
+count. Each job that was put back ahead of a queue's head was the next to be claimed. On one node, 72 shapes of query were compared with
+PostgreSQL, in their rows and in what they left locked. [One differed](bugs/new-skip-locked-showed-a-spare-rows-error.md).
+A bulk load into a busy queue was not tried.
