@@ -54,7 +54,7 @@ All three together, in alternating runs. Both builds have [the beat](the-beat.md
 
 **At full size, one run with all three missed the verdict,** with a longest wait of 30.7 s. Its ledger passed the check. The
 generator shared two cores with the relay and ran 5.2 s late at the 99th percentile, and the nodes were 70% busy. So that
-run cannot show what the nodes can do, and it must be repeated on a quiet machine of 32 cores.
+run cannot show what the nodes can do. It was [repeated on a machine of its own](loss-at-full-size.md).
 
 With no loss, five nodes of one core at 2,500 a second took 924 µs for a transfer in place of 1,089, and p99 was 162 ms
 against 161. At 300 a second it was 163 against 161. That is one pair of runs, side by side.
