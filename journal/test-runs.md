@@ -411,6 +411,20 @@ Five more met a limit of five minutes that only this run had. "a gateway recover
 outcomes" were then caught by their own scenarios. "unknown outcome reported as failure" was caught by a scenario, and its random
 seeds were not finished. "an outcome passes for the left's" and "a record goes below its keys' versions" have no verdict.
 
+## The check of a1773680
+
+This came after loads in blocks, subscriptions, vouchers, read marks, exact commits and the beat. The machine was busy.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| Seeds 530,000,001 to 530,010,000 | df539319 | All passed. |
+| Seeds 520,000,001 to 520,003,000 | bb9567b7 | All passed. |
+| `regionfast verify`, seed 278455507 | a1773680 | Every promise was kept. |
+| `SEED=52 checks/run power-loss` | a1773680 | It passed, with 43,938 acknowledged transfers in 7 rounds. |
+| `checks/run ledger`, its first run | cbd86ee1 | Every clause passed, over 83,578 transactions. |
+| The slow check D19 | c01a3218 | [A serial's transfer from us-east](bugs/new-serial-costs-two-trips.md) was up to 6 ms over its limit. |
+| `.ci/race`, at a load average of up to 150 | 85f71da7 | Two tests ran out of time: `TestTheFeedHasEveryMemberOfAGroupInItsOrder` with `40003`, and `TestInsertsThatAreHiddenFromALargeReaderStillCommit` with `57014`. Both passed at c01a3218, under a lighter load. |
+
 ## Sick disks, restarts and steady updates
 
 Five nodes with the real round trips, on one machine of 8 cores, at 81714e0 unless it says otherwise. For the disks, the node with ten of twenty leases had a file system of its own, of 1 GiB,
