@@ -65,7 +65,8 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		*pg.Node_DefineStmt, *pg.Node_CreateExtensionStmt, *pg.Node_CommentStmt, *pg.Node_CreatePolicyStmt,
 		*pg.Node_AlterPolicyStmt, *pg.Node_GrantStmt, *pg.Node_GrantRoleStmt, *pg.Node_CreateRoleStmt,
 		*pg.Node_AlterRoleStmt, *pg.Node_AlterDefaultPrivilegesStmt, *pg.Node_AlterEnumStmt, *pg.Node_AlterDomainStmt,
-		*pg.Node_AlterOwnerStmt, *pg.Node_DropRoleStmt, *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt:
+		*pg.Node_AlterOwnerStmt, *pg.Node_DropRoleStmt, *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt,
+		*pg.Node_CreateStmt:
 		return nil, true
 	case *pg.Node_CreateSchemaStmt:
 		return nil, s.CreateSchemaStmt.SchemaElts == nil
@@ -74,14 +75,14 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 			add(s.CreateTrigStmt.Relation)
 		}
 		return names, true
-	case *pg.Node_CreateStmt:
-		for _, parent := range s.CreateStmt.InhRelations {
-			add(parent.GetRangeVar())
-		}
-		return names, true
 	case *pg.Node_AlterTableStmt:
-		add(s.AlterTableStmt.Relation)
-		parse.Each(n, func(partition *pg.PartitionCmd) { add(partition.Name) })
+		parse.Each(n, func(command *pg.AlterTableCmd) {
+			if partition := command.Def.GetPartitionCmd(); partition != nil {
+				add(partition.Name)
+			} else if !leavesRowsAlone(command.Subtype) {
+				add(s.AlterTableStmt.Relation)
+			}
+		})
 		return names, true
 	case *pg.Node_TruncateStmt:
 		parse.Each(n, add)
@@ -98,4 +99,20 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		return nil, s.DropStmt.Behavior != pg.DropBehavior_DROP_CASCADE
 	}
 	return nil, false
+}
+
+// leavesRowsAlone reports whether a command of ALTER TABLE changes no row, key or constraint.
+func leavesRowsAlone(command pg.AlterTableType) bool {
+	switch command {
+	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableTrigUser, pg.AlterTableType_AT_EnableTrigAll,
+		pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_DisableTrigUser, pg.AlterTableType_AT_DisableTrigAll,
+		pg.AlterTableType_AT_EnableRowSecurity, pg.AlterTableType_AT_DisableRowSecurity,
+		pg.AlterTableType_AT_ForceRowSecurity, pg.AlterTableType_AT_NoForceRowSecurity,
+		pg.AlterTableType_AT_ChangeOwner, pg.AlterTableType_AT_ReplicaIdentity, pg.AlterTableType_AT_ColumnDefault,
+		pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetOptions,
+		pg.AlterTableType_AT_ResetOptions, pg.AlterTableType_AT_SetLogged, pg.AlterTableType_AT_SetUnLogged,
+		pg.AlterTableType_AT_ClusterOn, pg.AlterTableType_AT_DropCluster, pg.AlterTableType_AT_DropOids:
+		return true
+	}
+	return false
 }
