@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/kv/sorted"
@@ -113,7 +113,7 @@ var loadedStatements = []string{
 func TestBulkWorkGivesTheSameAnswersAsRowByRow(t *testing.T) {
 	var chunks atomic.Int64
 	for seed := range uint64(320) {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 37))
 			plain, _ := open(t)
 			db := memkv.New()
@@ -193,7 +193,7 @@ func TestOthersSeeNothingOfALoadAndLoseNothingToIt(t *testing.T) {
 		{"COPY t FROM STDIN", "COPY 50", "100"},
 		{"CREATE TABLE another (id int)", "COPY 50", "50"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			db := memkv.New()
 			other, _ := loader(t, db)
 			other.must("CREATE TABLE t (id int PRIMARY KEY, a int, v int UNIQUE)")
@@ -221,7 +221,7 @@ func TestOthersSeeNothingOfALoadAndLoseNothingToIt(t *testing.T) {
 func TestALoadThatIsTakenForDeadNeverCommits(t *testing.T) {
 	for _, statement := range []string{"COPY u FROM STDIN", "ALTER TABLE t ALTER v TYPE bigint USING v + 1"} {
 		for _, early := range []bool{true, false} {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				other, db := open(t, "CREATE TABLE p (id int PRIMARY KEY);"+loadedSchemas[2], "CREATE TABLE u (LIKE t)",
 					"INSERT INTO p VALUES (1); INSERT INTO t SELECT i, 1, 1 FROM generate_series(1, 50) i")
 				c, hook := loader(t, db)

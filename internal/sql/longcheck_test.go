@@ -2,15 +2,15 @@ package sql
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 )
 
 func TestALongCheckOfAConstraintHoldsItsSnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		c, db := open(t, "CREATE TABLE t (v int); INSERT INTO t VALUES (1)",
 			"CREATE FUNCTION slow(v int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); RETURN true; END'")
 		held := func() bool {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
@@ -57,7 +57,7 @@ func (*elusiveExecutor) Ship(context.Context, []byte) ([]byte, error) {
 }
 
 func TestTheSearchForAnExecutorCountsAsQueueing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		c, db := open(t, threeRows, "CREATE FUNCTION slow() RETURNS void LANGUAGE sql AS 'SELECT pg_sleep(5)'")
 		const pay = "UPDATE t SET v = v * v WHERE id = (SELECT min(id) FROM t) AND slow() IS NULL"
 		c.shipAll(pay).shipments++
@@ -93,7 +93,7 @@ func (e *stoppingExecutor) Ship(ctx context.Context, request []byte) ([]byte, er
 }
 
 func TestTheTimeAtAnExecutorThatStopsCountsAtTheNext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		c, _ := open(t, threeRows)
 		const pay = "UPDATE t SET v = v * v WHERE id = (SELECT min(id) FROM t)"
 		c.shipAll(pay).shipments++
@@ -134,7 +134,7 @@ func TestAMemberSaysWhenItWaitsForASequence(t *testing.T) {
 }
 
 func TestTheWaitForASequenceCountsAsAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		_, db := open(t, "CREATE SEQUENCE s")
 		c, hook := meddled(t, db)
 		c.must("BEGIN", "SELECT nextval('s')")

@@ -6,16 +6,16 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base/codec"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 )
 
 func TestAWholeTransactionIsNotRunAgainForMinutes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		c, db := open(t, threeRows)
 		const slow = "UPDATE t SET v = v * 2 WHERE id = 2 AND pg_sleep(5) IS NOT NULL"
 		db.FailCommits(kv.ErrConflict, kv.ErrConflict)

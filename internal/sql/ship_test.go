@@ -3,10 +3,10 @@ package sql
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 )
 
@@ -28,7 +28,7 @@ func (c *contentionShare) setForTest(millionths int64) {
 }
 
 func TestAStatementForgetsItsContention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var share contentionShare
 		for range 200 {
 			share.note(true)

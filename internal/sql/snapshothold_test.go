@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/kv/retention"
 )
 
 func TestALongTransactionHoldsItsSnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		first, db := open(t, threeRows)
 		second := connect(t, first.engine)
 		alive, die := context.WithCancel(t.Context())

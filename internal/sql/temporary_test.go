@@ -3,10 +3,10 @@ package sql
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 )
 
@@ -19,7 +19,7 @@ type removing struct {
 func (c *removing) Removed(id base.NodeID) bool { return uint32(id) == c.removed.Load() }
 
 func TestTheTemporaryTablesOfARemovedNodeAreDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		_, db := open(t, "CREATE TEMP TABLE scratch (n int)")
 		cluster := &removing{Cluster: db}
 		survivor := NewEngine(Config{DB: db, Cluster: cluster, Node: 2})

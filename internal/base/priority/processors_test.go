@@ -4,12 +4,14 @@ import (
 	"runtime"
 	"testing"
 	"testing/synctest"
+
+	"regionfast/internal/check/faketime"
 )
 
 func TestGoHasSpareProcessorsOnlyWhileOneIsBorrowed(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	defer WantProcessors(0)
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		steps := []struct {
 			do   func()
 			want int

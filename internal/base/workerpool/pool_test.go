@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/faketime"
 )
 
 // bubble is a machine whose clock is synctest's.
@@ -18,7 +19,7 @@ type bubble struct {
 func (b bubble) Now() time.Duration { return time.Since(b.start) + time.Second }
 
 func TestASlowJobHoldsUpNoOtherAndNoWakeIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		h := bubble{start: time.Now()}
 		c, ran, release, stopped := New(h, 0), make(chan string, 100), make(chan bool), make(chan bool)
 		slow := c.Add(func() time.Duration { ran <- "slow"; <-release; return h.Now() + time.Hour })

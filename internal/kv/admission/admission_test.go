@@ -13,6 +13,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/faketime"
 )
 
 // bubble is a machine whose clock is synctest's.
@@ -24,7 +25,7 @@ type bubble struct {
 func (b bubble) Now() time.Duration { return time.Since(b.start) + time.Second }
 
 func inBubble(t *testing.T, test func(*testing.T, host.Host)) {
-	synctest.Test(t, func(t *testing.T) { test(t, bubble{start: time.Now()}) })
+	faketime.Test(t, func(t *testing.T) { test(t, bubble{start: time.Now()}) })
 }
 
 // fill takes all of a limiter's credits at a node, and returns the tickets that hold them.

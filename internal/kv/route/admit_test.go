@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
@@ -63,7 +63,7 @@ func offer(t *testing.T, r *Router, perMillisecond int, refusal error) (longest 
 }
 
 func TestNoneOfManyCallsWithoutALeaseholderOutwaitsItsClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		longest, refused := offer(t, gateway(2, false), 1, kv.ErrOverloaded)
 		if longest > admission.AnswerWithin || refused != 1000 {
 			t.Errorf("%d of 1000 were refused, and the longest wait was %v", refused, longest)
@@ -73,7 +73,7 @@ func TestNoneOfManyCallsWithoutALeaseholderOutwaitsItsClient(t *testing.T) {
 
 // The leaseholder comes back just before the first calls would be refused, and has no credit for most of them.
 func TestAWaitForALeaseholderShortensTheWaitForCredits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		r := gateway(2, false)
 		back := time.Now().Add(admission.MaxWait - 20*time.Millisecond)
 		r.cfg.Answering = func(base.Process) bool { return time.Now().After(back) }
@@ -86,7 +86,7 @@ func TestAWaitForALeaseholderShortensTheWaitForCredits(t *testing.T) {
 
 // The first calls are admitted and never end, as their commits find no majority.
 func TestABusyNodeThatIsCutOffSendsItsClientsAway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		longest, refused := offer(t, gateway(1, true), 1, kv.ErrUnavailable)
 		if longest > admission.AnswerWithin || refused != 1000-maxLongWaiters {
 			t.Errorf("%d of 1000 were refused, and the longest wait was %v", refused, longest)
@@ -96,7 +96,7 @@ func TestABusyNodeThatIsCutOffSendsItsClientsAway(t *testing.T) {
 
 // Nothing follows the burst, so the refusals alone bring the crowd down to its limit.
 func TestNoneOfABurstWithoutALeaseholderOutwaitsItsClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		r := gateway(2, false)
 		began := time.Now()
 		var calls sync.WaitGroup

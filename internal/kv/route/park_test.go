@@ -6,12 +6,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
 )
@@ -74,7 +74,7 @@ func (s *countingSignal) Wait(ctx context.Context, timeout time.Duration) {
 }
 
 func TestACommitAcrossTheWorldWakesItsTaskOnceAndHasNoTimer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		h := bubble{start: time.Now()}
 		l := newLeaseholder(h)
 		l.serve = func(q *rpc.Request) { l.reply(time.Duration(q.Range)*60*time.Millisecond, rpc.Reply{ID: q.ID}) }
@@ -93,7 +93,7 @@ func TestACommitAcrossTheWorldWakesItsTaskOnceAndHasNoTimer(t *testing.T) {
 
 func TestAParkedCallThatFailsMayHaveBeenDelivered(t *testing.T) {
 	for status, undelivered := range map[rpc.Status]bool{rpc.Elsewhere: true, rpc.Dropped: false, rpc.Stored: false} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			h := bubble{start: time.Now()}
 			l := newLeaseholder(h)
 			first := true
@@ -123,7 +123,7 @@ func (f senderFunc) Delivered(c *Call, err error) { f(c, err) }
 
 // Replies are late and repeated, while the calls' memory is used over and over. Each names the call that it is for.
 func TestCallsThatReuseMemoryHearOnlyTheirOwnReplies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		h := bubble{start: time.Now()}
 		l := newLeaseholder(h)
 		var mu sync.Mutex

@@ -4,10 +4,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
 )
@@ -21,7 +21,7 @@ type bubble struct {
 func (b bubble) Now() time.Duration { return time.Since(b.start) + time.Second }
 
 func TestManyStalledCallsLeaveTheCoresAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		h := bubble{start: time.Now()}
 		r := New(Config{Host: h, Directory: new(directory.Map)}) // no range has a leaseholder
 		var looks atomic.Int64

@@ -2,15 +2,15 @@ package node
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/server/admin"
 )
 
 // A busy machine's status may rightly say "No" at any moment, so this test scripts what the node sees.
 func TestStatusSaysYesStraightAfterInit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		start := time.Now()
 		ready := func() bool { return time.Since(start) >= 8*time.Second }
 		status := func() admin.Report { // the founder hears the last time server 0.2 s after another node does

@@ -10,10 +10,11 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"regionfast/internal/check/faketime"
 )
 
 func TestANodeNearItsAllowanceReturnsTheCHeapsFreePages(t *testing.T) {
@@ -28,7 +29,7 @@ func TestANodeNearItsAllowanceReturnsTheCHeapsFreePages(t *testing.T) {
 	const freed = 48 << 20
 	fragmentCHeap(t, freed)
 	returned := func(memory int64) (bytes int64) {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 			defer cancel()
 			before := residentBytes()

@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 )
@@ -32,7 +32,7 @@ func (timelessTxn) Snapshot(context.Context, base.Timestamp) (base.Timestamp, er
 }
 
 func TestAListenerIsDroppedWhileItsNodeIsStillCutOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		db := &isolated{DB: memkv.New()}
 		l := NewHub(t.Context, db, db.DB, 1).NewListener()
 		must(t, l.Subscribe(t.Context(), []Channel{channel}))

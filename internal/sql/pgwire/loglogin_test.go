@@ -7,9 +7,9 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/sql/audit"
 )
 
@@ -26,7 +26,7 @@ func TestARefusedLoginAddsLittleToTheLog(t *testing.T) {
 }
 
 func TestAFloodOfRefusedLoginsAddsLittleToTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var logged strings.Builder
 		log := slog.New(slog.NewTextHandler(&logged, nil))
 		socket, _ := net.Pipe()

@@ -4,12 +4,13 @@ import (
 	"net"
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"regionfast/internal/check/faketime"
 )
 
 func TestAnAddressHasOnlySoManyLoginsUnderWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		server, _ := secure(t)
 		f := serveOnPipes(t, Config{TLS: server})
 		began := time.Now()
@@ -27,7 +28,7 @@ func TestAnAddressHasOnlySoManyLoginsUnderWay(t *testing.T) {
 }
 
 func TestStalledLoginsSlowOnlyTheirOwnAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		pacer := loginPacer{addresses: map[netip.Addr]*clientAddress{}}
 		var entered []*clientAddress
 		// stall starts a login that never ends, and returns how long it waited for its turn.

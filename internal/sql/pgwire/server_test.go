@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/builtin"
@@ -316,7 +317,7 @@ func serveOnPipes(t *testing.T, config Config) *fixture {
 }
 
 func TestSilentStrangersAreDroppedAndMakeRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		f, began := serveInFakeTime(t), time.Now()
 		var last net.Conn
 		for range 4000 {
@@ -336,7 +337,7 @@ func TestSilentStrangersAreDroppedAndMakeRoom(t *testing.T) {
 }
 
 func TestAMessageThatDoesNotFitInMemoryEndsItsConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		f := serveInFakeTime(t) // with 32 MiB for statements
 		conn := f.connect()
 		message, _ := (&pgproto3.Query{String: strings.Repeat(" ", 40<<20)}).Encode(nil)
@@ -347,7 +348,7 @@ func TestAMessageThatDoesNotFitInMemoryEndsItsConnection(t *testing.T) {
 }
 
 func TestIdlingInATransactionTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		f := serveInFakeTime(t)
 		conn := f.connect()
 		f.exec(conn, "SET idle_in_transaction_session_timeout = '1s'")
@@ -358,7 +359,7 @@ func TestIdlingInATransactionTimesOut(t *testing.T) {
 }
 
 func TestShutdownLetsTransactionsFinishForAMoment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		f := serveInFakeTime(t)
 		idle, finishing, stuck := f.connect(), f.connect(), f.connect()
 		f.exec(finishing, "BEGIN; CREATE TABLE t ()")
@@ -376,7 +377,7 @@ func TestShutdownLetsTransactionsFinishForAMoment(t *testing.T) {
 }
 
 func TestDismissalWaitsForTransactionsAndCanEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		f := serveInFakeTime(t)
 		idle, busy, patient := f.connect(), f.connect(), f.connect()
 		f.exec(busy, "BEGIN")

@@ -7,11 +7,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"regionfast/internal/check/faketime"
 )
 
 // secure returns the settings of a server and of admin's client.
@@ -36,7 +37,7 @@ func (f *fixture) askForTLS() net.Conn {
 }
 
 func TestKeyExchangesTakeTurnsAndAreNotWasted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		server, client := secure(t)
 		var running atomic.Int32
 		server.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {

@@ -5,15 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"regionfast/internal/check/faketime"
 )
 
 // Twice as many clients reconnect as the node can serve within their timeout, and each needs 100 ms more after its
 // key exchange. In order of arrival, none of them would get in after the first second.
 func TestAStormOfImpatientClientsStillLogsIn(t *testing.T) {
 	const clients, exchange, afterwards, timeout = 400, 5 * time.Millisecond, 100 * time.Millisecond, time.Second
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		turns := turns{limit: 1, freshFor: freshKeyExchange}
 		measureFrom := time.Now().Add(5 * time.Second)
 		end := measureFrom.Add(2 * time.Second)
@@ -45,7 +46,7 @@ func TestAStormOfImpatientClientsStillLogsIn(t *testing.T) {
 
 // The burst is over within the time for which waiters are fresh.
 func TestAShortBurstIsServedInOrderOfArrival(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		turns := turns{limit: 1, freshFor: time.Second}
 		var served atomic.Int64
 		var burst sync.WaitGroup

@@ -11,6 +11,7 @@ import (
 
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/workerpool"
+	"regionfast/internal/check/faketime"
 )
 
 const period = 4 * time.Millisecond
@@ -105,7 +106,7 @@ func follower() func(*node) {
 }
 
 func TestOneBeatAppendsSyncsAndAcknowledges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		n := startNode(t, follower())
 		for range 10 {
 			n.jobs[0].WakeOnBeat()
@@ -116,7 +117,7 @@ func TestOneBeatAppendsSyncsAndAcknowledges(t *testing.T) {
 }
 
 func TestAHurriedBeatComesAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		n := startNode(t, follower())
 		n.jobs[0].WakeOnBeat()
 		n.beat.Hurry()
@@ -125,7 +126,7 @@ func TestAHurriedBeatComesAtOnce(t *testing.T) {
 }
 
 func TestASlowDiskDoesNotStopTheFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		n := startNode(t, follower())
 		n.syncTime.Store(int64(time.Minute))
 		n.jobs[0].WakeOnBeat()
@@ -134,7 +135,7 @@ func TestASlowDiskDoesNotStopTheFrames(t *testing.T) {
 }
 
 func TestAShardThatIsStuckInTheBeatHoldsUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		n := startNode(t, follower(), func(*node) { <-t.Context().Done() })
 		n.jobs[1].WakeOnBeat()
 		expect(t, n.after(2*period))
@@ -145,7 +146,7 @@ func TestAShardThatIsStuckInTheBeatHoldsUpNoOther(t *testing.T) {
 
 func TestNoWakeIsLostWhileTheBeatStartsAndStops(t *testing.T) {
 	for seed := range uint64(50) {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			var askedAt [4]atomic.Int64 // or zero
 			var turns []func(*node)
@@ -182,7 +183,7 @@ func TestNoWakeIsLostWhileTheBeatStartsAndStops(t *testing.T) {
 }
 
 func TestOneCoreGetsASecondWorkerOnlyForALongTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		n := startNode(t, func(n *node) { n.note("read") }, func(*node) { <-t.Context().Done() })
 		n.jobs[1].WakeOnBeat()
 		expect(t, n.after(period+period/4))

@@ -1,0 +1,5 @@
+//go:build !race
+
+package faketime
+
+func confine() (release func()) { return func() {} }
