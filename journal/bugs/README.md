@@ -474,6 +474,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A stalled creation moved a slot that another session was using](new-stalled-creation-moves-a-slot.md)
 - [CREATE INDEX took over an unfinished index that was not the one asked for](new-create-index-takes-over-another.md)
 - [A change to a partitioned table made its partitions' deferred checks early](new-deferred-checks-of-partitions.md)
+- [A new row was deleted, and not refused, when a cascade removed its parent](new-parent-lost-to-a-cascade.md)
 - [A snapshot that overtook a split's new half could cost that replica its rows](new-snapshot-overtakes-a-new-half.md)
 - [Snapshots from past a split left the other half on one disk](new-snapshot-past-a-split-drops-a-half.md)
 - [A replica was sent one snapshot after another, and never caught up](new-snapshots-sent-for-ever.md)

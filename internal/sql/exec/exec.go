@@ -76,7 +76,8 @@ type Plan struct {
 	// Reentrant are the Targets that a trigger may write meanwhile. Only one operator writes each, and it has BEFORE
 	// triggers for each row, so it reads its rows first and makes no Commute.
 	Reentrant []*catalog.Table
-	// Cascades are the tables in which it may give up a key, to which a foreign key would respond by changing children.
+	// Cascades are the tables in which it may give up a key, to which a foreign key would respond by changing children,
+	// and the tables of those children.
 	Cascades []catalog.ID
 
 	ForRole    catalog.ID     // if not zero, row security makes it right for this user only

@@ -96,7 +96,10 @@ func (b *builder) noteCascades(t *exec.Target, event catalog.Event, set []*expr)
 	for _, child := range t.Children {
 		if event == catalog.OnDelete && acts(child.Key.OnDelete) ||
 			event == catalog.OnUpdate && acts(child.Key.OnUpdate) && slices.ContainsFunc(child.Columns, mayChange) {
-			b.plan.Cascades = append(b.plan.Cascades, child.Key.Parent)
+			b.plan.Cascades = append(b.plan.Cascades, child.Key.Parent, child.Child.ID)
+			for _, whole := range b.Scope.Ancestors(child.Child) {
+				b.plan.Cascades = append(b.plan.Cascades, whole.ID)
+			}
 		}
 	}
 }
