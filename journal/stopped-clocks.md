@@ -14,7 +14,7 @@ stop, P. It then reads below commits that were acknowledged meanwhile:
 | The wall clock, `CLOCK_BOOTTIME`, Go's monotonic clock | They all come from the one counter that has stopped. A guest that is told of a suspend is already handled. Comparing them would have passed the reproduction, which stops only the raw clock, and would have mended nothing. |
 | A gap between two ticks of a watchdog | By the stopped clock there is none. |
 | A peer's `Earliest`, on any message | Proof, if it is above this node's `Latest`. But its absence proves nothing, since the message may be older than the stop. |
-| The reply to a poll that was sent after the moment in question | Proof either way, but for a loss that is shorter than the reply's way back. |
+| The reply to a poll that was sent after the moment in question | Proof of a stop if its lower bound is above `Latest`. Proof that `Latest` was high enough if its upper bound is not. |
 
 So until it has made a round trip, a woken node is in exactly the state of one that never stopped. Whatever it does
 without a round trip is safe only for a P that a margin covers.
@@ -59,9 +59,45 @@ the round trips. None of these remedies was built.
 | --- | --- | --- |
 | The node's own lease | us-east acknowledges a write. us-west wakes 77 ms later and writes another range, 151 ms below it. The test drops its pings, as a client can be read before them. | The timestamp is fixed before any message, so it must be 300 ms ahead, or be open to a veto. A veto needs a poll in every commit. It also needs a second round: once every record exists, recovery may commit the transaction without its gateway. Followers could instead each raise the timestamp, but then two majorities give two timestamps, and choosing one is that second round. |
 | Two nodes | The node with three seats wakes 284 ms behind the other's `Earliest`. | It would have to hear from the other to have time. Its interval would grow from nothing to a round trip, which commits wait out, and time would end with either node. |
-| Two stops at once | eu-west checks its clock against eu-central, which has lost as much, while the others' news is lost. It gives a stale read. | Wait for k other time servers, to cover k stops. For two, the check takes 70 ms in eu-west in place of 30, and 90 in eu-central. A transfer that reads an overtaken row waits for that check. |
-| Congested polls | Replies and pings come 400 ms late, so none shows a loss of 300 ms. The read is stale. | The node sees just what it would if the delay had fallen to 100 ms. It could refuse slow replies as witnesses. Overtaken reads on healthy clocks would then wait or restart for as long as the congestion lasts. |
-| The first half second | A poll spans a stop of 100 ms, and seems to take 30 ms in place of 130. `Latest` stays below what is past. | The node sees just what it would on a link of 30 ms that has become congested. It could drop its tightest upper bound whenever replies are slower. Every commit would then wait out the delay of the polls. Doing so only for a node's first replies would be cheap, and would shorten the error without preventing it. |
+
+## Witnesses that vouch
+
+The first check took a moment for good once one quick reply had not contradicted the bounds. That left three stale reads.
+
+| Case | Counterexample |
+| --- | --- |
+| Two stops at once | eu-west checked its clock against eu-central, which had lost as much, while the others' news was lost. |
+| Congested polls | Replies and pings came 400 ms late, so none showed a loss of 300 ms. |
+| The first half second | A poll spanned a stop of 100 ms, and seemed to take 30 ms in place of 130. `Latest` stayed below what was past. |
+
+All three looked at a reply's lower bound, which a slow way back lowers. Its upper bound does not depend on the way back:
+the counter was read after the poll left. So a reply now *vouches* if its counter, less half of the quickest trip, is at most
+5 ms above the lowest `Latest` of the unchecked moments. Two time servers must vouch, or one if that makes three seats with the
+node's own. If they answer for 1.5 s without vouching, the node gives up its bounds.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse slow replies as witnesses | Overtaken reads would wait for as long as the congestion lasts. |
+| Move an overtaken read up whenever one poll does not vouch | One late packet would fail a report with `40001`. Any later poll can vouch as well, since a loss stays. |
+| The leaseholder as the witness | It may be the node that has stopped. |
+| All four other time servers | Covers any number of stops, but every check waits for the farthest region, and for a dead one. |
+| **Two that vouch** | Built. |
+
+The price, in simulated time, from 24 seeds of 12 s. Both builds ran the same seeds.
+
+| Committed transactions | Before: count, median, p99 | After |
+| --- | --- | --- |
+| 6 clients: read-only | 3,134; 65.5 ms; 0.85 s | 3,090; 65.8 ms; 1.04 s |
+| 6 clients: transfers | 1,697; 98.1 ms; 1.45 s | 1,620; 98.2 ms; 1.41 s |
+| 16 clients on two hot rows: read-only | 5,306; 70.8 ms; 1.22 s | 5,144; 70.9 ms; 1.05 s |
+| The same: transfers | 2,010; 205 ms; 2.01 s | 1,892; 234 ms; 2.22 s |
+| The same with two nodes in each region: read-only | 5,142; 71.1 ms; 1.05 s | 4,857; 71.2 ms; 1.06 s |
+| The same: transfers | 1,967; 239 ms; 2.06 s | 1,812; 239 ms; 2.38 s |
+
+So clients that read rows which others are writing got 1 to 8% less done. A transfer that reads nothing pays nothing.
+
+Giving up the bounds for slow polls does not count as a sign of a stop. If it did, a time server would start again, and
+congestion could make three do so together.
 
 ## What the simulator excuses
 
@@ -109,8 +145,8 @@ builds ran the same seeds.
 The last row's p99 is of two runs. With other seeds the new build took 4.4 s as well.
 
 - A prepare reads the clock once more at its leaseholder, and a transaction that reads does so twice more at its gateway.
-- The first overtaken read after a quiet second waits for a trip to the nearest other time server.
-- While reads are overtaken a node sends 100 polls a second to [one time server](the-beat.md), in place of 4. In a large cluster it sends
+- The first overtaken read after a quiet second waits for a trip to the second-nearest other time server.
+- While reads are overtaken a node sends 100 polls a second to each of [two time servers](the-beat.md), in place of 4. In a large cluster it sends
   fewer, so that a server gets at most 10,000 a second.
 
 ## What failed, and wrong guesses

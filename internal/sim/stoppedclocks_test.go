@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,7 +13,15 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// These scenarios show what a machine that stops with its clock still gets wrong. journal/stopped-clocks.md says why.
+// These are the hardest scenarios for a machine that stops with its clock. journal/stopped-clocks.md says why three of
+// them are expected to fail.
+
+func mustNotShow(t *testing.T, symptom error) {
+	t.Helper()
+	if symptom != nil {
+		t.Error(symptom)
+	}
+}
 
 func (c *cluster) lastTxn() *history.Txn { return c.txns[len(c.txns)-1] }
 
@@ -62,9 +71,9 @@ func TestAWriteOnAWokenNodesOwnLeaseComesAfterWhatWasCommittedMeanwhile(t *testi
 	}))
 }
 
-// The gateway checks its clock against the nearest time server, which has lost as much. The others' news is lost.
+// The nearest time server has lost as much as the gateway, and vouches for it. The others' news is lost.
 func TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile(t *testing.T) {
-	knownbug.Expect(t, "Y10", searchFor(t, 64, idle, func(c *cluster) error {
+	mustNotShow(t, searchFor(t, 64, idle, func(c *cluster) error {
 		east := c.pin(world.USEast)
 		gateway, nearest := c.in(world.EUWest)[0], c.in(world.EUCentral)[0]
 		stops := func(id base.NodeID) bool { return id == gateway.ID || id == nearest.ID }
@@ -82,7 +91,7 @@ func TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile
 
 // Every reply to a poll takes longer than the stop, so none is above the gateway's bounds.
 func TestAGatewayWithCongestedPollsReadsWhatWasCommittedMeanwhile(t *testing.T) {
-	knownbug.Expect(t, "Y10", symptomOf(t, idle, func(c *cluster) error {
+	mustNotShow(t, symptomOf(t, idle, func(c *cluster) error {
 		east := c.pin(world.USEast)
 		gateway := c.in(world.EUWest)[0]
 		c.pass(4 * second)
@@ -102,7 +111,7 @@ func TestANodeNoticesAStopInItsFirstHalfSecond(t *testing.T) {
 		idle(p)
 		p.nodes = []world.Region{world.EUWest, world.EUCentral, world.USWest}
 	}
-	knownbug.Expect(t, "Y10", searchFor(t, 160, farOne, func(c *cluster) error {
+	mustNotShow(t, searchFor(t, 160, farOne, func(c *cluster) error {
 		far := c.in(world.USWest)[0]
 		c.pass(4 * second)
 		c.kill(far)
@@ -118,6 +127,44 @@ func TestANodeNoticesAStopInItsFirstHalfSecond(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// The polls are held up on their way out, which to the gateway looks just like a stop. It gives up its tight bounds.
+func TestAGatewayWhosePollsAreHeldUpReadsWhatWasCommittedMeanwhile(t *testing.T) {
+	mustNotShow(t, symptomOf(t, idle, func(c *cluster) error {
+		east := c.pin(world.USEast)
+		gateway := c.in(world.EUWest)[0]
+		c.pass(4 * second)
+		c.After(6*second, c.decide(func(m world.Message) (world.Fate, bool) {
+			slow := m.To == gateway.ID && pings(m) || onlyTime(m) && (m.To == gateway.ID || m.From.Node == gateway.ID)
+			return world.Fate{Delay: 350 * ms}, slow
+		}))
+		c.pass(500*ms + c.upTo(3*second))
+		c.freeze(gateway, base.MaxPause)
+		gateway.frozen.unnoticed = base.MaxPause // slow trips stretch the two seconds within which it notices
+		c.pass(150 * ms)
+		return c.readOnWaking(east, gateway)
+	}))
+}
+
+// The nearest time servers are the usual witnesses. Farther ones must do as well, or reads would start again.
+func TestTheLossOfARegionPutsNoMomentInDoubt(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pass(4 * second)
+		lost := oneOf(c.rand, c.nodes...)
+		c.kill(lost)
+		for range 30 {
+			for _, n := range without(c.nodes, lost) {
+				n.process.Go(func() {
+					if right, err := n.Clock().Check(context.Background(), n.Clock().Moment(), 500*ms); !right {
+						c.fail("%v doubts its clock: %v", n, err)
+					}
+				})
+			}
+			c.pass(100 * ms)
+		}
+		c.pass(second)
+	})
 }
 
 // One of two nodes holds three seats, so it takes its own clock for the cluster's time.

@@ -21,9 +21,9 @@ in the random runs. [What is left](../stopped-clocks.md#what-is-left-of-a-short-
 - `TestALeaseholderReadsWhatWasCommittedDuringALongStop`
 - `TestAWriteOnAWokenNodesOwnLeaseComesAfterWhatWasCommittedMeanwhile`
 - `TestTheTimeKeeperOfTwoNodesWakesAboveWhatIsPast`
-- `TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile`
-- `TestAGatewayWithCongestedPollsReadsWhatWasCommittedMeanwhile`
-- `TestANodeNoticesAStopInItsFirstHalfSecond`
+
+The other tests there are for [three more stale reads](../stopped-clocks.md#witnesses-that-vouch), which are mended: after two
+stops at once, with congested polls, and in a node's first half second.
 
 **Cost.** No trip or wait is added to a transfer. A read of a row that is being written may wait for a poll.
 A stale read is 300 ms fresher, so it needs that much larger a bound to use a follower.

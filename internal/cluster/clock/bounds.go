@@ -38,6 +38,7 @@ type view struct {
 	bounds   bounds        // the tightest from all replies since the time server began to speak
 	since    time.Duration // when the first of those replies arrived
 	quickest time.Duration // the shortest of their round trips
+	vouched  time.Duration // when the latest of them that vouched was asked for: see witnesses.go
 }
 
 // heard reports whether the view still counts. The zero view does not.

@@ -27,6 +27,7 @@
 //   - cold.go opens a new clock epoch, above the ceiling, when fewer than three time servers are left running.
 //   - boots.go has the seats store when each node last started in recovery, so that an older folder is found out.
 //   - pauses.go notices that this machine's clock has stood still, and says which moments are in doubt.
+//   - witnesses.go says which moments the time servers have vouched for.
 //   - machine.go ties those into a state machine with no I/O, which service.go drives.
 //
 // Nothing here depends on a range, as ranges need time to elect a leader. The wall clock (wall.go)

@@ -175,6 +175,9 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 		}
 		m.out.sends = append(m.out.sends, envelope{from.Node, reply})
 	case msg.run == m.self.Incarnation && msg.asked <= now && now < msg.asked+expiry:
+		if c.reply == nil || now-msg.asked < c.quickest {
+			c.quickest = now - msg.asked
+		}
 		if c.reply == nil || msg.asked >= c.reply.asked {
 			c.reply = msg
 		}
@@ -288,6 +291,7 @@ func (m *machine) combine(now time.Duration, v, next *view, from base.NodeID) {
 	default:
 		next.bounds = both
 		next.since = v.since
+		next.vouched = v.vouched
 		next.quickest = v.quickestWith(b)
 		if v.hasFallenBack(b) {
 			next.bounds.low = b.low

@@ -25,7 +25,8 @@ const (
 // A contact is what a node knows of another from its messages.
 type contact struct {
 	fitSince, fitUntil time.Duration
-	reply              *message // the newest
+	reply              *message      // the newest
+	quickest           time.Duration // the shortest round trip to it in this run
 }
 
 func (c contact) answers(now time.Duration) bool { return c.reply != nil && now < c.reply.asked+expiry }

@@ -19,7 +19,7 @@ import (
 // A node that notices has no time until three seats have answered anew. journal/stopped-clocks.md has the argument.
 
 const (
-	// After a call of Check, a witness is polled every checkPeriod for checkFor. Further calls then find that their
+	// After a call of Check, the witnesses are polled every checkPeriod for checkFor. Further calls then find that their
 	// poll has travelled beside their own request.
 	checkPeriod, checkFor = 10 * time.Millisecond, time.Second
 	// checkGapPerNode keeps those polls below 10,000 a second at each time server, even if all nodes send them.
@@ -38,6 +38,10 @@ type checks struct {
 	pauses    int64         // how many have been noticed
 	suspect   *reading      // from before a pause that is only suspected, or nil
 	polledAt  time.Duration // the latest poll of the seats
+
+	suspectedAt time.Duration // when a reply or a ping last pointed to a pause, or zero
+	leads       []lead        // rising: see witnesses.go
+	unvouchedAt time.Duration // if above checked, the first poll since that enough have answered without vouching
 }
 
 // A stretch is the moments between two, both included. A pause takes no local time, so of two things that came at one
@@ -50,11 +54,18 @@ func (m *machine) noticePause(now, atLeast time.Duration) {
 	m.reportPause(atLeast)
 }
 
-// suspectPause gives up the bounds, and doubts all that has not been checked.
+// suspectPause is called on a sign that Latest may have been too low.
 func (m *machine) suspectPause(now time.Duration) {
+	m.checks.suspectedAt = now
+	m.checks.suspect = new(m.reading)
+	m.askAnew(now)
+}
+
+// askAnew gives up the bounds, and doubts all that has not been checked.
+func (m *machine) askAnew(now time.Duration) {
 	m.checks.noticedAt = max(now, m.checks.polledAt+1) // a poll of this very moment may be from before the pause
 	m.checks.doubtUpTo(now)
-	m.checks.suspect = new(m.reading)
+	m.checks.leads = nil
 	m.out.pollNow = true
 }
 
@@ -106,7 +117,7 @@ func (v *view) quickestWith(b bounds) time.Duration {
 
 // pausedLately reports whether a pause has been noticed so recently that it may explain a counter which is behind.
 func (c *checks) pausedLately(now time.Duration) bool {
-	return c.noticedAt != 0 && now < c.noticedAt+expiry
+	return c.suspectedAt != 0 && now < c.suspectedAt+expiry
 }
 
 func (c *checks) doubtUpTo(now time.Duration) {
@@ -129,44 +140,6 @@ func (c *checks) doubts(moment time.Duration) bool {
 // usable returns the seats whose bounds have not been overtaken by a noticed pause.
 func (m *machine) usable(now time.Duration) seatSet {
 	return m.views.where(now, func(v *view) bool { return v.speaking && v.reply.asked >= m.checks.noticedAt })
-}
-
-// check moves checks.checked up to the latest poll whose reply would have shown an earlier pause.
-//
-// A reply hides a pause that is shorter than its own way back. So one reply is enough only if it was as quick as the
-// interval is narrow, which makes what it can hide harmless. Otherwise three seats must have answered.
-func (m *machine) check(now time.Duration) {
-	c := &m.checks
-	if m.reading.exact { // this node's clock is the cluster's time
-		c.checked = now
-		return
-	}
-	usable := m.usable(now)
-	var asked [Seats]time.Duration
-	for i := range m.views {
-		if usable.has(i) {
-			asked[i] = m.views[i].reply.asked
-		}
-	}
-	slices.Sort(asked[:])
-	width := m.width(now)
-	from := c.checked
-	witnessed := false
-	for i := range m.views {
-		v := &m.views[i]
-		if !usable.has(i) || m.holders[i].node == m.self.Node || v.since > from {
-			continue
-		}
-		witnessed = true
-		if v.bounds.at-v.reply.asked <= width {
-			c.checked = max(c.checked, v.reply.asked)
-		} else {
-			c.checked = max(c.checked, min(v.reply.asked, asked[Seats-majority]))
-		}
-	}
-	if !witnessed { // no bounds from before are left for a reply to contradict
-		c.doubtUpTo(now)
-	}
 }
 
 // width returns the width of the interval, or zero if there is none.
@@ -253,37 +226,6 @@ func (s *Service) hasCheckers() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.checkers) > 0
-}
-
-// pollWitnesses sends an extra poll to the one time server whose reply is enough for a check, or else to all. It reports
-// whether there is such a server, and so near that a check can just as well ask when it needs to.
-func (m *machine) pollWitnesses(now time.Duration) (near bool) {
-	witness, trip := m.soleWitness(now)
-	if witness == 0 {
-		m.poll(now, nil, true)
-		return false
-	}
-	m.out.sends = append(m.out.sends, envelope{witness, m.newPoll(now)})
-	return trip < checkPeriod/2
-}
-
-// soleWitness returns the quickest time server whose last reply was enough for a check, and which is not late with the
-// next. It returns zero if there is none.
-func (m *machine) soleWitness(now time.Duration) (witness base.NodeID, quickest time.Duration) {
-	usable := m.usable(now)
-	quickest = m.width(now)
-	for i := range m.views {
-		v := &m.views[i]
-		if !usable.has(i) || m.holders[i].node == m.self.Node || v.since > m.checks.checked {
-			continue
-		}
-		trip := v.bounds.at - v.reply.asked
-		if trip <= quickest && m.checks.polledAt-v.bounds.at < 2*checkPeriod {
-			witness = m.holders[i].node
-			quickest = trip
-		}
-	}
-	return witness, quickest
 }
 
 // NotePast implements base.SharedClock.

@@ -162,7 +162,12 @@ func (s *Service) save() error {
 func (s *Service) step(input func(now time.Duration)) {
 	s.mu.Lock()
 	checked := s.m.checks.checked
-	input(s.cfg.Monotonic())
+	now := s.cfg.Monotonic()
+	input(now)
+	if s.m.checks.awaitsVouching() {
+		s.checkUntil = max(s.checkUntil, now+2*checkPeriod)
+		s.startPolling()
+	}
 	out := s.m.out
 	if out.outdated && s.cfg.Outdated != nil {
 		s.cfg.Outdated()

@@ -20,7 +20,7 @@ type Clock interface {
 	base.Clock
 	// Moment returns the local time.
 	Moment() time.Duration
-	// Check reports whether the clock was right at a moment. It may wait for a trip to the nearest time server.
+	// Check reports whether the clock was right at a moment. It may wait for a trip to the nearest time servers.
 	Check(ctx context.Context, moment, timeout time.Duration) (right bool, err error)
 }
 
