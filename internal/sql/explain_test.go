@@ -41,7 +41,7 @@ func TestExplainAsJSONCountsEachOperatorsRowsAndLoops(t *testing.T) {
 	c.expectOutline(analyze+"SELECT * FROM t LIMIT 0", "Limit 0x1 (Seq Scan t 0x0)")
 	c.expectOutline(analyze+"SELECT count(*) FROM t", "Aggregate 1x1 (Seq Scan t 0x1)")
 	c.expectOutline(analyze+"WITH w AS MATERIALIZED (SELECT * FROM t) SELECT (SELECT max(id) FROM w WHERE w.n = t.n) FROM t",
-		"Seq Scan t 6x1 (CTE w Seq Scan t 6x1) (Aggregate 1x6 (Result 3x6 (Hashed 4x6 (CTE Scan w 6x2))))")
+		"Seq Scan t 6x1 (CTE w Seq Scan t 6x1) (Aggregate 1x6 (Result 3x6 (Hashed 4x6 (CTE Scan w 6x1))))")
 	c.expectOutline(analyze+"DELETE FROM t WHERE id > 4 RETURNING id", "ModifyTable t 2x1 (Index Scan t 2x1)")
 	c.expectOutline(analyze+"SELECT * FROM t", "Seq Scan t 4x1")
 }

@@ -25,7 +25,7 @@ func TestTripsAndRowsScanned(t *testing.T) {
 		{"SELECT * FROM entries WHERE account = 7 AND (at, transfer) < ('2030-01-01 00:00:20', md5('')::uuid) ORDER BY at DESC, transfer DESC LIMIT 5", 1, 5},
 		{"SELECT max(at) FROM entries WHERE account = 7", 1, 1},
 		{"SELECT sum(balance) FROM accounts WHERE id BETWEEN 10 AND 19", 1, 0},
-		{"SELECT (SELECT count(*) FROM transfers t WHERE t.amount < a.balance + a.id) FROM accounts a", 3, 900},
+		{"SELECT (SELECT count(*) FROM transfers t WHERE t.amount < a.balance + a.id) FROM accounts a", 3, 500},
 		{"SELECT count(*), min(transfer::text) FROM entries WHERE amount > 28", 1, 100},
 		{"SELECT count(*), avg(amount), max(amount) FROM entries WHERE amount IN (1, 2) OR amount > 28", 1, 0},
 		{"SELECT account, sum(amount) FROM entries GROUP BY account HAVING sum(amount) > 0", 1, 0},

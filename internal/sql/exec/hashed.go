@@ -2,8 +2,8 @@ package exec
 
 import "slices"
 
-// Hashed is a tree that runs for each row of an outer query, and whose conditions on that row no index serves. From its
-// second run on, it finds its rows in a hash table, which it builds by reading them once.
+// Hashed is a tree that runs for each row of an outer query, and whose conditions on that row no index serves. Its first
+// run passes its rows on, and keeps them in a hash table, in which the later runs find theirs.
 type Hashed struct {
 	Input Node // which reads nothing of the outer row
 	// Keys are of the input's rows, and must equal Probes, which are of the outer row.
@@ -32,8 +32,11 @@ func (h *Hashed) Parts() Parts {
 func (h *Hashed) Run(c *Context, emit func() error) error {
 	t, again := c.caches[h.Cache].(*hashedRows)
 	if !again {
-		c.caches[h.Cache] = new(hashedRows)
-		return c.metered(h.Input).Run(c, emit)
+		t = new(hashedRows)
+		c.caches[h.Cache] = t
+		if c.rehearsing() == nil { // this may be the only run, and its reader may want only one row
+			return h.fill(c, t, emit)
+		}
 	}
 	if !t.built && !t.forgone {
 		if err := h.build(c, t); err != nil {
@@ -62,19 +65,39 @@ func (h *Hashed) build(c *Context, t *hashedRows) error {
 	rehearsal := c.rehearsal
 	c.rehearsal = nil // which would only put off this one read
 	defer func() { c.rehearsal = rehearsal }()
-	err := runUntil(c, h.Input, func() (enough bool, err error) {
-		err = t.insert(c, h.Keys, h.Carry, false)
-		t.forgone = ownFault(err) || t.size() > max(c.workMemory(), leastHashedBytes)
-		if ownFault(err) {
-			err = nil
+	return h.fill(c, t, nil)
+}
+
+// fill reads the input into the table, and passes its rows on unless emit is nil. A table that is not whole is dropped.
+func (h *Hashed) fill(c *Context, t *hashedRows, emit func() error) error {
+	err := runUntil(c, h.Input, func() (enough bool, _ error) {
+		if err := h.keep(c, t); err != nil || emit == nil {
+			return t.forgone, err
 		}
-		return t.forgone, err
+		return false, emit()
 	})
-	if err != nil || t.forgone {
-		t.free(c)
-		t.keys.free(c)
-		t.hashTable = hashTable{}
-	}
 	t.built = err == nil
+	if err != nil {
+		t.drop(c)
+	}
 	return err
+}
+
+// keep adds the row in the slots to the table, unless that has been forgone.
+func (h *Hashed) keep(c *Context, t *hashedRows) error {
+	if t.forgone {
+		return nil
+	}
+	err := t.insert(c, h.Keys, h.Carry, false)
+	if ownFault(err) || err == nil && t.size() > max(c.workMemory(), leastHashedBytes) {
+		t.forgone = true
+		t.drop(c)
+		return nil
+	}
+	return err
+}
+
+func (t *hashedRows) drop(c *Context) {
+	t.release(c)
+	t.hashTable = hashTable{}
 }
