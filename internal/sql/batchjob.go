@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -42,8 +43,17 @@ const (
 type batchJob struct {
 	reads    []tableReads
 	snapshot base.Timestamp // of that run, once it has ended
-	writers  []catalog.ID   // the roles with whose rights that run has written
-	toLock   []catalog.ID
+	hasBegun bool           // that run has come to its first plan
+	writes   bool
+	// lender is the owner of a SECURITY DEFINER routine, if the run is one call of that and nothing else.
+	lender catalog.ID
+	toLock []chosenLock
+}
+
+// chosenLock is a table that the next run is to lock.
+type chosenLock struct {
+	table  catalog.ID
+	lender catalog.ID // whose right that takes, or 0 if the client has it too
 }
 
 // tableReads sums up a run's reads of one table, with the rights of one role.
@@ -53,6 +63,8 @@ type tableReads struct {
 	rows, unkeyed  int
 	whole, changed bool
 }
+
+func (r *tableReads) isOf(lock chosenLock) bool { return lock.table == r.table.ID }
 
 // NoteRead implements exec.Session.
 func (s *Session) NoteRead(read exec.Read) { s.runner.noteRead(read) }
@@ -81,7 +93,7 @@ func (r *runner) noteRead(read exec.Read) {
 // emptied returns a batchJob that has only this one's memory.
 func (j *batchJob) emptied() batchJob {
 	clear(j.reads)
-	return batchJob{reads: j.reads[:0], writers: j.writers[:0]}
+	return batchJob{reads: j.reads[:0]}
 }
 
 // suspects returns the reads that may be why so many runs have been lost.
@@ -90,7 +102,7 @@ func (j *batchJob) suspects(losses int) (found []tableReads) {
 	for _, r := range j.reads {
 		var due int
 		switch {
-		case r.rows < wideRows && !r.whole, slices.Contains(j.toLock, r.table.ID):
+		case r.rows < wideRows && !r.whole, slices.ContainsFunc(j.toLock, r.isOf):
 			continue
 		case r.rows < wideRows:
 			due = lossesIfSmall
@@ -112,7 +124,7 @@ func (j *batchJob) suspects(losses int) (found []tableReads) {
 func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	job := &r.attempt.job
 	var suspects []tableReads
-	if len(job.writers) > 0 && job.snapshot != 0 && mayBeOfReads(failure) {
+	if job.writes && job.snapshot != 0 && mayBeOfReads(failure) {
 		suspects = job.suspects(r.attempt.policy.Losses())
 	}
 	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !job.mayLock(read, planned) })
@@ -130,13 +142,18 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	}
 	toLock := job.toLock
 	for i, read := range suspects {
-		if written[i] {
-			toLock = append(toLock, read.table.ID)
+		if !written[i] {
+			continue
 		}
+		lock := chosenLock{table: read.table.ID}
+		if !read.isLockableBy(read.caller, planned) {
+			lock.lender = job.lender
+		}
+		toLock = append(toLock, lock)
 	}
-	slices.Sort(toLock) // so that two jobs lock in one order
+	slices.SortFunc(toLock, func(a, b chosenLock) int { return cmp.Compare(a.table, b.table) }) // as all jobs lock them
 	*job = job.emptied()
-	job.toLock = slices.Compact(toLock)
+	job.toLock = toLock
 }
 
 // mayBeOfReads reports whether a run may have failed because a row that it had read was written.
@@ -146,9 +163,9 @@ func mayBeOfReads(err error) bool {
 }
 
 // mayLock reports whether the reader could have sent that LOCK TABLE itself. One that may only read must not stop writers.
-// So a routine lends its owner's right only to a job that also writes with that owner's rights.
+// So a routine lends its owner's right only if the job ends when it returns, and its caller cannot make that last.
 func (j *batchJob) mayLock(read tableReads, in *catalog.Snapshot) bool {
-	return read.isLockableBy(read.role, in) && (slices.Contains(j.writers, read.role) || read.isLockableBy(read.caller, in))
+	return read.isLockableBy(read.role, in) && (read.role == j.lender || read.isLockableBy(read.caller, in))
 }
 
 func (r *tableReads) isLockableBy(id catalog.ID, in *catalog.Snapshot) bool {
@@ -177,14 +194,18 @@ func (s *Session) isWrittenSince(table *catalog.Table, at base.Timestamp) bool {
 // lockChosenTables comes before each plan runs, since a return to a savepoint gives those locks up.
 func (r *runner) lockChosenTables(p *exec.Plan) error {
 	job := &r.attempt.job
-	if p.Targets != nil {
-		if role := r.s.roleID(); !slices.Contains(job.writers, role) {
-			job.writers = append(job.writers, role)
+	job.writes = job.writes || p.Targets != nil
+	if !job.hasBegun && r.attempt.implicit && r.attempt.work == 1 && r.attempt.queries == 1 && p.UsesRoutine {
+		if routine := p.OnlyCall(); routine != nil && routine.Definer {
+			job.lender = routine.OwnerID()
 		}
 	}
+	job.hasBegun = true
 	var tables []*catalog.Table
-	for _, id := range job.toLock {
-		if table := catalog.Get[*catalog.Table](r.s.pin.Snapshot(), id); table != nil && !r.s.locks.HasLockedGate(id) {
+	for _, lock := range job.toLock {
+		table := catalog.Get[*catalog.Table](r.s.pin.Snapshot(), lock.table)
+		hasRight := lock.lender == 0 || lock.lender == job.lender && lock.lender == r.s.definer
+		if table != nil && hasRight && !r.s.locks.HasLockedGate(lock.table) && !slices.Contains(tables, table) {
 			tables = append(tables, table)
 		}
 	}

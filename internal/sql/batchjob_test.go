@@ -49,6 +49,13 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 		{"a definer's job", "2000", "SET ROLE reader; CALL save(2000)", "CALL"},
 		{"a definer's read for an owner", "2000", "INSERT INTO saved VALUES (0, total(2000))", "INSERT 0 1"},
 		{"a reader after a definer", "2000", "SET ROLE reader; CALL save(1); INSERT INTO saved TABLE accounts", "ERROR 40001"},
+		{"two of a definer's routines", "2000", "SET ROLE reader; SELECT total(2000); CALL save(1)", "ERROR 40001"},
+		{"more after a definer's job", "2000", "SET ROLE reader; CALL save(2000); SELECT pg_sleep(0)", "ERROR 40001"},
+		{"a definer's job in a block", "2000", "SET ROLE reader; DO 'BEGIN CALL save(2000); END'", "ERROR 40001"},
+		{"a definer's read as an argument", "2000", "SET ROLE reader; CALL save(least(total(2000), 1))", "ERROR 40001"},
+		{"a definer's function", "2000", "SET ROLE reader; SELECT saves(1000 + abs(1000))", "SELECT 1"},
+		{"a definer's function in FROM", "2000", "SET ROLE reader; SELECT * FROM saves(2000)", "SELECT 1"},
+		{"more beside a definer's function", "2000", "SET ROLE reader; SELECT saves(2000), pg_sleep(0)", "ERROR 40001"},
 		{"a few rows", "2000", "INSERT INTO saved SELECT * FROM accounts WHERE id < 9", "ERROR 40001"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -58,6 +65,8 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 					AS 'BEGIN RETURN (SELECT sum(DISTINCT v) FROM accounts WHERE id <= n); END'`,
 				`CREATE PROCEDURE save(n int) LANGUAGE plpgsql SECURITY DEFINER
 					AS 'BEGIN INSERT INTO saved VALUES (0, total(n)); END'`,
+				`CREATE FUNCTION saves(n int) RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+					AS 'BEGIN CALL save(n); RETURN n; END'`,
 				"CREATE ROLE reader; GRANT SELECT ON accounts TO reader; GRANT INSERT ON saved TO reader")
 			cluster := &busy{DB: db, pay: func() { payer.must("UPDATE accounts SET v = v + 1 WHERE id = 1") }}
 			got := connect(t, newEngine(t, cluster, cluster)).ask("%s", c.job)

@@ -9,10 +9,13 @@ It also could if such a routine had read one account, and the role then scanned 
 **Cause.** A [batch job](../batch-jobs.md) put all its reads of a table down to the role that had read that first, which
 inside such a routine is the owner.
 
-**Fix.** Reads are summed for each role. An owner's reads lock a table only if the run has also written with that owner's
-rights, or if the caller could lock the table too.
+**Fix.** Reads are summed for each role. An owner's reads lock a table only if the caller could lock it too, or if the whole
+transaction is one call of that owner's routine. The lock is then taken inside the routine, after its arguments have been computed,
+and the commit follows its return. So the owner's code alone decides how long the writers wait.
 
 **Test.** The cases with a definer in `TestABatchJobFinishesBesidePayments`.
 
-**What is left.** Whoever may call a definer's routine that scans a table, and one of that owner's that writes, can still stop the
-table's writers until its transaction ends. To refuse that would fail a close that an operator runs through a procedure.
+**A first fix that fell short.** It lent the owner's right to any run that had also written with that owner's rights. A role that
+could call a scanning routine and a writing one then stopped the writers, and went on with `pg_sleep`.
+
+**Its cost.** A role that may not lock the table gets `40001` for a job of several calls. It must put those into one routine.

@@ -30,3 +30,26 @@ func (s *Scan) noteRead(c *Context, rows int) {
 		Changed: slices.Contains(c.plan.Changes, s.Table),
 	})
 }
+
+// OnlyCall returns the routine that a plan calls, if it calls no other, and ends as soon as that has returned one row.
+func (p *Plan) OnlyCall() *catalog.Routine {
+	var calls []*Expr
+	for n := p.Root; n != Node(OneEmptyRow); n = n.Parts().Inputs[0] {
+		switch n.(type) {
+		case *Project, *Expand:
+		default:
+			return nil
+		}
+		for _, e := range n.Parts().Exprs {
+			if e.Contains(func(e *Expr) bool { return e.Op != Column && e.Op != Const && e.Op != Element }) {
+				calls = append(calls, e)
+			}
+		}
+	}
+	if len(calls) != 1 || calls[0].ReturnsSet() {
+		return nil
+	} else if calls[0].Contains(func(e *Expr) bool { return e.Op == Query || e.Routine != nil && e != calls[0] }) {
+		return nil
+	}
+	return calls[0].Routine
+}
