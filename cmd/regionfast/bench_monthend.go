@@ -28,6 +28,7 @@ func benchMonthEndCommand() *cobra.Command {
 	f.DurationVar(&o.WarmUp, "warm-up", 10*time.Second, "of payments, which are then timed alone for as long again")
 	f.IntVar(&o.Batch, "batch", 10_000, "accounts in each batch of interest")
 	f.IntVar(&o.Jobs, "jobs", 8, "of pg_restore")
+	f.StringSliceVar(&o.Skip, "skip", nil, "leave out these `steps`; without copy, the entries are loaded in pieces")
 	f.BoolVar(&o.NoRestore, "no-restore", false, "leave out pg_restore, and so need no PostgreSQL")
 	f.StringVar(&o.SourceBin, "source-bin", "/usr/lib/postgresql/15/bin",
 		"the `folder` of PostgreSQL's programs, which make the dump and restore it")

@@ -18,6 +18,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ type Options struct {
 	Batch     int           // accounts in each batch of interest
 	Jobs      int           // of pg_restore
 	NoRestore bool          // leave pg_restore out
+	Skip      []string      // the names of other steps to leave out
 	SourceBin string        // the folder of PostgreSQL's programs
 }
 
@@ -65,6 +67,15 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--rate must be from 1 to %d", maxRate)
 	case o.Batch < 1 || o.Jobs < 1 || o.Limit <= 0 || o.WarmUp <= 0:
 		return errors.New("--batch, --jobs, --limit and --warm-up must be above zero")
+	}
+	names := []string{copyStep}
+	for _, s := range (&run{books: newBooks(1, minEntries)}).laterSteps() {
+		names = append(names, s.name)
+	}
+	for _, name := range o.Skip {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("--skip takes some of %s, and not %q", strings.Join(slices.Compact(names), ", "), name)
+		}
 	}
 	if _, err := exec.LookPath(filepath.Join(o.SourceBin, "pg_restore")); err != nil && !o.NoRestore {
 		return fmt.Errorf("--source-bin must be the folder of PostgreSQL's programs: %w", err)
@@ -108,13 +119,20 @@ func newRun(target *bench.Target, options Options, observer bench.Observer) (*ru
 		payers: &payers{books: b, clients: clients, rate: options.Rate, lastID: b.transfers}}, nil
 }
 
-func (r *run) closeMonth(ctx context.Context) (*Report, error) {
+// laterSteps returns those between the COPY and pg_restore.
+func (r *run) laterSteps() []step {
 	steps := []step{r.buildIndex()}
 	for _, q := range r.books.reports() {
 		steps = append(steps, q.step(false), q.step(true))
 	}
-	steps = append(steps, r.saveBalances(), r.payInterest("interest_at_once", r.books.accounts),
+	return append(steps, r.saveBalances(), r.payInterest("interest_at_once", r.books.accounts),
 		r.payInterest("interest_batches", r.Batch))
+}
+
+func (r *run) skips(s step) bool { return slices.Contains(r.Skip, s.name) }
+
+func (r *run) closeMonth(ctx context.Context) (*Report, error) {
+	steps := slices.DeleteFunc(r.laterSteps(), r.skips)
 	if !r.NoRestore {
 		dir, err := os.MkdirTemp("", "regionfast-dump-")
 		if err != nil {

@@ -38,9 +38,24 @@ func (r *run) paymentsAlone(name string) step {
 	}}
 }
 
-// loadEntries times their COPY, from text that is ready in memory. If that fails, it loads them in pieces.
-func (r *run) loadEntries(ctx context.Context) error {
+// loadEntries fills the last table, and has all of them analysed.
+func (r *run) loadEntries(ctx context.Context) (err error) {
 	entries := r.books.entriesThrough(r.books.transfers)
+	if r.skips(step{name: copyStep}) {
+		r.Progress("loading the entries", 0, 0)
+		err = load(ctx, r.dsn(nearRegion), entries)
+	} else {
+		err = r.copyEntries(ctx, entries)
+	}
+	if err != nil {
+		return err
+	}
+	r.Progress("analysing", 0, 0)
+	return execAll(ctx, r.dsn(nearRegion), "VACUUM ANALYZE")
+}
+
+// copyEntries times their COPY, from text that is ready in memory. If that fails, it loads them in pieces.
+func (r *run) copyEntries(ctx context.Context, entries table) error {
 	pieces := make([]io.Reader, entries.pieces())
 	err := entries.eachPiece(ctx, func(_ context.Context, i int, piece rows) error {
 		pieces[i] = bytes.NewReader(piece)
@@ -63,11 +78,7 @@ func (r *run) loadEntries(ctx context.Context) error {
 		}
 		return entries.check(ctx, conn, loaded)
 	}
-	if err := r.take(ctx, s); err != nil {
-		return err
-	}
-	r.Progress("analysing", 0, 0)
-	return execAll(ctx, r.dsn(nearRegion), "VACUUM ANALYZE")
+	return r.take(ctx, s)
 }
 
 // isEmpty reports whether a FROM clause is known to have no rows.
