@@ -25,6 +25,24 @@ cold start, which opens an epoch. The slot also goes on refusing the last point 
 `TestAPositionThatWasOnceAheadOfThePresentStaysRefused` in `sql/feed`.
 
 **Cost.** No further commit. After a cold start, a good position that another node gave out is refused until the slot has
-been used or advanced. A second reader that streams from the slot first moves the mark, as it takes the consumer's changes.
+been used or advanced.
 
 [A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.
+
+## A second reader hid the gap
+
+A reader that streamed from the slot first moved the mark over the lost positions, and the slot's consumer was then let in.
+
+**Fix** (`sql/feed/fork.go`). The slot keeps the mark that it had at each cold start. A position above that must be one that
+this history could have sent: a commit, which is looked up, or a keepalive's. Keepalives then keep to a grid of 67 ms, whose
+offset differs between histories. The doubt ends when a reader brings a position of its own from before the mark, since that
+is the slot's consumer. It covers a week of positions.
+
+We did not tell readers apart by role or `application_name`, which two may share. Nor did we refuse all that follows the mark
+until the consumer returns: `pg_recvlogical` names no position at first, and does when it reconnects.
+
+**Test.** The last part of the test in `server/node`, which got no error before.
+
+**What is left.** A lost position passes if it falls on the microsecond of a new commit or of the grid, or in the half second
+before a transaction of over 510 changes. While a slot is in doubt, a position that another node gave as the current LSN is
+refused until the slot is advanced to it.

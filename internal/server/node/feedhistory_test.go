@@ -26,6 +26,7 @@ func TestAPositionOfALostHistoryIsRefusedHoweverLateItComes(t *testing.T) {
 	n := newTestNode(t, "east").start().awaitReady()
 	n.run("CREATE TABLE t (name text); CREATE PUBLICATION p FOR TABLE t",
 		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')",
+		"SELECT lsn FROM pg_create_logical_replication_slot('shared', 'pgoutput')",
 		"SELECT lsn FROM pg_create_logical_replication_slot('unused', 'pgoutput')")
 	n.stop()
 	earlier := filepath.Join(t.TempDir(), "copy")
@@ -61,4 +62,11 @@ func TestAPositionOfALostHistoryIsRefusedHoweverLateItComes(t *testing.T) {
 	n.expectFeedFrom("s", 0, "I t[new]; I t[last]")
 	_, _, err = n.readFeed("admin", "s", lost)
 	fails(t, err, "22023") // although somebody has looked at the slot since
+
+	// Here a second reader comes before the consumer's first try, and goes on from its own positions.
+	ends := n.expectFeedFrom("shared", 0, "I t[new]; I t[last]")
+	n.run("INSERT INTO t VALUES ('more')")
+	n.expectFeedFrom("shared", ends[1], "I t[more]")
+	_, _, err = n.readFeed("admin", "shared", lost)
+	fails(t, err, "22023")
 }

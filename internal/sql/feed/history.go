@@ -20,8 +20,11 @@ import (
 
 // vouch lets a stream send positions up to a timestamp, once the slot has been stored.
 func (s Source) vouch(slot *Slot, through base.Timestamp) {
+	if epoch := s.Cluster.ClockEpoch(); epoch != slot.Epoch {
+		slot.noteFork(through)
+		slot.Epoch = epoch
+	}
 	slot.Vouched = max(slot.Vouched, through)
-	slot.Epoch = s.Cluster.ClockEpoch()
 }
 
 // knowsPosition reports whether a starting point is one of this history.

@@ -49,6 +49,10 @@ type Slot struct {
 	Epoch   uint32         `json:",omitempty"`
 	// Foreign is the last starting point that was refused, or zero: see history.go.
 	Foreign base.Timestamp `json:",omitempty"`
+	// Forks are the cold starts since which its consumer may not have come back, and Proven is the latest positions after
+	// them that are known to be of this history: see fork.go.
+	Forks  []fork           `json:",omitempty"`
+	Proven []base.Timestamp `json:",omitempty"`
 	// Followed is the publications that its streams have named, the latest last.
 	Followed []followed `json:",omitempty"`
 	// Taken is the spare LSNs of the transactions up to Confirmed: see lsn.go.

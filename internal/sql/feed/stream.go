@@ -95,6 +95,7 @@ type stream struct {
 
 	// The goroutines share these.
 	sent      atomic.Int64              // every transaction up to this timestamp has been sent
+	lastEnd   atomic.Int64              // of the last transaction that has been sent
 	confirmed atomic.Int64              // the consumer has stored them up to this one
 	heardAt   atomic.Pointer[time.Time] // with its monotonic reading, so that a step of the wall clock ends no stream
 	restarts  restartPoints
@@ -144,18 +145,25 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		if at, err = txn.Snapshot(ctx, 0); err != nil {
 			return err
 		}
-		refused = !st.knowsPosition(slot, from, at)
+		st.plugin = plugins[slot.Plugin]()
+		request.slot = slot
+		if selects, err = st.plugin.start(request); err != nil {
+			return err
+		}
+		known := st.knowsPosition(slot, from, at)
+		if known && slot.doubts(from) && !st.Issued.has(from) {
+			if known, err = st.hasCommitAt(ctx, slot, from, at, selects); err != nil {
+				return err
+			}
+		}
+		refused = !known
 		if refused {
 			slot.Foreign = from
 			slot.put(txn)
 			return nil
 		}
 		st.vouch(slot, max(at, from))
-		st.plugin = plugins[slot.Plugin]()
-		request.slot = slot
-		if selects, err = st.plugin.start(request); err != nil {
-			return err
-		}
+		slot.noteStart(from)
 		err = slot.follow(ctx, txn, request.publications)
 		slot.Reader = request.Session
 		slot.put(txn)
@@ -261,6 +269,7 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 		}
 		if t.later == 0 {
 			st.sent.Store(int64(t.end))
+			st.lastEnd.Store(int64(t.end))
 			st.restarts.noteSent(t.end)
 		}
 		if st.conn.Buffered() < flushBytes {
@@ -343,7 +352,8 @@ func (st *stream) sendKeepalive() {
 	st.keepaliveAt = time.Now()
 	st.unanswerable = 0
 	st.buf = append(st.buf[:0], 'k')
-	st.appendPosition(max(st.decoder.position, st.start))
+	st.appendPosition(max(st.slot.sayable(st.decoder.position), st.slot.Confirmed, st.start,
+		base.Timestamp(st.lastEnd.Load())))
 	st.appendNow()
 	var replyNow byte
 	if st.silence() > ConsumerTimeout/2 {
@@ -402,7 +412,9 @@ func (st *stream) store(ctx context.Context, reader uint32) error {
 		if at, err = txn.Snapshot(ctx, 0); err != nil {
 			return err
 		}
+		slot.Epoch = st.Cluster.ClockEpoch() // a cold start that this stream has outlived has put no folder back
 		st.vouch(slot, at)
+		slot.noteProven(base.Timestamp(st.lastEnd.Load()))
 		slot.Reader = reader
 		slot.Taken = st.numbering.advance(slot.Taken, slot.Confirmed, confirmed)
 		slot.Confirmed = max(slot.Confirmed, confirmed)

@@ -24,7 +24,7 @@ func (c *tally) CopyData(message []byte) {
 // The whole transaction is sent within a second, but a subscriber may need minutes for it, and answers only keepalives.
 func TestALargeTransactionHasKeepalivesAllThroughIt(t *testing.T) {
 	conn := new(tally)
-	st := &stream{Source: Source{WallClock: time.Now}, conn: conn, decoder: new(decoder)}
+	st := &stream{Source: Source{WallClock: time.Now}, conn: conn, slot: new(Slot), decoder: new(decoder)}
 	st.heardAt.Store(new(time.Now()))
 	for range 100_000 {
 		st.sendData(1, []byte("a narrow row"))
