@@ -91,7 +91,7 @@ receipt when it begins, which its end checks, so that the folders cannot be put 
 
 A turn's receipt stands for the turn before too. Expiry frees old numbers, so a writer checks afterwards that the turn before
 its own is still there. Turns rest on the store's exclusive create, which `single_writer=true` and a file system without hard
-links lack.
+links lack. So [each turn is also signed](bugs/new-clones-race-for-a-place.md#on-a-store-with-no-exclusive-create).
 
 **What it does not see.** All receipts are in one range. Copies that were made of running nodes at different moments can
 leave another range older than that one, and such a cluster is not consistent in itself. Clones of a machine's memory share

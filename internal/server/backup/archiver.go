@@ -39,6 +39,10 @@ const (
 	warnEvery = 5 * time.Second
 	// A backup that has failed is taken again after a pause that doubles up to the last, since each try leaves files.
 	firstBackupPause, lastBackupPause = time.Second, 30 * time.Minute
+	// An older release takes no turn. Its copy of the cluster can write to the place only if it has the last receipt there,
+	// so only while the archive stands still. The archiver looks for that after a pause of idleSegments, and after
+	// recheckSegments in any case, since two copies may have begun together. They come to 4 s and a minute.
+	idleSegments, recheckSegments = 2, 30
 	// tendEvery is how often the archiver looks after its place. Files expire by whole days.
 	tendEvery = time.Hour
 
@@ -82,6 +86,9 @@ type Archiver struct {
 	durable atomic.Int64            // the timestamp up to which the place has every change
 	density int64                   // of the last segment: see kv.ChangePage.Density
 	turn    turn                    // of the last segment
+
+	// These have no monotonic reading, which would leave out a sleep of the machine.
+	storedAt, checkedAt time.Time
 
 	tendEvery time.Duration // zero for the constant, but in tests
 
@@ -321,6 +328,9 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 func (r *Archiver) store(ctx context.Context, ask asker, s *segment) error {
 	err := r.checkPlace(ctx)
 	if err == nil {
+		err = r.checkStillContinues(ctx, ask)
+	}
+	if err == nil {
 		r.turn, err = r.Archive.takeTurn(ctx, ask, r.cluster, s.receipt, r.turn)
 	}
 	if err == nil {
@@ -329,7 +339,21 @@ func (r *Archiver) store(ctx context.Context, ask asker, s *segment) error {
 	if err != nil {
 		return err
 	}
+	r.storedAt = time.Now().Round(0)
 	return r.checkPlace(ctx)
+}
+
+// checkStillContinues fails if a copy of the cluster has written to the place without taking a turn.
+func (r *Archiver) checkStillContinues(ctx context.Context, ask asker) error {
+	if time.Since(r.storedAt).Abs() < idleSegments*r.Every && time.Since(r.checkedAt).Abs() < recheckSegments*r.Every {
+		return nil
+	}
+	// A backup that this user cannot read is no sign of a copy, and must not hold the archive up.
+	if err := r.Archive.checkContinues(ctx, ask); isFinal(err) || outOfReach(err) {
+		return err
+	}
+	r.checkedAt = time.Now().Round(0)
+	return nil
 }
 
 func (r *Archiver) checkPlace(ctx context.Context) error {

@@ -44,20 +44,34 @@ func TestAnArchiveThatMixesTwoHistoriesIsReadOnlyUpToWhereTheyPart(t *testing.T)
 
 // While the archiver is held up, a copy of its cluster has all that the place has, and so may put a backup there.
 func TestAnArchiverThatWasHeldUpDoesNotFollowTheBackupOfAClone(t *testing.T) {
-	t.Parallel()
-	f := newFragile(t)
-	a := f.place()
-	r := &Archiver{Node: f.Client, Archive: a, Every: time.Millisecond, Log: slog.New(slog.DiscardHandler)}
-	archiveUntil(t, r, hasPeriod(t, a))
+	for name, backUpClone := range map[string]func(*fragile, *Archive) error{
+		"that takes a turn": func(f *fragile, a *Archive) error { return f.clone().writer(a, "manifest")() },
+		"that takes no turn": func(f *fragile, a *Archive) error {
+			last, err := a.lastManifest(f.t.Context())
+			f.must(err)
+			last.Number += 10
+			last.Receipt = Receipt{Issuer: "a clone", Serial: 2}
+			return a.putManifest(f.t.Context(), last)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFragile(t)
+			a := f.place()
+			r := &Archiver{Node: f.Client, Archive: a, Every: time.Millisecond, Log: slog.New(slog.DiscardHandler)}
+			archiveUntil(t, r, hasPeriod(t, a))
 
-	ok(t, f.clone().writer(a, "manifest")())
+			ok(t, backUpClone(f, a))
+			r.storedAt = r.storedAt.Add(-10 * r.Every)
 
-	f.goOn()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	nodes := newRotation(r.Node, nil, nil)
-	defer nodes.close()
-	if _, err := r.copySegment(ctx, nodes); !errors.Is(err, errPutBack) {
-		t.Errorf("got %v", err)
+			f.goOn()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			nodes := newRotation(r.Node, nil, nil)
+			defer nodes.close()
+			if _, err := r.copySegment(ctx, nodes); !errors.Is(err, errPutBack) {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }

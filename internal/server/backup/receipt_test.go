@@ -80,7 +80,7 @@ func (f *fragile) backUpWithoutReceipt(a *Archive) {
 	m, err := Take(ctx, f.Client, a, nil, Options{})
 	f.must(err)
 	m.Receipt = Receipt{}
-	f.must(os.RemoveAll(filepath.Join(a.folder, turnsFolder(m.Cluster))))
+	f.must(os.RemoveAll(filepath.Join(a.folder, "turns")))
 	f.must(a.store.remove(ctx, manifestName(1)))
 	f.must(a.putManifest(ctx, m))
 }

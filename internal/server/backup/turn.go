@@ -57,6 +57,9 @@ func (a *Archive) takeTurn(ctx context.Context, ask asker, cluster string, file 
 		if won, err := a.putTurn(ctx, cluster, last, next); err != nil {
 			return turn{}, err
 		} else if won {
+			if err := a.meetRivals(ctx, ask, cluster, next); err != nil {
+				return turn{}, err
+			}
 			return next, nil
 		}
 		last = turn{}

@@ -128,3 +128,47 @@ func TestAnArchiverDoesNotTakeATurnThatHasExpired(t *testing.T) {
 		t.Errorf("after %d turns had expired, got %v", len(old), err)
 	}
 }
+
+// twoSteps is a store that finds a name free, and then replaces whatever has come to have it meanwhile.
+type twoSteps struct{ overtaken }
+
+func (s *twoSteps) create(ctx context.Context, name string, data []byte) error {
+	if meanwhile := s.meanwhile; strings.Contains(name, s.kind) && meanwhile != nil {
+		s.meanwhile = nil
+		meanwhile()
+		if err := s.remove(ctx, name); err != nil {
+			return err
+		}
+	}
+	return s.store.create(ctx, name, data)
+}
+
+func TestACloneThatReplacesTheTurnOfAnotherStoresNothing(t *testing.T) {
+	kinds := []string{"manifest", ".changes"}
+	for _, slow := range kinds {
+		for _, quick := range kinds {
+			for _, isClone := range []bool{true, false} {
+				f := newFragile(t)
+				a := f.place()
+				ok(t, f.writer(a, "manifest")())
+				other, want := f, error(nil)
+				if isClone {
+					other, want = f.clone(), errPutBack
+				}
+				overtake := other.writer(a, quick)
+				held := *a
+				held.store = &twoSteps{overtaken{a.store, "turns/", func() { ok(t, overtake()) }}}
+				f.goOn()
+				write := f.writer(&held, slow)
+				if !isClone && slow == quick {
+					continue // the two would also want the same name for their files
+				}
+				for try := range 3 {
+					if err := write(); !errors.Is(err, want) {
+						t.Errorf("try %d of %s after %s got %v, and not %v", try, slow, quick, err, want)
+					}
+				}
+			}
+		}
+	}
+}
