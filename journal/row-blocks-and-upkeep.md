@@ -70,6 +70,8 @@ The change had two costs that needed mending.
   830 with that change. Forward scans are the same.
 - **The footer of this format has no checksum.** With one bit of its format's number flipped, Pebble panicked. The store
   now checks that number. `TestADamagedFooterIsAnErrorAndNeverAnAnswer` flips every bit of a footer, and found the panic.
+  Damage to several bytes could still name a part of the index as the whole, and rows were then left out with no error. So
+  the store also checks both handles against the table's layout (`disk/mvcc/footer.go`).
 
 ## Replication
 

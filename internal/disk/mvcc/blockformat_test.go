@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
@@ -56,7 +58,7 @@ func countFilled(s *Store, time base.Timestamp) (n int, err error) {
 
 // The footer of a file of rows has no checksum of its own. It names the format, and points at blocks that have one.
 func TestADamagedFooterIsAnErrorAndNeverAnAnswer(t *testing.T) {
-	const rows, footerBytes = 150, 53
+	const rows = 150
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
 	fill(t, s, 0, rows, 1)
@@ -74,6 +76,43 @@ func TestADamagedFooterIsAnErrorAndNeverAnAnswer(t *testing.T) {
 				t.Errorf("%#x at byte %d from the end: only %d rows are right", flip, back, got)
 			} else if err != nil && s.NewBatch().Commit() == nil {
 				t.Errorf("%#x at byte %d from the end: the store carries on after %v", flip, back, err)
+			}
+			must(t, s.Close())
+		}
+	}
+}
+
+// Damage to several bytes could make a footer name another block of its file, whose checksum is right.
+func TestAFooterThatNamesAnotherBlockIsAnError(t *testing.T) {
+	const rows = 500
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	s.fileOptions.IndexBlockSize = 200 // for an index of two levels, whose parts each look like a whole one
+	fill(t, s, 0, rows, 1)
+	must(t, errors.Join(s.Flush(), s.Close()))
+	names, _ := fs.List("rows")
+	slices.Sort(names)
+	table := "rows/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	data, _ := fs.UnsafeGetFileDataBuffer(table)
+	reader, err := sstable.NewMemReader(data, sstable.ReaderOptions{Comparer: s.fileOptions.Comparer})
+	must(t, err)
+	layout, err := reader.Layout()
+	must(t, errors.Join(err, reader.Close()))
+	if len(layout.Index) < 2 {
+		t.Fatalf("the index has %d parts", len(layout.Index))
+	}
+	for _, other := range append(layout.Index, layout.Data[0].Handle, layout.Properties) {
+		for _, handles := range [][]block.Handle{{layout.MetaIndex, other}, {other, layout.TopIndex}} {
+			damaged := fs.CrashClone(vfs.CrashCloneCfg{})
+			data, _ := damaged.UnsafeGetFileDataBuffer(table)
+			rest := data[len(data)-footerBytes+1:][:handlesBytes]
+			clear(rest)
+			for _, handle := range handles {
+				rest = rest[handle.EncodeVarints(rest):]
+			}
+			s := open(t, damaged)
+			if got, err := countFilled(s, 1); err == nil {
+				t.Errorf("with %v there is no error, and %d rows are right", handles, got)
 			}
 			must(t, s.Close())
 		}

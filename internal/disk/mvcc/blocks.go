@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -40,39 +39,27 @@ type checkedTable struct {
 
 func (t checkedTable) ReadAt(block []byte, offset int64) (int, error) {
 	n, err := t.File.ReadAt(block, offset)
-	var damage string
-	switch {
-	case n < len(block):
+	if n < len(block) {
 		return n, err
-	case n >= largeBlock && blockChecksum(block[:n-4]) != binary.LittleEndian.Uint32(block[n-4:]):
-		damage = "fails its checksum"
-	case namesStrangeFormat(block):
-		damage = "names a format that no build has written"
-	default:
-		return n, err
+	}
+	damage := "fails its checksum"
+	if n < largeBlock || passesChecksum(block) {
+		damaged, readErr := endsWithDamagedFooter(t.File, block, offset+int64(n))
+		if readErr != nil {
+			return 0, readErr
+		} else if !damaged {
+			return n, err
+		}
+		damage = "is a footer that does not fit its table"
 	}
 	err = fmt.Errorf("%w: the block of %d bytes at %d %s", pebble.ErrCorruption, n, offset, damage)
 	t.damaged(pebble.DataCorruptionInfo{Path: t.path, Details: err})
 	return 0, err
 }
 
-// A table ends with the number of its format and with tableMagic, which no block's trailer can equal.
-const (
-	tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
-	rowsFormat = 4
-	// From this format on a footer has a checksum. The tables of columns that earlier builds wrote are among them.
-	firstCheckedFormat = 6
-)
-
-// namesStrangeFormat reports whether some bytes are a footer whose format is damaged. Pebble would believe it, and
-// would then panic, or give each row a byte too many.
-func namesStrangeFormat(read []byte) bool {
-	footer, isFooter := bytes.CutSuffix(read, []byte(tableMagic))
-	if !isFooter || len(footer) < 4 {
-		return false
-	}
-	format := binary.LittleEndian.Uint32(footer[len(footer)-4:])
-	return format != rowsFormat && format < firstCheckedFormat
+func passesChecksum(block []byte) bool {
+	n := len(block) - 4
+	return blockChecksum(block[:n]) == binary.LittleEndian.Uint32(block[n:])
 }
 
 // blockChecksum is the masked CRC of LevelDB's table format.
