@@ -157,6 +157,7 @@ func (c *cluster) onOutcome(id base.TxnID, at base.Timestamp) {
 		return
 	}
 	c.checkCommitIsDurable(id)
+	c.checkCommitIsAboveReads(id, at)
 	for _, t := range c.attempts[id] {
 		if t.Version.Time != 0 {
 			c.fail("%v is a second attempt to commit of %v", id, t)

@@ -29,6 +29,7 @@ type rules struct {
 	witnesses map[base.NodeID][]*witness // oldest first
 	groups    map[base.RangeID]*group
 	prepares  map[base.TxnID][]prepare
+	reads     servedReads
 	decided   map[base.TxnID]base.Timestamp // the first outcome that any replica has applied
 	tenures   []*tenure
 	retention time.Duration // the shortest that any run of a node has had
@@ -42,6 +43,7 @@ func newRules() rules {
 	return rules{
 		witnesses: map[base.NodeID][]*witness{}, groups: map[base.RangeID]*group{},
 		prepares: map[base.TxnID][]prepare{}, decided: map[base.TxnID]base.Timestamp{},
+		reads: servedReads{keys: map[base.Key]base.Timestamp{}, spans: map[readSpan]base.Timestamp{}},
 	}
 }
 

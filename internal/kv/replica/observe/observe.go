@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/rpc"
 )
 
 // Replica is the replica that takes a step.
@@ -37,4 +38,6 @@ type Observer interface {
 	Leases(r Replica, above base.Timestamp)
 	// Serves is called when a leaseholder reads or prepares at a timestamp.
 	Serves(r Replica, at base.Timestamp)
+	// Reads is called when any replica takes its rows of some keys and spans to be final as of a timestamp.
+	Reads(part rpc.Footprint, at base.Timestamp)
 }

@@ -172,6 +172,9 @@ func (s *Server) Peek(q *Request, guessed locks.Stored) {
 
 // read answers a read whose rows have no undecided write at or below its timestamp, or queues it for its next slice.
 func (s *Server) read(q *Request, table *locks.Table) {
+	if s.Observer != nil && !q.skipsDeletions() {
+		s.Observer.Reads(q.Footprint, q.Time)
+	}
 	var reply rpc.Reply
 	switch q.Kind {
 	case rpc.Lock:
