@@ -132,6 +132,15 @@ type Peers interface {
 
 var idleStates = map[byte]string{'I': "idle", 'T': "idle in transaction", 'E': "idle in transaction (aborted)"}
 
+const activeState = "active"
+
+func stateOf(a activity, running bool) string {
+	if running {
+		return activeState
+	}
+	return idleStates[a.status]
+}
+
 // summary returns the statement, or if that is large a stand-in which shows the same, for an idle session to keep.
 func (st *statement) summary() *statement {
 	if st.bytes() <= commonBytes {
@@ -160,13 +169,9 @@ func (s *Session) look() (_ activity, running bool) {
 func (e *Engine) Sessions() (all []monitor.Activity) {
 	for _, s := range e.sessionList.all() {
 		a, running := s.look()
-		state := idleStates[a.status]
-		if running {
-			state = "active"
-		}
 		all = append(all, monitor.Activity{
 			Node: e.config.Node, PID: s.id, Database: s.database, Role: s.loginRole, User: s.user,
-			Application: a.application, State: state, Query: a.statement.shown(),
+			Application: a.application, State: stateOf(a, running), Query: a.statement.shown(),
 			Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client, Progress: a.progress,
 		})
 	}

@@ -94,6 +94,7 @@ type Engine struct {
 	notifications *notify.Hub
 	auditQueue    *audit.Queue
 	usage         usage.Table // for pg_stat_statements
+	meter         usage.Meter
 	peerCounts    peerCounts
 	statistics    *statistics.Collector
 	outage        outageNote

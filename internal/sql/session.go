@@ -268,6 +268,7 @@ const (
 func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.setRunning(ctx, true)
 	defer s.setRunning(ctx, false)
+	arrived := time.Now()
 	s.env.StatementTime = s.engine.config.WallClock()
 	s.env.Work.Begin()
 	s.out.lastComplete = -1
@@ -307,6 +308,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.audited = audited{}
 	s.viewer.ForgetLocks()
 	s.reportTracked()
+	s.meterBatch(arrived)
 	clear(s.steps)
 	s.steps = s.steps[:0]
 	if cap(s.steps) > 256 {
@@ -375,6 +377,7 @@ func (s *Session) fail(err error, at *step) {
 	s.current = nil
 	s.audited = audited{}
 	if s.lost == nil {
+		s.meterError(e.Code)
 		s.client.Error(s.censored(s.explainOutage(e)))
 	}
 	s.skip = skipToSync

@@ -49,12 +49,14 @@ func (s *Session) Warn(format string, args ...any) { s.warn(sqlerr.Warning, form
 // AsReplica implements exec.Session.
 func (s *Session) AsReplica() bool { return s.settings.current.AsReplica }
 
-// permitSetting lets only a superuser turn off triggers and foreign keys.
+// permitSetting lets only a superuser turn off triggers and foreign keys, or choose what is logged.
 func (s *Session) permitSetting(name, value string) error {
-	if settings.Fold(name) != settings.ReplicationRole || settings.Fold(value) != "replica" {
+	folded := settings.Fold(name)
+	asReplica := folded == settings.ReplicationRole && settings.Fold(value) == "replica"
+	if !asReplica && folded != settings.LogMinDuration {
 		return nil
 	}
-	return s.permit(func() error { return access.CheckSuperuser(s.role(), "set "+settings.ReplicationRole) })
+	return s.permit(func() error { return access.CheckSetter(s.role(), folded) })
 }
 
 func (s *Session) set(name, value string, local bool) error {

@@ -14,6 +14,8 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/health"
+	"regionfast/internal/sql"
+	"regionfast/internal/sql/usage"
 )
 
 // metricsHandler reads every figure at the scrape, so no hot path knows of Prometheus. No metric has a label
@@ -69,6 +71,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.cluster(m)
 	}
 	s.commits(m.db)
+	s.statements(m.engine)
 	s.network(m)
 	s.disk(m)
 	s.health(m.core.Health().Report())
@@ -123,18 +126,35 @@ func (s scrape) cluster(m *member) {
 	}
 }
 
-func (s scrape) commits(db *meteredDB) {
-	waits := db.waits()
+// histogram takes a count for each bound, and one more for all that is above them.
+func (s scrape) histogram(name, help string, bounds []float64, counts []uint64, sum float64) {
 	buckets := map[float64]uint64{}
 	count := uint64(0)
-	for i, n := range waits.Counts {
+	for i, n := range counts {
 		count += n
-		if i < len(waits.Bounds) {
-			buckets[waits.Bounds[i]] = count
+		if i < len(bounds) {
+			buckets[bounds[i]] = count
 		}
 	}
-	desc := prometheus.NewDesc("regionfast_commit_duration_seconds", "How long transactions that wrote through this node waited to commit.", nil, nil)
-	s <- prometheus.MustNewConstHistogram(desc, count, time.Duration(db.totalWait.Load()).Seconds(), buckets)
+	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("regionfast_"+name, help, nil, nil), count, sum, buckets)
+}
+
+func (s scrape) statements(engine *sql.Engine) {
+	for state, count := range engine.SessionStates() {
+		s.add("sessions", "This node's SQL sessions.", float64(count), "state", state)
+	}
+	metered := engine.Metered()
+	s.histogram("statement_duration_seconds", "How long statements took. Those that were sent together count as one.",
+		usage.DurationBounds[:], metered.Durations[:], metered.Seconds)
+	for code, count := range metered.Errors {
+		s.add("sql_errors_total", "Statements of this node's clients that failed.", float64(count), "sqlstate", string(code))
+	}
+}
+
+func (s scrape) commits(db *meteredDB) {
+	waits := db.waits()
+	s.histogram("commit_duration_seconds", "How long transactions that wrote through this node waited to commit.",
+		waits.Bounds, waits.Counts, time.Duration(db.totalWait.Load()).Seconds())
 	for i, kind := range failureKinds {
 		s.add("commit_failures_total", "Commits that failed, including those that the node then retried.", float64(db.failed[i].Load()), "reason", kind.label)
 	}

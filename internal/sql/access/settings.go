@@ -80,8 +80,9 @@ func (c *change) alterSettings(spec *pg_query.RoleSpec, databaseName string, set
 
 // CheckSetter returns an error unless a role may store a value of a parameter, for sessions or calls to come.
 func CheckSetter(role *catalog.Role, name string) error {
-	if settings.Fold(name) == settings.ReplicationRole { // which turns off triggers and foreign keys
-		return CheckSuperuser(role, "set "+settings.ReplicationRole)
+	name = settings.Fold(name)
+	if name == settings.ReplicationRole || name == settings.LogMinDuration {
+		return CheckSuperuser(role, "set "+name)
 	}
 	return nil
 }

@@ -22,6 +22,19 @@ var codesByName = sync.OnceValue(func() map[string][]sqlerr.Code {
 	return codes
 })
 
+var namedCodes = sync.OnceValue(func() map[sqlerr.Code]bool {
+	named := map[sqlerr.Code]bool{}
+	for _, codes := range codesByName() {
+		for _, code := range codes {
+			named[code] = true
+		}
+	}
+	return named
+})
+
+// HasName reports whether a SQLSTATE is one of PostgreSQL's conditions.
+func HasName(code sqlerr.Code) bool { return namedCodes()[code] }
+
 // Codes returns the SQLSTATEs that a condition's name stands for, or the one that the text is.
 func Codes(name string) (codes []sqlerr.Code, _ error) {
 	if len(name) == 5 && strings.Trim(name, "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == "" {

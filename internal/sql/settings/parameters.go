@@ -55,6 +55,17 @@ func replicationRole(v *Values, name, text string) (string, error) {
 	return text, nil
 }
 
+// LogMinDuration has the node log the statements that take so long. Only a superuser may set it.
+const LogMinDuration = "log_min_duration_statement"
+
+func logMinDuration(v *Values, name, text string) (string, error) {
+	if strings.TrimSpace(text) == "-1" {
+		v.LogMinDuration = -1
+		return "-1", nil
+	}
+	return duration(func(v *Values) *time.Duration { return &v.LogMinDuration })(v, name, text)
+}
+
 var parameters = []parameter{
 	{AsOf, "", false, asOf},
 	{MaxStaleness, "0", false, duration(func(v *Values) *time.Duration { return &v.MaxStaleness })},
@@ -63,6 +74,7 @@ var parameters = []parameter{
 	{"statement_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
 	{"lock_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.LockTimeout })},
 	{"idle_in_transaction_session_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.IdleTimeout })},
+	{LogMinDuration, "-1", false, logMinDuration},
 	{"search_path", `"$user", public`, false, searchPath},
 	{"TimeZone", "UTC", true, timeZone},
 	{"DateStyle", "ISO, MDY", true, dateStyle},

@@ -22,6 +22,7 @@ import (
 type Values struct {
 	StatementTimeout, LockTimeout, IdleTimeout time.Duration
 	MaxStaleness                               time.Duration
+	LogMinDuration                             time.Duration  // negative if no statement is logged
 	AsOf                                       base.Timestamp // zero for the present
 	types.Styles
 	Zone                      *time.Location
@@ -82,7 +83,10 @@ var byName = func() map[string]*parameter {
 
 // Defaults returns the values that a session starts with.
 func Defaults() Values {
-	return Values{Zone: time.UTC, SearchPath: `"$user", public`, Path: []string{"$user", "public"}, changed: new(map[string]string)}
+	return Values{
+		Zone: time.UTC, SearchPath: `"$user", public`, Path: []string{"$user", "public"}, LogMinDuration: -1,
+		changed: new(map[string]string),
+	}
 }
 
 // Names returns the names of the built-in parameters, in order.
