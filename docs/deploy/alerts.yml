@@ -66,6 +66,16 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Clients keep having to retry commits."}
+      - alert: RegionfastBackupIsOld
+        expr: time() - max(regionfast_last_backup_timestamp_seconds) > 2 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "No backup has finished for two days."}
+      - alert: RegionfastHistoryHeld
+        expr: max(regionfast_slot_lag_seconds) > 900 or max(regionfast_archive_lag_seconds) > 900
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A slot or an archive is over 15 minutes behind. regionfast.history_holds names it."}
       - alert: RegionfastDiskFilling
         expr: regionfast_disk_free_bytes / regionfast_disk_size_bytes < 0.15
         for: 10m

@@ -26,6 +26,9 @@ const holdPrefix base.Key = "\x02hold"
 // SnapshotPrefix and a node's number name the hold for the transactions of that node's clients.
 const SnapshotPrefix = "transactions/n"
 
+// The names of the holds of replication slots, and of archives, begin with these.
+const SlotPrefix, ArchivePrefix = "slot/", "archive/"
+
 // Hold keeps the history from a timestamp on.
 type Hold struct {
 	Name string

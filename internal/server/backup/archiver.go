@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/sleep"
+	"regionfast/internal/kv/retention"
 )
 
 // This file is the command's side of the continuous archive, and archivehold.go is the node's. The archive's position
@@ -48,7 +49,7 @@ const (
 
 	// idFile tells a place from any other, so that two archives of one cluster have a hold each.
 	idFile     = segmentsFolder + "id"
-	holdPrefix = "archive/"
+	holdPrefix = retention.ArchivePrefix
 )
 
 func (a *Archive) holdName(ctx context.Context) (string, error) {

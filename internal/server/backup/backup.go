@@ -96,6 +96,10 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 	if err != nil {
 		return nil, fmt.Errorf("backup %d %w: %w", m.Number, ErrUnfinished, err)
 	}
+	// The backup is whole even if the cluster never hears so. Its metrics then only show an older one.
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	node.ask(ctx, message{op: opRelease, at: began.at, wall: began.wall})
 	return m, nil
 }
 

@@ -154,6 +154,9 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		err = renewHold(ctx, txn, q.at)
 	case opRelease:
 		retention.Release(txn, holdOf(q.at).Name)
+		if q.wall != 0 { // the backup has finished
+			putLastTaken(txn, q.wall)
+		}
 	case opRead:
 		return s.read(ctx, txn, q, reply)
 	case opChanges:

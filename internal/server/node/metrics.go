@@ -62,6 +62,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if m == nil {
 		return
 	}
+	if c.cluster && m.serving.Load() {
+		s.lags(m.core.DB())
+	}
 	m.filesMu.Lock()
 	defer m.filesMu.Unlock()
 	if m.closed {

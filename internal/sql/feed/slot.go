@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	slotPrefix = "slot/"
+	slotPrefix = retention.SlotPrefix
 	// MaxSlots bounds the slots of a cluster, since every node reads them all every two seconds.
 	MaxSlots = 64
 	// renewEvery is how often a stream renews its claim on a slot.
