@@ -28,7 +28,7 @@ internals, such as the sizes of relations. They are listed below.
 - **The catalog** shows definitions without the casts that PostgreSQL adds, and views on one line. It lacks the triggers
   behind foreign keys, some dependencies of policies, `relfilenode`, a sequence's `log_cnt` and a function's LEAKPROOF
   and COST. An UNLOGGED table shows as permanent, which it is. `enumsortorder` has other numbers, in the same order.
-  `pg_relation_size` and its relatives give NULL: sizes are in `regionfast.ranges`.
+  `pg_relation_size` and its relatives give estimates, from the sizes of ranges.
 - **The catalog also lacks** TOAST tables, `attmissingval`, `indisclustered`, `connoinherit`, `COLLATE "C"` on an index,
   a view's option that is set to false, the text of a view's rule, and the partitions' copies of a foreign key that
   refers to them. A routine with RETURN shows with BEGIN ATOMIC, and both have a `prosrc`. The generated names of partitions'

@@ -88,11 +88,6 @@ func init() {
 	for _, name := range []string{"ruledef", "statisticsobjdef", "statisticsobjdef_columns"} {
 		constant("pg_get_"+name, types.Text, nil, "oid", "oid bool")
 	}
-	// Sizes are kept for ranges, in regionfast.ranges, and not for relations.
-	for _, name := range []string{"relation", "table", "indexes", "total_relation"} {
-		constant("pg_"+name+"_size", types.Int8, nil, "regclass")
-	}
-	constant("pg_database_size", types.Int8, nil, "name", "oid")
 
 	builtin.Register(
 		noRows("pg_options_to_table", types.Text.Array(), types.Field{Name: "option_name", Type: types.Text}, types.Field{Name: "option_value", Type: types.Text}),

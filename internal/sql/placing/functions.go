@@ -142,6 +142,7 @@ const maxSplits = 1 << 18
 type requests struct {
 	splits, unsplits []base.Key // each of which would cost trips if it went alone
 	regroupings      []regrouping
+	sizes            sizes // if it has asked for any; they are only dropped
 }
 
 func (p *Placer) splitAt(_ *catalog.Table, _ *catalog.Index, keys []base.Key, _ []types.Value) error {
