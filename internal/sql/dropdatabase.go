@@ -66,7 +66,7 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 
 // sessionsOf returns a database's sessions, on all live nodes.
 func (s *Session) sessionsOf(database catalog.ID) (users []monitor.Activity, allAnswered bool) {
-	reports, silent := s.gatherReports(monitor.TopicSessions)
+	reports, silent := s.gatherReports(s.env.Context, monitor.TopicSessions)
 	for _, report := range reports {
 		for _, session := range report.Sessions {
 			if session.Database == database {

@@ -55,6 +55,8 @@ type Config struct {
 	Memory    int64 // the node's budget in bytes, of which statements may hold half
 	// Processes returns those that are running, this one included. If it is nil, every nextval makes its trips.
 	Processes func() []base.Process
+	// RangeRates returns the requests a second of the busy ranges that this node leads. It may be nil.
+	RangeRates func(context.Context) map[base.RangeID]float64
 	// StatementMemory, unless it is zero, replaces that half.
 	StatementMemory int64
 	// TransactionMemory is what DB has for the writes of all transactions, or zero for the usual gigabyte.

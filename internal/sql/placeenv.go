@@ -2,10 +2,14 @@ package sql
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/placing"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -25,6 +29,22 @@ func (e placeEnv) Optimistic() bool             { return e.s.Optimistic() }
 func (e placeEnv) Changer() ddl.Session         { return changer{e.s} }
 func (e placeEnv) Notice(notice *sqlerr.Error)  { e.s.Notice(notice) }
 func (e placeEnv) Audit(command, detail string) { e.s.auditAside(audit.Operator, command, detail) }
+
+// ratesTimeout is how long regionfast.ranges waits for a node that seems live. It allows for a new connection.
+const ratesTimeout = time.Second
+
+func (e placeEnv) RangeRates() map[base.NodeID]map[base.RangeID]float64 {
+	ctx, cancel := context.WithTimeout(e.s.env.Context, ratesTimeout)
+	defer cancel()
+	reports, silent := e.s.gatherReports(ctx, monitor.TopicRangeRates)
+	rates := map[base.NodeID]map[base.RangeID]float64{}
+	for _, report := range reports {
+		if report.Node != 0 && !slices.Contains(silent, report.Node) {
+			rates[report.Node] = report.RangeRates
+		}
+	}
+	return rates
+}
 
 func (e placeEnv) MayUseTables() bool {
 	plan := e.s.execution.plan

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"context"
 	"slices"
 
 	"regionfast/internal/base"
@@ -26,6 +27,10 @@ func (e *Engine) Report(topic monitor.Topic) monitor.Report {
 		report.Advisory = e.advisoryHolds()
 	case monitor.TopicStatements:
 		report.Statements = e.usage.All()
+	case monitor.TopicRangeRates:
+		if rates := e.config.RangeRates; rates != nil {
+			report.RangeRates = rates(context.Background()) // it bounds its own wait
+		}
 	case monitor.TopicResetStatements:
 		e.usage.Reset()
 	case monitor.TopicTurnWanted, monitor.TopicTurnOverdue:
@@ -42,11 +47,13 @@ func (e *Engine) advisoryHolds() (holds []ordering.AdvisoryHold) {
 }
 
 // gatherReports returns the reports of all live nodes, and which of those did not answer.
-func (s *Session) gatherReports(topic monitor.Topic) (reports []monitor.Report, silent []base.NodeID) {
+func (s *Session) gatherReports(
+	ctx context.Context, topic monitor.Topic,
+) (reports []monitor.Report, silent []base.NodeID) {
 	reports = []monitor.Report{s.engine.Report(topic)}
 	if peers := s.engine.config.Peers; peers != nil {
 		var theirs []monitor.Report
-		theirs, silent = peers.Survey(s.env.Context, topic)
+		theirs, silent = peers.Survey(ctx, topic)
 		reports = append(reports, theirs...)
 	}
 	return reports, silent
@@ -63,5 +70,5 @@ func (e viewEnv) RoleID() catalog.ID              { return e.s.roleID() }
 func (e viewEnv) Warn(format string, args ...any) { e.s.Warn(format, args...) }
 
 func (e viewEnv) Gather(topic monitor.Topic) ([]monitor.Report, []base.NodeID) {
-	return e.s.gatherReports(topic)
+	return e.s.gatherReports(e.s.env.Context, topic)
 }

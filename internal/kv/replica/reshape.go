@@ -29,13 +29,26 @@ func (l *leader) fullyReplicated() bool {
 
 // SheddableRanges returns the load of the ranges that this node leads, and that are in use, in place and at rest.
 func (st *Store) SheddableRanges(ctx context.Context) []placement.RangeLoad {
+	return st.rangeLoads(ctx, func(l *leader) bool { return l.shape.Sheddable() })
+}
+
+// RangeRates returns the requests a second of the ranges that this node leads, and that are in use.
+func (st *Store) RangeRates(ctx context.Context) map[base.RangeID]float64 {
+	rates := map[base.RangeID]float64{}
+	for _, load := range st.rangeLoads(ctx, func(*leader) bool { return true }) {
+		rates[load.ID] = load.Requests
+	}
+	return rates
+}
+
+func (st *Store) rangeLoads(ctx context.Context, wanted func(*leader) bool) []placement.RangeLoad {
 	var ranges []placement.RangeLoad
 	for _, s := range st.shards {
 		var found []placement.RangeLoad
 		done := st.cfg.Host.NewSignal()
 		var finished atomic.Bool
 		s.loop.Post(func() {
-			found = s.sheddableRanges()
+			found = s.rangeLoads(wanted)
 			finished.Store(true)
 			done.Notify()
 		})
@@ -47,9 +60,9 @@ func (st *Store) SheddableRanges(ctx context.Context) []placement.RangeLoad {
 	return ranges
 }
 
-func (s *shard) sheddableRanges() (ranges []placement.RangeLoad) {
+func (s *shard) rangeLoads(wanted func(*leader) bool) (ranges []placement.RangeLoad) {
 	for _, r := range s.replicas {
-		if l := r.lead; l != nil && l.shape.Rate() > 0 && l.shape.Sheddable() {
+		if l := r.lead; l != nil && l.shape.Rate() > 0 && wanted(l) {
 			load := placement.RangeLoad{
 				Descriptor: l.state.Descriptor, Requests: l.shape.Rate(), Bytes: l.shape.Bytes(),
 			}

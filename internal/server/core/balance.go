@@ -48,6 +48,11 @@ func (c *Core) balance(ctx context.Context) {
 	}
 }
 
+// RangeRates returns the requests a second of the ranges that this node leads, and that are in use.
+func (c *Core) RangeRates(ctx context.Context) map[base.RangeID]float64 {
+	return c.replicas.RangeRates(ctx)
+}
+
 func (c *Core) measureLoad() {
 	b := &c.balancing
 	now := c.cfg.Host.Now()

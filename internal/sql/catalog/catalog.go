@@ -149,6 +149,8 @@ type Table struct {
 	View     *ViewDef     `json:",omitempty"`
 	Sequence *SequenceDef `json:",omitempty"`
 	Rows     RowSource    `json:"-"` // of a Virtual table
+	// CheapRows, if it is set, stands in for Rows when a statement does not use the last column.
+	CheapRows RowSource `json:"-"`
 
 	rowType *types.Type
 	// revision numbers the last committed change of the table that was not gentle. It is only set with Written.

@@ -100,7 +100,13 @@ func columnsOf(fields []types.Field) []*Column {
 // RegisterVirtual adds a computed table to a system schema. It is for use while packages initialise.
 // A statement that reads one outside the schema regionfast first makes sure that its catalog is fresh.
 func RegisterVirtual(schema, id ID, name string, columns []types.Field, rows RowSource) {
-	system.add(&Table{Meta: Meta{ID: id, Parent: schema, Name: name}, Kind: Virtual, Columns: columnsOf(columns), Rows: rows})
+	RegisterCostlyVirtual(schema, id, name, columns, rows, nil)
+}
+
+// RegisterCostlyVirtual is RegisterVirtual for a table whose last column takes a trip: see Table.CheapRows.
+func RegisterCostlyVirtual(schema, id ID, name string, columns []types.Field, rows, cheapRows RowSource) {
+	meta := Meta{ID: id, Parent: schema, Name: name}
+	system.add(&Table{Meta: meta, Kind: Virtual, Columns: columnsOf(columns), Rows: rows, CheapRows: cheapRows})
 }
 
 // RegisterView is RegisterVirtual for a view. It has no Columns: they are those of its query.

@@ -425,6 +425,7 @@ type VirtualScan struct {
 	Table *catalog.Table
 	Slots []Slot
 	Cache int
+	Cheap bool // the table's CheapRows will do
 }
 
 // Parts implements Node.
@@ -457,6 +458,9 @@ func (s *VirtualScan) Run(c *Context, emit func() error) error {
 }
 
 func (s *VirtualScan) rows(c *Context, emit func([]types.Value) error) error {
+	if s.Cheap {
+		return s.Table.CheapRows(c.Env, emit)
+	}
 	if s.Table.Kind == catalog.Virtual {
 		return s.Table.Rows(c.Env, emit)
 	}

@@ -29,6 +29,7 @@ const (
 	TopicLocks           Topic = "locks"
 	TopicStatements      Topic = "statements"
 	TopicResetStatements Topic = "reset statements"
+	TopicRangeRates      Topic = "range rates"
 	// These two say that somebody is waiting for the catalog's lock, and that a superuser has been for long.
 	TopicTurnWanted  Topic = "turn wanted"
 	TopicTurnOverdue Topic = "turn overdue"
@@ -37,11 +38,12 @@ const (
 // Report is a node's answer. Only the fields of its topic are set.
 type Report struct {
 	Node        base.NodeID
-	Sessions    []Activity              `json:",omitempty"`
-	Connections map[catalog.ID]int      `json:",omitempty"` // by role
-	Lockers     []kv.Locker             `json:",omitempty"`
-	Advisory    []ordering.AdvisoryHold `json:",omitempty"`
-	Statements  []usage.Totals          `json:",omitempty"`
+	Sessions    []Activity               `json:",omitempty"`
+	Connections map[catalog.ID]int       `json:",omitempty"` // by role
+	Lockers     []kv.Locker              `json:",omitempty"`
+	Advisory    []ordering.AdvisoryHold  `json:",omitempty"`
+	RangeRates  map[base.RangeID]float64 `json:",omitempty"`
+	Statements  []usage.Totals           `json:",omitempty"`
 }
 
 // Env is what a Viewer needs of its session.

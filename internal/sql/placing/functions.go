@@ -26,13 +26,13 @@ func init() {
 		{Name: "sql_address", Type: types.Text}, {Name: "live", Type: types.Bool}, {Name: "replicas", Type: types.Int8},
 		{Name: "leases", Type: types.Int8},
 	}, nodeRows)
-	catalog.RegisterVirtual(catalog.RegionfastSchema, catalog.RegionfastSchema+5, "ranges", []types.Field{
+	catalog.RegisterCostlyVirtual(catalog.RegionfastSchema, catalog.RegionfastSchema+5, "ranges", []types.Field{
 		{Name: "range_id", Type: types.Int8}, {Name: "table_name", Type: types.Text}, {Name: "start_key", Type: types.Text},
 		{Name: "end_key", Type: types.Text}, {Name: "leaseholder_node", Type: types.Int8}, {Name: "leaseholder_region", Type: types.Text},
 		{Name: "home_region", Type: types.Text}, {Name: "replica_nodes", Type: types.Int8.Array()},
 		{Name: "replica_regions", Type: types.Text.Array()}, {Name: "size_bytes", Type: types.Int8}, {Name: "healthy", Type: types.Bool},
-		{Name: "raft_group", Type: types.Int8},
-	}, rangeRows)
+		{Name: "raft_group", Type: types.Int8}, {Name: "requests_per_second", Type: types.Float8},
+	}, rangeRowsWithLoad, rangeRows)
 }
 
 // placementFunction declares a function of a table's or an index's name and values of its first column,

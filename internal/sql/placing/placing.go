@@ -12,6 +12,7 @@ package placing
 import (
 	"context"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
@@ -32,6 +33,8 @@ type Env interface {
 	Optimistic() bool
 	// MayUseTables reports whether the running statement uses tables, or calls a routine that may.
 	MayUseTables() bool
+	// RangeRates asks all nodes for the requests a second of their busy ranges. It has only those that answer.
+	RangeRates() map[base.NodeID]map[base.RangeID]float64
 
 	// AsSchemaChange runs a change that is made through Changer, as part of the transaction.
 	AsSchemaChange(command string, change func() error) error

@@ -74,12 +74,21 @@ func (e extent) sharedRangeID(group base.RangeID) int64 {
 	return int64(xxhash.Sum64(name)>>2 | 1<<62)
 }
 
+// rangeRows makes no trip, and leaves the ranges' load NULL.
 func rangeRows(env *types.Env, emit func([]types.Value) error) error {
+	return listRanges(env, nil, emit)
+}
+
+func rangeRowsWithLoad(env *types.Env, emit func([]types.Value) error) error {
+	return listRanges(env, placerOf(env).env.RangeRates(), emit)
+}
+
+func listRanges(env *types.Env, rates map[base.NodeID]map[base.RangeID]float64, emit func([]types.Value) error) error {
 	p := placerOf(env)
 	// The view may lag, and is needed most when the node has no lease on the catalog.
 	ahead := p.extents(p.pin.Snapshot().Unnoted())
 	var here []extent
-	values := make([]types.Value, 0, 12)
+	values := make([]types.Value, 0, 13)
 	for _, r := range p.cluster.Ranges() {
 		for len(ahead) > 0 && ahead[0].span.Start < r.Span.End {
 			here = append(here, ahead[0])
@@ -94,10 +103,14 @@ func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 		for _, region := range r.ReplicaRegions {
 			lists = append(lists, types.NewString(region))
 		}
+		load := types.Null
+		if led, answered := rates[r.Leaseholder]; answered {
+			load = types.NewFloat(math.Round(100*led[r.ID]) / 100)
+		}
 		values = append(values[:0], types.IntOrNull(int64(r.ID)), types.Null, types.Null, types.Null,
 			types.IntOrNull(int64(r.Leaseholder)), types.TextOrNull(r.LeaseholderRegion), types.TextOrNull(r.Home),
 			types.NewList(lists[:len(r.Replicas)]), types.NewList(lists[len(r.Replicas):]),
-			types.NewInt(r.Bytes), types.NewBool(r.Healthy), types.IntOrNull(int64(r.ID)))
+			types.NewInt(r.Bytes), types.NewBool(r.Healthy), types.IntOrNull(int64(r.ID)), load)
 
 		listed := false
 		for _, e := range here {

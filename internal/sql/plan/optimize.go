@@ -99,6 +99,8 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 			return b.optimizePartitions(n, d)
 		}
 		return n, b.access(n, d)
+	case *exec.VirtualScan:
+		n.Cheap = n.Table.CheapRows != nil && !d.need.union(reads(d.filters...)).has(n.Slots[len(n.Slots)-1])
 	case *exec.Join:
 		return b.optimizeJoin(n, d)
 	case *exec.Filter:
