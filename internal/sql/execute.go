@@ -101,8 +101,11 @@ func (s *Session) replanning(run func() error) error {
 	from := s.statementStart()
 	for tries := 1; ; tries++ {
 		err := run()
-		if errors.Is(err, catalog.ErrClosed) && !s.runner.isOneShot() && s.mayAwaitMigration() {
-			if err = s.awaitMigration(s.env.Context, s.pin.Snapshot()); err == nil {
+		isClosed := errors.Is(err, catalog.ErrClosed)
+		if isClosed && s.runner.isOneShot() {
+			s.runner.noteClosed(s.settings.current.LockTimeout)
+		} else if isClosed && s.mayAwaitMigration() {
+			if err = s.awaitMigration(s.env.Context, s.pin.Snapshot(), s.settings.current.LockTimeout); err == nil {
 				_, err = s.pin.Reload(s.env.Context)
 			}
 			tries = 0

@@ -117,9 +117,9 @@ func (s *Session) mayAwaitMigration() bool {
 }
 
 // awaitMigration waits until the node has a newer catalog than one in which a table is closed.
-func (s *Session) awaitMigration(ctx context.Context, closed *catalog.Snapshot) (err error) {
+func (s *Session) awaitMigration(ctx context.Context, closed *catalog.Snapshot, timeout time.Duration) (err error) {
 	for began := time.Now(); s.engine.catalog.Current().Same(closed) && err == nil; {
-		if timeout := s.settings.current.LockTimeout; timeout > 0 && time.Since(began) > timeout {
+		if timeout > 0 && time.Since(began) > timeout {
 			return ordering.ErrLockTimeout()
 		}
 		err = sleep.For(ctx, 20*time.Millisecond)

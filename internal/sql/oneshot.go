@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -207,5 +208,5 @@ func (r *runner) awaitReopening(closed *catalog.Snapshot) error {
 		ctx, cancel = context.WithDeadline(ctx, s.deadline)
 		defer cancel()
 	}
-	return s.awaitMigration(ctx, closed)
+	return s.awaitMigration(ctx, closed, cmp.Or(r.attempt.lockTimeout, s.settings.current.LockTimeout))
 }
