@@ -39,8 +39,8 @@ Where the rate is below 5,000, PostgreSQL committed no more on those cores.
 - **An interrupted copy starts its unfinished tables again.** A snapshot dies with its connections, and rows move between
   pages, so pieces from two snapshots do not fit. Pieces by key could be kept, each with its own position. But an update
   that moves a row between pieces lacks its unchanged large values. That is the next step for tables of terabytes.
-- **A transaction that exceeds one commit is applied in parts.** The other choice was to stop for good. The position then
-  counts changes, which the source sends in the same order each time. [One that fits is never divided](bugs/new-subscription-divided-what-fitted.md).
+- **A transaction that exceeds one commit is applied in parts.** The other choice was to stop for good.
+  [Its tables are withheld meanwhile](bugs/new-subscription-showed-parts.md). [One that fits is never divided](bugs/new-subscription-divided-what-fitted.md).
 
 ## What failed
 

@@ -44,8 +44,27 @@ func resetSubscription(s *Session, args []types.Value) (types.Value, error) {
 func (e *Engine) subscriptions() *subscription.Node {
 	return &subscription.Node{
 		ID: e.config.Node, DB: e.config.DB, Cluster: e.config.Cluster, Catalog: e.catalog, Log: e.config.Log,
-		Open: e.openSubscriber, Contain: e.contain, CommitBytes: e.loadSizes.oneCommit,
+		Open: e.openSubscriber, EditCatalog: e.editCatalog, Contain: e.contain, CommitBytes: e.loadSizes.oneCommit,
 	}
+}
+
+func (e *Engine) editCatalog(ctx context.Context, edit subscription.CatalogEdit) error {
+	s := e.internalSession(ctx, 0)
+	defer s.closeInternal()
+	return s.alter(stepTag, func() error {
+		next, err := edit(s.Txn(), s.pin.Snapshot())
+		if err == nil {
+			s.pin.Change(next)
+		}
+		return err
+	})
+}
+
+// mustAwaitSubscription reports whether a plan uses a table that is withheld from the session.
+func (s *Session) mustAwaitSubscription(p *exec.Plan) bool {
+	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool {
+		return t.Withholding != nil && (s.subscriber == nil || s.subscriber.of != t.Withholding.Subscription)
+	})
 }
 
 // Subscriptions implements subscription.Host.
@@ -104,6 +123,7 @@ func (c subscriptionCaller) Commit() error {
 // subscriber is a session of a subscription's worker, and that session's client. It implements subscription.Session.
 type subscriber struct {
 	noClient
+	of        catalog.ID // its subscription
 	session   *Session
 	work      []subscription.Statement
 	byRequest map[*Request]*subscription.Statement
@@ -112,13 +132,13 @@ type subscriber struct {
 	err       error
 }
 
-func (e *Engine) openSubscriber(ctx context.Context, database, role catalog.ID) (_ subscription.Session, err error) {
+func (e *Engine) openSubscriber(ctx context.Context, of catalog.Meta) (_ subscription.Session, err error) {
 	snapshot := e.catalog.Current().Snapshot
-	in, as := catalog.Get[*catalog.Database](snapshot, database), catalog.Get[*catalog.Role](snapshot, role)
+	in, as := catalog.Get[*catalog.Database](snapshot, of.Parent), catalog.Get[*catalog.Role](snapshot, of.OwnerID())
 	if in == nil || as == nil {
 		return nil, sqlerr.New(sqlerr.UndefinedObject, "the subscription's database or owner has been dropped")
 	}
-	c := new(subscriber)
+	c := &subscriber{of: of.ID}
 	c.session, err = e.NewSession(ctx, map[string]string{
 		"user": as.Name, "database": in.Name, "application_name": "logical replication worker",
 		settings.ReplicationRole: "replica", "search_path": "", "statement_timeout": "0", "lock_timeout": "0",
@@ -140,8 +160,8 @@ func (c *subscriber) Commit(ctx context.Context, work []subscription.Statement, 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	defer c.session.endYielding()
-	*c = subscriber{session: c.session, work: work, finish: finish, stop: stop}
-	defer func() { *c = subscriber{session: c.session} }()
+	*c = subscriber{of: c.of, session: c.session, work: work, finish: finish, stop: stop}
+	defer func() { *c = subscriber{of: c.of, session: c.session} }()
 	if len(work) == 0 {
 		return kv.Update(ctx, c.session.engine.config.DB, finish)
 	}

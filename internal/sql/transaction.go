@@ -181,6 +181,9 @@ func (s *Session) Use(p *exec.Plan) error {
 	if err == nil && (p.Targets != nil || s.locks.HasPassedAny()) && s.pin.UsesClosedView() {
 		return catalog.ErrClosed
 	}
+	if err == nil && s.mustAwaitSubscription(p) {
+		return catalog.ErrAwaitSubscription
+	}
 	if err == nil {
 		err = s.runner.lockChosenTables(p)
 	}

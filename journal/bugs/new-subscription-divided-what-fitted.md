@@ -10,8 +10,7 @@ Status: fixed.
 commit, or after three failures for size on a node whose memory nobody else holds. 1.5 million narrow rows now commit at once.
 
 Loads in sorted blocks do not help with the rest. They only insert, and take any size only by giving a table new keys, so each such
-transaction would copy every table that it writes. Still open: a transaction beyond one commit shows in parts, and so may one that
-finds a leaseholder full three times because of other nodes' sessions.
+transaction would copy every table that it writes. [The parts of a larger one are hidden](new-subscription-showed-parts.md).
 
 **Test.** `TestALargeTransactionThatFitsInOneCommitIsNotSplit`. `TestASubscriptionOutlivesItsWorker` needed a larger transaction, to still kill a worker between two parts.
 

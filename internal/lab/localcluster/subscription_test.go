@@ -384,6 +384,7 @@ func TestASubscriptionOutlivesItsWorker(t *testing.T) {
 	follower := p.worker()
 	p.to.await("SELECT bool_and(srsubstate = 's') FROM pg_subscription_rel")
 	follower.Kill()
+	p.to.expect("SELECT EXISTS (SELECT FROM entries WHERE amount = 0) = (count(*) = 9000) FROM padded", "t")
 	stop()
 	p.compare("accounts", "entries", "holds", "(SELECT n::int FROM padded)")
 	p.check(p.cluster.Crashed())

@@ -112,3 +112,54 @@ func TestALargeTransactionThatFitsInOneCommitIsNotSplit(t *testing.T) {
 	p.compare("t")
 	p.to.expect("SELECT last_error FROM regionfast.subscriptions", "")
 }
+
+func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
+	p := startPair(t)
+	p.both(`CREATE TABLE accounts (id int PRIMARY KEY, balance int, name text UNIQUE);
+		CREATE TABLE entries (account int REFERENCES accounts, n int, PRIMARY KEY (account, n));
+		CREATE TABLE days (id serial, day int) PARTITION BY LIST (day); CREATE TABLE any_day PARTITION OF days DEFAULT;
+		CREATE TABLE last (id int); CREATE TABLE untouched (id int)`)
+	p.from.must("CREATE TABLE padded (n text)")
+	// A check stands in for the limit on a commit, which it would take a gigabyte to reach.
+	p.to.must(`CREATE TABLE padded (n int, at timestamptz DEFAULT now());
+		CREATE FUNCTION fits() RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+			IF EXISTS (SELECT FROM public.padded WHERE at = now()) THEN RAISE program_limit_exceeded; END IF;
+			PERFORM pg_advisory_xact_lock(1);
+			RETURN true; END$$;
+		ALTER TABLE last ADD CONSTRAINT fits CHECK (fits()), ADD CONSTRAINT refusal CHECK (id < 0)`)
+	p.from.must(`INSERT INTO accounts SELECT i, 0, i FROM generate_series(1, 1000) i;
+		INSERT INTO entries SELECT i, 0 FROM generate_series(1, 900) i; INSERT INTO days VALUES (7, 1);
+		CREATE PUBLICATION p FOR ALL TABLES WITH (publish_via_partition_root)`)
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
+	p.compare()
+	const state = `SELECT (SELECT (sum(balance), count(*)) FROM accounts), (SELECT id FROM accounts WHERE name = '950'),
+		(SELECT id FROM accounts WHERE name = 'new5'), (SELECT count(*) FROM entries), (SELECT sum(day) FROM days),
+		(SELECT count(*) FROM padded)`
+	before := p.to.must(state)
+	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
+	p.check(err)
+	_, err = blocker.Exec(t.Context(), "SELECT pg_advisory_lock(1)").ReadAll()
+	p.check(err)
+	p.from.must(`UPDATE accounts SET balance = -1, name = 'new' || name; DELETE FROM accounts WHERE id > 900;
+		TRUNCATE days RESTART IDENTITY; INSERT INTO days (day) VALUES (2);
+		INSERT INTO padded SELECT lpad(i::text, 100000) FROM generate_series(1, 150) i;
+		INSERT INTO last VALUES (1); UPDATE accounts SET balance = 0`)
+
+	// Its last table holds it up, and then refuses it, when all the others have been written.
+	p.to.await("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted")
+	p.to.refuses("SET lock_timeout = 50; TABLE any_day", "55P03")
+	p.to.refuses("SET lock_timeout = 50; INSERT INTO entries VALUES (1, 1)", "55P03")
+	p.to.refuses("ALTER TABLE accounts ADD note text", "55006")
+	p.to.must("TABLE untouched")
+	p.check(blocker.Close(t.Context()))
+	p.to.expect(state, before)
+	p.to.expect("SELECT nextval('days_id_seq') > 7", "t")
+
+	p.to.must("ALTER TABLE last DROP CONSTRAINT refusal; ALTER SUBSCRIPTION s ENABLE")
+	seen := before
+	for seen == before {
+		seen = p.to.must(state)
+	}
+	p.from.expect(state, seen)
+	p.compare("accounts", "entries", "days", "last", "(SELECT n::int FROM padded)")
+}

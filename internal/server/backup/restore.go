@@ -69,6 +69,9 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 	if err == nil {
 		r.catalog, catalogRows, err = c.readCatalog(ctx, o)
 	}
+	if err == nil {
+		err = checkWhole(r.catalog.Withheld())
+	}
 	for i := 0; i < len(catalogRows) && err == nil; i++ {
 		row := &catalogRows[i]
 		row.value, err = catalog.AsRestored(row.key, row.value, max(c.until, c.Manifests[0].At))
@@ -103,6 +106,17 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 		return nil, fmt.Errorf("the restore did not finish, and can be run again: %w", err)
 	}
 	return homeless, nil
+}
+
+// checkWhole refuses a moment at which some tables have only a part of a transaction.
+func checkWhole(tables []*catalog.Table) error {
+	for _, t := range tables {
+		if t.Withholding != nil {
+			return fmt.Errorf("at that moment a subscription had applied a part of a transaction to table %q; "+
+				"restore with --at %s, or to a moment after that transaction", t.Name, formatLSN(t.Withholding.Whole))
+		}
+	}
+	return nil
 }
 
 // afterEarlierRun returns the chain to restore into a cluster, which may hold a part of an earlier moment, as when

@@ -286,6 +286,11 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 	if reply.at, err = kv.ConfirmedSnapshot(ctx, txn, 0); err != nil {
 		return err
 	}
+	if schema, err := catalog.ReadForReplay(ctx, txn); err != nil {
+		return err
+	} else if len(schema.Withheld()) > 0 {
+		return fmt.Errorf("%w: a subscription is in the middle of a large transaction", kv.ErrUnavailable)
+	}
 	timeline, err := walltime.Read(ctx, s.DB, s.Cluster, reply.at, s.WallClock)
 	if err != nil {
 		return err

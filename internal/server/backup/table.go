@@ -46,6 +46,8 @@ func (c *Chain) RestoreTable(
 	table, err := findTable(schema.Snapshot, t)
 	if err != nil {
 		return 0, err
+	} else if err := checkWhole(schema.Tree(table)); err != nil {
+		return 0, err
 	}
 	newSchema, newName, err := splitName(t.As)
 	if err != nil {

@@ -15,6 +15,7 @@ package catalog
 import (
 	"cmp"
 	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -139,6 +140,8 @@ type Table struct {
 	Truncations uint32 `json:",omitempty"`
 	// Loaded is nil unless the table has had its rows from a Load.
 	Loaded *Loaded `json:",omitempty"`
+	// Withholding, if not nil, keeps all but a subscription's worker from the table.
+	Withholding *Withholding `json:",omitempty"`
 	// Audited says that statements which write the table, or its partitions, go into the audit log.
 	Audited bool `json:",omitempty"`
 
@@ -412,6 +415,13 @@ type SequenceDef struct {
 	OwnerColumn row.Column `json:",omitempty"`
 	// Doubted says that an unsafe recovery may have taken its position back. Nobody draws until it has been moved on.
 	Doubted bool `json:",omitempty"`
+}
+
+// Restart takes a random generation, since one that was rolled back has left its position behind.
+func (def *SequenceDef) Restart(at int64) {
+	def.Generation = rand.Uint32()
+	def.First = at
+	def.Doubted = false
 }
 
 // IsOfIdentity reports whether a sequence is that of an identity column, which may own others as well.

@@ -28,7 +28,7 @@ type PendingElement struct {
 var (
 	// ErrUnfinished is for a write that an index or a constraint would refuse, which may never come to be.
 	ErrUnfinished = fmt.Errorf("%w: the write conflicts with a schema change that is under way", kv.ErrConflict)
-	// ErrClosed is for a write that must wait for a migration to end.
+	// ErrClosed is for a statement that must wait for a migration, or a subscription's large transaction, to end.
 	ErrClosed = fmt.Errorf("%w: a migration has closed the table to other writers", kv.ErrConflict)
 )
 

@@ -388,7 +388,11 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func
 			continue
 		}
 		o := storedOf(object)
-		if was := Get[*Table](before, id); was != nil && gently(was, o.Table) {
+		was := Get[*Table](before, id)
+		if was != nil && was.Kind == Stored && was.Withholding != nil && o.Table.Withholding != nil {
+			return ErrWithheld(was)
+		}
+		if was != nil && gently(was, o.Table) {
 			o.Revision = was.revision
 		} else if o.Table != nil {
 			o.Revision = changes

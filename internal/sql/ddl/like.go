@@ -59,7 +59,7 @@ func (d *change) likeColumns(table catalog.ID, like *pg.TableLikeClause) {
 				def := *d.table(from.Sequence).Sequence
 				def.OwnerTable = table
 				def.OwnerColumn = t.Sequence.OwnerColumn
-				restart(&def, def.Start)
+				def.Restart(def.Start)
 				t.Sequence = &def
 			})
 		}

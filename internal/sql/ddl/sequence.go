@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"math"
-	"math/rand/v2"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -81,13 +80,6 @@ func (d *change) alterIdentity(t *catalog.Table, c *catalog.Column, command *pg.
 			}
 		}
 	}
-}
-
-// restart takes a random generation, since one that was rolled back has left its position behind.
-func restart(def *catalog.SequenceDef, at int64) {
-	def.Generation = rand.Uint32()
-	def.First = at
-	def.Doubted = false
 }
 
 // setSequence applies options and, unless it is nil or they name another, a type.
@@ -188,7 +180,7 @@ func setNumbers(def *catalog.SequenceDef, given map[string]*pg.DefElem, t *types
 	}
 	restarts := fresh || given["restart"] != nil
 	if restarts {
-		restart(def, def.Start)
+		def.Restart(def.Start)
 		number("restart", &def.First, def.Start, false)
 	}
 	switch {

@@ -439,6 +439,8 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	var replaced []catalog.ID
 	for _, id := range tables {
 		switch {
+		case d.table(id).Withholding != nil:
+			check(catalog.ErrWithheld(d.table(id)))
 		case slices.Contains(replaced, id):
 		case !d.KeepsLosing() && d.deleteAll(d.table(id), truncateInPlace):
 			d.cutOffBuilds(d.table(id))
@@ -452,7 +454,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	for _, t := range d.tables() {
 		if s.RestartSeqs && t.Kind == catalog.Sequence && slices.Contains(tables, t.Sequence.OwnerTable) {
 			d.mustOwn(t)
-			d.edit(t.ID, func(t *catalog.Table) { restart(t.Sequence, t.Sequence.Start) })
+			d.edit(t.ID, func(t *catalog.Table) { t.Sequence.Restart(t.Sequence.Start) })
 		}
 	}
 	d.SplitEdit()

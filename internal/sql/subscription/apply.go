@@ -64,20 +64,15 @@ func (a *applier) run(ctx context.Context) error {
 
 // apply commits a batch. If it cannot, it commits all that comes before the transaction which fails, and names that.
 func (a *applier) apply(ctx context.Context, batch []*transaction) error {
-	err := a.commit(ctx, batch, false)
-	if sqlerr.CodeOf(err) == sqlerr.UniqueViolation { // which merging may have caused
-		err = a.commit(ctx, batch, true)
-	}
+	err := a.commit(ctx, batch)
 	if err == nil || ctx.Err() != nil || passes(err) || errors.Is(err, errFenced) {
 		return err
 	}
 	if t := batch[0]; len(batch) == 1 {
 		if !tooLarge(err) || len(t.changes) < 2 {
 			return failedAt(t, err)
-		} else if !a.mayDivide(t.commit) {
-			return a.afterTooLarge(t, err)
 		}
-		batch = t.halves()
+		return a.afterTooLarge(t, err)
 	}
 	half := len(batch) / 2
 	if err := a.apply(ctx, batch[:half]); err != nil {
@@ -90,16 +85,19 @@ func failedAt(t *transaction, err error) error {
 	return fmt.Errorf("applying the transaction that finished at %s: %w", t.commit, err)
 }
 
-func (t *transaction) halves() []*transaction {
-	first, second := *t, *t
-	half := len(t.changes) / 2
-	first.changes, first.end = t.changes[:half], 0
-	second.changes, second.earlier = t.changes[half:], t.earlier+half
-	return []*transaction{&first, &second}
+func (a *applier) commit(ctx context.Context, batch []*transaction) error {
+	err := a.commitMerged(ctx, batch, false)
+	if sqlerr.CodeOf(err) == sqlerr.UniqueViolation { // which merging may have caused
+		err = a.commitMerged(ctx, batch, true)
+	}
+	return err
 }
 
-func (a *applier) commit(ctx context.Context, batch []*transaction, careful bool) error {
+func (a *applier) commitMerged(ctx context.Context, batch []*transaction, careful bool) error {
 	work, to, err := a.translate(batch, careful)
+	for i := 0; i < len(work) && to.Partial != 0 && err == nil; i++ {
+		err = a.withhold(ctx, work[i].Table)
+	}
 	if err != nil {
 		return err
 	}
@@ -111,12 +109,8 @@ func (a *applier) translate(batch []*transaction, careful bool) (_ []Statement, 
 	m := merger{scope: a.scope(), members: a.def.Tables, careful: careful}
 	to = a.at
 	for _, t := range batch {
-		changes := t.changes
-		if t.commit == to.Partial { // an earlier worker may have cut it elsewhere
-			changes = changes[min(max(to.Changes-t.earlier, 0), len(changes)):]
-		}
 		if t.commit != a.def.Skip && t.commit >= to.LSN {
-			if err := m.add(t.commit, changes); err != nil {
+			if err := m.add(t.commit, t.changes); err != nil {
 				return nil, to, err
 			}
 		}
@@ -135,16 +129,20 @@ func (a *applier) commitUpTo(ctx context.Context, work []Statement, to position)
 	if to.Partial != 0 && to.Partial != a.at.Partial {
 		a.log.Warn("a transaction is too large for one commit, and is applied in parts", "finished_at", to.Partial)
 	}
-	a.at = to
-	a.queue.committed.Store(uint64(to.LSN))
+	a.reach(to)
 	return nil
+}
+
+func (a *applier) reach(committed position) {
+	a.at = committed
+	a.queue.committed.Store(uint64(committed.LSN))
 }
 
 func (p position) after(t *transaction) position {
 	if t.end > p.LSN {
 		p.LSN, p.At = t.end, t.sent.UnixMicro()
 	} else if t.end == 0 && t.commit >= p.LSN {
-		p.Partial, p.Changes = t.commit, max(p.Changes, t.earlier+len(t.changes))
+		p.Partial, p.Changes = t.commit, t.earlier+len(t.changes)
 	}
 	if p.LSN > p.Partial {
 		p.Partial, p.Changes = 0, 0

@@ -10,7 +10,7 @@ import (
 )
 
 // This file keeps a large transaction whole. It arrives in parts, and each is reduced to statements, which take far less
-// memory. They commit together. Only a transaction that has proved too large for one commit is applied part by part.
+// memory. They commit together. Only a transaction that has proved too large for one commit goes to parts.go.
 
 // triesAtWhole is how often in a row one commit must find too little memory, on a node that has no other use for it.
 // The memory may be a leaseholder's, whose other users the worker cannot see.
@@ -37,12 +37,12 @@ func (w *worker) triesAt(commit lsn) *largeTries {
 }
 
 func (a *applier) mayDivide(commit lsn) bool {
-	return commit == a.at.Partial || a.triesAt(commit).tooLarge >= triesAtWhole
+	return a.large.commit == commit && a.large.tooLarge >= triesAtWhole
 }
 
 // take applies a batch, but holds back any parts of a transaction that has not ended.
 func (a *applier) take(ctx context.Context, batch []*transaction) error {
-	i := slices.IndexFunc(batch, func(t *transaction) bool { return t.end == 0 || t.earlier > 0 })
+	i := slices.IndexFunc(batch, func(t *transaction) bool { return t.end == 0 || t.earlier > 0 || a.mayDivide(t.commit) })
 	var err error
 	switch {
 	case len(batch) == 0:
@@ -52,7 +52,7 @@ func (a *applier) take(ctx context.Context, batch []*transaction) error {
 	case i > 0:
 		err = a.apply(ctx, batch[:i])
 	case a.mayDivide(batch[0].commit):
-		err = a.apply(ctx, batch[:1])
+		err = a.applyPart(ctx, batch[0])
 	default:
 		err = a.hold(ctx, batch[0])
 	}

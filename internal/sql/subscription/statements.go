@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/catalog"
@@ -256,13 +257,32 @@ func (c command) drop(s *pg.DropSubscriptionStmt) error {
 			return err
 		}
 	}
+	if err := c.awaitRelease(meta); err != nil {
+		return err
+	}
 	return c.Change(s.Subname, func(txn kv.Txn) (*catalog.Snapshot, error) {
 		meta, err := c.fence(txn, s.Subname)
 		if err != nil {
 			return nil, err
+		} else if tables := withheldBy(meta.ID, c.Scope().Snapshot); len(tables) > 0 {
+			return nil, catalog.ErrWithheld(tables[0])
 		}
 		return c.Scope().With(c.replacing(s.Subname)), keysOf(meta.ID).erase(c.ctx, txn)
 	})
+}
+
+// awaitRelease waits until a worker has undone any parts of a transaction. A transaction block may hold the catalog's
+// lock, which that worker needs, and so does not wait.
+func (c command) awaitRelease(meta catalog.Meta) error {
+	for c.OutsideBlock("DROP SUBSCRIPTION") == nil {
+		current, err := c.node.Catalog.Reload(c.ctx)
+		if err != nil || len(withheldBy(meta.ID, current.Snapshot)) == 0 {
+			return err
+		} else if err := sleep.For(c.ctx, renewEvery); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fence finds a subscription, and has its worker stop when txn commits.
@@ -470,10 +490,7 @@ func (c command) setPublications(s *pg.AlterSubscriptionStmt) error {
 			return err
 		}
 	}
-	return c.edit(s.Subname, func(d *definition, at position) error {
-		if at.Partial != 0 && !slices.Equal(names, d.Publications) { // its changes would be counted differently
-			return notNow("cannot change the publications while a large transaction is partly applied")
-		}
+	return c.edit(s.Subname, func(d *definition, _ position) error {
 		d.Publications = names
 		if members == nil {
 			return nil

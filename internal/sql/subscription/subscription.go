@@ -29,12 +29,17 @@ type Node struct {
 	Catalog *catalog.Store
 	Log     *slog.Logger
 	// Open returns a session that fires no triggers, checks no foreign keys, and has an empty search path.
-	Open func(ctx context.Context, database, role catalog.ID) (Session, error)
+	Open func(ctx context.Context, subscription catalog.Meta) (Session, error)
+	// EditCatalog commits a schema change.
+	EditCatalog func(context.Context, CatalogEdit) error
 	// Contain turns a panic into an error, since another node would take the same work over.
 	Contain func(what string, work func() error) error
 	// CommitBytes is more than the text of the rows of any one commit.
 	CommitBytes int
 }
+
+// CatalogEdit returns what is to become of a catalog. It may write more in the same transaction.
+type CatalogEdit func(kv.Txn, *catalog.Snapshot) (*catalog.Snapshot, error)
 
 // Session runs SQL for a worker.
 type Session interface {

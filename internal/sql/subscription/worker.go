@@ -78,6 +78,8 @@ type worker struct {
 	epoch uint64
 	def   definition // as each try has found it
 	large largeTries
+	// mayWithhold says that it may have committed a part of a transaction, or may be about to.
+	mayWithhold bool
 
 	mu    sync.Mutex
 	shown claim // what the next renewal writes
@@ -104,7 +106,7 @@ func (w *worker) run(ctx context.Context) {
 	go w.renew(ctx, stop)
 	for {
 		err := w.Contain("following a subscription", func() error { return w.try(ctx) })
-		if ctx.Err() != nil || errors.Is(err, errFenced) {
+		if ctx.Err() != nil || errors.Is(err, errFenced) || errors.Is(err, errNotFree) {
 			return
 		}
 		pause := renewEvery // for the source to let go of the slot
@@ -112,7 +114,8 @@ func (w *worker) run(ctx context.Context) {
 			w.report(ctx, err)
 			pause = retryAfter
 		}
-		if sleep.For(ctx, pause) != nil {
+		// Parts are undone under a new epoch, so that none which is still on its way can commit.
+		if w.mayWithhold || sleep.For(ctx, pause) != nil {
 			return
 		}
 	}
@@ -134,7 +137,7 @@ func (w *worker) takeOver(ctx context.Context, txn kv.Txn) error {
 	var d definition
 	if err := read(ctx, txn, slot{w.keys.definition(), &d}); err != nil {
 		return err
-	} else if !d.Enabled {
+	} else if !d.Enabled && len(withheldBy(w.meta.ID, w.scope().Snapshot)) == 0 {
 		return errNotFree
 	}
 	if w.epoch, err = w.keys.nextEpoch(ctx, txn); err != nil {
@@ -273,11 +276,16 @@ func (w *worker) checkRecoveries(ctx context.Context, txn kv.Txn) error {
 
 // try copies what is left to copy, and then follows the source until something fails.
 func (w *worker) try(ctx context.Context) error {
+	if err := w.revert(ctx); err != nil {
+		return err
+	}
 	var at position
 	err := w.update(ctx, func(txn kv.Txn) error {
 		w.def, at = definition{}, position{}
 		if err := read(ctx, txn, slot{w.keys.definition(), &w.def}, slot{w.keys.position(), &at}); err != nil {
 			return err
+		} else if !w.def.Enabled {
+			return errNotFree
 		}
 		return w.checkRecoveries(ctx, txn)
 	})
@@ -320,7 +328,7 @@ func (w *worker) scope() catalog.Scope {
 }
 
 func (w *worker) openSession(ctx context.Context) (Session, error) {
-	return w.Open(ctx, w.meta.Parent, w.meta.OwnerID())
+	return w.Open(ctx, w.meta)
 }
 
 // report logs and counts an error. As in PostgreSQL, failing to reach the source disables no subscription.
