@@ -39,3 +39,18 @@ The two settings took turns. Figures are in the order of the runs.
 - The first run was not profiled, so we do not know what kept it from recovering. In it 135,497 requests had to connect,
   against 27,942 in the run that met the verdict.
 - Kills and `--secure` were not run.
+
+## Beside the older build
+
+08aa90dc and 4d8c395d then took turns with two cores a region, under the newer client, with `--profile` on. The host took under
+0.1% of the machine. Every run passed the ledger's check, and missed the verdict.
+
+| | 08aa90dc | 4d8c395d |
+| --- | --- | --- |
+| Longest wait, s | 43.5; 35.8; 21.2 | 15.2; 18.6; 11.5 |
+| Every range written, s | never; never; 22.1 | 16.3; 18.9; 11.9 |
+| Requests that had to connect | 126,000; 80,903; 50,998 | 38,791; 48,469; 31,888 |
+| CPU for a transfer, µs | 5,269; 3,899; 3,471 | 3,078; 3,176; 3,063 |
+
+So there was no regression. Machines of one kind differ by more than these builds do, and only runs that take turns can be compared.
+The newer build's profile is flat but for the transport: writes to links take 10 to 11%, reads 3% and compression 2 to 2.5%.
