@@ -70,6 +70,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Overload: a rate at the gateway, steered by the queues](overload.md) (replaced)
 - [Making the collapse happen on one machine, and from a seed](simulated-overload.md)
 - [A busy node replicates on a beat](the-beat.md)
+- [The cost of a transfer after the beat](cost-after-the-beat.md)
 - [How long should a busy node wait to fill a frame?](filling-frames.md)
 - [A shared Raft log that may grow for an hour](raft-log.md)
 - [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)
