@@ -561,6 +561,18 @@ var rules = []rule{
 		"kv/replica/participant/readmarks.go", "lowest = mark.at + 1", "",
 	},
 	{
+		"A record with a span goes above every read", "kv/replica.ARecordGoesAboveOnly",
+		"kv/replica/participant/readmarks.go", " || len(record.SpanItems) > 0 {", " {",
+	},
+	{
+		"A large read binds the whole range", "kv/replica.ARecordGoesAboveOnly",
+		"kv/replica/participant/readmarks.go", "p.ServeRead(q.Time)", "",
+	},
+	{
+		"A marked read counts as served", "kv/replica.ARecordGoesAboveOnly",
+		"kv/replica/participant/readmarks.go", "p.lease.ServeKeys(q.Time)", "",
+	},
+	{
 		"A record goes above the scans that are forgotten", "kv/replica/participant.ReadMarks",
 		"kv/replica/participant/readmarks.go", "lowest = max(lowest, m.forgotten+1)", "",
 	},

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 
 	"regionfast/internal/base"
@@ -17,6 +18,11 @@ func TestARecordGoesAboveOnlyWhatItMust(t *testing.T) {
 		return rpc.Request{Kind: rpc.Scan, Time: soon, Footprint: rpc.Footprint{SpanItems: spans}}
 	}
 	exists := rpc.Footprint{Items: []rpc.Item{{Key: "a", Mode: rpc.Exists}}}
+	wide := getOf("a", soon)
+	for i := range 40 {
+		wide.Items = append(wide.Items, rpc.Item{Key: base.Key(fmt.Sprintf("b%02d", i))})
+	}
+	barrier := rpc.Footprint{SpanItems: []rpc.SpanItem{{Span: base.Span{Start: "a", End: "c"}, Barrier: true}}}
 	for name, c := range map[string]struct {
 		before func(*still) // does something at the timestamp soon
 		then   rpc.Footprint
@@ -29,6 +35,8 @@ func TestARecordGoesAboveOnlyWhatItMust(t *testing.T) {
 		"a scan":                  {func(w *still) { w.call(scanOf("a", "c")) }, writeOf("b"), true},
 		"a commit of its key":     {func(w *still) { commit(w, writeOf("a")) }, writeOf("a"), true},
 		"a read":                  {func(w *still) { w.call(getOf("a", soon)) }, writeOf("a"), true},
+		"a read of many keys":     {func(w *still) { w.call(wide) }, writeOf("a"), true},
+		"a read in its span":      {func(w *still) { w.call(getOf("a", soon)) }, barrier, true},
 		"the closed timestamp":    {func(w *still) { w.closing.nextClosed = soon }, writeOf("a"), true},
 		"a commit that has read its key": {
 			func(w *still) { commit(w, rpc.Footprint{Items: []rpc.Item{{Key: "a", Absent: true}}}) }, writeOf("a"), true,
@@ -42,12 +50,14 @@ func TestARecordGoesAboveOnlyWhatItMust(t *testing.T) {
 			exists, false,
 		},
 	} {
-		w := newStill(t)
-		w.serving()
-		c.before(w)
-		reply := w.call(rpc.Request{Kind: rpc.Prepare, Txn: secondTxn, Owner: secondTxn, Footprint: c.then})
-		if !accepted(reply) || reply.Time > soon != c.above {
-			t.Errorf("after %s at %d, the reply is %+v", name, soon, reply)
+		for _, flags := range []rpc.Flags{0, rpc.Speculative} {
+			w := newStill(t)
+			w.serving()
+			c.before(w)
+			reply := w.call(rpc.Request{Kind: rpc.Prepare, Flags: flags, Txn: secondTxn, Owner: secondTxn, Footprint: c.then})
+			if !accepted(reply) || reply.Time > soon != c.above {
+				t.Errorf("after %s at %d, with flags %v, the reply is %+v", name, soon, flags, reply)
+			}
 		}
 	}
 }
