@@ -61,8 +61,6 @@ var mistakes = []struct{ name, file, right, wrong string }{
 		"Serve(max(now.Latest, l.state.InheritedMaxServed))", "Serve(max(now.Latest.Add(-time.Second), l.state.InheritedMaxServed))"},
 	{"a read of a key leaves no mark", "kv/replica/participant/readmarks.go", "*first = max(*first, at)", "_ = first"},
 	{"a scan leaves no mark", "kv/replica/participant/readmarks.go", "lowest = mark.at + 1", ""},
-	{"a read whose timestamp has risen is not marked again", "kv/replica/participant/readmarks.go",
-		" && q.markedAt == q.Time {", " {"},
 	{"a leader commits with a minority", "kv/replica/consensus/leader.go", "return int64(p.match)", "return int64(max(p.match, g.lead.followers[0].match))"},
 }
 

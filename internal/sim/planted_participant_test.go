@@ -19,6 +19,8 @@ var _ = plant([]plantedBug{
 	{"a reader's peeks are not checked", "", "kv/replica/participant/slices.go", "len(q.conflicts) == 0 && ", ""},
 	{"a record goes below its keys' versions", "", "kv/replica/participant/commit.go", "p.lease.Serve(at)", "p.lease.ServeKeys(at)"},
 	{"a record goes below a read", "", "kv/replica/participant/readmarks.go", "if p.newestMark >= lowest {", "if false {"},
+	{"a read whose timestamp has risen is not marked again", "", "kv/replica/participant/readmarks.go",
+		" && q.markedAt == q.Time {", " {"},
 	{"no recheck of locked reads", "Finding08ALost", "kv/replica/participant/locks/admit.go", "it.ReadAt != 0 && t.newest(s) > it.ReadAt", "own == nil && it.Mode == rpc.Read && it.ReadAt != 0 && t.newest(s) > it.ReadAt"},
 	{"a refusal only in memory", "Finding08ARefusal", "kv/replica/participant/commit.go", "case q.Flags&rpc.Resent != 0:", "case false:"},
 	{"prepares wait for any record", "Finding10", "kv/replica/participant/locks/admit.go", "if !r.Older(other.PreparedTxn) {", "if false {"},
