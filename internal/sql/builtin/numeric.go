@@ -6,22 +6,51 @@ import (
 	"regionfast/internal/sql/types/decimal"
 )
 
-type number = *decimal.Number
+type (
+	number = *decimal.Number
+	short  = decimal.Short
+)
+
+// orShort gives a function of one or two numbers a way that does not allocate, and that it takes if it can.
+func (all aliases) orShort(quick func(a, b short) (short, bool)) aliases {
+	return all.with(func(f *Func) {
+		general := f.Eval
+		f.Eval = func(env *env, args []value) (value, error) {
+			a, isShort := shortOf(args[0])
+			if b, ok := shortOf(args[len(args)-1]); ok && isShort {
+				if result, ok := quick(a, b); ok {
+					return types.NewShort(result), nil
+				}
+			}
+			return general(env, args)
+		}
+	})
+}
+
+// shortOf takes an integer or a numeric.
+func shortOf(v value) (short, bool) {
+	if v.Kind() == types.KindInt {
+		return decimal.NewShort(v.Int(), 0)
+	}
+	return v.Short()
+}
 
 func init() {
-	pure2("+", numeric, numeric, numeric, decimal.Add)
-	pure2("-", numeric, numeric, numeric, decimal.Sub)
-	pure2("*", numeric, numeric, numeric, decimal.Mul)
+	pure2("+", numeric, numeric, numeric, decimal.Add).orShort(decimal.Short.Add)
+	pure2("-", numeric, numeric, numeric, decimal.Sub).orShort(decimal.Short.Sub)
+	pure2("*", numeric, numeric, numeric, decimal.Mul).orShort(decimal.Short.Mul)
 	try2("/", numeric, numeric, numeric, decimal.Div)
 	try2("% mod", numeric, numeric, numeric, decimal.Mod)
 	try2("div", numeric, numeric, numeric, decimal.Quotient)
 	try2("^ power pow", numeric, numeric, numeric, decimal.Pow)
 	pure1("+", numeric, numeric, func(d number) number { return d })
-	pure1("-", numeric, numeric, decimal.Neg)
-	pure1("@ abs", numeric, numeric, decimal.Abs)
+	pure1("-", numeric, numeric, decimal.Neg).orShort(func(a, _ short) (short, bool) { return a.Neg(), true })
+	pure1("@ abs", numeric, numeric, decimal.Abs).orShort(func(a, _ short) (short, bool) { return a.Abs(), true })
 	pure1("ceil ceiling", numeric, numeric, decimal.Ceil)
 	pure1("floor", numeric, numeric, decimal.Floor)
-	pure2("round", numeric, int4, numeric, func(d number, scale int64) number { return decimal.Round(d, int(scale)) }).withDefaults(types.NewInt(0))
+	pure2("round", numeric, int4, numeric, func(d number, scale int64) number { return decimal.Round(d, int(scale)) }).
+		orShort(func(a, scale short) (short, bool) { return a.Round(int(scale.Coefficient)) }).
+		withDefaults(types.NewInt(0))
 	pure2("trunc", numeric, int4, numeric, func(d number, scale int64) number { return decimal.Trunc(d, int(scale)) }).withDefaults(types.NewInt(0))
 	pure1("trim_scale", numeric, numeric, func(d number) number { return decimal.Trunc(d, decimal.MinScale(d)) })
 	pure1("sign", numeric, numeric, func(d number) number {

@@ -47,7 +47,12 @@ func defineExactSums(t *types.Type) {
 			return types.NewInt(s.small), nil
 		})
 	} else {
-		exact("sum", types.Numeric, false, func(s *exactSum) (value, error) { return numeric.put(s.total()) })
+		exact("sum", types.Numeric, false, func(s *exactSum) (value, error) {
+			if s.large == decimal.Zero && s.small == 0 {
+				return types.NewShort(s.scaled), nil
+			}
+			return numeric.put(s.total())
+		})
 	}
 	exact("avg", types.Numeric, false, func(s *exactSum) (value, error) {
 		return numeric.result(decimal.Div(s.total(), decimal.FromInt(s.count)))
@@ -62,16 +67,18 @@ func defineExactSums(t *types.Type) {
 type exactSum struct {
 	count, small   int64
 	large, squares number // squares is nil unless it is needed
-	scaled         decimal.Tally
+	scaled         short
 	finish         func(*exactSum) (value, error)
 }
 
 func (s *exactSum) Add(_ *env, a []value) error {
 	s.count++
-	if a[0].Kind() == types.KindNumeric {
-		s.addNumeric(a[0].Numeric())
-	} else {
+	if a[0].Kind() != types.KindNumeric {
 		s.addInt(a[0].Int())
+	} else if n, ok := a[0].Short(); ok {
+		s.addShort(n)
+	} else {
+		s.large = decimal.Add(s.large, a[0].Numeric())
 	}
 	if s.squares != nil {
 		x := decimal.Add(a[0].Numeric(), decimal.FromInt(a[0].Int())) // one of the two is zero
@@ -93,20 +100,20 @@ func (s *exactSum) addInt(n int64) {
 	}
 }
 
-func (s *exactSum) addNumeric(n number) {
-	if !s.scaled.Add(n) {
-		s.large = decimal.Add(decimal.Add(s.large, s.scaled.Sum()), n)
-		s.scaled = decimal.Tally{}
+func (s *exactSum) addShort(n short) {
+	sum, ok := s.scaled.Add(n)
+	if !ok {
+		s.large = decimal.Add(s.large, s.scaled.Number())
+		sum = n
 	}
+	s.scaled = sum
 }
 
 func (s *exactSum) Combine(later Accumulator) error {
 	other := later.(*exactSum)
 	s.count += other.count
 	s.addInt(other.small)
-	if other.scaled != (decimal.Tally{}) {
-		s.addNumeric(other.scaled.Sum())
-	}
+	s.addShort(other.scaled)
 	if other.large != decimal.Zero {
 		s.large = decimal.Add(s.large, other.large)
 	}
@@ -118,9 +125,9 @@ func (s *exactSum) Combine(later Accumulator) error {
 
 func (s *exactSum) total() number {
 	if s.large == decimal.Zero && s.small == 0 {
-		return s.scaled.Sum()
+		return s.scaled.Number()
 	}
-	return decimal.Add(decimal.Add(s.large, s.scaled.Sum()), decimal.FromInt(s.small))
+	return decimal.Add(decimal.Add(s.large, s.scaled.Number()), decimal.FromInt(s.small))
 }
 
 func (s *exactSum) Result() (value, error) {

@@ -91,7 +91,7 @@ func workspace(e *Expr, args []types.Value, input int) (bytes int) {
 // keep counts the value that an expression has just computed from so many bytes of arguments, and returns it.
 func (c *Context) keep(e *Expr, v types.Value, input int) (types.Value, error) {
 	c.Env.Account().ReleaseScratch()
-	shallow := v.Kind() != types.KindList && v.Kind() != types.KindNumeric
+	shallow := v.IsFlat() || v.Kind() != types.KindList && v.Kind() != types.KindNumeric
 	if c.large == nil && shallow && input+v.ShallowSize() < largeValue/4 {
 		return v, nil
 	}

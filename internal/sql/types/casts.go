@@ -90,7 +90,12 @@ func numberConverter(from, to *Type) converter {
 			return func(_ *Env, v Value) (Value, error) { return to.CheckInt(v.n) }
 		}
 	case [2]Kind{KindInt, KindNumeric}:
-		return func(_ *Env, v Value) (Value, error) { return NewNumeric(decimal.FromInt(v.n)), nil }
+		return func(_ *Env, v Value) (Value, error) {
+			if short, ok := decimal.NewShort(v.n, 0); ok {
+				return NewShort(short), nil
+			}
+			return NewNumeric(decimal.FromInt(v.n)), nil
+		}
 	case [2]Kind{KindInt, KindFloat}:
 		if to == Float4 {
 			return func(_ *Env, v Value) (Value, error) { return NewFloat(float64(float32(v.n))), nil }
@@ -98,8 +103,9 @@ func numberConverter(from, to *Type) converter {
 		return func(_ *Env, v Value) (Value, error) { return NewFloat(float64(v.n)), nil }
 	case [2]Kind{KindNumeric, KindInt}:
 		return func(_ *Env, v Value) (Value, error) {
-			n, ok := decimal.Int(v.Numeric())
-			if !decimal.IsFinite(v.Numeric()) {
+			d := v.Numeric()
+			n, ok := decimal.Int(d)
+			if !decimal.IsFinite(d) {
 				return Null, sqlerr.New(sqlerr.FeatureNotSupported, "cannot convert %s to %s", Numeric.Format(nil, v), to.display)
 			} else if !ok {
 				return Null, to.ErrRange()

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"regionfast/internal/base/codec"
-	"regionfast/internal/sql/types/decimal"
 )
 
 // Code is a form of the value that needs no Type. It is for temporary files, so no other process ever reads it.
@@ -43,12 +42,12 @@ func (v *Value) Code(c *codec.Coder) {
 }
 
 func (v Value) codeNumeric(c *codec.Coder) Value {
-	text := decimal.Append(nil, v.Numeric())
+	text := v.appendNumeric(nil)
 	c.Bytes(&text)
 	if !c.Reading() {
 		return v
 	}
-	read, err := numericResult(decimal.Parse(string(text)))
+	read, err := numericOfText(text)
 	if err != nil {
 		c.Fail()
 	}

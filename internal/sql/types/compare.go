@@ -24,6 +24,10 @@ func Compare(a, b Value) int {
 	case KindFloat:
 		return cmp.Compare(-b.Float(), -a.Float()) // Go puts NaN first, and PostgreSQL last
 	case KindNumeric:
+		x, isShort := a.Short()
+		if y, ok := b.Short(); ok && isShort {
+			return x.Compare(y)
+		}
 		return decimal.Compare(a.Numeric(), b.Numeric())
 	case KindInterval:
 		return a.Interval().Compare(b.Interval())

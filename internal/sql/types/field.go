@@ -32,8 +32,8 @@ func (t *Type) Field(column row.Column, v Value) row.Field {
 	case KindFloat:
 		f.Bytes = wire.AppendUint64(nil, uint64(v.n))
 	case KindNumeric:
-		if d := v.Numeric(); isAddable(d) {
-			return row.DecimalField(column, d)
+		if v.isAddable() {
+			return row.Field{Column: column, Kind: row.Decimal, Bytes: v.appendDecimal(make([]byte, 0, 32))}
 		}
 		f.Bytes = decimal.Append(nil, v.Numeric())
 	case KindInterval:
@@ -58,8 +58,17 @@ func (t *Type) partType(i int, v Value) *Type {
 	return t.FieldType(i, v)
 }
 
-func isAddable(d *decimal.Number) bool {
-	return decimal.IsFinite(d) && d.Coeff.BitLen() <= maxAddableBits
+func (v Value) isAddable() bool {
+	return v.p == nil || decimal.IsFinite(v.Numeric()) && v.Numeric().Coeff.BitLen() <= maxAddableBits
+}
+
+// appendDecimal is row.AppendDecimal for a numeric.
+func (v Value) appendDecimal(buf []byte) []byte {
+	const plainScale = 6 // with more digits after the point, a small number is stored with an exponent
+	if short, ok := v.Short(); ok && short.Scale <= plainScale {
+		return short.Append(buf)
+	}
+	return row.AppendDecimal(buf, v.Numeric())
 }
 
 // AppendField adds a value's Field to a row. Times and amounts take no allocation on the way.
@@ -68,8 +77,8 @@ func (t *Type) AppendField(stored []byte, column row.Column, v Value) []byte {
 	switch {
 	case v.kind == KindInt && !t.IsInteger():
 		return row.Append(stored, row.Field{Column: column, Kind: row.Opaque, Bytes: binary.AppendVarint(room[:0], v.n)})
-	case v.kind == KindNumeric && isAddable(v.Numeric()):
-		text := row.AppendDecimal(room[:0], v.Numeric())
+	case v.kind == KindNumeric && v.isAddable():
+		text := v.appendDecimal(room[:0])
 		return row.Append(stored, row.Field{Column: column, Kind: row.Decimal, Bytes: text})
 	}
 	return row.Append(stored, t.Field(column, v))
@@ -95,7 +104,7 @@ func (t *Type) FromField(f row.Field) (Value, error) {
 			return NewInt(n), nil
 		}
 	case KindNumeric:
-		return numericResult(decimal.ParseBytes(f.Bytes))
+		return numericOfText(f.Bytes)
 	case KindFloat:
 		if len(f.Bytes) == 8 {
 			return NewFloat(math.Float64frombits(wire.Uint64(f.Bytes))), nil
@@ -108,6 +117,13 @@ func (t *Type) FromField(f row.Field) (Value, error) {
 		return t.listFromRow(f.Bytes)
 	}
 	return Null, t.errCorrupt()
+}
+
+func numericOfText(text []byte) (Value, error) {
+	if short, ok := decimal.ParseShort(text); ok {
+		return NewShort(short), nil
+	}
+	return numericResult(decimal.Parse(string(text)))
 }
 
 func (t *Type) listFromRow(stored []byte) (_ Value, err error) {

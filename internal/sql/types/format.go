@@ -86,7 +86,7 @@ func (t *Type) appendText(p *printer, buf []byte, v Value) []byte {
 	case KindFloat:
 		return appendFloat(buf, v.Float(), t == Float4)
 	case KindNumeric:
-		return decimal.Append(buf, v.Numeric())
+		return v.appendNumeric(buf)
 	case KindInterval:
 		if env != nil && env.IntervalStyle == "iso_8601" {
 			return v.Interval().AppendISO(buf)
@@ -117,6 +117,13 @@ func (t *Type) appendText(p *printer, buf []byte, v Value) []byte {
 	default:
 		return append(buf, s...)
 	}
+}
+
+func (v Value) appendNumeric(buf []byte) []byte {
+	if short, ok := v.Short(); ok {
+		return short.Append(buf)
+	}
+	return decimal.Append(buf, v.Numeric())
 }
 
 // bytesOf returns a string's own bytes, which must not be modified.

@@ -180,6 +180,13 @@ func (t *Type) fit(v Value, explicit bool) (Value, error) {
 		return t.fitBits(v.Str(), explicit)
 	case Numeric:
 		precision, scale := t.PrecisionAndScale()
+		if short, ok := v.Short(); ok {
+			if fitted, ok := short.Fit(precision, scale); ok && fitted == short {
+				return v, nil
+			} else if ok {
+				return NewShort(fitted), nil
+			}
+		}
 		return numericResult(decimal.Fit(v.Numeric(), precision, scale))
 	case Time, Timestamp, Timestamptz:
 		return NewInt(datetime.RoundFraction(v.n, int(t.Mod))), nil

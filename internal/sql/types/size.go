@@ -35,6 +35,9 @@ func (v Value) extent(quote, limit int) int {
 			size += (quote - 1) * (strings.Count(v.Str(), `"`) + strings.Count(v.Str(), `\`))
 		}
 	case KindNumeric:
+		if v.p == nil {
+			break
+		}
 		exponent := int(v.Numeric().Exponent)
 		size += int(v.Numeric().Size()) + max(exponent, -exponent)
 	case KindList:

@@ -30,13 +30,13 @@ const (
 type Value struct {
 	_ [0]func()      // == would compare addresses; use Compare
 	p unsafe.Pointer // what kind says: bytes, Values, or a boxed struct
-	n int64          // the number, or the length of what p points to
+	n int64          // the number, a short numeric's coefficient, or the length of what p points to
 	shape
 }
 
 // shape is a struct of its own because Go keeps a struct of more than four fields out of registers.
 type shape struct {
-	shift int32 // an array's lower bound, minus one
+	shift int32 // an array's lower bound, minus one; a short numeric's scale
 	kind  Kind
 	roomy bool // an array has a header before its elements: see appended.go
 }
@@ -118,10 +118,30 @@ func NewNumeric(d *decimal.Number) Value {
 	return Value{shape: shape{kind: KindNumeric}, p: unsafe.Pointer(decimal.Normalize(d))}
 }
 
-// Numeric returns the content of a numeric, which must not be modified.
+// NewShort returns a numeric. It does not allocate.
+func NewShort(s decimal.Short) Value {
+	return Value{shape: shape{kind: KindNumeric, shift: s.Scale}, n: s.Coefficient}
+}
+
+// IsFlat reports whether v holds no memory but its own.
+func (v Value) IsFlat() bool { return v.p == nil }
+
+func (v Value) short() decimal.Short { return decimal.Short{Coefficient: v.n, Scale: v.shift} }
+
+// Short returns the content of a numeric, if that is short, however it was made.
+func (v Value) Short() (decimal.Short, bool) {
+	if v.p != nil && v.kind == KindNumeric {
+		return decimal.ShortOf((*decimal.Number)(v.p))
+	}
+	return v.short(), v.kind == KindNumeric
+}
+
+// Numeric returns the content of a numeric, which must not be modified. It allocates for one from NewShort.
 func (v Value) Numeric() *decimal.Number {
 	if v.kind != KindNumeric {
 		return decimal.Zero
+	} else if v.p == nil {
+		return v.short().Number()
 	}
 	return (*decimal.Number)(v.p)
 }
@@ -190,7 +210,14 @@ func (v Value) Slice(from, to int64) Value {
 
 // Size estimates the bytes of memory that v holds, itself included.
 func (v Value) Size() int {
-	size := int(unsafe.Sizeof(v))
+	if v.p == nil {
+		return valueBytes
+	}
+	return v.sizeWithContent()
+}
+
+func (v Value) sizeWithContent() int {
+	size := valueBytes
 	switch v.kind {
 	case KindString, KindPadded, KindJSONB:
 		size += int(v.n)

@@ -105,8 +105,8 @@ func Checked(d *Number) (*Number, error) {
 
 // Parse reads a numeric.
 func Parse(text string) (*Number, error) {
-	if d := parseShort(text); d != nil {
-		return d, nil
+	if short, ok := ParseShort(text); ok {
+		return short.Number(), nil
 	}
 	s := strings.Trim(text, " \t\n\r\f\v")
 	d := new(Number)
@@ -149,39 +149,6 @@ func Parse(text string) (*Number, error) {
 	d.Coeff.SetString(digits, 10)
 	d.Exponent = int32(exponent)
 	return Normalize(d), nil
-}
-
-// ParseBytes is Parse, but does not copy a short text.
-func ParseBytes(text []byte) (*Number, error) {
-	if d := parseShort(string(text)); d != nil {
-		return d, nil
-	}
-	return Parse(string(text))
-}
-
-// parseShort reads what nearly all amounts are: digits that fit a machine word, with a point and perhaps a
-// minus. It returns nil for anything else.
-func parseShort(text string) *Number {
-	const maxDigits = 18
-	s, negative := strings.CutPrefix(text, "-")
-	var n int64
-	point := len(s) - 1
-	for i := 0; i < len(s) && len(s) <= maxDigits; i++ {
-		switch c := s[i]; {
-		case c >= '0' && c <= '9':
-			n = 10*n + int64(c-'0')
-		case c == '.' && point == len(s)-1 && i < point:
-			point = i
-		default:
-			return nil
-		}
-	}
-	if s == "" || len(s) > maxDigits {
-		return nil
-	} else if negative {
-		n = -n
-	}
-	return Scaled(n, len(s)-1-point)
 }
 
 // Append appends d's text, which never has an exponent.
