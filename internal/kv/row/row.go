@@ -85,6 +85,42 @@ func Find(row []byte, column Column) Field {
 	return Field{Column: column}
 }
 
+// Seek is Find, and also returns the fields of the later columns.
+func Seek(row []byte, column Column) (_ Field, later []byte) {
+	for at := 0; at < len(row); {
+		tag, payload := uvarintAt(row, at)
+		if Column(tag>>2) > column {
+			return Field{Column: column}, row[at:]
+		}
+		n, start := uvarintAt(row, payload)
+		kind := Kind(tag & 3)
+		at = start
+		if kind != Integer {
+			at += int(n)
+		}
+		switch {
+		case Column(tag>>2) < column:
+		case kind == Integer:
+			return Field{Column: column, Kind: kind, Int: int64(n>>1) ^ -int64(n&1)}, row[at:]
+		default:
+			return Field{Column: column, Kind: kind, Bytes: row[start:at:at]}, row[at:]
+		}
+	}
+	return Field{Column: column}, nil
+}
+
+// uvarintAt is binary.Uvarint for bytes that are known to be sound. It returns where the next ones begin.
+func uvarintAt(row []byte, at int) (n uint64, next int) {
+	for shift := 0; ; shift += 7 {
+		b := row[at]
+		at++
+		n |= uint64(b&0x7f) << (shift & 63)
+		if b < 0x80 {
+			return n, at
+		}
+	}
+}
+
 // With returns a copy of the row in which f replaces the field of its column.
 func With(row []byte, f Field) []byte {
 	out := make([]byte, 0, len(row)+len(f.Bytes)+8)

@@ -36,6 +36,6 @@ func defineComparisons(left, right *types.Type) {
 	} {
 		define(name, of(left, right), types.Bool, func(_ *env, a []value) (value, error) {
 			return types.NewBool(answers[types.Compare(a[0], a[1])+1]), nil
-		}).comparing()
+		}).comparing().with(func(f *Func) { f.Answers = &answers })
 	}
 }

@@ -41,6 +41,9 @@ type Func struct {
 	// SelfContained says that the function is this package's own, and so does not use Env.Session.
 	SelfContained bool
 
+	// Answers, for a comparison, is its result when types.Compare finds the left below, equal to and above the right.
+	Answers *[3]bool
+
 	Eval      Scalar
 	Aggregate func() Accumulator
 	Window    func(*WindowRow) (types.Value, error)

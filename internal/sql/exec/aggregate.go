@@ -76,6 +76,32 @@ func (a *AggregateCall) start(c *Context) accumulation {
 
 // add takes in the row in the slots, and returns how much memory the accumulator has kept.
 func (a *AggregateCall) add(c *Context, state accumulation) (kept int, _ error) {
+	if args, ok := a.flatArgs(c); ok {
+		if ok, err := a.Filter.Holds(c); !ok || err != nil {
+			return 0, err
+		} else if err := a.Func.Accumulate(c.Env, state.Accumulator, args); err != nil {
+			return 0, err
+		}
+		return 0, c.step(0)
+	}
+	return a.addComputed(c, state)
+}
+
+// flatArgs returns the arguments of a plain count, sum or the like, if they are in a slot and hold no memory.
+func (a *AggregateCall) flatArgs(c *Context) (_ []types.Value, ok bool) {
+	if !a.combines() || a.Func.Grows || len(a.Args) > 1 {
+		return nil, false
+	} else if len(a.Args) == 0 {
+		return nil, true
+	}
+	arg := a.Args[0]
+	if arg.Op != Column || !c.slots[arg.Slot].IsFlat() {
+		return nil, false
+	}
+	return c.slots[arg.Slot:][:1], true
+}
+
+func (a *AggregateCall) addComputed(c *Context, state accumulation) (kept int, _ error) {
 	if err := c.tick(); err != nil {
 		return 0, err
 	}

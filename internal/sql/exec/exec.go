@@ -209,10 +209,11 @@ type Context struct {
 	scratch    []byte
 	loaded     []byte // the key and the row that are on their way to Sink
 	writes     writeSet
-	aside      *candidates // of the running LockRows
-	overran    bool        // see NoteOverrun
-	spoiled    error       // see spoil
-	ticks      uint
+	aside      *candidates   // of the running LockRows
+	overran    bool          // see NoteOverrun
+	spoiled    error         // see spoil
+	stepped    int           // since the last tick
+	worked     int           // since the account was last told
 	used       int64         // bytes that the statement holds
 	planBytes  int           // the part of used that is for the plan itself
 	share      budget.Share  // covers used
@@ -355,15 +356,27 @@ func (c *Context) Grow(bytes int) error {
 // tick fails if the statement has been cancelled. It is called for each call of a function, and once a row by operators
 // that could otherwise run long without a trip. One call can take a second, so every tick looks.
 func (c *Context) tick() error {
-	const ticksPerReport, bytesPerTick = 1024, 32
-	c.ticks++
-	if c.ticks%ticksPerReport == 0 {
-		c.Env.Account().AddWork(ticksPerReport * bytesPerTick)
+	const bytesPerReport, bytesPerTick = 32 << 10, 32
+	c.worked += bytesPerTick + c.stepped/2
+	c.stepped = 0
+	if c.worked >= bytesPerReport {
+		c.Env.Account().AddWork(bytesPerReport)
+		c.worked = 0
 	}
 	if c.spoiled != nil {
 		return c.spoiled
 	}
 	return c.Env.Interrupted()
+}
+
+// step stands in for tick, after work on so many bytes that takes some tens of nanoseconds if they are few.
+func (c *Context) step(bytes int) error {
+	const bytesPerStep, bytesPerTick = 64, 2048
+	c.stepped += bytesPerStep + bytes
+	if c.stepped < bytesPerTick {
+		return c.spoiled
+	}
+	return c.tick()
 }
 
 func (c *Context) ctx() context.Context { return c.Env.Context }
@@ -435,8 +448,9 @@ func (b *buffer) replay(c *Context, slots []Slot, emit func() error) error {
 	if len(slots) > 0 {
 		rows = len(b.values) / len(slots)
 	}
+	rowBytes := b.bytes / max(rows, 1)
 	for i := range rows {
-		if err := c.tick(); err != nil {
+		if err := c.step(rowBytes); err != nil {
 			return err
 		}
 		b.load(c, slots, i)

@@ -78,6 +78,9 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 	case Column:
 		return c.slots[e.Slot], nil
 	case Call:
+		if e.Func.Answers != nil && e.Args[0].isAtHand() && e.Args[1].isAtHand() {
+			return e.compare(c)
+		}
 		return e.call(c)
 	case And, Or:
 		return e.connective(c)
@@ -90,7 +93,9 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 	case Any:
 		return e.anyElement(c)
 	case Once:
-		if c.worker != nil {
+		if v, ok := c.caches[e.Slot].(types.Value); ok {
+			return v, nil
+		} else if c.worker != nil {
 			return c.worker.once(int(e.Slot), e)
 		}
 		return c.once(int(e.Slot), e.Args[0].Eval)
@@ -123,6 +128,27 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 		return v, nil
 	}
 	return types.NewBool(!v.Bool()), nil
+}
+
+// isAtHand reports whether an expression only fetches a value that something else holds.
+func (e *Expr) isAtHand() bool { return e.Op <= Column || e.Op == Once }
+
+// compare is call for a comparison of values that are at hand. It needs no stack, and no count of memory.
+func (e *Expr) compare(c *Context) (types.Value, error) {
+	left, err := e.Args[0].Eval(c)
+	if err != nil {
+		return types.Null, err
+	}
+	right, err := e.Args[1].Eval(c)
+	if err != nil || left.IsNull() || right.IsNull() {
+		return types.Null, err
+	}
+	if !left.IsFlat() || !right.IsFlat() {
+		err = c.tick()
+	} else {
+		err = c.step(0)
+	}
+	return types.NewBool(err == nil && e.Func.Answers[types.Compare(left, right)+1]), err
 }
 
 func (e *Expr) call(c *Context) (types.Value, error) {

@@ -42,7 +42,7 @@ func (j *Join) Parts() Parts {
 
 // pair is called with a left row and a candidate in the slots. It reports whether they match.
 func (j *Join) pair(c *Context, emit func() error) (bool, error) {
-	if err := c.tick(); err != nil {
+	if err := c.step(0); err != nil {
 		return false, err
 	}
 	ok, err := j.On.Holds(c)

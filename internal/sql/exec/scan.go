@@ -177,6 +177,14 @@ func (s *Scan) firstPage(c *Context) int {
 
 // load puts a row into the slots, and reports whether it passes the filter.
 func (s *Scan) load(c *Context, key base.Key, stored []byte) (bool, error) {
+	if err := s.Table.Decode(key, stored, s.Slots, c.slots); err != nil {
+		return false, err
+	}
+	return s.admit(c, key, stored)
+}
+
+// admit is the rest of load, once the row's columns are in the slots.
+func (s *Scan) admit(c *Context, key base.Key, stored []byte) (bool, error) {
 	if s.Key != 0 {
 		c.slots[s.Key] = types.NewString(string(key))
 	}
@@ -185,9 +193,6 @@ func (s *Scan) load(c *Context, key base.Key, stored []byte) (bool, error) {
 	}
 	if s.Stored != 0 {
 		c.slots[s.Stored] = types.NewString(string(stored))
-	}
-	if err := s.Table.Decode(key, stored, s.Slots, c.slots); err != nil {
-		return false, err
 	}
 	ok, err := s.Filter.Holds(c)
 	if !ok && s.Stored != 0 && c.aside.comeFrom(s) {

@@ -111,13 +111,16 @@ func (w *worker) rowSet(s *Subquery) (*rowSet, error) {
 func (w *worker) scan(emit func() error) error {
 	c, scan := &w.Context, w.job.scan
 	keepsKey := scan.Key != 0 || scan.Table.MayKeepKey(scan.Slots)
+	decoder := scan.Table.NewDecoder(scan.Slots)
 	visit := func(key base.Key, stored []byte) error {
 		if keepsKey {
 			key = key.Clone()
 		}
-		if err := c.tick(); err != nil {
+		if err := c.step(len(stored)); err != nil {
 			return err
-		} else if ok, err := scan.load(c, key, stored); !ok {
+		} else if err := decoder.Decode(key, stored, c.slots); err != nil {
+			return err
+		} else if ok, err := scan.admit(c, key, stored); !ok {
 			return err
 		}
 		return emit()

@@ -38,6 +38,7 @@ func byFirstFields(compare *builtin.Func, left, right []types.Field) *builtin.Fu
 	}
 	f := *compare
 	f.Name = "record " + f.Name // so that nothing takes it for a plain comparison
+	f.Answers = nil
 	f.Eval = func(env *types.Env, records []types.Value) (types.Value, error) {
 		var firsts []types.Value
 		for _, record := range records {

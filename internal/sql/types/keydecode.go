@@ -16,6 +16,11 @@ func (t *Type) DecodeKey(key string, order Order) (v Value, rest string, err err
 	if key != "" && (key[0] == tagNullFirst || key[0] == tagNullLast) {
 		return Null, key[1:], nil
 	}
+	if t.Kind == KindInt && !order.Descending {
+		if n, size := largeIntKey(key); size > 0 {
+			return NewInt(n), key[size:], nil
+		}
+	}
 	r := keyReader{rest: key}
 	if order.Descending {
 		r.mask = 0xff
@@ -30,6 +35,18 @@ func (t *Type) DecodeKey(key string, order Order) (v Value, rest string, err err
 		return Null, "", t.errCorrupt()
 	}
 	return v, r.rest, nil
+}
+
+// largeIntKey reads the commonest key, an ascending id or time, and returns its size. That is 0 for any other.
+func largeIntKey(key string) (n int64, size int) {
+	if key == "" || key[0]-tagLarge >= 8 || len(key) < int(key[0]-tagLarge)+2 {
+		return 0, 0
+	}
+	size = int(key[0]-tagLarge) + 2
+	for _, b := range []byte(key[1:size]) {
+		n = n<<8 | int64(b)
+	}
+	return n, size
 }
 
 // keyReader undoes the encodings of key.go. Once it has failed it reads zeros.
