@@ -2,7 +2,6 @@ package exec
 
 import (
 	"cmp"
-	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,7 +119,6 @@ const ownGroups, groupShards = 2048, 256
 
 // sharedGroups is the groups of a sweep that no one worker keeps.
 type sharedGroups struct {
-	seed   maphash.Seed
 	shards [groupShards]struct {
 		sync.Mutex
 		groupTable
@@ -130,7 +128,7 @@ type sharedGroups struct {
 
 // with calls do with the group of a key, whose row is in the slots.
 func (s *sharedGroups) with(c *Context, a *Aggregate, key []byte, at place, do func(*groupTable, int) error) error {
-	shard := &s.shards[maphash.Bytes(s.seed, key)%groupShards]
+	shard := &s.shards[wordOf(key).part(groupShards)]
 	shard.Lock()
 	defer shard.Unlock()
 	group := 0
@@ -146,9 +144,9 @@ func (s *sharedGroups) with(c *Context, a *Aggregate, key []byte, at place, do f
 
 // absorb takes in a worker's own groups.
 func (s *sharedGroups) absorb(c *Context, a *Aggregate, own *groupTable) error {
-	for key, from := range own.keys.all {
+	for from := range own.keys.len() {
 		own.firsts.load(c, a.Carry, from)
-		err := s.with(c, a, key, own.places[from], func(g *groupTable, into int) (err error) {
+		err := s.with(c, a, own.keys.at(from), own.places[from], func(g *groupTable, into int) (err error) {
 			for i := 0; i < len(a.Calls) && err == nil; i++ {
 				state := g.states[into*len(a.Calls)+i].Accumulator.(builtin.Combiner)
 				err = state.Combine(own.states[from*len(a.Calls)+i].Accumulator)
@@ -206,7 +204,7 @@ func (a *AggregateCall) combines() bool {
 // sweep is Run, on the workers of a sweep of the input.
 func (a *Aggregate) sweep(s *sweep, emit func() error) error {
 	c := s.c
-	shared := &sharedGroups{seed: maphash.MakeSeed()}
+	shared := new(sharedGroups)
 	owns := make([]*groupTable, s.workers)
 	var held atomic.Int64
 	room, maySpill := int64(c.workMemory()), c.Session.Spilling().Folder != nil
