@@ -16,10 +16,27 @@ var processors struct {
 	sync.Mutex
 	wanted    int // zero leaves GOMAXPROCS alone
 	borrowers int
+	tasks     int // see AddTasks
+	mostTasks int // since wanted was last set
 }
 
 // WantProcessors sets GOMAXPROCS, as far as there are cores. Zero leaves it alone from then on.
-func WantProcessors(wanted int) { changeProcessors(func() { processors.wanted = wanted }) }
+func WantProcessors(wanted int) {
+	changeProcessors(func() {
+		processors.wanted = wanted
+		processors.mostTasks = processors.tasks
+	})
+}
+
+// AddTasks gives so many busy tasks a processor each at once, or with a negative number says that they have ended.
+// Otherwise short work would queue behind them until the load had been measured. The processors stay until the next
+// WantProcessors, since each change stops the world.
+func AddTasks(tasks int) {
+	changeProcessors(func() {
+		processors.tasks += tasks
+		processors.mostTasks = max(processors.mostTasks, processors.tasks)
+	})
+}
 
 // BorrowProcessor allows the spare processors until ReturnProcessor. Both may stop the world for a moment.
 func BorrowProcessor() { changeProcessors(func() { processors.borrowers++ }) }
@@ -35,5 +52,7 @@ func changeProcessors(change func()) {
 	if processors.borrowers > 0 {
 		most += SpareProcessors
 	}
-	runtime.GOMAXPROCS(min(processors.wanted, most))
+	if processors.wanted > 0 {
+		runtime.GOMAXPROCS(min(processors.wanted+processors.mostTasks, most))
+	}
 }

@@ -121,10 +121,17 @@ func (w *Work) Fork() *Work {
 	return forked
 }
 
-// Cores returns among how many tasks the work is worth dividing.
+// Cores returns among how many tasks the work is worth dividing. That leaves a processor in eight to short transactions,
+// if there are any. Go looks at the network only every 10 ms while none is idle.
 func (w *Work) Cores() int {
 	if w == nil {
 		return runtime.GOMAXPROCS(0)
 	}
-	return int(math.Ceil(w.scheduler.cores))
+	s := w.scheduler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.load.Serving {
+		return max(int(s.cores*7/8), 1)
+	}
+	return int(math.Ceil(s.cores))
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 )
@@ -21,7 +22,7 @@ const (
 	// A table is large if it has so many pieces, or a range that has been cut into several.
 	manyPieces = 64
 	// maxWorkers bounds those of one sweep.
-	maxWorkers = 16
+	maxWorkers = 24
 	// A piece's rows are handed over in batches of batchBytes, and a worker waits once batchesAhead have not been taken.
 	batchBytes, batchesAhead = 128 << 10, 16
 	// workerBytes is about the most that a worker holds for the rows that it reads and hands over.
@@ -67,7 +68,7 @@ func (c *Context) planSweep(root Node) *sweep {
 	if source == nil || !c.maySweep() || !c.pipelineSuitsWorkers(root, scans) {
 		return nil
 	}
-	s := &sweep{c: c, root: root, source: source, workers: min(c.Env.Work.Cores(), maxWorkers)}
+	s := &sweep{c: c, root: root, source: source}
 	for _, scan := range scans {
 		if !scan.hasFixedKeys() || c.caches[scan.Last] != nil { // it runs for each row of another
 			return nil
@@ -80,14 +81,21 @@ func (c *Context) planSweep(root Node) *sweep {
 			s.stretches = append(s.stretches, piece{scan, span, scan.pushdown(c, nil)})
 		}
 	}
+	if !s.measure() {
+		return nil
+	}
+	s.workers = c.cores()
 	if account := c.Env.Account(); account != nil {
 		s.workers = min(s.workers, int((account.Pool.Limit-account.Pool.Used())/memoryShares/workerBytes))
 	}
-	if s.workers < 1 || !s.measure() {
+	if s.workers < 1 {
 		return nil
 	}
 	return s
 }
+
+// cores returns among how many goroutines the statement may divide its work.
+func (c *Context) cores() int { return min(c.Env.Work.Cores(), maxWorkers) }
 
 // maySweep is false where something else may come between a statement's reads, or may depend on their order.
 func (c *Context) maySweep() bool {
@@ -218,6 +226,7 @@ func (s *sweep) startWorkers(queue chan *job, work func(*worker) error) (stop fu
 	ctx, cancel := context.WithCancel(context.Background())
 	s.asks = make(chan func() error)
 	s.tables = map[*Join]builtTable{}
+	priority.AddTasks(s.workers)
 	var running sync.WaitGroup
 	workers := make([]*worker, s.workers)
 	for i := range workers {
@@ -232,6 +241,7 @@ func (s *sweep) startWorkers(queue chan *job, work func(*worker) error) (stop fu
 		cancel()
 		close(queue)
 		running.Wait()
+		priority.AddTasks(-s.workers)
 		for _, w := range workers {
 			w.end()
 		}
