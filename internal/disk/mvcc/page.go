@@ -43,9 +43,13 @@ func (s *Store) Fill(p *Page, spans []base.Span, at base.Timestamp, only Filter,
 	}
 	for _, span := range spans {
 		it.SetBounds(bounds(span))
-		bytes = p.take(it, at, only, bytes)
-		if it.Valid() {
-			end := keyOf(it.Key())
+		var keys forwardKeys = it
+		if it.First() && it.hasOnlyFiles() {
+			keys = it.files
+		}
+		bytes = p.take(keys, at, only, bytes)
+		if keys.Valid() {
+			end := keyOf(keys.Key())
 			return end, it.Close()
 		} else if it.Error() != nil {
 			break
@@ -54,12 +58,32 @@ func (s *Store) Fill(p *Page, spans []base.Span, at base.Timestamp, only Filter,
 	return spans[len(spans)-1].End, it.Close()
 }
 
-// take adds the rows within an iterator's bounds, and returns how many bytes are left to pass. If those run out, the
+// forwardKeys is an iterator, or the one of its files.
+type forwardKeys interface {
+	Valid() bool
+	Key() []byte
+	ValueAndErr() ([]byte, error)
+	Next() bool
+	NextPrefix() bool
+	SeekGE(key []byte) bool
+}
+
+// hasOnlyFiles reports whether the arenas have nothing to say of the keys that are still to come.
+func (it *iterator) hasOnlyFiles() bool {
+	for i := range it.cursors {
+		if c := &it.cursors[i]; c.key != nil || len(c.clearedInBounds) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// take adds the rows that an iterator has left, and returns how many bytes are left to pass. If those run out, the
 // iterator is left at the first key that has not been dealt with, which is never the page's first.
-func (p *Page) take(it *iterator, at base.Timestamp, only Filter, bytes int) int {
+func (p *Page) take(it forwardKeys, at base.Timestamp, only Filter, bytes int) int {
 	var target []byte
 	passed := 0 // keys of other tables, since the last that the filter held
-	for ok := it.First(); ok && bytes > 0; {
+	for ok := it.Valid(); ok && bytes > 0; {
 		stored := it.Key()
 		prefix := prefixOf(stored)
 		key := base.Key(unsafe.String(&prefix[0], len(prefix)-1)) // valid until the iterator moves
@@ -84,11 +108,18 @@ func (p *Page) take(it *iterator, at base.Timestamp, only Filter, bytes int) int
 			row, err := it.ValueAndErr() // the iterator keeps the error
 			p.add(key, row, timeOf(stored))
 			cost += len(row)
-			ok = err == nil && it.NextPrefix()
+			ok = err == nil && it.Next() // which is cheaper, and enough for most rows
+			if added, _, _ := p.Row(len(p.rows) - 1); ok && isVersionOf(it.Key(), added) {
+				ok = it.NextPrefix()
+			}
 		}
 		bytes -= cost
 	}
 	return bytes
+}
+
+func isVersionOf(stored []byte, key base.Key) bool {
+	return split(stored) == len(key)+1 && string(stored[:len(key)]) == string(key)
 }
 
 // Halve returns a key that has some of a span's rows on each side, unless the span's files take at most so many bytes.
