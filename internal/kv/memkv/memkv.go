@@ -45,12 +45,13 @@ type DB struct {
 
 // Stats counts what would cost time on a cluster.
 type Stats struct {
-	Trips    int // reads, locks and commits that a gateway could not answer itself
-	Scanned  int // rows returned by scans
-	Sweeps   int // scans that several goroutines have shared
-	Locks    int // exclusive locks taken before commit
-	Barriers int // spans that commits have fenced
-	Waits    int // times that a transaction began to wait for a lock
+	Trips     int // reads, locks and commits that a gateway could not answer itself
+	Scanned   int // rows returned by scans
+	Sweeps    int // scans that several goroutines have shared
+	SweptGets int // keys that such goroutines have looked up
+	Locks     int // exclusive locks taken before commit
+	Barriers  int // spans that commits have fenced
+	Waits     int // times that a transaction began to wait for a lock
 }
 
 type version struct {

@@ -13,6 +13,9 @@ import (
 // With 0, as at first, it cuts none.
 func (db *DB) DivideEvery(keys int) { db.pieceKeys.Store(int64(keys)) }
 
+// PieceKeys returns what DivideEvery has set.
+func (db *DB) PieceKeys() int { return int(db.pieceKeys.Load()) }
+
 // Vouch does nothing, as there are no replicas.
 func (t *txn) Vouch(context.Context, []base.Span, int, kv.WaitPolicy) error { return nil }
 
@@ -72,12 +75,11 @@ type sweeper struct {
 func (s sweeper) Scan(
 	_ context.Context, set kv.KeySet, filter *row.Pushdown, visit func(base.Key, []byte) error,
 ) (base.Span, error) {
-	const troubleEvery = 7
 	for rest := set.Span; ; {
 		key, stored := s.first(rest)
 		if key == "" {
 			return base.Span{}, nil
-		} else if key[len(key)-1]%troubleEvery == 0 {
+		} else if isTroubled(key) {
 			return rest, nil
 		}
 		if stored != nil && set.Only.Holds(key) && filter.Sift(string(key), stored, nil) {
@@ -88,6 +90,21 @@ func (s sweeper) Scan(
 		rest.Start = key.Next()
 	}
 }
+
+// Get leaves out the same keys.
+func (s sweeper) Get(_ context.Context, ops []kv.Op) {
+	s.db.mu.Lock()
+	defer s.db.mu.Unlock()
+	for i := range ops {
+		if op := &ops[i]; !isTroubled(op.Key) {
+			op.Row = s.db.read(op.Key, s.at).row
+			op.Done = true
+			s.db.stats.SweptGets++
+		}
+	}
+}
+
+func isTroubled(key base.Key) bool { return key[len(key)-1]%7 == 0 }
 
 func (s sweeper) first(span base.Span) (base.Key, []byte) {
 	s.db.mu.Lock()

@@ -3,7 +3,11 @@ package txn
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
+	"slices"
+	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +30,8 @@ const (
 	directPageBytes = 512 << 10
 	// A task looks up between these numbers of one range's keys at a time. Fewer are cheaper to send to the shard.
 	fewestDirectGets, mostDirectGets = 4, 256
+	// mostBytesPerRow is the mean size above which rows are not looked up here.
+	mostBytesPerRow = 2 << 10
 	// getTasks is how many tasks share the look-ups of one call.
 	getTasks = 8
 )
@@ -176,12 +182,10 @@ func (s sweeper) askNearby(
 	if v == nil {
 		return nil, "", false
 	}
-	call := route.NewCall(rpc.Scan)
+	call := s.newCall(rpc.Scan)
 	defer call.Free()
-	call.Time, call.Catalog, call.Pushdown = s.vouchers.at, s.catalog, filter
+	call.Pushdown = filter
 	call.SpanItems = []rpc.SpanItem{{Span: set.Span.Intersect(v.span), Only: set.Only}}
-	call.Vouchers = s.vouchers
-	call.Signal = s.c.cfg.Host.NewSignal()
 	take := func(share rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Status != rpc.OK || share.First() != set.Span.Start { // the range may have split
 			return nil
@@ -224,8 +228,8 @@ type getBatch struct {
 	rows    []rpc.Row // one for each item, or nil if they have not been read
 }
 
-// getDirectly reads those of some items, which are in order, that this node's replicas can serve.
-func (s sweeper) getDirectly(ctx context.Context, items []rpc.Item) (batches []getBatch) {
+// batches cuts some items, which are in order.
+func (s sweeper) batches(items []rpc.Item) (batches []getBatch) {
 	for len(items) > 0 {
 		v := s.vouchers.of(items[0].Key)
 		count := 1
@@ -235,6 +239,77 @@ func (s sweeper) getDirectly(ctx context.Context, items []rpc.Item) (batches []g
 		batches = append(batches, getBatch{voucher: v, items: items[:count]})
 		items = items[count:]
 	}
+	return batches
+}
+
+// Get implements kv.Sweeper.
+func (s sweeper) Get(ctx context.Context, ops []kv.Op) {
+	order := make([]*kv.Op, len(ops))
+	for i := range ops {
+		order[i] = &ops[i]
+	}
+	slices.SortFunc(order, func(a, b *kv.Op) int { return strings.Compare(string(a.Key), string(b.Key)) })
+	items := make([]rpc.Item, 0, len(ops))
+	for i, op := range order {
+		if i == 0 || op.Key != order[i-1].Key {
+			items = append(items, rpc.Item{Key: op.Key})
+		}
+	}
+	take := func(items []rpc.Item, rows []rpc.Row) {
+		next := sort.Search(len(order), func(i int) bool { return order[i].Key >= items[0].Key })
+		for i, got := range rows {
+			for ; next < len(order) && order[next].Key == items[i].Key; next++ {
+				order[next].Row, order[next].Written, order[next].Done = got.Row, got.Written, true
+			}
+		}
+	}
+	var elsewhere []rpc.Item
+	for _, batch := range s.batches(items) {
+		s.lookUp(ctx, &batch)
+		if batch.rows != nil {
+			take(batch.items, batch.rows)
+		} else if batch.voucher != nil {
+			elsewhere = append(elsewhere, batch.items...)
+		}
+	}
+	if elsewhere != nil {
+		s.getNearby(ctx, elsewhere, take)
+	}
+}
+
+var errLargeRows = errors.New("the rows are too large to be read uncounted")
+
+// getNearby asks other replicas for some keys that have been vouched for, until it meets any trouble.
+func (s sweeper) getNearby(ctx context.Context, items []rpc.Item, take func([]rpc.Item, []rpc.Row)) {
+	call := s.newCall(rpc.Get)
+	defer call.Free()
+	call.Items = items
+	room := mostBytesPerRow * len(items)
+	_ = s.c.cfg.Router.Do(ctx, call, route.Handlers{Each: func(share rpc.Footprint, reply *rpc.Reply) error {
+		for i := range reply.Rows {
+			room -= len(reply.Rows[i].Row)
+		}
+		if room < 0 {
+			return errLargeRows
+		} else if reply.Status == rpc.OK {
+			take(share.Items, reply.Rows)
+		}
+		return nil
+	}})
+}
+
+func (s sweeper) newCall(kind rpc.Kind) *route.Call {
+	call := route.NewCall(kind)
+	call.Time = s.vouchers.at
+	call.Catalog = s.catalog
+	call.Vouchers = s.vouchers
+	call.Signal = s.c.cfg.Host.NewSignal()
+	return call
+}
+
+// getDirectly reads those of some items, which are in order, that this node's replicas can serve.
+func (s sweeper) getDirectly(ctx context.Context, items []rpc.Item) []getBatch {
+	batches := s.batches(items)
 	var next, running atomic.Int64
 	finished := s.c.cfg.Host.NewSignal()
 	work := func() {
@@ -258,7 +333,6 @@ func (s sweeper) getDirectly(ctx context.Context, items []rpc.Item) (batches []g
 
 // lookUp leaves large rows to the ordinary way, which counts their memory as they come.
 func (s sweeper) lookUp(ctx context.Context, batch *getBatch) {
-	const mostBytesPerRow = 2 << 10
 	if len(batch.items) < fewestDirectGets {
 		return
 	}

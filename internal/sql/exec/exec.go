@@ -428,6 +428,17 @@ func (b *buffer) add(c *Context, slots []Slot) error {
 	return b.charge(c, size)
 }
 
+// addValues is add for a row that is not in the slots.
+func (b *buffer) addValues(c *Context, row []types.Value) error {
+	size := 8
+	for _, v := range row {
+		size += v.Size()
+	}
+	b.values = append(b.values, row...)
+	b.rows++
+	return b.charge(c, size)
+}
+
 // charge counts so many more bytes against the statement, until the buffer is freed.
 func (b *buffer) charge(c *Context, bytes int) error {
 	b.bytes += bytes

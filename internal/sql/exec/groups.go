@@ -169,23 +169,18 @@ func (s *sharedGroups) bytes() (sum int) {
 
 // emit emits the groups in the order of their first rows, as a run on one core would.
 func (s *sharedGroups) emit(c *Context, a *Aggregate, emit func() error) (groups int, _ error) {
-	type placed struct {
-		place
-		shard, group int32
-	}
-	var order []placed
+	var order []rank
 	for shard := range s.shards {
 		for group, at := range s.shards[shard].places {
-			order = append(order, placed{at, int32(shard), int32(group)})
+			words := [rankWords]uint64{uint64(at.piece), uint64(at.row), uint64(shard)}
+			order = append(order, rank{words: words, number: int32(group), exact: rankWords})
 		}
 	}
-	slices.SortFunc(order, func(x, y placed) int { return x.compare(y.place) })
-	for _, next := range order {
-		if err := s.shards[next.shard].emit(c, a, int(next.group), emit); err != nil {
-			return len(order), err
-		}
+	err := new(ranking).sort(c, order)
+	for i := 0; i < len(order) && err == nil; i++ {
+		err = s.shards[order[i].words[2]].emit(c, a, int(order[i].number), emit)
 	}
-	return len(order), nil
+	return len(order), err
 }
 
 // suitsWorkers reports whether the groups come out the same, in whatever order their rows are added.

@@ -85,9 +85,17 @@ func (j *Join) Run(c *Context, emit func() error) error {
 	if !ok || j.Fallback == nil || c.rehearsal != nil {
 		return c.metered(j.Left).Run(c, lookUp)
 	}
+	leftRows := 0
+	changesOver := func(rows int) (bool, error) {
+		if c.worker != nil {
+			return c.worker.changesOver(j, rows)
+		}
+		leftRows += rows
+		return leftRows >= j.Fallback.After, nil
+	}
 	return j.Fallback.Join.hash(c, emit, func(probe func() error) error {
 		return c.measured(batches, lookUp, func(lookUp func() error) error {
-			return batches.run(c, lookUp, j.Fallback.After, probe)
+			return batches.run(c, lookUp, changesOver, probe)
 		})
 	})
 }
@@ -119,15 +127,23 @@ func (t *hashTable) insert(c *Context, keys []*Expr, carry []Slot, oneWillDo boo
 		return err
 	}
 	if !hasNull {
-		n, added, err := t.keys.add(c)
-		if err != nil || oneWillDo && !added {
+		if isWanted, err := t.index(c, wordOf(t.keys.key), t.keys.key, oneWillDo); !isWanted || err != nil {
 			return err
-		} else if added {
-			t.buckets = append(t.buckets, t.newBucket())
 		}
-		t.buckets[n] = append(t.buckets[n], int32(t.rows))
 	}
 	return t.add(c, carry)
+}
+
+// index puts the row that is to be added next into its key's bucket, and reports whether it is wanted.
+func (t *hashTable) index(c *Context, word keyWord, key []byte, oneWillDo bool) (isWanted bool, _ error) {
+	n, added, err := t.keys.addKey(c, word, key)
+	if err != nil || oneWillDo && !added {
+		return false, err
+	} else if added {
+		t.buckets = append(t.buckets, t.newBucket())
+	}
+	t.buckets[n] = append(t.buckets[n], int32(t.rows))
+	return true, nil
 }
 
 func (t *hashTable) release(c *Context) {
@@ -144,7 +160,7 @@ func (j *Join) build(c *Context, t *hashTable, overflow func() (add func() error
 		if add != nil {
 			return add()
 		}
-		err = t.insert(c, j.RightKeys, j.RightCarry, j.Kind >= Semi && j.On == nil)
+		err = t.insert(c, j.RightKeys, j.RightCarry, j.oneWillDo())
 		if err == nil && mayOverflow && c.mustSpill(t.size()/2) {
 			add, err = overflow()
 		}
@@ -152,37 +168,8 @@ func (j *Join) build(c *Context, t *hashTable, overflow func() (add func() error
 	})
 }
 
-// builtTable is the right side of a join in a sweep.
-type builtTable struct {
-	table *hashTable
-	err   error
-}
-
-// table returns the right side of a join, which the session builds when the first worker needs it.
-func (w *worker) table(j *Join) (*hashTable, error) {
-	if t := w.tables[j]; t != nil {
-		return t, nil
-	}
-	shared, err := ask(w, func(c *Context) (*hashTable, error) {
-		built, ok := w.sweep.tables[j]
-		if !ok {
-			built.table = new(hashTable)
-			built.err = j.build(c, built.table, func() (func() error, error) {
-				w.sweep.tooLarge = j
-				return nil, errTableTooLarge
-			})
-			w.sweep.tables[j] = built
-		}
-		return built.table, built.err
-	})
-	if err != nil {
-		return nil, err
-	}
-	own := *shared
-	own.keys = shared.keys.forWorker()
-	w.tables[j] = &own
-	return &own, nil
-}
+// oneWillDo reports whether the join needs only one right row for each key.
+func (j *Join) oneWillDo() bool { return j.Kind >= Semi && j.On == nil }
 
 // match pairs the left row with those of a bucket, if it has one. For a full join, it marks the right rows that match.
 func (j *Join) match(c *Context, t *hashTable, bucket int, found bool, used []bool, emit func() error) error {
@@ -206,31 +193,37 @@ func (j *Join) match(c *Context, t *hashTable, bucket int, found bool, used []bo
 // hashJoin is one run of a join that reads its right side once.
 type hashJoin struct {
 	*Join
-	table    *hashTable // nil until it is built, which no left row may mean never
-	own      hashTable  // that, unless it is a sweep's
-	used     []bool     // for each of a full join's right rows
-	large    *largeJoin // if it has taken over
+	parts    []hashTable  // its table, by keyWord.part; nil until that is built, which no left row may mean never
+	own      [1]hashTable // the table, if it is built on one core
+	probe    keySet       // only for its present key
+	used     []bool       // for each of a full join's right rows
+	large    *largeJoin   // if it has taken over
 	leftRows int
 }
 
 func (h *hashJoin) ensureTable(c *Context) (err error) {
-	if h.table != nil {
+	if h.parts != nil {
 		return nil
 	} else if c.worker != nil {
-		h.table, err = c.worker.table(h.Join)
+		h.probe = h.probe.forWorker()
+		h.parts, err = c.worker.table(h.Join, false)
 		return err
 	}
-	h.table = &h.own
-	err = h.build(c, h.table, func() (func() error, error) {
+	if h.parts, err = h.buildInParts(c); h.parts != nil || err != nil {
+		return err
+	}
+	h.parts = h.own[:]
+	table := &h.own[0]
+	err = h.build(c, table, func() (func() error, error) {
 		h.large = newLargeJoin(h.Join)
 		add := func() error { return h.large.addRight(c) }
-		err := h.own.replay(c, h.RightCarry, add)
-		h.own.release(c)
-		h.own = hashTable{}
+		err := table.replay(c, h.RightCarry, add)
+		table.release(c)
+		*table = hashTable{}
 		return add, err
 	})
 	if h.Kind == FullOuter {
-		h.used = make([]bool, h.table.rows)
+		h.used = make([]bool, table.rows)
 	}
 	return err
 }
@@ -243,18 +236,23 @@ func (h *hashJoin) takeLeftRow(c *Context, emit func() error) error {
 		h.leftRows++
 		return h.large.addSide(c, &h.large.left, h.LeftKeys, h.LeftCarry, h.leftRows)
 	}
-	if _, err := h.table.keys.encode(c, h.LeftKeys); err != nil {
+	if _, err := h.probe.encode(c, h.LeftKeys); err != nil {
 		return err
 	}
-	bucket, found := h.table.keys.find()
-	return h.match(c, h.table, bucket, found, h.used, emit)
+	word := wordOf(h.probe.key)
+	table := &h.parts[word.part(len(h.parts))]
+	bucket, found := table.keys.numberOf(word, h.probe.key)
+	return h.match(c, table, bucket, found, h.used, emit)
 }
 
 // hash joins the rows for which runLeft calls probe.
 func (j *Join) hash(c *Context, emit func() error, runLeft func(probe func() error) error) error {
 	h := hashJoin{Join: j}
 	defer func() {
-		h.own.release(c)
+		h.probe.free(c)
+		if c.worker == nil {
+			builtTable{parts: h.parts}.release(c)
+		}
 		if h.large != nil {
 			h.large.release(c)
 		}
@@ -269,7 +267,7 @@ func (j *Join) hash(c *Context, emit func() error, runLeft func(probe func() err
 	for i := 0; i < len(h.used) && err == nil; i++ {
 		if !h.used[i] {
 			c.setNull(j.LeftCarry)
-			h.table.load(c, j.RightCarry, i)
+			h.own[0].load(c, j.RightCarry, i)
 			err = emit()
 		}
 	}

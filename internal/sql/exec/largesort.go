@@ -24,6 +24,7 @@ func (c *Context) workMemory() int {
 type Spilling struct {
 	Folder     *spill.Folder // if it is nil, they take all the memory that they can get
 	WorkMemory int           // if it is not zero, it replaces an operator's usual share, as tests need
+	TaskRows   int           // likewise, the fewest rows that are worth a core of their own
 }
 
 // mustSpill reports whether an operator that holds so many bytes is to take no more.
@@ -53,7 +54,7 @@ const mergeWidth = 128
 
 // addKeyed adds a row that begins with some values, and goes on with those of some slots.
 func (s *largeSorter) addKeyed(c *Context, first []types.Value, slots []Slot) error {
-	row := append(make([]types.Value, 0, len(first)+len(slots)), first...)
+	row := append(s.newRow(len(first)+len(slots)), first...)
 	for _, slot := range slots {
 		row = append(row, c.slots[slot])
 	}
@@ -112,7 +113,7 @@ func (s *largeSorter) next(c *Context) ([]types.Value, error) {
 		return s.merging.next(c)
 	}
 	s.taken++
-	return s.rows[s.taken-1], c.tick()
+	return s.rows[s.taken-1], c.step(s.bytes / len(s.rows))
 }
 
 // each follows the last row. It puts the rows' other values into some slots, in order, and gives visit their keys.

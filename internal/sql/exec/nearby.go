@@ -54,6 +54,9 @@ func (c *Context) timedRead(s *Scan, rows int, read func(kv.Txn) error) error {
 
 // lookUp makes a scan's Gets or Locks.
 func (s *Scan) lookUp(c *Context, ops []kv.Op) error {
+	if c.worker != nil {
+		return c.worker.lookUp(s, ops)
+	}
 	return c.timedRead(s, len(ops), func(txn kv.Txn) error { return c.doIn(txn, ops) })
 }
 

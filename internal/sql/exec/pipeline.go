@@ -7,8 +7,8 @@ import (
 )
 
 // A pipeline is a scan of a table's own rows, or of its partitions', under operators that deal with each row by itself:
-// filters, projections, and the left sides of hash joins. Its rows are those of its pieces, one after another. So
-// workers can run it on different pieces at once: see sweep.go.
+// filters, projections, and the left sides of hash joins and of look-ups by key. Its rows are those of its pieces, one after
+// another. So workers can run it on different pieces at once: see sweep.go.
 
 // upstream returns the input of an operator that a pipeline may have, and otherwise nil.
 func upstream(n Node) Node {
@@ -20,6 +20,8 @@ func upstream(n Node) Node {
 	case *Join:
 		if !n.Again && n.Kind != FullOuter {
 			return n.Left
+		} else if n.pointLookUp() != nil {
+			return n.Left.(*Prefetch).Input
 		}
 	}
 	return nil
@@ -60,6 +62,9 @@ func (c *Context) pipelineSuitsWorkers(root Node, scans []*Scan) bool {
 			return false
 		}
 		exprs = append(exprs, n.Parts().Exprs...)
+		if j, ok := n.(*Join); ok && j.Again {
+			exprs = slices.Concat(exprs, j.Right.Parts().Exprs, j.Fallback.Join.Parts().Exprs)
+		}
 	}
 	for _, scan := range scans {
 		exprs = append(exprs, scan.Filter)

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"regionfast/internal/base"
@@ -31,10 +30,11 @@ const (
 )
 
 // Run implements Node.
-func (p *Prefetch) Run(c *Context, emit func() error) error { return p.run(c, emit, math.MaxInt, nil) }
+func (p *Prefetch) Run(c *Context, emit func() error) error { return p.run(c, emit, nil, nil) }
 
-// run is Run, until its batches have had enough rows. It gives the others to bypass, as they come.
-func (p *Prefetch) run(c *Context, emit func() error, enough int, bypass func() error) error {
+// run is Run, but may ask after each batch of so many rows whether that was the last. It gives the later rows to bypass,
+// as they come.
+func (p *Prefetch) run(c *Context, emit func() error, isLast func(rows int) (bool, error), bypass func() error) error {
 	most := BatchRows
 	if p.Deep != nil || slices.ContainsFunc(p.Scans, func(s *Scan) bool { return !s.Point }) {
 		most = SpanBatch
@@ -47,10 +47,10 @@ func (p *Prefetch) run(c *Context, emit func() error, enough int, bypass func() 
 	}
 	var rows, keys buffer
 	wanted := make([][]base.Span, len(p.Scans))
+	bypasses := false
 	flush := func() error {
 		defer rows.free(c)
 		defer keys.free(c)
-		enough -= rows.rows
 		for i, scan := range p.Scans {
 			f := new(fetched)
 			defer func() { c.caches[scan.Cache], c.used = nil, c.used-int64(f.bytes) }()
@@ -72,8 +72,14 @@ func (p *Prefetch) run(c *Context, emit func() error, enough int, bypass func() 
 		}
 		return rows.replay(c, p.Carry, emit)
 	}
-	err := c.metered(p.Input).Run(c, func() error {
-		if enough <= 0 {
+	if isLast != nil { // other workers may have had enough
+		var err error
+		if bypasses, err = isLast(0); err != nil {
+			return err
+		}
+	}
+	err := c.metered(p.Input).Run(c, func() (err error) {
+		if bypasses {
 			return bypass()
 		}
 		for i, scan := range p.Scans {
@@ -92,10 +98,19 @@ func (p *Prefetch) run(c *Context, emit func() error, enough int, bypass func() 
 			return err
 		}
 		size = min(size*4, most)
-		return flush()
+		count := rows.rows
+		if err = flush(); err == nil && isLast != nil {
+			bypasses, err = isLast(count)
+		}
+		return err
 	})
 	if err != nil {
 		return err
+	}
+	if isLast != nil && c.worker != nil {
+		if _, err := isLast(rows.rows); err != nil { // so that the rows of a short piece count too
+			return err
+		}
 	}
 	return flush()
 }

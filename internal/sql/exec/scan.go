@@ -73,7 +73,7 @@ func (s *Scan) Run(c *Context, emit func() error) error {
 	if s.readsOneRow() && c.rehearsal == nil && c.plan != nil && !c.plan.Calls {
 		return s.readOneRow(c, emit)
 	}
-	if c.worker != nil {
+	if c.worker != nil && !s.Point {
 		return c.worker.scan(emit)
 	}
 	if done, err := c.trySweep(s, emit); done {
@@ -223,7 +223,7 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 		return nil
 	}
 	// An index or a rewritten table does not exist at snapshots before its definition.
-	if !s.Lock || s.Index != s.Table.Primary {
+	if c.worker == nil && (!s.Lock || s.Index != s.Table.Primary) {
 		if _, err := s.txn(c).Snapshot(c.ctx(), s.Table.Written); err != nil {
 			return err
 		}

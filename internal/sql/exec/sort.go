@@ -1,11 +1,6 @@
 package exec
 
-import (
-	"cmp"
-	"slices"
-
-	"regionfast/internal/sql/types"
-)
+import "regionfast/internal/sql/types"
 
 // SortKey is one term of an ORDER BY.
 type SortKey struct {
@@ -42,7 +37,19 @@ func compareKeys(keys []SortKey, a, b []types.Value) int {
 type sorter struct {
 	keys  []SortKey
 	rows  [][]types.Value
+	spare []types.Value // room for more rows
 	bytes int
+}
+
+// newRow returns an empty row with room for so many values.
+func (s *sorter) newRow(width int) []types.Value {
+	const mostSpare = 1024
+	if len(s.spare) < width || s.spare == nil {
+		s.spare = make([]types.Value, max(width, min(len(s.rows)*width, mostSpare)))
+	}
+	row := s.spare[:0:width]
+	s.spare = s.spare[width:]
+	return row
 }
 
 // SizeOf estimates the memory that a row holds.
@@ -55,7 +62,7 @@ func SizeOf(values []types.Value) int {
 }
 
 func (s *sorter) add(c *Context, slots []Slot, more []types.Value) error {
-	values := make([]types.Value, 0, len(s.keys)+len(slots)+len(more))
+	values := s.newRow(len(s.keys) + len(slots) + len(more))
 	values = append(values[:len(s.keys)], more...)
 	for _, slot := range slots {
 		values = append(values, c.slots[slot])
@@ -87,36 +94,20 @@ func (c *Context) load(slots []Slot, values []types.Value) {
 func (s *sorter) free(c *Context) { c.used -= int64(s.bytes) }
 
 // sort keeps the order of rows that are equal.
-func (s *sorter) sort(c *Context) (err error) {
-	type numbered struct {
-		first  types.Value // the first key, which mostly spares a look at the row
-		number int
-	}
+func (s *sorter) sort(c *Context) error {
 	if len(s.keys) == 0 || len(s.rows) < 2 {
 		return nil
 	}
-	order := make([]numbered, len(s.rows))
-	for i, row := range s.rows {
-		order[i] = numbered{row[0], i}
+	r := ranking{s.keys, s.rows}
+	ranks, err := r.rankRows(c)
+	if err != nil {
+		return err
 	}
-	comparisons := 0
-	slices.SortFunc(order, func(a, b numbered) int {
-		comparisons++
-		if comparisons%8 == 0 && err == nil {
-			err = c.Env.Interrupted()
-		}
-		if err != nil {
-			return 0 // with all rows equal, the sort soon ends
-		} else if order := s.keys[0].compare(a.first, b.first); order != 0 {
-			return order
-		}
-		return cmp.Or(compareKeys(s.keys[1:], s.rows[a.number][1:], s.rows[b.number][1:]), a.number-b.number)
-	})
-	sorted := make([][]types.Value, len(order))
-	for i := range order {
-		sorted[i] = s.rows[order[i].number]
+	err = r.sort(c, ranks)
+	s.rows = make([][]types.Value, len(ranks))
+	for i := range ranks {
+		s.rows[i] = r.rows[ranks[i].number]
 	}
-	s.rows = sorted
 	return err
 }
 
@@ -128,8 +119,11 @@ func (s *sorter) keepFirst(c *Context, count int) error {
 		s.bytes -= size
 		c.used -= int64(size)
 	}
-	clear(s.rows[count:])
-	s.rows = s.rows[:count]
+	kept := s.rows[:count]
+	s.rows, s.spare = nil, nil
+	for _, row := range kept { // or each would keep its neighbours' memory
+		s.rows = append(s.rows, append(s.newRow(len(row)), row...))
+	}
 	return err
 }
 

@@ -43,7 +43,9 @@ type sweep struct {
 	sweeper  kv.Sweeper
 	asks     chan func() error
 	tables   map[*Join]builtTable
-	tooLarge Node // whose table has not fitted in memory, or nil
+	lookUps  map[int]lookUps // by Scan.Cache
+	leftRows map[*Join]int   // that have been looked up for
+	tooLarge Node            // whose table has not fitted in memory, or nil
 }
 
 // piece is a span of one scan.
@@ -226,6 +228,8 @@ func (s *sweep) startWorkers(queue chan *job, work func(*worker) error) (stop fu
 	ctx, cancel := context.WithCancel(context.Background())
 	s.asks = make(chan func() error)
 	s.tables = map[*Join]builtTable{}
+	s.lookUps = map[int]lookUps{}
+	s.leftRows = map[*Join]int{}
 	priority.AddTasks(s.workers)
 	var running sync.WaitGroup
 	workers := make([]*worker, s.workers)
@@ -246,7 +250,7 @@ func (s *sweep) startWorkers(queue chan *job, work func(*worker) error) (stop fu
 			w.end()
 		}
 		for _, built := range s.tables {
-			built.table.release(s.c)
+			built.release(s.c)
 		}
 	}
 }

@@ -16,14 +16,14 @@ type worker struct {
 	sweep  *sweep
 	number int
 	job    *job
-	tables map[*Join]*hashTable // the session's, each with scratch space of its own
+	tables map[*Join][]hashTable // the session's
 	groups groupTable
 	err    error // of an earlier piece, which may have left the groups unfit for use
 }
 
 func (s *sweep) newWorker(ctx context.Context, number int) *worker {
 	c := s.c
-	w := &worker{sweep: s, number: number, tables: map[*Join]*hashTable{}}
+	w := &worker{sweep: s, number: number, tables: map[*Join][]hashTable{}}
 	w.Env = &types.Env{
 		Context: ctx, Work: c.Env.Work.Fork(), Memory: c.Env.Account().Fork(), Names: borrowedNames{w},
 		Zone: c.Env.Zone, Styles: c.Env.Styles, TxnTime: c.Env.TxnTime, StatementTime: c.Env.StatementTime,

@@ -31,6 +31,7 @@ func StartSpillingServer(store *memkv.DB, workMemory int) (*Server, error) {
 		folder := &spill.Folder{Path: os.TempDir(), Room: func() int64 { return 256 << 20 }}
 		config.Spilling = exec.Spilling{Folder: folder, WorkMemory: workMemory}
 	}
+	config.Spilling.TaskRows = store.PieceKeys()
 	engine := sql.NewEngine(config)
 	ctx, cancel := context.WithCancel(context.Background())
 	err := engine.Start(ctx)

@@ -88,7 +88,7 @@ func TestScriptsWithEveryTableSwept(t *testing.T) {
 func TestAJoinThatChangesItsMethodMidwayChangesNoAnswer(t *testing.T) {
 	for _, workMemory := range []int{0, 20_000} {
 		store := memkv.New()
-		store.DivideEvery(3000)
+		store.DivideEvery(1000)
 		clever, plain := connect(t, serveSpilling(t, store, workMemory), "admin"), connect(t, serve(t, memkv.New()), "admin")
 		for _, client := range []*Client{clever, plain} {
 			expect(t, client, `
@@ -112,6 +112,9 @@ func TestAJoinThatChangesItsMethodMidwayChangesNoAnswer(t *testing.T) {
 			if len(want) < 3000 || !slices.Equal(got, want) {
 				t.Errorf("%s differs from its twin, with %d lines for %d %s", query, len(got), len(want), clever.Message)
 			}
+		}
+		if store.Stats().SweptGets == 0 {
+			t.Error("no worker has looked a row up")
 		}
 	}
 }
