@@ -5,7 +5,7 @@ package sim
 // The bugs that are planted in kv/replica/participant.
 var _ = plant([]plantedBug{
 	{"reads do not raise the mark", "", "kv/replica/participant/serve.go", "first.\n\tp.serveReadOf(q)", "first."},
-	{"reads pass prepared writes", "", "kv/replica/participant/serve.go", "p.table.Readable(q.Footprint, q.Time)", "true"},
+	{"reads pass prepared writes", "", "kv/replica/participant/serve.go", "if readable ||", "if true || readable ||"},
 	{"scans are not rechecked", "", "kv/replica/participant/locks/admit.go", "if t.changed(r.SpanItems) {", "if false {"},
 	{"the cache misses writes", "", "kv/replica/serve.go", "o.txns.OnPut(key, v, row)", ""},
 	{"a filter misses writes", "", "kv/replica/participant/rowcache/filter.go", "isNew = f.add(hash)", ""},

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
@@ -81,6 +82,7 @@ func (p *Participant) serveReadOf(q *Request) {
 	}
 	q.markedIn = p.table
 	q.markedAt = q.Time
+	q.decided = locks.Progress{}
 	if q.Time <= p.lease.Floor() || len(q.Items) > fewItems || len(q.SpanItems) > fewSpans {
 		p.ServeRead(q.Time)
 		return

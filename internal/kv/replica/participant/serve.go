@@ -92,19 +92,28 @@ func (p *Participant) readOrLock(q *Request) {
 		p.lock(q)
 	case q.Kind == rpc.Vouch:
 		p.vouch(q)
-	case q.readableIn == p.table || p.table.Readable(q.Footprint, q.Time),
-		q.skipsDeletions() && p.table.ReadableButForDeletions(q.Footprint, q.Time):
-		if q.readableIn != p.table {
-			q.overtaken = q.overtaken || p.overtaken(q)
-		}
-		q.readableIn = p.table
+	case p.isReadable(q):
 		p.server.read(q, p.table)
 	default:
-		if blocker, found := p.table.Blocker(q.Footprint, q.Time); found && !q.skipsDeletions() {
-			q.awaits = p.attempts.Get(blocker)
-		}
 		p.Park(q)
 	}
+}
+
+// isReadable reports whether a read that has been noted needs no more outcomes. If it does, it may be told of one.
+func (p *Participant) isReadable(q *Request) bool {
+	if q.readableIn == p.table {
+		return true
+	}
+	readable, blocker := p.table.ReadableFrom(&q.decided, q.Footprint, q.Time)
+	if readable || q.skipsDeletions() && p.table.ReadableButForDeletions(q.Footprint, q.Time) {
+		q.overtaken = q.overtaken || p.overtaken(q)
+		q.readableIn = p.table
+		return true
+	}
+	if blocker != nil && !q.skipsDeletions() {
+		q.awaits = p.attempts.Get(blocker.Txn)
+	}
+	return false
 }
 
 // await waits for a schema change to end. A prepare may not do that itself, because the schema change may be waiting

@@ -25,6 +25,7 @@ type Request struct {
 	// The lock table under which it was last noted as a read, and the timestamp: see readmarks.go.
 	markedIn *locks.Table
 	markedAt base.Timestamp
+	decided  locks.Progress // since then
 
 	awaits *attempt // of a read that is parked: one whose outcome it needs, or nil
 

@@ -161,17 +161,34 @@ func (x *keyIndex) each(span base.Span, reverse bool, fn func(*keyState) bool) {
 		x.buildTree()
 	}
 	x.unread = 0
-	visit := func(key base.Key, s *keyState) bool {
-		if !span.Contains(key) {
-			return reverse && key == span.End
-		}
-		return fn(s)
+	// To compare each key with the span would be most of a long walk's cost, so its far end is looked up first.
+	last := x.nearest(span, !reverse)
+	if last == nil {
+		return
 	}
+	first := x.nearest(span, reverse)
+	visit := func(_ base.Key, s *keyState) bool { return fn(s) && s != last }
 	if reverse {
+		x.tree.Descend(first.key, visit)
+	} else {
+		x.tree.Ascend(first.key, visit)
+	}
+}
+
+// nearest returns the tree's first or last state in a span, or nil.
+func (x *keyIndex) nearest(span base.Span, last bool) (found *keyState) {
+	visit := func(key base.Key, s *keyState) bool {
+		if span.Contains(key) {
+			found = s
+		}
+		return last && key == span.End
+	}
+	if last {
 		x.tree.Descend(span.End, visit)
 	} else {
 		x.tree.Ascend(span.Start, visit)
 	}
+	return found
 }
 
 func (x *keyIndex) eachOfFew(span base.Span, reverse bool, fn func(*keyState) bool) {

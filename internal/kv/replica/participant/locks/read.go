@@ -1,6 +1,7 @@
 package locks
 
 import (
+	"cmp"
 	"slices"
 
 	"regionfast/internal/base"
@@ -11,7 +12,7 @@ import (
 // blocksRead reports whether an undecided write may yet commit at or below a timestamp.
 func (s *keyState) blocksRead(at base.Timestamp) bool {
 	for _, c := range s.undecided {
-		if c.prepared.Time > at {
+		if c.preparedAt > at {
 			break
 		}
 		if c.Writes() {
@@ -23,23 +24,60 @@ func (s *keyState) blocksRead(at base.Timestamp) bool {
 
 // Readable reports whether every write to the part at or below a timestamp is decided.
 func (t *Table) Readable(part rpc.Footprint, at base.Timestamp) bool {
+	readable, _ := t.ReadableFrom(new(Progress), part, at)
+	return readable
+}
+
+// Progress is how much of a part has been found Readable. The zero value is none of it.
+type Progress struct {
+	passed int      // the items, and then the spans
+	end    base.Key // of what is left of the next span, or empty for all of it
+}
+
+// ReadableFrom is Readable for a read that asks again and again, and below which nothing more can be prepared. It looks
+// at each key only until that has been found decided. A busy account has thousands of pending entries, and to walk them
+// at each outcome would take a time that grows with the square of their delay.
+//
+// It also returns a record that is in the way, unless that is a block's. It picks the last record of the last key,
+// which is likely to be decided last.
+func (t *Table) ReadableFrom(progress *Progress, part rpc.Footprint, at base.Timestamp) (bool, *Prepared) {
 	if t.Ingesting(part, at) {
-		return false
+		return false, nil
 	}
 	if t.pending == 0 {
-		return true
+		return true, nil
 	}
-	for i := range part.Items {
-		if s, ok := t.keyStates.Get(part.Items[i].Key); ok && s.blocksRead(at) {
-			return false
+	for ; progress.passed < len(part.Items); progress.passed++ {
+		if s, ok := t.keyStates.Get(part.Items[progress.passed].Key); ok && s.blocksRead(at) {
+			return false, s.lastBlocker(at)
 		}
 	}
-	for _, stretch := range part.SpanItems {
-		if !t.eachKeyOf(stretch, func(s *keyState) bool { return !s.blocksRead(at) }) {
-			return false
+	for _, stretch := range part.SpanItems[progress.passed-len(part.Items):] {
+		left := base.Span{Start: stretch.Span.Start, End: cmp.Or(progress.end, stretch.Span.End)}
+		var blocked *keyState
+		t.keyStates.each(left, true, func(s *keyState) bool {
+			if s.blocksRead(at) && stretch.Only.Holds(s.key) {
+				blocked = s
+			}
+			return blocked == nil
+		})
+		if blocked != nil {
+			progress.end = blocked.key.Next()
+			return false, blocked.lastBlocker(at)
+		}
+		*progress = Progress{passed: progress.passed + 1}
+	}
+	return true, nil
+}
+
+// lastBlocker returns the latest of the records for which blocksRead holds, or nil.
+func (s *keyState) lastBlocker(at base.Timestamp) *Prepared {
+	for _, c := range slices.Backward(s.undecided[:s.undecidedBelow(at+1)]) {
+		if c.Writes() {
+			return c.prepared
 		}
 	}
-	return true
+	return nil
 }
 
 // ReadableButForDeletions is Readable for spans whose reader leaves out each key that IsUndecided. It reports whether
@@ -55,30 +93,6 @@ func (t *Table) ReadableButForDeletions(part rpc.Footprint, at base.Timestamp) b
 func (t *Table) IsUndecided(key base.Key, at base.Timestamp) bool {
 	s, ok := t.keyStates.Get(key)
 	return ok && s.blocksRead(at)
-}
-
-// Blocker returns an attempt whose write keeps one of some keys from being Readable. It picks the latest on its key,
-// which is likely to be decided last.
-func (t *Table) Blocker(part rpc.Footprint, at base.Timestamp) (txn base.TxnID, found bool) {
-	look := func(s *keyState) (more bool) {
-		for _, c := range slices.Backward(s.undecided[:s.undecidedBelow(at+1)]) {
-			if c.Writes() {
-				txn = c.prepared.Txn
-				found = true
-				break
-			}
-		}
-		return !found
-	}
-	for i := 0; i < len(part.Items) && !found; i++ {
-		if s, ok := t.keyStates.Get(part.Items[i].Key); ok {
-			look(s)
-		}
-	}
-	for i := 0; i < len(part.SpanItems) && !found; i++ {
-		t.eachKeyOf(part.SpanItems[i], look)
-	}
-	return txn, found
 }
 
 // Get returns a row that is Readable, and when it was written.
