@@ -76,7 +76,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"AnHeirCampaigns", "followers.go", "l.sendTimeoutNow(f)", ""},
 	{"ALeaderThatCannotVouch", "repair/recovery.go", "min(now+2*PollAfter, d.pollBy)", "now+2*PollAfter"},
 	{"AScanStopsAmongDeletedRows", "storage/rows.go", "r.Reader.Walk(", "r.Reader.Scan("},
-	{"AScanStopsInALargeLockTable", "participant/locks/read.go", "looked == keysPerLook ||", ""},
+	{"AScanStopsInALargeLockTable", "participant/locks/read.go", "keys%keysPerReport == 0 ||", ""},
 	{"AScanWithALargeFilter", "participant/scan.go", "1 + q.Pushdown.Steps()/stepsPerRow", "1"},
 	{"ALargePrepareIsRead", "participant/commit.go", " || !p.preload(q)", ""},
 	{"ALargePrepareIsRead", "participant/locks/table.go", "+s.pins == 0", " == 0"},

@@ -152,3 +152,14 @@ func BenchmarkHotRow(b *testing.B) {
 		}
 	}
 }
+
+func TestTheLastEntriesOfAHotRowTakeFewScansOfTheStore(t *testing.T) {
+	m := newMerchant(500)
+	m.askForLastEntries()
+	for range 2 * m.delay {
+		m.step()
+	}
+	if len(m.asked) > 0 || m.storeScans > 2 {
+		t.Errorf("%d reads are left, after %d scans of the store", len(m.asked), m.storeScans)
+	}
+}

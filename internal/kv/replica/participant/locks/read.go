@@ -152,8 +152,17 @@ func (t *Table) rowAt(s *keyState, at base.Timestamp) (row []byte, written base.
 	return row, written
 }
 
-// keysPerLook is how many key states a scan takes from the table at a time. The table may have a million.
-const keysPerLook = 64
+// A scan goes through the table in looks, and seeks in storage once for each. A look ends after so many key states,
+// as the table may have a million, or once it has found so many rows that storage lacks, as the caller may want few.
+// The caller is shown one key in each keysPerReport in any case, so that it can count the work.
+const keysPerLook, rowsPerLook, keysPerReport = 512, 24, 64
+
+// tableRow is a row as the table has it.
+type tableRow struct {
+	key     base.Key
+	row     []byte
+	written base.Timestamp
+}
 
 // Scan calls fn for the rows of a span that is Readable, until it returns false. So that the caller can stop after
 // a bounded amount of work, fn is also called with a nil row for the keys that it passes which have no row.
@@ -163,56 +172,55 @@ func (t *Table) Scan(
 	fn func(key base.Key, row []byte, written base.Timestamp) bool,
 ) {
 	more := true
-	// advance scans storage from where the span begins up to a key, and leaves the span with what follows that.
-	advance := func(to base.Key) {
-		before := span
-		if reverse {
-			before.Start = to
-			span.End = to
-		} else {
-			before.End = to
-			span.Start = to
+	var newer []tableRow
+	takeNewer := func() {
+		more = fn(newer[0].key, newer[0].row, newer[0].written)
+		newer = newer[1:]
+	}
+	merge := func(key base.Key, row []byte, v base.Version) bool {
+		for more && len(newer) > 0 && newer[0].key != key && (newer[0].key < key) != reverse {
+			takeNewer()
 		}
-		if !before.Empty() {
-			t.stored.Scan(before, only, at, reverse, func(key base.Key, row []byte, v base.Version) bool {
-				more = fn(key, row, v.Time)
-				return more
-			})
+		if more && len(newer) > 0 && newer[0].key == key {
+			takeNewer()
+		} else if more {
+			more = fn(key, row, v.Time)
 		}
+		return more
 	}
 	for more && !span.Empty() {
-		s, found := t.nextStop(span, at, reverse)
-		switch {
-		case !found && reverse:
-			advance(span.Start)
-		case !found:
-			advance(span.End)
-		case reverse:
-			advance(s.key.Next())
-			span.End = s.key
-		default:
-			advance(s.key)
-			span.Start = s.key.Next()
-		}
-		// Looking the row up may read storage, which cannot be done in the middle of a scan of it.
-		if more && found {
-			row, written := t.rowAt(s, at)
-			more = fn(s.key, row, written)
+		var looked base.Span
+		newer, looked, span = t.look(span, at, reverse)
+		t.stored.Scan(looked, only, at, reverse, merge)
+		for more && len(newer) > 0 {
+			takeNewer()
 		}
 	}
 }
 
-// nextStop returns the first key state of a span that has a version which storage lacks, or else the last that it had
-// time to look at. found is false if storage has everything.
-func (t *Table) nextStop(span base.Span, at base.Timestamp, reverse bool) (stop *keyState, found bool) {
-	looked := 0
+// look returns, for the beginning of a span, the rows that storage may lack. If it leaves a rest, the last key that it
+// has looked at is among them. They are looked up now, as that may read storage, which a scan of it cannot do midway.
+func (t *Table) look(span base.Span, at base.Timestamp, reverse bool) (rows []tableRow, looked, rest base.Span) {
+	keys := 0
+	stopped := false
 	t.keyStates.each(span, reverse, func(s *keyState) bool {
-		looked++
-		stop = s
-		found = looked == keysPerLook || len(s.decided) > 0 && s.decided[0].prepared.version.Time <= at
-		return !found
+		keys++
+		if keys%keysPerReport == 0 || len(s.decided) > 0 && s.decided[0].prepared.version.Time <= at {
+			row, written := t.rowAt(s, at)
+			rows = append(rows, tableRow{s.key, row, written})
+			stopped = keys >= keysPerLook || len(rows) == rowsPerLook
+		}
+		return !stopped
 	})
-	return stop, found
+	if !stopped {
+		return rows, span, base.Span{}
+	}
+	last := rows[len(rows)-1].key
+	if reverse {
+		return rows, base.Span{Start: last, End: span.End}, base.Span{Start: span.Start, End: last}
+	}
+	next := last.Next()
+	return rows, base.Span{Start: span.Start, End: next}, base.Span{Start: next, End: span.End}
 }
 
 // newest returns when the last decided write to the key state committed.
