@@ -121,7 +121,7 @@ func (t *Table) BlindWritesInUse(owner base.TxnID, part rpc.Footprint) (conflict
 func (t *Table) FailedTests(part rpc.Footprint) (conflicts []rpc.Conflict) {
 	for i := range part.Items {
 		it := &part.Items[i]
-		if it.Mode != rpc.Delta || len(conflicts) == maxConflicts {
+		if it.Mode != rpc.Delta || len(conflicts) == maxConflicts || t.surelyPasses(it) {
 			continue
 		}
 		shown := t.correction(it.Key)
@@ -130,6 +130,12 @@ func (t *Table) FailedTests(part rpc.Footprint) (conflicts []rpc.Conflict) {
 		}
 	}
 	return conflicts
+}
+
+// surelyPasses reports whether the escrow shows that a change passes its tests, which spares working out a hot row.
+func (t *Table) surelyPasses(it *rpc.Item) bool {
+	s, ok := t.keyStates.Get(it.Key)
+	return ok && s.unfolded() && !s.beingReplaced() && t.assess(s, nil, it.Delta) == passes
 }
 
 func (t *Table) correction(key base.Key) rpc.Conflict {

@@ -204,6 +204,7 @@ func (t *Table) noteStored(p *Prepared) {
 		})
 		for _, s := range outdated {
 			s.loaded = false
+			s.workedOut = s.folded
 			t.load(s)
 		}
 	}

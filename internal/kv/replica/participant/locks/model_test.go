@@ -173,6 +173,9 @@ func (m *model) undecided() []*state.PreparedTxn {
 }
 
 func (m *model) read() {
+	for _, key := range keys {
+		m.table.Get(key, base.MaxTimestamp) // as for a hint, which works out results that a later outcome spoils
+	}
 	at := m.maxServed - base.Timestamp(m.rng.IntN(8))
 	if !m.table.Readable(rpc.Footprint{SpanItems: []rpc.SpanItem{{Span: base.Everything}}}, at) {
 		return

@@ -3,6 +3,7 @@ package locks
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv/row"
@@ -124,32 +125,32 @@ func (t *Table) Before(key base.Key, v base.Version) []byte {
 }
 
 func (t *Table) rowAt(s *keyState, at base.Timestamp) (row []byte, written base.Timestamp) {
-	seen := len(s.decided)
-	for seen > 0 && s.decided[seen-1].prepared.version.Time > at {
-		seen--
-	}
-	folded := min(seen, s.folded)
+	seen := sort.Search(len(s.decided), func(i int) bool { return s.decided[i].prepared.version.Time > at })
 	switch {
-	case folded > 0:
-		row = s.decided[folded-1].result
-		written = s.decided[folded-1].prepared.version.Time
+	case seen > 0:
+		t.workOut(s, seen)
+		return s.decided[seen-1].result, s.decided[seen-1].prepared.version.Time
 	case s.loaded && s.written <= at:
-		row = s.row
-		written = s.written
-	default:
-		var v base.Version
-		row, v = t.stored.Get(s.key, at)
-		written = v.Time
+		return s.row, s.written
 	}
-	for _, c := range s.decided[folded:seen] {
-		written = c.prepared.version.Time
-		if c.Mode == rpc.Delta {
-			row = c.Delta.Apply(row)
-		} else {
-			row = c.Row
+	row, v := t.stored.Get(s.key, at)
+	return row, v.Time
+}
+
+// workOut gives the first so many decided claims their results. Those that are not folded keep them until another
+// write lands below, since one slow commit can leave thousands of a hot row's changes unfolded.
+func (t *Table) workOut(s *keyState, count int) {
+	for ; s.workedOut < count; s.workedOut++ {
+		switch c := s.decided[s.workedOut]; {
+		case c.Mode != rpc.Delta:
+			c.result = c.Row
+		case s.workedOut > s.folded:
+			c.result = c.Delta.Apply(s.decided[s.workedOut-1].result)
+		default:
+			t.load(s)
+			c.result = c.Delta.Apply(s.row)
 		}
 	}
-	return row, written
 }
 
 // A scan goes through the table in looks, and seeks in storage once for each. A look ends after so many key states,

@@ -113,6 +113,7 @@ type keyState struct {
 	undecided []*claim // in order of their records' timestamps
 	decided   []*claim // writers, in order of version; the first `folded` of them are
 	folded    int
+	workedOut int    // how many of them have a result, which is at least those
 	prepared  [4]int // undecided, by mode
 	ordered   int    // those of them that isOrdered
 	escrow    escrow
@@ -128,7 +129,7 @@ type claim struct {
 	owner      base.TxnID
 	prepared   *Prepared      // nil while only held
 	preparedAt base.Timestamp // its record's, kept here so that a search of a hot row's claims follows no pointer
-	result     []byte         // once folded
+	result     []byte         // see workOut
 	sharing    bool           // the lock has been held ever since it was taken for kv.Txn.Share
 }
 
@@ -306,6 +307,7 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 		if at != 0 && c.Writes() {
 			place, _ := slices.BinarySearchFunc(s.decided, p.version, func(c *claim, v base.Version) int { return c.prepared.version.Compare(v) })
 			s.decided = slices.Insert(s.decided, place, c)
+			s.workedOut = min(s.workedOut, max(place, s.folded))
 			if c.Mode == rpc.Delta {
 				s.escrow.commit(c.Delta)
 			}
@@ -363,10 +365,8 @@ func (t *Table) materialize(p *Prepared) (changed [][]byte) {
 		if !c.Writes() {
 			continue
 		}
-		c.result = c.Row
+		t.workOut(s, s.folded+1)
 		if c.Mode == rpc.Delta {
-			t.load(s)
-			c.result = c.Delta.Apply(s.row)
 			changed = append(changed, c.result)
 			s.escrow.materialize(c.Delta)
 			t.unreserve(s, c.Delta)
@@ -391,6 +391,7 @@ func (t *Table) Remove(p *Prepared) {
 		if c, s := &p.claims[i], p.claims[i].keyState; p.folded && c.Writes() {
 			s.decided = without(s.decided, c)
 			s.folded--
+			s.workedOut--
 			t.tidy(s)
 		}
 	}
