@@ -102,6 +102,8 @@ func addWorkloadFlags(flags *pflag.FlagSet, w *ledger.Workload) {
 	flags.BoolVar(&w.Fee, "fee", w.Fee, "every transfer also pays one fee account")
 	flags.BoolVar(&w.Flash, "flash", w.Flash, "the merchant changes every 10 s")
 	flags.BoolVar(&w.NearZero, "near-zero", w.NearZero, "the merchant opens empty, is in half of all transfers, and pays out half of those")
+	flags.Float64Var(&w.BusierMerchant, "busier-merchant", 0,
+		"multiply the merchant's transfers and reads by this `factor`, up to 10")
 	flags.BoolVar(&w.OneByOne, "one-by-one", w.OneByOne, "each statement waits for its answer")
 	flags.BoolVar(&w.ForUpdate, "for-update", w.ForUpdate, "lock and read both accounts first")
 	flags.BoolVar(&w.Function, "function", w.Function, "call a PL/pgSQL function that locks and reads both accounts")

@@ -79,6 +79,7 @@ func describe(w ledger.Workload) string {
 		text += " --fee-order " + string(w.FeeOrder)
 	}
 	variants := map[string]bool{"fee": w.Fee, "flash": w.Flash, "near-zero": w.NearZero, "one-by-one": w.OneByOne,
+		fmt.Sprint("busier-merchant ", w.BusierMerchant): w.BusierMerchant != 0,
 		"for-update": w.ForUpdate, "function": w.Function, "no-homes": w.NoHomes, "uniform": w.Uniform}
 	for _, name := range slices.Sorted(maps.Keys(variants)) {
 		if variants[name] {

@@ -34,6 +34,9 @@ type Workload struct {
 	NoHomes   bool `json:"no_homes"`
 	Uniform   bool `json:"uniform"` // no Zipf and no merchant
 
+	// BusierMerchant multiplies the merchant's share of the transfers and of the reads. Zero means one.
+	BusierMerchant float64 `json:"busier_merchant,omitempty"`
+
 	System System `json:"system"`
 }
 
@@ -77,6 +80,10 @@ func (w Workload) Validate() error {
 		return errors.New("--uniform has no merchant, so it does not go with --flash or --near-zero")
 	case w.Function && (w.Fee || w.ForUpdate):
 		return errors.New("--function locks its two accounts itself, so it goes with neither --fee nor --for-update")
+	case w.BusierMerchant != 0 && !(w.BusierMerchant >= 1 && w.BusierMerchant <= 10):
+		return fmt.Errorf("--busier-merchant is from 1 to 10, not %v", w.BusierMerchant)
+	case w.BusierMerchant != 0 && (w.Uniform || w.NearZero || w.Schema == ORM):
+		return errors.New("--busier-merchant goes with none of --uniform, --near-zero and --schema orm")
 	case w.Flash && w.NearZero:
 		return errors.New("--near-zero needs one merchant, so it does not go with --flash")
 	}
@@ -201,7 +208,7 @@ func (d *drawer) draw(t *transfer, from wan.Region, due time.Duration) {
 	switch p := d.random.Float64(); {
 	case p < 0.1:
 		t.read.kind = historyRead
-	case p < 0.11 && !d.Uniform:
+	case p < 0.1+0.01*max(d.BusierMerchant, 1) && !d.Uniform:
 		t.read.kind = merchantRead
 		t.read.account = merchant
 	case quiet:
@@ -215,7 +222,7 @@ func (d *drawer) draw(t *transfer, from wan.Region, due time.Duration) {
 func (d *drawer) drawAccounts(t *transfer, merchant int64) (quiet bool) {
 	t.payer, quiet = d.account(t.from, merchant, -1)
 
-	withMerchant := 0.1
+	withMerchant := 0.1 * max(d.BusierMerchant, 1)
 	payouts := 0.15
 	if d.NearZero {
 		withMerchant = 0.5
