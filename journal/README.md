@@ -123,6 +123,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Measuring a transfer's cost, and other ledgers](measuring-cost-and-other-ledgers.md)
 - [Load from several machines](several-load-machines.md)
 - [What five separate machines showed](separate-machines.md)
+- [The cluster at its real size](full-size.md)
 - [Go's garbage collector needs a spare core](collector-stalls.md)
 - [A link's reader must not wait for the clients' locks](lock-convoys.md)
 - [Five regions on one machine](the-relay-between-regions.md)

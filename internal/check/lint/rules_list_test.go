@@ -523,7 +523,7 @@ var rules = []rule{
 	},
 	{
 		"A read sees no later commit", "kv/replica/participant/locks.ResultIsThatOfTimestampOrder",
-		"kv/replica/participant/locks/read.go", "seen > 0 && s.decided[seen-1].prepared.version.Time > at", "false",
+		"kv/replica/participant/locks/read.go", "s.decided[i].prepared.version.Time > at", "false",
 	},
 	{
 		"A scan is validated against commits that are not yet stored",
