@@ -1,7 +1,6 @@
 package sorted
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -53,9 +52,21 @@ func grow[T any](s []T, room int) []T {
 // Len returns the number of rows.
 func (b *Builder) Len() int { return len(b.tags) }
 
+// InOrder reports whether each key was above the one before it.
+func (b *Builder) InOrder() bool { return !b.unordered }
+
+// AddAll copies the rows of another builder.
+func (b *Builder) AddAll(other *Builder) {
+	rows := Block{offsets: stringOf(other.offsets), data: stringOf(other.data)}
+	for i, tag := range other.tags {
+		key, value := rows.Row(i)
+		b.Add(key, value, tag)
+	}
+}
+
 // All yields the rows in the order in which they were added. They are valid until Reset.
 func (b *Builder) All() iter.Seq2[base.Key, []byte] {
-	return Block{stringOf(b.offsets), stringOf(b.data)}.All()
+	return Block{offsets: stringOf(b.offsets), data: stringOf(b.data)}.All()
 }
 
 // Successor returns an empty builder with room for a few more rows than this one has.
@@ -78,7 +89,7 @@ type Run struct {
 	// Block has the first row that was added with each key, and Tags has their tags.
 	Block
 	Tags []int64
-	// Repeats are the other rows, in the order in which they were added.
+	// Repeats are the other rows, in the order in which they were added, or from a Merger in that of their tags.
 	Repeats []Repeat
 }
 
@@ -89,16 +100,10 @@ type Repeat struct {
 	Tag   int64
 }
 
-// place is a row that is being sorted. Most comparisons need only the sixteen bytes of its key that are here.
-type place struct {
-	high, low uint64
-	row       int
-}
-
 // Sort returns the rows, and leaves the builder empty.
 func (b *Builder) Sort() (run Run) {
 	defer func() { *b = Builder{} }()
-	rows := Block{stringOf(b.offsets), stringOf(b.data)}
+	rows := Block{offsets: stringOf(b.offsets), data: stringOf(b.data)}
 	if !b.unordered {
 		return Run{Block: rows, Tags: b.tags}
 	}
@@ -106,24 +111,16 @@ func (b *Builder) Sort() (run Run) {
 	for i := range places {
 		var head [16]byte
 		copy(head[:], rows.Key(i)[b.common:])
-		places[i] = place{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), i}
+		places[i] = place{[2]uint64{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:])}, i}
 	}
-	slices.SortFunc(places, func(x, y place) int {
-		switch {
-		case x.high != y.high:
-			return cmp.Compare(x.high, y.high)
-		case x.low != y.low:
-			return cmp.Compare(x.low, y.low)
-		}
-		return cmp.Or(cmp.Compare(rows.Key(x.row), rows.Key(y.row)), x.row-y.row)
-	})
+	sortPlaces(places, rows)
 
 	offsets := make([]byte, offsetBytes, len(b.offsets))
 	data := make([]byte, 0, len(b.data))
 	run.Tags = make([]int64, 0, len(places))
 	var repeats []int
 	for i, p := range places {
-		if before := places[max(i-1, 0)]; i > 0 && p.low == before.low && rows.Key(p.row) == rows.Key(before.row) {
+		if before := places[max(i-1, 0)]; i > 0 && p.head == before.head && rows.Key(p.row) == rows.Key(before.row) {
 			repeats = append(repeats, p.row)
 			continue
 		}
@@ -131,7 +128,7 @@ func (b *Builder) Sort() (run Run) {
 		offsets = binary.LittleEndian.AppendUint32(offsets, uint32(len(data)))
 		run.Tags = append(run.Tags, b.tags[p.row])
 	}
-	run.Block = Block{stringOf(offsets), stringOf(data)}
+	run.Block = Block{offsets: stringOf(offsets), data: stringOf(data)}
 	slices.Sort(repeats)
 	for _, repeat := range repeats {
 		key, value := rows.Row(repeat)
