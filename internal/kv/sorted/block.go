@@ -23,6 +23,7 @@ type Block struct {
 	// that have made the block, so data begins at the first of them.
 	offsets string
 	data    string // for each row: the length of its key, the key and the value
+	packed  string // its binary form, or empty: see pack.go
 }
 
 const offsetBytes = 4
@@ -30,7 +31,7 @@ const offsetBytes = 4
 // Len returns the number of rows.
 func (b Block) Len() int { return max(len(b.offsets)/offsetBytes-1, 0) }
 
-// Size returns about how many bytes the block takes, in memory or in a message.
+// Size returns about how many bytes the block takes, in memory, and at most in a message.
 func (b Block) Size() int { return len(b.offsets) + len(b.data) }
 
 func bytesOf(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
@@ -91,8 +92,10 @@ func (b Block) HasAny(span base.Span) bool {
 func (b Block) Slice(from, to int) Block {
 	if from == to {
 		return Block{}
+	} else if to-from == b.Len() {
+		return b
 	}
-	return Block{b.offsets[from*offsetBytes : (to+1)*offsetBytes], b.data[b.start(from):b.start(to)]}
+	return Block{offsets: b.offsets[from*offsetBytes : (to+1)*offsetBytes], data: b.data[b.start(from):b.start(to)]}
 }
 
 // Cut returns the rows below a key, and the rest.
@@ -153,9 +156,15 @@ func (b Block) Without(keys []base.Key) Block {
 
 // Code is the block's binary form. A reader makes sure that the rows are whole and in order.
 func (b *Block) Code(c *codec.Coder) {
-	codec.String(c, &b.offsets)
-	codec.String(c, &b.data)
-	if c.Reading() && !b.isWellFormed() {
+	ok := true
+	codec.String(c, &b.packed)
+	if b.packed == "" {
+		codec.String(c, &b.offsets)
+		codec.String(c, &b.data)
+	} else if c.Reading() {
+		*b, ok = unpack(b.packed)
+	}
+	if c.Reading() && !(ok && b.isWellFormed()) {
 		*b = Block{}
 		c.Fail()
 	}

@@ -33,7 +33,7 @@ func anyRun(t *testing.T, r *rand.Rand) (Run, map[base.Key]int64) {
 	var b Builder
 	first := map[base.Key]int64{}
 	var repeats []int64
-	for tag := range r.Int64N(40) {
+	for tag := range r.Int64N(40) << (3 * r.IntN(2)) {
 		key := anyKey(r)
 		b.Add(key, fmt.Append(nil, tag), tag)
 		if _, seen := first[key]; !seen {
@@ -73,6 +73,9 @@ func TestABlockAnswersAsAMapDoes(t *testing.T) {
 			t.Fatalf("seed %d: a search of %q for %v is wrong", seed, keys, span)
 		}
 		below, rest := run.Cut(at)
+		if r.IntN(2) == 0 {
+			rest = rest.Packed()
+		}
 		var decoded Block
 		if err := codec.Decode(codec.Append(nil, &rest), &decoded); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -97,11 +100,50 @@ func TestADamagedBlockIsRefusedOrCanBeRead(t *testing.T) {
 	for seed := range uint64(5000) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		run, _ := anyRun(t, r)
+		if r.IntN(2) == 0 {
+			run.Block = run.Packed()
+		}
 		coded := codec.Append(nil, &run.Block)
 		coded[r.IntN(len(coded))] = byte(r.IntN(256))
 		var decoded Block
 		if codec.Decode(coded, &decoded) == nil && !slices.IsSorted(keysOf(decoded)) {
 			t.Fatalf("seed %d: keys out of order were accepted", seed)
+		}
+	}
+}
+
+func TestAMergeKeepsTheEarliestRowOfEachKey(t *testing.T) {
+	for seed := range uint64(500) {
+		r := rand.New(rand.NewPCG(seed, 4))
+		want := map[base.Key]int64{}
+		var runs []Parts
+		rows := 0
+		for range r.IntN(6) {
+			rest, first := anyRun(t, r)
+			rows += rest.Len()
+			maps.Copy(first, want)
+			want = first
+			runs = append(runs, func() (part Run, _ error) {
+				n := min(1+r.IntN(9), rest.Len())
+				part = Run{Block: rest.Slice(0, n), Tags: rest.Tags[:n]}
+				rest = Run{Block: rest.Slice(n, rest.Len()), Tags: rest.Tags[n:]}
+				return part, nil
+			})
+		}
+		merger, _ := NewMerger(runs)
+		var keys []base.Key
+		for !merger.Done() {
+			run, _ := merger.Next(1 + r.IntN(500))
+			rows -= run.Len() + len(run.Repeats)
+			for i, key := range keysOf(run.Block) {
+				keys = append(keys, key)
+				if run.Tags[i] != want[key] {
+					t.Fatalf("seed %d: %q is the row of a later run", seed, key)
+				}
+			}
+		}
+		if !slices.Equal(keys, slices.Sorted(maps.Keys(want))) || rows != 0 {
+			t.Fatalf("seed %d: the merge has %q, and has lost %d rows", seed, keys, rows)
 		}
 	}
 }

@@ -14,7 +14,7 @@ func (t *Txn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 	} else if rows.Len() == 0 {
 		return nil
 	}
-	item := rpc.SpanItem{Span: rows.Span(), Ingests: true, Rows: rows, Absent: vacancy != kv.AnyKeys}
+	item := rpc.SpanItem{Span: rows.Span(), Ingests: true, Rows: rows.Packed(), Absent: vacancy != kv.AnyKeys}
 	if vacancy == kv.UnwrittenKeys {
 		item.UnwrittenSince = t.options.At
 	}
