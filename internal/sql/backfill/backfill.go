@@ -80,6 +80,8 @@ func Run(ctx context.Context, job Job) error {
 	if err := b.Refresh(ctx, 0); err != nil {
 		return err
 	}
+	// An entry must be written within version_retention of the reading of its row, even at the slowest pace.
+	job.Bulk.MergedRuns, job.Bulk.LongestHold = 16, 30*time.Second
 	job.Bulk.Write = b.write
 	writer := bulk.NewWriter(ctx, job.Bulk)
 	defer writer.Cancel()
