@@ -2,8 +2,9 @@ package bulk
 
 import (
 	"context"
-	"sync/atomic"
+	"errors"
 	"time"
+	"unsafe"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -12,10 +13,14 @@ import (
 )
 
 const (
-	// Readers is how many ranges are worth reading at once.
+	// Readers is how many pieces of a table are worth reading at once.
 	Readers = 8
-	// readLag is how old a snapshot must be for a replica near by to answer.
-	readLag = kv.ClosedAfter + 200*time.Millisecond
+	// longestLag is how old a snapshot may be. The older it is, the fewer rows has it that their writers have indexed.
+	longestLag = 30 * time.Second
+	// rangesPerVouch are vouched for in one trip.
+	rangesPerVouch = 256
+	// pageBytes is a few milliseconds' work for whoever visits a page.
+	pageBytes = 256 << 10
 )
 
 // Source is the rows of a table, outside any one transaction.
@@ -43,19 +48,139 @@ func (s Source) Read(ctx context.Context, readers int, visit func(context.Contex
 	if err != nil {
 		return err
 	}
-	parts := s.parts()
-	var taken atomic.Int64
+	pieces := make(chan piece)
 	var tasks Tasks
 	tasks.Begin(ctx)
-	for range min(readers, len(parts)) {
-		tasks.Go(func(ctx context.Context) (err error) {
-			for n := taken.Add(1); n <= int64(len(parts)) && err == nil; n = taken.Add(1) {
-				err = s.readPart(ctx, parts[n-1], began, func(page Page) error { return visit(ctx, page) })
+	tasks.Go(func(ctx context.Context) (err error) {
+		defer close(pieces)
+		for rest := s.Rows.Span(); !rest.Empty() && err == nil; {
+			rest, err = s.cutSome(ctx, rest, began, pieces)
+		}
+		return err
+	})
+	for range readers {
+		tasks.Go(func(ctx context.Context) error {
+			for p := range pieces {
+				if err := s.readPiece(ctx, p, began, func(page Page) error { return visit(ctx, page) }); err != nil {
+					return err
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	return tasks.Wait()
+}
+
+// piece is a part of the table that a replica near by can read.
+type piece struct {
+	span    base.Span
+	sweeper kv.Sweeper
+	at      base.Timestamp
+}
+
+func (s Source) nextSnapshot(ctx context.Context, began base.Timestamp) (base.Timestamp, error) {
+	now, err := kv.Now(ctx, s.DB)
+	return max(began, now.Add(-longestLag)), err
+}
+
+// cutSome sends pieces from the start of a span for as long as one snapshot and its vouchers serve, and returns the rest.
+func (s Source) cutSome(ctx context.Context, rest base.Span, began base.Timestamp, to chan<- piece) (base.Span, error) {
+	var next piece
+	txn := s.beginAt(began)
+	defer func() { txn.Rollback() }()
+	err := retry.ThroughFailover(ctx, func() (err error) {
+		if next.at, err = s.nextSnapshot(ctx, began); err != nil {
+			return err
+		}
+		txn.Rollback()
+		txn = s.beginAt(next.at)
+		if err := txn.Vouch(ctx, []base.Span{rest}, rangesPerVouch, kv.Wait); err != nil {
+			return err
+		}
+		next.sweeper, err = txn.Sweep(ctx, nil)
+		return err
+	})
+	if err != nil {
+		return rest, err
+	}
+	vouchedAt := time.Now()
+	vouched := false
+	for next.span = range txn.Divide(rest) {
+		wasVouched := vouched
+		vouched = txn.IsVouched(next.span)
+		if wasVouched && !vouched || time.Since(vouchedAt) > longestLag {
+			break
+		}
+		select {
+		case to <- next:
+			rest.Start = next.span.End
+		case <-ctx.Done():
+			return rest, ctx.Err()
+		}
+	}
+	return rest, nil
+}
+
+var errLongPiece = errors.New("a piece has taken so long that its snapshot is getting old")
+
+// readPiece asks the ranges for whatever the piece's sweeper leaves.
+func (s Source) readPiece(ctx context.Context, p piece, began base.Timestamp, visit func(Page) error) error {
+	if p.sweeper == nil {
+		return s.readPart(ctx, p.span, began, visit)
+	}
+	page := pageBuilder{Page: Page{At: p.at}}
+	start := time.Now()
+	var after base.Key
+	set := kv.KeySet{Span: p.span, Only: s.Rows.Member()}
+	rest, err := p.sweeper.Scan(ctx, set, nil, func(key base.Key, row []byte) error {
+		if !page.add(key, row) {
+			return nil
+		} else if err := visit(page.take()); err != nil || time.Since(start) < longestLag {
+			return err
+		}
+		after = key.Next()
+		return errLongPiece
+	})
+	if err == errLongPiece {
+		rest.Start, err = after, nil
+	}
+	if err == nil && len(page.Rows) > 0 {
+		err = visit(page.take())
+	}
+	if err != nil {
+		return err
+	}
+	return s.readPart(ctx, rest, began, visit)
+}
+
+// pageBuilder copies rows into few allocations.
+type pageBuilder struct {
+	Page
+	room  []byte
+	bytes int
+}
+
+// add reports whether the page is now full.
+func (b *pageBuilder) add(key base.Key, row []byte) bool {
+	const allocation, narrowRow = 32 << 10, 64
+	if b.Rows == nil {
+		b.Rows = make([]kv.Pair, 0, pageBytes/narrowRow)
+	}
+	size := len(key) + len(row)
+	if len(b.room) < size {
+		b.room = make([]byte, max(size, allocation))
+	}
+	copy(b.room[copy(b.room, key):], row)
+	b.Rows = append(b.Rows, kv.Pair{Key: base.Key(unsafe.String(&b.room[0], len(key))), Row: b.room[len(key):size:size]})
+	b.room = b.room[size:]
+	b.bytes += max(size, narrowRow)
+	return b.bytes >= pageBytes
+}
+
+func (b *pageBuilder) take() Page {
+	page := b.Page
+	b.Rows, b.bytes = nil, 0
+	return page
 }
 
 // Each is Read for a visit that is called by the caller's own goroutine, while the next pages are being read.
@@ -82,28 +207,14 @@ func (s Source) Each(ctx context.Context, readers int, visit func([]kv.Pair) err
 	return tasks.Wait()
 }
 
-// parts cuts the rows where their ranges meet.
-func (s Source) parts() (parts []base.Span) {
-	rest := s.Rows.Span()
-	for _, r := range s.Cluster.Ranges() {
-		if r.Span.Overlaps(rest) && r.Span.End < rest.End {
-			parts = append(parts, base.Span{Start: rest.Start, End: r.Span.End})
-			rest.Start = r.Span.End
-		}
-	}
-	return append(parts, rest)
-}
-
 func (s Source) readPart(ctx context.Context, span base.Span, began base.Timestamp, visit func(Page) error) error {
 	for !span.Empty() {
 		var page Page
 		var rest base.Span
-		err := retry.ThroughFailover(ctx, func() error {
-			now, err := kv.Now(ctx, s.DB)
-			if err != nil {
+		err := retry.ThroughFailover(ctx, func() (err error) {
+			if page.At, err = s.nextSnapshot(ctx, began); err != nil {
 				return err
 			}
-			page.At = max(began, now.Add(-readLag))
 			txn := s.beginAt(page.At)
 			defer txn.Rollback()
 			page.Rows, rest, err = s.Rows.Scan(ctx, txn, span, 0)
