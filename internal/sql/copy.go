@@ -142,12 +142,17 @@ func (in *copyInput) eachBatch(all bool, insert func() (int64, error)) (rows int
 			return 0, err
 		}
 		rows += count
-		in.progress.Rows += int64(len(in.lines))
-		in.progress.Excluded = in.progress.Rows - rows
-		in.progress.Bytes = in.data.taken
-		in.s.showProgress(new(in.progress))
+		in.showBatch(len(in.lines), count)
 	}
 	return rows, nil
+}
+
+// showBatch counts some lines, of which so many have become rows.
+func (in *copyInput) showBatch(lines int, rows int64) {
+	in.progress.Rows += int64(lines)
+	in.progress.Excluded += int64(lines) - rows
+	in.progress.Bytes = in.data.taken
+	in.s.showProgress(new(in.progress))
 }
 
 func (in *copyInput) insertBatch(p *exec.Plan) (int64, error) {
@@ -181,25 +186,31 @@ func (in *copyInput) readBatch(all bool) (more bool, err error) {
 }
 
 func (in *copyInput) parseRow() (more bool, _ error) {
-	reader := in.reader
-	row, err := reader.Next()
+	row, err := in.reader.Next()
 	if err == io.EOF {
 		return false, nil
 	}
+	err = in.parseLine(row, err)
+	return err == nil, err
+}
+
+// parseLine takes what the reader has just returned.
+func (in *copyInput) parseLine(row [][]byte, err error) error {
+	reader := in.reader
 	// PostgreSQL converts the fields that a line has before it misses the others.
 	short := err != nil && !reader.Binary && len(row) < len(in.fields) && sqlerr.CodeOf(err) == sqlerr.BadCopyFileFormat
 	for i := 0; i < len(row) && (err == nil || short); i++ {
 		if err := in.parseField(&in.fields[i], row[i]); err != nil {
-			return false, in.atThisLine(in.describe(&in.fields[i], row[i]), err)
+			return in.atThisLine(in.describe(&in.fields[i], row[i]), err)
 		}
 	}
 	if err != nil {
-		return false, in.atThisLine(reader.Text(), err)
+		return in.atThisLine(reader.Text(), err)
 	}
 	if len(in.fields) == 0 { // see plan.CopyFrom
 		in.values = append(in.values, types.Null)
 	}
-	return true, nil
+	return nil
 }
 
 func (in *copyInput) parseField(field *types.Field, data []byte) (err error) {

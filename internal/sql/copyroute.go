@@ -36,18 +36,23 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	data := in.data
 	hasBytes := func(bytes int) bool { return data.readAhead(func() bool { return data.bytes >= bytes }) }
 	alone := s.copiesAlone()
-	if !hasBytes(sizes.blocksFrom) || !in.suitsBulk(p, alone) {
+	if !hasBytes(sizes.blocksFrom) || !s.suitsBulk(p, alone) {
 		return asInserts, nil
 	}
 	tables := loadedTables(p)
 	takes := func(memory, perKey int) bool {
 		return data.readAhead(func() bool { return data.memory(tables, perKey) > memory || data.bytes > sizes.oneStatement })
 	}
-	ranges, stored, placed := s.rangesOf(tables)
+	ranges, _, placed := s.rangesOf(tables)
 
 	// A new space needs new ranges, more work by feeds, and the turn to change the catalog until the commit.
-	costsLittle := (alone || s.pin.Locked()) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
-	if costsLittle && hasBytes(min(sizes.spaceFrom, sizes.oneStatement)) {
+	needsTurnAnyway := s.pin.Locked() || slices.Contains(s.txn.truncated, tables[0].ID)
+	costsLittle := (alone || needsTurnAnyway) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
+	spaceFrom := sizes.spaceFrom
+	if !alone { // and so cannot go in blocks
+		spaceFrom = sizes.spaceInBlockFrom
+	}
+	if costsLittle && hasBytes(min(spaceFrom, sizes.oneStatement)) {
 		if empty, err := s.haveFewRows(tables, 0); empty && !s.isBackingUp() || err != nil {
 			return intoNewSpace, err
 		}
@@ -66,19 +71,29 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 		return asInserts, nil
 	}
 
+	possible, err := s.mayMove(tables)
+	if possible {
+		return intoNewSpace, err
+	}
+	return asInserts, err // the sizes are only estimates
+}
+
+// mayMove reports whether a load can be expected to take along the rows that some tables have.
+func (s *Session) mayMove(tables []*catalog.Table) (bool, error) {
 	const mostCopied = 16 << 30 // which keeps the table's writers out for up to an hour
+	_, stored, _ := s.rangesOf(tables)
 	few := 0
 	if s.mayCloseTables() {
-		few = sizes.largeRows
+		few = s.engine.loadSizes.largeRows
 	}
 	possible, err := s.haveFewRows(tables, few)
 	if !possible && err == nil && stored <= mostCopied && s.mayCloseTables() {
 		possible, err = s.areAtRest(tables)
 	}
-	if possible {
-		return intoNewSpace, err
+	for i := 0; !possible && err == nil && i < len(tables) && len(tables) > 1 && s.mayCloseTables(); i++ {
+		possible, err = s.haveFewRows(tables[i:i+1], 0) // the partitions that are in use may get no rows
 	}
-	return asInserts, err // the sizes are only estimates
+	return possible, err
 }
 
 func (s *Session) copiesAlone() bool {
@@ -97,8 +112,7 @@ func (s *Session) isBackingUp() bool {
 }
 
 // suitsBulk reports whether nothing needs to see the rows before the statement has ended.
-func (in *copyInput) suitsBulk(p *exec.Plan, alone bool) bool {
-	s := in.s
+func (s *Session) suitsBulk(p *exec.Plan, alone bool) bool {
 	if !exec.Loadable(p) || p.Closed || refersToItself(s.Scope(), p.Targets) || s.txn.exported || s.txn.imported != 0 {
 		return false
 	}
@@ -170,7 +184,7 @@ func (s *Session) areAtRest(tables []*catalog.Table) (bool, error) {
 	return true, nil
 }
 
-var errCopyRestarted = fmt.Errorf("%w: a large COPY would have had to start again", kv.ErrConflict)
+var errCopyRestarted = fmt.Errorf("%w: a large load would have had to start again", kv.ErrConflict)
 
 // sinkAll is insertAll with a sink, and calls flush after each batch.
 func (in *copyInput) sinkAll(p *exec.Plan, sink *bulk.Sink, flush func() error) (rows int64, _ error) {
@@ -196,26 +210,39 @@ func (in *copyInput) ingestAll(p *exec.Plan) (int64, error) {
 	sink.To = new(bulk.Buffer)
 	var share budget.Share // until the transaction counts them
 	defer share.Release(&s.account)
-	rows, err := in.sinkAll(p, sink, func() error {
-		const mostBytes = 1 << 30 // far more than any commit takes, and well within a block's limit
-		if sink.To.Bytes() > mostBytes {
-			return kv.ErrTooLarge
-		}
-		return share.Cover(&s.account, sink.To.Bytes())
-	})
+	rows, err := in.sinkAll(p, sink, func() error { return s.coverBlocks(&share, sink) })
 	if err != nil {
 		return 0, err
 	}
-	runs, err := sink.Ingest(s.Txn())
-	if !s.Optimistic() {
-		s.txn.explainOccupied = func(occupied *kv.OccupiedError) error {
-			if occupied.Taken == nil {
-				return fmt.Errorf("%w: other transactions are using some keys of the COPY", kv.ErrConflict)
-			}
-			return in.described(p, sink.Taken(runs, occupied.Taken))
-		}
+	described := func(err error) error { return in.described(p, err) }
+	return rows, described(s.ingest(sink, s.Txn().Savepoint(), described))
+}
+
+func (s *Session) coverBlocks(share *budget.Share, sink *bulk.Sink) error {
+	const mostBytes = 1 << 30 // far more than any commit takes, and well within a block's limit
+	if sink.To.Bytes() > mostBytes {
+		return kv.ErrTooLarge
 	}
-	return rows, in.described(p, err)
+	return share.Cover(&s.account, sink.To.Bytes())
+}
+
+// ingest gives a sink's rows to the transaction, which has inserted the statement's others since a savepoint.
+func (s *Session) ingest(sink *bulk.Sink, since kv.Savepoint, described func(error) error) error {
+	runs, err := sink.Ingest(s.Txn(), since)
+	optimistic := s.Optimistic()
+	s.txn.explainOccupied = func(occupied *kv.OccupiedError) error {
+		if occupied.Taken == nil {
+			s.runner.noteKeysInUse()
+		}
+		switch {
+		case optimistic:
+			return occupied
+		case occupied.Taken == nil:
+			return fmt.Errorf("%w: other transactions are using some keys of the new rows", kv.ErrConflict)
+		}
+		return described(sink.Taken(runs, occupied.Taken))
+	}
+	return err
 }
 
 // described turns a bulk.Duplicate into the client's error.
@@ -252,23 +279,45 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	}
 	// Several COPYs may have found the table empty. All but one then run again, if they still have their data.
 	in.data.letsGo = in.letsDataGo
-	err = s.fill(s.loadOf(loaded[0]), moved, func(sink *bulk.Sink, flush func() error) (err error) {
-		sink.Unchecked = unchecked
-		rows, err = in.sinkAll(moved, sink, flush)
+	var earlier, filled []*catalog.Table
+	err = s.fill(s.loadOf(loaded[0]), moved, func(f *filling) (err error) {
+		f.sink.Unchecked = unchecked
+		if f.suitsTwins() && len(in.fields) > 0 {
+			rows, err = in.sinkSideBySide(moved, f)
+		} else {
+			rows, err = in.sinkAll(moved, f.sink, f.flush)
+		}
+		earlier, filled = filledTables(moved, f.sink, loadedTables(p), loaded)
 		return err
 	})
 	if err != nil {
 		return 0, in.described(moved, err)
 	}
+	return rows, s.finishLoad("COPY", earlier, filled, unchecked)
+}
+
+// filledTables takes two definitions of each of a plan's tables, and leaves out the partitions that have got no rows.
+func filledTables(p *exec.Plan, sink *bulk.Sink, olds, news []*catalog.Table) (earlier, filled []*catalog.Table) {
+	for i, target := range exec.LoadTargets(p) {
+		if sink.HasRows(target) {
+			earlier = append(earlier, olds[i])
+			filled = append(filled, news[i])
+		}
+	}
+	return earlier, filled
+}
+
+// finishLoad is ddl.FinishLoad as a statement.
+func (s *Session) finishLoad(command string, earlier, filled []*catalog.Table, unchecked bool) error {
 	runs := 0
-	return rows, s.changeCatalog("COPY", func() error {
+	return s.changeCatalog(command, func() error {
 		runs++
 		if runs > 1 {
 			return errCopyRestarted
 		} else if err := s.catchUp(); err != nil {
 			return err
 		}
-		return ddl.FinishLoad(changer{s}, loadedTables(p), loaded, unchecked)
+		return ddl.FinishLoad(changer{s}, earlier, filled, unchecked)
 	})
 }
 
@@ -315,23 +364,27 @@ func (in *copyInput) letsDataGo() bool {
 
 // planForNewSpace begins a load, and returns a plan that writes into it. The plan uses what the original does.
 func (in *copyInput) planForNewSpace(p *exec.Plan, planIn func(catalog.Scope) (*exec.Plan, error)) (*exec.Plan, error) {
-	s := in.s
-	tables := loadedTables(p)
-	scope := s.Scope()
-	var drafts []*catalog.Table
-	draft := ddl.ForLoad(scope.Snapshot, tables, 0)
-	for _, t := range tables {
-		drafts = append(drafts, catalog.Get[*catalog.Table](draft, t.ID))
-	}
-	space, err := changer{s}.BeginLoad(drafts...)
-	if err != nil {
+	scope := in.s.Scope()
+	var err error
+	if scope.Snapshot, err = in.s.beginLoadOf(loadedTables(p)); err != nil {
 		return nil, err
 	}
-	scope.Snapshot = ddl.ForLoad(scope.Snapshot, tables, space)
 	moved, err := planIn(scope)
 	if err != nil {
 		return nil, err
 	}
 	moved.CatalogReads, moved.Uses, moved.Targets, moved.Named = p.CatalogReads, p.Uses, p.Targets, p.Named
 	return moved, nil
+}
+
+// beginLoadOf returns a catalog in which some tables have the keys of a new load.
+func (s *Session) beginLoadOf(tables []*catalog.Table) (*catalog.Snapshot, error) {
+	in := s.pin.Snapshot()
+	var drafts []*catalog.Table
+	draft := ddl.ForLoad(in, tables, 0)
+	for _, t := range tables {
+		drafts = append(drafts, catalog.Get[*catalog.Table](draft, t.ID))
+	}
+	space, err := changer{s}.BeginLoad(drafts...)
+	return ddl.ForLoad(in, tables, space), err
 }

@@ -236,11 +236,7 @@ func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
 	if len(before.Tried()) > 0 { // writers may be waiting
 		go e.notifyPeers(e.background, CatalogNews{Version: e.catalog.Current().Version()})
 	}
-	bounds, garbage := catalog.Difference(before, after)
-	if len(bounds) > 0 {
-		e.persist(2, func(ctx context.Context) error { return e.config.Cluster.Split(ctx, bounds) })
-	}
-	if len(garbage) > 0 {
+	if _, garbage := catalog.Difference(before, after); len(garbage) > 0 {
 		go func() {
 			for _, span := range garbage {
 				e.persist(100, func(ctx context.Context) error {
@@ -255,11 +251,18 @@ func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
 }
 
 // newRowID returns 16 bytes that no other call returns, on any node, and that rise with time.
-func (e *Engine) newRowID(now time.Time) string {
-	id := e.lastRowID.Add(1)
-	for floor := now.UnixNano(); id < floor; id = e.lastRowID.Add(1) {
-		e.lastRowID.CompareAndSwap(id, floor)
+func (e *Engine) newRowID(now time.Time) string { return e.rowID(e.reserveRowIDs(now, 1)) }
+
+// reserveRowIDs returns the first of so many numbers for rowID.
+func (e *Engine) reserveRowIDs(now time.Time, count int64) int64 {
+	last := e.lastRowID.Add(count)
+	for floor := now.UnixNano(); last < floor; last = e.lastRowID.Add(count) {
+		e.lastRowID.CompareAndSwap(last, floor)
 	}
+	return last - count + 1
+}
+
+func (e *Engine) rowID(id int64) string {
 	var bytes [16]byte
 	binary.BigEndian.PutUint64(bytes[:], uint64(id))
 	binary.BigEndian.PutUint64(bytes[8:], e.instance)

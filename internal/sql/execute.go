@@ -159,12 +159,13 @@ func (f sinkFunc) take(_ *Session, row []types.Value) (int, error) { return f(ro
 
 // execution is the plan that a session is running. It lives in the session, so that running one allocates nothing.
 type execution struct {
-	plan   *exec.Plan
-	input  []types.Value
-	to     sink
-	rows   int64
-	runs   int
-	defers bool // it has been told that it CanDeferReturning
+	plan      *exec.Plan
+	input     []types.Value
+	to        sink
+	rows      int64
+	runs      int
+	defers    bool       // it has been told that it CanDeferReturning
+	diversion *diversion // of a large INSERT
 	statementStart
 }
 
@@ -176,12 +177,18 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	t := &s.txn
 	s.run.Params = params
 	s.execution = execution{plan: plan, input: input, to: to, statementStart: s.statementStart()}
-	defer func() { s.execution = execution{} }()
+	defer func() {
+		s.execution.diversion.close()
+		s.execution = execution{}
+	}()
 	point := s.savepoint("")
 	if plan.Stored() {
 		err = s.Txn().Statement(s.env.Context, s.bound.runOnce)
 	} else { // each statement of a routine that it calls is one of the transaction's
 		err = s.runOnce()
+	}
+	if d := s.execution.diversion; d != nil && err == nil {
+		err = d.finish(point.writes)
 	}
 	err = s.confirmed(s.unlessFinished(err))
 	if errors.Is(err, kv.ErrConflict) { // it may be planned and run again
@@ -241,6 +248,8 @@ func (s *Session) runOnce() error {
 			return err
 		}
 		e.rows = 0
+		e.diversion.close()
+		e.diversion = nil
 	}
 	s.placer.Forget()
 	return s.run.Run(e.plan, e.input, s.bound.emit)
@@ -249,7 +258,9 @@ func (s *Session) runOnce() error {
 func (s *Session) emit() error {
 	e := &s.execution
 	e.rows++
-	if e.to == nil || !e.plan.ReturnsRows {
+	if !e.plan.ReturnsRows && e.rows >= int64(s.engine.loadSizes.divertFrom) {
+		return s.divertRow()
+	} else if e.to == nil || !e.plan.ReturnsRows {
 		return nil
 	}
 	s.out.row = s.out.row[:0]

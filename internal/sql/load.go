@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
@@ -32,9 +34,14 @@ type loadSizes struct {
 	largeRows, largeBytes int
 	// A COPY with so much data goes in blocks, or into a space of its own, if it can: see copyroute.go.
 	blocksFrom, spaceFrom int
+	spaceInBlockFrom      int // is spaceFrom in a transaction block
 	// One commit is expected to take at most so much of the memory for transactions, and of that for statements.
 	oneCommit, oneStatement int
 	runBytes                int
+	// An INSERT with so many rows may change over to those routes: see divert.go.
+	divertFrom int
+	// triesAhead bounds the runs of one statement that work ahead, each of which may be in vain.
+	triesAhead uint8
 }
 
 // A commit takes about so much memory for each byte of its rows, and for each key that it inserts, or has in a block.
@@ -44,9 +51,9 @@ func loadSizesFor(statementMemory, transactionMemory int64) loadSizes {
 	const most = 1 << 30 // beyond which a commit would not fit in its messages
 	statements := int(min(statementMemory, most))
 	return loadSizes{
-		largeRows: 10_000, largeBytes: 4 << 20, blocksFrom: 64 << 10, spaceFrom: 16 << 20,
+		largeRows: 10_000, largeBytes: 4 << 20, blocksFrom: 64 << 10, spaceFrom: 16 << 20, spaceInBlockFrom: 1 << 20,
 		oneCommit: int(min(cmp.Or(transactionMemory, most), most)) / 4 * 3, oneStatement: statements / 2,
-		runBytes: statements / 4 / bulk.RunsHeld,
+		runBytes: statements / 4 / bulk.RunsHeld, divertFrom: 2048, triesAhead: 3,
 	}
 }
 
@@ -79,41 +86,73 @@ func (c changer) MayBeFed(t *catalog.Table) bool {
 }
 
 func (c changer) BeginLoad(tables ...*catalog.Table) (space uint32, _ error) {
-	e := c.engine
-	ctx := c.env.Context
+	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) { return c.pin.NewLoad(ctx, tables) })
+	return load.Space, err
+}
+
+func (c changer) BeginIndexLoad(t *catalog.Table) (number uint32, _ error) {
+	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) { return c.pin.NewIndexLoad(ctx, t) })
+	return load.IndexNumber(), err
+}
+
+func (s *Session) beginLoad(reserve func(context.Context) (*catalog.Load, error)) (*catalog.Load, error) {
+	e := s.engine
+	ctx := s.env.Context
 	heard := retention.HeardOf(e.config.Cluster)
-	load, err := c.pin.BeginLoad(ctx, tables)
+	load, err := reserve(ctx)
 	if err != nil {
-		return 0, err
+		return load, err
 	}
 	living, end := context.WithCancel(e.background)
-	c.txn.loads = append(c.txn.loads, ownLoad{load, heard, end})
+	s.txn.loads = append(s.txn.loads, ownLoad{load, heard, end})
 	go func() {
 		for sleep.For(living, loadLifeEvery) == nil {
 			_ = load.ShowLife(living, e.config.DB) // the next may do
 		}
 	}()
 	bounds := []base.Key{load.Span().Start, load.Span().End}
-	return load.Space, retry.ThroughFailover(ctx, func() error { return e.config.Cluster.Divide(ctx, bounds) })
+	var both errgroup.Group
+	both.Go(func() error { return load.Begin(ctx, e.config.DB) })
+	both.Go(func() error {
+		return retry.ThroughFailover(ctx, func() error { return e.config.Cluster.Divide(ctx, bounds) })
+	})
+	return load, both.Wait()
 }
 
+// restsAfter is how long after its last write a table is taken to be at rest.
+const restsAfter = 10 * time.Second
+
 func (c changer) IsWritten(t *catalog.Table) (bool, error) {
-	const lately = 10 * time.Second
-	config := &c.engine.config
-	now, err := kv.Now(c.env.Context, config.DB)
-	query := kv.ChangeQuery{
-		Spans: []base.Span{t.Primary.Span()}, After: max(now.Add(-lately), t.Written), Through: now,
-		Mode: kv.NewestChange, MaxBytes: 64 << 10,
+	now, err := kv.Now(c.env.Context, c.engine.config.DB)
+	if err != nil || c.IsLoading(t) {
+		return false, err
 	}
-	for err == nil && len(query.Spans) > 0 && !c.IsLoading(t) {
-		var page kv.ChangePage
-		page, err = config.Cluster.Changes(c.env.Context, query)
-		if slices.ContainsFunc(page.Changes, func(change kv.Change) bool { return t.Primary.Member().Holds(change.Key) }) {
-			return true, nil
+	since := now.Add(-restsAfter)
+	if t.Loaded != nil {
+		since = max(since, min(t.Loaded.Ended, t.Written))
+	}
+	written, err := c.isWrittenBetween(t, since, now)
+	if errors.Is(err, kv.ErrTooOld) && since < t.Written { // its last change has discarded keys near by
+		return c.isWrittenBetween(t, t.Written, now)
+	}
+	return written, err
+}
+
+// isWrittenBetween leaves out the writes of the table's last schema change.
+func (s *Session) isWrittenBetween(t *catalog.Table, after, through base.Timestamp) (bool, error) {
+	query := kv.ChangeQuery{
+		Spans: []base.Span{t.Primary.Span()}, After: max(after, 0), Through: through, Mode: kv.NewestChange,
+		MaxBytes: 64 << 10,
+	}
+	counts := func(c kv.Change) bool { return c.Version.Time != t.Written && t.Primary.Member().Holds(c.Key) }
+	for len(query.Spans) > 0 {
+		page, err := s.engine.config.Cluster.Changes(s.env.Context, query)
+		if err != nil || slices.ContainsFunc(page.Changes, counts) {
+			return err == nil, err
 		}
 		query.Spans = page.Rest
 	}
-	return false, err
+	return false, nil
 }
 
 func (c changer) CopyPlacement(from, to *catalog.Table) error {
@@ -131,24 +170,34 @@ func (s *Session) loadOf(t *catalog.Table) *catalog.Load {
 	return nil
 }
 
-func (c changer) RelyOn(t *catalog.Table) error {
+func (s *Session) loadOfIndex(x *catalog.Index) *catalog.Load {
+	i := slices.IndexFunc(s.txn.loads, func(l ownLoad) bool { return l.Span() == x.Span() })
+	return s.txn.loads[i].Load
+}
+
+func (c changer) RelyOn(tables ...*catalog.Table) error {
 	if err := c.catchUp(); err != nil {
 		return err
 	}
-	c.Txn().RelyOn(kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
+	for _, t := range tables {
+		c.Txn().RelyOn(kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
+	}
 	return nil
 }
 
-func (c changer) EachPage(x *catalog.Index, inOrder bool, visit func([]kv.Pair) error) error {
-	readers := bulk.Readers
-	if inOrder {
-		readers = 1
+func (c changer) EachPage(x *catalog.Index, order ddl.PageOrder, visit func([]kv.Pair) error) error {
+	source := c.engine.source(x)
+	switch order {
+	case ddl.InOrder:
+		return source.Each(c.env.Context, 1, visit)
+	case ddl.OneByOne:
+		return source.Each(c.env.Context, bulk.Readers, visit)
 	}
-	return c.engine.source(x).Each(c.env.Context, readers, visit)
+	return source.Read(c.env.Context, bulk.Readers, func(_ context.Context, p bulk.Page) error { return visit(p.Rows) })
 }
 
-func (c changer) AllHaveParents(t *catalog.Table, key *catalog.ForeignKey) (bool, error) {
-	p, err := plan.ParentKeys(c.Scope(), t, key)
+func (c changer) AllHaveParents(in catalog.Scope, t *catalog.Table, key *catalog.ForeignKey) (bool, error) {
+	p, err := plan.ParentKeys(in, t, key)
 	if err != nil {
 		return false, err
 	}
@@ -163,7 +212,8 @@ func (c changer) AllHaveParents(t *catalog.Table, key *catalog.ForeignKey) (bool
 		defer twin.closeInternal()
 		return exec.NewIndexer(p, *twin.newContext()).Parents(rows)
 	}
-	all, err := c.engine.source(t.Primary).AllHaveParents(c.env.Context, config.RunBytes*bulk.RunsHeld, parentsOf)
+	_, parents := in.Index(key.ParentIndex)
+	all, err := c.engine.source(t.Primary).AllHaveParents(c.env.Context, config.RunBytes*bulk.RunsHeld, parents, parentsOf)
 	if _, ofSomeRow := err.(*sqlerr.Error); ofSomeRow {
 		return false, nil
 	}
@@ -173,70 +223,7 @@ func (c changer) AllHaveParents(t *catalog.Table, key *catalog.ForeignKey) (bool
 func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {
 	run := c.newContext()
 	run.Given = rows
-	return run.Run(p, nil, func() error { return nil })
-}
-
-func (c changer) Load(t *catalog.Table, p *exec.Plan, pages ddl.Pages) error {
-	c.pin.KeepNumbers(t)
-	index := t.Primary
-	if backfill, ok := p.Root.(*exec.Backfill); ok {
-		index = backfill.Index.Def
-	}
-	count := c.showBuild(t, index)
-	defer c.showProgress(nil)
-	run := c.newContext()
-	err := c.fill(c.loadOf(t), p, func(sink *bulk.Sink, flush func() error) error {
-		run.Sink = sink
-		return pages(func(rows []kv.Pair) error {
-			// A default may be far larger than the row that it is added to.
-			const rowsPerFlush = 256
-			for run.Given = range slices.Chunk(rows, rowsPerFlush) {
-				if err := run.Run(p, nil, func() error { return nil }); err != nil {
-					return err
-				} else if err := flush(); err != nil {
-					return err
-				}
-			}
-			count(len(rows))
-			return nil
-		})
-	})
-	if duplicate, ok := errors.AsType[*bulk.Duplicate](err); ok {
-		return c.describeDuplicate(p, duplicate)
-	} else if err != nil {
-		return err
-	}
-	return c.catchUp()
-}
-
-// fill writes into a load whatever produce gives a plan's sink. That calls flush between rows.
-func (s *Session) fill(load *catalog.Load, p *exec.Plan, produce func(_ *bulk.Sink, flush func() error) error) error {
-	e := s.engine
-	var share budget.Share
-	defer share.Release(&s.account)
-	config, err := s.bulkConfig(&share)
-	if err != nil {
-		return err
-	}
-	sink := bulk.NewSink(p)
-	config.Write = func(ctx context.Context, worker int, chunk bulk.Chunk) error {
-		return sink.WriteChunk(ctx, e.config.DB, load, worker, chunk)
-	}
-	writer := bulk.NewWriter(s.env.Context, config)
-	defer writer.Cancel()
-	sink.To = &writer.Buffer
-	caughtUp := time.Now()
-	flush := func() error {
-		if time.Since(caughtUp) < loadLifeEvery {
-			return writer.Flush()
-		}
-		caughtUp = time.Now() // or what the transaction has read would be too old to be checked at its commit
-		return cmp.Or(s.catchUp(), writer.Flush())
-	}
-	if err := produce(sink, flush); err != nil {
-		return err
-	}
-	return writer.Finish()
+	return c.unvetted(func() error { return run.Run(p, nil, emitNothing) })
 }
 
 // bulkConfig covers the memory of a bulk.Writer. Its runs are shorter if others hold much of the node's memory.
@@ -246,15 +233,18 @@ func (s *Session) bulkConfig(share *budget.Share) (bulk.Config, error) {
 	free := int(e.budget.Limit - e.budget.Used())
 	run := min(e.loadSizes.runBytes, max(free/4/bulk.RunsHeld, shortestRun))
 	pressure := func() time.Duration { return e.config.Scheduler.Pressure(e.config.Queueing()) }
-	config := bulk.Config{Cluster: e.config.Cluster, Queueing: pressure, RunBytes: run}
+	config := bulk.Config{
+		Cluster: e.config.Cluster, Queueing: pressure, RunBytes: run,
+		Spill: e.config.Spilling.Folder, MergedRuns: bulk.MostRuns,
+	}
 	return config, share.Cover(&s.account, run*bulk.RunsHeld)
 }
 
 // describeDuplicate returns PostgreSQL's error for a row that a plan has given to a sink.
 func (s *Session) describeDuplicate(p *exec.Plan, d *bulk.Duplicate) error {
 	if d.Row.Row == nil {
-		ops := []kv.Op{d.Target.Table.Primary.Get(d.Row.Key)}
-		if err := s.Txn().Do(s.env.Context, ops); err != nil {
+		ops := []kv.Op{d.Target.Table.Primary.Get(d.Stored)}
+		if err := cmp.Or(s.catchUp(), s.Txn().Do(s.env.Context, ops)); err != nil {
 			return err
 		}
 		d.Row.Row = ops[0].Row

@@ -17,12 +17,13 @@ import (
 	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/placing"
+	"regionfast/internal/sql/spill"
 )
 
 // tinyLoads has a few dozen rows take the routes of millions.
 var tinyLoads = loadSizes{
 	largeRows: 8, largeBytes: 1 << 20, blocksFrom: 20, spaceFrom: 200, oneCommit: 24_000, oneStatement: 6000,
-	runBytes: 1,
+	spaceInBlockFrom: 200, runBytes: 1, divertFrom: 4, triesAhead: 3,
 }
 
 // ingesting calls a function in place of each commit that ingests rows.
@@ -108,16 +109,31 @@ var loadedStatements = []string{
 	"ALTER TABLE t ADD CONSTRAINT y UNIQUE (v) DEFERRABLE; ALTER TABLE t DROP CONSTRAINT y",
 	"CREATE INDEX ON t (v, a)", "CREATE UNIQUE INDEX ON t (id, v)", "CREATE UNIQUE INDEX x ON t (a); DROP INDEX x",
 	"ALTER TABLE t ADD UNIQUE (a, id) DEFERRABLE", "CREATE INDEX ON t USING gin ((ARRAY[a, id]))",
+	"INSERT INTO t SELECT i, i % 5, i FROM generate_series(2000, 2011) i",
+	"INSERT INTO t SELECT i, i % 5, i FROM generate_series(2010, 2090) i",
+	"INSERT INTO t SELECT 2100 + i % 9, i % 9 % 5, 2100 + i FROM generate_series(0, 9) i",
+	"INSERT INTO t SELECT 2200 + i, i % 5, 2200 + i % 70 FROM generate_series(0, 70) i",
+	"INSERT INTO t SELECT 2300 + i, i % 5, 2300 + least(i, 69) FROM generate_series(0, 70) i",
+	"INSERT INTO t SELECT i, (i - 2400) / 14, i FROM generate_series(2400, 2470) i",
+	"INSERT INTO t SELECT id + 20000, a, v + 20000 FROM t WHERE id < 20000 AND NOT EXISTS (SELECT FROM t WHERE id >= 20000)",
+	"CREATE TABLE u AS SELECT id, v FROM t; SELECT count(*), sum(id), sum(v) FROM u; DROP TABLE u",
+	`CREATE MATERIALIZED VIEW m AS SELECT id, a FROM t; CREATE UNIQUE INDEX ON m (id); REFRESH MATERIALIZED VIEW m;
+	SELECT count(*), sum(a) FROM m WHERE id > 3; DROP MATERIALIZED VIEW m`,
+	"ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES p", "ALTER TABLE t ADD CHECK (id <> 5000)",
 }
 
 func TestBulkWorkGivesTheSameAnswersAsRowByRow(t *testing.T) {
 	var chunks atomic.Int64
+	folder := &spill.Folder{Path: t.TempDir(), Room: func() int64 { return 1 << 30 }}
 	for seed := range uint64(320) {
 		faketime.Test(t, func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 37))
 			plain, _ := open(t)
 			db := memkv.New()
 			inBulk, hook := loader(t, db)
+			if seed%3 > 0 {
+				inBulk.engine.config.Spilling.Folder = folder
+			}
 			hook.commit = func(really func() error) error {
 				switch chunks.Add(1) % 7 {
 				case 0:
@@ -155,6 +171,9 @@ func TestBulkWorkGivesTheSameAnswersAsRowByRow(t *testing.T) {
 					both("ROLLBACK", "")
 				}
 				both("SELECT id, a, v FROM t ORDER BY 1, 2, 3", "")
+				if seed%8 >= 4 {
+					time.Sleep(restsAfter + time.Second)
+				}
 			}
 			both("COMMIT", "")
 			if !strings.Contains(both("SELECT id, a, v FROM t ORDER BY 1, 2, 3", ""), "ERROR") {

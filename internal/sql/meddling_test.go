@@ -22,12 +22,15 @@ type meddling struct {
 	mu     sync.Mutex
 	calls  int
 	meddle func()
+	before func() // is meddle without the mutex, under which fake time would stand still
 }
 
 // meddled returns a session on a node of its own, between whose steps the test can act.
 func meddled(t *testing.T, db *memkv.DB) (conn, *meddling) {
 	m := &meddling{DB: db}
-	return connect(t, newEngine(t, m, m)), m
+	e := newEngine(t, m, m)
+	e.loadSizes.triesAhead = 0 // so that it takes the steps for busy tables, though the test's are at rest
+	return connect(t, e), m
 }
 
 // discarding reports whether the caller is the background task that discards dropped tables and indexes. It runs at
@@ -37,6 +40,9 @@ func discarding() bool { return bytes.Contains(debug.Stack(), []byte("/retention
 func (m *meddling) step() {
 	if discarding() {
 		return
+	}
+	if m.before != nil {
+		m.before()
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

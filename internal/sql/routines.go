@@ -221,15 +221,35 @@ type innerChanger struct {
 
 func (innerChanger) Alone() bool { return false }
 
+func (c innerChanger) idleContext() (*exec.Context, error) {
+	if c.context.Running() { // as when the rows of one plan are written by another
+		return c.context.Inner(true)
+	}
+	return c.context, nil
+}
+
 func (c innerChanger) Run(p *exec.Plan, emit func([]types.Value) error) error {
-	run := c.context
-	if run.Running() { // as when the rows of one plan are written by another
-		var err error
-		if run, err = run.Inner(true); err != nil {
-			return err
-		}
+	run, err := c.idleContext()
+	if err != nil {
+		return err
 	}
 	return c.unvetted(func() error { return runRows(run, p, emit) })
+}
+
+// Fill makes no load, as no INSERT of a routine does.
+func (c innerChanger) Fill(p *exec.Plan, produce func(func([]types.Value) error) error) (rows int64, err error) {
+	count := func() error {
+		rows++
+		return nil
+	}
+	err = produce(func(input []types.Value) error {
+		run, err := c.idleContext()
+		if err != nil {
+			return err
+		}
+		return c.unvetted(func() error { return run.Run(p, input, count) })
+	})
+	return rows, err
 }
 
 func (h host) UnlessStale(err error) error {

@@ -48,6 +48,7 @@ type attempt struct {
 	keyed        bool      // it has an idempotency key
 	lockingSince time.Time // when its latest run began, if it has misguessed
 	deadline     time.Time // of a lone statement, whose timeout covers all attempts
+	keysInUse    bool      // a run has found some keys of its blocks locked, so the next had better wait for them
 	// lockTimeout is that of the statement which has found a table closed. The transaction itself may have set it.
 	lockTimeout time.Duration
 	// retry is the last transaction, if the next is to take its place: see kv.Options.Retry.
@@ -119,6 +120,9 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.Txn {
 
 // noteClosed follows a statement that must wait for a table to open.
 func (r *runner) noteClosed(lockTimeout time.Duration) { r.attempt.lockTimeout = lockTimeout }
+
+func (r *runner) noteKeysInUse()       { r.attempt.keysInUse = true }
+func (r *runner) foundKeysInUse() bool { return r.attempt.keysInUse }
 
 // noteKey follows the setting of an idempotency key.
 func (r *runner) noteKey() { r.attempt.keyed = true }

@@ -1,7 +1,9 @@
 package sql
 
 import (
+	"context"
 	"errors"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -72,9 +74,20 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 			return "", err
 		}
 	}
+	tag, online := ddl.Online(n)
+	if done, err := s.truncatesNothing(n); done || err != nil {
+		return tag, err
+	}
 	// Only a statement that is a whole transaction by itself can be made into several.
-	if tag, ok := ddl.Online(n); ok && s.runner.isOneShot() && s.runner.shape().isLoneStatement() {
-		return tag, s.changeOnline(n, tag)
+	if s.runner.isOneShot() && s.runner.shape().isLoneStatement() {
+		switch ahead, err := s.workAhead(n, at); {
+		case err != nil:
+			return "", err
+		case ahead != nil:
+			return tag, s.asSchemaStatement(n, func() error { return s.finishAhead(ahead, n) })
+		case online:
+			return tag, s.changeOnline(n, tag)
+		}
 	}
 	err = s.asSchemaStatement(n, func() (err error) {
 		tag, err = ddl.Run(changer{s}, n, plan.Options{})
@@ -182,6 +195,7 @@ func (s *Session) ownTransaction(work func() error) (err error) {
 		s.client.Truncate(mark) // the notices of the last try
 		s.open()
 		s.pin.NextStep(nil)
+		s.pin.Yield()
 		if err = work(); err == nil {
 			err = s.commit()
 		}
@@ -191,6 +205,19 @@ func (s *Session) ownTransaction(work func() error) (err error) {
 		}
 	}
 	return err
+}
+
+// commitSchemaChange gives the new tables their ranges while it commits. If the commit fails, the next tables get those.
+func (s *Session) commitSchemaChange() error {
+	e := s.engine
+	var splitting sync.WaitGroup
+	defer splitting.Wait()
+	if bounds, _ := catalog.Difference(s.pin.WithoutLoads(), s.pin.Snapshot()); len(bounds) > 0 {
+		splitting.Go(func() {
+			_ = e.persist(2, func(ctx context.Context) error { return e.config.Cluster.Split(ctx, bounds) }) // or they share
+		})
+	}
+	return s.txn.kv.Commit(s.env.Context)
 }
 
 // Alone implements ddl.Session.

@@ -232,14 +232,15 @@ func (s *Session) setInitial(name, value string) (err error) {
 // step is one thing that a request asks for. A Query is a step for each of its statements, and both it
 // and a Sync end with a stepFinish and a stepReady.
 type step struct {
-	kind      stepKind
-	request   *Request
-	statement *statement      // of a Parse or of a stepSimple
-	err       error           // of parsing
-	alone     bool            // a stepSimple is the only statement of its Query
-	literals  []parse.Literal // if statement is a template
-	position  int             // of a template among the statements of its Query
-	copied    *copyData       // what the client has sent to COPY FROM, kept for a second attempt
+	kind       stepKind
+	request    *Request
+	statement  *statement      // of a Parse or of a stepSimple
+	err        error           // of parsing
+	alone      bool            // a stepSimple is the only statement of its Query
+	literals   []parse.Literal // if statement is a template
+	position   int             // of a template among the statements of its Query
+	copied     *copyData       // what the client has sent to COPY FROM, kept for a second attempt
+	triesAhead uint8           // see workAhead
 }
 
 type stepKind uint8

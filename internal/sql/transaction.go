@@ -36,6 +36,7 @@ type transaction struct {
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
 	loads      []ownLoad
+	nextRowID  int64          // of a twin that has had some reserved, or zero
 	stamp      sequence.Stamp // if it is to be an exact commit
 	exported   bool           // others may read at its snapshot, which therefore stays
 	stale      bool           // it reads with bounded staleness, or will if it starts now
@@ -200,7 +201,13 @@ func (s *Session) Use(p *exec.Plan) error {
 }
 
 // NewRowID implements exec.Session.
-func (s *Session) NewRowID() string { return s.engine.newRowID(s.env.StatementTime) }
+func (s *Session) NewRowID() string {
+	if s.txn.nextRowID == 0 {
+		return s.engine.newRowID(s.env.StatementTime)
+	}
+	s.txn.nextRowID++
+	return s.engine.rowID(s.txn.nextRowID - 1)
+}
 
 // Defer implements exec.Session.
 func (s *Session) Defer(o exec.DeferredCheck) bool {
@@ -410,6 +417,9 @@ func (s *Session) commit() error {
 	if err == nil && t.loads != nil {
 		err = s.completeLoads()
 	}
+	if s.pin.Locked() && s.runner.isOneShot() && s.runner.holdsBack() {
+		s.pin.Yield()
+	}
 	if err == nil && t.kv != nil {
 		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.wideSlots.mayExist())
 	}
@@ -421,7 +431,11 @@ func (s *Session) commit() error {
 	}
 	if err == nil && t.kv != nil {
 		s.committing.Store(true)
-		err = t.kv.Commit(s.env.Context)
+		if s.pin.Locked() {
+			err = s.commitSchemaChange()
+		} else {
+			err = t.kv.Commit(s.env.Context)
+		}
 		s.committing.Store(false)
 		s.endDrawing() // or a procedure that commits row by row would count as one bulk statement
 	}
@@ -433,6 +447,9 @@ func (s *Session) commit() error {
 	}
 	if err != nil {
 		s.rollback()
+		if claimed, ok := err.(catalog.ClaimedError); ok {
+			return s.awaitClaim(claimed)
+		}
 		return err
 	}
 	if before, after := s.pin.Committed(), s.pin.Snapshot(); !before.Same(after) {

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retry"
+	"regionfast/internal/sql/catalog"
 )
 
 var errOrphan = errors.New("a row has no parent")
@@ -18,20 +19,25 @@ var errOrphan = errors.New("a row has no parent")
 //
 // parentsOf returns the keys that some rows refer to. Those that were found are remembered, in so many bytes.
 func (s Source) AllHaveParents(
-	ctx context.Context, memory int, parentsOf func(context.Context, []kv.Pair) ([]base.Key, error),
+	ctx context.Context, memory int, parents *catalog.Index,
+	parentsOf func(context.Context, []kv.Pair) ([]base.Key, error),
 ) (bool, error) {
 	asked := askedKeys{keys: map[base.Key]struct{}{}, limit: memory}
+	finders := make(chan *finder, Readers)
+	for range Readers {
+		f := &finder{source: s, span: parents.Span()}
+		defer f.close()
+		finders <- f
+	}
 	err := s.Read(ctx, Readers, func(ctx context.Context, page Page) error {
 		keys, err := parentsOf(ctx, page.Rows)
 		if err != nil {
 			return err
 		}
 		ops := asked.gets(keys)
-		err = retry.ThroughFailover(ctx, func() error {
-			txn := s.beginAt(page.At)
-			defer txn.Rollback()
-			return txn.Do(ctx, ops)
-		})
+		f := <-finders
+		err = retry.ThroughFailover(ctx, func() error { return f.get(ctx, page.At, ops) })
+		finders <- f
 		if err == nil && slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Row == nil }) {
 			return errOrphan
 		}
@@ -41,6 +47,42 @@ func (s Source) AllHaveParents(
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// finder looks keys of a span up in this region. It keeps a transaction for a while, since that has its vouchers.
+type finder struct {
+	source Source
+	span   base.Span
+	txn    kv.Txn
+	at     base.Timestamp
+	keys   int // that txn remembers
+}
+
+func (f *finder) get(ctx context.Context, at base.Timestamp, ops []kv.Op) (err error) {
+	const mostKeys = 1 << 16
+	if len(ops) == 0 {
+		return nil
+	}
+	if f.txn == nil || f.at != at || f.keys > mostKeys {
+		f.close()
+		f.txn, f.at = f.source.beginAt(at), at
+		err = f.txn.Vouch(ctx, []base.Span{f.span}, rangesPerVouch, kv.Wait)
+	}
+	f.keys += len(ops)
+	if err == nil {
+		err = f.txn.Do(ctx, ops)
+	}
+	if err != nil {
+		f.close()
+	}
+	return err
+}
+
+func (f *finder) close() {
+	if f.txn != nil {
+		f.txn.Rollback()
+	}
+	f.txn, f.keys = nil, 0
 }
 
 // askedKeys are those that some reader has looked up lately, or is about to.

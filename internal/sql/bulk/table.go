@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
@@ -30,12 +33,16 @@ type Sink struct {
 
 	streams []stream
 	numbers map[*exec.Target]int // of each target's first stream
+	key     []byte               // the last that was moved
 }
 
 type stream struct {
 	target  *exec.Target
 	index   *exec.Index
 	vacancy kv.Vacancy
+	hasRows *atomic.Bool // shared with the sink's copies
+	// The plan makes keys with one prefix, and they are stored with the other.
+	prefix, movedTo base.Key
 }
 
 // NewSink returns a Sink for a plan that exec.Loadable accepts. It has yet to be given a buffer.
@@ -43,27 +50,39 @@ func NewSink(p *exec.Plan) *Sink {
 	s := &Sink{numbers: map[*exec.Target]int{}}
 	for _, t := range exec.LoadTargets(p) {
 		s.numbers[t] = len(s.streams)
-		s.addStream(t, t.Primary, t.Table.HasPrimaryKey())
+		s.addStream(t, t.Primary, t.Table.Primary.Prefix(), t.Table.HasPrimaryKey())
 		for _, index := range t.Indexes {
-			s.addStream(t, index, index.Def.Unique)
+			s.addStream(t, index, index.Def.Prefix(), index.Def.Unique)
 		}
 	}
 	return s
 }
 
-func (s *Sink) addStream(t *exec.Target, index *exec.Index, unique bool) {
+func (s *Sink) addStream(t *exec.Target, index *exec.Index, prefix base.Key, unique bool) {
 	vacancy := kv.AnyKeys
 	if unique {
 		vacancy = kv.AbsentKeys
 	}
-	s.streams = append(s.streams, stream{t, index, vacancy})
+	s.streams = append(s.streams, stream{t, index, vacancy, new(atomic.Bool), prefix, prefix})
 }
 
 // BeginRow implements exec.Sink.
 func (s *Sink) BeginRow(t *exec.Target) (firstStream int) {
 	s.Rows++
-	return s.numbers[t]
+	firstStream = s.numbers[t]
+	if hasRows := s.streams[firstStream].hasRows; !hasRows.Load() {
+		hasRows.Store(true)
+	}
+	return firstStream
 }
+
+// Copy returns a sink for the same streams, with a buffer of its own.
+func (s *Sink) Copy() *Sink {
+	return &Sink{To: new(Buffer), Unchecked: s.Unchecked, streams: s.streams, numbers: s.numbers}
+}
+
+// HasRows reports whether the sink, or a copy of it, has taken any row of a target.
+func (s *Sink) HasRows(t *exec.Target) bool { return s.streams[s.numbers[t]].hasRows.Load() }
 
 // ChecksParents implements exec.Sink.
 func (s *Sink) ChecksParents() bool { return s.Unchecked }
@@ -71,17 +90,62 @@ func (s *Sink) ChecksParents() bool { return s.Unchecked }
 // Add implements exec.Sink.
 func (s *Sink) Add(stream int, key base.Key, value []byte, inputRow int) {
 	var line int64
-	if inputRow > 0 {
+	if inputRow > 0 && s.Lines != nil {
 		line = s.Lines[inputRow-1]
 	}
-	s.To.Add(stream, key, value, line)
+	s.To.Add(stream, s.moved(stream, key), value, line)
+}
+
+// moved returns where a key of the plan is stored. That is valid until the next call.
+func (s *Sink) moved(stream int, key base.Key) base.Key {
+	of := &s.streams[stream]
+	if of.movedTo == of.prefix {
+		return key
+	}
+	s.key = of.appendMoved(s.key[:0], key)
+	return base.Key(unsafe.String(&s.key[0], len(s.key)))
+}
+
+func (s *stream) appendMoved(to []byte, key base.Key) []byte {
+	return append(append(to, s.movedTo...), key[len(s.prefix):]...)
+}
+
+// unmoved returns the plan's key for a stored one.
+func (s *stream) unmoved(key base.Key) base.Key { return s.prefix + key[len(s.movedTo):] }
+
+// MoveTo has the rows go under other definitions of the plan's tables, which are in no groups. It adds those that the sink
+// has put in an earlier buffer, and calls flush between them.
+func (s *Sink) MoveTo(tables []*catalog.Table, earlier *Buffer, flush func() error) error {
+	byID := map[catalog.ID]*catalog.Table{}
+	for _, t := range tables {
+		byID[t.ID] = t
+	}
+	for i := range s.streams {
+		of := &s.streams[i]
+		t := byID[of.target.Table.ID]
+		of.movedTo = t.Primary.Prefix()
+		if of.index != of.target.Primary {
+			of.movedTo = t.Index(of.index.Def.ID).Prefix()
+		}
+	}
+	for i := range earlier.streams {
+		for key, value := range earlier.streams[i].All() {
+			s.Add(i, key, value, 0)
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+		earlier.streams[i] = sorted.Builder{}
+	}
+	return nil
 }
 
 // Duplicate is the error for a row whose key in a unique index is taken.
 type Duplicate struct {
 	Target *exec.Target
 	Index  *exec.Index
-	Row    kv.Pair // its Row is nil if the sink was given only the entry
+	Row    kv.Pair  // its Row is nil if the sink was given only the entry
+	Stored base.Key // where that row is to be found
 	Line   int64
 }
 
@@ -89,11 +153,14 @@ func (d *Duplicate) Error() string { return "a key of " + d.Index.Def.Name + " i
 
 func (s *Sink) duplicate(runs []sorted.Run, number int, of sorted.Repeat) error {
 	t := s.streams[number].target
-	d := &Duplicate{Target: t, Index: s.streams[number].index, Row: kv.Pair{Key: of.Key, Row: of.Value}, Line: of.Tag}
-	if primary := s.numbers[t]; number != primary {
-		d.Row = kv.Pair{Key: t.Table.RowKeyOf(of.Key, of.Value)}
-		if rows := runs[primary]; rows.Has(d.Row.Key) {
-			_, d.Row.Row = rows.Row(rows.From(d.Row.Key))
+	primary := s.numbers[t]
+	key := s.streams[number].unmoved(of.Key)
+	d := &Duplicate{Target: t, Index: s.streams[number].index, Row: kv.Pair{Key: key, Row: of.Value}, Line: of.Tag}
+	if number != primary {
+		d.Row = kv.Pair{Key: t.Table.RowKeyOf(key, of.Value)}
+		d.Stored = base.Key(s.streams[primary].appendMoved(nil, d.Row.Key))
+		if rows := runs[primary]; rows.Has(d.Stored) {
+			_, d.Row.Row = rows.Row(rows.From(d.Stored))
 		}
 	}
 	return d
@@ -128,9 +195,15 @@ func (s *Sink) repeated(runs []sorted.Run) error {
 	return s.duplicate(runs, stream, runs[stream].Repeats[0])
 }
 
-// Ingest gives all the rows to one transaction, and returns them for Taken.
-func (s *Sink) Ingest(txn kv.Txn) (runs []sorted.Run, err error) {
+// Ingest gives all the rows to one transaction, and returns them for Taken. Their keys must differ from those that it has
+// written since a savepoint.
+func (s *Sink) Ingest(txn kv.Txn, since kv.Savepoint) (runs []sorted.Run, err error) {
 	runs = s.To.Sort()
+	for at, key := range txn.Writes() {
+		if at >= since && slices.ContainsFunc(runs, func(run sorted.Run) bool { return run.Has(key) }) {
+			return runs, s.Taken(runs, []base.Key{key})
+		}
+	}
 	err = s.repeated(runs)
 	for i := 0; i < len(runs) && err == nil; i++ {
 		err = txn.Ingest(runs[i].Block, s.streams[i].vacancy)

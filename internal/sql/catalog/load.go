@@ -26,6 +26,8 @@ var Loads = base.Prefix(loadPrefix)
 // Load is a note.
 type Load struct {
 	Space, Spaces uint32 // the first, and how many
+	// Host, if not zero, is the space of the table for which it fills an index. Its own Space then only names it.
+	Host uint32 `json:",omitempty"`
 	// Guests has a stranded for each table whose rows go among those of its group, and cannot be discarded as a span.
 	Guests    []NotedRow `json:",omitempty"`
 	Abandoned bool       `json:",omitempty"`
@@ -36,6 +38,8 @@ type Loaded struct {
 	Space, Number uint32 // the table's and its primary index's, at the time
 	// SameRows says that they are the rows that the table had, with the same values. NewRows says that some may be new.
 	SameRows, NewRows bool `json:",omitempty"`
+	// Ended is a time by which the load had written all its rows. It is only a hint.
+	Ended base.Timestamp `json:",omitempty"`
 }
 
 // LoadedSince returns how the table has been loaded since an earlier definition, which may be nil. It returns nil if the
@@ -59,25 +63,45 @@ func (l *Load) Key() base.Key { return base.Key(appendNumber([]byte(loadPrefix),
 
 func (l *Load) lifeKey() base.Key { return l.Key() + "l" }
 
-// Span returns the load's spaces.
+// firstLoadedIndex is above any Table.LastIndex.
+const firstLoadedIndex = 1 << 31
+
+// IndexNumber returns the number of the index that a load with a Host fills. No other index has ever had it.
+func (l *Load) IndexNumber() uint32 { return firstLoadedIndex + l.Space }
+
+// Span returns the keys that the load fills.
 func (l *Load) Span() base.Span {
+	if l.Host != 0 {
+		return Area{l.Host, l.IndexNumber()}.Span()
+	}
 	return base.Span{Start: base.Key(appendNumber(nil, l.Space)), End: base.Key(appendNumber(nil, l.Space+l.Spaces))}
 }
 
-// Holds reports whether a table is in one of them.
+// Holds reports whether a table is in one of its spaces.
 func (l *Load) Holds(t *Table) bool {
 	return t.Kind == Stored && t.Space >= l.Space && t.Space < l.Space+l.Spaces
 }
 
-// UsedBy reports whether any table of a catalog has keys in them, if only as a member of a group.
+// UsedBy reports whether any table of a catalog has some of its keys, if only as a member of a group.
 func (l *Load) UsedBy(s *Snapshot) bool {
 	return slices.ContainsFunc(All[*Table](s.Unnoted()), func(t *Table) bool {
+		if l.Host != 0 {
+			return t.Kind == Stored && t.Space == l.Host && t.Stores(l.IndexNumber())
+		}
 		return t.Kind == Stored && slices.ContainsFunc(t.Spans(), l.Span().Overlaps)
 	})
 }
 
-// newLoad gives each of some tables a space, from one that is unused on, and returns a catalog that counts those as used.
-func newLoad(in *Snapshot, first uint32, tables []*Table) (*Load, *Snapshot) {
+func (s *Snapshot) withNextSpace(space uint32) *Snapshot {
+	next := s.withObjects(s.objects)
+	next.counters.NextSpace = space
+	return next
+}
+
+// NewLoad reserves a space for each of some tables, which are defined as they will be but for that. Unless the pin is
+// Locked, it may wait for the turn to change the catalog, and gives that back. Begin must follow.
+func (p *Pin) NewLoad(ctx context.Context, tables []*Table) (*Load, error) {
+	first, err := p.reserveSpaces(ctx, uint32(len(tables)))
 	l := &Load{Space: first, Spaces: uint32(len(tables))}
 	for i, t := range tables {
 		if t.Primary.In != nil {
@@ -88,34 +112,20 @@ func newLoad(in *Snapshot, first uint32, tables []*Table) (*Load, *Snapshot) {
 			l.Guests = append(l.Guests, NotedRow{[]byte(strandedKey(&moved)), strandedNote(&moved)})
 		}
 	}
-	return l, in.withNextSpace(first + l.Spaces)
+	return l, err
 }
 
-func (s *Snapshot) withNextSpace(space uint32) *Snapshot {
-	next := s.withObjects(s.objects)
-	next.counters.NextSpace = space
-	return next
+// NewIndexLoad is NewLoad for a new index of a table that stays where it is.
+func (p *Pin) NewIndexLoad(ctx context.Context, t *Table) (*Load, error) {
+	space, err := p.reserveSpaces(ctx, 1)
+	return &Load{Space: space, Host: t.Space}, err
 }
 
-// BeginLoad reserves a space for each of some tables, which are defined as they will be but for that. It commits apart
-// from the pin's transaction. Unless the pin is Locked, it waits for the turn to change the catalog, and gives it back.
-func (p *Pin) BeginLoad(ctx context.Context, tables []*Table) (*Load, error) {
-	if p.private != nil {
-		l, next := newLoad(p.cached.Snapshot, p.private.counters.NextSpace, tables)
-		return l, p.announce(ctx, next, func(txn kv.Txn) { txn.Put(l.Key(), encode(l)) })
-	}
-	txn := p.store.db.Begin(kv.Options{}) // no query sees the count of spaces, so this needs no notice
-	defer txn.Rollback()
-	current, err := p.store.lock(ctx, txn, kv.Wait)
-	if err != nil {
-		return nil, err
-	}
-	l, next := newLoad(current.Snapshot, current.counters.NextSpace, tables)
-	if err := write(ctx, txn, current.Snapshot, next, nil); err != nil {
-		return nil, err
-	}
+// Begin writes the note.
+func (l *Load) Begin(ctx context.Context, db kv.DB) error {
+	txn := db.Begin(kv.Options{})
 	txn.Put(l.Key(), encode(l))
-	return l, unlessAmbiguous(txn.Commit(ctx))
+	return unlessAmbiguous(txn.Commit(ctx))
 }
 
 // WithoutLoads returns Committed, but with the spaces unused that have been reserved since the pin was Locked. The
@@ -180,7 +190,7 @@ func (l *Load) Abandon(ctx context.Context, store *Store) (abandoned bool, err e
 		current, err := store.Reload(ctx) // an unsafe recovery may have kept the note of a load that was completed
 		abandoned = err == nil && ops[0].Row != nil && !l.UsedBy(current.Snapshot)
 		if abandoned {
-			txn.Put(l.Key(), encode(Load{Space: l.Space, Spaces: l.Spaces, Abandoned: true}))
+			txn.Put(l.Key(), encode(Load{Space: l.Space, Spaces: l.Spaces, Host: l.Host, Abandoned: true}))
 			for _, guest := range l.Guests {
 				txn.Put(base.Key(guest.Key), guest.Row)
 			}

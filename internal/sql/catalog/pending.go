@@ -70,12 +70,6 @@ func (s *Snapshot) WithPendingElement(table ID, trial PendingElement) *Snapshot 
 	return s.With(t.Clone())
 }
 
-// Announce commits a snapshot that differs from Committed only in its pending elements. It does so gently, and apart
-// from the pin's transaction, which must be Locked.
-func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
-	return p.announce(ctx, next, func(kv.Txn) {})
-}
-
 // unlessAmbiguous takes the error of a step's commit. Of the client's own transaction, nothing is in doubt.
 func unlessAmbiguous(err error) error {
 	if errors.Is(err, kv.ErrAmbiguous) {
@@ -84,8 +78,9 @@ func unlessAmbiguous(err error) error {
 	return err
 }
 
-// announce is Announce, with more writes in the same commit.
-func (p *Pin) announce(ctx context.Context, next *Snapshot, also func(kv.Txn)) error {
+// Announce commits a snapshot that differs from Committed only in what no query sees. It does so gently, and apart
+// from the pin's transaction, which must be Locked.
+func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
 	// A barrier waits only for a table's writers, and those whom a materialized view is closed to only read it. So the
 	// catalog's lease must end their commits.
 	gently := func(was, _ *Table) bool { return !was.IsMaterialized() }
@@ -93,7 +88,6 @@ func (p *Pin) announce(ctx context.Context, next *Snapshot, also func(kv.Txn)) e
 	defer txn.Rollback()
 	err := write(ctx, txn, p.cached.Snapshot, next, gently)
 	if err == nil {
-		also(txn)
 		err = unlessAmbiguous(txn.Commit(ctx))
 	}
 	if err != nil {

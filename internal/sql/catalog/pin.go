@@ -57,6 +57,7 @@ type Pin struct {
 	tried    []*Table  // those of cached that have the transaction's pending elements
 	numbered []*Table  // see KeepNumbers
 	online   bool
+	yields   bool      // see Yield
 	change   kv.Guard  // once Prepare has put changes of the catalog into the transaction
 	asFound  *Snapshot // private as Lock made it, before any statement changed it
 	// turns are the statements that have changed how written tables are published, by their place among the writes.
@@ -608,5 +609,9 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err erro
 		}
 		p.change = p.store.lease.Change(writes)
 	}
-	return write(ctx, txn, p.cached.Snapshot, p.private, gently)
+	var unclaimed []ID
+	if p.yields && p.change != nil {
+		unclaimed = p.affectedTables()
+	}
+	return write(ctx, txn, p.cached.Snapshot, p.private, gently, unclaimed...)
 }

@@ -23,6 +23,7 @@ const (
 	changeEntry            // every change writes it, so that whoever has read the whole catalog is affected
 	gateEntry              // is this table's gate open? Only LOCK TABLE writes it
 	feedEntry              // which tables do change feeds read? See FeedChange
+	demandsEntry           // what must a writer of this table obey?
 )
 
 // entry is the FNV-1a hash of its arguments. It must be the same on every node.
@@ -156,6 +157,9 @@ func (s *Snapshot) Finish(recorded *Reads) {
 // Reuse counts a cached plan's reads as read through this snapshot.
 func (s *Snapshot) Reuse(recorded *Reads) { s.reads.include(recorded) }
 
+// NoteWriter notes that the reader writes a table. A change of its Demands then outdates it, and not those who only read.
+func (s *Snapshot) NoteWriter(table ID) { s.reads.note(demandsEntry, table, "") }
+
 // ReadAll notes that the reader depends on the whole catalog.
 func (s *Snapshot) ReadAll() { s.reads.noteAll() }
 
@@ -183,6 +187,9 @@ func writesBetween(before, after *Snapshot, gently func(was, now *Table) bool) *
 		if wasTable != nil && nowTable != nil && gently(wasTable, nowTable) {
 			addIndexes(writes, wasTable)
 			addIndexes(writes, nowTable)
+			if wasTable.Demands != nowTable.Demands {
+				writes.Add(entry(demandsEntry, id, ""))
+			}
 			continue
 		}
 		wasRole, _ := was.(*Role)

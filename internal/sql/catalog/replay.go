@@ -72,6 +72,14 @@ func (s *Snapshot) Precedes(other *Snapshot) bool { return s.counters.Changes < 
 // Garbage returns the spans of all the tables and indexes that have been dropped, in order.
 func (r *Replayed) Garbage() []base.Span {
 	_, garbage := Difference(initial(), r.Snapshot)
+	for _, t := range All[*Table](r.Snapshot) {
+		if t.Kind != Stored || IsSystem(t) {
+			continue
+		}
+		for first, last := range unused(firstLoadedIndex, firstLoadedIndex+r.counters.NextSpace, t.storedNumbers()) {
+			garbage = append(garbage, base.Span{Start: Area{t.Space, first}.Span().Start, End: Area{t.Space, last}.Span().End})
+		}
+	}
 	slices.SortFunc(garbage, func(a, b base.Span) int { return cmp.Compare(a.Start, b.Start) })
 	return garbage
 }

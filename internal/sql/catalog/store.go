@@ -34,6 +34,8 @@ type Store struct {
 
 	past chan *Cached // holds what Past last read, or nil. Whoever has taken that out may read another
 
+	spare spareSpaces
+
 	// These are for mend.go.
 	cluster kv.Cluster                      // or nil
 	mended  atomic.Pointer[retention.Heard] // what the catalog is known to have been mended for
@@ -63,6 +65,7 @@ func (c *Cached) Switched(name string) bool { return slices.Contains(c.switches,
 func NewStore(db kv.DB, lease kv.CatalogLease) *Store {
 	s := &Store{db: db, lease: lease, catchingUp: make(chan struct{}, 1), mending: make(chan struct{}, 1)}
 	s.current.Store(newCached(initial(), 0))
+	s.spare.reserving = make(chan struct{}, 1)
 	s.past = make(chan *Cached, 1)
 	s.past <- nil
 	return s
@@ -373,14 +376,24 @@ func (s *Store) lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) (*Cach
 var ErrOvertaken = fmt.Errorf("%w: another transaction has changed the schema", kv.ErrConflict)
 
 // write puts the difference between two snapshots into txn, which then commits only if the first is still the
-// catalog: its turn is a lock, which can be lost.
-func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func(was, now *Table) bool) error {
+// catalog: its turn is a lock, which can be lost. It gives way to any claim on some tables.
+func write(
+	ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func(was, now *Table) bool, unclaimed ...ID,
+) error {
 	ops := []kv.Op{{Kind: kv.Lock, Key: versionKey}}
+	for _, table := range unclaimed {
+		ops = append(ops, kv.Op{Kind: kv.Queue, Wait: kv.SkipLocked, Key: claimKey(table)})
+	}
 	var stands counters
 	if err := txn.Do(ctx, ops); err != nil {
 		return err
 	} else if found := ops[0].Row != nil; found == before.Untouched() || found && (decode(ops[0].Row, &stands) != nil || stands != before.counters) {
 		return ErrOvertaken
+	}
+	for i, table := range unclaimed {
+		if !ops[1+i].Done {
+			return ClaimedError{table}
+		}
 	}
 	changes := max(before.counters.Changes, after.counters.Changes) + 1
 	for id, object := range after.all() {

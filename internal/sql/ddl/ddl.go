@@ -8,7 +8,8 @@
 //
 // What needs no row touches none: adding a column with a constant default, dropping one, renaming,
 // widening a type. Work on rows that others are writing would conflict with them, so it is done in other
-// transactions: see online.go for a statement by itself, and pending.go for one in a migration.
+// transactions: see online.go for a statement by itself, and pending.go for one in a migration. ahead.go is for tables
+// at rest.
 //
 // Inside the package errors unwind by panic, which the exported functions turn back into errors.
 package ddl
@@ -75,6 +76,7 @@ type change struct {
 	droppedExtensions []*catalog.AvailableExtension
 	// later, if not nil, collects the constraints that are to be validated by later transactions.
 	later *[]catalog.ID
+	ahead *Ahead // if not nil, the statement counts on its tables being at rest
 }
 
 type failure struct{ err error }

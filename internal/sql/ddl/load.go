@@ -31,34 +31,51 @@ type Loading interface {
 	CopyPlacement(from, to *catalog.Table) error
 	// BeginLoad reserves a space for each of some tables, until the transaction ends, and returns the first.
 	BeginLoad(...*catalog.Table) (space uint32, _ error)
+	// BeginIndexLoad reserves the number of a new index in the same way.
+	BeginIndexLoad(*catalog.Table) (number uint32, _ error)
 	// IsLoading reports whether a table is in such a space, where no other transaction can see it.
 	IsLoading(*catalog.Table) bool
-	// RelyOn lets the transaction commit only if no other writes a table's rows from now on.
-	RelyOn(*catalog.Table) error
+	// RelyOn lets the transaction commit only if no other writes some tables' rows from now on. It fails if anything that
+	// the transaction has relied on so far has changed.
+	RelyOn(...*catalog.Table) error
 	// EachPage reads the committed rows or entries of an index, without making the transaction rely on them.
-	EachPage(x *catalog.Index, inOrder bool, visit func([]kv.Pair) error) error
+	EachPage(x *catalog.Index, order PageOrder, visit func([]kv.Pair) error) error
 	// AllHaveParents reports true only if a foreign key that all writers obey holds for a table's committed rows.
-	AllHaveParents(*catalog.Table, *catalog.ForeignKey) (bool, error)
+	AllHaveParents(catalog.Scope, *catalog.Table, *catalog.ForeignKey) (bool, error)
+	// Fill has produce run a plan that inserts into a table whose keys are new, any number of times, and counts its rows.
+	// The table may move to a load.
+	Fill(p *exec.Plan, produce func(insert func(input []types.Value) error) error) (rows int64, _ error)
 	// RunOn runs a plan with some rows as exec.Context.Given.
 	RunOn(p *exec.Plan, rows []kv.Pair) error
-	// Load does that for each of some pages, but writes its rows into a table that IsLoading.
+	// Load does that for each of some pages, but writes into a table that IsLoading, or into such an index.
 	Load(t *catalog.Table, p *exec.Plan, pages Pages) error
 }
 
 // Pages passes all the rows of a table to a function.
-type Pages func(visit func([]kv.Pair) error) error
+type Pages func(order PageOrder, visit func([]kv.Pair) error) error
+
+// PageOrder is how much freedom Pages has.
+type PageOrder uint8
+
+// Only with SideBySide is the function called by other goroutines than the caller's.
+const (
+	InOrder PageOrder = iota
+	OneByOne
+	SideBySide
+)
 
 // pagesOf returns a table's rows as the transaction sees them. It closes the table if that is large.
-func (d *change) pagesOf(t *catalog.Table, large, inOrder bool) Pages {
+func (d *change) pagesOf(t *catalog.Table, large bool) Pages {
 	theirs := catalog.Get[*catalog.Table](d.Committed(), t.ID)
-	if large && theirs != nil && theirs.Primary.Number == t.Primary.Number && !theirs.Closed() { // it was empty just now
+	if large && theirs != nil && theirs.Primary.Number == t.Primary.Number && !theirs.Closed() &&
+		d.ahead == nil { // it was empty just now
 		check(d.Announce(d.Committed().WithPendingElement(t.ID, catalog.PendingElement{Closed: true})))
 	}
 	if large && !d.holds(t) {
 		check(d.RelyOn(t))
-		return func(visit func([]kv.Pair) error) error { return d.EachPage(t.Primary, inOrder, visit) }
+		return func(order PageOrder, visit func([]kv.Pair) error) error { return d.EachPage(t.Primary, order, visit) }
 	}
-	return func(visit func([]kv.Pair) error) error {
+	return func(_ PageOrder, visit func([]kv.Pair) error) error {
 		for rest := t.Primary.Span(); !rest.Empty(); {
 			rows, after, err := t.Primary.Scan(d.Env().Context, d.Txn(), rest, 0)
 			if err == nil {
@@ -77,7 +94,7 @@ func (d *change) pagesOf(t *catalog.Table, large, inOrder bool) Pages {
 func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node) (done bool, _ error) {
 	t := d.table(old.ID)
 	// A feed could not tell the transaction's own writes from the rows that were there.
-	if d.holds(old) && d.MayBeFed(old) || !must(d.Large(old)) ||
+	if d.holds(old) && d.MayBeFed(old) || !d.isLarge(old) ||
 		!exec.Loadable(must(plan.RewriteGiven(d.Scope(), old, t, using))) {
 		return false, nil
 	}
@@ -93,9 +110,19 @@ func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node
 	if !how.SameRows && d.MayBeFed(old) && !must(d.Huge(old)) { // a feed sends only the differences of one commit
 		return false, nil
 	}
-	space := must(d.BeginLoad(t))
-	t = d.edit(t.ID, func(t *catalog.Table) { moveTo(t, space, how) })
-	return true, d.loadRows(old, t, using, true)
+	move := func(space uint32) *catalog.Table {
+		return d.edit(t.ID, func(t *catalog.Table) { moveTo(t, space, how) })
+	}
+	load := func() (uint32, error) {
+		space := must(d.BeginLoad(t))
+		return space, d.loadRows(old, move(space), using, true)
+	}
+	space, err := d.rewriteAhead(old, t, load)
+	if space != 0 {
+		how.Ended, _ = d.Txn().Observed()
+		move(space)
+	}
+	return true, err
 }
 
 func moveTo(t *catalog.Table, space uint32, how catalog.Loaded) {
@@ -108,8 +135,7 @@ func moveTo(t *catalog.Table, space uint32, how catalog.Loaded) {
 // loadRows copies the rows from an earlier definition of a table into one that IsLoading.
 func (d *change) loadRows(old, t *catalog.Table, using map[row.Column]*pg.Node, large bool) error {
 	p := must(plan.RewriteGiven(d.Scope(), old, t, using))
-	inOrder := p.Volatile || !t.HasPrimaryKey() // the order then shows, in serial numbers or in scans
-	pages := d.pagesOf(old, large, inOrder)
+	pages := d.pagesOf(old, large)
 	if err := d.asRewriter(t, func() error { return d.Load(t, p, pages) }); err != nil {
 		return err
 	}
@@ -125,7 +151,7 @@ func (d *change) checkLoaded(t *catalog.Table, index *catalog.Index) {
 		return
 	}
 	var last, allowed base.Key
-	check(d.EachPage(index, true, func(entries []kv.Pair) error {
+	check(d.EachPage(index, InOrder, func(entries []kv.Pair) error {
 		for _, e := range entries {
 			rowKey := t.RowKeyOf(e.Key, e.Row)
 			indexed := e.Key[:len(e.Key)-len(rowKey)+len(t.Primary.Prefix())]
@@ -156,20 +182,29 @@ func (d *change) checkMayRepeat(t *catalog.Table, index *catalog.Index, rowKey b
 // fillIndex gives the rows their entries, for a table that others cannot write, or that was empty a moment ago.
 func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
 	p := must(plan.Backfill(d.Scope(), t, index))
-	if d.IsLoading(t) && exec.Loadable(p) {
-		pages := d.pagesOf(t, true, false)
-		check(WhileIndexing(d.As(t.OwnerID(), func() error { return d.Load(t, p, pages) })))
-		d.checkLoaded(t, index)
-		return
-	}
-	if exec.Loadable(p) && !d.MayBeFed(t) && must(d.Huge(t)) { // only a new space can hide so many entries
+	switch {
+	case d.IsLoading(t) && exec.Loadable(p):
+		d.loadIndex(t, index)
+	case d.ahead != nil && d.ahead.rehearsing && (!exec.Loadable(p) || p.UsesRoutine):
+		check(errNotAhead)
+	case d.ahead != nil && d.isLarge(t):
+		d.fillIndexAhead(t, index)
+	case d.ahead != nil && d.ahead.rehearsing:
+	case d.ahead == nil && exec.Loadable(p) && !d.MayBeFed(t) && must(d.Huge(t)): // a new space hides so many entries
 		d.rewrite(t, nil)
 		check(d.CopyPlacement(t, d.table(t.ID)))
-		return
+	default:
+		check(d.pagesOf(t, false)(InOrder, func(rows []kv.Pair) error {
+			return WhileIndexing(d.As(t.OwnerID(), func() error { return d.RunOn(p, rows) }))
+		}))
 	}
-	check(d.pagesOf(t, false, true)(func(rows []kv.Pair) error {
-		return WhileIndexing(d.As(t.OwnerID(), func() error { return d.RunOn(p, rows) }))
-	}))
+}
+
+func (d *change) loadIndex(t *catalog.Table, index *catalog.Index) {
+	p := must(plan.Backfill(d.Scope(), t, index))
+	pages := d.pagesOf(t, true)
+	check(WhileIndexing(d.As(t.OwnerID(), func() error { return d.Load(t, p, pages) })))
+	d.checkLoaded(t, index)
 }
 
 // ForLoad returns a catalog in which some tables have new and empty keys, in the spaces from one on, for a COPY to fill.
@@ -207,9 +242,7 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table, unchecked bool) err
 			for i := 0; unchecked && i < len(t.ForeignKeys); i++ {
 				parents := d.Scope().Tree(d.table(t.ForeignKeys[i].Parent))
 				d.close(parents...)
-				for _, parent := range parents {
-					check(d.RelyOn(parent))
-				}
+				check(d.RelyOn(parents...))
 				d.checkCommittedParents(d.table(t.ID), t.ForeignKeys[i])
 			}
 			if !d.hasRows(old) {
@@ -219,19 +252,22 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table, unchecked bool) err
 			}
 			check(d.loadRows(old, d.table(t.ID), nil, large))
 		}
+		for _, t := range loaded {
+			d.edit(t.ID, func(t *catalog.Table) { t.Loaded.Ended, _ = d.Txn().Observed() })
+		}
 	})
 }
 
 // checkCommittedParents is checkParents for tables that the transaction has not written, and whose writers cannot break
 // the key. The query is then needed only to find the row at fault.
 func (d *change) checkCommittedParents(t *catalog.Table, key *catalog.ForeignKey) {
-	if !must(d.Large(t)) || !must(d.AllHaveParents(t, key)) {
+	if !must(d.Large(t)) || !must(d.AllHaveParents(d.Scope(), t, key)) {
 		d.checkParents(t, key)
 	}
 }
 
 // ErrWrittenDuringLoad is for a table that was empty or at rest when a COPY began, and is so no longer.
-var ErrWrittenDuringLoad = fmt.Errorf("%w: others wrote the table during a large COPY; smaller ones can run beside them",
+var ErrWrittenDuringLoad = fmt.Errorf("%w: others wrote the table during a large load; smaller ones can run beside them",
 	kv.ErrConflict)
 
 // hasRows reports whether the transaction sees any row under some definition of a table.

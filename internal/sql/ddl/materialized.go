@@ -76,42 +76,43 @@ func (d *change) refresh(s *pg.RefreshMatViewStmt) {
 // fillView runs a materialized view's query into it, as its owner, and returns the number of rows.
 // Where it can, it reads in a transaction of its own: one that both read a busy table and wrote would seldom commit.
 // It then first closes the view's old definition, unless that is nil.
-func (d *change) fillView(t, old *catalog.Table) (rows int) {
+func (d *change) fillView(t, old *catalog.Table) (rows int64) {
 	owner := t.OwnerID()
 	scope := d.Scope()
 	scope.UserID = owner
 	query := must(plan.ViewQuery(scope, t))
 	check(d.As(owner, func() error { return d.Permit(query) }))
-	var batch [][]types.Value
-	flush := func() error {
-		insert, err := plan.InsertRows(d.Scope(), t, batch)
-		if err != nil {
-			return err
+	isApart := d.Alone() && !(query.Calls && query.Volatile) // a volatile routine may write
+	if isApart && old != nil {
+		check(d.Announce(d.Committed().WithPendingElement(old.ID, catalog.PendingElement{Closed: true})))
+	}
+	return must(d.Fill(must(plan.InsertInput(d.Scope(), t)), func(insert func([]types.Value) error) error {
+		batch := []types.Value{}
+		flush := func() error {
+			defer func() { batch = batch[:0] }()
+			return d.As(owner, func() error { return insert(batch) })
 		}
-		rows += len(batch)
-		batch = nil
-		return d.runAsOwner(t, insert)
-	}
-	keep := func(row []types.Value) error {
-		batch = append(batch, slices.Clone(row))
-		if len(batch) < fillBatch {
-			return nil
+		keep := func(row []types.Value) error {
+			if len(row) == 0 {
+				row = []types.Value{types.Null}
+			}
+			batch = append(batch, row...)
+			if len(batch) < fillBatch*len(row) {
+				return nil
+			}
+			return flush()
 		}
-		return flush()
-	}
-	read := func(s Session) error {
-		return s.As(owner, func() error { return s.Run(query, keep) })
-	}
-	if d.Alone() && !(query.Calls && query.Volatile) { // a volatile routine may write
-		if old != nil {
-			check(d.Announce(d.Committed().WithPendingElement(old.ID, catalog.PendingElement{Closed: true})))
+		read := func(s Session) error {
+			if err := s.As(owner, func() error { return s.Run(query, keep) }); err != nil {
+				return err
+			}
+			return flush()
 		}
-		check(d.Apart(read))
-	} else {
-		check(read(d.Session))
-	}
-	check(flush())
-	return rows
+		if isApart {
+			return d.Apart(read)
+		}
+		return read(d.Session)
+	}))
 }
 
 // findAs finds a relation of the kind that a statement names.

@@ -34,6 +34,10 @@ type Migration interface {
 
 // shared returns a table as others have it, if they can write the rows that the migration has, and there are any.
 func (d *change) shared(t *catalog.Table) *catalog.Table {
+	if d.ahead != nil {
+		d.expectAtRest(t)
+		return nil
+	}
 	theirs := catalog.Get[*catalog.Table](d.Committed(), t.ID)
 	if theirs == nil || theirs.Kind != catalog.Stored || theirs.Primary.Number != t.Primary.Number || theirs.Closed() || must(d.Empty(theirs)) {
 		return nil
@@ -185,6 +189,10 @@ func (d *change) vetCheck(t *catalog.Table, c catalog.Check, checkRows func(*cha
 
 // vetKey runs the check of the rows against a foreign key.
 func (d *change) vetKey(child *catalog.Table, key catalog.ForeignKey) {
+	if d.ahead != nil {
+		d.vetKeyAhead(child, &key)
+		return
+	}
 	parent := d.table(key.Parent)
 	theirs := d.shared(child)
 	written := d.holds(child)

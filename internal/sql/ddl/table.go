@@ -342,9 +342,8 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt, o plan.Options) (tag str
 	if s.Into.SkipData {
 		return "CREATE TABLE AS"
 	}
-	rows := 0
-	check(d.Run(must(plan.Fill(o, t, s.Query)), func([]types.Value) error { rows++; return nil }))
-	return fmt.Sprint("SELECT ", rows)
+	once := func(insert func([]types.Value) error) error { return insert(nil) }
+	return fmt.Sprint("SELECT ", must(d.Fill(must(plan.Fill(o, t, s.Query)), once)))
 }
 
 // renumber gives all of a table's indexes new and empty parts of the key space. Its rows go in a group's area, or in
@@ -459,6 +458,23 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	}
 	d.SplitEdit()
 	fire(false)
+}
+
+// NeedlessTruncation returns the one table that a TRUNCATE names, if that has no committed rows, and the statement would
+// neither fail nor do anything else. Otherwise it returns nil.
+func NeedlessTruncation(session Session, s *pg.TruncateStmt) (empty *catalog.Table) {
+	if len(s.Relations) != 1 || s.RestartSeqs {
+		return nil
+	}
+	_ = do(session, func(d *change) { // the statement itself will fail in the same way
+		t := d.usedTable(namesOf(s.Relations[0].GetRangeVar()), access.Truncate)
+		isPlain := t.Partitioning == nil && t.Triggers == nil && t.PendingElements == nil && t.Withholding == nil &&
+			!slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return x.Building || x.Stale })
+		if isPlain && d.Scope().ReferencesToRows(t) == nil && !d.MayBeFed(t) && must(d.Empty(t)) {
+			empty = t
+		}
+	})
+	return empty
 }
 
 // cutOffBuilds gives new keys to the indexes that are being built on a table which has been emptied in place. A build

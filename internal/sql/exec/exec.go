@@ -94,6 +94,7 @@ type Plan struct {
 	ReadsPresent    bool
 	PolicyOfPresent *catalog.Table
 
+	ReadsSession       bool // it ReadsPresent, and not only the time, so another session might get other results
 	ReadsStatementTime bool // it calls statement_timestamp(), or a routine or trigger whose body names that
 
 	// Outdated, if not nil, reports whether the statistics have changed so that another plan may be better.

@@ -70,6 +70,13 @@ func Loadable(p *Plan) bool {
 	return !p.Calls && p.Triggers == nil && !slices.ContainsFunc(LoadTargets(p), (*Target).needsOwnRows)
 }
 
+// WithoutTables returns a copy of such a plan for a session that only helps the one which uses the tables.
+func (p *Plan) WithoutTables() *Plan {
+	bare := *p
+	bare.CatalogReads, bare.Uses, bare.Targets, bare.Named, bare.Audited = nil, nil, nil, nil, nil
+	return &bare
+}
+
 func (t *Target) needsOwnRows() bool {
 	unusual := func(x *Index) bool {
 		return x.Def.Deferrable && !t.Builds || x.Def.Building || x.Def.Clearing || x.Def.Enforceable() != nil
@@ -142,7 +149,8 @@ func (p *Parent) requireForLoad(c *Context, values []types.Value, rowKey base.Ke
 		c.writes.parents = map[base.Key]bool{}
 	}
 	c.writes.parents[key] = true
-	c.ask(kv.Op{Kind: kv.Delta, Key: key, Delta: exists}, question{parent: p, rowKey: rowKey.Clone(), row: bytes.Clone(stored)})
+	q := question{isLoaded: true, parent: p, rowKey: rowKey.Clone(), row: bytes.Clone(stored)}
+	c.ask(kv.Op{Kind: kv.Delta, Key: key, Delta: exists}, q)
 	return nil
 }
 

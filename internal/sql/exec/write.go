@@ -38,15 +38,16 @@ type write struct {
 
 // question says what an op's answer must be, and for which row.
 type question struct {
-	target *Target
-	unique *Index  // the key must be free in this index; or else
-	parent *Parent // this parent must exist; or else the op only locks
-	entry  []byte  // what the unique key will hold
-	rowKey base.Key
-	row    []byte
-	input  int  // as in Context.InputRow
-	moved  bool // as in DeferredCheck
-	place  int  // among the deferredChecks, at which a missing parent is to be looked for again
+	isLoaded bool // its row has gone to a Sink
+	target   *Target
+	unique   *Index  // the key must be free in this index; or else
+	parent   *Parent // this parent must exist; or else the op only locks
+	entry    []byte  // what the unique key will hold
+	rowKey   base.Key
+	row      []byte
+	input    int  // as in Context.InputRow
+	moved    bool // as in DeferredCheck
+	place    int  // among the deferredChecks, at which a missing parent is to be looked for again
 }
 
 type writeSet struct {
@@ -153,7 +154,7 @@ func (c *Context) answer() error {
 	placed := 0
 	for i, q := range questions {
 		switch op := &ops[i]; {
-		case q.parent != nil && !op.Done && c.Sink != nil:
+		case q.parent != nil && !op.Done && q.isLoaded:
 			return q.orphan(c)
 		case q.parent != nil && !op.Done:
 			// The statement may yet write the parent, so this is looked at again at its end.

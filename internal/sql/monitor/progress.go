@@ -9,7 +9,7 @@ import (
 
 // This file is pg_stat_progress_copy and pg_stat_progress_create_index.
 
-// Progress is how far a session's COPY, index build or rewrite has come.
+// Progress is how far a session's COPY, large INSERT, index build or rewrite has come.
 type Progress struct {
 	Command      string // one of those below
 	Table, Index catalog.ID
@@ -22,6 +22,7 @@ const (
 	CopyFrom    = "COPY FROM"
 	CopyTo      = "COPY TO"
 	CreateIndex = "CREATE INDEX"
+	Insert      = "INSERT" // also of CREATE TABLE AS and REFRESH
 )
 
 func init() {

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
@@ -12,17 +14,21 @@ func ViewQuery(in catalog.Scope, view *catalog.Table) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan { return b.finish(b.viewQuery(view)) })
 }
 
-// InsertRows plans the storing of rows that have a value of the right type for each column.
-func InsertRows(in catalog.Scope, table *catalog.Table, rows [][]types.Value) (*exec.Plan, error) {
+// InsertInput plans the storing of the executor's input, which has a table's columns, or a NULL if there are none.
+func InsertInput(in catalog.Scope, table *catalog.Table) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
-		input := &exec.Values{Slots: b.newSlots(len(table.Columns)), Rows: make([][]*expr, len(rows))}
-		n := &exec.Insert{Input: input, Target: b.unlinkedTarget(table, b.newSlots(len(table.Columns)))}
+		var fields []types.Field
+		for _, c := range table.Columns {
+			fields = append(fields, types.Field{Name: c.Name, Type: c.Type})
+		}
+		if fields == nil {
+			fields = []types.Field{{Type: types.Bool}}
+		}
+		input := b.cteItem(b.inputCTE(table.Name, fields), new(pg.RangeVar))
+		n := &exec.Insert{Input: input.root, Target: b.unlinkedTarget(table, b.newSlots(len(table.Columns)))}
 		n.Target.Checks = nil // as in Fill
-		for i, c := range table.Columns {
-			n.Columns = append(n.Columns, slotExpr(input.Slots[i], c.Type))
-			for j, row := range rows {
-				input.Rows[j] = append(input.Rows[j], constant(c.Type, row[i]))
-			}
+		for i := range table.Columns {
+			n.Columns = append(n.Columns, input.columns[i].ref())
 		}
 		return b.finish(&query{root: n, silent: true})
 	})

@@ -82,6 +82,7 @@ func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*ex
 	}
 	if readsPresent(f) {
 		b.readPresent()
+		b.plan.ReadsSession = b.plan.ReadsSession || f.Result == nil || f.Result.Category != types.CategoryDateTime
 	}
 	b.plan.ReadsStatementTime = b.plan.ReadsStatementTime || f.Name == "statement_timestamp"
 	if f.Volatility == builtin.Volatile {

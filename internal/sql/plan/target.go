@@ -81,6 +81,7 @@ func (b *builder) target(table *catalog.Table) *exec.Target {
 
 // targetOver is target for a row in the given slots.
 func (b *builder) targetOver(table *catalog.Table, slots []slot) *exec.Target {
+	b.Scope.NoteWriter(table.ID)
 	defer b.withoutNeeds()() // see needToStore
 	t := b.unlinkedTarget(table, slots)
 	if table.Partitioning != nil {

@@ -1,0 +1,76 @@
+package sql
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+)
+
+// This file has the schema changes that do without the turn to change the catalog for as long as they can, so that many
+// sessions can load and index tables at once.
+
+// workAhead returns nil if a statement is to be run in the ordinary way. It must be all of its transaction.
+func (s *Session) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
+	if !ddl.MayWorkAhead(n) || at.triesAhead == s.engine.loadSizes.triesAhead || s.mayWrite(ddl.Command(n)) != nil {
+		return nil, nil
+	}
+	at.triesAhead++
+	if err := s.freshCatalog(); err != nil {
+		return nil, err
+	}
+	ahead, err := ddl.WorkAhead(changer{s}, n)
+	if ahead == nil && err == nil && s.txn.kv != nil { // it must not go on relying on the tables
+		s.rollback()
+		s.open()
+	}
+	return ahead, err
+}
+
+func (s *Session) finishAhead(ahead *ddl.Ahead, n *pg.Node) error {
+	gently, err := ahead.Finish(changer{s}, n)
+	if gently && err == nil {
+		s.pin.Gently()
+	}
+	return err
+}
+
+// truncatesNothing reports whether a statement truncates a table that is empty, and so is done. That is how pg_restore
+// begins each transaction that loads one.
+func (s *Session) truncatesNothing(n *pg.Node) (bool, error) {
+	t := &s.txn
+	if n.GetTruncateStmt() == nil || !t.explicit || t.wrote || s.pin.Locked() || s.runner.isOneShot() ||
+		s.mayWrite(ddl.Command(n)) != nil {
+		return false, nil
+	} else if err := s.freshCatalog(); err != nil {
+		return false, err
+	}
+	table := ddl.NeedlessTruncation(changer{s}, n.GetTruncateStmt())
+	if table == nil || s.pin.Snapshot().Switched(catalog.AuditSwitch) {
+		return false, nil
+	} else if err := catalog.Claim(s.env.Context, s.Txn(), table.ID); err != nil {
+		return false, err
+	} else if err := s.freshCatalog(); err != nil || !s.pin.Committed().Has(table) {
+		return false, err
+	} else if err := (changer{s}).RelyOn(table); err != nil {
+		return false, err
+	}
+	// Only now do its reads of the catalog and of the table count.
+	if ddl.NeedlessTruncation(changer{s}, n.GetTruncateStmt()) != table {
+		return false, nil
+	}
+	t.queried, t.wrote = true, true
+	changer{s}.Truncating(table)
+	return true, nil
+}
+
+// awaitClaim follows a schema change that has given way to a claim. It returns the error that has that run again.
+func (s *Session) awaitClaim(claimed catalog.ClaimedError) error {
+	txn := s.engine.config.DB.Begin(kv.Options{Locking: lockPolicy{s}, Session: s.id})
+	defer txn.Rollback()
+	if err := catalog.Claim(s.env.Context, txn, claimed.Table); err != nil {
+		return err
+	}
+	return claimed
+}

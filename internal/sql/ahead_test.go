@@ -1,0 +1,165 @@
+package sql
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"regionfast/internal/check/faketime"
+	"regionfast/internal/kv/memkv"
+)
+
+const tablesAtRest = `CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p SELECT generate_series(1, %[1]d);
+	CREATE TABLE t (id int, v int); INSERT INTO t SELECT i, i FROM generate_series(1, %[1]d) i`
+
+// Each change has a query for the rows that break it.
+var changesAhead = map[string]string{
+	"CREATE INDEX ON t (v)":                          "SELECT WHERE false",
+	"CREATE UNIQUE INDEX ON t (v)":                   "SELECT FROM t GROUP BY v + 0 HAVING count(v) > 1",
+	"ALTER TABLE t ADD PRIMARY KEY (v)":              "SELECT FROM t GROUP BY v + 0 HAVING count(v) <> 1",
+	"ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES p": "SELECT FROM t WHERE v + 0 NOT IN (SELECT id + 0 FROM p)",
+	"ALTER TABLE t ADD CHECK (v > 0)":                "SELECT FROM t WHERE v + 0 <= 0",
+}
+
+func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
+	meddles := []string{
+		"INSERT INTO t VALUES (0, 2)", "UPDATE t SET v = -1 WHERE id = 2", "DELETE FROM p WHERE id = 2",
+		"ALTER TABLE t ALTER v TYPE bigint USING v / 2", "CREATE INDEX ON t (id)", "COMMIT",
+	}
+	for change, broken := range changesAhead {
+		for _, meddle := range meddles {
+			for _, rows := range []int{3, 12} {
+				for step, reached := 1, true; reached; step++ {
+					faketime.Test(t, func(t *testing.T) { reached = meddleAhead(t, rows, change, broken, meddle, step) })
+				}
+			}
+		}
+	}
+}
+
+func meddleAhead(t *testing.T, rows int, change, broken, meddle string, step int) (reached bool) {
+	other, db := open(t, fmt.Sprintf(tablesAtRest, rows), "SET statement_timeout = 20")
+	plain, _ := open(t, fmt.Sprintf(tablesAtRest, rows))
+	if meddle == "COMMIT" {
+		other.must("BEGIN", "INSERT INTO t VALUES (0, -1)")
+		plain.must("BEGIN", "INSERT INTO t VALUES (0, -1)")
+	}
+	c, hook := meddled(t, db)
+	c.engine.loadSizes = tinyLoads
+	c.engine.loadSizes.runBytes = 1 << 20
+	c.engine.surveyWideSlots(t.Context())
+	done := make(chan string, 1)
+	var calls atomic.Int64
+	hook.before = func() {
+		if calls.Add(1) == int64(step) {
+			done <- other.ask("%s", meddle)
+		}
+	}
+	got := c.ask("%s", change)
+	reached = calls.Swap(int64(step)) >= int64(step)
+	if !reached {
+		done <- other.ask("%s", meddle) // with the old catalog
+	}
+	meddled := <-done
+	if !strings.Contains(meddled, "ERROR") {
+		plain.must(meddle)
+	}
+	plain.must("ROLLBACK")
+	if !strings.Contains(got, "ERROR") {
+		other.expect(broken, "SELECT 0")
+	} else if want := plain.ask("%s", change); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	const all = "SELECT * FROM t ORDER BY id + 0"
+	other.expect(all, plain.ask(all))
+	checkIndexes(other, db, "t")
+	checkNothingIsLeft(other, db)
+	if t.Failed() {
+		t.Fatalf("%s on %d rows, with %s at step %d, which gave %s", change, rows, meddle, step, meddled)
+	}
+	return reached
+}
+
+func TestWorkAheadHoldsUpNoSchemaChangeAndEndsNoReader(t *testing.T) {
+	for _, change := range []string{"CREATE INDEX ON t (v)", "ALTER TABLE t ADD PRIMARY KEY (v)"} {
+		faketime.Test(t, func(t *testing.T) {
+			other, db := open(t, fmt.Sprintf(tablesAtRest, 30), "SET lock_timeout = 20")
+			reader := connect(t, other.engine)
+			c, hook := loader(t, db)
+			var done atomic.Bool
+			hook.commit = func(really func() error) error {
+				if !done.Swap(true) {
+					other.expect("CREATE TABLE another (id int)", "CREATE TABLE")
+				}
+				return really()
+			}
+			reader.must("BEGIN", "SELECT FROM t")
+			c.must(change)
+			if !done.Load() {
+				t.Errorf("%s wrote no chunk", change)
+			} else if strings.Contains(change, "INDEX") {
+				reader.must("SELECT FROM t", "INSERT INTO p VALUES (0)", "COMMIT")
+			}
+		})
+	}
+}
+
+// This is how pg_restore loads a partition, while another of its jobs indexes the parent.
+func TestALoadAfterATruncationHoldsUpOnlyChangesOfItsOwnTables(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		other, db := open(t, "CREATE TABLE whole (id int, a int, v int) PARTITION BY LIST (a)",
+			"CREATE TABLE t PARTITION OF whole DEFAULT")
+		c, _ := loader(t, db)
+		c.must("BEGIN", "TRUNCATE ONLY t")
+		other.must("SET lock_timeout = 20", "CREATE TABLE another (id int)", "RESET lock_timeout")
+		indexed := make(chan string)
+		go func() { indexed <- other.ask("CREATE INDEX ON whole (v)") }()
+		synctest.Wait()
+		if got := c.copyIn("COPY t FROM STDIN", lines(1, 50)); got != "COPY 50" {
+			t.Error(got)
+		}
+		c.expect("COMMIT", "COMMIT")
+		if got := <-indexed; got != "CREATE INDEX" {
+			t.Error(got)
+		}
+		other.expect("SELECT count(*) FROM t WHERE v > 0", "50; SELECT 1")
+		checkIndexes(other, db, "t")
+	})
+}
+
+func TestATruncationOfAnEmptyTableStillRemovesWhatComesBeforeItsCommit(t *testing.T) {
+	other, db := open(t, "CREATE TABLE t (id int)")
+	c, _ := loader(t, db)
+	c.must("BEGIN", "TRUNCATE t", "INSERT INTO t VALUES (1)")
+	other.must("INSERT INTO t VALUES (2)")
+	c.expect("COMMIT", "ERROR 40001")
+}
+
+func TestTheRowsOfALargeQueryGoIntoALoad(t *testing.T) {
+	db := memkv.New()
+	c, hook := loader(t, db)
+	watcher := connect(t, c.engine)
+	const rows = "SELECT i AS id, -i AS v FROM generate_series(1, 300) i"
+	c.must("CREATE TABLE t (id int PRIMARY KEY, v int UNIQUE); CREATE TABLE u (LIKE t INCLUDING ALL)",
+		"CREATE MATERIALIZED VIEW m AS "+rows+" WITH NO DATA; CREATE UNIQUE INDEX ON m (v)")
+	for table, statement := range map[string]string{
+		"t": "INSERT INTO t " + rows, "u": "BEGIN; INSERT INTO u " + rows + "; COMMIT",
+		"c": "CREATE TABLE c AS " + rows, "m": "REFRESH MATERIALIZED VIEW m",
+	} {
+		var looked atomic.Bool
+		hook.commit = func(really func() error) error {
+			if !looked.Swap(true) {
+				watcher.expect("SELECT command, tuples_processed > 0 FROM pg_stat_progress_copy", "INSERT|t; SELECT 1")
+			}
+			return really()
+		}
+		c.must(statement)
+		if !looked.Load() {
+			t.Errorf("%s was one commit", statement)
+		}
+		c.expect("SELECT count(*), sum(v) FROM "+table, "300|-45150; SELECT 1")
+		checkIndexes(c, db, table)
+	}
+}
