@@ -15,10 +15,10 @@ import (
 // This file is the last stage of a Writer: it makes ranges for sorted rows, and commits them chunk by chunk.
 
 const (
-	// A chunk holds a shard of each replica for 2 to 3 ms as it is applied.
-	chunkRows, chunkBytes = 8192, 512 << 10
-	// Workers is how many chunks are written at once. Each takes about 0.4 s across regions, nearly all of it waiting, so
-	// these allow 2.5 million rows a second.
+	// A chunk holds a shard of each replica for about 2 ms as it is unpacked and applied.
+	chunkRows, chunkBytes = 4096, 256 << 10
+	// Workers is how many chunks are written at once. Each takes up to 0.25 s across regions, nearly all of it waiting, so
+	// these allow two million rows a second at least.
 	Workers = 128
 	// batchesInFlight bounds the memory that a few slow chunks can keep.
 	batchesInFlight = 2
@@ -26,19 +26,28 @@ const (
 	smallestRange, largestRange = 2 << 20, 256 << 20
 )
 
+// batch is a run of each stream, cut into chunks.
+type batch struct {
+	chunks []Chunk
+	ready  chan struct{} // closed once their ranges have been made
+}
+
 // send has a run of each stream written. It is also given the runs from which a duplicate among them is described.
 func (w *Writer) send(ctx context.Context, runs, whole []sorted.Run) error {
-	chunks := chunksOf(runs, whole)
-	if chunks == nil {
+	b := batch{chunksOf(runs, whole), make(chan struct{})}
+	if b.chunks == nil {
 		return nil
 	}
-	if keys := w.spread.splits(runs); keys != nil {
-		if err := retry.ThroughFailover(ctx, func() error { return w.cfg.Cluster.Divide(ctx, keys) }); err != nil {
-			return err
+	keys := w.spread.splits(runs)
+	w.tasks.Go(func(ctx context.Context) error {
+		defer close(b.ready)
+		if keys == nil {
+			return nil
 		}
-	}
+		return retry.ThroughFailover(ctx, func() error { return w.cfg.Cluster.Divide(ctx, keys) })
+	})
 	select {
-	case w.batches <- chunks:
+	case w.batches <- b:
 	case <-ctx.Done():
 	}
 	return ctx.Err()
@@ -50,8 +59,9 @@ func (w *Writer) dispatchAll(ctx context.Context) error {
 	var inFlight []*sync.WaitGroup
 	workers := 0
 	for batch := range w.batches {
+		<-batch.ready
 		unwritten := new(sync.WaitGroup)
-		for _, chunk := range batch {
+		for _, chunk := range batch.chunks {
 			if err := w.awaitTurn(ctx, chunk); err != nil {
 				return err
 			}

@@ -103,7 +103,7 @@ type Writer struct {
 
 	tasks   Tasks
 	full    chan fullBuffer
-	batches chan []Chunk
+	batches chan batch
 	chunks  chan Chunk
 
 	held   heldRuns // sortAll's
@@ -120,7 +120,7 @@ type fullBuffer struct {
 func NewWriter(ctx context.Context, cfg Config) *Writer {
 	w := &Writer{
 		cfg: cfg, flushedAt: time.Now(),
-		full: make(chan fullBuffer), batches: make(chan []Chunk), chunks: make(chan Chunk),
+		full: make(chan fullBuffer), batches: make(chan batch), chunks: make(chan Chunk),
 	}
 	w.tasks.Begin(ctx)
 	w.tasks.Go(w.sortAll)
