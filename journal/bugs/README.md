@@ -70,6 +70,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [A leaseholder that has restarted shows a lagging replica as current](new-restarted-leader-forgets-who-is-behind.md)
 - [The first node of a returning region was given every range](new-first-node-back-gets-every-range.md)
+- [A follower acknowledged an entry that it had never written](new-replaced-entry-was-acknowledged.md)
 - [A node with flapping links won and lost its leases again and again](new-flapping-node-keeps-losing-leases.md)
 
 ### Locks, order and settings

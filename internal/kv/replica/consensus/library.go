@@ -106,6 +106,9 @@ func (g *Group) sendForLibrary(m raftpb.Message) {
 	if string(m.Context) == unanswered {
 		return
 	}
+	if m.Type == raftpb.MsgAppResp && m.Term < g.term {
+		return // a later leader's append may have replaced the entries inside the library, before they were stored
+	}
 	if m.Type == raftpb.MsgHeartbeatResp { // only a hint of where the log ends, as that may not be durable
 		last := g.log.Last()
 		m.LogTerm = last.Term
