@@ -136,6 +136,7 @@ type Catalog interface {
 // buffered until Commit. It must end with Commit or Rollback, and may then forget the keys that it has used.
 type Txn interface {
 	BulkReads
+	BatchJobs
 
 	// Statement runs one statement. If run fails, its writes are undone. If a lock shows that a row
 	// which this statement has read is out of date, its reads and writes are undone, the snapshot moves

@@ -255,6 +255,9 @@ func (c *cluster) checkWire(order *history.Order) error {
 	}
 	for _, s := range c.served {
 		q, place := s.asked, order.Place(s.asked.Time)
+		if q.Flags&rpc.Holding != 0 && q.Kind != rpc.Lock {
+			place = order.PlaceOfReserved(q.Time, q.Owner.Gateway)
+		}
 		wrong := func(what any, got, want string) string {
 			return fmt.Sprintf("at %v, n%d read %q of r%d at %d (place %d, flags %b) as %s, and not %s", s.when, s.by, what, q.Range, q.Time, place, q.Flags, got, want)
 		}

@@ -19,7 +19,7 @@ var rules = []rule{
 	},
 	{
 		"A record answers only for its own keys", "kv/replica.ARecordDoesNotAnswerForOtherKeys",
-		"kv/replica/participant/commit.go", "case !a.prepared.Covers(q.Footprint):", "case false:",
+		"kv/replica/participant/commit.go", "case !a.prepared.Covers(q.Footprint),", "case false,",
 	},
 	{
 		"A logged prepare is never called undelivered", "kv/replica.APrepareThatMayBeLoggedIsNotCalledUndelivered",

@@ -113,6 +113,7 @@ func (l *leader) resolveThrough(t base.Timestamp) bool {
 	if !l.open() || !l.mayServe(t) {
 		return false
 	}
+	l.txns.AwaitReservations(t)
 	l.txns.ServeRead(t)
 	return l.txns.OldestRecord() > t
 }

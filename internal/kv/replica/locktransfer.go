@@ -53,9 +53,10 @@ func (t *transferredLocks) Code(c *codec.Coder) {
 	codec.Slice(c, &t.held, func(held *locks.Held, c *codec.Coder) {
 		c.Txn(&held.Owner)
 		rpc.CodeParty(&held.Party, c)
-		part := rpc.Footprint{Items: held.Items}
+		part := rpc.Footprint{Items: held.Items, SpanItems: held.Fenced}
 		part.Code(c)
 		held.Items = part.Items
+		held.Fenced = part.SpanItems
 	})
 }
 
@@ -64,7 +65,7 @@ func (l *leader) transferableLocks() *transferredLocks {
 	var fitting transferredLocks
 	room := min(maxTransferredBytes, l.shard.cfg.Limits.Sizes.Page())
 	for _, held := range l.txns.HeldLocks() {
-		if size := (rpc.Footprint{Items: held.Items}).Size(); size <= room {
+		if size := (rpc.Footprint{Items: held.Items, SpanItems: held.Fenced}).Size(); size <= room {
 			fitting.held = append(fitting.held, held)
 			room -= size
 		}

@@ -78,6 +78,17 @@ func (m Member) AppendNextHeld(buf []byte, key base.Key) []byte {
 	return append(buf[:len(buf)-head], base.Prefix(key[:head]).End...)
 }
 
+// IsApartFrom reports whether two members are different tables of one group, and so hold no key in common.
+func (m Member) IsApartFrom(other Member) bool {
+	return m.Prefix != 0 && m.Prefix == other.Prefix && m.Shape == other.Shape && m.Tag != other.Tag
+}
+
+// Clone returns a member that shares no memory with this one.
+func (m Member) Clone() Member {
+	m.Tag = strings.Clone(m.Tag)
+	return m
+}
+
 // Compare orders members arbitrarily, so that equal ones can be sorted together.
 func (m Member) Compare(other Member) int {
 	return cmp.Or(cmp.Compare(m.Prefix, other.Prefix), cmp.Compare(m.Shape, other.Shape), cmp.Compare(m.Tag, other.Tag))

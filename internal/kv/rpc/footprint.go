@@ -55,12 +55,75 @@ type SpanItem struct {
 	ReadAt  base.Timestamp // if not zero, the span must have no later version
 	Digest  Digest         // if not empty, the span's rows must be as it says
 	Barrier bool
+	// Reserves says that the record is a reservation: see kv.BatchJobs. All its items then say so.
+	Reserves bool
 
 	// Ingests says that the item only writes Rows, which lie in the span. It relies on none of the span's other keys.
 	Ingests        bool
 	Absent         bool           // none of those keys may have a row
 	UnwrittenSince base.Timestamp // with Absent, if not zero: nor a later version
+	Replaces       bool           // those keys mostly have rows, whose versions are to be collected
 	Rows           sorted.Block
+}
+
+// Holds reports whether a key is among those that a span item means.
+func (s *SpanItem) Holds(key base.Key) bool { return s.Span.Contains(key) && s.Only.Holds(key) }
+
+// AnyHolds reports whether one of some span items Holds a key.
+func AnyHolds(spans []SpanItem, key base.Key) bool {
+	for i := range spans {
+		if spans[i].Holds(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// Touches reports whether the part may name a key of some spans.
+func (p Footprint) Touches(spans []SpanItem) bool {
+	for i := range spans {
+		span := &spans[i]
+		for j, end := p.From(span.Span.Start), p.From(span.Span.End); j < end; j++ {
+			if span.Only.Holds(p.Items[j].Key) {
+				return true
+			}
+		}
+		for j := range p.SpanItems {
+			if other := &p.SpanItems[j]; other.Span.Overlaps(span.Span) && !other.Only.IsApartFrom(span.Only) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// LiesIn reports whether each key and each span that the part names is within one of some spans.
+func (p Footprint) LiesIn(spans []SpanItem) bool {
+	for i := range p.Items {
+		if !AnyHolds(spans, p.Items[i].Key) {
+			return false
+		}
+	}
+	for i := range p.SpanItems {
+		if !slices.ContainsFunc(spans, p.SpanItems[i].liesIn) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *SpanItem) liesIn(outer SpanItem) bool {
+	if !outer.Span.Covers(s.Span) {
+		return false
+	} else if outer.Only == (row.Member{}) || outer.Only == s.Only && !s.Ingests {
+		return true
+	}
+	for key := range s.Rows.All() {
+		if !outer.Only.Holds(key) {
+			return false
+		}
+	}
+	return s.Ingests
 }
 
 // Footprint is the keys and spans of a request. It can be cut wherever ranges happen to meet.
@@ -226,6 +289,9 @@ func (p Footprint) HasBarrier() bool {
 	return slices.ContainsFunc(p.SpanItems, func(s SpanItem) bool { return s.Barrier })
 }
 
+// Reserves reports whether the part is of a reservation.
+func (p Footprint) Reserves() bool { return len(p.SpanItems) > 0 && p.SpanItems[0].Reserves }
+
 // Blocks yields the span items that ingest.
 func (p Footprint) Blocks(yield func(*SpanItem) bool) {
 	for i := range p.SpanItems {
@@ -263,19 +329,26 @@ func (s *SpanItem) Code(c *codec.Coder) {
 	s.Only.Code(c)
 	codec.Uint(c, &s.ReadAt)
 	codec.String(c, &s.Digest)
-	const barrier, ingests = 1, 2
+	const barrier, ingests, replaces, reserves = 1, 2, 3, 4
 	var kind uint8
-	if s.Barrier {
+	switch {
+	case s.Barrier:
 		kind = barrier
-	} else if s.Ingests {
+	case s.Replaces:
+		kind = replaces
+	case s.Ingests:
 		kind = ingests
+	case s.Reserves:
+		kind = reserves
 	}
 	codec.Uint(c, &kind)
 	if c.Reading() {
 		s.Barrier = kind == barrier
-		s.Ingests = kind == ingests
+		s.Ingests = kind == ingests || kind == replaces
+		s.Replaces = kind == replaces
+		s.Reserves = kind == reserves
 	}
-	if kind == ingests {
+	if s.Ingests {
 		c.Bool(&s.Absent)
 		codec.Uint(c, &s.UnwrittenSince)
 		s.Rows.Code(c)

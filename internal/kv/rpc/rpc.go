@@ -52,10 +52,11 @@ const (
 	Unpin                       // the range that starts at each Item's key, so that it may be merged away
 	RaiseBarrier                // against catalogs from before Time, in the SpanItem; waits for their writes
 	Await                       // the end of any schema change that is committing
-	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; has no reply
+	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; with SpanItems, its fences; has no reply
 	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
 	Hasten                      // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
 	Vouch                       // for the SpanItems at Time, so that any replica can serve them: see Voucher
+	Fence                       // the SpanItems for Owner, and Vouch; if they have changed since ReadAt, the reply has a later Time instead
 
 	kinds // how many there are
 )
@@ -87,7 +88,7 @@ const (
 	Stale                         // any replica that is sure of the answer may give it
 	Reverse                       // Scan from the end
 	NoWait                        // Lock what is free, and skip the rest; Vouch only if no outcome must be waited for; Scan past rows that are being deleted
-	Holding                       // this Lock's transaction has others, so its wait may be part of a deadlock
+	Holding                       // this Lock's transaction has others, so its wait may be part of a deadlock; this read is of Owner, which has a reservation
 	Peek                          // with Stale: a replica that has closed Time answers with its assumption at the newest rows
 	Speculative                   // this Prepare's transaction has peeked, here or in another range
 	ByProxy                       // this Prepare or Resolve may travel by way of a proxy: see package route
@@ -142,7 +143,7 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Uint(c, &r.Via)
 	}
 	r.Footprint.Code(c)
-	if r.Flags&Peek != 0 {
+	if r.Flags&Peek != 0 || r.Flags&Holding != 0 && r.Kind != Lock {
 		c.Txn(&r.Owner)
 	}
 	if r.Flags&Vouched != 0 {
@@ -163,7 +164,7 @@ func (r *Request) Code(c *codec.Coder) {
 			codec.Uint(c, &r.Items[i].Rank)
 		}
 		fallthrough
-	case Release, Unlock, Overtake, Hasten:
+	case Release, Unlock, Overtake, Hasten, Fence:
 		c.Txn(&r.Owner)
 	case Prepare:
 		codec.String(c, &r.Anchor)

@@ -60,6 +60,11 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 	for tries := 1; ; tries++ {
 		err := t.guardedAttempt(ctx)
+		if err != nil && t.job != nil {
+			if err = t.afterJobAttempt(err); err == nil {
+				continue
+			}
+		}
 		fence, isFenced := errors.AsType[refusal.SchemaChanged](err)
 		refused, showsRows := errors.AsType[*refusal.Digests](err)
 		switch {
@@ -105,7 +110,11 @@ func (t *Txn) Commit(ctx context.Context) error {
 
 // footprint returns everything that the transaction relies on and does, in the memory of a call.
 func (t *Txn) footprint(call *route.Call) rpc.Footprint {
-	return t.buf.Footprint(t.view.snapshot, t.windowReads(), call.Room(t.buf.Len()))
+	part := t.buf.Footprint(t.view.snapshot, t.windowReads(), call.Room(t.buf.Len()))
+	if t.job != nil {
+		return t.jobFootprint(part)
+	}
+	return part
 }
 
 // lockAgain queues for the rows that a prepare found busy, which a prepare itself may not do.
@@ -167,12 +176,18 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	if t.mayDeclineSpeculatively() && t.buf.Blocks() == nil {
 		call.Flags |= rpc.ShowFailed
 	}
-	result, err := t.c.committer.Commit(ctx, call, commit.Terms{
+	terms := commit.Terms{
 		Owner: &t.owner, Catalog: t.options.Catalog,
 		After: max(t.attempts.window.After, t.claims.behind), Exact: t.claims.exact,
 		Before: t.attempts.window.Before, Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
-	})
+	}
+	if t.isReserved() {
+		terms.After = max(terms.After, terms.Exact) // what it has drawn may need a later timestamp
+		terms.Exact = t.view.snapshot
+		terms.Reserved = true
+	}
+	result, err := t.c.committer.Commit(ctx, call, terms)
 	call.Free()
 	t.attempts.wasSlow = t.attempts.wasSlow || result.Slow
 	if err != nil {

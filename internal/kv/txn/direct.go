@@ -53,12 +53,16 @@ type sweeper struct {
 	c        *Coordinator
 	vouchers *vouchers // or nil, and then it reads nothing
 	catalog  base.Timestamp
+	reserver base.TxnID // the transaction, if it has a reservation
 }
 
 func (t *Txn) sweeper() sweeper {
 	s := sweeper{c: t.c, vouchers: t.vouchers()}
 	if s.vouchers != nil && t.options.Catalog != nil {
 		s.catalog = t.options.Catalog.ReadAt()
+	}
+	if t.isReserved() {
+		s.reserver = t.owner
 	}
 	return s
 }
@@ -303,6 +307,10 @@ func (s sweeper) newCall(kind rpc.Kind) *route.Call {
 	call.Time = s.vouchers.at
 	call.Catalog = s.catalog
 	call.Vouchers = s.vouchers
+	if s.reserver.Time != 0 {
+		call.Flags = rpc.Holding
+		call.Owner = s.reserver
+	}
 	call.Signal = s.c.cfg.Host.NewSignal()
 	return call
 }

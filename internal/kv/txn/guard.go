@@ -46,7 +46,7 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 		err = t.attempt(ctx, call)
 		guard.EndAttempt(t.attempts.committedAt, t.attempts.committedAt != 0 || !errors.Is(err, kv.ErrAmbiguous))
 
-		late := err == refusal.ErrLate && tries < maxLateTries && t.claims.exact == 0
+		late := err == refusal.ErrLate && tries < maxLateTries && t.claims.exact == 0 && !t.isReserved()
 		changed := err == kv.ErrConflict && !t.attempts.window.Unchanged.Empty() && tries < maxChangedTries
 		if !late && !changed {
 			return err

@@ -53,6 +53,11 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 			return err
 		}
 	}
+	if t.isReserved() {
+		if err := t.readUnreserved(ctx, ops); err != nil {
+			return err
+		}
+	}
 	t.noteKind(ops)
 	if err := t.avoidLongQueues(ops); err != nil {
 		return err
@@ -336,6 +341,8 @@ func (t *Txn) hold(
 ) (skipped map[*buffer.Entry]bool, err error) {
 	if len(entries) == 0 {
 		return nil, nil
+	} else if !t.mayLock(entries) {
+		return nil, errUnreserved
 	}
 	if err := t.divide(ctx); err != nil {
 		return nil, err

@@ -209,7 +209,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*buffer.Entry)
 	for _, span := range q.Spans {
 		for _, read := range covered.Clip([]base.Span{span}) {
 			if err := t.notePeekedSpan(span.Start, read, q.Only, stored); err != nil {
-				return kv.Page{}, err
+				return kv.Page{Examined: len(stored)}, err
 			}
 		}
 	}

@@ -41,6 +41,7 @@ type Txn struct {
 	claims   claims
 	shares   shares
 	attempts attempts
+	job      *batchJob // or nil
 
 	// Each of these serves some of the modes.
 	locks     lockState
@@ -98,6 +99,7 @@ func (t *Txn) checkedCall(
 	ctx context.Context, call *route.Call, check func() error, each func(rpc.Footprint, *rpc.Reply) error,
 ) error {
 	defer call.Free()
+	t.passReservation(call)
 	for {
 		if t.options.Catalog != nil {
 			call.Catalog = t.options.Catalog.ReadAt()
@@ -178,11 +180,14 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 	}
 	t.ended = true
 	defer t.returnBuffer()
+	if t.isReserved() {
+		t.job.reservation.End()
+	}
 	if !t.locks.vertex.Added() {
 		return
 	}
 	t.locks.vertex.Remove()
-	request := rpc.Request{Kind: rpc.Release, Owner: t.owner}
+	request := rpc.Request{Kind: rpc.Release, Owner: t.owner, Footprint: t.fenced()}
 	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if release(e) {
 			request.Items = append(request.Items, rpc.Item{Key: key})

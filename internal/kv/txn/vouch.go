@@ -161,12 +161,7 @@ func (t *Txn) Vouch(ctx context.Context, spans []base.Span, ranges int, policy k
 		if reply.Voucher == nil && policy != kv.Wait {
 			return nil
 		}
-		for _, item := range share.SpanItems {
-			next := &voucher{span: item.Span, given: reply.Voucher}
-			_, here := t.c.inOneRange(item.Span)
-			next.notHere.Store(!here)
-			given = append(given, next)
-		}
+		given = t.appendVouchers(given, share, reply.Voucher)
 		return nil
 	})
 	if err != nil && err != errUnvouched {
@@ -181,6 +176,17 @@ func (t *Txn) Vouch(ctx context.Context, spans []base.Span, ranges int, policy k
 		v.add(declined)
 	}
 	return nil
+}
+
+// appendVouchers appends one for each span of a share.
+func (t *Txn) appendVouchers(list []*voucher, share rpc.Footprint, given *rpc.Voucher) []*voucher {
+	for _, item := range share.SpanItems {
+		next := &voucher{span: item.Span, given: given}
+		_, here := t.c.inOneRange(item.Span)
+		next.notHere.Store(!here)
+		list = append(list, next)
+	}
+	return list
 }
 
 // dropSpentVouchers forgets those that no replica will honour, since their ranges have changed.

@@ -31,6 +31,18 @@ func (o *Order) Place(at base.Timestamp) int {
 	return sort.Search(len(o.txns), func(i int) bool { return o.txns[i].Version.Time > at })
 }
 
+// PlaceOfReserved is Place for a read by a gateway's transaction that has a reservation. That transaction's own commit
+// has the very timestamp of its reads, and comes after all others that have it.
+func (o *Order) PlaceOfReserved(at base.Timestamp, gateway base.Process) int {
+	place := o.Place(at)
+	if place == 0 {
+		return 0
+	} else if last := o.txns[place-1].Version; last.Time == at && last.Txn.Time > at && last.Txn.Gateway == gateway {
+		return place - 1
+	}
+	return place
+}
+
 // Rows returns the rows of a span at a place, in order.
 func (o *Order) Rows(span base.Span, place int) []kv.Pair { return o.view(place).scan(span) }
 

@@ -71,8 +71,8 @@ func (p *Participant) known(q *Request) bool {
 		return false
 	case !a.applied:
 		a.wait(q)
-	case !a.prepared.Covers(q.Footprint):
-		probe.Hit("a record is asked about keys that it lacks")
+	case !a.prepared.Covers(q.Footprint), q.Kind == rpc.QueryTxn && a.prepared.Reserves():
+		probe.HitIf(!a.prepared.Reserves(), "a record is asked about keys that it lacks")
 		if !p.open() {
 			return false
 		}
@@ -129,6 +129,11 @@ func (p *Participant) prepare(q *Request) {
 		Footprint: q.Footprint, Anchor: q.Anchor, AllKeys: q.AllKeys,
 	}
 	record.Time = max(p.timestampFor(record), q.Time)
+	isBackdated := q.Time != 0 && p.isBackdated(q)
+	if isBackdated {
+		probe.Hit("a record is backdated")
+		record.Time = q.Time
+	}
 	status := p.admit(q, record)
 	if status != rpc.Waiting {
 		defer p.table.EndPreload(q.Txn)
@@ -160,7 +165,8 @@ func (p *Participant) prepare(q *Request) {
 		return
 	}
 
-	assert.That(record.Time > p.leader.NextClosed(), "a record is prepared at or below the closed timestamp")
+	assert.That(record.Time > p.leader.NextClosed() || isBackdated,
+		"a record is prepared at or below the closed timestamp")
 	s.prepares.Add(1)
 	s.slices.busyUntil = s.node.Now() + busyFor
 	if q.Time == 0 { // an exact record lies ahead, and would make the large ones after it wait for longer
@@ -402,7 +408,7 @@ func (p *Participant) tickAttempts() {
 	node := p.server.node
 	earliest := node.Earliest()
 	for id, a := range p.attempts.All() {
-		if a.applied && !a.resolving && (earliest.Sub(a.prepared.Time) > abandonedAfter || !node.Running(id.Gateway)) {
+		if a.applied && !a.resolving && (p.isOverdue(a.prepared, earliest) || !node.Running(id.Gateway)) {
 			node.Abandoned(a.prepared.PreparedTxn)
 		}
 	}

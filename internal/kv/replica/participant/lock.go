@@ -15,10 +15,7 @@ func (p *Participant) lock(q *Request) {
 	rows := make([]rpc.Row, len(q.Items))
 	var refusedBy []base.TxnID
 	wait := q.Flags&rpc.NoWait == 0
-	if p.askAt == 0 {
-		p.askAt = p.server.node.Now() + askAfter
-		p.leader.TickIn(waitersTick)
-	}
+	p.watchLocks()
 	if q.Items[0].Mode == rpc.Read {
 		p.takeTurns(q)
 		return
@@ -87,6 +84,14 @@ func (p *Participant) lock(q *Request) {
 	q.overtaken = p.leaseEndsSoon(q) || declined && p.overtaken(q)
 	p.history.noteAnswer(q)
 	p.answer(q, rpc.Reply{Rows: rows, Holders: refusedBy})
+}
+
+// watchLocks comes before a lock is granted, so that Tick will find out if its transaction has ended.
+func (p *Participant) watchLocks() {
+	if p.askAt == 0 {
+		p.askAt = p.server.node.Now() + askAfter
+		p.leader.TickIn(waitersTick)
+	}
 }
 
 // makeRoomForLock reports whether a request may take one more lock. If not, it has been refused.

@@ -134,7 +134,9 @@ func (p *Participant) takeTurns(q *Request) {
 }
 
 func (p *Participant) dropParkedLocks(owner base.TxnID) {
-	p.parked = slices.DeleteFunc(p.parked, func(q *Request) bool { return q.Kind == rpc.Lock && q.Owner == owner })
+	p.parked = slices.DeleteFunc(p.parked, func(q *Request) bool {
+		return (q.Kind == rpc.Lock || q.Kind == rpc.Fence) && q.Owner == owner
+	})
 }
 
 func (p *Participant) unlock(q *Request) {
@@ -146,6 +148,9 @@ func (p *Participant) unlock(q *Request) {
 		if q.Items[i].Mode != rpc.Exists {
 			p.table.Unlock(q.Owner, q.Items[i].Key)
 		}
+	}
+	if len(q.SpanItems) > 0 {
+		p.table.Unfence(q.Owner)
 	}
 	p.Wake()
 }

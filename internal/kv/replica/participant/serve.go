@@ -37,7 +37,7 @@ func (p *Participant) Serve(q *Request) {
 		}
 	}
 	switch q.Kind {
-	case rpc.Get, rpc.Scan, rpc.Recheck, rpc.Lock, rpc.Vouch:
+	case rpc.Get, rpc.Scan, rpc.Recheck, rpc.Lock, rpc.Vouch, rpc.Fence:
 		p.readOrLock(q)
 	case rpc.Release:
 		p.release(q.Owner)
@@ -88,10 +88,14 @@ func (p *Participant) readOrLock(q *Request) {
 	// The read is noted before any wait, so that it waits only for the writes that were there first.
 	p.serveReadOf(q)
 	switch {
-	case q.Kind == rpc.Lock && !q.hasTurns:
-		p.lock(q)
 	case q.Kind == rpc.Vouch:
 		p.vouch(q)
+	case q.Kind == rpc.Fence:
+		p.fence(q)
+	case p.awaitsReservation(q):
+		p.Park(q)
+	case q.Kind == rpc.Lock && !q.hasTurns:
+		p.lock(q)
 	case p.isReadable(q):
 		p.server.read(q, p.table)
 	default:

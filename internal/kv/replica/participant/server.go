@@ -174,7 +174,11 @@ func (s *Server) Peek(q *Request, guessed locks.Stored) {
 // read answers a read whose rows have no undecided write at or below its timestamp, or queues it for its next slice.
 func (s *Server) read(q *Request, table *locks.Table) {
 	if s.Observer != nil && !q.skipsDeletions() {
-		s.Observer.Reads(q.Footprint, q.Time)
+		at := q.Time
+		if q.Flags&rpc.Holding != 0 && q.Kind != rpc.Lock { // its own writes will have that very timestamp
+			at--
+		}
+		s.Observer.Reads(q.Footprint, at)
 	}
 	var reply rpc.Reply
 	switch q.Kind {

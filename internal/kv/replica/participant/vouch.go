@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -16,7 +17,7 @@ const vouchWithin = 700 * time.Millisecond
 // vouch answers once the log has the outcome of every record that could write the request's spans at or below its
 // timestamp. The caller has seen to it that no more such records can come.
 func (p *Participant) vouch(q *Request) {
-	if !p.awaitsOutcome(q) {
+	if !p.awaitsOutcome(q, q.Time) {
 		q.overtaken = p.overtaken(q)
 		p.server.Vouch(q, p.state)
 	} else if q.Flags&rpc.NoWait != 0 || p.server.node.Now()-q.Arrived > vouchWithin {
@@ -28,9 +29,12 @@ func (p *Participant) vouch(q *Request) {
 	}
 }
 
-func (p *Participant) awaitsOutcome(q *Request) bool {
+func (p *Participant) awaitsOutcome(q *Request, at base.Timestamp) bool {
+	if p.table.ReservedAgainst(q.Owner, q.Footprint, at) {
+		return true
+	}
 	for _, a := range p.attempts.All() {
-		if a.prepared != nil && a.prepared.Time <= q.Time && mayWrite(a.prepared.Footprint, q.SpanItems) {
+		if a.prepared != nil && a.prepared.Time <= at && mayWrite(a.prepared.Footprint, q.SpanItems) {
 			return true
 		}
 	}

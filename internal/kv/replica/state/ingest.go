@@ -12,7 +12,9 @@ func (s *State) ingest(block *rpc.SpanItem, version base.Version, rows Rows) {
 	}
 	s.LastWrite = max(s.LastWrite, version.Time)
 	s.Written += int64(block.Rows.Size())
-	if !block.Absent {
+	if block.Replaces {
+		s.Overwritten += int64(block.Rows.Len())
+	} else if !block.Absent {
 		s.Overwritten++ // such keys are nearly always new, so a block counts as one
 	}
 }

@@ -41,6 +41,8 @@ type Terms struct {
 	Extender      kv.Extender
 	// Exact, if not zero, is the timestamp of every record. A range that needs a higher one refuses it as late.
 	Exact base.Timestamp
+	// Reserved says that Exact may be past, since the owner has a Reservation.
+	Reserved bool
 
 	Bytes   int  // of the footprint's keys and rows
 	WasSlow bool // an earlier attempt of the transaction had Result.Slow
@@ -68,7 +70,7 @@ type answers struct {
 // may have been admitted. Any error but kv.ErrAmbiguous means that this attempt never will commit.
 func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (result Result, err error) {
 	now, err := c.Now(ctx)
-	if err == nil && terms.Exact != 0 && terms.Exact <= max(now.Latest, terms.After) {
+	if err == nil && terms.Exact != 0 && (terms.Exact <= terms.After || terms.Exact <= now.Latest && !terms.Reserved) {
 		err = refusal.ErrLate
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -78,7 +80,9 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	if terms.Owner.Time == 0 {
 		*terms.Owner = c.NewID(now.Latest, 0)
 	}
-	if terms.Exact != 0 {
+	if terms.Reserved {
+		terms.After = terms.Exact // so that its version is above all others of that timestamp, which it has read
+	} else if terms.Exact != 0 {
 		terms.After = 0 // the ids of this gateway's later attempts are not to lie ahead too
 	}
 	a := c.newAttempt(max(now.Latest, terms.After+1))

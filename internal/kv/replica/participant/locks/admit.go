@@ -23,6 +23,9 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 		t.barrierQueued = true
 		return rpc.Waiting
 	}
+	if len(t.reserving)+len(r.SpanItems) > 0 && !t.admitBesideReservations(r) {
+		return rpc.Busy
+	}
 	if len(t.ingesting)+len(r.SpanItems) > 0 {
 		if status := t.admitBesideBlocks(r); status != rpc.OK {
 			return status
@@ -108,6 +111,8 @@ func (t *Table) admitItem(r *state.PreparedTxn, it *rpc.Item, meet func(*Prepare
 	case rpc.Write, rpc.Delta:
 		// This is for fairness. A lock may be lost at any time, so its holder's own prepare checks the row again.
 		if s.lockedAgainst(r.Owner, claimed) || own == nil && queued&writeQueued != 0 {
+			return rpc.Busy
+		} else if len(t.fences) > 0 && own == nil && t.fenceAgainst(r.Owner, it.Key) != nil {
 			return rpc.Busy
 		}
 	default:

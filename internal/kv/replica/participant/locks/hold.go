@@ -66,6 +66,9 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 	s := t.keyState(it.Key)
 	defer t.tidy(s)
 	own := s.heldBy(owner)
+	if own == nil && it.Mode >= rpc.Delta && t.fenceAgainst(owner, it.Key) != nil {
+		return Blocked, nil, 0
+	}
 	switch it.Mode {
 	case rpc.Write:
 		committing := s.blocksRead(base.MaxTimestamp) || s.unfolded() || s.hasCommittingSharer()
@@ -205,6 +208,7 @@ func (t *Table) Release(owner base.TxnID) {
 			t.tidy(s)
 		}
 	}
+	t.Unfence(owner)
 	delete(t.owners, owner)
 	t.uncount(owner)
 	delete(t.heldBytes, owner)
@@ -212,10 +216,15 @@ func (t *Table) Release(owner base.TxnID) {
 
 // Owners returns the transactions that hold locks, oldest first.
 func (t *Table) Owners() []base.TxnID {
-	if len(t.owners) == 0 {
+	if !t.AnyHeld() {
 		return nil
 	}
-	return slices.SortedFunc(maps.Keys(t.owners), base.TxnID.Compare)
+	owners := slices.Collect(maps.Keys(t.owners))
+	for _, f := range t.fences {
+		owners = append(owners, f.owner)
+	}
+	slices.SortFunc(owners, base.TxnID.Compare)
+	return slices.Compact(owners)
 }
 
 // HasOwner reports whether a transaction has had a lock here since its last Release, even if that has been taken away.
@@ -268,6 +277,9 @@ func (t *Table) RevokeShared(key base.Key, except base.TxnID) {
 // Holders returns the other transactions that a request for an item may be waiting for, and whether their locks are
 // shared. Prepared claims are left out: they never wait for a lock, so cannot be part of a deadlock.
 func (t *Table) Holders(it *rpc.Item, waiter base.TxnID) (holders []base.TxnID, shared bool) {
+	if f := t.fenceAgainst(waiter, it.Key); f != nil && it.Mode >= rpc.Delta {
+		return []base.TxnID{f.owner}, false
+	}
 	s, ok := t.keyStates.Get(it.Key)
 	if !ok {
 		return nil, false
@@ -287,7 +299,7 @@ func (t *Table) Holders(it *rpc.Item, waiter base.TxnID) (holders []base.TxnID, 
 // Held returns all the locks and turns that are held, by owner, oldest first.
 func (t *Table) Held() (held []Held) {
 	for _, owner := range t.Owners() {
-		of := Held{Owner: owner, Party: t.partyOf(owner)}
+		of := Held{Owner: owner, Party: t.partyOf(owner), Fenced: t.fencedBy(owner)}
 		for _, c := range t.owners[owner] {
 			if c.keyState != nil {
 				of.Items = append(of.Items, *c.Item)
@@ -300,9 +312,10 @@ func (t *Table) Held() (held []Held) {
 
 // Held is one transaction's locks and turns, in no order.
 type Held struct {
-	Owner base.TxnID
-	Party base.Party // zero if the locks are too few to be counted
-	Items []rpc.Item
+	Owner  base.TxnID
+	Party  base.Party // zero if the locks are too few to be counted
+	Items  []rpc.Item
+	Fenced []rpc.SpanItem
 }
 
 // Inherit takes in, of what other tables' Held returned, the keys in a span. It comes before any Hold. Of two claims
@@ -325,7 +338,10 @@ func (t *Table) Inherit(held []Held, span base.Span) {
 		}
 		t.attribute(of.Owner, of.Party)
 	}
+	for _, of := range held {
+		t.inheritFences(of, span)
+	}
 }
 
 // AnyHeld reports whether some transaction has a lock or a turn.
-func (t *Table) AnyHeld() bool { return len(t.owners) > 0 }
+func (t *Table) AnyHeld() bool { return len(t.owners)+len(t.fences) > 0 }

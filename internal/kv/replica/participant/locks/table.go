@@ -16,6 +16,7 @@ package locks
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 
@@ -48,8 +49,10 @@ type Table struct {
 	owners    map[base.TxnID][]*claim // held claims
 	spanning  []*Prepared             // undecided, with spans
 	ingesting []*Prepared             // with blocks that storage may yet get: see ingest.go
-	pending   int                     // undecided
-	barriers  int                     // undecided
+	reserving []*Prepared             // undecided reservations, which are not among the pending
+	fences    []fence
+	pending   int // undecided
+	barriers  int // undecided
 
 	preloads map[base.TxnID]*preload
 
@@ -141,6 +144,8 @@ type Prepared struct {
 	members         []row.Member // of the spans, each once
 	version         base.Version
 	decided, folded bool
+	// AwaitedSince is when something first had to wait for it, if it is a reservation.
+	AwaitedSince time.Duration
 
 	// Room for the claims and the results of a small record.
 	fewClaims  [4]claim
@@ -254,6 +259,10 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 		}
 	}
 	t.preparedBytes += r.Size()
+	if r.Reserves() {
+		t.reserving = append(t.reserving, p)
+		return p
+	}
 	t.pending++
 	if read := r.WithoutBlocks(); len(read.SpanItems) > 0 {
 		p.spans = read.Spans()
@@ -281,6 +290,10 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 	p.warm()
 	p.decided = true
 	p.version = base.Version{Time: at, Txn: p.Txn}
+	if p.Reserves() {
+		t.reserving = without(t.reserving, p)
+		return
+	}
 	t.pending--
 	if p.HasBarrier() {
 		t.barriers--
