@@ -3,7 +3,9 @@ package sql
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,17 +18,24 @@ import (
 )
 
 // A transaction that reads much of a busy table, and also writes, would lose every run, since its commit checks all that
-// it has read. So its next run keeps that table's writers out, as if it began with LOCK TABLE IN SHARE MODE:
+// it has read. If it is sent whole, the session takes the first of these that fits:
 //
-//	run 1   reads accounts, writes month_end, loses
-//	        asks which of the tables that it has read widely have been written since
-//	run 2   closes their gates, reads, writes, commits
+//	it changes the rows that it scans     it fences those spans, and their writers wait (exec/fence.go)
+//	it is a statement that writes         its next run reserves those tables, and commits at its snapshot; their
+//	only quiet tables                     readers and writers wait, and nobody else
+//	anything else                         its next run begins as if with LOCK TABLE IN SHARE MODE on the busy table
 //
-// That only helps the run to win. Its commit checks its reads all the same. See journal/batch-jobs.md.
+// See kv.BatchJobs, and journal/batch-jobs.md.
 
 const (
 	// wideRows is how many of a table's rows a run must have looked at, for it to have read that table widely.
 	wideRows = 1000
+
+	// fencedRows is the scan from which a statement that changes its rows takes a fence. It is too long to speculate.
+	fencedRows = 2048
+	// After longRows a run asks whether it is bound to lose, which takes a trip. A table counts as busy then if it has
+	// been written within busyWithin.
+	longRows, busyWithin = 16384, time.Second
 
 	// These are the lost runs after which a table is locked. To stop its writers is dear, so the less a transaction
 	// looks like a batch job, the more often it first tries without.
@@ -45,10 +54,26 @@ type batchJob struct {
 	snapshot base.Timestamp // of that run, once it has ended
 	hasBegun bool           // that run has come to its first plan
 	writes   bool
-	// lender is the owner of a SECURITY DEFINER routine, if the run is one call of that and nothing else.
-	lender catalog.ID
-	toLock []chosenLock
+	// lone is the plan of the run's statement, if it has no other. So is plain, if it scans and writes, and calls
+	// nothing that has effects.
+	lone, plain *exec.Plan
+	role        catalog.ID // that runs that
+
+	// These last from one run to the next.
+	toLock    []chosenLock
+	toFence   []catalog.ID
+	reserving reservingStage
 }
+
+// reservingStage is how far a job has got with committing at its snapshot.
+type reservingStage uint8
+
+const (
+	reservingUnconsidered reservingStage = iota
+	reservingPutOff                      // a run has found no reason to, before it has lost
+	reservingWanted
+	reservingFailed
+)
 
 // chosenLock is a table that the next run is to lock.
 type chosenLock struct {
@@ -67,13 +92,13 @@ type tableReads struct {
 func (r *tableReads) isOf(lock chosenLock) bool { return lock.table == r.table.ID }
 
 // NoteRead implements exec.Session.
-func (s *Session) NoteRead(read exec.Read) { s.runner.noteRead(read) }
+func (s *Session) NoteRead(read exec.Read) error { return s.runner.noteRead(read) }
 
-func (r *runner) noteRead(read exec.Read) {
+func (r *runner) noteRead(read exec.Read) error {
 	s := r.s
 	a := &r.attempt
 	if !a.oneShot || s.member != nil {
-		return
+		return nil
 	}
 	role := s.roleID()
 	i := slices.IndexFunc(a.job.reads, func(r tableReads) bool { return r.table.ID == read.Table.ID && r.role == role })
@@ -88,6 +113,81 @@ func (r *runner) noteRead(read exec.Read) {
 	}
 	sum.whole = sum.whole || read.Whole
 	sum.changed = sum.changed || read.Changed
+	if sum.unkeyed < longRows || sum.changed || a.job.reserving != reservingUnconsidered || a.job.plain == nil {
+		return nil
+	}
+	a.job.reserving = reservingPutOff
+	snapshot, _ := s.Txn().Observed()
+	if !r.mayReserve(s.pin.Snapshot()) || snapshot == 0 {
+		return nil
+	}
+	written := s.areWrittenSince(append([]*catalog.Table{read.Table}, a.job.plain.Targets...), snapshot.Add(-busyWithin))
+	if !written[0] || slices.Contains(written[1:], true) {
+		return nil
+	}
+	a.job.reserving = reservingWanted
+	return errBoundToLose
+}
+
+var (
+	errBoundToLose       = fmt.Errorf("%w: a table that the statement reads is being written", kv.ErrConflict)
+	errTooLargeToReserve = fmt.Errorf("%w: the statement is too large to commit at its snapshot", kv.ErrConflict)
+)
+
+// isReserved reports whether the running statement is to commit at its snapshot.
+func (r *runner) isReserved() bool { return r.attempt.job.reserving == reservingWanted }
+
+// Fencing implements exec.Session.
+func (s *Session) Fencing(table *catalog.Table, rows int) exec.Fencing {
+	return s.runner.fencing(table, rows)
+}
+
+func (r *runner) fencing(table *catalog.Table, rows int) exec.Fencing {
+	s := r.s
+	a := &r.attempt
+	isWanted := slices.Contains(a.job.toFence, table.ID)
+	if rows < fencedRows && !isWanted || !a.oneShot || s.member != nil {
+		return exec.NoFence
+	} else if !a.job.mayLock(tableReads{table: table, role: s.roleID(), caller: s.callerID()}, s.pin.Snapshot()) {
+		return exec.NoFence
+	} else if !isWanted {
+		a.job.toFence = append(a.job.toFence, table.ID)
+	}
+	if a.job.plain == nil {
+		return exec.FenceAndLocks
+	}
+	return exec.FenceOnly
+}
+
+// mayReserve reports whether the run's statement could commit at its snapshot, and its role could lock what it writes.
+func (r *runner) mayReserve(in *catalog.Snapshot) bool {
+	job := &r.attempt.job
+	p := job.plain
+	if p == nil || p.Targets == nil || p.Audited != nil || p.Cascades != nil || r.attempt.keyed || job.reserving == reservingFailed {
+		return false
+	}
+	return !slices.ContainsFunc(p.Targets, func(target *catalog.Table) bool {
+		return !(&tableReads{table: target}).isLockableBy(job.role, in)
+	})
+}
+
+// reserveTargets comes before the run's first read.
+func (r *runner) reserveTargets() error {
+	var sets []kv.KeySet
+	for _, table := range r.attempt.job.plain.Targets {
+		if len(r.s.pin.Snapshot().Unnoted().Group(table.Area())) == 1 && table.Primary.In == nil {
+			sets = append(sets, kv.KeySet{Span: table.Span()}) // as one, since a block may have rows of several indexes
+			continue
+		}
+		for _, index := range append([]*catalog.Index{table.Primary}, table.Indexes...) {
+			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.Member()})
+		}
+	}
+	isReserved, err := r.s.Txn().Reserve(r.s.env.Context, sets)
+	if !isReserved {
+		r.attempt.job.reserving = reservingFailed
+	}
+	return err
 }
 
 // emptied returns a batchJob that has only this one's memory.
@@ -123,23 +223,25 @@ func (j *batchJob) suspects(losses int) (found []tableReads) {
 // chooseTablesToLock comes between two runs, of which the last was planned with the given catalog.
 func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	job := &r.attempt.job
+	if job.reserving == reservingWanted && !errors.Is(failure, errBoundToLose) && mayBeOfReads(failure) {
+		job.reserving = reservingFailed
+	}
 	var suspects []tableReads
-	if job.writes && job.snapshot != 0 && mayBeOfReads(failure) {
+	if job.writes && job.snapshot != 0 && job.reserving != reservingWanted && mayBeOfReads(failure) {
 		suspects = job.suspects(r.attempt.policy.Losses())
 	}
-	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !job.mayLock(read, planned) })
-	written := make([]bool, len(suspects))
-	if len(suspects) > 0 {
-		var probes errgroup.Group
-		probes.SetLimit(maxProbes)
-		for i, read := range suspects {
-			probes.Go(func() error {
-				written[i] = r.s.isWrittenSince(read.table, job.snapshot)
-				return nil
-			})
+	if suspects != nil && r.mayReserve(planned) {
+		if !slices.Contains(r.s.areWrittenSince(job.plain.Targets, job.snapshot), true) {
+			job.reserving = reservingWanted
+			suspects = nil
 		}
-		_ = probes.Wait() // none fails
 	}
+	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !job.mayLock(read, planned) })
+	var tables []*catalog.Table
+	for _, read := range suspects {
+		tables = append(tables, read.table)
+	}
+	written := r.s.areWrittenSince(tables, job.snapshot)
 	toLock := job.toLock
 	for i, read := range suspects {
 		if !written[i] {
@@ -147,13 +249,16 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 		}
 		lock := chosenLock{table: read.table.ID}
 		if !read.isLockableBy(read.caller, planned) {
-			lock.lender = job.lender
+			lock.lender = job.lender()
 		}
 		toLock = append(toLock, lock)
 	}
 	slices.SortFunc(toLock, func(a, b chosenLock) int { return cmp.Compare(a.table, b.table) }) // as all jobs lock them
-	*job = job.emptied()
-	job.toLock = toLock
+	next := job.emptied()
+	next.toLock = toLock
+	next.toFence = job.toFence
+	next.reserving = job.reserving
+	*job = next
 }
 
 // mayBeOfReads reports whether a run may have failed because a row that it had read was written.
@@ -162,10 +267,20 @@ func mayBeOfReads(err error) bool {
 	return errors.Is(err, kv.ErrConflict) && causeOf(err) == run.Plain && !isOfCatalog
 }
 
+// lender returns the owner of a SECURITY DEFINER routine, if the run is one call of that and nothing else.
+func (j *batchJob) lender() catalog.ID {
+	if j.lone == nil {
+		return 0
+	} else if routine := j.lone.OnlyCall(); routine != nil && routine.Definer {
+		return routine.OwnerID()
+	}
+	return 0
+}
+
 // mayLock reports whether the reader could have sent that LOCK TABLE itself. One that may only read must not stop writers.
 // So a routine lends its owner's right only if the job ends when it returns, and its caller cannot make that last.
 func (j *batchJob) mayLock(read tableReads, in *catalog.Snapshot) bool {
-	return read.isLockableBy(read.role, in) && (read.role == j.lender || read.isLockableBy(read.caller, in))
+	return read.isLockableBy(read.role, in) && (read.role == j.lender() || read.isLockableBy(read.caller, in))
 }
 
 func (r *tableReads) isLockableBy(id catalog.ID, in *catalog.Snapshot) bool {
@@ -177,6 +292,24 @@ func (r *tableReads) isLockableBy(id catalog.ID, in *catalog.Snapshot) bool {
 	return slices.ContainsFunc(append(in.Ancestors(table), table), func(t *catalog.Table) bool {
 		return access.Held(in, role, t)&lockPrivileges != 0
 	})
+}
+
+// areWrittenSince is isWrittenSince for some tables at once.
+func (s *Session) areWrittenSince(tables []*catalog.Table, at base.Timestamp) []bool {
+	if tables == nil {
+		return nil
+	}
+	written := make([]bool, len(tables))
+	var probes errgroup.Group
+	probes.SetLimit(maxProbes)
+	for i, table := range tables {
+		probes.Go(func() error {
+			written[i] = s.isWrittenSince(table, at)
+			return nil
+		})
+	}
+	_ = probes.Wait() // none fails
+	return written
 }
 
 // isWrittenSince reports whether a table is known to have been written after a timestamp. Any goroutine may call it.
@@ -191,20 +324,38 @@ func (s *Session) isWrittenSince(table *catalog.Table, at base.Timestamp) bool {
 	return errors.Is(err, kv.ErrConflict)
 }
 
+// beginJob comes before a run's first plan.
+func (r *runner) beginJob(p *exec.Plan) error {
+	a := &r.attempt
+	job := &a.job
+	job.hasBegun = true
+	if !a.oneShot || !a.implicit || a.work != 1 || a.queries != 1 {
+		return nil
+	}
+	job.lone = p
+	if p.Scans != nil && p.Targets != nil && !p.Calls && !p.Effects {
+		job.plain = p
+		job.role = r.s.roleID()
+	}
+	if job.reserving != reservingWanted || !r.mayReserve(r.s.pin.Snapshot()) {
+		return nil
+	}
+	return r.reserveTargets()
+}
+
 // lockChosenTables comes before each plan runs, since a return to a savepoint gives those locks up.
 func (r *runner) lockChosenTables(p *exec.Plan) error {
 	job := &r.attempt.job
 	job.writes = job.writes || p.Targets != nil
-	if !job.hasBegun && r.attempt.implicit && r.attempt.work == 1 && r.attempt.queries == 1 && p.UsesRoutine {
-		if routine := p.OnlyCall(); routine != nil && routine.Definer {
-			job.lender = routine.OwnerID()
+	if !job.hasBegun {
+		if err := r.beginJob(p); err != nil {
+			return err
 		}
 	}
-	job.hasBegun = true
 	var tables []*catalog.Table
 	for _, lock := range job.toLock {
 		table := catalog.Get[*catalog.Table](r.s.pin.Snapshot(), lock.table)
-		hasRight := lock.lender == 0 || lock.lender == job.lender && lock.lender == r.s.definer
+		hasRight := lock.lender == 0 || lock.lender == job.lender() && lock.lender == r.s.definer
 		if table != nil && hasRight && !r.s.locks.HasLockedGate(lock.table) && !slices.Contains(tables, table) {
 			tables = append(tables, table)
 		}

@@ -2,7 +2,9 @@ package sql
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"regionfast/internal/kv"
@@ -24,11 +26,15 @@ type busyTxn struct {
 	db *busy
 }
 
-func (t busyTxn) Commit(ctx context.Context) error {
-	writesTable := false
+func writesTable(t kv.Txn) (writes bool) {
 	for _, key := range t.Writes() {
-		writesTable = writesTable || key >= kv.FirstTableKey
+		writes = writes || key >= kv.FirstTableKey
 	}
+	return writes
+}
+
+func (t busyTxn) Commit(ctx context.Context) error {
+	writesTable := writesTable(t)
 	if writesTable && t.Holds(catalog.Gates) {
 		t.db.stopped++
 	} else if writesTable {
@@ -113,5 +119,95 @@ func TestAReportThatRunsAgainStopsNoWriter(t *testing.T) {
 	reader.expect("LOCK TABLE accounts IN ACCESS SHARE MODE; SELECT sum(DISTINCT v) FROM accounts", "LOCK TABLE; 1; SELECT 1")
 	if cluster.locked {
 		t.Error("the report has kept the writers out")
+	}
+}
+
+// working is a database that notes what batch jobs ask of it, and in which a payment comes just before each commit
+// that it can spoil.
+type working struct {
+	*memkv.DB
+	pay      func()
+	refuses  bool // reservations
+	mu       sync.Mutex
+	requests []string
+}
+
+func (w *working) Begin(options kv.Options) kv.Txn {
+	return &workingTxn{Txn: w.DB.Begin(options), db: w}
+}
+
+func (w *working) note(request string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.requests = append(w.requests, request)
+}
+
+type workingTxn struct {
+	kv.Txn
+	db       *working
+	isSecure bool // no payment can make it lose
+}
+
+func (t *workingTxn) Fence(ctx context.Context, sets []kv.KeySet) (ok bool, err error) {
+	if t.isSecure, err = t.Txn.Fence(ctx, sets); t.isSecure {
+		t.db.note("fence")
+	}
+	return t.isSecure, err
+}
+
+func (t *workingTxn) Reserve(context.Context, []kv.KeySet) (bool, error) {
+	t.db.note("reserve")
+	t.isSecure = !t.db.refuses
+	return t.isSecure, nil
+}
+
+func (t *workingTxn) Do(ctx context.Context, ops []kv.Op) error {
+	if len(ops) > 1000 && ops[0].Kind == kv.Lock && t.isSecure {
+		t.db.note("rows")
+	}
+	return t.Txn.Do(ctx, ops)
+}
+
+func (t *workingTxn) Commit(ctx context.Context) error {
+	writesTable := writesTable(t)
+	if writesTable && t.Holds(catalog.Gates) {
+		t.db.note("gate")
+	} else if writesTable && !t.isSecure {
+		t.db.pay()
+	}
+	return t.Txn.Commit(ctx)
+}
+
+func TestABatchJobStopsNoMoreThanItMust(t *testing.T) {
+	const (
+		save     = "INSERT INTO saved SELECT * FROM accounts"
+		interest = "UPDATE accounts SET v = v * 2 WHERE id <> 1"
+		payment  = "UPDATE accounts SET v = v + 1 WHERE id = 1"
+	)
+	for _, c := range []struct{ name, role, job, payment, answer, requests string }{
+		{"a copy", "admin", save, payment, "INSERT 0 2100", "reserve"},
+		{"a copy into the reader's own table", "reader", "INSERT INTO own TABLE accounts", payment, "INSERT 0 2100", "reserve"},
+		{"a copy by a role that may only insert", "reader", save, payment, "ERROR 40001", ""},
+		{"a copy that is refused", "admin", save, payment, "INSERT 0 2100", "reserve gate"},
+		{"a copy into a busy table", "admin", save, payment + "; INSERT INTO saved VALUES (0, 0)", "INSERT 0 2100", "gate"},
+		{"a copy with ids", "admin", "INSERT INTO saved SELECT nextval('ids'), v FROM accounts", payment, "INSERT 0 2100", "gate"},
+		{"a copy and more", "admin", save + "; SELECT 1", payment, "SELECT 1", "gate"},
+		{"an update", "admin", interest, payment, "UPDATE 2099", "fence"},
+		{"a deletion", "admin", "DELETE FROM accounts WHERE id <> 1", payment, "DELETE 2099", "fence"},
+		{"an update and more", "admin", interest + "; SELECT 1", payment, "SELECT 1", "fence rows"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			payer, db := open(t, "CREATE TABLE accounts (id int PRIMARY KEY, v int); CREATE TABLE saved (id int, v int)",
+				"INSERT INTO accounts SELECT generate_series(1, 2100), 0",
+				"CREATE SEQUENCE ids; CREATE ROLE reader; CREATE TABLE own (id int, v int); ALTER TABLE own OWNER TO reader",
+				"GRANT SELECT ON accounts TO reader; GRANT INSERT ON saved TO reader")
+			cluster := &working{DB: db, pay: func() { payer.must(c.payment) }, refuses: strings.Contains(c.name, "refused")}
+			job := connect(t, newEngine(t, cluster, cluster))
+			job.must("SET ROLE " + c.role)
+			got := job.ask("%s", c.job)
+			if asked := strings.Join(slices.Compact(cluster.requests), " "); !strings.HasSuffix(got, c.answer) || asked != c.requests {
+				t.Errorf("it gave %q, and asked for %q", got, asked)
+			}
+		})
 	}
 }

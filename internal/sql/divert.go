@@ -62,6 +62,10 @@ func (d *diversion) afterRow(rows int64) error {
 		return d.filling.writer.Flush()
 	case d.sink == nil && d.mayIngest:
 		d.useSink()
+	case d.sink != nil && d.s.runner.isReserved(): // a load would change the catalog, which cannot be done in the past
+		if d.sink.To.Bytes() > sizes.oneCommit/perByte {
+			return errTooLargeToReserve
+		}
 	case d.noLoad || !d.isLarge():
 	default:
 		return d.beginLoad()

@@ -165,7 +165,10 @@ type Session interface {
 	// CanDeferReturning reports whether a row that the statement emits can be completed after the commit: see Late.
 	CanDeferReturning() bool
 	Use(*Plan) error
-	NoteRead(Read)
+	// NoteRead returns an error if the run had better end now.
+	NoteRead(Read) error
+	// Fencing is asked before and during a scan of rows to be changed, which has so far looked at so many.
+	Fencing(table *catalog.Table, rows int) Fencing
 	Spilling() Spilling
 	// EnterPartition comes before a row is written to a partition through one of its ancestors.
 	EnterPartition(partition, through *catalog.Table) error
@@ -223,7 +226,8 @@ type Context struct {
 	largeJoins []Node // joins and aggregates whose tables a sweep has found not to fit in memory
 	lists      map[*Expr]*listSet
 	vouching   vouching
-	worker     *worker // that the Context belongs to, or nil if it is the session's
+	fenced     []kv.KeySet // in which the statement locks no row
+	worker     *worker     // that the Context belongs to, or nil if it is the session's
 	triggers   map[triggerEvent]*statementTrigger
 
 	spareBatch *directBatch // or nil
@@ -321,6 +325,7 @@ func (c *Context) prepare(slots, caches int) {
 	clear(c.caches)
 	c.lists = nil
 	c.largeJoins = nil
+	c.fenced = nil
 	c.slots = slices.Grow(c.slots[:0], slots)[:slots]
 	c.caches = slices.Grow(c.caches[:0], caches)[:caches]
 }

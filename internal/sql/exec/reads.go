@@ -23,12 +23,15 @@ func (s *Scan) noteRead(c *Context, rows int) {
 	if s.Lock || s.Stored != 0 || c.plan == nil || c.worker != nil {
 		return
 	}
-	c.Session.NoteRead(Read{
+	err := c.Session.NoteRead(Read{
 		Table: s.Table, Rows: rows,
 		Keyed:   s.Search != nil || len(s.Ranges) > 0 && len(s.Ranges[0].Equal) > 0,
 		Whole:   s.Search == nil && len(s.Ranges) == 0 && s.Wanted == nil,
 		Changed: slices.Contains(c.plan.Changes, s.Table),
 	})
+	if c.spoiled == nil {
+		c.spoiled = err
+	}
 }
 
 // OnlyCall returns the routine that a plan calls, if it calls no other, and ends as soon as that has returned one row.

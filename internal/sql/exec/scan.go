@@ -238,12 +238,19 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 
 func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, visit visitor) error {
 	q.Only = s.Index.Member()
+	fence := s.newFence(c, q.Spans)
+	if err := fence.consider(c, 0); err != nil {
+		return err
+	}
 	rows := 0
 	for q.Reverse = s.Reverse; len(q.Spans) > 0; {
 		if s.Stored != 0 && c.aside != nil {
 			c.aside.shape(&q)
 		}
 		page, err := s.readPage(c, q, rows)
+		if _, isLost := err.(*kv.LostSpeculation); err == nil || isLost { // so that the next run begins with the fence
+			err = cmp.Or(err, fence.consider(c, max(page.Examined, len(page.Rows))))
+		}
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func (s *Source) each(c *Context, visit func(oldRow) error) error {
 		if c.changedByStatement(old.key) {
 			return nil
 		}
-		if !s.Scan.Lock {
+		if !s.Scan.Lock && !c.isFenced(old.key) {
 			c.ask(kv.Op{Kind: kv.Lock, Key: old.key}, question{})
 		}
 		return visit(old)
