@@ -54,6 +54,7 @@ func scanningInPieces(span base.Span) statement {
 		} else if sweeper == nil {
 			return scanning(span, 0, false)(s)
 		}
+		lookUpBy(s, sweeper, span)
 		for piece := range s.txn.Divide(span) {
 			var rows []kv.Pair
 			rest, err := sweeper.Scan(s.ctx, kv.KeySet{Span: piece}, nil, func(key base.Key, row []byte) error {
@@ -77,6 +78,21 @@ func scanningInPieces(span base.Span) statement {
 	}
 }
 
+func lookUpBy(s *session, sweeper kv.Sweeper, span base.Span) {
+	var gets []kv.Op
+	for range 12 {
+		if key := s.c.key(); span.Contains(key) {
+			gets = append(gets, kv.Op{Key: key})
+		}
+	}
+	sweeper.Get(s.ctx, gets)
+	for _, op := range gets {
+		if op.Done {
+			s.note(history.Step{Kind: history.Get, Key: op.Key, Row: op.Row})
+		}
+	}
+}
+
 // runWithReports runs a seed in which about a third of the transactions read by vouchers.
 func runWithReports(seed uint64) Result {
 	p := randomPlan(seed)
@@ -97,5 +113,28 @@ func TestReportsAmongOtherTransactions(t *testing.T) {
 			t.Errorf("seed %d: %.2000s", seed, headline)
 		}
 		return r.Err == nil
+	})
+}
+
+// Each scan has used up its first slice by the time that it comes to the accounts, so a task reads those.
+func TestLongScansBesideTransfersAndFaults(t *testing.T) {
+	scanningFar := func(c *cluster, o *order) {
+		span := base.Span{Start: "Z", End: accounts.End}
+		o.speculative = false
+		o.statements = []statement{scanning(span, 0, false)}
+		if c.oneIn(2) {
+			o.statements = []statement{vouching([]base.Span{span}, 100, kv.Wait), scanningInPieces(span)}
+		}
+	}
+	runScenario(t, busy(transfer, transfer, scanningFar), func(c *cluster) {
+		c.mustCommit(setting(1, numbered("Z", 140)...))
+		for range 3 {
+			c.pass(second)
+			c.splitAt(c.nodes[0], c.anyAccount())
+			victim := oneOf(c.rand, c.nodes[1:]...)
+			c.kill(victim)
+			c.pass(second)
+			c.start(victim)
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/participant"
@@ -28,6 +29,7 @@ const (
 type directReads struct {
 	mu    sync.RWMutex
 	ended bool
+	scans atomic.Int64 // that tasks have taken over from the shards
 }
 
 func (d *directReads) do(read func() error) bool {
@@ -82,6 +84,69 @@ func (st *Store) ReadVouched(ctx context.Context, read rpc.VouchedRead, do func(
 	// A replica that gives up any rows changes its generation, is wiped or is replaced, and none of those is undone.
 	after, _ := st.honouring(ctx, read)
 	return after == before && read.Time >= st.storage.GC.Threshold()
+}
+
+// ScanAside is as in participant.Node.
+func (o *participantNode) ScanAside(q *participant.Request) bool {
+	const withoutScheduler = 4
+	s := (*shard)(o)
+	work := s.cfg.Scheduler.NewWork(func() (priority.Line, bool) { return priority.Line{Kind: priority.Reads}, true })
+	most := withoutScheduler
+	if work != nil {
+		most = work.Cores()
+	}
+	scans := &s.store.direct.scans
+	if int(scans.Add(1)) > most {
+		scans.Add(-1)
+		return false
+	}
+	s.cfg.Host.Go(func() {
+		priority.AddTasks(1)
+		reply := s.store.finishScan(q, work.Fork())
+		priority.AddTasks(-1)
+		scans.Add(-1)
+		s.loop.Post(func() {
+			if reply != nil {
+				s.server.Answer(q, *reply)
+				return
+			}
+			q.KeepOnShard()
+			s.request(q)
+		})
+	})
+	return true
+}
+
+var scanPages = sync.Pool{New: func() any { return new(mvcc.Page) }}
+
+// finishScan returns a scan's reply, or nil if the replica does not honour its voucher to the end.
+func (st *Store) finishScan(q *participant.Request, work *priority.Work) (reply *rpc.Reply) {
+	const pageBytes = 256 << 10
+	ctx := context.Background()
+	page := scanPages.Get().(*mvcc.Page)
+	defer scanPages.Put(page)
+	for reply == nil {
+		rest := q.SpanItems[0]
+		var end base.Key
+		read := rpc.VouchedRead{Voucher: *q.Voucher, Span: rest.Span, Time: q.Time, Catalog: q.Catalog}
+		isRead := st.ReadVouched(ctx, read, func(rows *mvcc.Store) (err error) {
+			end, err = rows.Fill(page, []base.Span{rest.Span}, q.Time, rest.Only, min(pageBytes, st.cfg.Limits.Sizes.Page()))
+			return err
+		})
+		if !isRead {
+			return nil
+		}
+		probe.Hit("a task goes on with a shard's scan")
+		for i := range page.Len() {
+			work.Tick(ctx)
+			if key, row, written := page.Row(i); !q.Sift(key, row, written) {
+				end = key.Next()
+				break
+			}
+		}
+		reply = q.Advance(end, st.cfg.Host.Now())
+	}
+	return reply
 }
 
 // honouring returns the replica that honours a read. If there is none, it reports whether one soon may.

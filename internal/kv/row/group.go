@@ -101,7 +101,7 @@ func (gs *Groups) of(s *Pushdown, key string, row []byte) []Total {
 		}
 		place = len(gs.List)
 		gs.places[string(name)] = len(gs.List)
-		gs.List = append(gs.List, Group{key, slices.Clone(name[:fields]), make([]Total, len(s.Tallies))})
+		gs.List = append(gs.List, Group{strings.Clone(key), slices.Clone(name[:fields]), make([]Total, len(s.Tallies))})
 		gs.Bytes += len(key) + fields + 64 + 96*len(s.Tallies)
 	}
 	return gs.List[place].Totals

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/apd/v3"
 
@@ -167,6 +168,12 @@ func (s *Pushdown) Steps() int {
 		steps += len(clause)
 	}
 	return steps
+}
+
+// KeepsRows reports whether the groups that Sift counts into may come to point into a row.
+func (s *Pushdown) KeepsRows() bool {
+	isExtreme := func(tally PartialAggregate) bool { return tally.Kind > Sum }
+	return s.Counts() && slices.ContainsFunc(s.Tallies, isExtreme)
 }
 
 // Counts reports whether there is a pushdown, and it has tallies.

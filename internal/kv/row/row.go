@@ -77,12 +77,8 @@ func Fields(row []byte) iter.Seq[Field] {
 
 // Find returns one field of a row, which is of kind Null if the row lacks it.
 func Find(row []byte, column Column) Field {
-	for f := range Fields(row) {
-		if f.Column == column {
-			return f
-		}
-	}
-	return Field{Column: column}
+	f, _ := Seek(row, column)
+	return f
 }
 
 // Seek is Find, and also returns the fields of the later columns.

@@ -116,22 +116,26 @@ func (s *Server) scan(q *Request, table *locks.Table) *rpc.Reply {
 		q.gathered.reply.Rest = q.Bounds()
 		return &q.gathered.reply
 	}
-	s.continueLater(q)
+	if q.Voucher == nil || !q.suitsTask() || !s.node.ScanAside(q) {
+		s.continueLater(q)
+	}
 	return nil
+}
+
+// isFull reports whether a scan has gathered all that its reply is to hold.
+func (q *Request) isFull() bool {
+	g := q.gathered
+	if len(g.reply.Rows) >= pageRows || q.Limit > 0 && len(g.reply.Rows) >= q.Limit {
+		return true
+	}
+	bytes := g.bytes + g.groups.Bytes
+	return bytes >= pageBytes || bytes >= totalsPageBytes && q.Pushdown.Counts() && q.Limit == 0
 }
 
 // readSlice reads about so many rows, and takes them off the request's spans.
 func (q *Request) readSlice(table *locks.Table, rows int) (left int, full bool) {
 	g := q.gathered
 	reverse := q.Flags&rpc.Reverse != 0
-	maxRows := pageRows
-	maxBytes := pageBytes
-	if q.Limit > 0 {
-		maxRows = min(maxRows, q.Limit)
-	}
-	if q.Pushdown.Counts() && q.Limit == 0 {
-		maxBytes = totalsPageBytes
-	}
 	passed := 0 // keys with no row
 	rowCost := 1 + q.Pushdown.Steps()/stepsPerRow
 	for ; rows > 0 && !full && !q.Empty(); rows -= seekRows {
@@ -166,7 +170,7 @@ func (q *Request) readSlice(table *locks.Table, rows int) (left int, full bool) 
 				g.reply.Rows = append(g.reply.Rows, rpc.Row{Key: key, Row: row, Written: written})
 				g.bytes += len(key) + len(row)
 			}
-			full = len(g.reply.Rows) >= maxRows || g.bytes+g.groups.Bytes >= maxBytes
+			full = q.isFull()
 			rows -= rowCost + len(row)/512
 			if rows > 0 && !full {
 				return true

@@ -257,6 +257,7 @@ func (s *script) Now() time.Duration                  { return s.now }
 func (s *script) Route(q *Request)                    { s.participant.Serve(q) }
 
 // The scripts do not vary the rest.
+func (*script) ScanAside(*Request) bool       { return false }
 func (*script) Paused() bool                  { return false }
 func (*script) NextClosed() base.Timestamp    { return 0 }
 func (*script) ProposeDeferred()              {}

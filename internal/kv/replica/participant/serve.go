@@ -97,6 +97,7 @@ func (p *Participant) readOrLock(q *Request) {
 	case q.Kind == rpc.Lock && !q.hasTurns:
 		p.lock(q)
 	case p.isReadable(q):
+		p.vouchForOwnScan(q)
 		p.server.read(q, p.table)
 	default:
 		p.Park(q)

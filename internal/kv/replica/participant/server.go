@@ -41,6 +41,7 @@ type Request struct {
 
 	// Of the requests that are served in slices.
 	queued         bool           // it has asked for a slice before
+	staysOnShard   bool           // a task has failed to finish it
 	gathered       *gathered      // the rows that a Scan has read so far
 	preloadedBytes int            // the size of the rows that have been read for a large Prepare
 	conflicts      []rpc.Conflict // the digests that a Recheck has found wrong
@@ -70,6 +71,8 @@ type Node interface {
 	LockMemory() *locks.Memory
 	// Route serves a request that has waited for a slice. Its range may have another leader by now.
 	Route(q *Request)
+	// ScanAside has a task finish a scan that has a voucher, and reports whether one was free: see aside.go.
+	ScanAside(q *Request) bool
 }
 
 // Gateways is the way back to the senders of requests.

@@ -56,7 +56,10 @@ func mayWrite(record rpc.Footprint, spans []rpc.SpanItem) bool {
 
 // Vouch answers a request of that kind. The caller knows that the state has every write that it asks about.
 func (s *Server) Vouch(q *Request, applied *state.State) {
+	s.Answer(q, rpc.Reply{Voucher: voucherOf(applied)})
+}
+
+func voucherOf(applied *state.State) *rpc.Voucher {
 	d := applied.Descriptor
-	voucher := &rpc.Voucher{Range: d.ID, Generation: d.Generation, Term: applied.AppliedTerm, Index: applied.Applied}
-	s.Answer(q, rpc.Reply{Voucher: voucher})
+	return &rpc.Voucher{Range: d.ID, Generation: d.Generation, Term: applied.AppliedTerm, Index: applied.Applied}
 }
