@@ -65,7 +65,7 @@ func (a *AggregateCall) start(c *Context) accumulation {
 	if a.Fold != nil {
 		state.Accumulator = &folding{Fold: a.Fold, c: c}
 	}
-	if a.Distinct {
+	if a.Distinct && c.worker == nil {
 		state.seen = new(keySet)
 	}
 	if a.Order != nil {
@@ -113,7 +113,11 @@ func (a *AggregateCall) addComputed(c *Context, state accumulation) (kept int, _
 		return 0, err
 	}
 	defer c.pop(args)
-	if seen := state.seen; seen != nil {
+	if a.Distinct && c.worker != nil {
+		if isNew, err := c.worker.isNewInGroup(a, args); !isNew || err != nil {
+			return 0, err
+		}
+	} else if seen := state.seen; seen != nil {
 		seen.key = seen.key[:0]
 		for _, v := range args {
 			if err := seen.extend(c, v); err != nil {

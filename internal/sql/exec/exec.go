@@ -226,6 +226,7 @@ type Context struct {
 	largeJoins []Node // joins and aggregates whose tables a sweep has found not to fit in memory
 	lists      map[*Expr]*listSet
 	vouching   vouching
+	wasLong    bool        // the last run had too many rows to speculate, so the next is to get vouchers first
 	fenced     []kv.KeySet // in which the statement locks no row
 	worker     *worker     // that the Context belongs to, or nil if it is the session's
 	triggers   map[triggerEvent]*statementTrigger

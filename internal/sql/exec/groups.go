@@ -2,11 +2,13 @@ package exec
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/types"
 )
 
 // stateBytes is about what one accumulator takes.
@@ -126,6 +128,35 @@ type sharedGroups struct {
 	}
 }
 
+// sharedSeen is the arguments that the DISTINCT calls of a sweep's groups have had.
+type sharedSeen [groupShards]struct {
+	sync.Mutex
+	keySet
+}
+
+// isNewInGroup reports whether no worker has yet given a call some arguments, in the group of this one's present key.
+func (w *worker) isNewInGroup(call *AggregateCall, args []types.Value) (_ bool, err error) {
+	c, own := &w.Context, &w.seenFirst
+	own.key = append(binary.AppendUvarint(own.key[:0], uint64(call.Slot)), w.groups.keys.key...)
+	for i := 0; i < len(args) && err == nil; i++ {
+		err = own.extend(c, args[i])
+	}
+	word := wordOf(own.key)
+	if _, found := own.numberOf(word, own.key); found || err != nil {
+		return false, err
+	}
+	if own.len() < ownGroups { // so that the workers do not queue for the few values that most rows have
+		if _, _, err := own.addKey(c, word, own.key); err != nil {
+			return false, err
+		}
+	}
+	shard := &w.seen[word.part(groupShards)]
+	shard.Lock()
+	defer shard.Unlock()
+	_, added, err := shard.addKey(c, word, own.key)
+	return added, err
+}
+
 // with calls do with the group of a key, whose row is in the slots.
 func (s *sharedGroups) with(c *Context, a *Aggregate, key []byte, at place, do func(*groupTable, int) error) error {
 	shard := &s.shards[wordOf(key).part(groupShards)]
@@ -186,8 +217,9 @@ func (s *sharedGroups) emit(c *Context, a *Aggregate, emit func() error) (groups
 // suitsWorkers reports whether the groups come out the same, in whatever order their rows are added.
 func (a *Aggregate) suitsWorkers() bool {
 	return suitWorkers(a.Parts().Exprs) && !slices.ContainsFunc(a.Calls, func(call *AggregateCall) bool {
-		showsTies := call.Func.Picks && !call.Args[0].Type.EqualMeansIdentical()
-		return !call.combines() || showsTies
+		keepsOne := call.Func.Picks || call.Distinct && call.Func.Name != "count"
+		showsTies := keepsOne && !call.Args[0].Type.EqualMeansIdentical()
+		return !call.Func.Combines || call.Fold != nil || call.Order != nil || showsTies
 	})
 }
 
@@ -200,11 +232,13 @@ func (a *AggregateCall) combines() bool {
 func (a *Aggregate) sweep(s *sweep, emit func() error) error {
 	c := s.c
 	shared := new(sharedGroups)
+	seen := new(sharedSeen)
 	owns := make([]*groupTable, s.workers)
 	var held atomic.Int64
 	room, maySpill := int64(c.workMemory()), c.Session.Spilling().Folder != nil
 	work := func(w *worker) error {
 		owns[w.number] = &w.groups
+		w.seen = seen
 		before := w.used
 		err := a.addPiece(w, shared)
 		if held.Add(w.used-before)/2 > room && maySpill && err == nil {

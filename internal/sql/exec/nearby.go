@@ -25,9 +25,10 @@ const (
 
 // vouching is what a statement's reads have cost so far.
 type vouching struct {
-	begun  bool
-	trips  int           // that it has taken for vouchers
-	waited time.Duration // since the last of those
+	begun    bool
+	hasTried bool          // to get those that need no wait
+	trips    int           // that it has taken for vouchers
+	waited   time.Duration // since the last of those
 }
 
 // timedRead makes one of a scan's reads, which is of about so many rows.
@@ -37,8 +38,10 @@ func (c *Context) timedRead(s *Scan, rows int, read func(kv.Txn) error) error {
 	}
 	var err error
 	switch v := &c.vouching; {
-	case v.waited >= vouchAfter<<min(v.trips, 4), v.trips == 0 && rows >= manyRows:
-		err = c.vouchForPlan()
+	case v.waited >= vouchAfter<<min(v.trips, 4):
+		err = c.vouchForPlan(kv.Wait)
+	case v.trips == 0 && !v.hasTried && (rows >= manyRows || c.wasLong):
+		err = c.vouchForPlan(kv.NoWait) // the ranges that are being written may never be read
 	case !v.begun && s.IsPartition:
 		v.begun = true
 		err = c.vouchForPartitions()
@@ -61,14 +64,18 @@ func (s *Scan) lookUp(c *Context, ops []kv.Op) error {
 }
 
 // vouchForPlan covers all that the statement may read.
-func (c *Context) vouchForPlan() error {
+func (c *Context) vouchForPlan(policy kv.WaitPolicy) error {
 	var spans []base.Span
 	for _, s := range c.plan.Sources {
 		spans = s.appendReach(c, spans)
 	}
 	ranges := min(firstVouched<<(2*min(c.vouching.trips, 3)), mostVouched)
-	c.vouching = vouching{begun: true, trips: c.vouching.trips + 1}
-	return c.Session.Txn().Vouch(c.ctx(), union(spans), ranges, kv.Wait)
+	c.wasLong = false
+	c.vouching = vouching{begun: true, hasTried: true, trips: c.vouching.trips}
+	if policy == kv.Wait {
+		c.vouching.trips++
+	}
+	return c.Session.Txn().Vouch(c.ctx(), union(spans), ranges, policy)
 }
 
 // vouchForPartitions has many partitions share one trip. Those that are being written are left to make their own.

@@ -171,6 +171,8 @@ func (l *Limit) count(c *Context, skip, left int64, emit func() error) error {
 type Distinct struct {
 	Input Node
 	Keys  []Slot
+	// Grouped, if not nil, gives the same rows once it has read them all, and can do so on many cores.
+	Grouped *Aggregate
 }
 
 // Parts implements Node.
@@ -178,6 +180,12 @@ func (d *Distinct) Parts() Parts { return Parts{Inputs: []Node{d.Input}, Reads: 
 
 // Run implements Node.
 func (d *Distinct) Run(c *Context, emit func() error) error {
+	if d.Grouped != nil {
+		s := c.planSweep(d.Input)
+		if done, err := s.try(func() error { return d.Grouped.sweep(s, emit) }); done {
+			return err
+		}
+	}
 	var seen keySet
 	defer seen.free(c)
 	return c.metered(d.Input).Run(c, func() error {

@@ -298,6 +298,9 @@ func (s *Scan) readPage(c *Context, q kv.Query, rows int) (page kv.Page, err err
 	} else {
 		err = c.timedRead(s, rows, read)
 	}
+	if _, isLost := err.(*kv.LostSpeculation); isLost {
+		c.wasLong = page.Examined >= manyRows
+	}
 	c.Env.Work.AddScanned(c.ctx(), page.Examined)
 	s.noteRead(c, max(page.Examined, len(page.Rows)))
 	return page, err

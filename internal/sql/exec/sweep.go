@@ -3,12 +3,14 @@ package exec
 import (
 	"cmp"
 	"context"
+	"iter"
 	"sync"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/types"
 )
 
 // A sweep runs a pipeline over a large table on many cores. The session's goroutine cuts the table into pieces, and takes
@@ -48,11 +50,12 @@ type sweep struct {
 	tooLarge Node            // whose table has not fitted in memory, or nil
 }
 
-// piece is a span of one scan.
+// piece is a span of one scan, or else some sorted rows of a window.
 type piece struct {
 	scan   *Scan
 	span   base.Span
 	filter *row.Pushdown
+	rows   [][]types.Value
 }
 
 // job is a piece that is given to a worker.
@@ -80,16 +83,13 @@ func (c *Context) planSweep(root Node) *sweep {
 			return nil
 		}
 		for _, span := range spans {
-			s.stretches = append(s.stretches, piece{scan, span, scan.pushdown(c, nil)})
+			s.stretches = append(s.stretches, piece{scan: scan, span: span, filter: scan.pushdown(c, nil)})
 		}
 	}
 	if !s.measure() {
 		return nil
 	}
-	s.workers = c.cores()
-	if account := c.Env.Account(); account != nil {
-		s.workers = min(s.workers, int((account.Pool.Limit-account.Pool.Used())/memoryShares/workerBytes))
-	}
+	s.workers = c.affordableWorkers()
 	if s.workers < 1 {
 		return nil
 	}
@@ -98,6 +98,15 @@ func (c *Context) planSweep(root Node) *sweep {
 
 // cores returns among how many goroutines the statement may divide its work.
 func (c *Context) cores() int { return min(c.Env.Work.Cores(), maxWorkers) }
+
+// affordableWorkers is cores, as far as there is memory for workers.
+func (c *Context) affordableWorkers() int {
+	account := c.Env.Account()
+	if account == nil {
+		return c.cores()
+	}
+	return min(c.cores(), int((account.Pool.Limit-account.Pool.Used())/memoryShares/workerBytes))
+}
 
 // maySweep is false where something else may come between a statement's reads, or may depend on their order.
 func (c *Context) maySweep() bool {
@@ -123,7 +132,7 @@ func (s *sweep) measure() bool {
 func (s *sweep) pieces(yield func(piece, kv.PieceKind) bool) {
 	for _, stretch := range s.stretches {
 		for span, kind := range s.c.Session.Txn().Divide(stretch.span) {
-			if !yield(piece{stretch.scan, span, stretch.filter}, kind) {
+			if !yield(piece{scan: stretch.scan, span: span, filter: stretch.filter}, kind) {
 				return
 			}
 		}
@@ -164,12 +173,19 @@ func (s *sweep) begin() (ok bool, err error) {
 	for _, stretch := range s.stretches {
 		stretch.scan.noteRead(c, sweptRows)
 	}
-	err = c.vouchForPlan()
+	err = c.vouchForPlan(kv.Wait)
 	return err == nil, err
 }
 
 // run has workers call work for each piece, and gives the batches that they hand over to take.
 func (s *sweep) run(work func(*worker) error, take func(*buffer) error) error {
+	pieces := func(yield func(piece) bool) {
+		s.pieces(func(next piece, _ kv.PieceKind) bool { return yield(next) })
+	}
+	return s.runOver(pieces, work, take)
+}
+
+func (s *sweep) runOver(pieces iter.Seq[piece], work func(*worker) error, take func(*buffer) error) error {
 	c := s.c
 	defer c.Grow(-s.workers * workerBytes)
 	if err := c.Grow(s.workers * workerBytes); err != nil {
@@ -185,14 +201,14 @@ func (s *sweep) run(work func(*worker) error, take func(*buffer) error) error {
 
 	var pending []*job
 	number, vouchedAt := 0, 0
-	for next := range s.pieces {
+	for next := range pieces {
 		if len(pending) == ahead {
 			if err := s.await(pending[0], take); err != nil {
 				return err
 			}
 			pending = pending[1:]
 		}
-		if number-vouchedAt >= manyPieces && !c.Session.Txn().IsVouched(next.span) {
+		if next.scan != nil && number-vouchedAt >= manyPieces && !c.Session.Txn().IsVouched(next.span) {
 			vouchedAt = number
 			if err := s.vouchFrom(next); err != nil {
 				return err
@@ -278,7 +294,9 @@ func (s *sweep) await(j *job, take func(*buffer) error) (err error) {
 // gather emits the rows that a tree, which has the sweep's pipeline in it, gives for each piece.
 func (s *sweep) gather(tree Node, emit func() error) error {
 	slots := slotsOfPipeline(s.root)
-	work := func(w *worker) error { return w.handOver(tree, slots) }
+	work := func(w *worker) error {
+		return w.handOver(slots, func(emit func() error) error { return tree.Run(&w.Context, emit) })
+	}
 	return s.run(work, func(batch *buffer) error { return batch.replay(s.c, slots, emit) })
 }
 

@@ -108,15 +108,32 @@ func (w *Window) Run(c *Context, emit func() error) error {
 	} else if err := rows.finish(c); err != nil {
 		return err
 	}
+	if done, err := w.trySweep(c, rows, emit); done {
+		return err
+	}
+	return w.emitPartitions(c, rows, emit)
+}
+
+// emitPartitions takes the sorted rows.
+func (w *Window) emitPartitions(c *Context, rows *largeSorter, emit func() error) error {
+	p := windowPartition{sorter: &sorter{keys: rows.keys}}
 	row, err := rows.next(c)
 	for row != nil && err == nil {
-		p := windowPartition{sorter: &sorter{keys: rows.keys}}
 		if row, err = w.readPartition(c, &p, row, rows); err == nil {
 			err = w.runPartition(c, p, emit)
 		}
-		p.free(c)
+		p.reset(c)
 	}
 	return err
+}
+
+// reset readies the partition's memory for the next.
+func (p *windowPartition) reset(c *Context) {
+	p.free(c)
+	clear(p.rows)
+	*p.sorter = sorter{keys: p.keys, rows: p.rows[:0]}
+	p.size = 0
+	p.groups = p.groups[:0]
 }
 
 // readPartition fills a partition from its first row on, and returns the first row of the next, or nil.

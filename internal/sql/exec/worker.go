@@ -13,12 +13,14 @@ import (
 // worker runs a sweep's pipeline on one piece after another. It must not touch the session, but through ask.
 type worker struct {
 	Context
-	sweep  *sweep
-	number int
-	job    *job
-	tables map[*Join][]hashTable // the session's
-	groups groupTable
-	err    error // of an earlier piece, which may have left the groups unfit for use
+	sweep     *sweep
+	number    int
+	job       *job
+	tables    map[*Join][]hashTable // the session's
+	groups    groupTable
+	seen      *sharedSeen
+	seenFirst keySet // the first of those that this worker has met
+	err       error  // of an earlier piece, which may have left the groups unfit for use
 }
 
 func (s *sweep) newWorker(ctx context.Context, number int) *worker {
@@ -143,8 +145,8 @@ func (w *worker) scan(emit func() error) error {
 	return nil
 }
 
-// handOver runs a tree, and sends its rows to the session. Those that come before an error are sent too.
-func (w *worker) handOver(tree Node, slots []Slot) error {
+// handOver sends the rows that run emits to the session. Those that come before an error are sent too.
+func (w *worker) handOver(slots []Slot, run func(emit func() error) error) error {
 	batch := new(buffer)
 	send := func() error {
 		// A batch of large rows takes up the places of as many others as it outweighs. So it counts here until it is taken.
@@ -161,7 +163,7 @@ func (w *worker) handOver(tree Node, slots []Slot) error {
 		}
 		return nil
 	}
-	err := tree.Run(&w.Context, func() error {
+	err := run(func() error {
 		if err := batch.add(&w.Context, slots); err != nil || batch.bytes < batchBytes {
 			return err
 		}

@@ -23,10 +23,13 @@ var reportGrammar = map[string][]string{
 		"sum(a.n) FILTER (WHERE a.k > <9>)", "bool_and(a.k < 8)", "bit_xor(a.lo)", "var_pop(a.lo)",
 		"sum(a.id * 9000000000000000)", "sum(a.n * 100000000000000)", "sum(a.k * interval '1 hour')",
 	},
-	"aggregate": {"<total>", "<total>", "<total>", "count(DISTINCT a.k)", "string_agg(a.s, '' ORDER BY a.id)"},
-	"list":      {"<500>, <500>, <500>, <9>, <9>, <9>, <500>, <500>, <500>, <9>", "<list>, NULL", "<list>, <9> + 1"},
-	"not":       {"", "NOT"},
-	"less":      {"<", "<="},
+	"aggregate": {
+		"<total>", "<total>", "<total>", "<total>", "count(DISTINCT a.k)", "count(DISTINCT a.free)", "sum(DISTINCT a.n)",
+		"avg(DISTINCT a.k) FILTER (WHERE a.lo > <500>)", "string_agg(a.s, '' ORDER BY a.id)",
+	},
+	"list": {"<500>, <500>, <500>, <9>, <9>, <9>, <500>, <500>, <500>, <9>", "<list>, NULL", "<list>, <9> + 1"},
+	"not":  {"", "NOT"},
+	"less": {"<", "<="},
 	"filter": {
 		"true", "true", "a.k > <9>", "a.id BETWEEN <100> AND <400>", "a.n < <50>", "a.s LIKE '%<9>%'", "a.lo <not> IN (<list>)",
 		"a.k::int8 <not> IN (<list>)", "a.day < timestamptz '2026-06-1<9>'", "a.lo > (SELECT avg(lo) FROM <table> z)",
