@@ -379,8 +379,20 @@ var rules = []rule{
 		"disk/mvcc/arena.go", "next[0].at > c.at", "false",
 	},
 	{
-		"A clear goes on in the next file of its flush", "disk/mvcc.LayersAgainstAPlainMap",
-		"disk/mvcc/ingest.go", "if goesOn {\n\t\t\tbreak", "if false {\n\t\t\tbreak",
+		"A clear reaches every run", "disk/mvcc.LayersAgainstAPlainMap",
+		"disk/mvcc/ingest.go", "if needed == nil {", "if needed == nil || space != bottom {",
+	},
+	{
+		"A merge brings back nothing that has been cleared", "disk/mvcc.MergesThatDropVersionsAgainstAPlainMap",
+		"disk/mvcc/input.go", "if in.isBelowCleared(in.key) {", "if true {",
+	},
+	{
+		"A merge keeps a removal until it reaches the bottom", "disk/mvcc.LayersAgainstAPlainMap",
+		"disk/mvcc/merge.go", "if table.space != bottom {", "if false {",
+	},
+	{
+		"A merge keeps what a read at the threshold sees", "disk/mvcc.MergesThatDropVersionsAgainstAPlainMap",
+		"disk/mvcc/merge.go", "<= threshold &&", "-1 <= threshold &&",
 	},
 	{
 		"A flush returns only once its rows are durable", "disk/mvcc.LayersAgainstAPlainMap",

@@ -30,7 +30,6 @@ const (
 	agedRate      = 6500 // transfers a second
 	agedPerFlush  = 10 * agedRate
 	agedRetention = 3 * time.Minute
-	agedRanges    = 15_000
 )
 
 type agedTransfer struct {
@@ -83,7 +82,7 @@ func (l *agedLedger) timed(stage string, do func()) {
 	do()
 	for idle := 0; idle < 2; idle++ {
 		time.Sleep(5 * time.Millisecond)
-		if m := l.db.Metrics(); m.Compact.NumInProgress > 0 || len(l.view.Load().arenas) > 1 {
+		if m := l.db.Metrics(); m.Compact.NumInProgress > 0 || isMerging(l.Store) || len(l.view.Load().arenas) > 1 {
 			time.Sleep(50 * time.Millisecond)
 			idle = 0
 		}
@@ -132,18 +131,6 @@ func (l *agedLedger) sweep(reverse bool) (nanoseconds float64) {
 	return float64(threadTime()-start) / float64(rows)
 }
 
-func (l *agedLedger) collect(part, parts int, threshold base.Timestamp) {
-	const perRange = benchAccounts/agedRanges + 1
-	for i := part; i < agedRanges; i += parts {
-		rest := base.Span{Start: base.Key(accountKey(i * perRange)), End: base.Key(accountKey((i + 1) * perRange))}
-		for !rest.Empty() {
-			var err error
-			rest, err = l.Collect(rest, threshold, 10_000)
-			must(l.b, err)
-		}
-	}
-}
-
 // BenchmarkAgedLedger runs b.N checkpoints of ten seconds each: use -benchtime 42x. The figures are the CPU time of a
 // stage for each transfer, on one replica. Files is flushes and compactions, and get and scan are for one read.
 func BenchmarkAgedLedger(b *testing.B) {
@@ -162,9 +149,9 @@ func BenchmarkAgedLedger(b *testing.B) {
 		sum += math.Pow(float64(rank), -0.99)
 		l.weights = append(l.weights, sum)
 	}
-	const reads, parts, collectsPerFlush = 2000, 4, 6
+	const reads, parts = 2000, 4
 	transfers := make([]agedTransfer, agedPerFlush)
-	var collected, runs int
+	var runs int
 	for flush := range b.N {
 		for i := range transfers {
 			transfers[i] = l.transfer(flush*agedPerFlush + i)
@@ -188,19 +175,14 @@ func BenchmarkAgedLedger(b *testing.B) {
 			})
 		}
 		if threshold := agedTime(flush * agedPerFlush).Add(-agedRetention); threshold > agedTime(0) {
-			collected += agedPerFlush
-			start := threadTime()
-			l.timed("files", func() {
-				l.collect(flush%collectsPerFlush, collectsPerFlush, threshold)
-				l.spent["collect"] += threadTime() - start
-			})
+			s.Expire(threshold)
 		}
 		l.timed("files", func() { must(b, s.Flush()) })
 		runs += int(s.Metrics().ReadAmplification)
 	}
-	l.spent["files"] -= l.spent["write"] + l.spent["collect"]
+	l.spent["files"] -= l.spent["write"]
 	total := b.N * agedPerFlush
-	per := map[string]int{"write": total, "files": total, "collect": collected, "get": 6 * reads * b.N, "scan": reads * b.N}
+	per := map[string]int{"write": total, "files": total, "get": 6 * reads * b.N, "scan": reads * b.N}
 	for stage, n := range per {
 		b.ReportMetric(float64(l.spent[stage])/1e3/float64(max(n, 1)), stage+"-µs")
 	}

@@ -32,6 +32,8 @@ type arena struct {
 	stretch   stretch   // the last: see fresh.go
 	stretches []stretch // the long ones before it
 
+	threshold int64 // the store's when it was sealed, which may be acted on once it has been flushed
+
 	users  atomic.Int32
 	mapped bool // data is outside Go's heap, and is unmapped by the last user
 

@@ -25,7 +25,7 @@ func TestFlushesAndCompactionsRunInTheBackground(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer s.Close()
-	for i := range repeatableRuns {
+	for i := range mergeWidth {
 		b := s.NewBatch()
 		b.Put("row", base.Version{Time: base.Timestamp(i + 1)}, []byte("value"))
 		b.SetMeta("state", nil) // so that the files overlap

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"cmp"
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
@@ -38,6 +39,12 @@ func (b *Batch) set(stored, value []byte)        { b.add(setEntry, stored, value
 func (b *Batch) delete(stored []byte)            { b.add(deleteEntry, stored, nil) }
 func (b *Batch) deleteRange(lower, upper []byte) { b.add(clearEntry, lower, upper) }
 
+// deleteAt deletes an iterator's key, and says how much that will free.
+func (b *Batch) deleteAt(it *iterator) {
+	frees := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(it.Key())+it.ValueLen()))
+	b.add(deleteEntry, it.Key(), frees)
+}
+
 // Put writes a version of a row. A nil row is a deletion; an empty one is a row.
 func (b *Batch) Put(key base.Key, v base.Version, row []byte) {
 	if key >= base.MaxKey {
@@ -64,6 +71,7 @@ func (b *Batch) PutTrail(key base.Key, v base.Version, trail string) {
 // SetMeta writes a piece of metadata.
 func (b *Batch) SetMeta(name string, value []byte) {
 	b.key = appendMeta(b.key[:0], name)
+	assert.That(string(b.key) < runsPrefix, "the name of some metadata is among those of the runs")
 	b.set(b.key, value)
 }
 
@@ -115,7 +123,7 @@ func (b *Batch) deleteUpTo(it *iterator, end []byte) (steps int) {
 			b.deleteRange(it.Key(), end)
 			break
 		}
-		b.delete(it.Key())
+		b.deleteAt(it)
 	}
 	return steps
 }

@@ -84,10 +84,9 @@ func TestADamagedFooterIsAnErrorAndNeverAnAnswer(t *testing.T) {
 
 // Damage to several bytes could make a footer name another block of its file, whose checksum is right.
 func TestAFooterThatNamesAnotherBlockIsAnError(t *testing.T) {
-	const rows = 500
+	const rows = 60_000 // enough for an index of two levels, whose parts each look like a whole one
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
-	s.fileOptions.IndexBlockSize = 200 // for an index of two levels, whose parts each look like a whole one
 	fill(t, s, 0, rows, 1)
 	must(t, errors.Join(s.Flush(), s.Close()))
 	names, _ := fs.List("rows")

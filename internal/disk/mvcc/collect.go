@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"context"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -21,7 +20,7 @@ import (
 
 const garbageProperty = "regionfast.garbage.1"
 
-// garbageCollector sees the keys of one file in order, and notes the times of the blocks that are worth a visit.
+// garbageCollector notes the times of the blocks that are worth a visit, in a file that Pebble writes.
 type garbageCollector struct {
 	pebble.BlockPropertyCollector // keeps and encodes the times, and asks MapPointKey for each block's
 	previous                      []byte
@@ -41,8 +40,25 @@ type blockGarbage struct {
 // ends its block. What a deletion hides may be of any size, and scans step over it.
 const oldShare, fewVersionsInBlock = 4, 48
 
-func (b *blockGarbage) worthAVisit() bool {
-	return b.old*oldShare >= b.versions || b.versions < fewVersionsInBlock || b.endsInOld || b.hasDeletion
+func (b *blockGarbage) dueIfWorthAVisit() sstable.BlockInterval {
+	if b.old*oldShare >= b.versions || b.versions < fewVersionsInBlock || b.endsInOld || b.hasDeletion {
+		return b.due
+	}
+	return sstable.BlockInterval{}
+}
+
+// note takes a version's stored key, and the one before it in the file.
+func (b *blockGarbage) note(stored, previous []byte, sameRow bool) {
+	b.versions++
+	if deleted(stored) {
+		b.hasDeletion = true
+		b.due.UnionWith(instant(timeOf(stored)))
+	}
+	b.endsInOld = sameRow && isVersion(previous)
+	if b.endsInOld {
+		b.old++
+		b.due.UnionWith(instant(timeOf(previous)))
+	}
 }
 
 func newGarbageCollector() pebble.BlockPropertyCollector {
@@ -56,31 +72,19 @@ func (c *garbageCollector) AddPointKey(key pebble.InternalKey, _ []byte) error {
 	if !isVersion(stored) || kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
 		return nil
 	}
-	b := &c.block
-	b.versions++
-	if deleted(stored) {
-		b.hasDeletion = true
-		b.due.UnionWith(instant(timeOf(stored)))
-	}
-	b.endsInOld = bytes.Equal(prefixOf(c.previous), prefixOf(stored))
-	if b.endsInOld {
-		b.old++
-		b.due.UnionWith(instant(timeOf(c.previous)))
-	}
+	c.block.note(stored, c.previous, bytes.Equal(prefixOf(c.previous), prefixOf(stored)))
 	c.previous = append(c.previous[:0], stored...)
 	return nil
 }
 
 func (c *garbageCollector) FinishDataBlock(buf []byte) ([]byte, error) {
-	if c.block.worthAVisit() {
-		_ = c.BlockPropertyCollector.AddPointKey(pebble.InternalKey{}, nil) // MapPointKey cannot fail
-	}
+	_ = c.BlockPropertyCollector.AddPointKey(pebble.InternalKey{}, nil) // MapPointKey cannot fail
 	c.block = blockGarbage{}
 	return c.BlockPropertyCollector.FinishDataBlock(buf)
 }
 
 func (c *garbageCollector) MapPointKey(pebble.InternalKey, []byte) (sstable.BlockInterval, error) {
-	return c.block.due, nil
+	return c.block.dueIfWorthAVisit(), nil
 }
 
 func (*garbageCollector) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
@@ -106,15 +110,6 @@ const largeVersion = 256
 // that is far behind. If any of those come meanwhile, the deletions are left for another time.
 func (s *Store) Collect(span base.Span, threshold base.Timestamp, maxKeys int) (rest base.Span, err error) {
 	return s.collect(span, threshold, maxKeys, s.flushedBytes.Load() >= smallStore)
-}
-
-// Compact rewrites the files of a span, which gives back the space of what has been collected there.
-func (s *Store) Compact(ctx context.Context, span base.Span) error {
-	if err := s.flushArenas(); err != nil {
-		return err
-	}
-	lower, upper := bounds(span)
-	return s.db.Compact(ctx, lower, upper, false)
 }
 
 func (s *Store) collect(span base.Span, threshold base.Timestamp, maxKeys int, skipBlocks bool) (base.Span, error) {
@@ -165,12 +160,7 @@ func (s *Store) findGarbage(span base.Span, threshold base.Timestamp, maxKeys in
 		due := sstable.NewBlockIntervalFilter(garbageProperty, 0, instant(threshold).Upper, nil)
 		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), due) // Pebble adds one
 	}
-	suspects, err := it.Clone(&opts)
-	if err != nil {
-		_ = it.Close()
-		b.note(err)
-		return b, span
-	}
+	suspects := it.Clone(&opts)
 
 	rest := base.Span{Start: span.End, End: span.End}
 	steps := 0

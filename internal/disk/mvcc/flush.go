@@ -12,14 +12,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// view is the arenas that a read must lay over the files. It never changes, but is replaced.
+// view is the files, and the arenas that a read must lay over them. It never changes, but is replaced.
 type view struct {
 	arenas []*arena // the newest first
+	files  *fileSet
 }
 
-func (v *view) layers() []layer {
+// hold is holdView for a caller that holds queue.mu.
+func (v *view) hold() []layer {
+	v.files.hold()
 	layers := make([]layer, len(v.arenas))
 	for i, a := range v.arenas {
+		a.hold()
 		layers[i] = a.now()
 	}
 	return layers
@@ -66,31 +70,23 @@ func (q *arenaQueue) awaitFlushed(count int64) error {
 	return nil
 }
 
-// ifCurrent calls hold, and reports that, if a view is still the store's. Its arenas are then alive, and any files
-// that were seen since it was loaded have all that is older than those, and nothing newer.
-func (s *Store) ifCurrent(v *view, hold func()) bool {
-	s.queue.mu.Lock()
-	defer s.queue.mu.Unlock()
-	if s.view.Load() != v {
-		return false
-	}
-	hold()
-	return true
+func (q *arenaQueue) whyStopped() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.stopped
 }
 
-// renewView has readers make new iterators.
-func (s *Store) renewView() {
+// holdView returns the view and its arenas' layers. The caller must release those, and the view's files.
+func (s *Store) holdView() (*view, []layer) {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
-	s.view.Store(&view{s.view.Load().arenas})
+	v := s.view.Load()
+	return v, v.hold()
 }
 
 const (
 	// maxArenas take an eighth of a node's memory. With so many, writes wait for a flush.
 	maxArenas = 4
-	// maxRuns is how many flushes may wait for a compaction before the next one waits too. A write that stalls holds up
-	// every range of a shard, so slower reads are the lesser evil.
-	maxRuns = 200
 	// retryPause is between attempts to flush.
 	retryPause = 20 * time.Millisecond
 )
@@ -158,7 +154,8 @@ func (s *Store) push(a *arena) {
 	s.active = a
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
-	s.view.Store(&view{append([]*arena{a}, s.view.Load().arenas...)})
+	old := s.view.Load()
+	s.view.Store(&view{append([]*arena{a}, old.arenas...), old.files})
 }
 
 // seal has the active arena flushed, if there is one, and returns the count so far. The caller holds s.writing.
@@ -166,6 +163,7 @@ func (s *Store) seal() int64 {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	if s.active != nil {
+		s.active.threshold = s.threshold.Load()
 		s.active = nil
 		s.queue.sealed++
 		s.startFlush()
@@ -204,6 +202,8 @@ func (s *Store) flush(oldest *arena) {
 	err := s.ingestPatiently(oldest.now())
 	if err == nil {
 		s.retire(oldest)
+		s.durableThreshold.Store(oldest.threshold)
+		s.startMerges()
 	}
 	q := &s.queue
 	q.mu.Lock()
@@ -221,41 +221,25 @@ func (s *Store) flush(oldest *arena) {
 // ingestPatiently outlasts a full disk, and compactions that are far behind. It fails on damage, and at Close.
 func (s *Store) ingestPatiently(l layer) error {
 	for {
-		if s.db.Metrics().Levels[0].Sublevels < maxRuns || s.repeatable {
+		if len(s.view.Load().files.spaces) < maxRuns {
 			err := s.ingestLayer(l)
 			if err == nil {
 				return nil
 			}
 			s.backgroundError(err)
+		} else {
+			s.startMerges() // none is under way if the store has only just been opened
 		}
-		s.queue.mu.Lock()
-		stopped := s.queue.stopped
-		s.queue.mu.Unlock()
-		if err := errors.Join(stopped, s.corrupt()); err != nil {
+		if err := errors.Join(s.queue.whyStopped(), s.corrupt()); err != nil {
 			return err
 		}
 		time.Sleep(retryPause)
 	}
 }
 
-func (s *Store) ingestLayer(l layer) error {
-	files := s.newSortedFiles(l.cleared)
-	defer files.discard()
-	var err error
-	if files.bounds, err = s.freshBounds(l.arena); err != nil {
-		return err
-	}
-	if err := l.each(nil, nil, files.add); err != nil {
-		return err
-	}
-	return files.ingest()
-}
-
 // retire lets go of the oldest arena, which the files now have.
 func (s *Store) retire(oldest *arena) {
 	s.queue.mu.Lock()
-	arenas := s.view.Load().arenas
-	s.view.Store(&view{slices.Clone(arenas[:len(arenas)-1])})
 	snapshots := slices.Collect(maps.Keys(s.queue.snapshots))
 	s.queue.mu.Unlock()
 	for _, snapshot := range snapshots {
@@ -264,17 +248,33 @@ func (s *Store) retire(oldest *arena) {
 	oldest.leaveStore()
 }
 
-// dropArenas waits for a flush that is under way, and forgets the batches that are left.
-func (s *Store) dropArenas() {
+// spawn starts a goroutine that Close waits for, unless that has begun.
+func (s *Store) spawn(work func()) {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	if s.queue.stopped == nil {
+		s.tasks.Go(work)
+	}
+}
+
+// stop waits for a flush and the steps of merges that are under way, and forgets the batches that are left.
+func (s *Store) stop() {
 	q := &s.queue
 	q.mu.Lock()
 	q.stopped = pebble.ErrClosed
+	close(s.closing)
 	for q.flushing {
 		q.changed.Wait()
 	}
 	q.changed.Broadcast()
-	dropped := s.view.Swap(new(view))
 	q.mu.Unlock()
+	s.tasks.Wait()
+
+	q.mu.Lock()
+	dropped := s.view.Load()
+	s.view.Store(&view{files: dropped.files})
+	q.mu.Unlock()
+	dropped.files.release()
 
 	s.writing.Lock()
 	defer s.writing.Unlock()

@@ -2,11 +2,14 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// A flush spans all keys, so its file goes to level 0, and is then rewritten at every level. But the rows of a load
-// mostly fall where the store has none yet. In a file of their own they go straight to the last level.
+// A run is rewritten several times on its way to the bottom. But the rows of a load mostly fall where the store has none
+// yet, and in a table of their own they can go straight there.
 
 // stretch is entries that one transaction has written one after another, and so in the order of their keys.
 type stretch struct{ first, last offset }
@@ -17,7 +20,7 @@ const leastStretch = 32 << 10
 // noteEntry follows the indexing of each entry.
 func (a *arena) noteEntry(at offset) {
 	key, before := a.index.keyAt(at), a.index.keyAt(a.stretch.last)
-	if !bytes.Equal(key[split(key):], before[split(before):]) {
+	if split(key) == len(key) || !bytes.Equal(key[split(key):], before[split(before):]) {
 		a.endStretch()
 		a.stretch.first = at
 	}
@@ -31,31 +34,51 @@ func (a *arena) endStretch() {
 	a.stretch.first = a.stretch.last
 }
 
-// freshBounds returns, in order, the prefixes at which the flush of a sealed arena should begin new files.
-func (s *Store) freshBounds(a *arena) (bounds [][]byte, _ error) {
+// stretchBytes returns the size of a sealed arena's long stretches.
+func (a *arena) stretchBytes() (sum int) {
 	a.endStretch()
-	if a.stretches == nil {
-		return nil, nil
+	for _, s := range a.stretches {
+		sum += int(s.last - s.first)
 	}
-	files, err := s.db.NewIter(nil)
-	if err != nil {
-		return nil, err
-	}
+	return sum
+}
+
+// leastFreshBytes is how much is worth a table of its own.
+func (s *Store) leastFreshBytes() int { return s.arenaBytes / 16 }
+
+// freshRanges returns, in order, the ranges in which a sealed arena has much and the files have nothing.
+func (s *Store) freshRanges(set *fileSet, a *arena) (fresh []keyRange, _ error) {
 	prefixAt := func(at offset) []byte { return prefixOf(a.index.keyAt(at)) }
 	slices.SortFunc(a.stretches, func(x, y stretch) int { return bytes.Compare(prefixAt(x.first), prefixAt(y.first)) })
 	for rest := a.stretches; len(rest) > 0; {
-		start, end := prefixAt(rest[0].first), []byte(nil)
-		size, count := 0, 0
-		stored := files.SeekGE(start)
-		for ; count < len(rest) && (!stored || bytes.Compare(prefixAt(rest[count].last), prefixOf(files.Key())) < 0); count++ {
-			end = prefixAt(rest[count].last)
+		start := prefixAt(rest[0].first)
+		taken, err := set.firstRowFrom(start)
+		if err != nil {
+			return nil, err
+		}
+		last, size, count := start, 0, 0
+		for ; count < len(rest) && bytes.Compare(prefixAt(rest[count].last), taken) < 0; count++ {
+			last = higher(last, prefixAt(rest[count].last))
 			size += int(rest[count].last - rest[count].first)
 		}
-		if size >= s.fileBytes/16 {
-			bounds = append(bounds, start, append(bytes.Clone(end), isBare))
+		apart := len(fresh) == 0 || compare(fresh[len(fresh)-1].upper, start) <= 0
+		if size >= s.leastFreshBytes() && apart && bytes.Compare(last, taken) < 0 {
+			fresh = append(fresh, keyRange{start, append(bytes.Clone(last), isBare)})
 		}
 		rest = rest[max(count, 1):]
 	}
-	slices.SortFunc(bounds, bytes.Compare)
-	return bounds, files.Close()
+	return fresh, nil
+}
+
+// firstRowFrom returns the lowest prefix, from one on, of which any keyspace has a key or a removal; or else top.
+func (f *fileSet) firstRowFrom(prefix []byte) (first []byte, err error) {
+	first = top
+	for _, space := range f.spaces {
+		it := f.iterate(space, pebble.IterOptions{LowerBound: prefix, UpperBound: first})
+		if it.First() {
+			first = bytes.Clone(prefixOf(it.Key()[len(space):]))
+		}
+		err = cmp.Or(it.Close(), err)
+	}
+	return first, err
 }

@@ -36,14 +36,11 @@ func (h *History) Close() error {
 
 // Keys calls visit with keys of a span in ascending order, until it returns false. Every key that has a version in
 // the History's time is visited with changed set. Other keys may be visited without it, so that the caller can stop.
-func (h *History) Keys(span base.Span, visit func(key base.Key, changed bool) bool) (err error) {
+func (h *History) Keys(span base.Span, visit func(key base.Key, changed bool) bool) error {
 	if h.recent == nil {
 		window := sstable.NewBlockIntervalFilter(timeProperty, instant(h.after).Upper, instant(h.through).Upper, nil)
 		filters := append(make([]pebble.BlockPropertyFilter, 0, 2), window) // Pebble adds one
-		h.recent, err = h.exact.Clone(&pebble.IterOptions{PointKeyFilters: filters})
-		if err != nil {
-			return err
-		}
+		h.recent = h.exact.Clone(&pebble.IterOptions{PointKeyFilters: filters})
 	}
 	h.recent.SetBounds(bounds(span))
 	scanForward(h.recent, h.through, func(prefix []byte, visible bool) bool {

@@ -1,39 +1,35 @@
 package mvcc
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 )
 
-// sortedFiles is the one way in which writes reach Pebble. It takes entries in the order of their keys, from any source
-// and in any number, and stages them in files, through the store's own file system and so encrypted like the rest.
-// Then ingest makes them all visible and durable in one step. A crash before that leaves only files that Open removes.
-//
-// The files count as newer than all that Pebble has, and as older than every arena. So only the oldest arena may be
-// ingested. Rows from any other source must first take their turn in the queue of arenas.
-type sortedFiles struct {
-	store   *Store
-	cleared clearedSpans // what is left to write of them
-	bounds  [][]byte     // the prefixes at which files are yet to begin, in order
-	paths   []string
-	inMeta  bool // the rows are over
-
-	writer  *sstable.Writer // nil between files
-	written int             // to that file, before compression
-	start   []byte          // where that file's keys begin; nil for the first
-	lastRow []byte          // a prefix; kept only once the file is full
+// stagedFiles is the one way in which writes reach Pebble. Tables are written through the store's own file system, and
+// so encrypted like the rest. Pebble then ingests them all in one step. A crash before that leaves only files that Open
+// removes.
+type stagedFiles struct {
+	store    *Store
+	category vfs.DiskWriteCategory
+	paths    []string
+	frees    int64 // see sortedRun
+	err      error // the first
 }
+
+// compactionWrites is Pebble's name for them, by which a file system may pace them.
+const compactionWrites = "pebble-compaction"
 
 // stagedSuffix ends the name of a file that Pebble does not have yet.
 const stagedSuffix = ".staged"
@@ -55,117 +51,152 @@ func (fs *stagingFS) Remove(name string) error {
 	return err
 }
 
-// newSortedFiles begins files that remove what the store has within some spans, but none of their own entries.
-// The caller must call discard in the end.
-func (s *Store) newSortedFiles(cleared clearedSpans) *sortedFiles {
-	return &sortedFiles{store: s, cleared: cleared}
-}
-
-// add takes a setEntry or a deleteEntry, whose key is above all before it.
-func (f *sortedFiles) add(e entry) error {
-	if f.endsBefore(e.key()) {
-		if err := f.finishFile(bytes.Clone(prefixOf(e.key()))); err != nil {
-			return err
-		}
-	}
-	if err := f.beginFile(); err != nil {
-		return err
-	}
-	f.written += e.size()
-	if e.kind() == deleteEntry {
-		return f.writer.Delete(e.key())
-	}
-	return f.writer.Set(e.key(), e.value())
-}
-
-// endsBefore reports whether a key should begin a new file.
-func (f *sortedFiles) endsBefore(key []byte) bool {
-	passed := false
-	for ; len(f.bounds) > 0 && bytes.Compare(prefixOf(key), f.bounds[0]) >= 0; f.bounds = f.bounds[1:] {
-		passed = true
-	}
-	if passed {
-		return f.writer != nil
-	}
-	// Metadata lies above all rows. Without it, a load's file overlaps no other, and is never rewritten.
-	if !f.inMeta && bytes.HasPrefix(key, []byte(base.MaxKey)) {
-		f.inMeta = true
-		return f.written >= f.store.fileBytes/8
-	}
-	if f.written < f.store.fileBytes {
-		return false
-	}
-	// A full file ends between rows, so that it knows which of its versions are old.
-	if f.lastRow == nil {
-		f.lastRow = bytes.Clone(prefixOf(key))
-	}
-	return !bytes.Equal(prefixOf(key), f.lastRow)
-}
-
-// beginFile does nothing if one is being written.
-func (f *sortedFiles) beginFile() error {
-	if f.writer != nil {
+// create returns a new file, or nil if there is an error.
+func (f *stagedFiles) create() vfs.File {
+	if f.err != nil {
 		return nil
 	}
 	s := f.store
 	path := s.fs.PathJoin(s.dir, fmt.Sprint(s.stagedFiles.Add(1), stagedSuffix))
 	f.paths = append(f.paths, path)
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := s.fs.Create(path, f.category)
 	if err != nil {
-		return err
+		f.err = err
+		return nil
 	}
 	// A sync of the whole file at its end would hold up the log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
-	f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.fileOptions)
-	return nil
-}
-
-// finishFile adds the cleared spans up to where the next file begins, or all if that is nil, and syncs the file.
-// Pebble takes no files that overlap, so a span may be cut in two.
-func (f *sortedFiles) finishFile(end []byte) error {
-	for ; len(f.cleared) > 0; f.cleared = f.cleared[1:] {
-		span := f.cleared[0]
-		if end != nil && compare(span.start, end) >= 0 {
-			break
-		}
-		if compare(span.start, f.start) < 0 {
-			span.start = f.start
-		}
-		goesOn := end != nil && compare(span.end, end) > 0
-		if goesOn {
-			span.end = end
-		}
-		if err := f.writer.DeleteRange(span.start, span.end); err != nil {
-			return err
-		}
-		if goesOn {
-			break
-		}
-	}
-	writer := f.writer
-	f.writer, f.written, f.start, f.lastRow = nil, 0, end, nil
-	return writer.Close()
-}
-
-// ingest gives all the files to Pebble, or none.
-func (f *sortedFiles) ingest() error {
-	if err := f.beginFile(); err != nil { // there may be only cleared spans
-		return err
-	}
-	if err := f.finishFile(nil); err != nil {
-		return err
-	}
-	return f.store.db.Ingest(context.Background(), f.paths)
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 }
 
 // discard removes the files, unless they were ingested. What it cannot remove, the next Open does.
-func (f *sortedFiles) discard() {
-	if f.writer != nil {
-		_ = f.writer.Close()
-	}
+func (f *stagedFiles) discard() {
 	for _, path := range f.paths {
 		_ = f.store.fs.Remove(path)
 	}
+}
+
+// stagedTable is a table that is begun with its first key. After finish, the next key begins another.
+type stagedTable struct {
+	files  *stagedFiles
+	space  keyspace
+	writer *tableWriter
+}
+
+func (t *stagedTable) add(stored []byte, kind byte, value []byte) {
+	if t.writer == nil {
+		file := t.files.create()
+		if file == nil {
+			return
+		}
+		t.writer = newTableWriter(file, t.space)
+	}
+	t.writer.add(stored, kind, value)
+	if t.writer.err != nil {
+		t.finish()
+	}
+}
+
+func (t *stagedTable) size() int {
+	if t.writer == nil {
+		return 0
+	}
+	return t.writer.size
+}
+
+func (t *stagedTable) finish() {
+	if t.writer != nil {
+		t.files.frees += int64(t.writer.frees)
+		t.files.err = cmp.Or(t.writer.finish(), t.files.err)
+		t.writer = nil
+	}
+}
+
+// ingestLayer makes a run of the oldest arena, and puts tombstones on whatever it has cleared in the files.
+func (s *Store) ingestLayer(l layer) error {
+	hasLoad := l.stretchBytes() >= s.leastFreshBytes()
+	if len(l.cleared) > 0 || hasLoad { // it may change keyspaces that merges read
+		s.stopSteps()
+		defer s.stepping.Unlock()
+	}
+	set := s.holdFiles()
+	defer set.release()
+	files := &stagedFiles{store: s, category: vfs.WriteCategoryUnspecified}
+	defer files.discard()
+	var fresh []keyRange
+	for _, space := range set.spaces {
+		cleared := files.addTombstones(set, space, l.cleared)
+		if hasLoad && space == bottom && !cleared && files.err == nil { // Pebble takes no tables that overlap
+			fresh, files.err = s.freshRanges(set, l.arena)
+		}
+	}
+	space := s.newest.nextFlush()
+	files.addLayer(l, space, fresh)
+	if files.err != nil {
+		return files.err
+	}
+	return s.changeFiles(l.arena, func() error {
+		if len(files.paths) == 0 {
+			return nil
+		}
+		if err := s.db.Ingest(context.Background(), files.paths); err != nil {
+			return err
+		}
+		s.newest = space
+		if s.sizeIn(space, allKeys) > 0 {
+			s.runs = slices.Insert(s.runs, 0, &sortedRun{space: space, frees: files.frees})
+		}
+		return nil
+	})
+}
+
+// addLayer writes a layer's keys as a run, but for those in some ranges, which go straight to the bottom.
+func (f *stagedFiles) addLayer(l layer, space keyspace, fresh []keyRange) {
+	run, loaded := stagedTable{files: f, space: space}, stagedTable{files: f, space: bottom}
+	_ = l.each(nil, nil, func(e entry) error {
+		for ; len(fresh) > 0 && compare(e.key(), fresh[0].upper) >= 0; fresh = fresh[1:] {
+			loaded.finish()
+		}
+		switch isFresh := len(fresh) > 0 && compare(e.key(), fresh[0].lower) >= 0; {
+		case e.kind() == deleteEntry:
+			run.add(e.key(), isRemoval, e.value())
+		case isFresh:
+			loaded.add(e.key(), isSet, e.value())
+		default:
+			run.add(e.key(), isSet, e.value())
+		}
+		return f.err
+	})
+	loaded.finish()
+	run.finish()
+}
+
+// addTombstones writes one for each span in which a keyspace has anything, and reports whether there is such a span.
+func (f *stagedFiles) addTombstones(set *fileSet, space keyspace, cleared clearedSpans) bool {
+	if len(cleared) == 0 {
+		return false
+	}
+	var needed []keyRange
+	it := set.iterate(space, pebble.IterOptions{})
+	for _, span := range cleared {
+		lower, upper := space.bounds(keyRange{span.start, span.end})
+		it.SetBounds(lower, upper)
+		if it.First() {
+			needed = append(needed, keyRange{lower, upper})
+		}
+		f.err = cmp.Or(f.err, it.Error())
+	}
+	f.err = cmp.Or(it.Close(), f.err)
+	if needed == nil {
+		return false
+	}
+	if file := f.create(); file != nil {
+		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), f.store.fileOptions)
+		for _, span := range needed {
+			f.err = cmp.Or(f.err, writer.DeleteRange(span.lower, span.upper))
+		}
+		f.err = cmp.Or(writer.Close(), f.err)
+	}
+	return true
 }
 
 func (s *Store) removeStagedFiles() error {

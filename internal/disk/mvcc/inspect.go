@@ -38,7 +38,7 @@ func (s *Store) position() uint64 {
 
 // noteIngested is for one ingestion at a time.
 func (s *Store) noteIngested(info pebble.TableIngestInfo) {
-	if info.Err == nil {
+	if info.Err == nil && len(info.Tables) > 0 {
 		s.flushedTo.Store(uint64(info.GlobalSeqNum) + uint64(len(info.Tables)))
 	}
 }
@@ -69,7 +69,7 @@ func inspect(opts Options) (Condition, error) {
 	options.ReadOnly = true
 	var newest uint64
 	if s.db, err = pebble.Open(opts.Dir, options); err == nil {
-		defer s.db.Close()
+		defer s.Close()
 		newest, err = s.describe(&c)
 	}
 	if err != nil && !errors.Is(err, pebble.ErrDBDoesNotExist) {
@@ -89,6 +89,9 @@ func inspect(opts Options) (Condition, error) {
 
 // describe fills in what the MANIFEST leads to, and returns the number of its newest file of rows.
 func (s *Store) describe(c *Condition) (newest uint64, err error) {
+	if err := s.changeFiles(nil, s.findRuns); err != nil {
+		return 0, err
+	}
 	c.Position = s.position()
 	levels, err := s.db.SSTables()
 	if err != nil {

@@ -27,7 +27,7 @@ func flushedStore(flushes int) (*vfs.MemFS, uint64) {
 }
 
 func TestASoundStoreIsNeverBehindItself(t *testing.T) {
-	for flushes := range 2 * repeatableRuns {
+	for flushes := range 2 * mergeWidth {
 		fs, flushed := flushedStore(flushes)
 		for range 3 {
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
@@ -43,7 +43,7 @@ func TestASoundStoreIsNeverBehindItself(t *testing.T) {
 }
 
 func TestNoDamageToTheManifestLosesRowsUnseen(t *testing.T) {
-	for _, flushes := range []int{repeatableRuns, repeatableRuns + 1} { // the last record is a compaction's, or not
+	for _, flushes := range []int{mergeWidth, mergeWidth + 1} { // the last record is a compaction's, or not
 		sound, flushed := flushedStore(flushes)
 		found, err := Inspect(Options{FS: sound})
 		assert.NoError(err, "inspecting")

@@ -13,7 +13,7 @@ import (
 // A write in a layer hides the same key in the older layers and in the files, and a clear hides a span there. So it
 // does no harm if the files have some of the layers already.
 type iterator struct {
-	files    *pebble.Iterator
+	files    fileIterator
 	filesKey []byte   // nil if the files have no more
 	cursors  []cursor // the newest first
 
@@ -28,23 +28,23 @@ type iterator struct {
 
 // newIterator returns an iterator of all that has been committed, and the view that it is of.
 func (s *Store) newIterator(opts *pebble.IterOptions) (*iterator, *view, error) {
-	for {
-		v := s.view.Load()
-		files, err := s.db.NewIter(opts)
-		if err != nil {
-			return nil, nil, err
-		}
-		var it *iterator
-		if s.ifCurrent(v, func() { it = overlay(files, v.layers(), opts) }) {
-			return it, v, nil
-		}
-		_ = files.Close() // it has read nothing
+	v, layers := s.holdView()
+	defer release(v.files, layers)
+	return overlay(v.files, layers, opts), v, nil
+}
+
+func release(files *fileSet, layers []layer) {
+	files.release()
+	for _, l := range layers {
+		l.release()
 	}
 }
 
-// overlay holds some layers until the iterator is closed.
-func overlay(files *pebble.Iterator, layers []layer, opts *pebble.IterOptions) *iterator {
-	it := &iterator{files: files, cursors: make([]cursor, len(layers)), lower: opts.LowerBound, upper: opts.UpperBound}
+// overlay holds some files and layers until the iterator is closed.
+func overlay(files *fileSet, layers []layer, opts *pebble.IterOptions) *iterator {
+	it := &iterator{
+		files: files.newIterator(opts), cursors: make([]cursor, len(layers)), lower: opts.LowerBound, upper: opts.UpperBound,
+	}
 	for i, l := range layers {
 		l.hold()
 		it.cursors[i].layer = l
@@ -53,16 +53,12 @@ func overlay(files *pebble.Iterator, layers []layer, opts *pebble.IterOptions) *
 }
 
 // Clone returns an iterator of the same state, with other options.
-func (it *iterator) Clone(opts *pebble.IterOptions) (*iterator, error) {
-	files, err := it.files.Clone(pebble.CloneOptions{IterOptions: opts})
-	if err != nil {
-		return nil, err
-	}
+func (it *iterator) Clone(opts *pebble.IterOptions) *iterator {
 	layers := make([]layer, len(it.cursors))
 	for i := range layers {
 		layers[i] = it.cursors[i].layer
 	}
-	return overlay(files, layers, opts), nil
+	return overlay(it.files.set, layers, opts)
 }
 
 // catchUp shows what its arenas have taken since. A seek must follow.
@@ -105,8 +101,7 @@ func (it *iterator) ValueAndErr() ([]byte, error) {
 // ValueLen reads no value.
 func (it *iterator) ValueLen() int {
 	if it.inFiles() {
-		value := it.files.LazyValue()
-		return value.Len()
+		return it.files.ValueLen()
 	}
 	return len(it.cursors[it.source].entry().value())
 }
@@ -221,11 +216,8 @@ func (it *iterator) step() bool {
 			c.next()
 		}
 	}
-	switch {
-	case !it.inFiles() && !bytes.Equal(it.filesKey, it.key):
+	if !it.inFiles() && !bytes.Equal(it.filesKey, it.key) {
 		return it.filesKey != nil
-	case it.backward:
-		return it.files.Prev()
 	}
 	return it.files.Next()
 }

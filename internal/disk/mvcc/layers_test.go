@@ -353,8 +353,13 @@ func TestALoadInOrderIsWrittenOnce(t *testing.T) {
 		must(t, b.Commit())
 		must(t, s.Flush())
 	}
-	if m := s.db.Metrics(); m.Levels[6].TablesIngested <= flushes {
-		t.Errorf("%d files of %d flushes went straight to the last level", m.Levels[6].TablesIngested, flushes)
+	checkWrittenOnce(t, s)
+}
+
+func checkWrittenOnce(t *testing.T, s *Store) {
+	s.tasks.Wait()
+	if written, size := s.Metrics().WrittenBytes, s.sizeIn(bottom, allKeys); written > size+size/10 {
+		t.Errorf("%d bytes were written, and the bottom has %d", written, size)
 	}
 }
 
@@ -373,9 +378,7 @@ func TestALoadInOrderIsWrittenOnceAmongOtherWrites(t *testing.T) {
 		must(t, b.Commit())
 		must(t, s.Flush())
 	}
-	if m := s.db.Metrics(); m.Levels[0].TableBytesIngested > m.Total().TableBytesIngested/10 {
-		t.Errorf("%d bytes of %d went to level 0", m.Levels[0].TableBytesIngested, m.Total().TableBytesIngested)
-	}
+	checkWrittenOnce(t, s)
 }
 
 func TestAFlushNeedsNoHardLinks(t *testing.T) {

@@ -34,13 +34,17 @@ func (s *Store) Checksum(span base.Span, at base.Timestamp) (uint64, error) {
 }
 
 // Size estimates a span's bytes on disk, compressed and with old versions, from the files' indexes.
-// It counts whole blocks, a few KiB in each level, and nothing that has not been flushed.
+// It counts whole blocks, a few KiB in each run, and nothing that has not been flushed.
 func (s *Store) Size(span base.Span) (int64, error) {
 	if span.Empty() {
 		return 0, nil
 	}
-	size, err := s.db.EstimateDiskUsage(bounds(span))
-	return int64(size), err
+	keys := rangeOf(bounds(span))
+	var size int64
+	for _, space := range s.view.Load().files.spaces {
+		size += s.sizeIn(space, keys)
+	}
+	return size, nil
 }
 
 const (

@@ -25,7 +25,7 @@ func withHistory(t testing.TB, rows, versions, size int) *Store {
 			t.Fatal(err)
 		}
 	}
-	for range repeatableRuns {
+	for range mergeWidth {
 		if err := s.Flush(); err != nil {
 			t.Fatal(err)
 		}

@@ -33,7 +33,7 @@ func open(t testing.TB, fs vfs.FS) *Store {
 
 func compact(t testing.TB, s *Store) {
 	must(t, s.Flush())
-	must(t, s.db.Compact(context.Background(), []byte{0}, []byte{0xff, 0xff, 0}, false))
+	must(t, s.compact(context.Background(), allKeys))
 }
 
 type fact struct {
@@ -289,4 +289,10 @@ func TestASnapshotMergesIntoAStaleReplica(t *testing.T) {
 			}
 		}
 	})
+}
+
+func isMerging(s *Store) bool {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return slices.ContainsFunc(s.runs, func(run *sortedRun) bool { return run.merging })
 }

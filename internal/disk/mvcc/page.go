@@ -45,7 +45,7 @@ func (s *Store) Fill(p *Page, spans []base.Span, at base.Timestamp, only Filter,
 		it.SetBounds(bounds(span))
 		var keys forwardKeys = it
 		if it.First() && it.hasOnlyFiles() {
-			keys = it.files
+			keys = &it.files
 		}
 		bytes = p.take(keys, at, only, bytes)
 		if keys.Valid() {

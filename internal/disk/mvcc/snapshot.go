@@ -8,10 +8,11 @@ import (
 )
 
 // snapshot is the stored keys within some bounds, as they were at one moment. It may be kept for long: when one of its
-// arenas has been flushed, it takes a copy of its own part of that.
+// arenas has been flushed, it takes a copy of its own part of that. It keeps the files, so merges wait if it is very old.
 type snapshot struct {
 	store        *Store
-	files        *pebble.Snapshot
+	files        *fileSet
+	steps        int64 // the store's count when it was made
 	lower, upper []byte
 
 	mu     sync.Mutex
@@ -19,31 +20,18 @@ type snapshot struct {
 }
 
 func (s *Store) newSnapshot(lower, upper []byte) *snapshot {
-	for {
-		v := s.view.Load()
-		snap := &snapshot{store: s, files: s.db.NewSnapshot(), lower: lower, upper: upper}
-		hold := func() {
-			snap.layers = v.layers()
-			for _, l := range snap.layers {
-				l.hold()
-			}
-			s.queue.snapshots[snap] = struct{}{}
-		}
-		if s.ifCurrent(v, hold) {
-			return snap
-		}
-		_ = snap.files.Close() // it has no error to give
-	}
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	v := s.view.Load()
+	snap := &snapshot{store: s, files: v.files, steps: s.steps.Load(), lower: lower, upper: upper, layers: v.hold()}
+	s.queue.snapshots[snap] = struct{}{}
+	return snap
 }
 
 func (s *snapshot) newIterator(opts *pebble.IterOptions) (*iterator, error) {
-	files, err := s.files.NewIter(opts)
-	if err != nil {
-		return nil, err
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return overlay(files, s.layers, opts), nil
+	return overlay(s.files, s.layers, opts), nil
 }
 
 // detach lets go of an arena, which the caller holds too. It copies without the lock, as its thread has a low priority.
@@ -74,9 +62,6 @@ func (s *snapshot) close() {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, l := range s.layers {
-		l.release()
-	}
+	release(s.files, s.layers)
 	s.layers = nil
-	_ = s.files.Close() // it has no error to give
 }

@@ -8,10 +8,11 @@
 // with other contents. That is what lets a replica replay its log over rows that are already there,
 // and merge a snapshot into them.
 //
-// Pebble holds only files. Batches gather in an arena, which is written as sorted files and ingested, all at once:
+// Pebble holds only files, and reads them. Batches gather in an arena, which is written as a sorted run and ingested,
+// all at once. The store merges the runs by itself (runs.go), and drops old versions as it does.
 //
-//	Batch --> arena (takes writes) --> full arenas --> sorted files --> Pebble, which compacts them
-//	          `------------- every read sees all of these, through one iterator --------------'
+//	Batch --> arena (takes writes) --> full arenas --> sorted runs --> the bottom
+//	          `----- every read sees all of these, through one iterator -------'
 //
 // There is no log, because the Raft log already has every write. So a committed batch is visible at once but durable
 // only after Flush. Every kind of write takes this one way, in order, so a crash leaves a prefix of the batches.
@@ -21,16 +22,15 @@ package mvcc
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -71,9 +71,10 @@ type Store struct {
 	log *slog.Logger
 
 	fs             vfs.FS
+	uncheckedFS    vfs.FS // for merges, which read many blocks at once and check them
 	dir            string
 	fileOptions    sstable.WriterOptions
-	fileBytes      int           // of entries, from which a file is full
+	fileBytes      int           // see tableBytes
 	stagedFiles    atomic.Uint64 // how many have been named
 	background     func()
 	backgroundDone func()
@@ -84,14 +85,28 @@ type Store struct {
 	writing    sync.Mutex // orders the batches, and guards active. It is taken before queue.mu
 	active     *arena     // the view's newest, if that takes writes
 
+	// A step of a merge holds stepping for reading. Whoever else changes what a run or the bottom has holds it for writing.
+	stepping    sync.RWMutex
+	changing    sync.Mutex   // orders the changes to Pebble, and guards the next two. It is taken after stepping
+	runs        []*sortedRun // the newest first
+	bottomBytes int64
+	newest      keyspace      // of the last flush; only flushes use it
+	turns       chan struct{} // has an item for each step that is under way
+	steps       atomic.Int64
+	sweeps      atomic.Int64
+	awaitSteps  atomic.Int32 // how many are in stopSteps
+	tasks       sync.WaitGroup
+	closing     chan struct{}
+
+	threshold, durableThreshold atomic.Int64 // see Expire
+
 	repeatable bool
 	watcher    Watcher
-	flushes    atomic.Uint64
 	flushedTo  atomic.Uint64 // see Flushed
 
 	cache        *pebble.Cache
 	cacheBytes   int64
-	flushedBytes atomic.Int64 // the size of the files, as of the last Flush
+	flushedBytes atomic.Int64 // the size of the files
 
 	backgroundErrors atomic.Uint64
 	corruption       atomic.Pointer[error]
@@ -126,8 +141,12 @@ func newStore(opts Options) *Store {
 		background: opts.Background, backgroundDone: opts.BackgroundDone,
 		cacheBytes: memory * 3 / 8, arenaBytes: int(min(max(memory/32, 1<<20), 128<<20)),
 		partial: map[base.Key]struct{}{},
+		turns:   make(chan struct{}, max(opts.Compactions, 1)), closing: make(chan struct{}),
+		uncheckedFS: cmp.Or(opts.FS, vfs.Default),
 	}
-	s.fileBytes = s.arenaBytes // a flush that is cut at random places makes compactions overlap: a quarter more writing
+	s.fileBytes = max(s.arenaBytes/3, 8<<20)
+	s.threshold.Store(math.MinInt64)
+	s.durableThreshold.Store(math.MinInt64)
 	s.queue.init()
 	s.view.Store(new(view))
 	return s
@@ -139,20 +158,21 @@ func (s *Store) open(options *pebble.Options) (err error) {
 	options.Cache = s.cache
 	options.EnsureDefaults()
 	s.fs = options.FS
+	s.changing.Lock() // Pebble may finish a compaction at any moment
 	if s.db, err = pebble.Open(s.dir, options); err != nil {
+		s.changing.Unlock()
 		return err
 	}
-	if err := s.removeStagedFiles(); err != nil {
-		return errors.Join(err, s.db.Close())
-	}
 	s.fileOptions = options.MakeWriterOptions(0, s.db.TableFormat())
-	s.fileOptions.DisableValueBlocks = true // as in compactions
 	s.flushedTo.Store(s.position())
-	s.measureFiles()
+	err = errors.Join(s.removeStagedFiles(), s.findRuns())
+	s.showFiles(nil)
+	s.changing.Unlock()
+	if err != nil {
+		return errors.Join(err, s.Close())
+	}
 	return nil
 }
-
-func (s *Store) measureFiles() { s.flushedBytes.Store(s.db.Metrics().Total().TablesSize) }
 
 // maxFilteredCaches is the size of a store, in block caches, up to which reads use the bottom level's Bloom filters.
 // With narrow rows the filters are a fortieth of the data, and so then a quarter of the cache. Each file has one filter,
@@ -162,9 +182,6 @@ const maxFilteredCaches = 10
 func (s *Store) filtersFitInCache() bool {
 	return s.flushedBytes.Load() <= maxFilteredCaches*s.cacheBytes
 }
-
-// repeatableRuns is how many flushes a Repeatable store compacts together.
-const repeatableRuns = 4
 
 // pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md and journal/arena.md.
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
@@ -190,11 +207,10 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 
 		MemTableSize: 256 << 10, // it stays empty
 
-		// Every flush spans all keys, so each compaction out of level 0 rewrites the level below. Five replicas pay for
-		// that, and one for a read of each flush that waits. Pebble counts a flush twice, so this is six.
-		L0CompactionThreshold:      12,
-		L0StopWritesThreshold:      maxRuns,
-		LBaseMaxBytes:              max(4*int64(s.arenaBytes), 64<<20),
+		// Only tombstones come to the upper levels, and Pebble compacts those into what they hide if that is worth it.
+		L0CompactionThreshold:      4,
+		L0StopWritesThreshold:      math.MaxInt32,
+		LBaseMaxBytes:              16 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(opts.Compactions, 1) },
 		MaxOpenFiles:               min(cmp.Or(opts.MaxOpenFiles, maxOpenFiles), maxOpenFiles),
 	}
@@ -202,9 +218,9 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	o.DisableTableStats = opts.Repeatable
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize:      4 << 10,
-		IndexBlockSize: 64 << 10,
-		FilterPolicy:   bloom.FilterPolicy(10),
+		BlockSize:      blockBytes,
+		IndexBlockSize: indexBlockBytes,
+		FilterPolicy:   filterPolicy,
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
 	// Blocks of rows cost two fifths less to write and rewrite than blocks of columns. Each file names its own format, so
@@ -212,18 +228,18 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.Experimental.ReadSamplingMultiplier = -1 // reads start no compactions
 	// Pebble would set old versions aside in blocks of their own, and hold 256 KiB for each 4 until the file is done.
-	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	// And its tables must end where a keyspace does.
+	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, keyspaceOf(start).appendKey(nil, top), nil
 	}
-	// Collect's tombstones make a tenth of a flush's blocks dense. At Pebble's 0.1, that compacts all of level 0 early.
-	o.Experimental.TombstoneDenseCompactionThreshold = 0.5
+	o.Experimental.IngestSplit = func() bool { return true } // a load may fall into a gap within a table
 	o.Experimental.FileCacheShards = 4
 	return o
 }
 
 // Close does not flush.
 func (s *Store) Close() error {
-	s.dropArenas()
+	s.stop()
 	return s.db.Close()
 }
 
@@ -233,15 +249,7 @@ func (s *Store) Flush() error {
 	if err := s.corrupt(); err != nil {
 		return err
 	}
-	defer s.measureFiles()
-	if err := s.flushArenas(); err != nil {
-		return err
-	}
-	if !s.repeatable || s.flushes.Add(1)%repeatableRuns != 0 {
-		return nil
-	}
-	lower, upper := bounds(base.Span{End: base.MaxKey + base.MaxKey}) // the metadata too
-	return s.db.Compact(context.Background(), lower, upper, false)
+	return s.flushArenas()
 }
 
 // Meta calls fn with a copy of each piece of metadata, in order.
@@ -276,7 +284,15 @@ func (s *Store) iterate(span base.Span) (*iterator, error) {
 }
 
 // compacted has readers let go of the files that were replaced. On a full disk no write may come to do that.
-func (s *Store) compacted(pebble.CompactionInfo) { s.renewView() }
+func (s *Store) compacted(pebble.CompactionInfo) {
+	s.spawn(func() {
+		s.changing.Lock()
+		defer s.changing.Unlock()
+		if s.db != nil {
+			s.showFiles(nil)
+		}
+	})
+}
 
 // foundCorruption makes every later Commit and Flush fail, so that the node stops even if only a
 // compaction met the damage.
@@ -299,6 +315,9 @@ func (s *Store) corrupt() error {
 
 // backgroundError logs the 1st, 2nd, 4th, ... failure, because retries come fast.
 func (s *Store) backgroundError(err error) {
+	if errors.Is(err, pebble.ErrCancelledCompaction) { // a merge has overtaken it
+		return
+	}
 	if n := s.backgroundErrors.Add(1); bits.OnesCount64(n) == 1 {
 		s.log.Error("cannot write rows to disk; trying again", "error", err.Error(), "failures", n)
 	}
@@ -337,11 +356,11 @@ func (s *Store) Metrics() Metrics {
 		MemTableBytes:       s.view.Load().bytes(),
 		CacheBytes:          m.BlockCache.Size,
 		CompactionDebtBytes: int64(m.Compact.EstimatedDebt),
-		ReadAmplification:   int64(m.ReadAmp()),
+		ReadAmplification:   int64(len(s.view.Load().files.spaces) + max(m.ReadAmp()-1, 0)),
 		CacheHits:           m.BlockCache.Hits,
 		CacheMisses:         m.BlockCache.Misses,
 		Flushes:             s.queue.flushedCount(),
-		Compactions:         m.Compact.Count,
+		Compactions:         m.Compact.Count + s.steps.Load(),
 		WrittenBytes:        int64(written),
 		BackgroundErrors:    int64(s.backgroundErrors.Load()),
 	}

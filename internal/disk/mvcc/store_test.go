@@ -311,7 +311,10 @@ func TestARowWithManyVersionsIsNotWalked(t *testing.T) {
 			t.Fatalf("at %d: %v, %v", time, v, err)
 		}
 	}
-	stats := r.it.files.Stats()
+	var stats pebble.IteratorStats
+	for _, run := range r.it.files.runs {
+		stats.Merge(run.Stats())
+	}
 	if steps := stats.ForwardStepCount[pebble.InternalIterCall] + stats.ReverseStepCount[pebble.InternalIterCall]; steps > 200 {
 		t.Errorf("%d steps", steps)
 	}

@@ -75,7 +75,7 @@ func CutChunk(data []byte, within base.Span, end base.Key) ([]byte, error) {
 	return k.encode(len(data)), nil
 }
 
-// Export is a span's versions as they were at one moment. It holds no arena or file between
+// Export is a span's versions as they were at one moment. It holds no arena between
 // calls, so it may be read slowly.
 type Export struct {
 	snapshot *snapshot
@@ -196,7 +196,10 @@ func (s *Store) importWith(
 		switch {
 		case len(incoming) > 0 && bytes.Equal(incoming[0].key, it.Key()):
 			run = 0
-			if row, _ := it.ValueAndErr(); bytes.Equal(row, incoming[0].row) {
+			// A merge may be dropping the version, if a newer one has only just been removed, by this chunk or the last.
+			prefix := prefixOf(it.Key())
+			stays := !bytes.Equal(prefix, lastRemoved) && !(isVersion(k.from) && bytes.Equal(prefix, prefixOf(k.from)))
+			if row, _ := it.ValueAndErr(); stays && bytes.Equal(row, incoming[0].row) {
 				incoming = incoming[1:] // already here
 			}
 		case timeOf(it.Key()) < threshold || compare(it.Key(), replaced) >= 0:
@@ -204,7 +207,7 @@ func (s *Store) importWith(
 			if b.Len() > maxImportBatch && !bytes.Equal(prefixOf(it.Key()), lastRemoved) {
 				b.note(commit(b))
 			}
-			b.delete(it.Key())
+			b.deleteAt(it)
 			lastRemoved = append(lastRemoved[:0], prefixOf(it.Key())...)
 			removals++
 			run++

@@ -99,6 +99,9 @@ type pacedFile struct {
 }
 
 func (f pacedFile) Write(p []byte) (int, error) {
-	f.work.Tick(context.Background())
+	const bytesPerTick = 256
+	for range len(p)/bytesPerTick + 1 {
+		f.work.Tick(context.Background())
+	}
 	return f.File.Write(p)
 }

@@ -1,0 +1,143 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionfast/internal/base"
+)
+
+func openRepeatable(t *testing.T, fs vfs.FS) *Store {
+	s := openTiny(t, Options{FS: fs, Dir: "rows", Repeatable: true})
+	t.Cleanup(func() { must(t, s.Close()) })
+	return s
+}
+
+// compactByPebble leaves tables that are not plain.
+func compactByPebble(t *testing.T, s *Store) {
+	must(t, s.db.Compact(context.Background(), lowestKey, append(bytes.Repeat([]byte{0xff}, 20), isBare), false))
+}
+
+// Merges take many steps here, beside flushes, collection, clears and Pebble's own compactions.
+func TestMergesThatDropVersionsAgainstAPlainMap(t *testing.T) {
+	eachSeed(t, func(t *testing.T, h *history) {
+		opts := Options{FS: vfs.NewMem(), Dir: "rows", Repeatable: h.rng.IntN(2) == 0, Compactions: 2}
+		s := openTiny(t, opts)
+		r, b := s.NewReader(), s.NewBatch()
+		for range 150 {
+			for range h.rng.IntN(16) {
+				h.put(b)
+			}
+			if h.rng.IntN(15) == 0 {
+				span := randomSpan(h.rng)
+				b.Clear(span)
+				maps.DeleteFunc(h.model, func(f fact, _ []byte) bool { return span.Contains(f.key) })
+			}
+			must(t, b.Commit())
+			h.gcThreshold += base.Timestamp(h.rng.IntN(2))
+			s.Expire(h.gcThreshold)
+			switch n := h.rng.IntN(60); {
+			case n < 4:
+				h.collect(t, s, randomSpan(h.rng), h.gcThreshold)
+			case n < 6:
+				must(t, s.Compact(t.Context(), randomSpan(h.rng)))
+			case n < 7:
+				compactByPebble(t, s)
+			case n < 9: // perhaps in the middle of a merge
+				r.Close()
+				must(t, errors.Join(s.Flush(), s.Close()))
+				s = openTiny(t, opts)
+				r, b = s.NewReader(), s.NewBatch()
+			case n < 40:
+				must(t, s.Flush())
+			}
+			h.check(t, r)
+		}
+		r.Close()
+		if failures := s.Metrics().BackgroundErrors; failures > 0 {
+			t.Errorf("%d flushes or merges have failed", failures)
+		}
+		must(t, s.Close())
+	})
+}
+
+func TestOldVersionsGoInMergesOnceTheirThresholdIsDurable(t *testing.T) {
+	s := openRepeatable(t, vfs.NewMem())
+	const rows, times = 20, 3
+	for time := range times {
+		fill(t, s, 0, rows, time+1)
+	}
+	must(t, s.Flush())
+	s.Expire(times)
+	compact(t, s)
+	if n := countVersions(t, s); n != rows*times {
+		t.Errorf("%d versions are left before any flush has followed the threshold", n)
+	}
+	for i := range mergeWidth {
+		fill(t, s, 0, rows, times+1+i)
+		must(t, s.Flush())
+	}
+	if n := countVersions(t, s); n != rows*(1+mergeWidth) || s.Sweeps() == 0 {
+		t.Errorf("%d versions are left after %d sweeps", n, s.Sweeps())
+	}
+}
+
+func TestScatteredRowsAreWrittenAFewTimesAndReadFromAFewRuns(t *testing.T) {
+	s, err := Open(Options{FS: vfs.NewMem(), Dir: "rows", Repeatable: true})
+	must(t, err)
+	defer s.Close()
+	s.fileBytes = 1 << 20
+	const flushes, rows = 200, 200
+	for flush := range flushes {
+		b := s.NewBatch()
+		for i := range rows {
+			b.Put(numbered(i*flushes+flush), at(i), noise(i*flushes+flush, 100))
+		}
+		must(t, errors.Join(b.Commit(), s.Flush()))
+		if runs := s.Metrics().ReadAmplification; runs > usualRuns+2 {
+			t.Fatalf("there are %d runs after %d flushes", runs, flush)
+		}
+	}
+	if written, size := s.Metrics().WrittenBytes, s.flushedBytes.Load(); written > 6*size || countVersions(t, s) != flushes*rows {
+		t.Errorf("%d bytes were written for %d, and there are %d rows", written, size, countVersions(t, s))
+	}
+}
+
+func TestAMergeStopsTheStoreAtADamagedBlock(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openRepeatable(t, fs)
+	fill(t, s, 0, 100, 1)
+	must(t, s.Flush())
+	names, _ := fs.List("rows")
+	table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	data, _ := fs.UnsafeGetFileDataBuffer("rows/" + table)
+	data[len(data)/2] ^= 1
+	if err := s.Compact(t.Context(), base.Everything); err == nil || s.NewBatch().Commit() == nil {
+		t.Errorf("the store carries on after %v", err)
+	}
+}
+
+// The receiver has a newer version that the import takes away, while a merge drops what that version hid.
+func TestAnImportKeepsAVersionThatAMergeIsDropping(t *testing.T) {
+	from, to := openRepeatable(t, vfs.NewMem()), openRepeatable(t, vfs.NewMem())
+	fill(t, from, 0, 1, 1)
+	fill(t, to, 0, 1, 1)
+	fill(t, to, 0, 1, 2)
+	to.Expire(2)
+	must(t, to.Flush())
+	export := from.Export(base.Everything)
+	defer export.Close()
+	data, _, err := export.Next(1 << 20)
+	must(t, errors.Join(err, to.ImportReplacing(data, base.Everything, 0, "")))
+	must(t, to.step(&merge{runs: to.runs, keys: allKeys}))
+	if n, err := countFilled(to, 2); n != 1 || err != nil {
+		t.Errorf("there are %d rows (%v)", n, err)
+	}
+}

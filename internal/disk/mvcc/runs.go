@@ -1,0 +1,302 @@
+package mvcc
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"regionfast/internal/base"
+)
+
+// Each flush makes a sorted run. About four runs of a size are merged into one, and all go into the bottom once they are
+// as large as that. So a row is written once more whenever the store has grown fourfold: see journal/sorted-runs.md.
+//
+//	newest  [] []  [====] [====]  [================]  [=========== the bottom ===========]
+
+// sortedRun is what the store knows of a run. s.changing guards it.
+type sortedRun struct {
+	space   keyspace
+	bytes   int64
+	frees   int64 // what its removals will, in the bottom
+	merging bool
+}
+
+const (
+	// mergeWidth is how many runs are merged at least. Five replicas pay for a merge, and one for a read of each run.
+	mergeWidth = 4
+	// Beyond usualRuns, runs are merged although their sizes are further apart. Beyond twice that, merges do not rest.
+	usualRuns = 8
+	// maxRuns is how many there may be before a flush waits. A write that stalls holds up every range of a shard, so
+	// slower reads are the lesser evil.
+	maxRuns = 100
+
+	// The runs may hide as much garbage in the bottom as they are large. So beyond doublingBytes they are kept to one part
+	// in bottomShare of it. The same goes for what is known to be garbage.
+	doublingBytes, bottomShare = 8 << 30, 8
+
+	// A large store has about maxTables, so that they can all be open.
+	maxTables = 4096
+	// mergeRetryPause is between attempts at a step.
+	mergeRetryPause = time.Second
+)
+
+// tableBytes returns the size at which a merge ends a table, and so a step.
+func (s *Store) tableBytes() int { return max(s.fileBytes, int(s.flushedBytes.Load()/maxTables)) }
+
+// findRuns lists the runs that Pebble has. Damage to a table is left for whoever reads it. The caller holds s.changing.
+func (s *Store) findRuns() error {
+	levels, err := s.db.SSTables()
+	var spaces []keyspace
+	for _, table := range slices.Concat(levels...) {
+		space := keyspaceOf(table.Smallest.UserKey)
+		if space != keyspaceOf(table.Largest.UserKey) {
+			return fmt.Errorf("table %d has the keys of several runs", table.FileNum)
+		} else if space != bottom {
+			spaces = append(spaces, space)
+		}
+	}
+	slices.Sort(spaces)
+	for _, space := range slices.Compact(spaces) {
+		s.newest = space
+		s.runs = slices.Insert(s.runs, 0, &sortedRun{space: space, frees: s.freedBy(space)})
+	}
+	return err
+}
+
+// freedBy returns how many bytes a run's removals will free, as far as its tables can be read.
+func (s *Store) freedBy(space keyspace) (sum int64) {
+	levels, _ := s.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(space.bounds(allKeys)))
+	for _, table := range slices.Concat(levels...) {
+		frees, _ := binary.Uvarint([]byte(table.Properties.UserProperties[freesProperty]))
+		sum += int64(frees)
+	}
+	return sum
+}
+
+// changeFiles makes a change to Pebble, and shows it to readers. If it is the flush of an arena and succeeds, they stop
+// looking at that in the same step.
+func (s *Store) changeFiles(flushed *arena, change func() error) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	err := change()
+	if err != nil {
+		flushed = nil
+	}
+	s.showFiles(flushed)
+	return err
+}
+
+// showFiles gives the view Pebble's files as they are now. The caller holds s.changing.
+func (s *Store) showFiles(flushed *arena) {
+	set := new(fileSet)
+	set.users.Store(1)
+	set.root, _ = s.db.NewIter(nil) // which fails only for a batch
+	s.bottomBytes = s.sizeIn(bottom, allKeys)
+	total := s.bottomBytes
+	for _, run := range s.runs {
+		set.spaces = append(set.spaces, run.space)
+		run.bytes = s.sizeIn(run.space, allKeys)
+		total += run.bytes
+	}
+	set.spaces = append(set.spaces, bottom)
+	s.flushedBytes.Store(total)
+
+	s.queue.mu.Lock()
+	old := s.view.Load()
+	arenas := slices.DeleteFunc(slices.Clone(old.arenas), func(a *arena) bool { return a == flushed })
+	s.view.Store(&view{arenas, set})
+	s.queue.mu.Unlock()
+	if old.files != nil {
+		old.files.release()
+	}
+}
+
+// holdFiles returns the present files, which the caller must release.
+func (s *Store) holdFiles() *fileSet {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	set := s.view.Load().files
+	set.hold()
+	return set
+}
+
+func (s *Store) sizeIn(space keyspace, keys keyRange) int64 {
+	size, _ := s.db.EstimateDiskUsage(space.bounds(keys)) // which fails only for bounds that are out of order
+	return int64(size)
+}
+
+// pickMerge begins the merge that is due, or returns nil.
+func (s *Store) pickMerge() *merge {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	m := &merge{runs: s.dueForTheBottom(), keys: allKeys}
+	if m.runs == nil {
+		m.runs = s.dueForARun()
+		if m.runs == nil {
+			return nil
+		}
+		m.output = &sortedRun{space: m.runs[0].space.merged(), merging: true}
+		s.runs = slices.Insert(s.runs, 0, m.output)
+	}
+	for _, run := range m.runs {
+		run.merging = true
+	}
+	return m
+}
+
+// dueForTheBottom returns the oldest runs, if it is time for them to go there.
+func (s *Store) dueForTheBottom() []*sortedRun {
+	var bytes, frees int64
+	first := len(s.runs)
+	for ; first > 0 && !s.runs[first-1].merging; first-- {
+		bytes += s.runs[first-1].bytes
+		frees += s.runs[first-1].frees
+	}
+	grown := bytes >= max(min(s.bottomBytes, doublingBytes), s.bottomBytes/bottomShare) && len(s.runs) >= mergeWidth
+	emptied := frees >= max((s.bottomBytes+bytes)/bottomShare, smallStore)
+	if first == len(s.runs) || !grown && !emptied {
+		return nil
+	}
+	return slices.Clone(s.runs[first:])
+}
+
+// dueForARun returns the most of the newest runs that are worth merging, because none of them is much of their sum.
+func (s *Store) dueForARun() (due []*sortedRun) {
+	growth := mergeWidth - 0.7 // flushes differ in size
+	growth -= 0.6 * float64(max(len(s.runs)-usualRuns, 0))
+	var sum, largest float64
+	for i := 0; i < len(s.runs) && !s.runs[i].merging; i++ {
+		size := float64(max(s.runs[i].bytes, int64(s.fileBytes/64))) // below that, a merge costs no less
+		sum += size
+		largest = max(largest, size)
+		if i+1 >= mergeWidth && sum >= growth*largest {
+			due = s.runs[:i+1]
+		}
+	}
+	return slices.Clone(due)
+}
+
+// startMerges begins those that are due. A repeatable store also finishes them.
+func (s *Store) startMerges() {
+	for m := s.pickMerge(); m != nil; m = s.pickMerge() {
+		if s.repeatable {
+			s.finishMerge(m)
+		} else {
+			s.spawn(func() { s.finishMerge(m) })
+		}
+	}
+}
+
+// finishMerge outlasts a full disk. It gives up on damage, and at Close.
+func (s *Store) finishMerge(m *merge) {
+	for pause := time.Duration(0); !m.keys.empty(); {
+		if !s.rest(pause) || s.corrupt() != nil {
+			return
+		}
+		took, err := s.stepInBackground(m)
+		switch {
+		case err != nil:
+			s.backgroundError(err)
+			pause = mergeRetryPause
+		case !s.repeatable && len(s.view.Load().files.spaces) <= 2*usualRuns:
+			pause = min(took, time.Second) // leaves the disk to the log
+		default:
+			pause = 0
+		}
+	}
+	_ = s.changeFiles(nil, func() error {
+		s.runs = slices.DeleteFunc(s.runs, func(run *sortedRun) bool { return slices.Contains(m.runs, run) })
+		if m.output != nil {
+			m.output.merging = false
+		} else {
+			s.sweeps.Add(1)
+		}
+		return nil
+	})
+	s.startMerges()
+}
+
+// rest reports whether the store is still open after a pause.
+func (s *Store) rest(pause time.Duration) bool {
+	if pause > 0 {
+		select {
+		case <-s.closing:
+		case <-time.After(pause):
+		}
+	}
+	return s.queue.whyStopped() == nil
+}
+
+// stepInBackground gives a step a goroutine of its own, since Options.Background may lower its thread's priority for good.
+func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
+	for m.output == nil && s.exportsHoldTooMuch() && s.rest(mergeRetryPause) {
+	}
+	s.turns <- struct{}{}
+	defer func() { <-s.turns }()
+	s.stepping.RLock()
+	defer s.stepping.RUnlock()
+	began := time.Now()
+	done := make(chan error)
+	go func() {
+		if s.background != nil {
+			s.background()
+			defer s.backgroundDone()
+		}
+		done <- s.step(m)
+	}()
+	err = <-done
+	return time.Since(began), err
+}
+
+// stopSteps takes s.stepping for writing. The steps that are under way end early for it.
+func (s *Store) stopSteps() {
+	s.awaitSteps.Add(1)
+	defer s.awaitSteps.Add(-1)
+	s.stepping.Lock()
+}
+
+// exportsHoldTooMuch reports whether an export may be keeping more than a sixteenth of the store in files that have
+// since been replaced.
+func (s *Store) exportsHoldTooMuch() bool {
+	const fewSteps = 32
+	most := max(s.flushedBytes.Load()/16/int64(s.tableBytes()), fewSteps)
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	for snapshot := range s.queue.snapshots {
+		if s.steps.Load()-snapshot.steps > most && !s.repeatable {
+			return true
+		}
+	}
+	return false
+}
+
+// Compact moves a span into the bottom, which gives back the space of what has been collected there.
+func (s *Store) Compact(ctx context.Context, span base.Span) error {
+	return s.compact(ctx, rangeOf(bounds(span)))
+}
+
+func (s *Store) compact(ctx context.Context, keys keyRange) error {
+	err := s.flushArenas()
+	for m := (&merge{keys: keys, everyTable: true}); err == nil && !m.keys.empty(); {
+		s.stopSteps()
+		s.changing.Lock()
+		m.runs = slices.Clone(s.runs)
+		s.changing.Unlock()
+		err = errors.Join(s.step(m), ctx.Err())
+		s.stepping.Unlock()
+	}
+	return err
+}
+
+// Expire lets merges drop the versions that no read at or above a threshold can see. They do so only once every batch
+// that has been committed is durable.
+func (s *Store) Expire(threshold base.Timestamp) { s.threshold.Store(int64(threshold)) }
+
+// Sweeps counts the times since Open that all runs have been merged into the bottom. Each has dropped the expired
+// versions of the rows that those had.
+func (s *Store) Sweeps() int64 { return s.sweeps.Load() }
