@@ -179,20 +179,23 @@ func (r *replica) noteGarbage() {
 }
 
 func (r *replica) sendGarbageNote() {
-	s := r.shard
-	taken := func(collected bool) { s.loop.Post(func() { r.onGarbageNoteTaken(collected) }) }
-	s.store.storage.GC.Note(&r.stored.gc, r.state, s.loop.Now, taken)
+	r.shard.store.storage.GC.Note(&r.stored.gc, r.state, r.shard.loop.Now, (*noteOwner)(r))
 }
 
-func (r *replica) onGarbageNoteTaken(collected bool) {
-	last := r.stored.gc.Taken()
-	switch {
-	case r.gone:
-	case !collected && last:
-		r.sendGarbageNote() // so that its credit goes on doubling
-	default:
-		r.noteGarbage()
-	}
+// noteOwner is a replica as the collector sees it.
+type noteOwner replica
+
+func (o *noteOwner) LastNoteTaken(collected bool) {
+	r := (*replica)(o)
+	r.shard.loop.Post(func() {
+		switch {
+		case r.gone:
+		case collected:
+			r.noteGarbage()
+		default:
+			r.sendGarbageNote() // so that its credit goes on doubling
+		}
+	})
 }
 
 // trimLog keeps the log within its budget, at the cost of snapshots for the replicas that have been away longest.

@@ -15,6 +15,9 @@ import (
 	"regionfast/internal/kv/replica/state"
 )
 
+// The store's merges drop the old versions of a range that keeps being written, at no cost. They leave deletions, and
+// may never come to a range that has gone quiet. Those two need a pass.
+//
 // A pass that collects a range's old versions costs in proportion to the range, so a range must earn it. Its writes
 // earn it credit, in bytes, and it is collected once that covers its size. The cost for each write then stays the same
 // however large the data grows. journal/growing-data.md has the measurements.
@@ -54,12 +57,22 @@ func (c *Collector) Retain(retention time.Duration) { c.retention.Store(int64(re
 // KeepFrom stops the collection of the versions that a read at or above a timestamp would need.
 func (c *Collector) KeepFrom(t base.Timestamp) { c.keepFrom.Store(int64(max(t, 1))) }
 
-// GarbageNotes is what a replica has told the collector.
+// GarbageNotes is what a replica has told the collector. It must not be copied once it has a note.
 type GarbageNotes struct {
-	overwritten, written int64         // the state's counts at the last note
-	notedAt              time.Duration // or zero
-	waiting              int32         // notes that the collector has yet to take
-	credit               *gcCredit     // nil until the first note; only the collector looks inside
+	owner NoteOwner
+
+	overwritten, written int64          // the state's counts at the last note
+	lastDeletion         base.Timestamp // likewise
+	notedAt              time.Duration  // or zero
+
+	waiting atomic.Int32 // notes that the collector has yet to take
+	credit  gcCredit     // only the collector looks inside
+}
+
+// NoteOwner is the replica that some notes are from.
+type NoteOwner interface {
+	// LastNoteTaken is called on the collector's task. Unless the range was collected, it needs another note.
+	LastNoteTaken(collected bool)
 }
 
 // gcCredit is what a range has earned since it was last collected.
@@ -68,6 +81,8 @@ type gcCredit struct {
 	overwrites int64
 	size       int64         // of the range when that was last too large, which spares measuring it again
 	doubledAt  time.Duration // or when the credit began
+	sweeps     int64         // the store's count at the last note
+	deletions  bool
 }
 
 // earn adds credit, and reports whether it may now be enough.
@@ -82,11 +97,11 @@ func (c *gcCredit) earn(bytes int64, now, retention time.Duration) bool {
 
 // garbage is a note that a range will have versions to collect, once they are old enough.
 type garbage struct {
-	span               base.Span
-	credit             *gcCredit
+	of                 *GarbageNotes
+	span               *base.Span
 	earned, overwrites int64 // since the last note
+	deletions          bool
 	noted              time.Duration
-	done               func(collected bool)
 }
 
 // Wants reports whether a replica has new overwrites to tell of. A steady writer has several notes on their way, so
@@ -96,29 +111,23 @@ func (c *Collector) Wants(n *GarbageNotes, s *state.State, now time.Duration) bo
 	return s.Overwritten > n.overwritten && !recent
 }
 
-// Note tells the collector of a replica's writes since its last note. The collector's task calls done once it has taken
-// the note, and the replica's shard must then call Taken.
-func (c *Collector) Note(n *GarbageNotes, s *state.State, now time.Duration, done func(collected bool)) {
-	if n.credit == nil {
-		n.credit = new(gcCredit)
+// Note tells the collector of a replica's writes since its last note.
+func (c *Collector) Note(n *GarbageNotes, s *state.State, now time.Duration, owner NoteOwner) {
+	if n.owner == nil {
+		n.owner = owner
 	}
-	g := garbage{span: s.Descriptor.Span, credit: n.credit, noted: now, done: done}
+	g := garbage{of: n, span: &s.Descriptor.Span, deletions: s.LastDeletion != n.lastDeletion, noted: now}
 	g.overwrites = s.Overwritten - n.overwritten
 	g.earned = creditPerByte*(s.Written-n.written) + creditPerOverwrite*g.overwrites
 	n.overwritten = s.Overwritten
 	n.written = s.Written
+	n.lastDeletion = s.LastDeletion
 	n.notedAt = now
-	n.waiting++
+	n.waiting.Add(1)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.garbage = append(c.garbage, g)
-}
-
-// Taken counts a note as taken, and reports whether it was the last on its way.
-func (n *GarbageNotes) Taken() (last bool) {
-	n.waiting--
-	return n.waiting == 0
 }
 
 // gcThresholdName is the threshold's name among the store's metadata. The others there have eight bytes.
@@ -136,6 +145,7 @@ func (c *Collector) RaiseThreshold(to base.Timestamp) {
 	batch.SetMeta(gcThresholdName, binary.BigEndian.AppendUint64(nil, uint64(to)))
 	assert.NoError(batch.Commit(), "writing the GC threshold")
 	c.threshold.Store(int64(to))
+	c.cfg.Rows.Expire(to)
 }
 
 // Run deletes old versions. Each replica does so for itself, as no read can tell.
@@ -157,29 +167,54 @@ func (c *Collector) Run(ctx context.Context) {
 		c.garbage = c.garbage[1:]
 		c.mu.Unlock()
 
-		g.credit.overwrites += g.overwrites
-		collected := g.credit.earn(g.earned, h.Now(), retention) &&
-			c.collectIfPaid(ctx, g, now.Earliest.Add(-retention))
-		g.done(collected)
+		c.take(ctx, g, retention, now.Earliest.Add(-retention))
+	}
+}
+
+// raisesPerRetention is how often the threshold is raised for the store's merges.
+const raisesPerRetention = 64
+
+// take deals with a note whose garbage is old enough.
+func (c *Collector) take(ctx context.Context, g garbage, retention time.Duration, threshold base.Timestamp) {
+	credit := &g.of.credit
+	credit.overwrites += g.overwrites
+	credit.deletions = credit.deletions || g.deletions
+	last := g.of.waiting.Add(-1) == 0
+	if !last && !credit.deletions {
+		if sweeps := c.cfg.Rows.Sweeps(); sweeps != credit.sweeps {
+			credit.sweeps = sweeps
+			credit.bytes = 0
+		}
+		credit.bytes += g.earned
+		credit.doubledAt = c.cfg.Host.Now()
+		matters := credit.overwrites >= leastOverwrites || credit.bytes >= leastBytes
+		if matters && threshold > c.Threshold().Add(retention/raisesPerRetention) {
+			c.RaiseThreshold(threshold)
+		}
+		return
+	}
+	collected := credit.earn(g.earned, c.cfg.Host.Now(), retention) && c.collectIfPaid(ctx, *g.span, credit, threshold)
+	if last {
+		g.of.owner.LastNoteTaken(collected)
 	}
 }
 
 // collectIfPaid collects a range if its credit covers its size. It reports whether it did, or found too little to
 // collect.
-func (c *Collector) collectIfPaid(ctx context.Context, g garbage, threshold base.Timestamp) bool {
+func (c *Collector) collectIfPaid(ctx context.Context, span base.Span, credit *gcCredit, threshold base.Timestamp) bool {
 	h := c.cfg.Host
-	size, err := c.cfg.Rows.Size(g.span)
+	size, err := c.cfg.Rows.Size(span)
 	assert.NoError(err, "measuring a range")
-	if g.credit.overwrites < leastOverwrites && size < leastBytes {
+	if credit.overwrites < leastOverwrites && size < leastBytes {
 		return true
 	}
 	c.RaiseThreshold(threshold)
-	if size >= g.credit.bytes {
-		g.credit.size = size
+	if size >= credit.bytes {
+		credit.size = size
 		return false
 	}
-	*g.credit = gcCredit{}
-	for rest := g.span; !rest.Empty() && ctx.Err() == nil; {
+	*credit = gcCredit{}
+	for rest := span; !rest.Empty() && ctx.Err() == nil; {
 		start := h.Now()
 		rest, err = c.cfg.Rows.Collect(rest, threshold, 10_000)
 		assert.NoError(err, "collecting old versions")
@@ -188,7 +223,7 @@ func (c *Collector) collectIfPaid(ctx context.Context, g garbage, threshold base
 		host.Sleep(ctx, h, took) // at most half a core
 	}
 	if size > state.MergeableBytes {
-		c.compactIfEmptied(ctx, g.span)
+		c.compactIfEmptied(ctx, span)
 	}
 	return true
 }
