@@ -58,11 +58,31 @@ func BenchmarkReplication(b *testing.B) {
 	}
 	b.ReportMetric(float64(c.committed)/float64(b.N), "commits/op")
 	b.ReportMetric(float64(threadTime()-start)/float64(b.N), "cpu-ns/op")
+	reportCollection(b)
 }
 
-func threadTime() time.Duration {
+// reportCollection reports the heap's objects, and the least CPU of three collections, for each replica.
+func reportCollection(b *testing.B) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	runtime.GC()
+	least := time.Hour
+	for range 3 {
+		start := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+		runtime.GC()
+		least = min(least, cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-start)
+	}
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	replicas := float64(benchNodes * *benchRanges)
+	b.ReportMetric(float64(least)/replicas, "collect-ns/replica")
+	b.ReportMetric(float64(heap.HeapObjects)/replicas, "objects/replica")
+}
+
+func threadTime() time.Duration { return cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+func cpuTime(clock int32) time.Duration {
 	var t unix.Timespec
-	assert.NoError(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t), "reading the thread's time")
+	assert.NoError(unix.ClockGettime(clock, &t), "reading the CPU time")
 	return time.Duration(t.Nano())
 }
 
@@ -146,11 +166,14 @@ func newBenchCluster(b *testing.B) *benchCluster {
 		}
 		c.ranges = append(c.ranges, d)
 		for _, node := range nodes {
-			own := *d
-			own.Replicas = append([]directory.Replica(nil), d.Replicas...)
+			var own state.State
+			var entry directory.Entry
+			assert.NoError(codec.Decode(codec.Append(nil, state.New(d)), &own), "copying a state")
+			assert.NoError(codec.Decode(codec.Append(nil, &directory.Entry{Descriptor: d}), &entry), "copying an entry")
 			st := c.stores[node.ID]
-			st.storage.Spans.Set(&own)
-			st.shard(d.ID).openHalf(state.New(&own), node.ID == leaderOf(i))
+			st.cfg.Directory.Learn(&entry)
+			st.storage.Spans.Set(own.Descriptor)
+			st.shard(d.ID).openHalf(&own, node.ID == leaderOf(i))
 		}
 	}
 	for range 3 * closeAfter / benchStep {
