@@ -39,8 +39,9 @@ var background = []rule{
 	owns("Measuring", `^runtime/pprof\.profileWriter`, `^net/http\.`, `^github\.com/prometheus/.*Gather`),
 	owns("Store: flush and ingest", `pebble.*\(\*DB\)\.(flush|[iI]ngest)`, `^disk/mvcc\..*([iI]ngest|[fF]lush)`),
 	owns("Store: compaction", `pebble.*\(\*DB\)\.(compact|runPickedCompaction|collectTableStats)`,
-		`pebble.*(drainWriteQueue|cleanupManager|deletepacer)`),
-	owns("Store: collecting old versions", `^kv/replica.*[cC]ollectGarbage`, `^disk/mvcc\..*\.Collect`),
+		`pebble.*(drainWriteQueue|cleanupManager|deletepacer)`, `^disk/mvcc\.\(\*Store\)\.(step|finishMerge)`),
+	owns("Store: collecting old versions", `^kv/replica.*[cC]ollectGarbage`, `^disk/mvcc\..*\.Collect`,
+		`^kv/replica/storage\.\(\*Collector\)\.Run`),
 	owns("Log: write and sync", `^kv/replica/logsync\.\(\*\w+\)\.[rR]un`, `^kv/replica\..*syncLog`,
 		`^disk/raftlog\.\(\*Log\)\.(Sync|Collect)`),
 }
