@@ -45,8 +45,12 @@ type arena struct {
 func footprint(bytes, entries int) int { return bytes + entries*indexBytesPerEntry }
 
 // newArena returns an empty arena over some memory. The caller is its one user.
-func newArena(data []byte, compare pebble.Compare) *arena {
-	a := &arena{data: data, index: index{data: data, compare: compare, root: newNode(noOffset, noOffset)}}
+func newArena(data []byte, mapped bool, compare pebble.Compare) *arena {
+	a := &arena{data: data, mapped: mapped, index: index{data: data, compare: compare}}
+	if mapped {
+		a.index.room = data
+	}
+	a.index.root = a.index.newNode(noOffset, noOffset)
 	a.clears.Store(new(clearsAsOf))
 	a.users.Store(1)
 	return a
@@ -54,7 +58,7 @@ func newArena(data []byte, compare pebble.Compare) *arena {
 
 // arenaOf makes an arena of some entries, where they lie.
 func arenaOf(entries []byte, compare pebble.Compare) *arena {
-	a := newArena(entries, compare)
+	a := newArena(entries, false, compare)
 	a.publish(len(entries))
 	return a
 }
@@ -62,13 +66,12 @@ func arenaOf(entries []byte, compare pebble.Compare) *arena {
 // mapArena returns an empty arena outside Go's heap, where the collector would count it several times. Its pages take
 // no memory until they are written.
 func mapArena(bytes int, compare pebble.Compare) (*arena, error) {
+	bytes += indexSlack
 	data, err := syscall.Mmap(-1, 0, bytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("allocating %d bytes for new rows: %w", bytes, err)
 	}
-	a := newArena(data, compare)
-	a.mapped = true
-	return a, nil
+	return newArena(data, true, compare), nil
 }
 
 // hold adds a user. The arena must have one already.
@@ -104,7 +107,7 @@ func (a *arena) leaveStore() {
 const maxClears = 2048
 
 func (a *arena) hasRoom(size int) bool {
-	return int(a.size.Load())+size <= len(a.data) && len(a.clears.Load().spans) < maxClears
+	return int(a.size.Load())+size+indexSlack <= len(a.data) && len(a.clears.Load().spans) < maxClears
 }
 
 // add makes a batch visible. There must be room.
@@ -131,6 +134,7 @@ func (a *arena) publish(end int) {
 		}
 		at += e.size()
 	}
+	assert.That(!a.mapped || end <= len(a.index.room), "an arena's entries and its index have met")
 	a.size.Add(int64(footprint(end-int(a.visible.Load()), count)))
 	if spans != nil {
 		a.clears.Store(&clearsAsOf{spans, offset(end)})

@@ -99,9 +99,10 @@ func (c *cursor) readBack() bool {
 	return c.run.count > 0
 }
 
+const lineBytes = 64
+
 // prefetch has the cache misses of a run's entries overlap. An entry of a narrow row lies in two lines.
 func (c *cursor) prefetch() {
-	const lineBytes = 64
 	var sum byte
 	for _, at := range c.run.entries[:c.run.count] {
 		if at < c.end {

@@ -3,8 +3,11 @@ package mvcc
 import (
 	"encoding/binary"
 	"sync"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"regionfast/internal/base/prefetch"
 )
 
 // index is a B+ tree of an arena's entries, by stored key and then newest first.
@@ -20,15 +23,22 @@ type index struct {
 	shape   sync.RWMutex
 	root    *node
 
-	// last is the leaf of the last entry, and inOrder says that the entry before went there too, as those of a block do.
-	last    *node
-	inOrder bool
+	// room is the arena's memory if that is outside Go's heap, less the nodes, which take it from its end. Otherwise it is
+	// nil, and they are all in the heap.
+	room []byte
+
+	// last is the leaf of the last entry, and streak is how many before that went there too, as those of a block do.
+	last   *node
+	streak int
 }
 
 const (
 	fanout = 60 // a node then fits in 768 bytes
-	// indexBytesPerEntry is for leaves that are half full, as rising keys leave them.
-	indexBytesPerEntry = 26
+	// indexBytesPerEntry is the most that the nodes take, when all are half full. Those at the top add indexSlack.
+	indexBytesPerEntry, indexSlack = 28, 16 << 10
+	// After longStreak, the last leaf is tried first. That reads its bounds, which for a transaction's few rows costs more
+	// than the way down, since that is in the cache.
+	longStreak = 4
 )
 
 // node is a leaf of entries, or else has the first entry of each of its children but the first.
@@ -42,7 +52,23 @@ type node struct {
 	entries   [fanout]offset
 }
 
-func newNode(low, high offset) *node { return &node{low: low, high: high} }
+// allocate returns a zero node, or a list of children.
+func allocate[T node | [fanout + 1]*node](x *index) *T {
+	if x.room == nil {
+		return new(T)
+	}
+	var object *T
+	start := (len(x.room) - int(unsafe.Sizeof(*object))) &^ (lineBytes - 1)
+	object = (*T)(unsafe.Pointer(&x.room[start]))
+	x.room = x.room[:start]
+	return object
+}
+
+func (x *index) newNode(low, high offset) *node {
+	n := allocate[node](x)
+	n.low, n.high = low, high
+	return n
+}
 
 // position is a place in the index: after a key's entries from an offset up, and before those below it.
 type position struct {
@@ -78,6 +104,16 @@ func (x *index) search(n *node, p *position) int {
 	for high < len(heads) && heads[high] == wanted {
 		high++
 	}
+	// Among equal heads, a row's new version comes first, and a rising key last.
+	if high-low > 2 {
+		prefetch.Slice(x.data[n.entries[low]:][:headerBytes+1])
+		if x.precedes(n.entries[high-1], p) {
+			return high
+		} else if !x.precedes(n.entries[low], p) {
+			return low
+		}
+		low, high = low+1, high-1
+	}
 	for low < high {
 		if middle := (low + high) / 2; x.precedes(n.entries[middle], p) {
 			low = middle + 1
@@ -97,15 +133,18 @@ func (x *index) precedes(at offset, p *position) bool {
 func (x *index) insert(at offset) {
 	p := positionOf(x.keyAt(at), noOffset)
 	n := x.last
-	if !x.inOrder || !x.holds(n, &p) {
+	if x.streak < longStreak || !x.holds(n, &p) {
 		n = x.leafFor(&p)
-		x.inOrder = n == x.last
+		x.streak++
+		if n != x.last {
+			x.streak = 0
+		}
 	} else if n.count == fanout {
 		n = x.leafFor(&p)
 	}
 	x.last = n
 	i := n.count
-	if !x.inOrder || !x.precedes(n.entries[i-1], &p) {
+	if x.streak < longStreak || !x.precedes(n.entries[i-1], &p) {
 		i = x.search(n, &p)
 	}
 	n.mu.Lock()
@@ -121,15 +160,18 @@ func (x *index) holds(n *node, p *position) bool {
 // leafFor returns the leaf for a new entry. It splits full nodes on the way down, so that each has room.
 func (x *index) leafFor(p *position) *node {
 	if x.root.count == fanout {
-		root := newNode(noOffset, noOffset)
-		root.children = &[fanout + 1]*node{x.root}
+		root := x.newNode(noOffset, noOffset)
+		root.children = allocate[[fanout + 1]*node](x)
+		root.children[0] = x.root
 		x.shape.Lock()
 		x.root = root
 		x.shape.Unlock()
 	}
 	n := x.root
 	for n.children != nil {
+		prefetch.Slice(n.children[:n.count+1])
 		i := x.search(n, p)
+		prefetch.Value(n.children[i]) // or its count, its heads and its entries would each be waited for
 		if n.children[i].count == fanout {
 			x.split(n, i)
 			i = x.search(n, p)
@@ -152,11 +194,11 @@ func (x *index) split(parent *node, i int) {
 	left := parent.children[i]
 	const half = fanout / 2
 	middle := left.entries[half]
-	right := newNode(middle, left.high)
+	right := x.newNode(middle, left.high)
 	first := half
 	if left.children != nil {
 		first++ // the middle entry moves up
-		right.children = new([fanout + 1]*node)
+		right.children = allocate[[fanout + 1]*node](x)
 		copy(right.children[:], left.children[first:])
 	}
 	right.shared = left.shared

@@ -402,7 +402,7 @@ func BenchmarkBlock(b *testing.B) {
 	const rows, keyBytes = 8192, 12
 	s := newStore(Options{Memory: 4 << 30})
 	memory := make([]byte, s.arenaBytes)
-	a := newArena(memory, compare)
+	a := newArena(memory, false, compare)
 	batch := s.NewBatch()
 	key := make([]byte, keyBytes)
 	for i := uint64(1); b.Loop(); i++ {
@@ -411,7 +411,7 @@ func BenchmarkBlock(b *testing.B) {
 		if i%rows != 0 {
 			continue
 		} else if !a.hasRoom(2 * batch.Len()) {
-			a = newArena(memory, compare)
+			a = newArena(memory, false, compare)
 		}
 		a.add(batch.entries)
 		batch.discard()
