@@ -56,7 +56,7 @@ func (s *shard) receive(e *loop.Event) {
 	heard := s.hears(e.From)
 	for c.Borrow(e.Message); c.More(); {
 		a := arrival{from: e.From, at: e.At, heard: heard}
-		b.read(c, &a, s.loop.Now)
+		s.read(c, &a)
 		if c.Err() != nil {
 			return
 		}
@@ -69,7 +69,8 @@ func (s *shard) receive(e *loop.Event) {
 }
 
 // read adds the next of a row to the list for its kind.
-func (b *arrivals) read(c *codec.Coder, a *arrival, now time.Duration) {
+func (s *shard) read(c *codec.Coder, a *arrival) {
+	b := &s.batch
 	codec.Uint(c, &a.kind)
 	switch a.kind {
 	case wire.AppendKind:
@@ -85,7 +86,8 @@ func (b *arrivals) read(c *codec.Coder, a *arrival, now time.Duration) {
 		a.of = m.Range
 		a.needs = ackPart
 	case rpc.RequestTag:
-		q := &participant.Request{From: a.from, Arrived: now}
+		q := s.server.NewRequest()
+		q.From, q.Arrived = a.from, s.loop.Now
 		*grow(&b.requests, &a.index) = q
 		q.Code(c)
 		a.of = q.Range

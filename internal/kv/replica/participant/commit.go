@@ -269,6 +269,7 @@ func (p *Participant) resolve(q *Request) {
 		if q.Time == 0 || recovered {
 			p.answer(q, rpc.Reply{})
 		} else {
+			q.answered = true
 			p.server.node.AcknowledgeLater(q)
 		}
 	case a == nil && p.leader.Recovered():
@@ -371,10 +372,12 @@ func (p *Participant) serveWaiting(a *attempt) {
 	a.waiting = nil
 	a.firstWaiting[0] = nil
 	for _, q := range waiting {
+		q.answered = false
 		// What has been applied stays true during a lease transfer or a split, so known may answer then too.
 		if q.Kind == rpc.Resolve || !p.known(q) {
 			p.Serve(q)
 		}
+		p.server.reuseIfAnswered(q)
 	}
 }
 

@@ -22,6 +22,8 @@ type Request struct {
 
 	overtaken bool // see overtaken.go
 
+	reusable, answered bool // see spares.go
+
 	// The lock table under which it was last noted as a read, and the timestamp: see readmarks.go.
 	markedIn *locks.Table
 	markedAt base.Timestamp
@@ -116,6 +118,8 @@ type Server struct {
 	slices sliceQueue     // the requests that are served in slices
 	woken  []*Participant // the participants whose parked requests may be able to go on
 
+	spareRequests []*Request
+
 	prepares atomic.Int64 // the number of prepares that were admitted
 	refusals atomic.Int64 // the number that were refused
 }
@@ -130,6 +134,7 @@ func (s *Server) Counts() (prepares, refusals int64) { return s.prepares.Load(),
 
 // Answer replies to a request.
 func (s *Server) Answer(q *Request, reply rpc.Reply) {
+	q.answered = true
 	reply.ID = q.ID
 	to := q.From.Node
 	if reply.Status == rpc.OK {
