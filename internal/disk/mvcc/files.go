@@ -14,6 +14,7 @@ import (
 // fileSet is Pebble's files as they were between two changes. Every read starts from one. An iterator that Pebble made
 // in the middle of a merge's step could lack both what that has removed and what it has added.
 type fileSet struct {
+	store  *Store
 	root   *pebble.Iterator // keeps the files, and is only ever cloned
 	spaces []keyspace       // the newest first, and the bottom last
 	users  atomic.Int32
@@ -23,8 +24,13 @@ type fileSet struct {
 func (f *fileSet) hold() { assert.That(f.users.Add(1) > 1, "files are used after their release") }
 
 func (f *fileSet) release() {
-	if f.users.Add(-1) == 0 {
-		_ = f.root.Close() // it has read nothing
+	if f.users.Add(-1) > 0 {
+		return
+	}
+	// This takes Pebble's lock, which a thread of low priority may have. The last user is mostly a shard's reader.
+	closeRoot := func() { _ = f.root.Close() } // it has read nothing
+	if f.store.repeatable || !f.store.spawn(closeRoot) {
+		closeRoot()
 	}
 }
 

@@ -249,12 +249,13 @@ func (s *Store) retire(oldest *arena) {
 }
 
 // spawn starts a goroutine that Close waits for, unless that has begun.
-func (s *Store) spawn(work func()) {
+func (s *Store) spawn(work func()) (started bool) {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	if s.queue.stopped == nil {
 		s.tasks.Go(work)
 	}
+	return s.queue.stopped == nil
 }
 
 // stop waits for a flush and the steps of merges that are under way, and forgets the batches that are left.

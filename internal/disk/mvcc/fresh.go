@@ -44,7 +44,7 @@ func (a *arena) stretchBytes() (sum int) {
 }
 
 // leastFreshBytes is how much is worth a table of its own.
-func (s *Store) leastFreshBytes() int { return s.arenaBytes / 16 }
+func (s *Store) leastFreshBytes() int { return min(s.arenaBytes/16, 1<<20) }
 
 // freshRanges returns, in order, the ranges in which a sealed arena has much and the files have nothing.
 func (s *Store) freshRanges(set *fileSet, a *arena) (fresh []keyRange, _ error) {

@@ -93,7 +93,7 @@ func (s *Store) changeFiles(flushed *arena, change func() error) error {
 
 // showFiles gives the view Pebble's files as they are now. The caller holds s.changing.
 func (s *Store) showFiles(flushed *arena) {
-	set := new(fileSet)
+	set := &fileSet{store: s}
 	set.users.Store(1)
 	set.root, _ = s.db.NewIter(nil) // which fails only for a batch
 	s.bottomBytes = s.sizeIn(bottom, allKeys)

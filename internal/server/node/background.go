@@ -14,8 +14,8 @@ import (
 	"regionfast/internal/disk/mvcc"
 )
 
-// mostRuns is how many sorted runs a store may have before it counts as behind. It usually has about ten, and stops its
-// writers at 200.
+// mostRuns is how many sorted runs a store may have before it counts as behind. It usually has about five, and stops its
+// writers at 100.
 const mostRuns = 32
 
 // background keeps the store's flushes and compactions in the bulk class, unless the store is behind. Every read is then
