@@ -57,7 +57,7 @@ var foreground = []rule{
 	owns("Raft", `^kv/replica/consensus[./]`, `^go\.etcd\.io/raft`, `^kv/replica\..*(onRaft|stepAppend|raftOwner)`),
 	owns("Log: append", `^disk/raftlog[./]`),
 	owns("Applying", `^kv/replica/state\.\(\*State\)`, `^kv/replica[./].*\)\.apply`),
-	owns("Shards: decoding messages", `^kv/replica\.\(\*shard\)\.receive`, `^kv/replica/wire[./]`),
+	owns("Shards: decoding messages", `^kv/replica\.\(\*shard\)\.(receive|read)`, `^kv/replica/wire[./]`),
 	owns("Shards: loop and upkeep", `^kv/replica\.\(\*(shard|Store)\)`, `^kv/replica/(loop|beat)\.`, `^base/workerpool\.`),
 	owns("Transport", `^network/transport[./]`, `^cluster/detour\.`),
 	owns("Clock, liveness, placement", `^cluster/(clock|liveness|placement|health|membership)\..*([rR]un|[tT]ick|Receive)`),
