@@ -1,6 +1,6 @@
 # An arena in place of the memtable, and a cheaper collection
 
-Status: in use. This entry dates from 7e97baa0.
+Status: in use, but [the store now merges its own runs](sorted-runs.md). This entry dates from 7e97baa0.
 
 **Problem, and how we knew.** In a profile of an aged cluster the store took about 320 µs of a transfer's 1,400: 62 in
 Pebble's memtable, 30 in flushes, 146 in compactions and 83 in collecting old versions. A transfer is six rows on each of

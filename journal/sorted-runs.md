@@ -1,0 +1,62 @@
+# Merging sorted runs by size, so that a cluster does not age
+
+Status: in use. It follows [the arena](arena.md) and [blocks of rows](row-blocks-and-upkeep.md).
+
+**Problem, and how we knew.** In a steady run on a quiet machine, compactions rose from 26 µs of a transfer in the first
+minute to 125 in the fifth. From the sixth, "the store's writes" doubled, and allocations went from 118 to 211.
+
+**Wrong guess: that removing old versions was the second cost.** It was *measuring*. Once the first notes were five minutes
+old, the collector asked for the size of every range once a minute, to see whether a pass was worth it. Pebble decodes a
+file's properties for each such question. In a profile that took 25 µs and 80 allocations, and the passes 6 µs. The
+report's rules had put it among the writes.
+
+**The floor.** A transfer is 30 stored rows. Reading, merging and writing one takes about 0.1 µs, and compressing it as much
+again. So each rewrite costs a transfer 6 µs, where Pebble took 30. And an hour's flushes need four rewrites if runs may
+pile up as they already did in level 0, where levels need about ten. Those two counts are calculated.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| More of Pebble's settings | [Tried twice](storage-tuning.md). They change neither the cost of a row nor its growth. |
+| Larger flushes | An arena would hold a minute, and a restart would replay that much. |
+| A copy of Pebble with a compaction filter | It would drop old versions, and leave the rest. |
+| Our own merges into one level, by ingesting and excising | Excising removes every level, so each merge rewrites the whole store: 22 times in an hour. |
+| A store of our own | It would gain little more, and need its own manifest, cache and migration. |
+| **A prefix in Pebble for each run, and our own merges** | |
+
+Only the last was built. Pebble still has the manifest, the cache and all reads, and the files are in its format.
+
+## Result
+
+`BenchmarkAgedLedger` with 60 flushes, one run of each on a busy machine. Figures are µs of CPU for a transfer on one replica,
+or for one read. The old code calls `Collect` from the third minute, and the new one only raises its threshold.
+
+| | Files | Collect | Bytes written; on disk | Runs | Get | Scan of 20 | A long scan forward; backward, ns a row |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 13.1 | 7.9 | 842; 225 | 4.0 | 21.3 | 47 | 606; 746 |
+| **After** | 6.6 | 0 | 765; 205 | 3.5 | 15.1 | 41 | 392; 358 |
+
+So ten minutes show the cheaper row and the free collection, and hardly the fewer rewrites. Two fifths of what is left is
+compression. **Blocks of rows stay,** since the writer and the reader rest on them, and both of their costs are gone.
+
+## What had to be got right
+
+- **Pebble shows an excision before the tables that come with it,** as we read its code. So no read asks Pebble for an
+  iterator. All are cloned from one that was made between two changes.
+- **Pebble's snapshots do not survive an excision.** An export keeps the files instead. Merges into the bottom wait once it
+  may be keeping a sixteenth of the store.
+- **A removal of one key** is an entry of its run. Pebble's own tombstones would have had to go into every run.
+- **A cleared span** does get Pebble's tombstones, in each run that has any of it, so that its space comes back at once. Such a
+  flush waits for the steps under way, which might otherwise write the span again.
+- **A merge never drops a deletion,** and acts on a threshold only once that is durable.
+- **An import could have lost a row.** It skipped a version that was already there, while a merge dropped that for a newer one,
+  which the import then removed. It now writes such a version again.
+- The buffer of 64 KiB spoiled the pacing under a container's quota, [as it had before](arena.md#what-gained-nothing). That now
+  counts bytes.
+
+## What it costs
+
+- Rows that are overwritten at random can take up to twice their space, until the bottom has 8 GiB. From 64 GiB it is an eighth more.
+- An iterator is one of Pebble's for each run.
+- About 1,300 more lines.
