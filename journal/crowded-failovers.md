@@ -98,7 +98,7 @@ The readings are coarse: in the last row over 90% had a leader at 4.7 s, against
 - **The bound was the first limit.** A node won 4,096 elections in each 0.55 s, and a third of the cores were idle.
 - **`FastCampaigns`** lets a candidate count its own votes. Building etcd's node and stepping it took a sixth of the profile.
   It passes the comparison with the library on 20,000 seeds, which catches four planted bugs in it, and half of the
-  simulator's seeds turn it on. It stays off until somebody who did not write it has tried to break it.
+  simulator's seeds turn it on. It was off at first, and [is now the rule](#fast-campaigns-attacked).
 - **A wrong guess** (\*, 7aedbc49, undone in 47177fa5). The first leader comes only after 1.9 s, and we blamed the ticks of
   120,000 leaders that had lost a follower. The runs with a star spread those over 6 s. The first leader came no sooner.
   The walks of `takeNews` over all replicas are the next suspect.
@@ -112,6 +112,17 @@ request, and from a directory that names successors. Both can be had without a n
 **1.5 s with 60,000 ranges is not a matter of CPU.** Support lapses 1.0 to 1.2 s after a death. Three round trips to the
 second nearest survivor follow, and the simulator, with free CPU, needs 1.55 to 1.65 s until all nodes know. Real
 nodes had 99% of their leaders after 1.6 and 2.0 s, and the last after 2.1 and 2.3 s. That figure needs a shorter support period, and so pings that never wait.
+
+## Fast campaigns, attacked
+
+The comparison with the library has a disk that syncs at once, and takes one message at a time. A second reader looked for
+what that leaves out, and found no fault. The switch is gone.
+
+- [A model](models/README.md) tries every order of three voters in two terms, with crashes. No term is won twice in its 80,663
+  states. One is, as soon as any of five rules is left out.
+- `TestElectionsWithSlowDisksAndCrashes` runs the real code with late syncs, lost writes and skipped terms.
+- The members could change under an open ballot only by `ForceCommit` or by a snapshot, and both close it. Any other
+  commit needs a leader of the ballot's term, or of a later one, and then nothing is counted.
 
 ## What to do next
 

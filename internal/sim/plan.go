@@ -94,7 +94,6 @@ func randomPlan(seed uint64) *plan {
 	p.limits.Elections = []int{0, 1, 1}[seed/7%3]
 	p.limits.GeneralEvery = []int{0, 0, 0, 0, 1, 3, 10}[seed%7]
 	p.alwaysRelays = seed/3%2 == 0
-	p.limits.FastCampaigns = seed/5%2 == 0
 	p.echoes = seed%3 != 1
 	p.limits.Cores = int(seed % 3)
 	p.beat = []time.Duration{0, 0, 0, 0, 4 * ms, 8 * ms}[seed/11%6]

@@ -92,7 +92,6 @@ func newShard(st *Store, index int) *shard {
 	s.raft = consensus.NewScheduler(st.cfg.Log)
 	s.raft.Observer = st.cfg.Observer
 	s.raft.AppendBytes = st.cfg.Limits.AppendBytes
-	s.raft.FastCampaigns = st.cfg.Limits.FastCampaigns
 	s.server = participant.NewServer((*participantNode)(s), &s.rows)
 	s.server.Observer = st.cfg.Observer
 	s.server.Cache.Config = cacheConfig(s.cfg)

@@ -97,11 +97,6 @@ type Limits struct {
 	Elections   int           // that a shard has under way, at most: see lease.Queue; zero: the default
 	Sizes       rpc.SizeLimits
 
-	// FastCampaigns has a candidate count its votes without etcd's library, which saves an eighth of an idle failover's
-	// CPU. It is off because only its author has tested it. Turn it on once somebody else has tried to break it: see
-	// journal/crowded-failovers.md.
-	FastCampaigns bool
-
 	CacheBytes   int64         // of what the leaseholders remember of their rows: see package rowcache
 	FiltersAfter time.Duration // how long a range is led before it reads its keys into filters
 

@@ -20,7 +20,7 @@ type ballot struct {
 // campaignFast asks for votes if the replica is a plain voter that has applied all that it knows to be committed. It
 // reports whether it has.
 func (g *Group) campaignFast(term uint64) bool {
-	if !g.scheduler.FastCampaigns || !g.OnFastPath() || g.starting {
+	if !g.OnFastPath() || g.starting {
 		return false
 	}
 	members := g.owner.Members()

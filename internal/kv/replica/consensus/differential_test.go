@@ -99,7 +99,6 @@ func newRun(t *testing.T, seed uint64, sum *coverage) *run {
 		p.startTwin()
 		if r.rand.IntN(4) > 0 {
 			p.ours = newOwner(r.members, member.ID)
-			p.ours.Group.scheduler.FastCampaigns = seed%2 == 0
 			p.ours.stalls = func() bool { return r.rand.IntN(8) == 0 }
 		}
 		r.pairs = append(r.pairs, p)

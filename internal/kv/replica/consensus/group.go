@@ -10,9 +10,8 @@
 //	an append at the end of a follower's log      an append after a gap or a conflict
 //	a heartbeat of the present term               a heartbeat of a later one
 //	a vote that is plainly yes                    any other vote
-//	all that a leader does in its term            asking for votes, counting them, and changing terms
-//
-// With Scheduler.FastCampaigns, a plain voter also asks for votes and counts them by itself (candidate.go).
+//	a plain voter's campaign (candidate.go)       a campaign in a transfer or in a change of members
+//	all that a leader does in its term            any other change of term
 //
 // differential_test.go checks the two against each other on random messages.
 //

@@ -25,7 +25,12 @@ type owner struct {
 }
 
 func newOwner(members *directory.Descriptor, id directory.ReplicaID) *owner {
-	disk, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: 1 << 20, FS: vfs.NewMem()})
+	return openOwner(vfs.NewMem(), members, id)
+}
+
+// openOwner starts a replica from what has been synced to a file system.
+func openOwner(fs vfs.FS, members *directory.Descriptor, id directory.ReplicaID) *owner {
+	disk, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: 1 << 20, FS: fs})
 	assert.NoError(err, "opening the log")
 	o := &owner{disk: disk, members: members, scheduler: NewScheduler(disk)}
 	o.Init(o, &o.scheduler, disk.Group(1), id)

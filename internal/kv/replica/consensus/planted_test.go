@@ -8,7 +8,7 @@ import (
 	"regionfast/internal/check/planted"
 )
 
-// plantedBugs each break a rule of Raft, which the comparison with the library must notice.
+// plantedBugs each break a rule of Raft, which one of the random tests must notice.
 var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a vote for a shorter log", "fastpath.go", " || g.log.Last().Compare(positionIn(m)) > 0 {", " {"},
 	{"a second vote in a term", "fastpath.go", " || hard.Vote != m.From", ""},
@@ -18,6 +18,8 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a vote of another term counts", "candidate.go", " || m.Term != b.term", ""},
 	{"a campaign outlives its term", "candidate.go", " || g.term != b.term", ""},
 	{"a refusal counts as a vote", "candidate.go", "case m.Reject:", "case false:"},
+	{"votes are asked for before the sync", "candidate.go", "g.sendWhenDurable(nil, messages)",
+		"g.onDurable(&unsynced{messages: messages})"},
 	{"an append after another entry", "fastpath.go", "return last == a.After", "return last.Index == a.After.Index"},
 	{"an append of another term", "fastpath.go", " || a.Term != g.term", ""},
 	{"any entry is applied late", "fastpath.go", "g.commit+1 < plainFrom || ", ""},
@@ -39,7 +41,7 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			broken := planted.Build(t, bug.file, bug.right, bug.wrong)
-			broken.MustFail(t, "-test.run", "^TestAgainstTheLibrary", "-seeds", "20000")
+			broken.MustFail(t, "-test.run", "^TestAgainstTheLibrary|^TestElectionsWith", "-test.failfast", "-seeds", "20000")
 		})
 	}
 }

@@ -15,8 +15,6 @@ type Scheduler struct {
 	Observer    observe.Observer
 	AppendBytes int // replaces MaxAppendBytes
 
-	FastCampaigns bool // see config.Limits
-
 	log      *raftlog.Log
 	ready    []*Group
 	unsynced []unsynced // in order of written

@@ -1,0 +1,3 @@
+module ballot
+
+go 1.26.8
