@@ -96,8 +96,12 @@ The price, in simulated time, from 24 seeds of 12 s. Both builds ran the same se
 
 So clients that read rows which others are writing got 1 to 8% less done. A transfer that reads nothing pays nothing.
 
-Giving up the bounds for slow polls does not count as a sign of a stop. If it did, a time server would start again, and
-congestion could make three do so together.
+**A wrong guess.** At first a node that gave up its bounds had no time until three seats had answered anew. In an overload
+after a region's loss, that happened twice. Each time the node then took a congested trip for the quickest, so that quicker replies
+looked like stops: 27 false alarms followed, and leases lapsed. It now keeps the quickest trip, and only raises its upper bounds
+to those of the last replies. A transaction that starts again therefore checks its new timestamp too.
+
+Polling two servers every 10 ms made 6,400 messages a second on 20 nodes. Polls ahead now go three times in a round trip.
 
 ## What the simulator excuses
 

@@ -276,6 +276,9 @@ func (m *machine) combine(now time.Duration, v, next *view, from base.NodeID) {
 	next.bounds = b
 	next.since = now
 	next.quickest = b.high.Sub(b.low)
+	if v.quickest != 0 { // by a congested trip alone, each quicker reply would look like a shift
+		next.quickest = min(next.quickest, v.quickest)
+	}
 	if !v.speaks(now) || v.reply.asked < m.checks.noticedAt {
 		return
 	}

@@ -19,9 +19,11 @@ import (
 // A node that notices has no time until three seats have answered anew. journal/stopped-clocks.md has the argument.
 
 const (
-	// After a call of Check, the witnesses are polled every checkPeriod for checkFor. Further calls then find that their
-	// poll has travelled beside their own request.
+	// After a call of Check, the witnesses are polled ahead for checkFor. Further calls then find that their poll has
+	// travelled beside their own request. That is pollsPerTrip times in the trip to a majority, and at most every
+	// checkPeriod.
 	checkPeriod, checkFor = 10 * time.Millisecond, time.Second
+	pollsPerTrip          = 3
 	// checkGapPerNode keeps those polls below 10,000 a second at each time server, even if all nodes send them.
 	checkGapPerNode = 100 * time.Microsecond
 	// shiftMargin keeps the jitter of a short link from looking like a pause.
@@ -204,9 +206,11 @@ func (s *Service) pollForChecks() {
 	for s.life.Err() == nil {
 		gap := time.Duration(len(s.cfg.Members())) * checkGapPerNode
 		wanted, near := false, false
+		var period time.Duration
 		s.step(func(now time.Duration) {
 			near = s.m.pollWitnesses(now)
-			gap = max(gap, min(s.m.width(now)/8, checkPeriod))
+			period = s.m.periodAhead(now)
+			gap = max(gap, min(s.m.width(now)/4, period))
 			wanted = now < s.checkUntil
 			s.polling = wanted
 		})
@@ -214,12 +218,17 @@ func (s *Service) pollForChecks() {
 			return
 		}
 		_ = host.Sleep(s.life, s.cfg.Host, gap) // the loop checks the context
-		pause := max(checkPeriod-gap, 0)
+		pause := max(period-gap, 0)
 		if near && !s.hasCheckers() { // polling ahead would save a check no time
 			pause = checkFor
 		}
 		s.checkNow.Wait(s.life, pause)
 	}
+}
+
+// periodAhead returns the time between two polls ahead.
+func (m *machine) periodAhead(now time.Duration) time.Duration {
+	return min(max(m.width(now)/pollsPerTrip, checkPeriod), busyPeriod)
 }
 
 func (s *Service) hasCheckers() bool {

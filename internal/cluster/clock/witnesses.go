@@ -15,7 +15,7 @@ import (
 // A time server may have been paused together with this node, so a moment is checked only once two have vouched for it.
 
 const (
-	// vouchWithin is how long the time servers may answer without vouching, before the node asks for the time anew. It
+	// vouchWithin is how long the time servers may answer without vouching, before the node raises its Latest to them. It
 	// cannot tell a pause from polls that have all become slower. With two trips, this is still less than expiry.
 	vouchWithin = 1500 * time.Millisecond
 	// maxWayOut bounds what is taken off a counter for the poll's way, in case no trip has been quick yet. It is half
@@ -68,11 +68,22 @@ func (m *machine) check(now time.Duration) {
 	case c.unvouchedAt <= c.checked:
 		c.unvouchedAt = answered
 	case answered > c.unvouchedAt+vouchWithin:
-		m.note("the time servers have been ahead of what this node expected for %v, so it asks for the time anew", vouchWithin)
-		c.suspect = new(m.reading)
-		m.askAnew(now)
-		m.reading = reading{}
+		m.note("the time servers have been ahead of what this node expected for %v, so it goes by them", vouchWithin)
+		m.loosen(now)
 	}
+}
+
+// loosen gives up the upper bounds of all but the last replies, and doubts all that has not been checked. The node keeps
+// its time, since the usual cause is an overload, which the loss of its leases would only make worse.
+func (m *machine) loosen(now time.Duration) {
+	for i := range m.views {
+		v := &m.views[i]
+		v.bounds.high = boundsOf(v.reply.counter, v.reply.asked, v.bounds.at).high
+	}
+	m.reading = m.views.reading(now, m.usable(now))
+	m.checks.doubtUpTo(now)
+	m.checks.leads = nil
+	m.checks.noteLead(now, m.reading.spans[0].high.Add(-now))
 }
 
 // awaitsVouching reports whether the latest replies were too late or too high to vouch. More polls may find a quicker way.
@@ -144,7 +155,7 @@ func (m *machine) promptWitnesses(now time.Duration) (seats []int) {
 	witnesses := m.witnesses(now)
 	for i := range m.views {
 		v := &m.views[i]
-		if witnesses.has(i) && v.vouched == v.reply.asked && m.checks.polledAt-v.bounds.at < 2*checkPeriod {
+		if witnesses.has(i) && v.vouched == v.reply.asked && m.checks.polledAt-v.bounds.at < 2*m.periodAhead(now) {
 			seats = append(seats, i)
 		}
 	}

@@ -42,10 +42,14 @@ func (t *Txn) ConfirmSnapshot(ctx context.Context) error {
 	if _, err := t.Snapshot(ctx, 0); err != nil {
 		return err
 	}
-	if err := t.checkClock(ctx); !errors.Is(err, errRestart) {
-		return err
+	for { // again only if the clock is paused again, or its polls have become slower still
+		if err := t.checkClock(ctx); !errors.Is(err, errRestart) {
+			return err
+		}
+		if err := t.advance(ctx); err != nil {
+			return err
+		}
 	}
-	return t.advance(ctx)
 }
 
 // checkClock comes before an overtaken answer is used. If the clock may have been behind, it has the snapshot move up
@@ -63,12 +67,11 @@ func (t *Txn) checkClock(ctx context.Context) error {
 		t.view.unchecked = false
 		return nil
 	}
-	now, err := t.c.now(ctx)
+	t.view.began = 0 // this reading of the clock may have to be checked in its turn
+	now, err := t.now(ctx)
 	if err != nil {
 		return err
 	}
-	// This Latest comes from polls that were sent after the transaction began, so no further pause can make it too low.
-	t.view.unchecked = false
 	t.view.newest = max(t.view.newest, now.Latest)
 	t.view.seen.from = max(t.view.seen.from, now.Latest)
 	t.c.clockRestarts.Add(1)
