@@ -25,7 +25,7 @@ type login struct {
 // loginKind is what logins cost, and how they are queued.
 type loginKind struct {
 	cost     time.Duration
-	atOnce   int // for each core of normal speed
+	atOnce   int // for each core
 	freshFor time.Duration
 }
 
@@ -39,7 +39,7 @@ func (q *logins) serve(s *session, kind loginKind, scheduler *priority.Scheduler
 	c := s.c
 	l := &login{since: c.Now(), turn: s.process.NewSignal()}
 	q.waiting = append(q.waiting, l)
-	q.grant(s, kind)
+	q.grant(s, kind, scheduler)
 	for !l.granted {
 		l.turn.Wait(s.ctx, second)
 		if s.ctx.Err() != nil && !l.granted {
@@ -47,19 +47,20 @@ func (q *logins) serve(s *session, kind loginKind, scheduler *priority.Scheduler
 			return
 		}
 	}
-	slowdown := float64(c.cores) / s.process.UsefulCores()
-	scheduler.Login(s.ctx, time.Duration(float64(kind.cost)*slowdown))
-	_ = host.Sleep(context.Background(), s.process, µs) // goes to the back of the queue for a core
+	if c.Now()-l.since < silence {
+		scheduler.Login(s.ctx, kind.cost)
+		_ = host.Sleep(context.Background(), s.process, µs) // goes to the back of the queue for a core
+	}
 	if c.Now()-l.since < silence {
 		s.process.Compute(kind.cost)
 	}
 	q.running--
-	q.grant(s, kind)
+	q.grant(s, kind, scheduler)
 }
 
-func (q *logins) grant(s *session, kind loginKind) {
+func (q *logins) grant(s *session, kind loginKind, scheduler *priority.Scheduler) {
 	c := s.c
-	limit := max(int(float64(kind.atOnce)*s.process.UsefulCores()), 1)
+	limit := scheduler.LoginsAtOnce(kind.atOnce * c.cores)
 	for q.running < limit && len(q.waiting) > 0 {
 		next := slices.IndexFunc(q.waiting, func(l *login) bool { return c.Now()-l.since < kind.freshFor })
 		if next < 0 {

@@ -15,6 +15,11 @@ const (
 	// backlogLoginShare is what logins get while transactions wait for credits. More connections cannot commit more
 	// then, but a pool that grows too slowly times its requests out, and asks again.
 	backlogLoginShare = 0.25
+	// From a mean wait of lateWait for a core, commits begin to outlast their clients, who then all log in again. So the
+	// share of logins falls, down to leastLoginShare, until the wait is shorter.
+	leastLoginShare, lateWait = 0.04, 25 * time.Millisecond
+	// fewestCores is the least that a node is taken to get, however little it has used.
+	fewestCores = 0.01
 	// Bulk work fills a node only up to fullShare, and leaves the other classes room to grow by a factor of headroom.
 	fullShare, headroom = 0.95, 1.15
 	// longWait is the mean wait for a core at which bulk work backs off, whatever seems to be spare. Another program
@@ -59,11 +64,13 @@ type Scheduler struct {
 	loginsPaid, bulkPaid time.Duration
 	linesPaid            map[Line]time.Duration // of the lines that have had work lately
 
-	bulkCores float64       // the share of bulk work
-	load      Load          // the latest
-	scannedAt time.Duration // when bulk work last had ranges scan for it
-	round     shareTally
-	stats     Stats
+	obtained   float64       // the cores that the node seems able to get
+	loginShare float64       // of those, while it has a backlog
+	bulkCores  float64       // the share of bulk work
+	load       Load          // the latest
+	scannedAt  time.Duration // when bulk work last had ranges scan for it
+	round      shareTally
+	stats      Stats
 }
 
 // shareTally is what has been seen since the share of bulk work was last set.
@@ -71,6 +78,7 @@ type shareTally struct {
 	began, usedBefore time.Duration
 	bulk              time.Duration // that has been paid for
 	waits, samples    time.Duration
+	late              time.Duration // how many samples were above lateWait
 }
 
 // Stats are a scheduler's numbers.
@@ -83,7 +91,18 @@ type Stats struct {
 
 // NewScheduler returns the scheduler of a node that has so many cores. A container may have part of one.
 func NewScheduler(h host.Host, cores float64) *Scheduler {
-	return &Scheduler{host: h, cores: cores, bulkCores: cores, linesPaid: map[Line]time.Duration{}}
+	return &Scheduler{
+		host: h, cores: cores, obtained: cores, loginShare: backlogLoginShare, bulkCores: cores,
+		linesPaid: map[Line]time.Duration{},
+	}
+}
+
+// Cores returns how many the node has, or zero if the scheduler is nil.
+func (s *Scheduler) Cores() float64 {
+	if s == nil {
+		return 0
+	}
+	return s.cores
 }
 
 // Stats returns the scheduler's numbers.
@@ -130,6 +149,9 @@ func (s *Scheduler) Observe(l Load) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.load = l
+	if l.CoreWait > lateWait {
+		s.round.late++
+	}
 	if s.scannedAt != 0 && now-s.scannedAt < scanMemory {
 		l.CoreWait = max(l.CoreWait, l.PeerWait)
 	}
@@ -141,7 +163,10 @@ func (s *Scheduler) Observe(l Load) {
 	}
 	if r.began != 0 {
 		length := (now - r.began).Seconds()
-		s.setBulkCores(l.Serving, (l.Used-r.usedBefore).Seconds()/length, r.bulk.Seconds()/length, r.waits/r.samples)
+		used := (l.Used - r.usedBefore).Seconds() / length
+		s.setBulkCores(l.Serving, used, r.bulk.Seconds()/length, r.waits/r.samples)
+		s.setObtained(used, r.waits/r.samples)
+		s.setLoginShare(l.Serving && 2*r.late > r.samples)
 	}
 	s.round = shareTally{began: now, usedBefore: l.Used}
 	for line, paid := range s.linesPaid {
@@ -167,6 +192,39 @@ func (s *Scheduler) setBulkCores(serving bool, used, bulk float64, coreWait time
 		wanted = min(s.bulkCores, bulk) * backOff
 	}
 	s.bulkCores = max(min(wanted, spare), least)
+}
+
+// setObtained takes the cores that the node has used in a round. If its work has had to wait, those are all that it can
+// get, which is far fewer than it has if it shares them.
+func (s *Scheduler) setObtained(used float64, coreWait time.Duration) {
+	if coreWait > longWait {
+		s.obtained = min(max(used, fewestCores), s.cores)
+	} else {
+		s.obtained = min(max(used, s.obtained)*speedUp, s.cores)
+	}
+}
+
+func (s *Scheduler) setLoginShare(late bool) {
+	if late {
+		s.loginShare = max(s.loginShare*backOff, leastLoginShare)
+	} else {
+		s.loginShare = min(s.loginShare*speedUp, backlogLoginShare)
+	}
+}
+
+func (s *Scheduler) limitsLogins() bool { return s.load.Backlog || s.loginShare < backlogLoginShare }
+
+// LoginsAtOnce returns how many logins should be under way, where so many may be on a node that gets all its cores.
+func (s *Scheduler) LoginsAtOnce(most int) int {
+	if s == nil {
+		return most
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.limitsLogins() {
+		return most
+	}
+	return max(int(float64(most)*s.obtained/s.cores), 1)
 }
 
 // Pay follows a slice of bulk work, and rests for as long as that takes, or until ctx is done. The caller must hold no
@@ -221,12 +279,12 @@ func (s *Scheduler) chargeLogin(cost time.Duration) time.Duration {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.load.Backlog {
+	if !s.limitsLogins() {
 		return 0
 	}
 	// A node with a backlog wakes its tasks late, so the share is kept over a whole round.
 	turn := max(s.loginsPaid, now-shareRound)
-	s.loginsPaid = turn + time.Duration(float64(cost)/(backlogLoginShare*s.cores))
+	s.loginsPaid = turn + time.Duration(float64(cost)/(s.loginShare*s.obtained))
 	if turn > now {
 		s.stats.LoginsDelayed++
 	}

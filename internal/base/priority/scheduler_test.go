@@ -259,3 +259,23 @@ func TestScansYieldToWaitsOnOtherNodes(t *testing.T) {
 		near(t, fmt.Sprintf("at %+v, scans", c.load), scanned.Seconds()/runTime.Seconds(), c.cores)
 	}
 }
+
+func TestLoginsGetTheirShareOfTheCoresThatAreReallyThere(t *testing.T) {
+	n := newNode(t, 1, 4) // other programs have three
+	n.load.Backlog = true
+	n.Go(func() { n.Compute(time.Hour) })
+	var used time.Duration
+	for range 32 {
+		n.Go(func() {
+			for {
+				n.scheduler.Login(context.Background(), ms)
+				n.Compute(ms)
+				if n.w.Now() > settling {
+					used += ms
+				}
+			}
+		})
+	}
+	n.run()
+	near(t, "logins", used.Seconds()/(n.w.Now()-settling).Seconds(), 0.25)
+}

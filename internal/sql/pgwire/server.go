@@ -49,7 +49,7 @@ type Config struct {
 	Log *slog.Logger
 	// MaxSessions, unless zero, replaces the constant. One too many is refused with 53300.
 	MaxSessions int
-	// Scheduler, if not nil, slows logins while transactions have a backlog.
+	// Scheduler, if not nil, slows key exchanges while transactions have a backlog.
 	Scheduler *priority.Scheduler
 }
 
@@ -64,12 +64,12 @@ type Server struct {
 
 	// See strangers.go.
 	arriving, proving preauth.Set
+	queued            preauth.Set
 	turns             turns // of key exchanges
 	plainTurns        turns // of logins without TLS
 	logins            loginPacer
 	forwarding        chan struct{} // an item for each cancel request that was lately sent to another node
-	scheduler         *priority.Scheduler
-	warnedOfCrowd     atomic.Int64 // when, in Unix nanoseconds
+	warnedOfCrowd     atomic.Int64  // when, in Unix nanoseconds
 	refusals          audit.Refusals
 	unloggedRefusals  atomic.Int64 // since the last that was logged
 
@@ -87,10 +87,10 @@ func NewServer(engine *sql.Engine, config Config) *Server {
 		maxSessions: cmp.Or(config.MaxSessions, MaxSessions),
 		tls:         config.TLS.Clone(),
 		log:         config.Log,
-		scheduler:   config.Scheduler,
 		arriving:    preauth.Set{Size: maxStrangers},
+		queued:      preauth.Set{Size: min(maxQueued, max(cmp.Or(config.MaxSessions, MaxSessions), maxStrangers))},
 		proving:     preauth.Set{Size: maxStrangers},
-		turns:       turns{limit: keyExchanges(), freshFor: freshKeyExchange},
+		turns:       turns{limit: keyExchanges(), freshFor: freshKeyExchange, scheduler: config.Scheduler},
 		plainTurns:  turns{limit: plainLogins(), freshFor: freshLogin},
 		logins:      loginPacer{addresses: map[netip.Addr]*clientAddress{}},
 		forwarding:  make(chan struct{}, maxForwarded),

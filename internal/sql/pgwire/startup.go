@@ -112,7 +112,8 @@ func (c *conn) admit() (params map[string]string, err error) {
 		return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "no PostgreSQL user name specified in startup packet")
 	}
 	if c.server.tls == nil {
-		if err := c.takeTurn(&c.server.plainTurns, plainLoginCost); err != nil {
+		c.moveTo(&c.server.queued)
+		if err := c.takeTurn(&c.server.plainTurns); err != nil {
 			return nil, err
 		}
 		defer c.server.plainTurns.end()
@@ -161,9 +162,11 @@ func (c *conn) startTLS() (err error) {
 		return protocolViolation("received unencrypted data after SSL request")
 	}
 	c.address = c.server.logins.enter(c.socket.RemoteAddr())
+	c.moveTo(&c.server.queued)
 	if c.endLogin, err = c.address.awaitTurn(c.ctx, c.socket); err != nil {
 		return err
 	}
+	c.moveTo(&c.server.arriving)
 	c.buf = append(c.buf, 'S')
 	if err := c.Flush(); err != nil {
 		return err

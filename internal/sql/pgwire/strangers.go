@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"regionfast/internal/base/priority"
+	"regionfast/internal/network/preauth"
 )
 
 // A client is a stranger until it has authenticated. Strangers must neither keep others out, nor take the CPU from
 // those who are in. During a failover, thousands of honest ones arrive each second.
 //
-//	accept --> [arriving] --> wait for its address's turn (see pacing.go), and then for the node's
+//	accept --> [arriving] --> [queued] for its address's turn (see pacing.go) --> [arriving] for the node's
 //	       --> key exchange --> [proving] --> authenticated
 //
 // Each bracket is a waiting set, in which the newest connection pushes out the oldest (see package preauth). The key
@@ -22,16 +23,20 @@ import (
 // that a flood of arrivals cannot push them out and waste that work.
 
 const (
-	// maxStrangers is the size of each waiting set. A login takes up to five round trips of 150 ms, so that is room for
+	// maxStrangers is the size of two waiting sets. A login takes up to five round trips of 150 ms, so that is room for
 	// over 2,500 logins a second from the furthest region. A stranger holds about 10 KiB if it is silent, and at most
 	// 100.
 	maxStrangers     = 2048
 	handshakeTimeout = 10 * time.Second
+	// maxQueued is the size of the set of those that the node itself keeps waiting. A pool takes a connection that is
+	// pushed out for a sign of a dead node, and opens all of its connections anew.
+	maxQueued = 4 * maxStrangers
 	// freshKeyExchange is how long a key exchange may wait before newer ones go ahead of it. It has already waited for
 	// its address's turn.
 	freshKeyExchange = 150 * time.Millisecond
-	// These are the CPU that a login and its first statements take: see journal/connection-storms.md.
-	secureLoginCost, plainLoginCost = 800 * time.Microsecond, 300 * time.Microsecond
+	// secureLoginCost is the CPU that a login and its first statements take: see journal/connection-storms.md. A login
+	// without TLS is not held to a share. One that its client gives up costs nearly as much, and is repeated.
+	secureLoginCost = 800 * time.Microsecond
 	// crowdWarningInterval spaces the warnings that strangers are being pushed out.
 	crowdWarningInterval = time.Minute
 )
@@ -63,6 +68,12 @@ func (s stranger) Close() error {
 	return s.socket.Close()
 }
 
+// moveTo puts the connection in another waiting set.
+func (c *conn) moveTo(set *preauth.Set) {
+	c.leavePreauth()
+	c.leavePreauth = set.Enter(stranger{c})
+}
+
 // handshaker is a connection's socket beneath TLS. It holds a turn from the client's hello until the answer is ready,
 // and so never while it waits for the client.
 type handshaker struct {
@@ -89,13 +100,18 @@ func takingTurns(config *tls.Config) *tls.Config {
 }
 
 // takeTurn waits for one of the node's turns, for at most handshakeTimeout. Unless it fails, the caller ends the turn.
-func (c *conn) takeTurn(turns *turns, cost time.Duration) error {
+func (c *conn) takeTurn(turns *turns) error {
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
-	if _, err := turns.take(ctx); err != nil {
+	waited, err := turns.take(ctx)
+	if err != nil {
 		return err
 	}
-	c.server.scheduler.Login(ctx, cost)
+	if waited && hungUp(c.socket) { // it must not use up the share of those who are still there
+		turns.end()
+		return errClientLeft
+	}
+	turns.scheduler.Login(ctx, secureLoginCost)
 	// Without this yield a login would end before the next began, so the turns would never run out, and a storm would
 	// queue for the cores ahead of everything else. With it, each round of the scheduler has only a few.
 	runtime.Gosched()
@@ -109,12 +125,11 @@ func (c *conn) takeTurn(turns *turns, cost time.Duration) error {
 // awaitTurn waits until the key exchange may begin.
 func (h *handshaker) awaitTurn() error {
 	c := h.c
-	if err := c.takeTurn(&c.server.turns, secureLoginCost); err != nil {
+	if err := c.takeTurn(&c.server.turns); err != nil {
 		return err
 	}
 	h.hasTurn = true
-	c.leavePreauth()
-	c.leavePreauth = c.server.proving.Enter(stranger{c})
+	c.moveTo(&c.server.proving)
 	return nil
 }
 

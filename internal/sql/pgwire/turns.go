@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"regionfast/internal/base/priority"
 )
 
 // turns lets a few logins or key exchanges run at once. Waiters are served in order of arrival while they are fresh.
@@ -14,7 +16,8 @@ import (
 // turn goes to a client that is about to give up, so nobody logs in, and all of them come back. Always serving the
 // newest avoids that, but then even a short burst makes its first clients time out.
 type turns struct {
-	freshFor time.Duration
+	freshFor  time.Duration
+	scheduler *priority.Scheduler // if not nil, it holds them to a share of the CPU
 
 	mu           sync.Mutex
 	held, limit  int
@@ -36,7 +39,7 @@ func (w *turnWaiter) join(queue *list.List) {
 // take waits for a turn, unless ctx ends first, and reports whether it had to wait.
 func (t *turns) take(ctx context.Context) (waited bool, err error) {
 	t.mu.Lock()
-	if t.held < t.limit {
+	if t.held < t.scheduler.LoginsAtOnce(t.limit) {
 		t.held++
 		t.mu.Unlock()
 		return false, nil
@@ -71,7 +74,8 @@ func (t *turns) end() {
 
 // grant hands out the turns that are free.
 func (t *turns) grant() {
-	for t.held < t.limit && t.fresh.Len()+t.stale.Len() > 0 {
+	limit := t.scheduler.LoginsAtOnce(t.limit)
+	for t.held < limit && t.fresh.Len()+t.stale.Len() > 0 {
 		t.held++
 		close(t.takeNext().granted)
 	}
