@@ -164,14 +164,12 @@ func (s *shard) nameAll(node base.NodeID) {
 // recheckLeases names the ranges whose lease has stopped covering the closed timestamp, or covers it again. The
 // loss of one region does that to none, and naming them all would fill every link for a while.
 func (s *shard) recheckLeases() {
-	for _, r := range s.sorted() {
-		if l := r.lead; l != nil {
-			l.lease.ForgetEnd()
-			if l.rangeUpdate().Closing != l.closes {
-				l.queueUpdate()
-			}
+	s.everyLeader(tickParts, func(l *leader) {
+		l.lease.ForgetEnd()
+		if l.rangeUpdate().Closing != l.closes {
+			l.queueUpdate()
 		}
-	}
+	})
 }
 
 func (s *shard) sendUpdates() {

@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/liveness"
@@ -45,12 +46,12 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 			forOthers = append(forOthers, p.Node)
 		}
 	}
+	var leading []*replica
 	s.tickEach(func(r *replica) bool {
-		switch l := r.lead; {
-		case l != nil:
-			// One that has yet to move may be waiting for any node, unless it is in line.
-			return sharedWith(r.state.Descriptor, forLeaders) ||
-				!l.shape.InLine() && !l.shape.Settled()
+		switch {
+		case r.lead != nil:
+			leading = append(leading, r)
+			return false
 		case r.recovering() || r.voter.Releasing():
 			return true
 		case len(forOthers) == 0 && !regrouped || r.bound():
@@ -58,6 +59,34 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 		}
 		return regrouped || sharedWith(r.state.Descriptor, forOthers) ||
 			slices.Contains(forOthers, r.voter.Promise().Leader.Node())
+	})
+	s.tickLeaders(leading, forLeaders)
+}
+
+// A leader that has lost a follower, and still has its majority, has nothing urgent to do. So only the first
+// promptTicks of a shard's are ticked at once, which puts the loss in the gossip. The others leave electionsTime to the
+// elections, and then follow at a pace that takes a few hundredths of a core.
+const (
+	promptTicks                 = 128
+	electionsTime, betweenTicks = time.Second, 400 * time.Microsecond
+)
+
+// tickLeaders is takeNews for the replicas that lead, given the nodes that have changed.
+func (s *shard) tickLeaders(leading []*replica, changed []base.NodeID) {
+	unhurried := !slices.ContainsFunc(changed, s.peers.Live) && !s.peers.MayLackMajority()
+	var ticked time.Duration
+	eachWarm(leading, func(r **replica) want { return wantOf(*r, statePart) }, func(_ **replica, r *replica) {
+		switch shape := &r.lead.shape; {
+		case !shape.InLine() && !shape.Settled(): // it has yet to move, and may be waiting for any node
+			r.tickIn(0)
+		case !sharedWith(r.state.Descriptor, changed):
+		case unhurried && ticked >= promptTicks:
+			r.tickIn(electionsTime + ticked*betweenTicks)
+			ticked++
+		default:
+			r.tickIn(0)
+			ticked++
+		}
 	})
 }
 
@@ -92,13 +121,24 @@ func (s *shard) tickEach(concerned func(*replica) bool) {
 	}
 }
 
-// inOrder returns some of the replicas, in an order that the simulator can repeat.
+// inOrder returns some of the replicas, in an order that the simulator can repeat, and that is much the same on all nodes.
 func (s *shard) inOrder(concerned func(*replica) bool) (due []*replica) {
-	for _, r := range s.replicas {
-		if concerned(r) {
+	const ahead = 32 // slots, of which a quarter to a half have a replica
+	slots := s.finder.slots
+	for i := range slots {
+		if i+ahead < len(slots) && slots[i+ahead].replica != nil {
+			next := slots[i+ahead].replica
+			prefetch.Before(next, &next.closed)
+		}
+		if r := slots[i].replica; r != nil && concerned(r) {
 			due = append(due, r)
 		}
 	}
-	slices.SortFunc(due, func(a, b *replica) int { return cmp.Compare(a.of, b.of) })
 	return due
+}
+
+// everyLeader calls do for each of the shard's leaders, in the same order, with some parts of its memory fetched.
+func (s *shard) everyLeader(needs parts, do func(*leader)) {
+	leading := s.inOrder(func(r *replica) bool { return r.lead != nil })
+	eachWarm(leading, func(r **replica) want { return wantOf(*r, needs) }, func(_ **replica, r *replica) { do(r.lead) })
 }
