@@ -98,3 +98,28 @@ func TestAFloodIsAnsweredAtThePeakAndReported(t *testing.T) {
 		})
 	})
 }
+
+// The survivors cannot carry the load, so they have a backlog for as long as it lasts. They must not spend themselves on it.
+func TestSurvivorsOfALossAtThePeakGoOnCommitting(t *testing.T) {
+	t.Parallel()
+	const slower = 16
+	const peak = groupedPeak * 14 / 10 / slower // with full cores, which hold no p99
+	underLoadWithPeak(t, 1, 1, peak, ledgerLayout{rangesPerRegion: 8, together: true}, func(l *loadTest, _ uint64) {
+		for _, n := range l.nodes {
+			n.process.SlowDown(slower)
+		}
+		l.warmUp(peak)
+		l.secure = true
+		l.kill(l.in(world.USEast)[0])
+		l.burst(2 * peak)
+		l.pass(12 * second)
+		const judged = 6
+		first, last := l.samples[len(l.samples)-1-judged], l.samples[len(l.samples)-1]
+		commits := (last.commits - first.commits) / judged
+		l.require(commits >= peak*65/100, "%d transfers a second committed, where the peak is %d", commits, peak)
+		l.offer(peak / 4)
+		relieved := l.Now()
+		l.passUntilNormal(20 * second)
+		l.requireNormal(relieved, 20*second)
+	})
+}

@@ -29,14 +29,16 @@ const (
 	// AnswerWithin is when an overloaded node refuses what it has not done. Payment clients commonly give a node one
 	// second, of which their own trip to it may take a part. Refusing any sooner only brings them back sooner.
 	AnswerWithin = 700 * time.Millisecond
+	// roomForQueues is how much later than that a refusal may be, for the waits in the node's own queues.
+	roomForQueues = 200 * time.Millisecond
 	// MaxWait is how long after its arrival a transaction can still be admitted. It leaves the rest of the client's
 	// second for a commit across regions under full load, or for the three trips of one that is declined.
 	MaxWait = 300 * time.Millisecond
 	// While at most fewWaiters transactions wait at a limiter, they may wait for longWait. A few clients make no
 	// storm if they give up, and they are better served by a late answer than by an error.
 	fewWaiters, longWait = 32, 5 * time.Second
-	// CreditLife is how long a call keeps its credits. A call that takes longer is waiting for a lock or for an
-	// election. That costs no node anything, so it must not keep others out.
+	// CreditLife is how long a call keeps its credits while it may be waiting for a lock or for an election. That costs
+	// no node anything, so it must not keep others out. A commit that is merely slow keeps them until it ends.
 	CreditLife = 500 * time.Millisecond
 )
 

@@ -363,3 +363,16 @@ func TestAGrantDoesNotWaitForABusyLimiter(t *testing.T) {
 		}
 	})
 }
+
+// The calls have gone to a node that has just been cut off, so they make no queue.
+func TestAWindowWhoseCallsDoNotEndDoesNotGrow(t *testing.T) {
+	var grantor Grantor
+	g := NewLimiter(1, host.Machine{})
+	fill(t, g, 2, idleWindow)
+	for now := ObserveEvery; now < CreditLife; now += ObserveEvery {
+		grantor.Observe(now, 0, g, Others{Nodes: 4})
+	}
+	if window := g.Stats().AdmissionWindow; window != idleWindow {
+		t.Errorf("the window is %d", window)
+	}
+}

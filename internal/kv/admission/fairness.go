@@ -27,12 +27,14 @@ const (
 type admissions struct {
 	count  int
 	waited time.Duration
+	ended  int // calls
 }
 
 // intake is moving averages of a gateway's admissions.
 type intake struct {
 	age                     time.Duration
 	recentRate, lastingRate float64 // a second
+	endRate                 float64 // of calls, likewise
 }
 
 // add takes the admissions of the elapsed time.
@@ -42,6 +44,7 @@ func (i *intake) add(a admissions, elapsed time.Duration) {
 	i.age += time.Duration(weight(ageOver) * float64(meanAge-i.age))
 	rate := float64(a.count) / elapsed.Seconds()
 	i.recentRate += weight(ownRateOver) * (rate - i.recentRate)
+	i.endRate += weight(ownRateOver) * (float64(a.ended)/elapsed.Seconds() - i.endRate)
 	i.lastingRate += weight(publishedRateOver) * (rate - i.lastingRate)
 }
 

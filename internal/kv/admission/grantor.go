@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,11 +17,16 @@ const (
 	// Queues can have causes that refusing transactions does not cure, such as another program on the machine. So a
 	// node always leaves this many credits to its own clients, and this many to all gateways together.
 	smallestOwn, smallestShared = 48, 192
+	// longestWanted is how long a call should take on a full node. Elections can then take half of the CPU, and calls
+	// still end within a client's second.
+	longestWanted = 250 * time.Millisecond
 )
 
 // Grantor sizes a node's two windows from its queues: one for its own clients' transactions, and one for the calls
 // that each gateway sends to its leaseholders. Observe is for one task. The rest is safe for concurrent use.
 type Grantor struct {
+	Cores float64 // of the node, or zero if that is not known
+
 	grant       atomic.Int64 // perGateway's size, for the shards to read
 	heaviest    atomic.Int64 // the most credits that one gateway has reported in use since the last observation
 	backlogAge  atomic.Int64 // see BacklogAge
@@ -73,15 +79,37 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	g.delays = delays{recent: g.median(recentSamples), lasting: g.median(lastingSamples)}
 	g.delay.Store(int64(g.delays.recent))
 
-	g.perGateway.update(elapsed, g.delays, int(g.heaviest.Swap(0)), max(smallestShared/(others.Nodes+1), 2))
+	g.perGateway.update(elapsed, g.delays, int(g.heaviest.Swap(0)), max(smallestShared/(others.Nodes+1), 2), idleWindow)
 	g.grant.Store(int64(g.perGateway.size))
 
 	used, admitted := gate.takeUse()
 	g.intake.add(admitted, elapsed)
 	g.backlogAge.Store(int64(g.intake.age))
 	g.backlogRate.Store(int64(g.intake.backlogRate()))
-	g.own.update(elapsed, g.delays.times(g.intake.yieldFactor(others.SlowestBacklog)), used, smallestOwn)
+	most := g.mostOwn(used, admitted.ended)
+	g.own.update(elapsed, g.delays.times(g.intake.yieldFactor(others.SlowestBacklog)), used, smallestOwn, g.ownIdleWindow())
+	g.own.size = min(g.own.size, most)
 	gate.setOwnLimit(int(g.own.size), g.delays.lasting)
+}
+
+// mostOwn returns how far the own window may grow, with so many credits in use and so many calls ended.
+func (g *Grantor) mostOwn(used, ended int) float64 {
+	size := max(g.own.size, float64(g.ownIdleWindow()))
+	most := math.Inf(1)
+	if float64(used) >= size/2 { // As in TCP, only an answer widens it. Calls to a lost node make no queue here.
+		most = size + float64(ended)
+	}
+	if g.delays.recent > TargetDelay/4 { // The cores are nearly full, so more calls would only take longer.
+		most = min(most, max(size, g.intake.endRate*longestWanted.Seconds()))
+	}
+	return most
+}
+
+func (g *Grantor) ownIdleWindow() int {
+	if g.Cores == 0 {
+		return idleWindow
+	}
+	return min(max(int(g.Cores*idlePerCore), idleWindow/2), idleWindow)
 }
 
 // median returns the median of the newest n measurements.

@@ -62,19 +62,43 @@ func (c *ceiling) note(late bool, inUse int, now time.Duration) {
 	c.cutAt = now
 }
 
-// ReleaseCommit is Release for a small commit, which takes one round unless something is overloaded. late lists the
+// NoteCommit takes how a small commit has fared, which takes one round unless something is overloaded. late lists the
 // nodes that have not answered within CreditLife.
+func (t *Ticket) NoteCommit(late []base.NodeID) {
+	g := t.limiter
+	now := g.host.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t.noteCommit(late, now)
+}
+
+// ReleaseCommit is NoteCommit and Release in one.
 func (t *Ticket) ReleaseCommit(late []base.NodeID) {
 	g := t.limiter
 	now := g.host.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	t.noteCommit(late, now)
+	t.holding = false
+	g.admitted.ended++
+	g.giveBack(t, now)
+}
+
+func (t *Ticket) noteCommit(late []base.NodeID, now time.Duration) {
 	for _, need := range t.needs {
-		if need.node == g.self {
+		if need.node == t.limiter.self {
 			continue // no network lies between, and this node's own window sees all its queues
 		}
-		need.account.ceiling.note(slices.Contains(late, need.node), need.account.inUse, now)
+		isLate := slices.Contains(late, need.node)
+		if !isLate || !t.limiter.seesQueues(need.account, now) {
+			need.account.ceiling.note(isLate, need.account.inUse, now)
+		}
 	}
-	t.holding = false
-	g.giveBack(t, now)
+}
+
+// seesQueues reports whether this node or another is already shrinking a window, for queues that explain late commits. To
+// halve the calls as well would leave the cores idle a second later.
+func (g *Limiter) seesQueues(other *account, now time.Duration) bool {
+	lowGrant := other.limit < idleWindow && now-other.grantedAt < CreditLife
+	return lowGrant || g.stats.QueueDelayMicros > TargetDelay.Microseconds()
 }

@@ -24,6 +24,8 @@ type Limiter struct {
 	host host.Host
 
 	tripToExecutor atomic.Int64 // see SetTripToExecutor
+	expectsRetries atomic.Bool  // refusals is not empty
+	refusedAt      atomic.Int64 // when a transaction was last refused, or zero
 
 	mu       sync.Mutex
 	own      account    // for all of this gateway's calls, wherever they go
@@ -100,6 +102,19 @@ func (g *Limiter) OwnCreditsInUse() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.own.inUse
+}
+
+// Clients returns how many of this gateway's transactions have one of its credits, or wait for any.
+func (g *Limiter) Clients() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.own.inUse + int(g.stats.AdmissionWaiting)
+}
+
+// Refusing reports whether a transaction has just been refused.
+func (g *Limiter) Refusing() bool {
+	at := time.Duration(g.refusedAt.Load())
+	return at != 0 && g.host.Now()-at < MaxWait
 }
 
 // TakeGrant takes a node's word on how many calls this gateway may have under way there.

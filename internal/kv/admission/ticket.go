@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -16,9 +18,9 @@ type Ticket struct {
 	signal   host.Signal   // made at the first wait
 	identify func() uint64 // or nil
 
+	refused
 	admitted    bool          // a call of the transaction has been sent
-	firstTry    time.Duration // when the transaction first waited, in this try or an earlier one; zero if it never has
-	fingerprint uint64        // identify's answer, once the transaction has waited
+	fingerprint uint64        // identify's answer, or zero until it is needed
 	waited      time.Duration // for credits, in this try
 	lane        *lane         // in which it last got a credit
 	shippedAt   time.Duration // when that was
@@ -40,7 +42,7 @@ type need struct {
 }
 
 // NewTicket returns a ticket. identify, if not nil, returns a number that is the same when the client sends the same
-// transaction again. It is called only if the transaction has to wait.
+// transaction again. It is called only if the transaction has to wait, or others have lately been refused.
 func (g *Limiter) NewTicket(identify func() uint64) *Ticket {
 	return &Ticket{limiter: g, identify: identify}
 }
@@ -62,6 +64,11 @@ func (t *Ticket) Acquire(ctx context.Context, nodes []base.NodeID) error {
 func (t *Ticket) acquire(ctx context.Context, nodes []base.NodeID) error {
 	g := t.limiter
 	g.mu.Lock()
+	sameNode := func(n need, node base.NodeID) bool { return n.node == node }
+	if t.holdsNeeds && slices.EqualFunc(t.needs, nodes, sameNode) { // to return them first would let another in
+		g.mu.Unlock()
+		return nil
+	}
 	t.clearNeeds()
 	for _, node := range nodes {
 		t.needs = append(t.needs, need{node: node, account: g.account(node)})
@@ -136,16 +143,30 @@ func (t *Ticket) wait(ctx context.Context) error {
 		heap.Remove(&t.waitsAt.waiting, t.place)
 		t.waitsAt = nil
 	}
+	delay := time.Duration(g.stats.QueueDelayMicros) * time.Microsecond
 	g.mu.Unlock()
 
 	t.waited += now - began
 	if t.holding {
 		return nil
 	}
-	if err := host.Sleep(ctx, g.host, AnswerWithin-MaxWait); err != nil {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	g.refusedAt.Store(int64(now))
+	if err := host.Sleep(ctx, g.host, refusalPause(t.waited, delay)); err != nil {
 		return err
 	}
 	return ErrRefused
+}
+
+// refusalPause returns how long a refusal is held back, given the wait so far and that in each of the node's queues.
+func refusalPause(waited, delay time.Duration) time.Duration {
+	if waited > AnswerWithin+MaxWait { // the client is a patient one
+		return AnswerWithin - MaxWait
+	}
+	const queues = 3 // on the way in, after this pause, and on the way out
+	return max(AnswerWithin-waited-max(queues*delay-roomForQueues, 0), 0)
 }
 
 // NoteDelay starts the transaction's age, unless this try or an earlier one has done so.
@@ -153,15 +174,33 @@ func (t *Ticket) NoteDelay() {
 	if t.firstTry != 0 {
 		return
 	}
-	g := t.limiter
-	t.firstTry = g.host.Now()
-	if t.identify == nil {
+	now := t.limiter.host.Now()
+	t.recall(now)
+	t.firstTry = cmp.Or(t.firstTry, now)
+}
+
+// recall looks the transaction up among those that have been refused, once in each try.
+func (t *Ticket) recall(now time.Duration) {
+	if t.identify == nil || t.fingerprint != 0 {
 		return
 	}
 	t.fingerprint = t.identify()
+	g := t.limiter
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t.firstTry = g.refusals.firstTry(t.fingerprint, t.firstTry)
+	t.refused = g.refusals.take(t.fingerprint, now)
+	g.expectsRetries.Store(len(g.refusals.recent)+len(g.refusals.older) > 0)
+}
+
+// NoteRanges takes where the ranges of a call start, which has been refused.
+func (t *Ticket) NoteRanges(starts []base.Key) { t.ranges = starts }
+
+// RecallRanges returns what NoteRanges was given in an earlier try of the transaction, if anything.
+func (t *Ticket) RecallRanges() []base.Key {
+	if t.limiter.expectsRetries.Load() {
+		t.recall(t.limiter.host.Now())
+	}
+	return t.ranges
 }
 
 // CountWait takes a wait for something other than credits, so that a refusal still comes within AnswerWithin. A client
@@ -192,6 +231,7 @@ func (t *Ticket) Release() {
 	now := g.host.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.admitted.ended++
 	g.giveBack(t, now)
 }
 
@@ -201,10 +241,12 @@ func (t *Ticket) End(answered bool) {
 	t.Release()
 	if t.firstTry != 0 && t.identify != nil && !answered {
 		t.limiter.mu.Lock()
-		t.limiter.refusals.add(t.fingerprint, t.firstTry, t.limiter.host.Now())
+		t.limiter.refusals.add(t.fingerprint, t.refused, t.limiter.host.Now())
+		t.limiter.expectsRetries.Store(true)
 		t.limiter.mu.Unlock()
 	}
 	t.admitted = false
-	t.firstTry = 0
+	t.refused = refused{}
+	t.fingerprint = 0
 	t.waited = 0
 }

@@ -14,6 +14,9 @@ const (
 	// idleWindow is the least that a node without queues allows, and what a gateway assumes of a node that it has not
 	// heard from. It lets a burst begin at once.
 	idleWindow = 256
+	// A small node allows its own clients only idlePerCore for each core, and at least half of idleWindow. The first burst
+	// must end in time, since each of its clients that does not wait costs a login and a repeat.
+	idlePerCore = 64
 	// trip is about how long a call keeps a credit, and so how long a change of a window takes to show in the queues.
 	trip = 150 * time.Millisecond
 	// In one trip a window shrinks or grows by at most these factors.
@@ -56,10 +59,11 @@ func (d delays) times(factor float64) delays {
 }
 
 // update takes the queueing delays, and the most credits that were in use during the elapsed time.
-func (w *window) update(elapsed time.Duration, d delays, used, smallest int) {
+// The window is never below smallest, and without queues it grows to idle.
+func (w *window) update(elapsed time.Duration, d delays, used, smallest, idle int) {
 	w.peak = max(float64(used), w.peak*math.Exp(-elapsed.Seconds()/peakMemory.Seconds()))
 	if w.size == 0 {
-		w.size = idleWindow
+		w.size = float64(idle)
 	}
 	w.full = float64(used) >= 0.8*w.size
 	trips := min(elapsed.Seconds()/trip.Seconds(), 1)
@@ -86,7 +90,7 @@ func (w *window) update(elapsed time.Duration, d delays, used, smallest int) {
 		// The square makes the steps small near the target, and large when the queues are empty.
 		room := (1 - load) * (1 - load)
 		w.size *= math.Pow(1+(maxGrowth-1)*room, trips)
-		w.size = min(w.size, max(headroom*w.peak, slack*w.usual, idleWindow))
+		w.size = min(w.size, max(headroom*w.peak, slack*w.usual, float64(idle)))
 	}
 	w.size = max(w.size, float64(smallest))
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/rpc"
@@ -21,8 +24,8 @@ const (
 	// crowdLasts is for how long after that they are refused all the same. The others are back within it.
 	crowdLasts = time.Second
 	// A call that waits for a leaseholder looks at the directory this often, and less often for each other such call.
-	// All together then look at most 25,000 times a second.
-	lookForLeaseholder, lookPerWaiter = 10 * time.Millisecond, 40 * time.Microsecond
+	// All together then look at most 5,000 times a second, and each once more when it can be refused.
+	lookForLeaseholder, lookPerWaiter = 10 * time.Millisecond, 200 * time.Microsecond
 )
 
 // Admit waits until a call may be sent: each of its ranges has a leaseholder that answers, and the ticket has a
@@ -32,6 +35,51 @@ const (
 // A commit that sent its other prepares while one range had no leaseholder would hold their rows for the whole
 // failover, and its client's retry would run into them.
 func (r *Router) Admit(ctx context.Context, c *Call, ticket *admission.Ticket) error {
+	if c.BeforePrepares {
+		c.ticket = ticket
+		return nil
+	}
+	err := r.admit(ctx, c, ticket)
+	if err != nil && len(c.ranges) <= fewSubRequests && !slices.Contains(c.ranges, nil) {
+		starts := make([]base.Key, len(c.ranges))
+		for i, e := range c.ranges {
+			starts[i] = e.Span.Start
+		}
+		ticket.NoteRanges(starts)
+	}
+	return err
+}
+
+// Enter waits until a transaction that has come whole may run its statements. One that has been refused before waits
+// for all that its first call needed then. So however often it is refused, its statements run only once in vain.
+func (r *Router) Enter(ctx context.Context, ticket *admission.Ticket, signal host.Signal) error {
+	starts := ticket.RecallRanges()
+	if len(starts) == 0 {
+		return Overloaded(ticket.Enter(ctx))
+	}
+	probe.Hit("a retry waits for its leaseholders before it runs")
+	c := NewCall(rpc.Prepare)
+	defer c.Free()
+	c.Signal = signal
+	c.Items = c.Room(len(starts))
+	for _, start := range starts {
+		c.Items = append(c.Items, rpc.Item{Key: start})
+	}
+	slices.SortFunc(c.Items, func(a, b rpc.Item) int { return cmp.Compare(a.Key, b.Key) }) // in case ranges were merging
+	err := r.admit(ctx, c, ticket)
+	c.LeaveCredits()
+	return err
+}
+
+// Overloaded turns the limiter's refusal into the error of package kv.
+func Overloaded(err error) error {
+	if errors.Is(err, admission.ErrRefused) {
+		return kv.ErrOverloaded
+	}
+	return err
+}
+
+func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) error {
 	if !ticket.Admitted() && (c.Kind == rpc.Get || c.Kind == rpc.Scan) {
 		c.refusableAt = r.cfg.Host.Now() + admission.AnswerWithin
 	}
@@ -45,13 +93,10 @@ func (r *Router) Admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 		nodes, _ = r.locate(c, room[:0])
 	}
 	err := ticket.Acquire(ctx, nodes)
-	if errors.Is(err, admission.ErrRefused) {
-		return kv.ErrOverloaded
-	}
 	if err == nil {
 		c.ticket = ticket
 	}
-	return err
+	return Overloaded(err)
 }
 
 // locate appends the distinct leaseholders of a call's ranges to nodes, and reports whether every range has one that
@@ -101,7 +146,11 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 			r.cfg.Wanted(e.Descriptor)
 			wantAt = waited + wantEvery
 		}
-		c.Signal.Wait(ctx, lookForLeaseholder+time.Duration(waiters)*lookPerWaiter)
+		pause := lookForLeaseholder + time.Duration(waiters)*lookPerWaiter
+		if waited < admission.MaxWait {
+			pause = min(pause, admission.MaxWait-waited)
+		}
+		c.Signal.Wait(ctx, pause)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -126,7 +175,7 @@ func (r *Router) isCrowded(waiters int64, now time.Duration) bool {
 // its own leases, which are about to end. Connection pools leave a node only once it has stopped answering, and until
 // then they open a connection to it for every transaction that stalls.
 func (r *Router) turnsClientsAway() bool {
-	return r.cfg.CutOff() && r.awaiting.Load()+int64(r.cfg.Limiter.OwnCreditsInUse()) >= maxLongWaiters
+	return r.cfg.CutOff() && r.awaiting.Load()+int64(r.cfg.Limiter.Clients()) >= maxLongWaiters
 }
 
 // refusal is the error for a call that is given up because too many others are waiting too. Clients answer "overloaded"

@@ -29,6 +29,8 @@ type Call struct {
 
 	// Unhurried says that no client waits for the call, so it may wait a little to share a packet.
 	Unhurried bool
+	// BeforePrepares says that the ticket has the credits for the prepares that follow, which the call only borrows.
+	BeforePrepares bool
 	// Vouchers, if not nil, has a read try a replica in this region first, for each share that has a voucher.
 	Vouchers Vouchers
 
@@ -39,6 +41,7 @@ type Call struct {
 	unserved    *directory.Entry  // a range that Admit last found without a leaseholder
 	refusableAt time.Duration     // from when a transaction's first read is late, or zero
 	lateRead    bool              // it counts against maxLateReads
+	lateCommit  bool              // the limiter has been told that it is late
 
 	ctx         context.Context
 	sender      Sender // if it is sent by Deliver

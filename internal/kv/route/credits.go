@@ -27,43 +27,60 @@ func (c *Call) ReturnCredits() {
 	}
 }
 
-// settleCredits returns the credits of a call that has been sent. If it is a small commit, the limiter learns which
-// nodes were late.
-func (c *Call) settleCredits(expired bool) {
-	if c.ticket == nil || c.Kind != rpc.Prepare || len(c.Items) > smallCommit || len(c.SpanItems) > 0 {
+// LeaveCredits is for a call that is not sent after all, and leaves its credits with the ticket, for a later one.
+func (c *Call) LeaveCredits() { c.ticket = nil }
+
+func (c *Call) isSmallCommit() bool {
+	return c.Kind == rpc.Prepare && len(c.Items) <= smallCommit && len(c.SpanItems) == 0
+}
+
+// reviewCredits is for a call that has outlasted admission.CreditLife.
+//
+// A commit that is only slow keeps its credits, so that a gateway sends no faster than its commits end. Otherwise it would
+// send a whole window in each CreditLife, however few of them the nodes could finish.
+func (r *Router) reviewCredits(c *Call, now time.Duration) {
+	if c.ticket == nil || !c.isSmallCommit() {
 		c.ReturnCredits()
 		return
 	}
-	var late []base.NodeID
-	if expired {
-		late = c.unanswered()
+	late, onlySlow := r.unanswered(c)
+	if !c.lateCommit {
+		c.lateCommit = true
+		c.ticket.NoteCommit(late)
 	}
-	c.ticket.ReleaseCommit(late)
-	c.ticket = nil
+	if !onlySlow || now >= c.startedAt+resendAfter {
+		c.ReturnCredits()
+	}
 }
 
-// unanswered returns the leaseholders that have the call's requests and have not answered them.
-func (c *Call) unanswered() (nodes []base.NodeID) {
+// unanswered returns the leaseholders that have a call's requests and have not answered them. It also reports whether
+// that is all that the call waits for, and they all answer their pings.
+func (r *Router) unanswered(c *Call) (nodes []base.NodeID, onlySlow bool) {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
+	onlySlow = !c.trouble
 	for _, l := range c.subRequests {
-		arrived := slices.ContainsFunc(c.answered, func(a answer) bool { return a.subRequest == l })
-		if !l.done && l.id != 0 && !arrived {
+		if l.done || slices.ContainsFunc(c.answered, func(a answer) bool { return a.subRequest == l }) {
+			continue
+		}
+		onlySlow = onlySlow && l.id != 0 && r.cfg.Answering(l.entry.Publisher)
+		if l.id != 0 {
 			nodes = append(nodes, l.entry.Publisher.Node)
 		}
 	}
-	return nodes
+	return nodes, onlySlow
 }
 
 // noteLateRead counts a transaction's first read once its client is about to give up, and refuses it if too many others
-// are in that state.
+// are in that state, or are being refused.
 func (r *Router) noteLateRead(c *Call, now time.Duration) error {
 	if c.refusableAt == 0 || now < c.refusableAt {
 		return nil
 	}
 	c.refusableAt = 0
 	c.lateRead = true
-	if r.lateReads.Add(1) > maxLateReads {
+	crowded := r.lateReads.Add(1) > maxLateReads
+	if crowded || c.Kind == rpc.Get && (r.cfg.Limiter.Refusing() || r.isCrowded(0, now)) {
 		return r.refusal(fmt.Sprintf("this read has waited for %v, and many others have too", admission.AnswerWithin))
 	}
 	return nil
@@ -71,7 +88,16 @@ func (r *Router) noteLateRead(c *Call, now time.Duration) error {
 
 // endCall undoes what Admit and noteLateRead have counted.
 func (r *Router) endCall(c *Call) {
-	c.settleCredits(false)
+	switch {
+	case c.ticket == nil:
+	case c.BeforePrepares:
+		c.LeaveCredits()
+	case c.isSmallCommit() && !c.lateCommit:
+		c.ticket.ReleaseCommit(nil)
+		c.ticket = nil
+	default:
+		c.ReturnCredits()
+	}
 	if c.lateRead {
 		c.lateRead = false
 		r.lateReads.Add(-1)

@@ -186,7 +186,7 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 		}
 		now = r.cfg.Host.Now()
 		if now > creditsEnd {
-			c.settleCredits(true)
+			r.reviewCredits(c, now)
 		}
 		answered := c.takeAnswers()
 		for i := range answered {

@@ -23,7 +23,9 @@ func (c *Coordinator) NewTicket(identify func() uint64) kv.Ticket {
 	return ticket{c.cfg.Limiter.NewTicket(identify), c, c.cfg.Host.NewSignal()}
 }
 
-func (t ticket) Enter(ctx context.Context) error { return t.explain(t.Ticket.Enter(ctx)) }
+func (t ticket) Enter(ctx context.Context) error {
+	return t.explain(t.c.cfg.Router.Enter(ctx, t.Ticket, t.signal))
+}
 
 func (t ticket) EnterLane(ctx context.Context, statement uint64) error {
 	return t.explain(t.Ticket.EnterLane(ctx, statement))
@@ -31,11 +33,10 @@ func (t ticket) EnterLane(ctx context.Context, statement uint64) error {
 
 // explain turns the limiter's refusal into the error of package kv.
 func (t ticket) explain(err error) error {
-	if errors.Is(err, admission.ErrRefused) {
+	if errors.Is(err, admission.ErrRefused) || errors.Is(err, kv.ErrOverloaded) {
 		t.c.overloaded.Add(1)
-		return kv.ErrOverloaded
 	}
-	return err
+	return route.Overloaded(err)
 }
 
 func (t ticket) End(err error) {
@@ -63,4 +64,11 @@ func (t *Txn) admit(ctx context.Context, call *route.Call) error {
 		t.c.overloaded.Add(1)
 	}
 	return err
+}
+
+// returnCredits gives back those of prepares that were never sent.
+func (t *Txn) returnCredits() {
+	if t.ticket != nil {
+		t.ticket.Release()
+	}
 }

@@ -51,6 +51,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return err
 	}
 	if t.claims.exact == 0 { // or that trip would make it late, and lengthen the lead of all others
+		defer t.returnCredits()
 		if err := t.lookUpKeyIfRepeatsAreCommon(ctx); err != nil {
 			return err
 		}
@@ -157,10 +158,10 @@ func (t *Txn) admitPrepares(ctx context.Context) (*route.Call, error) {
 	return call, t.admit(ctx, call)
 }
 
-// awaitRoomForPrepares waits as an attempt would before it is sent, and sends nothing.
+// awaitRoomForPrepares waits as an attempt would before it is sent, and leaves the credits with the ticket.
 func (t *Txn) awaitRoomForPrepares(ctx context.Context) error {
 	call, err := t.admitPrepares(ctx)
-	call.ReturnCredits()
+	call.LeaveCredits()
 	call.Free()
 	return err
 }

@@ -51,16 +51,15 @@ func (t *Txn) checkKey(ctx context.Context) error {
 	if t.key == nil || !t.key.Put || t.mode.isOptimistic() {
 		return nil
 	}
-	return t.readKey(ctx)
+	return t.readKey(ctx, route.NewCall(rpc.Get))
 }
 
 // readKey returns kv.ErrKeyUsed if a transaction has committed under the idempotency key by now.
-func (t *Txn) readKey(ctx context.Context) error {
+func (t *Txn) readKey(ctx context.Context, call *route.Call) error {
 	now, err := t.now(ctx)
 	if err != nil {
 		return err
 	}
-	call := route.NewCall(rpc.Get)
 	call.Time = now.Latest
 	call.Items = append(call.Room(1), rpc.Item{Key: t.key.Key})
 	return t.call(ctx, call, func(_ rpc.Footprint, reply *rpc.Reply) error {
@@ -78,10 +77,13 @@ func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
 		return nil
 	}
 	// Only a transaction's first call can be held back or refused. If that were the read, the prepares would pass
-	// leaseholders that have no room, and would wait for a missing one until the client had hung up.
+	// leaseholders that have no room, and would wait for a missing one until the client had hung up. The credits are kept
+	// during the read, or one free credit would let all who wait for it through.
 	if err := t.awaitRoomForPrepares(ctx); err != nil {
 		return err
 	}
 	t.c.keyLookUps.Add(1)
-	return t.readKey(ctx)
+	call := route.NewCall(rpc.Get)
+	call.BeforePrepares = true
+	return t.readKey(ctx, call)
 }

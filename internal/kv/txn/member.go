@@ -38,7 +38,9 @@ func (t *Txn) CommitInGroup(ctx context.Context) error {
 	}
 	if !t.member.Serial() {
 		// It waits here, alone, for a range that has no leaseholder or no room. Its group will wait for neither.
-		if err := t.awaitRoomForPrepares(ctx); err != nil {
+		err := t.awaitRoomForPrepares(ctx)
+		t.returnCredits()
+		if err != nil {
 			return err
 		}
 	}

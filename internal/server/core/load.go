@@ -48,6 +48,7 @@ type overload struct {
 // watchQueues tells admission how long work waits: for a core, in the shards, for the disk and on the links.
 func (c *Core) watchQueues(ctx context.Context) {
 	h := c.cfg.Host
+	c.grantor.Cores = c.cfg.Scheduler.Cores()
 	var state overload
 	for signal := h.NewSignal(); ctx.Err() == nil; {
 		pause := admission.ObserveEvery
