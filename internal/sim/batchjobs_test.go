@@ -120,7 +120,7 @@ func (c *cluster) payUntil(job func() *call, meanwhile func(round int)) (_ *call
 		if round == 10 {
 			k = job()
 		}
-		payment := &order{whole: true, prompt: true, statements: []statement{adding("a0"), adding("d0")}}
+		payment := &order{whole: c.oneIn(2), prompt: true, statements: []statement{adding("a0"), adding("d0")}}
 		payments = append(payments, c.send(oneOf(c.rand, c.nodes...), payment))
 		meanwhile(round)
 		c.pass(50 * ms)
@@ -137,6 +137,7 @@ func (c *cluster) sendJob(n *node, parts ...statement) *call {
 func TestAFencedJobWinsBesidePaymentsAndThroughASplit(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		c.mustCommit(setting(10, "a0", "d0"))
+		c.splitAt(c.nodes[0], "c")
 		gateway := c.pin(world.USEast)
 		job, _ := c.payUntil(func() *call {
 			return c.sendJob(gateway, fencing(payers), scanning(payers, 0, false), pausing(3*second), rewritingScanned(payers))

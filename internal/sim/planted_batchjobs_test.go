@@ -11,6 +11,7 @@ var _ = plant([]plantedBug{
 	{"a record is backdated outside its reservation", "BatchJobsAmong", "kv/replica/participant/batchjob.go", " && q.LiesIn(spans)", ""},
 	{"a recovery commits a reservation", "BatchJobsAmong", "kv/replica/participant/commit.go", ", q.Kind == rpc.QueryTxn && a.prepared.Reserves():", ":"},
 	{"a reservation is kept while readers wait", "AReservationEndsBefore", "kv/replica/participant/batchjob.go", "	p.AwaitReservations(at)\n", ""},
+	{"a fence lets no earlier holder finish", "AFencedJobWins", "kv/txn/batchjob.go", "call.Exempt = exempt", ""},
 	{"a split loses a fence", "AFencedJobWins", "kv/replica/participant/locks/hold.go", "t.inheritFences(of, span)", "_ = of"},
 	{"a prepare passes a fence", "AFencedJobWins", "kv/replica/participant/locks/admit.go", "len(t.fences) > 0 && own == nil", "false"},
 })

@@ -56,7 +56,7 @@ const (
 	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
 	Hasten                      // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
 	Vouch                       // for the SpanItems at Time, so that any replica can serve them: see Voucher
-	Fence                       // the SpanItems for Owner, and Vouch; if they have changed since ReadAt, the reply has a later Time instead
+	Fence                       // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
 
 	kinds // how many there are
 )
@@ -124,6 +124,7 @@ type Request struct {
 	Limit    int            // Scan: rows; with tallies, zero asks for a small reply. Lock: if not zero, see kv.Choice
 	Pushdown *row.Pushdown  // Scan
 	Voucher  *Voucher       // Get, Scan: if it is Vouched
+	Exempt   []base.TxnID   // Fence: those whom it is to let finish
 	Home     string
 }
 
@@ -164,8 +165,11 @@ func (r *Request) Code(c *codec.Coder) {
 			codec.Uint(c, &r.Items[i].Rank)
 		}
 		fallthrough
-	case Release, Unlock, Overtake, Hasten, Fence:
+	case Release, Unlock, Overtake, Hasten:
 		c.Txn(&r.Owner)
+	case Fence:
+		c.Txn(&r.Owner)
+		codec.Slice(c, &r.Exempt, func(id *base.TxnID, c *codec.Coder) { c.Txn(id) })
 	case Prepare:
 		codec.String(c, &r.Anchor)
 		codec.Uint(c, &r.Before)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/probe"
@@ -26,6 +27,9 @@ import (
 
 // mostJobRanges bounds the ranges of one span that a job fences or reserves, and so how much it can hold up.
 const mostJobRanges = 512
+
+// A fence waits drainWithin for the transactions that have locks behind it, but not for one that has been open for longOpen.
+const drainWithin, longOpen = 2 * time.Second, 5 * time.Second
 
 var errUnreserved = fmt.Errorf("%w: the transaction cannot commit at its snapshot", kv.ErrConflict)
 
@@ -65,13 +69,16 @@ func (t *Txn) Fence(ctx context.Context, sets []kv.KeySet) (bool, error) {
 	if !(rpc.Footprint{SpanItems: spans}).LiesIn(t.job.spans) {
 		t.job.spans = append(t.job.spans, spans...)
 	}
-	err := t.askForFence(ctx, spans)
+	err := t.putUpFence(ctx, spans)
 	if err == refusal.ErrBusy {
+		probe.Hit("a fence is declined")
 		t.job.isDeclined = true
 		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: t.fenced()})
-		return false, nil
-	} else if err != nil || !t.behind() {
-		return err == nil, err
+	} else if err != nil {
+		return false, err
+	}
+	if !t.behind() {
+		return !t.job.isDeclined, nil
 	} else if t.inStatement && t.buf.Reads() > t.buf.KeptReads() {
 		return false, errRestart
 	}
@@ -79,19 +86,41 @@ func (t *Txn) Fence(ctx context.Context, sets []kv.KeySet) (bool, error) {
 	if err := t.advance(ctx); err != nil {
 		return false, err
 	}
-	return true, t.Vouch(ctx, rpc.Footprint{SpanItems: spans}.Spans(), mostJobRanges, kv.Wait)
+	return !t.job.isDeclined, t.Vouch(ctx, rpc.Footprint{SpanItems: spans}.Spans(), mostJobRanges, kv.Wait)
 }
 
-// askForFence takes a voucher from each range, or else the timestamp of a write that the snapshot lacks.
-func (t *Txn) askForFence(ctx context.Context, spans []rpc.SpanItem) error {
+// putUpFence returns once nobody else has a lock in some spans. One who has a lock in one range may yet need one in
+// another, so all the ranges are told to let those pass.
+func (t *Txn) putUpFence(ctx context.Context, spans []rpc.SpanItem) error {
 	v, err := t.openVouchers(ctx)
 	if err != nil {
 		return err
 	}
 	t.register(v.at)
+	var exempt []base.TxnID
+	for giveUp := t.c.cfg.Host.Now() + drainWithin; ; {
+		holders, err := t.askForFence(ctx, v, spans, exempt)
+		if holders == nil || err != nil {
+			return err
+		}
+		exempt = slices.Concat(exempt, holders)
+		slices.SortFunc(exempt, base.TxnID.Compare)
+		exempt = slices.Compact(exempt)
+		if t.c.cfg.Host.Now() > giveUp || t.view.snapshot.Sub(exempt[0].Time) > longOpen {
+			return refusal.ErrBusy
+		}
+		t.view.newest = max(t.view.newest, t.view.snapshot+1) // they may write where a voucher has been given
+	}
+}
+
+// askForFence takes from each range a voucher, or the timestamp of a write that the snapshot lacks, or holders of locks.
+func (t *Txn) askForFence(
+	ctx context.Context, v *vouchers, spans []rpc.SpanItem, exempt []base.TxnID,
+) (holders []base.TxnID, err error) {
 	call := route.NewCall(rpc.Fence)
 	call.Time = v.at
 	call.Owner = t.owner
+	call.Exempt = exempt
 	for _, span := range spans {
 		span.ReadAt = v.at
 		call.SpanItems = append(call.SpanItems, span)
@@ -102,10 +131,11 @@ func (t *Txn) askForFence(ctx context.Context, spans []rpc.SpanItem) error {
 			given = t.appendVouchers(given, share, reply.Voucher)
 		}
 		t.view.newest = max(t.view.newest, min(reply.Time, v.at+1))
+		holders = append(holders, reply.Holders...)
 		return nil
 	})
 	v.add(given)
-	return err
+	return holders, err
 }
 
 // fenced returns the spans in which the transaction may have fences.

@@ -12,30 +12,31 @@ import (
 
 // This file serves what kv.BatchJobs asks for. Package locks says what a fence and a reservation are.
 
-const (
-	// A live gateway may keep a reservation for reservedFor, but only for awaitedFor once a read, a feed or a backup has
-	// had to wait for it. Those give up after 10 s.
-	reservedFor, awaitedFor = time.Minute, 6 * time.Second
-	// A fence does not wait for the lock of a transaction that has been open for longOpen.
-	longOpen = 2 * time.Second
-)
+// A live gateway may keep a reservation for reservedFor, but only for awaitedFor once a read, a feed or a backup has had
+// to wait for it. Those give up after 10 s.
+const reservedFor, awaitedFor = time.Minute, 6 * time.Second
 
 // fence puts one up, and answers as to a Vouch once the writers that were there first have ended.
 func (p *Participant) fence(q *Request) {
 	p.watchLocks()
 	isUp := p.table.Fence(q.Owner, q.SpanItems)
+	if p.table.Exempt(q.Owner, q.Exempt) {
+		p.Wake()
+	}
 	holders := p.table.HoldersIn(q.SpanItems, q.Owner)
+	isLate := p.server.node.Now()-q.Arrived > vouchWithin
+	isUnknown := func(holder base.TxnID) bool { return !slices.Contains(q.Exempt, holder) }
 	switch {
+	case isUp && holders != nil && (isLate || slices.ContainsFunc(holders, isUnknown)):
+		probe.Hit("a fence meets locks")
+		p.answer(q, rpc.Reply{Holders: holders})
 	case isUp && holders == nil && !p.awaitsOutcome(q, base.MaxTimestamp):
 		if p.table.Unchanged(q.Footprint) {
 			p.vouch(q)
 		} else {
 			p.answer(q, rpc.Reply{Time: p.newestCommit})
 		}
-	case p.server.node.Now()-q.Arrived > vouchWithin, holders != nil && q.Time.Sub(holders[0].Time) > longOpen:
-		probe.Hit("a fence is declined")
-		p.table.Unfence(q.Owner)
-		p.Wake()
+	case isLate:
 		p.answer(q, rpc.Reply{Status: rpc.Busy})
 	default:
 		p.leader.ProposeDeferred()

@@ -36,6 +36,20 @@ func (t *Table) Fence(owner base.TxnID, spans []rpc.SpanItem) bool {
 	return true
 }
 
+// Exempt lets some transactions pass an owner's fences, since they have locks behind its fence in another range. It
+// reports whether any could not before.
+func (t *Table) Exempt(owner base.TxnID, earlier []base.TxnID) (added bool) {
+	for i := range t.fences {
+		for _, id := range earlier {
+			if f := &t.fences[i]; f.owner == owner && !slices.Contains(f.earlier, id) {
+				f.earlier = append(f.earlier, id)
+				added = true
+			}
+		}
+	}
+	return added
+}
+
 // HoldersIn returns the transactions, but for one, that have locks on keys of some spans.
 func (t *Table) HoldersIn(spans []rpc.SpanItem, except base.TxnID) (holders []base.TxnID) {
 	for _, owner := range t.Owners() {
