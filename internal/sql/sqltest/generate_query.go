@@ -236,6 +236,9 @@ func (g *Generator) write() string {
 // Splits returns statements that put some tables in a group, if their keys allow it, and cut the tables into ranges.
 // They are for Regionfast alone.
 func (g *Generator) Splits() []string {
+	if g.reports {
+		return reportSplits
+	}
 	var statements []string
 	for _, t := range Tables {
 		statements = append(statements, fmt.Sprintf("SELECT regionfast.place_with('%s', '%s')", t, g.pick(Tables...)))

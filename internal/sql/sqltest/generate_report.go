@@ -58,7 +58,7 @@ var reportGrammar = map[string][]string{
 	"query": {
 		"SELECT <aggregate>, <aggregate> FROM <table> a WHERE <filter>",
 		"SELECT min(id), <aggregate>, <total> FROM <table> a WHERE <filter> GROUP BY <key> ORDER BY 1",
-		"SELECT k, s, <total> FROM <table> a WHERE <filter> GROUP BY ROLLUP (k, s) ORDER BY 1, 2, 3",
+		"SELECT k, s, grouping(k, s), <total> FROM <table> a WHERE <filter> GROUP BY ROLLUP (k, s) ORDER BY 1, 2, 3",
 		"SELECT b.k, <total>, sum(b.n) FROM <table> a <join> WHERE <filter> GROUP BY 1 ORDER BY 1",
 		"SELECT a.id, b.id, a.s, b.free FROM <table> a <join> WHERE <filter> ORDER BY 1, 2",
 		"SELECT *, ARRAY[k, lo], k * interval '-1 day', lo / 3::float8 FROM <table> a WHERE <filter> ORDER BY <key>, id",
@@ -95,6 +95,13 @@ func (g *Generator) spell(text string) string {
 }
 
 func (g *Generator) report() string { return g.spell("<query>") }
+
+// reportSplits give the tables so many ranges that a real cluster sweeps them.
+var reportSplits = []string{
+	"SELECT regionfast.split_at('plain', k) FROM generate_series(0, 350, 5) k",
+	"SELECT regionfast.split_at('part2', k) FROM generate_series(100, 170) k",
+	"SELECT regionfast.split_at('named', to_hex(k)) FROM generate_series(16, 255, 3) k",
+}
 
 func (g *Generator) reportSetup() []string {
 	const columns = "id int, k int, s text, n numeric(9, 2), free numeric, lo int, hi int, day timestamptz, name text"
