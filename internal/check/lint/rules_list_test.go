@@ -559,6 +559,12 @@ var rules = []rule{
 		"kv/replica/participant/latecopy.go", "!q.timely && q.ID <= h.forgotten[q.From]", "false",
 	},
 
+	// Paused clocks.
+	{
+		"A poll does not check its own instant", "cluster/clock.TheInstantOfTheLastGoodPoll",
+		"cluster/clock/pauses.go", "s.from <= moment", "s.from < moment",
+	},
+
 	// Speculation.
 	{
 		"A record goes above the range's commits", "kv/replica.ARecordGoesAboveOnly",
