@@ -425,6 +425,8 @@ This came after loads in blocks, subscriptions, vouchers, read marks, exact comm
 | The slow check D19 | c01a3218 | [A serial's transfer from us-east](bugs/new-serial-costs-two-trips.md) was up to 6 ms over its limit. |
 | `.ci/race`, at a load average of up to 150 | 85f71da7 | Two tests ran out of time: `TestTheFeedHasEveryMemberOfAGroupInItsOrder` with `40003`, and `TestInsertsThatAreHiddenFromALargeReaderStillCommit` with `57014`. Both passed at c01a3218, under a lighter load. |
 
+The checks of 4d8c395d and 274e5aa9 are [with the attacks of that day](attacks-on-read-marks-and-the-beat.md#the-checks-from-outside).
+
 ## Sick disks, restarts and steady updates
 
 Five nodes with the real round trips, on one machine of 8 cores, at 81714e0 unless it says otherwise. For the disks, the node with ten of twenty leases had a file system of its own, of 1 GiB,
