@@ -11,7 +11,8 @@
 // A ping earns support only if it echoes a recent pong. So a node that can speak but not hear loses
 // its leases, and pings that a partition held back renew nothing.
 //
-// A node pings only a few others often, so its cost does not grow with the cluster: see pings.go.
+// A node pings only a few others often, so its cost does not grow with the cluster: see pings.go and
+// bulletins.go.
 package liveness
 
 import (
@@ -75,9 +76,11 @@ type Config struct {
 	Clock   base.SharedClock
 	Period  func() time.Duration       // how far ahead support may be given now
 	Nodes   func() []base.NodeID       // every node that is not removed
+	Region  func(base.NodeID) string   // of each of those
 	Gossip  func() Gossip              // this node's; Links is filled in here
 	Caveats func() Caveats             // this node's, or nil for none; it must take no lock
 	Heard   func(base.Process, Gossip) // called on each ping
+	Relayed func(base.Process, Gossip) // called on each bulletin that is newer than its node's last ping
 	Changed func()                     // called after View.Changes has risen
 }
 
@@ -93,7 +96,11 @@ type Tracker struct {
 	unreached []base.NodeID // see Caveats
 	stale     []*peer       // the view lacks something of these
 	changed   bool          // ... that is worth a rise of Changes
+	// In a large cluster, such changes of passive peers gather until a time.
+	passiveChanged  bool
+	passiveChangeAt time.Duration
 	schedule
+	posting
 }
 
 type peer struct {
@@ -106,6 +113,9 @@ type peer struct {
 	answered   time.Duration // when the newest ping that it has answered was sent
 	echo       time.Duration // its clock, in that answer
 	lowest     time.Duration // round trip since RoundTrip was last renewed
+	gossipedAt time.Duration // its clock, when it said what Gossip has
+	checkedAt  time.Duration // when it was last pinged because of an alarm
+	missedAt   time.Duration // when this node, as a relay, last hurried an alarm about it
 	samples    int
 	givenUntil base.Timestamp
 }
@@ -202,6 +212,18 @@ func (t *Tracker) note(p *peer) {
 	}
 }
 
+// changePerNode spaces the rises of View.Changes for passive peers, since what follows each takes time for every node.
+const changePerNode = 250 * time.Microsecond
+
+// noteChangeIf has View.Changes rise, soon or at once.
+func (t *Tracker) noteChangeIf(changed bool, p *peer) {
+	if p.Watched || p.sharing > 0 || !t.usesRelays() {
+		t.changed = t.changed || changed
+	} else {
+		t.passiveChanged = t.passiveChanged || changed
+	}
+}
+
 func (t *Tracker) tick() {
 	nodes := t.cfg.Nodes()
 	gossip := t.cfg.Gossip()
@@ -213,7 +235,7 @@ func (t *Tracker) tick() {
 	for _, p := range t.known {
 		if p.Live && p.askedAt != 0 && now > p.askedAt+silence {
 			p.Live = false
-			t.changed = true
+			t.noteChangeIf(true, p)
 			t.note(p)
 		}
 		if overdue := p.askedAt != 0 && now-p.askedAt > overdueAfter+p.RoundTrip; overdue != p.Overdue {
@@ -232,6 +254,12 @@ func (t *Tracker) tick() {
 		}
 	}
 	t.pingAll(gossip, now)
+	t.passOn(now)
+	if t.passiveChanged && now >= t.passiveChangeAt {
+		t.changed = true
+		t.passiveChanged = false
+		t.passiveChangeAt = now + time.Duration(len(nodes))*changePerNode
+	}
 	changed := t.publish()
 	t.mu.Unlock()
 	if changed {
@@ -285,6 +313,10 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 	if codec.Decode(data, &m) != nil {
 		return
 	}
+	if len(m.Bulletins) > 0 {
+		t.readBulletins(m.Bulletins)
+		return
+	}
 	t.cfg.Clock.NotePast(m.Past)
 	t.mu.Lock()
 	p := t.peer(from.Node)
@@ -295,8 +327,9 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 		p.Received = Support{}
 		p.echo = 0
 		p.Gossip = Gossip{}
+		p.gossipedAt = 0
 		p.atOnce = true
-		t.changed = true
+		t.noteChangeIf(true, p)
 	}
 	t.note(p)
 	if m.Pong {
@@ -316,10 +349,20 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 	}
 }
 
+func (t *Tracker) takeGossip(p *peer, gossip *Gossip, sent time.Duration) {
+	t.noteChangeIf(!gossip.sameFitness(&p.Gossip), p)
+	p.Gossip = *gossip
+	p.gossipedAt = sent
+	t.note(p)
+}
+
 func (t *Tracker) onPing(from base.Process, p *peer, m *message, now time.Duration) {
-	t.changed = t.changed || !m.Gossip.sameFitness(&p.Gossip)
-	p.Gossip = m.Gossip
-	t.heed(p, m)
+	t.takeGossip(p, &m.Gossip, m.Sent)
+	p.calling = p.calling || !p.Live // it may be back
+	t.heedAlarm(m.Missing)
+	if m.PassOn {
+		t.gather(from, m, now)
+	}
 	hears := m.EchoRun == t.cfg.Self.Incarnation && m.Echo != 0 && now-m.Echo < silence
 	// A promise to an earlier run is left to lapse: what that run served may not be past yet.
 	if clock, ok := t.cfg.Clock.Now(); ok && hears && m.Gossip.Fit && m.Watching && (p.Given == 0 || p.GivenTo == from.Incarnation) {
@@ -344,7 +387,7 @@ func (t *Tracker) onPong(p *peer, m *message, now time.Duration) {
 	if m.EchoRun != t.cfg.Self.Incarnation || m.Echo <= p.answered || took > silence {
 		return
 	}
-	t.changed = t.changed || !p.Live || m.Support.Epoch != p.Received.Epoch
+	t.noteChangeIf(!p.Live || m.Support.Epoch != p.Received.Epoch, p)
 	if p.echo == 0 || p.Watched && m.Sent-p.echo > silence {
 		p.atOnce = true // that ping had nothing recent to echo, so earned nothing
 	}

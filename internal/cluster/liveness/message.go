@@ -87,7 +87,7 @@ func (g *Gossip) SupportedBy(node base.NodeID) bool {
 	return slices.ContainsFunc(g.Links, func(l Link) bool { return l.Node == node && l.Supports })
 }
 
-// message is a ping or a pong. Sent is the sender's monotonic clock, and Echo the receiver's own, from
+// message is a ping, a pong or some bulletins. Sent is the sender's monotonic clock, and Echo the receiver's own, from
 // the last message that the sender had of run EchoRun.
 type message struct {
 	Pong       bool
@@ -101,9 +101,16 @@ type message struct {
 	Gossip   Gossip
 	Watching bool          // the sender pings often, and wants support
 	Missing  []base.NodeID // the sender watches these, and they are late
+	PassOn   bool          // the receiver is to make a bulletin of it
+
+	Bulletins []bulletin // if there are any, nothing else is set
 }
 
 func (m *message) Code(c *codec.Coder) {
+	codec.Slice(c, &m.Bulletins, (*bulletin).Code)
+	if len(m.Bulletins) > 0 {
+		return
+	}
 	codec.Uint(c, &m.Sent)
 	codec.Uint(c, &m.Echo)
 	codec.Uint(c, &m.EchoRun)
@@ -118,6 +125,7 @@ func (m *message) Code(c *codec.Coder) {
 		return
 	}
 	c.Bool(&m.Watching)
+	c.Bool(&m.PassOn)
 	codec.Uints(c, &m.Missing)
 	m.Gossip.Code(c)
 }

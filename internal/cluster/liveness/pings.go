@@ -13,7 +13,8 @@ import (
 //	n1 watches n2, which is late   -->  n1 pings everyone: "n2 is missing"  -->  each pings n2, and judges for itself
 //	n2 has news of its own         -->  n2 pings everyone, for a while
 //
-// So no node counts as dead on another's word, and an idle one sends as much among 1,000 as among 25.
+// So no node counts as dead on another's word, and an idle one sends as much among 1,000 as among 25. In a large
+// cluster, "everyone" is reached through relays: see bulletins.go.
 const (
 	pingEvery    = 200 * time.Millisecond // to those that it watches
 	smallCluster = 10                     // in which all are watched
@@ -32,6 +33,9 @@ const (
 	overdueAfter = 200 * time.Millisecond
 	// passivePeersPerTick spreads a round of 1,000 over half a second.
 	passivePeersPerTick = 50
+	// A ping to a peer that is not live mostly needs a new connection, which costs ten times as much. Beyond
+	// fewStrangers of those, only strangersPerTick are pinged, or nodes that start together would swamp each other.
+	fewStrangers, strangersPerTick = 150, 3
 )
 
 // schedule is what decides, for all peers, when they are pinged.
@@ -40,8 +44,10 @@ type schedule struct {
 	members    []*peer // the others, from the next id on and round to the one before
 	said       Gossip
 	hurryUntil time.Duration
+	routineAt  time.Duration // of the slow round's last ping
 	alarmAt    time.Duration // the earliest for the next
 	alarm      []base.NodeID // who was missing at the last
+	strangers  int           // the recent pings that count against fewStrangers
 }
 
 // pinging is the same for one peer.
@@ -50,9 +56,15 @@ type pinging struct {
 	askedAt  time.Duration  // of the first ping since its last answer, or zero
 	finished base.Timestamp // as last told to it
 
-	atOnce, suspected, calling bool // reasons for the next ping: any, a rumour of its death, and its own ping
-	unwarned                   bool // it has not been told of the last alarm
-	reported                   bool // it has been named as missing, and has not answered since
+	// Reasons for the next ping.
+	atOnce    bool
+	suspected bool // something here waits for it
+	rumoured  bool // an alarm has named it
+	calling   bool // it has been heard of, though it is not live or is another run
+	relays    bool // it is to pass a bulletin on
+
+	unwarned bool // it has not been told of the last alarm
+	reported bool // it has been named as missing, and has not answered since
 }
 
 // Suspect has a passive peer pinged soon. It is for whoever waits on one, since the link between two passive peers can
@@ -87,6 +99,7 @@ func (t *Tracker) meet(nodes []base.NodeID) {
 			t.members = append(t.members, p)
 		}
 	}
+	t.groupByRegion()
 }
 
 // pingAll sends the pings that are due.
@@ -94,23 +107,51 @@ func (t *Tracker) pingAll(gossip Gossip, now time.Duration) {
 	t.watch()
 	t.tellNews(gossip, now)
 	t.raiseAlarm(now)
-	strangers := 0
+	if t.usesRelays() {
+		t.postIfDue(now)
+	}
+	t.strangers = max(t.strangers-strangersPerTick, 0)
+	passive := 0
 	for _, p := range t.members {
-		if !p.atOnce && now < p.pingedAt+t.interval(p, now) || !p.Watched && strangers == passivePeersPerTick {
+		switch {
+		case p.relays:
+		case !p.isDue(now, t.interval(p, now), t.hurriedRound()):
 			continue
+		case p.Watched:
+		case passive == passivePeersPerTick || !p.Live && t.strangers == fewStrangers:
+			continue
+		case !p.Live && t.usesRelays():
+			t.strangers++
+			passive++
+		default:
+			passive++
 		}
-		m := &message{Sent: now, Echo: p.echo, EchoRun: p.Incarnation, Gossip: gossip, Watching: p.Watched}
-		if p.unwarned {
-			m.Missing = t.alarm
-		}
-		t.send(p.node, m)
-		if !p.Watched {
-			strangers++
-		}
-		p.pinging = pinging{pingedAt: now, askedAt: p.askedAt, finished: gossip.Finished.Below, reported: p.reported}
-		if p.askedAt == 0 {
-			p.askedAt = now
-		}
+		t.ping(p, gossip, now)
+	}
+}
+
+// isDue reports whether a peer should be pinged. Alarms about it are checked only so often, since in an overload they
+// never end, and each makes every node ping.
+func (p *peer) isDue(now, interval, betweenChecks time.Duration) bool {
+	needsCheck := p.rumoured && p.Live && now >= max(p.pingedAt+pingWhenSuspected, p.checkedAt+betweenChecks)
+	return p.atOnce || needsCheck || now >= p.pingedAt+interval
+}
+
+func (t *Tracker) ping(p *peer, gossip Gossip, now time.Duration) {
+	m := &message{Sent: now, Echo: p.echo, EchoRun: p.Incarnation, Gossip: gossip, Watching: p.Watched, PassOn: p.relays}
+	if p.unwarned {
+		m.Missing = t.alarm
+	}
+	t.send(p.node, m)
+	if p.Live && now-p.pingedAt >= t.round() {
+		t.routineAt = now
+	}
+	if p.rumoured {
+		p.checkedAt = now
+	}
+	p.pinging = pinging{pingedAt: now, askedAt: p.askedAt, finished: gossip.Finished.Below, reported: p.reported}
+	if p.askedAt == 0 {
+		p.askedAt = now
 	}
 }
 
@@ -137,9 +178,14 @@ func (t *Tracker) tellNews(gossip Gossip, now time.Duration) {
 	sameLinks := slices.EqualFunc(gossip.Links, t.said.Links, func(a, b Link) bool { return a.Node == b.Node })
 	sameRanges := gossip.Published == t.said.Published && slices.Equal(gossip.Unreported, t.said.Unreported)
 	if !sameLinks || !sameRanges || !gossip.sameFitness(&t.said) || gossip.Membership != t.said.Membership {
-		t.hurryUntil = now + 5*t.hurriedRound()
+		t.hurry(now)
 	}
 	t.said = gossip
+}
+
+func (t *Tracker) hurry(now time.Duration) {
+	t.hurryUntil = now + 5*t.hurriedRound()
+	t.unposted = true
 }
 
 // raiseAlarm tells everyone of the watched nodes that are late.
@@ -158,20 +204,29 @@ func (t *Tracker) raiseAlarm(now time.Duration) {
 		return
 	}
 	t.alarm, t.alarmAt = missing, now+t.hurriedRound()
+	if t.usesRelays() {
+		t.alarmAt = now + pingWhenSuspected
+		t.post(now)
+		t.post(now) // in case one relay is lost too
+	}
 	for _, p := range t.members {
-		p.unwarned = true
-		p.atOnce = p.atOnce || !p.Watched
+		if p.Watched || p.relays || !t.usesRelays() {
+			p.unwarned = true
+			p.atOnce = p.atOnce || !p.Watched
+		}
 	}
 }
 
-// heed takes what a ping means for this node's own pings.
-func (t *Tracker) heed(from *peer, m *message) {
-	from.calling = from.calling || !from.Live // it may be back
-	for _, node := range m.Missing {
+func (t *Tracker) heedAlarm(missing []base.NodeID) {
+	for _, node := range missing {
 		if p := t.peers[node]; p != nil {
-			p.suspected = true
+			p.rumoured = true
 		}
 	}
+}
+
+func (t *Tracker) round() time.Duration {
+	return max(pingWhenSuspected, time.Duration(len(t.nodes))*roundPerNode)
 }
 
 func (t *Tracker) hurriedRound() time.Duration {
@@ -180,12 +235,18 @@ func (t *Tracker) hurriedRound() time.Duration {
 
 // interval returns how long after its last ping a peer is due the next.
 func (t *Tracker) interval(p *peer, now time.Duration) time.Duration {
-	round := max(pingWhenSuspected, time.Duration(len(t.nodes))*roundPerNode)
+	round := t.round()
 	switch {
 	case p.Watched || p.calling:
 		return pingEvery
 	case p.Live && (p.suspected || p.askedAt != 0):
 		return pingWhenSuspected
+	case t.usesRelays() && p.Live && t.routineAt == now: // one for each tick, or the round would come in a burst
+		return 2 * round
+	case t.usesRelays() && p.Live:
+		return round
+	case t.usesRelays(): // the longer it is away, the less often. If it comes back, it says so
+		return min(max(p.pingedAt-p.askedAt, t.hurriedRound()), round)
 	case !p.Live || now < t.hurryUntil:
 		return t.hurriedRound()
 	case p.finished != t.said.Finished.Below:

@@ -55,8 +55,10 @@ func (c *crowd) start(id base.NodeID) {
 	c.gossip[id] = liveness.Gossip{Fit: true}
 	tracker := liveness.New(liveness.Config{
 		Self: p.ID(), Host: p, Network: p, Clock: c, Period: func() time.Duration { return liveness.Period },
-		Nodes:  func() []base.NodeID { return c.ids },
-		Gossip: func() liveness.Gossip { return c.gossip[id] }, Heard: func(base.Process, liveness.Gossip) {}, Changed: func() {},
+		Nodes:   func() []base.NodeID { return c.ids },
+		Region:  func(id base.NodeID) string { return fmt.Sprint(regionOf(id)) },
+		Relayed: func(base.Process, liveness.Gossip) {},
+		Gossip:  func() liveness.Gossip { return c.gossip[id] }, Heard: func(base.Process, liveness.Gossip) {}, Changed: func() {},
 	})
 	for _, other := range c.ids {
 		if c.activePeers && other != id && (other-1)/world.Regions == (id-1)/world.Regions {
@@ -183,5 +185,43 @@ func TestPassivePeersThatComeTogetherShareAView(t *testing.T) {
 	c := newCrowd(t, nodes, true)
 	if views := c.trackers[1].View().Changes; views > nodes/5 {
 		t.Errorf("a node made %d views for %d peers", views, nodes)
+	}
+}
+
+// sentDuring returns how many messages a node sends in ten seconds, if change is called for each node in each second.
+func (c *crowd) sentDuring(change func(second int, id base.NodeID)) int {
+	messages := 0
+	c.Intercept = func(world.Message) world.Fate { messages++; return world.Fate{} }
+	for second := range 10 {
+		for _, id := range c.ids {
+			change(second, id)
+		}
+		c.Run(time.Second)
+	}
+	return messages / len(c.trackers)
+}
+
+func (c *crowd) commit(second int, id base.NodeID) {
+	c.gossip[id] = liveness.Gossip{Fit: true, Finished: liveness.Finished{Below: base.Timestamp(1 + second)}}
+}
+
+func (c *crowd) loseARegion(second int, id base.NodeID) {
+	c.gossip[id] = liveness.Gossip{Fit: true, Published: uint64(min(second, 3))}
+	if second == 0 && regionOf(id) == world.USEast {
+		c.kill(id)
+	}
+}
+
+// BenchmarkBusySeconds reports what one node sends in a second while all commit, and after a region's loss.
+func BenchmarkBusySeconds(b *testing.B) {
+	for _, nodes := range []int{150, 600} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
+			for b.Loop() {
+				c := newCrowd(b, nodes, true)
+				c.Run(20 * time.Second)
+				b.ReportMetric(float64(c.sentDuring(c.commit))/10, "committing")
+				b.ReportMetric(float64(c.sentDuring(c.loseARegion))/10, "after-loss")
+			}
+		})
 	}
 }

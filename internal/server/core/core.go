@@ -118,6 +118,7 @@ type Core struct {
 	balancingOff atomic.Bool // an operator has stopped the shedding of ranges
 	reach        reach
 	seeds        seeds
+	offerAt      atomic.Int64 // see offerMembership
 
 	draining atomic.Bool
 	stopping atomic.Int32 // how many commands are finding out whether the node may stop, or have said that it may
@@ -175,7 +176,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.liveness = liveness.New(liveness.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Nodes: c.members,
-		Gossip: c.gossip, Caveats: c.caveats, Heard: c.heard, Changed: c.survey,
+		Gossip: c.gossip, Caveats: c.caveats, Heard: c.heard, Relayed: c.learnFrom, Changed: c.survey, Region: c.regionOf,
 		Period: func() time.Duration { return c.replicas.SupportPeriod() },
 	})
 	c.detours = detour.New(detour.Config{

@@ -122,6 +122,11 @@ func (c *Core) isRemoved(node base.NodeID) bool {
 	return m.Status == membership.Removed
 }
 
+func (c *Core) regionOf(node base.NodeID) string {
+	m, _ := c.membership.View().Member(node)
+	return m.Region
+}
+
 func (c *Core) live(node base.NodeID) bool {
 	return node == c.cfg.Self.Node || c.liveness.View().Peers[node].Live
 }
@@ -263,8 +268,27 @@ func (c *Core) gossip() liveness.Gossip {
 
 func (c *Core) heard(from base.Process, g liveness.Gossip) {
 	if g.Membership != c.membership.View().Digest {
-		c.membership.Offer(from.Node)
+		c.offerMembership(from.Node)
 	}
+	c.learnFrom(from, g)
+}
+
+// offerPerMember spaces a node's offers to passive peers, which holds them to about 100 kB a second. While a large
+// cluster forms, nearly all digests differ, and each offer is the whole table.
+const offerPerMember = time.Millisecond
+
+func (c *Core) offerMembership(to base.NodeID) {
+	if !c.liveness.View().Peers[to].Watched {
+		now := c.cfg.Host.Now()
+		if now < time.Duration(c.offerAt.Load()) {
+			return
+		}
+		c.offerAt.Store(int64(now + time.Duration(len(c.membership.View().Members))*offerPerMember))
+	}
+	c.membership.Offer(to)
+}
+
+func (c *Core) learnFrom(from base.Process, g liveness.Gossip) {
 	c.directory.Heard(from, g.Published, g.Unreported...)
 	c.noteFinished(from, g.Finished)
 	c.txns.Committer().HearOf(commit.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
@@ -299,12 +323,14 @@ func (c *Core) survey() {
 	}
 	peers := c.liveness.View().Peers
 	now := c.cfg.Host.Now()
-	var nodes []placement.Node
-	for _, m := range c.membership.View().Members {
+	members := c.membership.View().Members
+	fit := c.fit() && !c.draining.Load()
+	nodes := make([]placement.Node, 0, len(members))
+	for _, m := range members {
 		if m.Status == membership.Removed {
 			continue
 		}
-		n := placement.Node{ID: m.ID, Region: m.Region, Bucket: m.Bucket, Live: true, Fit: c.fit() && !c.draining.Load()}
+		n := placement.Node{ID: m.ID, Region: m.Region, Bucket: m.Bucket, Live: true, Fit: fit}
 		if peer := peers[m.ID]; m.ID != c.cfg.Self.Node {
 			n.Live = peer.Live
 			n.Fit = peer.Gossip.Fit && !peer.Gossip.Draining
