@@ -59,7 +59,9 @@ type posting struct {
 	passOnAt time.Duration
 }
 
-func (t *Tracker) usesRelays() bool { return len(t.nodes) > largeCluster }
+func (t *Tracker) usesRelays() bool {
+	return len(t.nodes) > largeCluster || t.cfg.AlwaysRelays && len(t.nodes) > smallCluster
+}
 
 // groupByRegion follows a change of the members.
 func (t *Tracker) groupByRegion() {

@@ -82,6 +82,8 @@ type Config struct {
 	Heard   func(base.Process, Gossip) // called on each ping
 	Relayed func(base.Process, Gossip) // called on each bulletin that is newer than its node's last ping
 	Changed func()                     // called after View.Changes has risen
+
+	AlwaysRelays bool // bulletins are used as soon as there are passive peers, for the simulator
 }
 
 // Tracker gives and asks for support. It is safe for concurrent use.

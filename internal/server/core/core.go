@@ -73,7 +73,7 @@ type Config struct {
 	BalanceEvery      time.Duration  // zero: placement.BalanceEvery
 	OrphanedAfter     time.Duration  // see txn.Config; zero: a minute
 	AlwaysUsesProxies bool           // see route.Config
-	AlwaysRelays      bool           // the directory goes through a relay even in a small region
+	AlwaysRelays      bool           // the directory and gossip go through a relay even in a small region
 
 	Spend  func(replica.Work)                    // see replica.Config
 	Sealed func(group base.TxnID, runs []kv.Txn) // see txn.Config
@@ -177,7 +177,7 @@ func New(cfg Config) (*Core, error) {
 	c.liveness = liveness.New(liveness.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Nodes: c.members,
 		Gossip: c.gossip, Caveats: c.caveats, Heard: c.heard, Relayed: c.learnFrom, Changed: c.survey, Region: c.regionOf,
-		Period: func() time.Duration { return c.replicas.SupportPeriod() },
+		Period: func() time.Duration { return c.replicas.SupportPeriod() }, AlwaysRelays: cfg.AlwaysRelays,
 	})
 	c.detours = detour.New(detour.Config{
 		Self: cfg.Self, Host: cfg.Host, Direct: monitoredNetwork{c},
