@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -91,6 +92,14 @@ func (s *Store) Export(span base.Span) *Export {
 // versionOverhead is about what a version adds to a chunk besides its key and row.
 const versionOverhead = 4
 
+// chunkRoom is the memory in which a chunk is gathered. To grow it anew was over a third of an export's cost.
+type chunkRoom struct {
+	versions []storedVersion
+	copies   []byte
+}
+
+var chunkRooms = sync.Pool{New: func() any { return new(chunkRoom) }}
+
 // Next returns the next chunk, of about maxBytes but with at least one version if any is left.
 // Together the chunks cover the span, by key and then newest first; there is always at least one.
 func (e *Export) Next(maxBytes int) (data []byte, last bool, err error) {
@@ -98,9 +107,14 @@ func (e *Export) Next(maxBytes int) (data []byte, last bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
-	k := chunk{from: e.from, to: e.to}
+	room := chunkRooms.Get().(*chunkRoom)
+	k := chunk{from: e.from, to: e.to, versions: room.versions[:0]}
 	size := 0
-	var copies []byte // if it moves as it grows, earlier versions keep the old one
+	copies := room.copies[:0] // if it moves as it grows, earlier versions keep the old one
+	defer func() {
+		*room = chunkRoom{k.versions, copies}
+		chunkRooms.Put(room)
+	}()
 	for ok := it.First(); ok; ok = it.Next() {
 		row, err := it.ValueAndErr()
 		if err != nil {
