@@ -31,6 +31,7 @@ type arena struct {
 
 	stretch   stretch   // the last: see fresh.go
 	stretches []stretch // the long ones before it
+	imports   []importedRange
 
 	threshold int64 // the store's when it was sealed, which may be acted on once it has been flushed
 

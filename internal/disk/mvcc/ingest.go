@@ -113,7 +113,7 @@ func (t *stagedTable) finish() {
 
 // ingestLayer makes a run of the oldest arena, and puts tombstones on whatever it has cleared in the files.
 func (s *Store) ingestLayer(l layer) error {
-	hasLoad := l.stretchBytes() >= s.leastFreshBytes()
+	hasLoad := l.stretchBytes() >= s.leastFreshBytes() || s.largeImports(l.arena) != nil
 	if len(l.cleared) > 0 || hasLoad { // it may change keyspaces that merges read
 		s.stopSteps()
 		defer s.stepping.Unlock()

@@ -231,6 +231,7 @@ func (s *Store) importWith(
 		b.set(v.key, v.row)
 	}
 	b.note(it.Close())
+	defer s.noteImport(keyRange{k.from, k.to}, b.Len())
 	return commit(b)
 }
 

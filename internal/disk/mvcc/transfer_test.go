@@ -1,8 +1,10 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -102,5 +104,25 @@ func BenchmarkRebuild(b *testing.B) {
 		size, err := to.Size(base.Everything)
 		must(b, err)
 		b.ReportMetric(float64(size)/rows, "kept-B")
+	}
+}
+
+func TestTheRowsOfARebuildAreWrittenOnce(t *testing.T) {
+	const accounts = 6000
+	from, to := openOnDisk(t, 0), openOnDisk(t, 32<<20)
+	putTransfers(t, from, accounts)
+	spans := []base.Span{accountSpan(0, accounts/2), accountSpan(accounts/2, accounts)}
+	for _, data := range exportInTurns(t, from, spans, 16<<10) {
+		must(t, to.ImportReplacing(data, base.Everything, 0, ""))
+	}
+	must(t, to.Flush())
+	to.tasks.Wait()
+	size, err := to.Size(base.Everything)
+	must(t, err)
+	if written := to.Metrics().WrittenBytes; written > size*5/4 {
+		t.Errorf("%d bytes were written, to keep %d", written, size)
+	}
+	if !slices.EqualFunc(exportInTurns(t, from, spans, 1<<20), exportInTurns(t, to, spans, 1<<20), bytes.Equal) {
+		t.Error("the stores differ")
 	}
 }
