@@ -234,6 +234,11 @@ type laggard struct {
 
 func (w laggard) Waits(p catchup.Priority) bool { return w.follower.queued == p }
 
+func (w laggard) IsLarge() bool {
+	l, f := w.leader, w.follower
+	return (f.snapshot != nil || l.lacksLog(f)) && l.snapshotBytes() >= transfer.LargeSnapshot
+}
+
 func (w laggard) Feed(bytes int) (spent int, more bool) {
 	spent, more = w.leader.feed(w.follower, bytes)
 	if !more {

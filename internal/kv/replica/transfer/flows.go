@@ -77,6 +77,40 @@ type nodeFlow struct {
 	replicas, bytes atomic.Int64 // behind, and left to send
 
 	claimedUntil [catchup.Safe + 1]atomic.Int64 // by priority, until when some shard waits for a turn
+	carrier      atomic.Pointer[carrier]
+}
+
+// LargeSnapshot is the size from which a flow carries only one at a time. Each flush of the receiver then has long
+// stretches of a few ranges, which become tables that are never merged again.
+const LargeSnapshot = 8 << 20
+
+// carrier is the shard that is sending a large snapshot.
+type carrier struct {
+	line     *shardQueue
+	priority catchup.Priority
+	until    time.Duration
+}
+
+// carrierLasts outlasts the pauses between a snapshot's turns.
+const carrierLasts = 2 * failoverTurnEvery
+
+// mayFeed reports whether a waiter need not wait for another shard's large snapshot. If it is one itself, the others
+// wait for it from now on.
+func (ln *shardQueue) mayFeed(now time.Duration, w Waiter, p catchup.Priority) bool {
+	if p < catchup.Register || !w.IsLarge() {
+		return true
+	}
+	if c := ln.nodeFlow.carrier.Load(); c != nil && c.line != ln && c.priority <= p && now < c.until {
+		return false
+	}
+	ln.nodeFlow.carrier.Store(&carrier{ln, p, now + carrierLasts}) // if two shards race, one stops at its next turn
+	return true
+}
+
+func (ln *shardQueue) stopCarrying(p catchup.Priority) {
+	if c := ln.nodeFlow.carrier.Load(); c != nil && c.line == ln && c.priority == p {
+		ln.nodeFlow.carrier.CompareAndSwap(c, nil)
+	}
 }
 
 // claimLasts outlasts the longest pause after which a shard that waits for a turn asks again.
@@ -114,6 +148,8 @@ type shardQueue struct {
 type Waiter interface {
 	// Waits reports whether it still wants the place that it took at a priority.
 	Waits(catchup.Priority) bool
+	// IsLarge reports whether it needs a snapshot of LargeSnapshot or more.
+	IsLarge() bool
 	// Feed uses a turn of about so many bytes. It returns what that cost, and whether it stays in line.
 	Feed(bytes int) (spent int, more bool)
 }
@@ -247,7 +283,7 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 	if next := line.sentAt + failoverTurnEvery; p != catchup.Needed && now < next && s.Peers.FailoverUnderWay() {
 		return min(next, now+loop.TurnsEvery) // a replica that a quorum needs may be due sooner
 	}
-	if line.nodeFlow.yields(now, p) {
+	if line.nodeFlow.yields(now, p) || !line.mayFeed(now, w, p) {
 		return now + loop.TurnsEvery
 	}
 	allowed, again := line.flow.Allow(now, p == catchup.Needed)
@@ -258,7 +294,7 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 	line.sentAt = now
 	sent := 0
 	greeting := p == catchup.Greeting
-	for ; p != 0 && sent < allowed; w, p = line.first(now, paced) {
+	for ; p != 0 && sent < allowed && line.mayFeed(now, w, p); w, p = line.first(now, paced) {
 		if p == catchup.Greeting && paced {
 			line.nodeFlow.greetings.Take(now, 1)
 		}
@@ -266,6 +302,7 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 		sent += spent
 		if !more {
 			line.queue.Pop(p)
+			line.stopCarrying(p)
 		}
 	}
 	m := &wire.Message{Kind: wire.Probe, Probe: &catchup.Answer{Probe: line.flow.Sent(s.Config.Host.Now(), sent)}}

@@ -94,6 +94,9 @@ func (o *Outgoing) AllSent() bool { return o.export == nil }
 // Waits implements Waiter.
 func (o *Outgoing) Waits(catchup.Priority) bool { return !o.AllSent() }
 
+// IsLarge implements Waiter. A snapshot that is sent without leading is too urgent to wait for another.
+func (o *Outgoing) IsLarge() bool { return false }
+
 // Feed sends a chunk of about so many bytes. It returns how many, and whether more are left.
 func (o *Outgoing) Feed(bytes int) (spent int, more bool) {
 	s := o.sender

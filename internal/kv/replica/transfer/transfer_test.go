@@ -60,6 +60,31 @@ func TestGreetingsAreNotPacedWhileTwoNodesCannotVote(t *testing.T) {
 	}
 }
 
+type largeSnapshot struct{ Waiter }
+
+func (largeSnapshot) IsLarge() bool { return true }
+
+func TestAFlowCarriesOneLargeSnapshotAtATime(t *testing.T) {
+	var links Links
+	links.Init(0)
+	first, second := NewFlows(shardOfNode2(), &links).flowTo(1), NewFlows(shardOfNode2(), &links).flowTo(1)
+	now := time.Hour
+	expect := func(line *shardQueue, p catchup.Priority, want bool, what string) {
+		t.Helper()
+		if line.mayFeed(now, largeSnapshot{}, p) != want {
+			t.Errorf("%s: may go is not %v", what, want)
+		}
+	}
+	expect(first, catchup.Safe, true, "the first")
+	expect(second, catchup.Safe, false, "beside it")
+	expect(second, catchup.Needed, true, "one that a quorum needs")
+	first.stopCarrying(catchup.Safe)
+	expect(second, catchup.Safe, true, "after its end")
+	now += carrierLasts
+	expect(first, catchup.Safe, true, "after the other has fallen silent")
+	expect(second, catchup.NoSpare, true, "a more urgent one")
+}
+
 func TestAStateWithAGapIsNotJoined(t *testing.T) {
 	receiver := NewReceiver(shardOfNode2(), nil)
 	piece := func(index uint64, rows []byte) []byte {
