@@ -13,3 +13,13 @@ of those cores. The cluster is those 25, and a load machine of eight cores in ea
 **Questions.** With the hot row mended, what stops 25 machines next? And what breaks first with 150 nodes, and with
 1,000? Our own machine has the memory for neither. A thousand nodes need 50 machines of four cores, so the cluster is
 those and the five load machines, for ten minutes.
+
+## The third cluster
+
+**Question.** With the hot row mended and refusals made cheap, do 25 machines come through a loss at 50,000/s? A young
+cluster is enough to find the next bottleneck.
+
+## The fourth cluster
+
+**Questions.** Do 150 nodes hold 50,000/s through a loss? With bulletins, do 1,000 form, commit and recover? Packets
+alone would fill 50 machines, by calculation, so this one has 100.
