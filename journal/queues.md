@@ -37,8 +37,13 @@ ranges at once, and that the index's second range was in another region: a claim
 
 **What is left.** A lock that is taken in vain hides its job from the others for one round trip. A queue that is ordered by its
 primary key, and whose jobs are updated, still waits for the commits at its head. A filter that turns rows down costs
-the third trip. `FOR SHARE`, a join, a volatile filter and a claim after the transaction's first write read no spare rows, so a far
+the third trip. A volatile filter, and a claim after its transaction has written the queue's own table, read no spare rows, so a far
 worker can still starve with those.
+
+**Joins, `FOR SHARE` and earlier writes** starved too at first. Now every table that is locked is read outside the transaction, and
+its stored row travels through the plan wherever its key does (`sql/plan/skiplocked.go`). The leaseholder chooses among the keys of
+the table that has the most distinct ones, and the other tables' locks take a second trip. In a test where five jobs go during each
+trip, such claims now take one trip or two. A joined table that is not locked is read in the transaction, for the spare rows too.
 
 **Attacks.** For 50 s, workers in five regions claimed from both ends, and deleted, moved or gave back their jobs. Two nodes were
 killed, two were paused, and splits were asked for. Of 6,040 jobs none was done twice or lost, and each claim had its order and its

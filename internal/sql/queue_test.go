@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 )
@@ -25,7 +27,8 @@ type farTxn struct {
 }
 
 func (t farTxn) Do(ctx context.Context, ops []kv.Op) error {
-	if len(ops) > 0 && ops[0].Wait == kv.SkipLocked {
+	needsTrip := func(op kv.Op) bool { return op.Wait == kv.SkipLocked && !t.Holds(base.Point(op.Key)) }
+	if slices.ContainsFunc(ops, needsTrip) {
 		t.db.meanwhile()
 	}
 	return t.Txn.Do(ctx, ops)
@@ -50,6 +53,38 @@ func TestAFarWorkerOfAQueueDoesNotStarve(t *testing.T) {
 			if trips > most {
 				t.Fatalf("by %s, a claim asked for locks %d times, and not %d", order, trips, most)
 			}
+		}
+	}
+}
+
+func TestAFarWorkerDoesNotStarveWithAJoinOrAfterAWrite(t *testing.T) {
+	for _, test := range []struct {
+		before, from, clause string
+		trips                int
+	}{
+		{"SELECT", "jobs j JOIN kinds k ON k.id = j.id % 3", "UPDATE OF j", 1},
+		{"SELECT", "kinds k JOIN jobs j ON k.id = j.id % 3", "UPDATE OF j, j", 1},
+		{"SELECT", "jobs j LEFT JOIN kinds k ON k.id >= j.id % 3", "UPDATE OF j", 1},
+		{"SELECT", "jobs j WHERE EXISTS (SELECT FROM kinds k WHERE k.id = j.id % 3)", "UPDATE", 1},
+		{"SELECT", "jobs j JOIN payloads p ON p.job = j.id", "UPDATE", 2},
+		{"INSERT INTO kinds VALUES (7)", "jobs j", "UPDATE", 1},
+	} {
+		near, db := open(t, jobsTable, "CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds VALUES (0), (1), (2)",
+			"CREATE TABLE payloads (job int PRIMARY KEY); INSERT INTO payloads SELECT id FROM jobs")
+		trips := 0
+		cluster := &far{db, func() {
+			trips++
+			near.must("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY id LIMIT 5 FOR UPDATE SKIP LOCKED)")
+		}}
+		worker := connect(t, newEngine(t, cluster, cluster))
+		for _, most := range []int{test.trips + 2, test.trips, test.trips} {
+			trips = 0
+			worker.must("BEGIN", test.before)
+			got := worker.ask("SELECT j.id FROM %s ORDER BY j.id LIMIT 1 FOR %s SKIP LOCKED", test.from, test.clause)
+			if first := near.ask("SELECT min(id) FROM jobs"); got != first || trips > most {
+				t.Errorf("%v: a claim gave %q in %d trips, and not %q in %d", test, got, trips, first, most)
+			}
+			worker.must("ROLLBACK")
 		}
 	}
 }

@@ -144,12 +144,13 @@ func (s *Session) Txn() kv.Txn {
 }
 
 // Aside implements exec.Session.
-func (s *Session) Aside(at base.Timestamp) kv.Txn {
+func (s *Session) Aside(at base.Timestamp, tables []base.Span) kv.Txn {
 	unwritten := kv.Savepoint(0)
 	if s.txn.key != "" { // whose row is in no table that could be read aside
 		unwritten = 1
 	}
-	if s.txn.wrote || s.savepoint("").writes > unwritten { // a statement that is still running may have written
+	wrote := s.txn.wrote || s.savepoint("").writes > unwritten // a statement that is still running may have written
+	if wrote && (s.pin.Locked() || slices.ContainsFunc(tables, s.Txn().Holds)) {
 		return nil
 	}
 	return s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin})

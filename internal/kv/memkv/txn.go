@@ -678,9 +678,12 @@ func (t *txn) choose(ctx context.Context, ops []kv.Op) error {
 			ops[i].Written = written
 			continue
 		}
-		if err := t.Do(ctx, ops[i:i+1]); err != nil {
+		if ops[i].Choice.Shares {
+			ops[i].Done = true
+		} else if err := t.Do(ctx, ops[i:i+1]); err != nil {
 			return err
-		} else if ops[i].Done {
+		}
+		if ops[i].Done {
 			wanted--
 		}
 	}

@@ -38,7 +38,7 @@ func (t *Txn) choose(ctx context.Context, ops []kv.Op) error {
 		for i := range some {
 			c.ranks[some[i].Key] = uint16(i)
 		}
-		if err := t.Do(ctx, some); err != nil {
+		if err := t.lockCandidates(ctx, some); err != nil {
 			return err
 		}
 		for i := range some {
@@ -46,6 +46,7 @@ func (t *Txn) choose(ctx context.Context, ops []kv.Op) error {
 				c.Rows--
 			} else if op.Done {
 				t.Unlock(op.Key)
+				t.unshare(op.Key)
 				op.Row = nil
 				op.Done = false
 			} else {
@@ -55,6 +56,21 @@ func (t *Txn) choose(ctx context.Context, ops []kv.Op) error {
 		ops = ops[len(some):]
 	}
 	return nil
+}
+
+func (t *Txn) lockCandidates(ctx context.Context, ops []kv.Op) error {
+	if !t.locks.choice.Shares {
+		return t.Do(ctx, ops)
+	}
+	keys := make([]base.Key, len(ops))
+	for i := range ops {
+		keys[i] = ops[i].Key
+	}
+	skipped, err := t.Share(ctx, keys, kv.SkipLocked)
+	for i := range ops {
+		ops[i].Done = !skipped[keys[i]]
+	}
+	return err
 }
 
 // addTo makes the items of a Lock the candidates.

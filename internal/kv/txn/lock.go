@@ -394,7 +394,7 @@ func (t *Txn) hold(
 		e := t.buf.Entry(request.Items[i].Key)
 		holds := validity{from: got.Written, until: max(now.Latest, got.Written)}
 		switch p := changes[e]; {
-		case !got.Granted && skipped != nil && (p == nil || !p.shares || got.Written == 0):
+		case !got.Granted && skipped != nil && (p == nil || !p.shares || got.Written == 0 || request.Limit > 0):
 			skipped[e] = true
 			if c := t.locks.choice; c != nil {
 				c.written[e.Key] = got.Written
@@ -428,10 +428,15 @@ func (t *Txn) Unlock(key base.Key) {
 	if e := t.buf.Entry(key); e.LockedAt != 0 && !e.Put && e.Delta == nil {
 		e.LockedAt = 0
 		t.claims.remove(e)
-		t.locks.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
-		part := rpc.Footprint{Items: []rpc.Item{{Key: key}}}
-		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: part})
+		t.giveBack(key)
 	}
+}
+
+// giveBack tells a key's leaseholder that the transaction no longer wants its lock.
+func (t *Txn) giveBack(key base.Key) {
+	t.locks.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
+	part := rpc.Footprint{Items: []rpc.Item{{Key: key}}}
+	t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: part})
 }
 
 // noteLocked takes in the row that an exclusive lock has shown.

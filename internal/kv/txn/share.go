@@ -94,6 +94,15 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	return skipped, nil
 }
 
+// unshare gives back a shared lock that has just been taken, if the key has one.
+func (t *Txn) unshare(key base.Key) {
+	if e := t.buf.Entry(key); e.Shared {
+		e.Shared = false
+		t.shares.sinceDraw = slices.DeleteFunc(t.shares.sinceDraw, func(other *buffer.Entry) bool { return other == e })
+		t.giveBack(key)
+	}
+}
+
 // Retain is as in kv.Txn.
 func (t *Txn) Retain(keys []base.Key) {
 	for _, key := range keys {

@@ -25,7 +25,7 @@ const (
 	leastSpare, sparePerMiss, mostSpare = 16, 2, 1500
 )
 
-// candidates is the reading of a LockRows' Peek, outside the session's transaction.
+// candidates is the reading of a LockRows' Peeks, outside the session's transaction.
 type candidates struct {
 	of  *rowLocker
 	txn kv.Txn
@@ -57,7 +57,7 @@ func (a *candidates) spareRows() int {
 
 // noteMiss counts a row that has been skipped. The receiver may be nil.
 func (a *candidates) noteMiss() {
-	if a != nil && a.of.MayReadAhead && !a.of.Shares && len(a.of.Keys) == 1 {
+	if a != nil && a.of.MayReadAhead {
 		a.missed++
 		a.spare = max(a.spare, min(leastSpare+sparePerMiss*a.missed, mostSpare))
 	}
@@ -78,11 +78,11 @@ func (a *candidates) snapshot() base.Timestamp {
 	return at
 }
 
-// lockFirstFree locks at most so many rows, and returns how many of the ops it has gone through for them.
-func lockFirstFree(c *Context, ops []kv.Op, wanted int, readAt base.Timestamp) (int, error) {
-	choice := &kv.Choice{Rows: wanted, ReadAt: readAt}
+// lockFirstFree makes a choice, and returns how many of the ops it has gone through for that.
+func lockFirstFree(c *Context, ops []kv.Op, choice kv.Choice) (int, error) {
+	wanted := choice.Rows
 	for i := range ops {
-		ops[i].Choice = choice
+		ops[i].Choice = &choice
 	}
 	err := c.do(ops)
 	tried := 0

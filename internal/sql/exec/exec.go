@@ -155,8 +155,8 @@ type Output struct {
 type Session interface {
 	Txn() kv.Txn
 	// Aside begins a transaction for reads that the session's own need not answer for. It returns nil if that
-	// has written, since the other would not see it. Its snapshot is at, or the present if that is zero.
-	Aside(at base.Timestamp) kv.Txn
+	// may have written in some tables, as the other would not see it. Its snapshot is at, or the present if that is zero.
+	Aside(at base.Timestamp, tables []base.Span) kv.Txn
 	// Beside is Aside for another goroutine. Its reads fail if a table has been altered since the catalog was read.
 	Beside(at base.Timestamp) kv.Txn
 	Optimistic() bool // see kv.Options.Optimistic

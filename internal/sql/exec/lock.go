@@ -2,7 +2,6 @@ package exec
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 
 	"regionfast/internal/base"
@@ -18,15 +17,16 @@ type LockRows struct {
 	Shares bool   // for FOR SHARE
 	Carry  []Slot // includes Keys
 	Wanted *Expr  // if set, no more rows than this are locked
-	// Peek, for SKIP LOCKED over one table, is its scan. That reads outside the transaction, which then
+	// Peeks, for SKIP LOCKED, are the scans of the tables that it locks. They read outside the transaction, which then
 	// relies only on the rows that it has locked, and skips one that has changed meanwhile as well. Otherwise
 	// the workers of a queue would all conflict, over the jobs that each had passed by.
-	Peek *Scan
-	// MayReadAhead lets Peek read more rows than are wanted: see candidates.go.
+	Peeks  []*Scan
+	Stored []Slot // for each of Keys, the row as it was peeked at
+	// MayReadAhead lets the input read more rows than are wanted: see candidates.go.
 	MayReadAhead bool
 
 	spare   atomic.Int64              // how many more its next run is to read
-	rejects atomic.Bool               // Peek's filter has turned down a row that its index has named
+	rejects atomic.Bool               // a lone scan's filter has turned down a row that its index has named
 	head    atomic.Pointer[queueHead] // as its last run has read it, or nil
 }
 
@@ -42,7 +42,7 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 		}
 	}
 	r := &rowLocker{LockRows: l, c: c, emit: emit, wanted: wanted}
-	if l.Peek != nil {
+	if l.Peeks != nil {
 		txn, err := l.beginAside(c)
 		if err != nil {
 			return err
@@ -116,7 +116,7 @@ func (r *rowLocker) flush() error {
 			tried += n
 		}
 		r.rows.load(r.c, r.Carry, i)
-		missed := slices.ContainsFunc(ops[start:end], r.missed)
+		missed := r.missed(ops[start:end])
 		start = end
 		if missed {
 			r.aside.noteMiss()
@@ -133,21 +133,84 @@ func (r *rowLocker) flush() error {
 // lockSome runs ops from the first on, and returns how many. It stops once it has the rows that are wanted.
 func (r *rowLocker) lockSome(ops []kv.Op) (int, error) {
 	wanted := max(r.wanted, 1)
-	if r.aside.spareRows() == 0 || int64(len(ops)) <= wanted {
+	width := len(r.Keys)
+	if r.aside.spareRows() == 0 || int64(len(ops)/width) <= wanted {
 		return len(ops), r.lock(r.c, ops, r.aside != nil)
 	}
-	return lockFirstFree(r.c, ops, int(wanted), r.aside.snapshot())
-}
-
-// missed reports whether the row that is in the slots is to be skipped, for what one of its ops has found.
-func (r *rowLocker) missed(op kv.Op) bool {
-	if r.c.writes.touched(op.Key) { // as in PostgreSQL, a row that this statement has updated or deleted is skipped
-		return true
+	lead, heads, mostRows := leadingKeys(ops, width)
+	choice := kv.Choice{Rows: max(int(wanted)/mostRows, 1), ReadAt: r.aside.snapshot(), Shares: r.Shares}
+	tried, err := lockFirstFree(r.c, heads, choice)
+	if err != nil {
+		return 0, err
 	}
-	return !op.Done || r.aside != nil && (op.Row == nil || string(op.Row) != r.c.slots[r.Peek.Stored].Str())
+	answers := make(map[base.Key]kv.Op, tried)
+	for _, head := range heads[:tried] {
+		answers[head.Key] = head
+	}
+	var others []kv.Op // of the chosen rows, that have yet to show theirs
+	end := 0
+	for ; end < len(ops) && wanted > 0; end += width {
+		head, isTried := answers[ops[end+lead].Key]
+		if !isTried {
+			break
+		} else if !head.Done {
+			continue
+		}
+		wanted--
+		for i, op := range ops[end : end+width] {
+			if i != lead || r.Shares {
+				others = append(others, op)
+			}
+		}
+	}
+	if len(others) > 0 {
+		err = r.lock(r.c, others, true)
+	}
+	for _, op := range others {
+		answers[op.Key] = op
+	}
+	for i := range ops[:end] {
+		answer := answers[ops[i].Key]
+		ops[i].Done, ops[i].Row = answer.Done, answer.Row
+	}
+	return end, err
 }
 
-// beginAside returns the transaction for Peek, or nil. A sharer is shown the rows of its snapshot, and not the newest.
+// leadingKeys takes the ops of rows that each have so many. It finds the position that has the most distinct keys, which
+// in a join is that of the jobs. It returns an op for each of those keys, and the most rows that share one.
+func leadingKeys(ops []kv.Op, width int) (lead int, heads []kv.Op, mostRows int) {
+	for position := range width {
+		var distinct []kv.Op
+		rows := map[base.Key]int{}
+		most := 0
+		for i := position; i < len(ops); i += width {
+			if rows[ops[i].Key] == 0 {
+				distinct = append(distinct, ops[i])
+			}
+			rows[ops[i].Key]++
+			most = max(most, rows[ops[i].Key])
+		}
+		if len(distinct) > len(heads) {
+			lead, heads, mostRows = position, distinct, most
+		}
+	}
+	return lead, heads, mostRows
+}
+
+// missed reports whether the row that is in the slots is to be skipped, for what its ops have found.
+func (r *rowLocker) missed(ops []kv.Op) bool {
+	for i, op := range ops {
+		// As in PostgreSQL, a row that this statement has updated or deleted is skipped.
+		if !op.Done || r.c.writes.touched(op.Key) {
+			return true
+		} else if r.aside != nil && (op.Row == nil || string(op.Row) != r.c.slots[r.Stored[i]].Str()) {
+			return true
+		}
+	}
+	return false
+}
+
+// beginAside returns the transaction for Peeks, or nil. A sharer is shown the rows of its snapshot, and not the newest.
 func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
 	var at base.Timestamp
 	if l.Shares {
@@ -155,7 +218,11 @@ func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
 			return nil, err
 		}
 	}
-	return c.Session.Aside(at), nil
+	tables := make([]base.Span, len(l.Peeks))
+	for i, scan := range l.Peeks {
+		tables[i] = scan.Table.Primary.Span()
+	}
+	return c.Session.Aside(at, tables), nil
 }
 
 // lock runs the ops. If their rows have only been peeked at, the transaction reads those that it gets.

@@ -121,7 +121,8 @@ func (a *candidates) lockFirst(head *queueHead, spans []base.Span) ([]kv.Op, err
 			ops = append(ops, kv.Op{Kind: kv.Lock, Wait: kv.SkipLocked, Key: entry.rowKey})
 		}
 	}
-	tried, err := lockFirstFree(a.of.c, ops, int(min(max(a.of.wanted, 1), BatchRows)), head.readAt)
+	choice := kv.Choice{Rows: int(min(max(a.of.wanted, 1), BatchRows)), ReadAt: head.readAt}
+	tried, err := lockFirstFree(a.of.c, ops, choice)
 	return ops[:tried], err
 }
 

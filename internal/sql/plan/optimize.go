@@ -384,29 +384,11 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	}
 	l.Carry = makes(l.Input).within(below.need).list()
 	l.Wanted = below.wanted
-	partitions, _ := source.(*exec.Partitions)
-	if partitions != nil {
-		scan = partitions.Whole
-	}
-	if scan != nil && l.Wait == kv.SkipLocked && scan.Stored == 0 {
-		l.Peek, scan.Stored = scan, b.newSlot()
-		l.MayReadAhead = isHarmlessFilter(scan)
-		if partitions != nil {
-			for _, part := range partitions.Scans {
-				part.Stored = scan.Stored
-				l.MayReadAhead = l.MayReadAhead && isHarmlessFilter(part)
-			}
-		}
-		l.Carry = append(l.Carry, scan.Stored)
-		if sort != nil {
-			sort.Carry = append(sort.Carry, scan.Stored)
-		}
+	if l.Wait == kv.SkipLocked {
+		b.peekAtCandidates(l)
 	}
 	return filtered(l, above)
 }
-
-// isHarmlessFilter reports whether a scan's filter may be applied to rows that the query turns out not to need.
-func isHarmlessFilter(scan *exec.Scan) bool { return scan.Filter == nil || !volatile(scan.Filter) }
 
 func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 	can := none
