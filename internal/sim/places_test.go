@@ -12,7 +12,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
@@ -380,7 +379,6 @@ func TestADrawThatNothingForetellsDoesNotDeadlock(t *testing.T) {
 		quick := []statement{add, pausing(200 * ms), events.posting(ms)}
 		c.within(3*second, "one overtakes the others", allCommitted(c.sendLearning(n, quick...), c.sendLearning(n, quick...)))
 		later := c.sendLearning(n, add, lock, events.posting(ms))
-		c.within(patience, "both end", func() bool { return slow.done && later.done })
-		knownbug.Expect(t, "new-additions-that-draw-deadlock", errors.Join(slow.err, later.err))
+		c.within(patience, "both commit", allCommitted(slow, later))
 	})
 }

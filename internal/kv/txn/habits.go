@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/waits"
@@ -30,19 +31,29 @@ type habitUse struct {
 	habit *kv.Habit
 	entry *buffer.Entry
 	kind  kv.OpKind
+	delta *row.Delta // of a Delta that does not return its row
 }
 
 func (t *Txn) noteHabits(ops []kv.Op) {
-	if t.mode.isOptimistic() || !t.options.MayWrite || len(t.locks.habits)+len(ops) > maxHabitUses {
+	if t.mode.isOptimistic() || !t.options.MayWrite {
 		return
 	}
+	teaches := len(t.locks.habits)+len(ops) <= maxHabitUses
 	for i := range ops {
-		if ops[i].Habit == nil {
+		op := &ops[i]
+		e := t.buf.Entry(op.Key)
+		if op.Kind != kv.Delta || !onlyExists(op.Delta) {
+			e.UsedAgain = e.Used
+			e.Used = true
+		}
+		if !teaches || op.Habit == nil || e.Known() || e.Put { // there is nothing to choose
 			continue
 		}
-		if e := t.buf.Entry(ops[i].Key); !e.Known() && !e.Put { // or else there is nothing to choose
-			t.locks.habits = append(t.locks.habits, habitUse{ops[i].Habit, e, ops[i].Kind})
+		use := habitUse{habit: op.Habit, entry: e, kind: op.Kind}
+		if op.Kind == kv.Delta && op.After == nil {
+			use.delta = op.Delta
 		}
+		t.locks.habits = append(t.locks.habits, use)
 	}
 }
 

@@ -20,6 +20,7 @@ type lockState struct {
 	vertex  waits.Vertex // added with its first request for locks
 	habits  []habitUse
 	aheadOf *kv.Habit // while lockAheadOfDraw waits
+	relents int       // see relent.go
 
 	// These are of the Do or the request that is under way, or else of the latest.
 	lookUps      *lookUps                // or nil
@@ -387,7 +388,12 @@ func (t *Txn) hold(
 		t.recheckEarly(0)
 	}
 	answers, err := t.askForLocks(ctx, request, fresh)
-	if err != nil {
+	if err == waits.ErrRelents {
+		if err := t.relent(ctx); err != nil {
+			return nil, err
+		}
+		return t.hold(ctx, entries, changes, policy)
+	} else if err != nil {
 		return nil, err
 	}
 	for i, got := range answers {

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -69,7 +70,7 @@ func (t *Txn) waitForLocks(
 			}
 		}
 		if waited && !onlyShows && c.cfg.Host.Now() >= t.locks.quietUntil {
-			t.locks.vertex.SetEdges(share, reply.Holders, t.remedy(w, reply))
+			t.locks.vertex.SetEdges(share, reply.Holders, t.remedy(w, share, reply))
 		}
 		return nil
 	})
@@ -87,7 +88,7 @@ func (t *Txn) waitForLocks(
 }
 
 // remedy returns what the transaction could do about a deadlock through the holders that a reply names.
-func (t *Txn) remedy(w waiter, reply *rpc.Reply) rpc.Remedy {
+func (t *Txn) remedy(w waiter, share rpc.Footprint, reply *rpc.Reply) rpc.Remedy {
 	switch {
 	case t.locks.insists && !reply.Shared:
 		return rpc.Prevail
@@ -97,6 +98,10 @@ func (t *Txn) remedy(w waiter, reply *rpc.Reply) rpc.Remedy {
 		return rpc.OvertakeFirst
 	case reply.Shared:
 		return rpc.OvertakeSharers
+	case t.locks.relents < maxRelents && slices.ContainsFunc(t.locks.habits, t.isPrecaution):
+		return rpc.Relent
+	case t.goesBackFor(share):
+		return rpc.Concede
 	}
 	return rpc.Abort
 }

@@ -33,6 +33,9 @@ type Entry struct {
 	Selected  bool // a Lock has had a use for its row: see kv.Op.Selects
 	ForUpdate bool // it would have been locked, had the transaction not speculated
 
+	// An operation has named it, and another has. A check that the row exists does not count. See txn/relent.go.
+	Used, UsedAgain bool
+
 	// See txn/drew.go.
 	DrewBehind base.Timestamp // if not zero, the peeked row may have no later version
 	Joins      uint64         // how many members had joined when a member peeked, or when a group's last writer had

@@ -94,6 +94,16 @@ func (s *Set) SetStored(e *Entry, row []byte, written base.Timestamp) {
 	e.Written = written
 }
 
+// Dematerialize undoes MaterializeDelta for a row that has been locked, and then changed by a delta and in no other way.
+func (s *Set) Dematerialize(e *Entry, delta *row.Delta) {
+	e.Write = Write{Step: e.Step, Delta: delta, after: e.after}
+	e.Exists = true
+	e.Tests = delta.Tests
+	e.ReportedAt = e.LockedAt
+	e.LockedAt = 0
+	s.SetStored(e, nil, 0)
+}
+
 // SetWrite replaces an entry's write, which goes to the undo log.
 func (s *Set) SetWrite(e *Entry, w Write) {
 	if s.undo == nil {

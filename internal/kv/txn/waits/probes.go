@@ -33,6 +33,12 @@ const (
 // ErrWithdrawn ends a wait whose transaction has chosen rpc.Withdraw.
 var ErrWithdrawn = errors.New("the request for locks was withdrawn")
 
+// ErrRelents ends a wait whose transaction has chosen rpc.Relent.
+var ErrRelents = errors.New("the request for locks has made way")
+
+// errOvertaken is not kv.ErrDeadlock, since in PostgreSQL the others would have waited for the addition.
+var errOvertaken = fmt.Errorf("%w: one transaction has locked a row that another had added to", kv.ErrConflict)
+
 // errPrevailedOver is not kv.ErrDeadlock, since the cycle may exist only because a recall locks for many at once.
 var errPrevailedOver = fmt.Errorf("%w: it held a row for which older transactions had long waited", kv.ErrConflict)
 
@@ -127,6 +133,8 @@ func (v *Vertex) closeCycle(probe rpc.Question) []rpc.Question {
 	case probe.Round < v.wait.firstRound: // it is of an earlier wait
 	case probe.Remedy == rpc.Prevail:
 		v.endWait(errPrevailedOver)
+	case probe.Remedy == rpc.Concede:
+		v.endWait(errOvertaken)
 	case probe.Remedy != rpc.Abort:
 		return []rpc.Question{{About: probe.Breaker, Kind: rpc.BreakCycle}}
 	default:
@@ -147,6 +155,8 @@ func (v *Vertex) breakCycle() (overtakes []rpc.Request) {
 		switch share.remedy {
 		case rpc.Withdraw:
 			v.endWait(ErrWithdrawn)
+		case rpc.Relent:
+			v.endWait(ErrRelents)
 		case rpc.OvertakeSharers, rpc.OvertakeFirst:
 			overtakes = append(overtakes, rpc.Request{Kind: rpc.Overtake, Owner: v.owner, Footprint: share.Outline()})
 		}
