@@ -8,17 +8,31 @@ import (
 	"regionfast/internal/lab/verify/record"
 )
 
-// checkCounts judges each answer about a counter. There are a few a second at most, so it compares all pairs.
+// checkCounts judges each answer about a counter. Additions are few, so it is compared with all of those, and with the
+// highest answer that had been given when it was asked for.
 func (c *checker) checkCounts() {
-	answers := 0
-	for i, count := range c.Counts {
-		if count.Outcome == record.Committed {
-			answers++
-			c.checkCount(count, slices.Concat(c.Counts[:i], c.Counts[i+1:]))
+	additions := slices.DeleteFunc(slices.Clone(c.Counts), func(count record.Count) bool { return !count.Adds })
+	isUnanswered := func(count record.Count) bool { return count.Outcome != record.Committed }
+	ends := slices.DeleteFunc(slices.Clone(c.Counts), isUnanswered)
+	starts := slices.Clone(ends)
+	slices.SortStableFunc(ends, func(a, b record.Count) int { return cmp.Compare(a.End, b.End) })
+	slices.SortStableFunc(starts, func(a, b record.Count) int { return cmp.Compare(a.Start, b.Start) })
+	highestRead := map[string]record.Count{}
+	for _, count := range starts {
+		for ; len(ends) > 0 && ends[0].End < count.Start; ends = ends[1:] {
+			if ended := ends[0]; !ended.Adds && ended.Most > highestRead[ended.Counter].Most {
+				highestRead[ended.Counter] = ended
+			}
 		}
+		others := append(slices.Clone(additions), highestRead[count.Counter])
+		if own := slices.Index(additions, count); own >= 0 {
+			others = slices.Delete(others, own, own+1)
+		}
+		c.checkCount(count, others)
 	}
+	answers := len(starts)
 	if len(c.Counts) > 0 {
-		c.report.tested(Serializable, answers, "%d answers about counters in many ranges or large values", answers)
+		c.report.tested(Serializable, answers, "%d answers about counters that are wide, large or seldom changed", answers)
 	}
 }
 

@@ -26,10 +26,10 @@ const (
 	bulkPatience = time.Minute
 )
 
-var counterRows = map[string]int64{wide: wideRanges, large: largeRows}
+var counterRows = map[string]int64{wide: wideRanges, large: largeRows, rates: rateRows}
 
 // intact is a row's count, as an expression.
-var intact = map[string]string{wide: "n", large: "CASE WHEN md5(body) = digest THEN n ELSE -1 END"}
+var intact = map[string]string{wide: "n", rates: "n", large: "CASE WHEN md5(body) = digest THEN n ELSE -1 END"}
 
 // SetUpWide makes a counter with a row in each of a thousand ranges, unless it exists. From then on, sweeps write to
 // those rows too.

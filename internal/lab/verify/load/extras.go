@@ -15,7 +15,7 @@ import (
 	"regionfast/internal/lab/verify/record"
 )
 
-// Extra is a workload that runs only if it is asked for, but for "ids". Each is a kind of request that once hid a bug.
+// Extra is a workload that runs only if it is asked for, but for "ids" and "rates".
 type Extra struct {
 	Name, About string
 	schema      []string
@@ -42,6 +42,8 @@ var Extras = []Extra{
 		schema: sequenceSchema, clients: 5, pause: 200 * time.Millisecond, request: (*Load).draw},
 	{Name: idsExtra, About: "serial ids are drawn busily, under row locks and beside pollers; this one always runs",
 		schema: idsSchema, clients: 16, pause: 200 * time.Millisecond, request: (*Load).useIDs},
+	{Name: ratesExtra, About: "writers everywhere read a table that seldom changes; this one always runs",
+		schema: ratesSchema, clients: 8, pause: 500 * time.Millisecond, request: (*Load).useRates},
 	{Name: "advisory", About: "sessions and transactions hold advisory locks for seconds",
 		schema: advisorySchema, clients: 8, pause: 300 * time.Millisecond, request: (*Load).holdLock},
 	{Name: "builds", About: "indexes are built that a row does not allow",
@@ -61,7 +63,8 @@ func ValidateExtras(names []string) error {
 }
 
 func (l *Load) wants(extra string) bool {
-	return extra == idsExtra || slices.Contains(l.config.Extras, extra) || slices.Contains(l.config.Extras, AllExtras)
+	always := extra == idsExtra || extra == ratesExtra
+	return always || slices.Contains(l.config.Extras, extra) || slices.Contains(l.config.Extras, AllExtras)
 }
 
 func (l *Load) setUpExtras(ctx context.Context) error {
