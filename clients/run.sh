@@ -213,6 +213,12 @@ check_liquibase() {
 }
 check_rails() { ruby ruby/check_rails.rb; }
 
+# A ledger in each of three ORMs takes transfers for a second, and then checks its books.
+ledger_url() { echo "postgresql://$PGUSER@$PGHOST:$PGPORT/$PGDATABASE"; }
+check_django_ledger() { python python/ledger_django.py 1 "$(ledger_url)"; }
+check_rails_ledger() { ruby ruby/ledger_rails.rb 1 "$(ledger_url)"; }
+check_sqlalchemy_ledger() { python python/ledger_sqlalchemy.py 1 "$(ledger_url)"; }
+
 # A role that is no superuser makes its own databases, migrates them, and dumps and restores one.
 check_ordinary_role() {
   sql -c "CREATE USER deployer$$ CREATEDB" -c "CREATE USER reader$$"
