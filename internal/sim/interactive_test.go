@@ -332,3 +332,20 @@ func TestALostLockDoesNotReturnWithALateCopyOfItsRequest(t *testing.T) {
 		}
 	})
 }
+
+// A commit that meets a lock asks for all its rows, of which it has one already. It has no lock that it could give back.
+func TestARealDeadlockEndsWithNoUselessWithdrawal(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		c.splitAt(n, "b")
+		c.pass(2 * second)
+		c.settle()
+		a, b := kv.Op{Kind: kv.Lock, Key: "a0"}, kv.Op{Kind: kv.Lock, Key: "b0"}
+		first := c.sendLearning(n, doing(a), pausing(100*ms), overwriting("a0", "b0"))
+		second := c.sendLearning(n, doing(b), pausing(100*ms), doing(a))
+		c.within(500*ms, "both end", func() bool { return first.done && second.done })
+		if err := errors.Join(first.err, second.err); !errors.Is(err, kv.ErrDeadlock) {
+			c.fail("the deadlock has ended with %v", err)
+		}
+	})
+}

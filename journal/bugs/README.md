@@ -19,8 +19,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (partly fixed)
-- [Transfers that took their rows in one order deadlocked, if they then drew an id](new-additions-that-draw-deadlock.md) (partly fixed)
-- [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (open)
+- [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (partly fixed)
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
@@ -88,6 +87,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V3. A sequence's `last_value` was ahead of `nextval`, and then fell](v3-last-value-was-ahead.md)
 - [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
 - [U4. After one long lock, payments stayed shipped](u4-payments-stay-shipped.md)
+- [Transfers that took their rows in one order deadlocked, if they then drew an id](new-additions-that-draw-deadlock.md)
 - [An index build did not wait for an exact commit](new-barrier-passes-an-exact-commit.md)
 - [`last_value` was below committed ids just after `CACHE` was raised](new-last-value-behind-a-cached-block.md)
 - [TRUNCATE of a small, busy table lost every run](new-truncate-of-a-busy-table.md)

@@ -1,6 +1,6 @@
 # Transfers that took their rows in one order deadlocked, if they then drew an id
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** Ten clients added to five of eight accounts in order of id, one statement at a time, and then inserted
 entries with a serial. In 6 of 9 short runs over five regions some got `40P01`. PostgreSQL gives none, and nor did we before
@@ -22,15 +22,14 @@ sharers keep newcomers out. That cut the failing seeds from 49 of 60 to 11 of 15
 or one of the last 1,024 users has drawn (`lockAheadOfDraw`). We had feared that this would stall a hot account after each
 restart. But the first transaction to end shows that no draw follows, and those that wait then withdraw.
 
-What is left is a draw that nothing has foretold. Only to lock every addition at once would mend that.
+That still left a draw that nothing has foretold, and we thought that only locking every addition at once would mend it. But the
+transaction in the way has locked its row only as a precaution, and its client has seen nothing of it. So in a cycle it now turns its
+write back into an addition, and queues again (`kv/txn/relent.go`). If it has read that row or drawn under it, one of the two must
+fail. That is now `40001`, as for any lock that was lost, and as PostgreSQL's SERIALIZABLE says to the second writer of a row.
 
 **Test.** `TestAdditionsInOneOrderThatDrawDoNotDeadlock`, `TestAdditionsThatDrawKeepTheHabitOfLocking`,
 `TestAnAdditionBeforeALockAndADrawDoesNotDeadlock` and `TestAdditionsBeforeALockStopQueueingOnceNoDrawHasFollowed` in `sim`,
-with four planted bugs. `TestADrawThatNothingForetellsDoesNotDeadlock` is expected to fail.
+with four planted bugs. `TestADrawThatNothingForetellsDoesNotDeadlock` failed until the last change.
 
 **Cost.** Until its node has learned, a draw takes a trip more wherever the transaction's rows went down in key, and a lock
 takes a trip more for each earlier addition.
-
-**Known issue.** A transaction that is sent one statement at a time, and that adds to one row, locks another and then calls `nextval`, can
-get `40P01` although all keep one order, if the earlier users of that UPDATE have not called it, or not the last thousand. Retry,
-or lock the first row `FOR UPDATE`.

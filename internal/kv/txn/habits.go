@@ -146,7 +146,7 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*buffer.Entry) error {
 	})
 	rows := make([]rpc.Row, len(request.Items))
 	all := validity{from: snapshot}
-	limits := waiter{canWithdraw: true, check: t.turnLimits()}
+	limits := waiter{canWithdraw: func(base.Key) bool { return true }, check: t.turnLimits()}
 	err = t.waitForLocks(ctx, request, limits, func(share rpc.Footprint, reply *rpc.Reply) {
 		copy(rows[request.From(share.First()):], reply.Rows)
 		for _, got := range reply.Rows {

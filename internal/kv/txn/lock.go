@@ -479,7 +479,10 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 
 	canReorder := len(fresh.Items) > 0 && firstRangeEnd(request.Footprint) < request.Bounds().End
 	check := t.policyCheck(request.Footprint)
-	canWithdraw := t.mode == recalling || canReorder || t.relocks(request.Footprint)
+	canWithdraw := func(awaited base.Key) bool { // to do so in vain would put off the end of a deadlock by a second
+		mayHave := func(it rpc.Item) bool { return it.Key != awaited }
+		return t.mode == recalling || t.relocks(awaited) || canReorder && slices.ContainsFunc(fresh.Items, mayHave)
+	}
 	err := t.waitForLocks(ctx, request, waiter{canWithdraw, check}, keep)
 	if err == waits.ErrWithdrawn && canReorder && t.mode != recalling {
 		giveBack := func(part rpc.Footprint) {
@@ -493,7 +496,8 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 			next := request
 			var after rpc.Footprint
 			next.Footprint, after = rest.Cut(t.c.cfg.Router.LimitSpan(rest.Bounds(), ranges, false).End)
-			err = t.waitForLocks(ctx, next, waiter{ranges > 1 || t.relocks(next.Footprint), check}, keep)
+			canWithdraw = func(awaited base.Key) bool { return ranges > 1 || t.relocks(awaited) }
+			err = t.waitForLocks(ctx, next, waiter{canWithdraw, check}, keep)
 			if err == waits.ErrWithdrawn && ranges > 1 {
 				giveBack(next.Footprint)
 				ranges = 1
@@ -520,10 +524,8 @@ const batchGrowth, maxBatchRanges = 8, 1 << 20
 // about to change, and not the one that took its locks in the right order.
 var errLockLost = fmt.Errorf("%w: a lock was lost with its leaseholder, and another transaction has it", kv.ErrConflict)
 
-// relocks reports whether the transaction has had the exclusive lock on one of some keys before.
-func (t *Txn) relocks(part rpc.Footprint) bool {
-	return slices.ContainsFunc(part.Items, func(it rpc.Item) bool { return t.buf.Entry(it.Key).LockedAt != 0 })
-}
+// relocks reports whether the transaction has had the exclusive lock on a key before.
+func (t *Txn) relocks(key base.Key) bool { return t.buf.Entry(key).LockedAt != 0 }
 
 // behind reports whether a lock has shown a row that is newer than the snapshot.
 func (t *Txn) behind() bool { return t.view.snapshot != 0 && t.view.snapshot < t.view.newest }

@@ -19,7 +19,8 @@ const afterWithdrawing = 500 * time.Millisecond
 
 // waiter says how a request for locks may stop waiting.
 type waiter struct {
-	canWithdraw bool
+	// canWithdraw reports whether it can help to give the request up, while that waits for a key.
+	canWithdraw func(awaited base.Key) bool
 	// check, if not nil, is asked now and then whether to go on. It is given a holder that is in the way, or zero.
 	check func(holder base.TxnID) error
 }
@@ -92,7 +93,7 @@ func (t *Txn) remedy(w waiter, share rpc.Footprint, reply *rpc.Reply) rpc.Remedy
 	switch {
 	case t.locks.insists && !reply.Shared:
 		return rpc.Prevail
-	case w.canWithdraw && !t.locks.insists:
+	case w.canWithdraw(reply.Key) && !t.locks.insists:
 		return rpc.Withdraw
 	case reply.Shared && t.locks.hasExclusive:
 		return rpc.OvertakeFirst

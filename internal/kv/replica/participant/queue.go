@@ -57,6 +57,7 @@ const maxShownBytes = 4 << 10
 func (p *Participant) whoBlocks(q *Request) rpc.Reply {
 	reply := rpc.Reply{Status: rpc.Waiting}
 	if q.blockedOn != nil {
+		reply.Key = q.blockedOn.Key
 		reply.Holders, reply.Shared = p.table.Holders(q.blockedOn, q.Owner)
 	}
 	if q.Flags&rpc.ShowRow != 0 && len(reply.Holders) > 0 {
@@ -65,7 +66,6 @@ func (p *Participant) whoBlocks(q *Request) rpc.Reply {
 		}
 	}
 	if q.blockedOn != nil && q.ahead > 0 {
-		reply.Key = q.blockedOn.Key
 		reply.Ahead = q.ahead
 		reply.Foreseen = p.paces[reply.Key].timeFor(q.ahead)
 	}
