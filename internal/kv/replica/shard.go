@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/env"
 	"regionfast/internal/kv/replica/lease"
@@ -94,6 +95,7 @@ func newShard(st *Store, index int) *shard {
 	s.raft.AppendBytes = st.cfg.Limits.AppendBytes
 	s.server = participant.NewServer((*participantNode)(s), &s.rows)
 	s.server.Observer = st.cfg.Observer
+	s.server.ReadLeaseAfter = cmp.Or(st.cfg.Limits.ReadLeaseAfter, config.ReadLeaseAfter)
 	s.server.Cache.Config = cacheConfig(s.cfg)
 	s.loop.Init(s.cfg, host.ShardPort+host.Port(index), st.workers.Add(s.run))
 	s.peers.Init(s.cfg, &s.loop)

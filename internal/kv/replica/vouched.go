@@ -61,7 +61,7 @@ func (r *replica) honours(read rpc.VouchedRead) bool {
 
 // honoursRequest is honours for a request, which may have no voucher.
 func (r *replica) honoursRequest(q *participant.Request) bool {
-	if q.Voucher == nil || q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() {
+	if q.Voucher == nil || q.Kind != rpc.Get && q.Kind != rpc.Scan && q.Kind != rpc.Recheck || q.Empty() {
 		return false
 	}
 	return r.honours(rpc.VouchedRead{Voucher: *q.Voucher, Span: q.Bounds(), Time: q.Time, Catalog: q.Catalog})

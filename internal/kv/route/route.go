@@ -57,6 +57,7 @@ type Config struct {
 	Unanswered func(base.NodeID)                       // called when a leaseholder has left a request unanswered for long
 	Wanted     func(*directory.Descriptor)             // called while a request waits for a range's election
 	Nearby     func(*directory.Descriptor) base.NodeID // a live replica in this region, or zero
+	IsFar      func(base.NodeID) bool                  // whether it is in another region
 
 	// Proxy returns a healthy replica of a range in this region that reaches its leaseholder in another, or else zero.
 	Proxy             func(*directory.Entry) base.NodeID
@@ -563,6 +564,12 @@ func unavailable(entry *directory.Entry) error {
 func (r *Router) RangeOf(key base.Key) *directory.Entry {
 	entry, _ := r.cfg.Directory.Find(key)
 	return entry
+}
+
+// HasNearerReplica reports whether this region has a replica of a range, and another has its lease.
+func (r *Router) HasNearerReplica(entry *directory.Entry) bool {
+	near := r.cfg.Nearby(entry.Descriptor)
+	return near != 0 && r.cfg.IsFar(entry.Publisher.Node)
 }
 
 // LimitSpan returns as much of one end of a span as about n ranges hold.

@@ -284,6 +284,17 @@ func SpanAt(spans []base.Span, key base.Key) base.Span {
 	return spans[i]
 }
 
+// OnlyReads reports whether committing the part would leave its range as it is.
+func (p Footprint) OnlyReads() bool {
+	for i := range p.Items {
+		if p.Items[i].Writes() {
+			return false
+		}
+	}
+	isNoRead := func(s SpanItem) bool { return s.Barrier || s.Ingests || s.ReadAt == 0 && s.Digest == "" }
+	return !slices.ContainsFunc(p.SpanItems, isNoRead)
+}
+
 // HasBarrier reports whether the part is of a schema change that sets a barrier on some of it.
 func (p Footprint) HasBarrier() bool {
 	return slices.ContainsFunc(p.SpanItems, func(s SpanItem) bool { return s.Barrier })

@@ -51,12 +51,13 @@ const (
 	Discard                     // the ranges that the SpanItem holds, whose rows are from Time or before
 	Unpin                       // the range that starts at each Item's key, so that it may be merged away
 	RaiseBarrier                // against catalogs from before Time, in the SpanItem; waits for their writes
-	Await                       // the end of any schema change that is committing
+	Await                       // the end of any schema change that is committing, and of read leases that a writer has stopped
 	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; with SpanItems, its fences; has no reply
 	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
 	Hasten                      // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
 	Vouch                       // for the SpanItems at Time, so that any replica can serve them: see Voucher
 	Fence                       // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
+	LeaseReads                  // of the range that the SpanItem is: a Voucher that holds up to the reply's Time, which lies ahead
 
 	kinds // how many there are
 )
@@ -123,7 +124,7 @@ type Request struct {
 	AllKeys  Packed         // Prepare, at the anchor: an outline of all parts
 	Limit    int            // Scan: rows; with tallies, zero asks for a small reply. Lock: if not zero, see kv.Choice
 	Pushdown *row.Pushdown  // Scan
-	Voucher  *Voucher       // Get, Scan: if it is Vouched
+	Voucher  *Voucher       // Get, Scan, Recheck: if it is Vouched
 	Exempt   []base.TxnID   // Fence: those whom it is to let finish
 	Home     string
 }
@@ -202,7 +203,7 @@ const (
 	Waiting          // not an answer: this Lock waits for Holders
 
 	Busy          // met another transaction's lock; worth another attempt
-	Changing      // a schema change is committing: see Await
+	Changing      // a schema change is committing, or a read lease has yet to end: see Await
 	Changed       // something that was read no longer holds
 	Unmet         // a row was or was not there, or failed a test
 	SchemaChanged // the schema changed at Time
@@ -235,7 +236,7 @@ type Reply struct {
 	Groups    []row.Group  // Scan
 	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Examined  int          // Scan: how many rows the range has looked at
-	Voucher   *Voucher     // Vouch: nil if the leaseholder declines
+	Voucher   *Voucher     // Vouch, LeaseReads: nil if the leaseholder declines
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
 	Overtaken bool         // Get, Scan, Recheck, Lock: a commit above the request's Time may have changed the answer
 	AllKeys   Packed       // QueryTxn, from the anchor

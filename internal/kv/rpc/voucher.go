@@ -11,6 +11,8 @@ type Voucher struct {
 	Range       base.RangeID
 	Generation  uint64
 	Term, Index uint64 // of a committed entry
+
+	Written base.Timestamp // for LeaseReads: the range has had no write and no schema change above this
 }
 
 // Code is the voucher's binary form.
@@ -19,6 +21,7 @@ func (v *Voucher) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Generation)
 	codec.Uint(c, &v.Term)
 	codec.Uint(c, &v.Index)
+	codec.Uint(c, &v.Written)
 }
 
 // VouchedRead is a read of some keys of a span, by a voucher for that span and that timestamp.

@@ -49,7 +49,7 @@ func (t *Txn) admit(ctx context.Context, call *route.Call) error {
 	if t.options.Catalog == nil {
 		return nil // transactions without a catalog are the cluster's own, and few
 	}
-	if call.Flags&rpc.Peek != 0 {
+	if call.Flags&rpc.Peek != 0 || isLeased(call) {
 		return nil // it stays in this region, and the transaction can still be refused before its prepares
 	}
 	if t.ticket == nil {

@@ -26,6 +26,9 @@ type attempts struct {
 	window      kv.Window      // of the latest
 	committedAt base.Timestamp // once that is known, and past
 	wasSlow     bool           // see commit.Terms
+
+	leased      *leasedReads // that the latest has left out, or nil
+	shunsLeases bool         // one has been too late for them
 }
 
 // Commit ends the transaction.
@@ -75,6 +78,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 				t.c.exactCommits.Add(1)
 				t.c.lead.noteHit(t.claims.lead)
 			}
+			if t.attempts.leased != nil {
+				t.c.leasedCommits.Add(1)
+			}
 			if t.key != nil {
 				t.c.heat.Repeats.Note(false)
 			}
@@ -88,6 +94,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 			err = t.call(ctx, await, func(rpc.Footprint, *rpc.Reply) error { return nil })
 		case t.claims.exact != 0 && (err == refusal.ErrLate || err == refusal.ErrBusy):
 			return t.loseExactly(ctx, err == refusal.ErrLate)
+		case err == refusal.ErrLate && t.attempts.leased != nil:
+			t.attempts.shunsLeases = true
+			continue
 		case showsRows && t.buf.Blocks() != nil:
 			return occupied(refused.Conflicts)
 		case t.mode.peeks():
@@ -155,6 +164,7 @@ func (t *Txn) admitPrepares(ctx context.Context) (*route.Call, error) {
 	call := route.NewCall(rpc.Prepare)
 	call.Signal = t.taskSignal()
 	call.Footprint = t.footprint(call)
+	t.leaveOutLeasedReads(ctx, call)
 	return call, t.admit(ctx, call)
 }
 
@@ -180,7 +190,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	terms := commit.Terms{
 		Owner: &t.owner, Catalog: t.options.Catalog,
 		After: max(t.attempts.window.After, t.claims.behind), Exact: t.claims.exact,
-		Before: t.attempts.window.Before, Extender: (*windowExtender)(t),
+		Before: t.withinLeases(t.attempts.window.Before), Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
 	}
 	if t.isReserved() {

@@ -27,6 +27,7 @@ import (
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/commit"
 	"regionfast/internal/kv/txn/heat"
+	"regionfast/internal/kv/txn/readlease"
 	"regionfast/internal/kv/txn/waits"
 )
 
@@ -59,6 +60,7 @@ type Coordinator struct {
 	committer *commit.Committer
 	executor  *group.Executor
 	waits     *waits.Graph
+	leases    *readlease.Table
 	heat      heat.Table
 	replicas  Replicas
 	lead      lead
@@ -67,7 +69,7 @@ type Coordinator struct {
 
 	commits, retries, wrongAssumptions, deadlocks, overloaded, keyLookUps atomic.Int64
 	speculations, lostSpeculations, contendedSpeculations                 atomic.Int64
-	clockRestarts, exactCommits, missedCommits                            atomic.Int64
+	clockRestarts, exactCommits, missedCommits, leasedCommits             atomic.Int64
 }
 
 // Stats are counts since the node started.
@@ -83,6 +85,7 @@ type Stats struct {
 	ClockRestarts    int64 `counter:"" help:"Statements run again because this node's clock may have been behind."`
 	ExactCommits     int64 `counter:"" help:"Additions with serial ids that committed at the time of those ids, with no lock."`
 	MissedCommits    int64 `counter:"" help:"Runs that tried to, and were late or found a row in use."`
+	LeasedCommits    int64 `counter:"" help:"Commits that checked their reads of seldom-written tables in this region."`
 
 	Speculations          int64 `counter:"" help:"Runs of one-shot transactions that read from replicas near by."`
 	LostSpeculations      int64 `counter:"" help:"Those of them that a leaseholder refused."`
@@ -93,6 +96,7 @@ type Stats struct {
 func New(life context.Context, cfg Config) *Coordinator {
 	c := &Coordinator{cfg: cfg, life: life}
 	c.waits = waits.New(waits.Config{Host: cfg.Host, Network: cfg.Network, Router: cfg.Router})
+	c.leases = readlease.New(life, readlease.Config{Host: cfg.Host, Clock: cfg.Clock, Router: cfg.Router})
 	c.committer = commit.New(life, commit.Config{
 		Self: cfg.Self, Host: cfg.Host, Clock: cfg.Clock, Router: cfg.Router, Working: cfg.Working,
 		OrphanedAfter: cfg.OrphanedAfter,
@@ -124,6 +128,7 @@ func (c *Coordinator) Stats() Stats {
 		ClockRestarts:    c.clockRestarts.Load(),
 		ExactCommits:     c.exactCommits.Load(),
 		MissedCommits:    c.missedCommits.Load(),
+		LeasedCommits:    c.leasedCommits.Load(),
 
 		Speculations:          c.speculations.Load(),
 		LostSpeculations:      c.lostSpeculations.Load(),

@@ -7,10 +7,8 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv/route"
-	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/commit"
-	"regionfast/internal/kv/txn/refusal"
 )
 
 // A transaction that has waited for a lock gets a row that is newer than all it has seen, and must validate before it
@@ -56,13 +54,8 @@ func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	t.locks.early = early
 	t.c.cfg.Host.Go(func() {
 		call := &route.Call{Request: request, Signal: t.c.cfg.Host.NewSignal()}
-		each := func(_ rpc.Footprint, reply *rpc.Reply) error {
-			if reply.Status != rpc.OK {
-				return refusal.Of(reply)
-			}
-			return nil
-		}
-		err := t.c.cfg.Router.Do(t.c.life, call, route.Handlers{Each: each})
+		t.useReadLeases(call)
+		err := t.c.cfg.Router.Do(t.c.life, call, route.Handlers{Each: failIfRefused})
 		early.held = err == nil
 		early.ended.Store(true)
 		early.done.Notify()

@@ -41,12 +41,14 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 		if !t.attempts.window.Unchanged.Empty() || t.attempts.window.Rewritten {
 			call.Footprint = t.footprint(call)
 			call.ForgetRanges()
+			t.attempts.leased = nil
 		}
 		t.buf.AddTrails(call.Items, t.attempts.window.Traced)
 		err = t.attempt(ctx, call)
 		guard.EndAttempt(t.attempts.committedAt, t.attempts.committedAt != 0 || !errors.Is(err, kv.ErrAmbiguous))
 
-		late := err == refusal.ErrLate && tries < maxLateTries && t.claims.exact == 0 && !t.isReserved()
+		mayMove := t.claims.exact == 0 && !t.isReserved() && t.attempts.leased == nil
+		late := err == refusal.ErrLate && tries < maxLateTries && mayMove
 		changed := err == kv.ErrConflict && !t.attempts.window.Unchanged.Empty() && tries < maxChangedTries
 		if !late && !changed {
 			return err
@@ -57,7 +59,10 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 // windowExtender is a transaction as the kv.Extender of its attempts.
 type windowExtender Txn
 
-func (w *windowExtender) Extend() base.Timestamp { return (*Txn)(w).extendWindow() }
+func (w *windowExtender) Extend() base.Timestamp {
+	t := (*Txn)(w)
+	return t.withinLeases(t.extendWindow())
+}
 
 // extendWindow returns the timestamp below which the running attempt may commit by now.
 func (t *Txn) extendWindow() base.Timestamp {

@@ -80,6 +80,10 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 			return err
 		}
 	}
+	left, err := t.findLeasedParents(ctx, left)
+	if err != nil {
+		return err
+	}
 	drewEarly := t.inStatement && !t.mode.peeks() && slices.ContainsFunc(left, t.drewBeforeLocking)
 	for len(left) > 0 {
 		answered, err := t.fetchOrPeek(ctx, left)

@@ -93,6 +93,8 @@ func (t *Txn) readCall(ctx context.Context, kind rpc.Kind) (*route.Call, error) 
 	}
 	if v := t.vouchers(); v != nil {
 		call.Vouchers = v
+	} else {
+		t.useReadLeases(call)
 	}
 	return call, err
 }
@@ -123,7 +125,7 @@ func (t *Txn) get(ctx context.Context, entries []*buffer.Entry) error {
 		return err
 	}
 	call.Footprint = buffer.Keys(entries, call.Room(len(entries)))
-	if call.Vouchers != nil && len(call.Items) >= fewestDirectGets {
+	if t.vouchers() != nil && len(call.Items) >= fewestDirectGets {
 		batches := t.sweeper().getDirectly(ctx, call.Items)
 		call.Items = nil
 		for _, batch := range batches {

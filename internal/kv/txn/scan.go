@@ -142,6 +142,7 @@ func (t *Txn) ask(ctx context.Context, q kv.Query, asked base.Span, each func(rp
 	call.Pushdown = q.Pushdown
 	if q.Pushdown.Counts() { // totals are small, and the leaseholders of all regions share the work
 		call.Vouchers = nil
+		t.useReadLeases(call)
 	}
 	if q.Reverse {
 		call.Flags |= rpc.Reverse

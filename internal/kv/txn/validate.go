@@ -131,7 +131,9 @@ func (t *Txn) recheck(ctx context.Context, at base.Timestamp, reads rpc.Footprin
 	if request.Empty() {
 		return nil
 	}
-	return t.call(ctx, newCall(request), func(rpc.Footprint, *rpc.Reply) error { return nil })
+	call := newCall(request)
+	t.useReadLeases(call)
+	return t.call(ctx, call, func(rpc.Footprint, *rpc.Reply) error { return nil })
 }
 
 func recheckRequest(at base.Timestamp, part rpc.Footprint, entries []*buffer.Entry) rpc.Request {

@@ -199,6 +199,12 @@ func (c *Core) nearby(d *directory.Descriptor) (nearest base.NodeID) {
 	return nearest
 }
 
+// isFar reports whether a node is in another region.
+func (c *Core) isFar(node base.NodeID) bool {
+	cluster := c.cluster.Load()
+	return cluster.Node(node).Region != cluster.Node(c.cfg.Self.Node).Region
+}
+
 // liveNeighbours returns the live nodes of this node's region, itself included.
 func (c *Core) liveNeighbours() (nodes []base.NodeID) {
 	view := c.membership.View()

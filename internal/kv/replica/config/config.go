@@ -100,6 +100,8 @@ type Limits struct {
 	CacheBytes   int64         // of what the leaseholders remember of their rows: see package rowcache
 	FiltersAfter time.Duration // how long a range is led before it reads its keys into filters
 
+	ReadLeaseAfter time.Duration // zero: the constant of that name
+
 	// GeneralEvery has one in so many appends and acknowledgements take the general path, unless it is zero.
 	GeneralEvery int
 }
@@ -112,6 +114,8 @@ var DefaultLimits = Limits{
 }
 
 const (
+	// ReadLeaseAfter is how long a range must be unwritten before it grants read leases.
+	ReadLeaseAfter = 3 * time.Second
 	// StalledAfter is how long a sync, or one step of a large one, may take before the node gives up its leases.
 	StalledAfter = 2 * time.Second
 	// MaxStalledBytes is how much may wait for a disk that has stalled, in the log and in each shard's inbox. Leaders

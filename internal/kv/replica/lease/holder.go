@@ -25,6 +25,7 @@ type Holder struct {
 	end        base.Timestamp // as last worked out
 	maxServed  base.Timestamp // the highest timestamp read or written
 	floor      base.Timestamp // the same, without what binds only some keys. Every later write goes above it
+	sublet     base.Timestamp // the end of the read leases that it has granted
 	unleasedAt time.Duration  // since when there has been no lease, or zero
 
 	transferee  directory.ReplicaID // set once a transfer has begun. The lease never resumes
@@ -50,8 +51,18 @@ func (h *Holder) End() base.Timestamp { return h.end }
 // ForgetEnd has the end worked out again, as it must be when the voters change.
 func (h *Holder) ForgetEnd() { h.end = 0 }
 
-// MaxServed returns the highest timestamp that has been read or written under this lease or an earlier one.
-func (h *Holder) MaxServed() base.Timestamp { return h.maxServed }
+// MaxServed returns the highest timestamp that has been read or written under this lease or an earlier one, or that
+// others may read under a read lease. So it may lie a second ahead. No other lease may begin below it.
+func (h *Holder) MaxServed() base.Timestamp { return max(h.maxServed, h.sublet) }
+
+// MaxUsed is MaxServed without this leader's read leases.
+func (h *Holder) MaxUsed() base.Timestamp { return h.maxServed }
+
+// Sublet notes a read lease, whose end this lease must cover.
+func (h *Holder) Sublet(until base.Timestamp) { h.sublet = max(h.sublet, until) }
+
+// SubletUntil returns the end of the last read lease, or zero. Every later write must go above it.
+func (h *Holder) SubletUntil() base.Timestamp { return h.sublet }
 
 // Floor returns the timestamp that every new record must be above, whatever its keys. It is at most MaxServed.
 func (h *Holder) Floor() base.Timestamp { return h.floor }
@@ -128,7 +139,7 @@ func (h *Holder) Tick(l Leadership) Verdict {
 		return StepDown
 	case h.transferee == 0 || h.transferred:
 		return KeepLeading
-	case !isPast(h.maxServed, l.Earliest):
+	case !isPast(h.MaxServed(), l.Earliest):
 		return AwaitPast
 	case h.transferee == l.Self:
 		return StandAgain

@@ -202,12 +202,18 @@ func timesReplication(q *Request) bool {
 // admit says whether a record may be proposed now.
 func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	node := p.server.node
+	writes := !record.OnlyReads()
+	if writes {
+		p.stopReadLeases()
+	}
 	switch {
 	case q.Txn.Time <= p.state.OutcomeGCThreshold:
 		probe.Hit("a prepare is older than the outcomes that are kept")
 		return rpc.Busy
 	case q.Outdated(p.SchemaBarrier()):
 		return rpc.SchemaChanged
+	case writes && record.Time <= p.lease.SubletUntil():
+		return rpc.Changing
 	case q.Before != 0 && record.Time >= q.Before:
 		return rpc.Late
 	case q.Time != 0 && record.Time > q.Time: // see kv/txn/exact.go

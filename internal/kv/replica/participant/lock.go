@@ -12,6 +12,9 @@ func (p *Participant) lock(q *Request) {
 		p.Park(q)
 		return
 	}
+	if !q.OnlyReads() {
+		p.stopReadLeases()
+	}
 	rows := make([]rpc.Row, len(q.Items))
 	var refusedBy []base.TxnID
 	wait := q.Flags&rpc.NoWait == 0
@@ -36,9 +39,9 @@ func (p *Participant) lock(q *Request) {
 		}
 		it := &q.Items[i]
 		answer, row, written := p.table.Hold(q.Owner, it, q.Time, wait)
-		if answer == locks.Declined && q.Time < p.lease.MaxServed() && p.server.collected(q.Time, rpc.Footprint{}) {
+		if answer == locks.Declined && q.Time < p.lease.MaxUsed() && p.server.collected(q.Time, rpc.Footprint{}) {
 			// It has waited for so long that the row of its time may be gone. Any later one will do.
-			q.Time = p.lease.MaxServed()
+			q.Time = p.lease.MaxUsed()
 			p.ServeRead(q.Time)
 			answer, row, written = p.table.Hold(q.Owner, it, q.Time, wait)
 		}
@@ -47,7 +50,7 @@ func (p *Participant) lock(q *Request) {
 			return
 		}
 		if answer == locks.Undecided {
-			q.Time = p.lease.MaxServed()
+			q.Time = p.lease.MaxUsed()
 			q.undecided++
 		}
 		if answer >= locks.Blocked && q.undecided >= 2 && it.Mode == rpc.Delta {
@@ -60,7 +63,7 @@ func (p *Participant) lock(q *Request) {
 		}
 		if row == nil && answer != locks.Blocked && (it.Mode == rpc.Write || answer == locks.Declined) {
 			// Its deletion may have been collected, and an older snapshot must not pass for current.
-			written = max(written, min(p.server.node.GCThreshold(), p.lease.MaxServed()))
+			written = max(written, min(p.server.node.GCThreshold(), p.lease.MaxUsed()))
 		}
 		// The answer is a read at written too. Beyond the lease, a later leaseholder may have put other changes below that.
 		// It is not enough that written is at most q.Time, which may have been raised since the lease was checked.

@@ -90,6 +90,7 @@ type Participant struct {
 	history      lockHistory    // see latecopy.go
 	newestMark   base.Timestamp // the highest that the range has put in the server's readMarks
 	newestCommit base.Timestamp // no decided write to the range is above this: see overtaken.go
+	readLeases   readLeases
 
 	// committedBarrier is the commit timestamp of the last schema change whose outcome is known here. The replicated
 	// state has it only once that outcome is applied.
@@ -114,6 +115,7 @@ func (p *Participant) NoteMerge(start base.Key) {
 func (p *Participant) Start(held []locks.Held) {
 	assert.That(!p.stopped, "a participant is started after its term")
 	p.newestCommit = p.lease.MaxServed()
+	p.stopReadLeases() // as it knows nothing of the writes so far
 	for _, q := range p.takeWaiting() {
 		p.Park(q)
 	}

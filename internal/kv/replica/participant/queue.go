@@ -129,7 +129,7 @@ func (p *Participant) takeTurns(q *Request) {
 		}
 	}
 	q.hasTurns = true
-	q.Time = p.lease.MaxServed() // which is above the commits of all that had the turn before
+	q.Time = p.lease.MaxUsed() // which is above the commits of all that had the turn before
 	p.Serve(q)
 }
 

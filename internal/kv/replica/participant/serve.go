@@ -39,6 +39,8 @@ func (p *Participant) Serve(q *Request) {
 	switch q.Kind {
 	case rpc.Get, rpc.Scan, rpc.Recheck, rpc.Lock, rpc.Vouch, rpc.Fence:
 		p.readOrLock(q)
+	case rpc.LeaseReads:
+		p.leaseReads(q)
 	case rpc.Release:
 		p.release(q.Owner)
 	case rpc.Unlock:
@@ -121,12 +123,13 @@ func (p *Participant) isReadable(q *Request) bool {
 	return false
 }
 
-// await waits for a schema change to end. A prepare may not do that itself, because the schema change may be waiting
-// for the same transaction's record in another range.
+// await waits for a schema change, or for read leases, to end. A prepare may not do that itself, because others may be
+// waiting for the same transaction's record in another range.
 func (p *Participant) await(q *Request) {
 	switch {
 	case p.table.Changing():
 		p.Park(q)
+	case p.parksForReadLeases(q):
 	case q.Outdated(p.SchemaBarrier()):
 		p.answer(q, rpc.Reply{Status: rpc.SchemaChanged, Time: p.SchemaBarrier()})
 	default:
@@ -137,6 +140,10 @@ func (p *Participant) await(q *Request) {
 // raiseBarrier has the range turn away older catalogs, without making any request wait. A record that was admitted
 // earlier may still commit at any timestamp, so the answer waits for those outcomes. Each is past once it is known.
 func (p *Participant) raiseBarrier(q *Request) {
+	p.stopReadLeases()
+	if p.parksForReadLeases(q) {
+		return
+	}
 	if p.state.SchemaBarrier >= q.Time && q.admitted == 0 {
 		q.admitted = p.lease.MaxServed()
 		for _, a := range p.attempts.All() {

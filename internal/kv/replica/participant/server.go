@@ -111,6 +111,9 @@ type Server struct {
 	Observer observe.Observer // nil but in the simulator
 	Cache    *rowcache.Cache  // of the rows that the shard leads. It keeps nothing until it is given a Config
 
+	// ReadLeaseAfter is how long a range must be unwritten before it grants read leases.
+	ReadLeaseAfter time.Duration
+
 	node   Node           // the shard
 	rows   locks.Stored   // the rows that the shard's ranges have applied
 	spares locks.Spares   // what their lock tables have freed
