@@ -320,6 +320,10 @@ type Op struct {
 	// OnlyVacant is for a Lock or an Absent of a key that a Get has just found to have no row. If one has been committed
 	// meanwhile, its lock is given back, and the statement starts again or fails with ErrConflict.
 	OnlyVacant bool
+	// Drawn, if not nil, says that an Absent's key has just been drawn from a sequence, and is the span of its index.
+	// The transaction may then take no lock, if it knows that the key is free. Should another insert it too, one of
+	// them fails with ErrConflict.
+	Drawn *base.Span
 	// Selects, if not nil, says that a Lock or a Delta is of no use unless the key has a row that passes these clauses.
 	// If it has none, the transaction may read that at its snapshot, and not wait for another's lock. Row is then nil,
 	// and Done false.

@@ -566,10 +566,12 @@ func (r *Router) RangeOf(key base.Key) *directory.Entry {
 	return entry
 }
 
-// HasNearerReplica reports whether this region has a replica of a range, and another has its lease.
+// IsFar reports whether a range's lease is in another region.
+func (r *Router) IsFar(entry *directory.Entry) bool { return r.cfg.IsFar(entry.Publisher.Node) }
+
+// HasNearerReplica reports whether it is, and this region has a replica.
 func (r *Router) HasNearerReplica(entry *directory.Entry) bool {
-	near := r.cfg.Nearby(entry.Descriptor)
-	return near != 0 && r.cfg.IsFar(entry.Publisher.Node)
+	return r.IsFar(entry) && r.cfg.Nearby(entry.Descriptor) != 0
 }
 
 // LimitSpan returns as much of one end of a span as about n ranges hold.

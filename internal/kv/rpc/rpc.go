@@ -58,6 +58,7 @@ const (
 	Vouch                       // for the SpanItems at Time, so that any replica can serve them: see Voucher
 	Fence                       // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
 	LeaseReads                  // of the range that the SpanItem is: a Voucher that holds up to the reply's Time, which lies ahead
+	Ceiling                     // of the SpanItem: the end of it that has no row from the reply's Time to the request's, as Rest
 
 	kinds // how many there are
 )
@@ -234,7 +235,7 @@ type Reply struct {
 	Rows []Row
 
 	Groups    []row.Group  // Scan
-	Rest      base.Span    // Scan: the bounds of what is still to be read
+	Rest      base.Span    // Scan: the bounds of what is still to be read. Ceiling: the keys above it
 	Examined  int          // Scan: how many rows the range has looked at
 	Voucher   *Voucher     // Vouch, LeaseReads: nil if the leaseholder declines
 	Committed bool         // Prepare, QueryTxn: the outcome is known already

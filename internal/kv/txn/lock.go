@@ -22,6 +22,9 @@ type lockState struct {
 	aheadOf *kv.Habit // while lockAheadOfDraw waits
 	relents int       // see relent.go
 
+	latest   base.Key   // the first of its latest request
+	ceilings []*ceiling // that it has asked for beside that
+
 	// These are of the Do or the request that is under way, or else of the latest.
 	lookUps      *lookUps                // or nil
 	choice       *choice                 // or nil
@@ -83,6 +86,11 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	left, err := t.findLeasedParents(ctx, left)
 	if err != nil {
 		return err
+	}
+	if done, err := t.insertAboveCeilings(ctx, left); err != nil {
+		return err
+	} else if done {
+		left = nil
 	}
 	drewEarly := t.inStatement && !t.mode.peeks() && slices.ContainsFunc(left, t.drewBeforeLocking)
 	for len(left) > 0 {
@@ -387,6 +395,7 @@ func (t *Txn) hold(
 	if c := t.locks.choice; c != nil && policy == kv.SkipLocked && len(request.Items) > 1 {
 		c.addTo(&request)
 	}
+	t.askForCeilings(&request)
 	t.locks.early = nil
 	if t.locks.justWaited {
 		t.recheckEarly(0)

@@ -64,6 +64,8 @@ type Index struct {
 	Keys  []*Expr
 	Names []string // of Keys, for messages
 	Where *Expr
+	// Drawn is the span of the index, if the statement draws its first column from a sequence. Otherwise it is nil.
+	Drawn *base.Span
 	// IsInferred, if not nil, reports whether one of the Arbiters is that in a session. A plan is shared between time
 	// zones, so it cannot tell whether '2030-01-01' is the very instant that the index has.
 	IsInferred func(*types.Env) bool
@@ -270,7 +272,8 @@ func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, row
 		}
 	}
 	if earlier := c.writes.pending(key); earlier == nil {
-		c.ask(kv.Op{Kind: kv.Absent, Key: key}, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
+		op := kv.Op{Kind: kv.Absent, Key: key, Drawn: index.Drawn}
+		c.ask(op, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
 	} else if earlier.exists() {
 		return t.duplicate(c, index, rowKey, stored)
 	} else if earlier.state == put && index == t.Primary {

@@ -17,6 +17,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/builtin"
@@ -105,6 +106,8 @@ type builder struct {
 	share            budget.Share // covers plan.Bytes while the plan is being built
 	nesting, deepest int          // the depth of recursion, and the most that it has been
 	operators        int          // about how many the plan has
+
+	drawn []row.Column // that the latest INSERT fills from their sequences
 }
 
 type failure struct{ err error }

@@ -27,6 +27,7 @@ type Table struct {
 	Contention, ReadContention Contention
 	LongQueues                 LongQueues
 	Repeats                    Repeats
+	Tails                      Tails
 }
 
 // HearOf takes an executor's announcement of its hot keys.

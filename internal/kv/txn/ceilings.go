@@ -1,0 +1,119 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/base/probe"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/commit"
+)
+
+// An INSERT must know that its key is free, even if a sequence has just given it out. An ORM sends one for each row, and
+// holds its accounts' locks meanwhile. But such a key is nearly always above all that its index has. So beside a request
+// for locks, a transaction asks for the ceilings of the indexes that it is likely to insert into next:
+//
+//	--lock accounts 7 and 9------------->
+//	--the ceiling of entries, at 100---->  nothing above id 5000
+//	INSERT entry 5004                      no trip: the key was free at 100, and the commit checks it again
+//
+// That is a fresh read like any other, and Validate treats it as one.
+
+// ceiling is one such request, which runs in the background.
+type ceiling struct {
+	asked base.Span
+	at    base.Timestamp
+
+	done  host.Signal
+	ended atomic.Bool
+
+	// These are set before ended.
+	vacant    base.Span // has no row from since up to at
+	since     base.Timestamp
+	overtaken bool
+}
+
+// askForCeilings comes just before a request for locks.
+func (t *Txn) askForCeilings(locks *rpc.Request) {
+	if t.mode != locking || !t.inStatement {
+		return
+	}
+	t.locks.latest = locks.First()
+	t.locks.ceilings = t.locks.ceilings[:0]
+	for _, span := range t.c.heat.Tails.After(t.locks.latest) {
+		if entry := t.c.cfg.Router.RangeOf(span.Start); entry != nil && t.c.cfg.Router.IsFar(entry) {
+			t.askForCeiling(span.Intersect(entry.Span), locks.Time)
+		}
+	}
+}
+
+func (t *Txn) askForCeiling(span base.Span, at base.Timestamp) {
+	c := t.c
+	found := &ceiling{asked: span, at: at, done: c.cfg.Host.NewSignal()}
+	t.locks.ceilings = append(t.locks.ceilings, found)
+	call := newCall(rpc.Request{Kind: rpc.Ceiling, Time: at})
+	call.SpanItems = []rpc.SpanItem{{Span: span}}
+	call.Signal = c.cfg.Host.NewSignal()
+	if t.options.Catalog != nil {
+		call.Catalog = t.options.Catalog.ReadAt()
+	}
+	c.cfg.Host.Go(func() {
+		defer call.Free()
+		take := func(_ rpc.Footprint, reply *rpc.Reply) error {
+			if reply.Status == rpc.OK {
+				found.vacant, found.since, found.overtaken = reply.Rest, reply.Time, reply.Overtaken
+			}
+			return nil
+		}
+		_ = c.cfg.Router.Do(c.life, call, route.Handlers{Each: take}) // after an error the insert makes its own trip
+		found.ended.Store(true)
+		found.done.Notify()
+	})
+}
+
+// insertAboveCeilings runs some operations, if all are inserts of drawn keys that are known to be free. It reports
+// whether it has.
+func (t *Txn) insertAboveCeilings(ctx context.Context, ops []*kv.Op) (bool, error) {
+	needsLock := func(op *kv.Op) bool {
+		if op.Drawn == nil || op.OnlyVacant {
+			return true
+		}
+		e := t.buf.Entry(op.Key)
+		return e.Known() || e.Exists
+	}
+	if t.locks.latest == "" || len(ops) == 0 || slices.ContainsFunc(ops, needsLock) {
+		return false, nil
+	}
+	t.c.heat.Tails.Note(t.locks.latest, base.Span{Start: ops[0].Key, End: ops[0].Drawn.End})
+	i := slices.IndexFunc(t.locks.ceilings, func(c *ceiling) bool { return c.asked.Contains(ops[0].Key) })
+	if i < 0 || t.locks.ceilings[i].at < t.view.seen.from { // it would have to be validated, which takes the same trip
+		return false, nil
+	}
+	found := t.locks.ceilings[i]
+	if !found.ended.Load() {
+		found.done.Wait(ctx, commit.Grace)
+	}
+	mayBeTaken := func(op *kv.Op) bool { return !found.vacant.Contains(op.Key) }
+	if !found.ended.Load() || found.since > found.at || slices.ContainsFunc(ops, mayBeTaken) {
+		return false, nil
+	}
+	if found.overtaken {
+		if err := t.checkClock(ctx); err != nil {
+			return false, err
+		}
+	}
+	probe.Hit("an insert lies above its index's ceiling")
+	for _, op := range ops {
+		e := t.buf.Entry(op.Key)
+		e.Absent = true
+		t.noteReport(e, validity{from: found.since, until: found.at})
+		op.Row = nil
+		op.Done = true
+	}
+	return true, nil
+}
