@@ -9,7 +9,8 @@ import (
 // Exactness lets an optimistic run commit at a timestamp that it has chosen beforehand: see Txn.ExactFrom.
 type Exactness struct {
 	Allowed bool
-	Misses  int // earlier runs of the transaction that have failed with ErrMissed
+	Misses  int  // earlier runs of the transaction that have failed with ErrMissed
+	Queues  bool // one of them has failed with ErrRowInUse
 }
 
 // Tick says when a value that follows the cluster's time was drawn: see Txn.DrewInTick.
@@ -25,6 +26,8 @@ type Tick struct {
 var (
 	// ErrMissed says that another run may do better, with another timestamp.
 	ErrMissed = fmt.Errorf("%w: the transaction could not commit at the time of its ids", ErrWrongAssumption)
+	// ErrRowInUse is an ErrMissed after which the next run is to wait for its rows, before it chooses its timestamp.
+	ErrRowInUse = fmt.Errorf("%w, as a row was in use", ErrMissed)
 	// ErrInexact says that the next run must not choose one.
 	ErrInexact = fmt.Errorf("%w: the transaction needs locks to keep its ids in order", ErrWrongAssumption)
 )

@@ -134,3 +134,15 @@ func TestExactCommitsDoNotPassManyAdditionsThatHaveDrawn(t *testing.T) {
 		c.mustHaveOrderedEvents(10)
 	})
 }
+
+// Those that gave up would lock the row in their turn, and so refuse the others.
+func TestExactCommitsOutwaitALockAndStayExact(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		q := newSchedule()
+		c.sendLearning(n, doing(kv.Op{Kind: kv.Lock, Key: "a0"}), pausing(3*second))
+		q.keepAdding(c, 2, 5*second)
+		c.pass(8 * second)
+		q.mustHaveExactEvents(c, max(len(c.postedEvents()), 30))
+	})
+}

@@ -62,9 +62,9 @@ func (r *runner) noteExact() {
 	}
 }
 
-func (c *contentionShare) mayBeExact() bool {
+func (c *contentionShare) mayBeExact(sessionHasDrawn bool) bool {
 	now := presentPeriod()
-	return now-c.exactIn.Load() < exactFor || c.probedIn.Swap(now) != now
+	return now-c.exactIn.Load() < exactFor || sessionHasDrawn && c.probedIn.Swap(now) != now
 }
 
 func (c *contentionShare) note(contended bool) {
@@ -102,7 +102,7 @@ func (r *runner) shouldShip() bool {
 		return false
 	}
 	share := &r.attempt.lastQuery.contention
-	most := share.shipsAll() && !(r.s.drawing.Until() != 0 && share.mayBeExact())
+	most := share.shipsAll() && !share.mayBeExact(r.s.drawing.Until() != 0)
 	return r.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: most})
 }
 

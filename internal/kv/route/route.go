@@ -58,6 +58,7 @@ type Config struct {
 	Wanted     func(*directory.Descriptor)             // called while a request waits for a range's election
 	Nearby     func(*directory.Descriptor) base.NodeID // a live replica in this region, or zero
 	IsFar      func(base.NodeID) bool                  // whether it is in another region
+	RoundTrip  func(base.NodeID) time.Duration
 
 	// Proxy returns a healthy replica of a range in this region that reaches its leaseholder in another, or else zero.
 	Proxy             func(*directory.Entry) base.NodeID
@@ -572,6 +573,14 @@ func (r *Router) IsFar(entry *directory.Entry) bool { return r.cfg.IsFar(entry.P
 // HasNearerReplica reports whether it is, and this region has a replica.
 func (r *Router) HasNearerReplica(entry *directory.Entry) bool {
 	return r.IsFar(entry) && r.cfg.Nearby(entry.Descriptor) != 0
+}
+
+// RoundTripTo returns that to a key's leaseholder, or zero if that is not known.
+func (r *Router) RoundTripTo(key base.Key) time.Duration {
+	if entry := r.RangeOf(key); entry != nil {
+		return r.cfg.RoundTrip(entry.Publisher.Node)
+	}
+	return 0
 }
 
 // LimitSpan returns as much of one end of a span as about n ranges hold.

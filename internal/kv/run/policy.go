@@ -35,6 +35,7 @@ type Policy struct {
 	Impatient bool
 
 	inexact   bool
+	queues    bool
 	misses    int
 	lost      int // the runs that count towards MaxTries
 	lastErr   error
@@ -70,6 +71,7 @@ func (p *Policy) Next(f Failure) Decision {
 		p.inexact = true
 	case errors.Is(f.Err, kv.ErrMissed):
 		d.MaxPause = time.Duration(min(p.misses, maxMissPauses)) * pausePerMiss
+		p.queues = p.queues || errors.Is(f.Err, kv.ErrRowInUse)
 		p.misses++
 	case f.Cause == WritesAfterAll:
 		p.Mode = Speculative
@@ -90,7 +92,9 @@ func (p *Policy) Next(f Failure) Decision {
 func (p *Policy) Losses() int { return p.lost }
 
 // Exactness returns the next run's kv.Options.Exactness.
-func (p *Policy) Exactness() kv.Exactness { return kv.Exactness{Allowed: !p.inexact, Misses: p.misses} }
+func (p *Policy) Exactness() kv.Exactness {
+	return kv.Exactness{Allowed: !p.inexact, Misses: p.misses, Queues: p.queues}
+}
 
 func (p *Policy) runsAgain(f *Failure) bool {
 	switch {

@@ -22,19 +22,22 @@ import (
 // Such an exact commit takes no lock and no place key, so it commutes with the others. It is never the one that commits
 // late with a low id. Whoever else would do so has relied on the row's version, and the exact commit has written one.
 // A range that has served a read above the timestamp refuses the prepare, and the transaction runs again with new ids.
+// If it has met a lock, that run first queues for the lock that additions share. So it keeps no other exact commit out.
 
 const (
 	// maxLead bounds how far ahead of Latest an exact commit lies. It is nearly three times our longest one-way trip.
 	maxLead = 200 * time.Millisecond
+	// firstMargin is what a lead has at first, beyond the trip to its rows.
+	firstMargin = 8 * time.Millisecond
 	// The lead grows by leadStep at a miss, and shrinks by as much over hitsPerMiss commits. So misses stay out of p99.
 	leadStep, hitsPerMiss = 4 * time.Millisecond, 400
 	// The misses of one stall come together, and say no more than one does.
 	leadStepEvery = 40 * time.Millisecond
 
-	// After minMisses a transaction gives up, and queues for its rows. That refuses other exact commits, which would
+	// After minMisses a transaction gives up, and locks its rows. That refuses other exact commits, which would
 	// give up in their turn for ever after. So all nodes give up only during the first giveUpFor of each giveUpPeriod,
 	// which is longer than a run takes, and leaves the queues time to drain.
-	minMisses, maxMisses    = 3, 24
+	minMisses, maxMisses    = 6, 24
 	giveUpFor, giveUpPeriod = 400 * time.Millisecond, 2 * time.Second
 
 	// maxPrepareAhead is how far ahead of Latest any other attempt may lie. It takes later ones along with it.
@@ -43,13 +46,15 @@ const (
 
 // lead is how far ahead a gateway's exact commits must lie, to reach every leaseholder before a later read does.
 type lead struct {
-	beyond   atomic.Int64 // a duration, beyond half the clock's width; it may be negative
+	beyond   atomic.Int64 // a duration, beyond firstMargin; it may be negative
 	raisedAt atomic.Int64 // on the host's clock
 }
 
-func (l *lead) of(now base.Interval, misses int) time.Duration {
+// of returns the lead for rows whose leaseholders are so far away, one way. The transaction's new keys need none, as
+// nobody reads those: their ranges take any timestamp that is not yet past.
+func (l *lead) of(now base.Interval, distance time.Duration, misses int) time.Duration {
 	half := now.Latest.Sub(now.Earliest) / 2
-	usual := max(half+time.Duration(l.beyond.Load()), 0)
+	usual := max(distance+firstMargin+time.Duration(l.beyond.Load()), 0)
 	return min(usual+time.Duration(misses)*(half+leadStep), maxLead)
 }
 
@@ -76,18 +81,46 @@ func (t *Txn) ExactFrom(ctx context.Context) (base.Timestamp, error) {
 	if slices.ContainsFunc(t.claims.rows, needsLock) {
 		return 0, nil
 	}
+	if t.options.Exactness.Queues && t.mode == assuming {
+		if err := t.queueToAdd(ctx); err != nil {
+			return 0, err
+		}
+	}
 	now, err := t.c.now(ctx)
 	if err != nil {
 		return 0, err
 	}
-	t.claims.lead = t.c.lead.of(now, t.options.Exactness.Misses)
+	var roundTrip time.Duration
+	for _, e := range t.claims.rows {
+		roundTrip = max(roundTrip, t.c.cfg.Router.RoundTripTo(e.Key))
+	}
+	t.claims.lead = t.c.lead.of(now, roundTrip/2, t.options.Exactness.Misses)
 	return max(now.Latest.Add(t.claims.lead), t.newestShown()), nil
+}
+
+// queueToAdd takes the shared locks of the rows that the transaction has added to.
+func (t *Txn) queueToAdd(ctx context.Context) error {
+	t.claims.queued = true
+	changes := map[*buffer.Entry]*pendingDelta{}
+	for _, e := range t.claims.rows {
+		changes[e] = &pendingDelta{delta: e.Pending()}
+	}
+	if err := t.forgoSpeculation(); err != nil {
+		return err
+	} else if _, err := t.hold(ctx, slices.Clone(t.claims.rows), changes, kv.Wait); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(t.claims.rows, func(e *buffer.Entry) bool { return !changes[e].granted }) {
+		return kv.ErrWrongAssumption
+	}
+	return nil
 }
 
 // mayBeExact reports whether the transaction has claimed a few rows, and will leave a version of each.
 func (t *Txn) mayBeExact() bool {
 	rows := t.claims.rows
-	if !t.mode.assumes() || len(rows) == 0 || len(rows) > fewClaims || t.locks.vertex.Added() || !t.shares.isEmpty() {
+	hasLocked := t.locks.hasExclusive || t.locks.vertex.Added() && !t.claims.queued
+	if !t.mode.assumes() || len(rows) == 0 || len(rows) > fewClaims || hasLocked || !t.shares.isEmpty() {
 		return false
 	}
 	scanned := t.mode.peeks() && len(t.buf.Peeks.Spans) > 0
@@ -159,6 +192,8 @@ func (t *Txn) loseExactly(ctx context.Context, late bool) error {
 	mayGiveUp := time.Duration(now.Latest)%giveUpPeriod < giveUpFor
 	if misses+1 >= minMisses && mayGiveUp || misses+1 >= maxMisses {
 		return kv.ErrLongQueue
+	} else if !late {
+		return kv.ErrRowInUse
 	}
 	return kv.ErrMissed
 }
