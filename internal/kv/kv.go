@@ -163,6 +163,10 @@ type Txn interface {
 	Read(ctx context.Context, q Query) (Page, error)
 	// Scan is Read for one span, which may be empty, and no pushdown. The rest is empty at the end.
 	Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []Pair, rest base.Span, err error)
+	// Foresee comes just before a query of a secondary index, whose rows the statement will then Get or Lock. It may
+	// have those share the query's trip, and changes no result.
+	Foresee(ctx context.Context, rows IndexedRows) error
+
 	// RelyOn counts some keys as read at the snapshot, which must have been taken. The caller reads them in other
 	// transactions, at any later times. It makes no trip.
 	RelyOn(KeySet)

@@ -26,6 +26,16 @@ func (q Query) Bounds() base.Span {
 	return base.Span{Start: q.Spans[0].Start, End: q.Spans[len(q.Spans)-1].End}
 }
 
+// IndexedRows is the rows that some entries of a secondary index name.
+type IndexedRows struct {
+	// Entries is the query of the index. A span with no end is one key.
+	Entries Query
+	Table   interface {
+		RowKeyOf(entry base.Key, value []byte) base.Key
+	}
+	Locks bool // they will be locked, and not read
+}
+
 // Page is some of the answer to a Query. It may have no rows, and yet a Rest.
 type Page struct {
 	Rows   []Pair

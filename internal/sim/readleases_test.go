@@ -118,3 +118,16 @@ func TestACommitDoesNotOutlastItsReadLease(t *testing.T) {
 		}
 	})
 }
+
+// The two can still tell the time, and the other three elect a leaseholder, which changes the rate.
+func TestACutOffLeaseholderStopsGrantingReadLeases(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		far := c.leaseRates()
+		c.sever(allButTime, far, c.in(world.USEast)[0])
+		c.keepSendingOneOf(far, c.Now()+5*second, func() *order {
+			return &order{statements: []statement{pausing(20 * ms), doing(kv.Op{Key: "r0"})}, timeout: second}
+		})
+		c.within(patience, "the rate changes", allCommitted(c.sendLearning(c.in(world.USWest)[0], overwriting("r0"))))
+		c.pass(3 * second)
+	})
+}

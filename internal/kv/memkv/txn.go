@@ -533,6 +533,8 @@ func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy) (map[base.Key]bo
 	return nil, nil
 }
 
+func (t *txn) Foresee(context.Context, kv.IndexedRows) error { return nil }
+
 func (t *txn) Retain([]base.Key) {}
 
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {

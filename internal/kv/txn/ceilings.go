@@ -3,15 +3,11 @@ package txn
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/host"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
-	"regionfast/internal/kv/txn/commit"
 )
 
 // An INSERT must know that its key is free, even if a sequence has just given it out. An ORM sends one for each row, and
@@ -26,16 +22,11 @@ import (
 
 // ceiling is one such request, which runs in the background.
 type ceiling struct {
+	errand
 	asked base.Span
-	at    base.Timestamp
 
-	done  host.Signal
-	ended atomic.Bool
-
-	// These are set before ended.
-	vacant    base.Span // has no row from since up to at
-	since     base.Timestamp
-	overtaken bool
+	vacant base.Span // has no row from since up to at
+	since  base.Timestamp
 }
 
 // askForCeilings comes just before a request for locks.
@@ -53,27 +44,11 @@ func (t *Txn) askForCeilings(locks *rpc.Request) {
 }
 
 func (t *Txn) askForCeiling(span base.Span, at base.Timestamp) {
-	c := t.c
-	found := &ceiling{asked: span, at: at, done: c.cfg.Host.NewSignal()}
+	found := &ceiling{asked: span}
 	t.locks.ceilings = append(t.locks.ceilings, found)
-	call := newCall(rpc.Request{Kind: rpc.Ceiling, Time: at})
-	call.SpanItems = []rpc.SpanItem{{Span: span}}
-	call.Signal = c.cfg.Host.NewSignal()
-	if t.options.Catalog != nil {
-		call.Catalog = t.options.Catalog.ReadAt()
-	}
-	c.cfg.Host.Go(func() {
-		defer call.Free()
-		take := func(_ rpc.Footprint, reply *rpc.Reply) error {
-			if reply.Status == rpc.OK {
-				found.vacant, found.since, found.overtaken = reply.Rest, reply.Time, reply.Overtaken
-			}
-			return nil
-		}
-		_ = c.cfg.Router.Do(c.life, call, route.Handlers{Each: take}) // after an error the insert makes its own trip
-		found.ended.Store(true)
-		found.done.Notify()
-	})
+	request := rpc.Request{Kind: rpc.Ceiling, Time: at}
+	request.SpanItems = []rpc.SpanItem{{Span: span}}
+	found.start(t, request, func(_ rpc.Footprint, reply *rpc.Reply) { found.vacant, found.since = reply.Rest, reply.Time })
 }
 
 // insertAboveCeilings runs some operations, if all are inserts of drawn keys that are known to be free. It reports
@@ -95,17 +70,10 @@ func (t *Txn) insertAboveCeilings(ctx context.Context, ops []*kv.Op) (bool, erro
 		return false, nil
 	}
 	found := t.locks.ceilings[i]
-	if !found.ended.Load() {
-		found.done.Wait(ctx, commit.Grace)
-	}
+	ok, err := found.awaitFresh(ctx, t)
 	mayBeTaken := func(op *kv.Op) bool { return !found.vacant.Contains(op.Key) }
-	if !found.ended.Load() || found.since > found.at || slices.ContainsFunc(ops, mayBeTaken) {
-		return false, nil
-	}
-	if found.overtaken {
-		if err := t.checkClock(ctx); err != nil {
-			return false, err
-		}
+	if !ok || found.since > found.at || slices.ContainsFunc(ops, mayBeTaken) {
+		return false, err
 	}
 	probe.Hit("an insert lies above its index's ceiling")
 	for _, op := range ops {

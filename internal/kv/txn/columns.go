@@ -48,7 +48,7 @@ func (t *Txn) getColumns(ctx context.Context, ops []*kv.Op) error {
 	wanted := buffer.Keys(entries, nil) // it outlasts the call
 	call.Footprint = wanted
 	rows := make([]rpc.Row, len(wanted.Items))
-	err = t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
+	err = t.getOrForeseen(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		copy(rows[wanted.From(share.First()):], reply.Rows)
 		return nil
 	})

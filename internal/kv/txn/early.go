@@ -2,13 +2,10 @@ package txn
 
 import (
 	"context"
-	"sync/atomic"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/host"
-	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
-	"regionfast/internal/kv/txn/commit"
 )
 
 // A transaction that has waited for a lock gets a row that is newer than all it has seen, and must validate before it
@@ -23,12 +20,8 @@ const maxEarlyItems = 64
 
 // earlyRecheck is a Recheck that runs in the background, while its transaction waits for a lock.
 type earlyRecheck struct {
-	at     base.Timestamp
+	errand
 	locked []*buffer.Entry // whose rows it checks, beside all snapshot reads
-
-	done  host.Signal
-	ended atomic.Bool
-	held  bool // set before ended
 }
 
 // recheckEarly starts to check that the transaction's reads and locked rows hold at a timestamp, or at the present.
@@ -37,29 +30,19 @@ func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	if !ok || t.view.fixed || t.buf.Len()+t.buf.Reads() > maxEarlyItems {
 		return
 	}
-	early := &earlyRecheck{at: max(atLeast, now.Latest), done: t.c.cfg.Host.NewSignal()}
+	early := new(earlyRecheck)
 	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
 		if e.LockedAt != 0 && !e.Read {
 			early.locked = append(early.locked, e)
 		}
 		return true
 	})
-	request := recheckRequest(early.at, t.readsToRecheck(), early.locked)
+	request := recheckRequest(max(atLeast, now.Latest), t.readsToRecheck(), early.locked)
 	if request.Empty() {
 		return
 	}
-	if t.options.Catalog != nil {
-		request.Catalog = t.options.Catalog.ReadAt()
-	}
 	t.locks.early = early
-	t.c.cfg.Host.Go(func() {
-		call := &route.Call{Request: request, Signal: t.c.cfg.Host.NewSignal()}
-		t.useReadLeases(call)
-		err := t.c.cfg.Router.Do(t.c.life, call, route.Handlers{Each: failIfRefused})
-		early.held = err == nil
-		early.ended.Store(true)
-		early.done.Notify()
-	})
+	early.start(t, request, func(rpc.Footprint, *rpc.Reply) {})
 }
 
 // useEarlyRecheck follows the request during which one may have begun, before the transaction reads anything else. If
@@ -72,10 +55,7 @@ func (t *Txn) useEarlyRecheck(ctx context.Context) {
 	if t.Validated() && !t.behind() {
 		return // the new rows are old enough, so there is nothing to wait for
 	}
-	for !early.ended.Load() && ctx.Err() == nil {
-		early.done.Wait(ctx, commit.Grace)
-	}
-	if !early.ended.Load() || !early.held {
+	if !early.await(ctx) {
 		return
 	}
 	for _, e := range early.locked {

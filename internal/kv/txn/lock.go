@@ -395,12 +395,17 @@ func (t *Txn) hold(
 	if c := t.locks.choice; c != nil && policy == kv.SkipLocked && len(request.Items) > 1 {
 		c.addTo(&request)
 	}
-	t.askForCeilings(&request)
 	t.locks.early = nil
-	if t.locks.justWaited {
-		t.recheckEarly(0)
+	answers, askedAt, err := t.foreseen(ctx, &request)
+	if answers == nil && err == nil {
+		t.dropForesight(ctx) // so that it waits with no lock that it has taken in vain
+		t.askForCeilings(&request)
+		if t.locks.justWaited {
+			t.recheckEarly(0)
+		}
+		askedAt = now.Latest
+		answers, err = t.askForLocks(ctx, request, fresh)
 	}
-	answers, err := t.askForLocks(ctx, request, fresh)
 	if err == waits.ErrRelents {
 		if err := t.relent(ctx); err != nil {
 			return nil, err
@@ -411,7 +416,7 @@ func (t *Txn) hold(
 	}
 	for i, got := range answers {
 		e := t.buf.Entry(request.Items[i].Key)
-		holds := validity{from: got.Written, until: max(now.Latest, got.Written)}
+		holds := validity{from: got.Written, until: max(askedAt, got.Written)}
 		switch p := changes[e]; {
 		case !got.Granted && skipped != nil && (p == nil || !p.shares || got.Written == 0 || request.Limit > 0):
 			skipped[e] = true

@@ -25,6 +25,8 @@ type view struct {
 	began    time.Duration  // the moment before it first read the clock, or zero: see pauses.go
 	vouchers *vouchers      // of this snapshot or an earlier one, or nil: see vouch.go
 
+	foresight *foresight // of the running statement, or nil
+
 	unchecked bool // it relies on the clock's having been right then
 	stale     bool // the snapshot is old enough for a follower to answer
 	fixed     bool // the snapshot must not move
@@ -139,7 +141,7 @@ func (t *Txn) get(ctx context.Context, entries []*buffer.Entry) error {
 			return t.account()
 		}
 	}
-	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
+	return t.getOrForeseen(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		return t.takeRows(share.Items, reply.Rows)
 	})
 }

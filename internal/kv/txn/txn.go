@@ -70,6 +70,7 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 			err = run()
 		}
 	}
+	t.dropForesight(ctx)
 	if err == nil && t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 		err = kv.ErrTooLarge
 	} else if err == nil {

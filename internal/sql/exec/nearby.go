@@ -18,7 +18,7 @@ const (
 	// manyRows is the size of a read that shows a statement to be long.
 	manyRows = 1024
 	// manyPartitions is how many a statement must read for the trip to be taken at once.
-	manyPartitions = 3
+	manyPartitions = 2
 	// The first trip covers firstVouched ranges of each index. Each later one covers four times as many, up to mostVouched.
 	firstVouched, mostVouched = 128, 8192
 )

@@ -228,6 +228,13 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 			return err
 		}
 	}
+	if s.Index != s.Table.Primary && s.Stored == 0 && !q.Pushdown.Counts() {
+		rows := kv.IndexedRows{Entries: q, Table: s.Table, Locks: s.Lock}
+		rows.Entries.Only, rows.Entries.Reverse = s.Index.Member(), s.Reverse
+		if err := s.txn(c).Foresee(c.ctx(), rows); err != nil {
+			return err
+		}
+	}
 	if !s.Point {
 		return s.readSpans(c, q, merge, visit)
 	} else if s.Reverse {

@@ -1,0 +1,82 @@
+package txn
+
+import (
+	"context"
+	"sync/atomic"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/commit"
+)
+
+// maxErrandBytes bounds the rows that an errand keeps, since nothing counts their memory.
+const maxErrandBytes = 256 << 10
+
+// errand is a request that travels beside a transaction's own, for an answer that it will probably need next. If the
+// errand fails, the transaction asks in the ordinary way.
+type errand struct {
+	at    base.Timestamp // of the request
+	done  host.Signal
+	ended atomic.Bool
+
+	failed, overtaken bool // set before ended
+}
+
+// start sends a request in the background. take gets each answer that is no refusal, on another task.
+func (e *errand) start(t *Txn, request rpc.Request, take func(rpc.Footprint, *rpc.Reply)) {
+	c := t.c
+	e.at = request.Time
+	e.done = c.cfg.Host.NewSignal()
+	call := newCall(request)
+	call.Signal = c.cfg.Host.NewSignal()
+	if t.options.Catalog != nil {
+		call.Catalog = t.options.Catalog.ReadAt()
+	}
+	if request.Kind == rpc.Get || request.Kind == rpc.Recheck {
+		t.useReadLeases(call)
+	}
+	bytes := 0
+	each := func(share rpc.Footprint, reply *rpc.Reply) error {
+		if reply.Status == rpc.Waiting {
+			return nil
+		}
+		err := failIfRefused(share, reply)
+		for i := range reply.Rows {
+			bytes += len(reply.Rows[i].Row)
+		}
+		if bytes > maxErrandBytes {
+			err = kv.ErrTooLarge
+		} else if err == nil {
+			e.overtaken = e.overtaken || reply.Overtaken
+			take(share, reply)
+		}
+		return err
+	}
+	c.cfg.Host.Go(func() {
+		defer call.Free()
+		e.failed = c.cfg.Router.Do(c.life, call, route.Handlers{Each: each}) != nil
+		e.ended.Store(true)
+		e.done.Notify()
+	})
+}
+
+// await reports whether the errand has succeeded.
+func (e *errand) await(ctx context.Context) bool {
+	for !e.ended.Load() && ctx.Err() == nil {
+		e.done.Wait(ctx, commit.Grace)
+	}
+	return e.ended.Load() && !e.failed
+}
+
+// awaitFresh is await for an errand whose answers are to be new reads.
+func (e *errand) awaitFresh(ctx context.Context, t *Txn) (ok bool, err error) {
+	if !e.await(ctx) {
+		return false, ctx.Err()
+	} else if e.overtaken {
+		err = t.checkClock(ctx)
+	}
+	return err == nil, err
+}
