@@ -18,6 +18,8 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)
 - [Group commit for rows that are read and then written](group-commit.md)
 - [Serial ids with no trip](serial-ids.md)
+- [Seldom-written tables are read with no trip](read-leases.md)
+- [A trip only for a lock or the commit](fewer-trips.md)
 - [Hot rows that have nothing to do with each other commit apart](independent-groups.md)
 - [Forty-one ways to write a transfer](other-ledgers.md)
 - [An overload of the executor waits at the gateways](executor-overload.md)

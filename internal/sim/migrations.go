@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/clock"
+	"regionfast/internal/kv/txn"
 	"regionfast/internal/sim/history"
 	"regionfast/internal/sim/world"
 )
@@ -70,13 +71,19 @@ func (c *cluster) excuse(t *history.Txn, gateway *node) {
 	}
 }
 
-// noteOwnLeases adds the leases that a transaction's gateway has now, if that had lost time.
+// noteOwnLeases adds the leases that a transaction's gateway has now, if that had lost time. Its read leases
+// excuse nothing after a short stop.
 func noteOwnLeases(t *history.Txn, gateway *node) {
 	if t.LostTime == 0 {
 		return
 	}
 	for _, lease := range gateway.Inspector().Leases(nil) {
 		t.OwnLeases = append(t.OwnLeases, lease.Span)
+	}
+	for _, lease := range gateway.DB().(*txn.Coordinator).ReadLeases() {
+		if t.LostTime > base.MaxPause {
+			t.OwnLeases = append(t.OwnLeases, lease.Span)
+		}
 	}
 }
 

@@ -114,6 +114,9 @@ func (c *Coordinator) Committer() *commit.Committer { return c.committer }
 // Executor returns the part that commits shipped transactions in groups.
 func (c *Coordinator) Executor() *group.Executor { return c.executor }
 
+// ReadLeases returns those that the node has.
+func (c *Coordinator) ReadLeases() readlease.Held { return c.leases.Held() }
+
 // Stats returns the counts.
 func (c *Coordinator) Stats() Stats {
 	return Stats{

@@ -13,7 +13,7 @@ import (
 // run has put those paths to the test.
 var pathCounters = []string{
 	"speculations", "lost_speculations", "shipped", "lost_shipments",
-	"groups", "group_members", "refused_groups", "group_recalls", "exact_commits", "missed_commits",
+	"groups", "group_members", "refused_groups", "group_recalls", "exact_commits", "missed_commits", "leased_commits",
 }
 
 // countPaths reads the counters every second until ctx ends, and returns a line with their sums. What a node counted in
