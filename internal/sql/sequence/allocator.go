@@ -172,6 +172,7 @@ func (q *Allocators) Invalidate(writes *kv.Footprint) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for id, a := range q.blocks {
+		a.ordered.calm()
 		if writes.Overlaps(catalog.Position(id)) {
 			a.invalid.Store(true)
 			a.ordered.invalidate()

@@ -122,6 +122,7 @@ type ordered struct {
 	waits    waits
 	right    right
 	schedule schedule
+	urgency  urgency
 }
 
 // Call is one nextval.
@@ -131,6 +132,8 @@ type Call struct {
 	Drawing *Drawing
 	// The value is above those of all transactions that have committed up to Seen.
 	Seen base.Timestamp
+	// Urgent says that others queue for a lock that the transaction has.
+	Urgent bool
 }
 
 // Value is what a Call gets. Its transaction must be told, by kv.Txn.DrewInTick if it is Scheduled, or else by Drew.
@@ -160,6 +163,7 @@ func (o *ordered) invalidate() {
 	o.rest = block{}
 	o.leftover = leftover{}
 	o.right.until = 0
+	o.urgency.at = time.Time{}
 	o.schedule.known = grants{}
 }
 
@@ -173,6 +177,9 @@ func (q *Allocators) NextInOrder(ctx context.Context, c Call) (Value, error) {
 		d.drawn = map[*ordered]tally{}
 	}
 	o := &q.allocatorOf(c.Table).ordered
+	if c.Urgent {
+		defer q.noteUrgent(o, c)
+	}
 	if v, err := q.nextOnSchedule(ctx, o, c); err != nil || v.Scheduled {
 		return v, err
 	}

@@ -69,6 +69,9 @@ func (w *waits) areAlone() bool {
 // or else every burst would begin with some seconds in groups.
 func (o *ordered) wantsSchedule() bool {
 	const lately = 10 * time.Minute
+	if o.shared && o.urgency.isRecent() {
+		return true
+	}
 	return o.waits.areShared() || len(o.waiters) >= busyCalls && time.Since(o.schedule.since) < lately
 }
 
