@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
 )
 
@@ -146,3 +147,31 @@ func TestExactCommitsOutwaitALockAndStayExact(t *testing.T) {
 		q.mustHaveExactEvents(c, max(len(c.postedEvents()), 30))
 	})
 }
+
+// exactTransfer chooses its timestamp, as if it had drawn an id. Some rely on a third row, or write one.
+func exactTransfer(c *cluster, o *order) {
+	transfer(c, o)
+	o.whole = true
+	stamp := func(s *session) error {
+		from, err := s.txn.ExactFrom(s.ctx)
+		if from != 0 {
+			s.txn.DrewInTick("ids", kv.Tick{Behind: from, Exact: from.Add(ms) + base.Timestamp(c.newSerial().Int)})
+		}
+		return err
+	}
+	last := oneOf(c.rand, doing(), doing(), changing(false, c.anyAccount(), &row.Delta{}), overwriting(c.anyAccount()))
+	o.statements = append(o.statements, stamp, last)
+}
+
+func runWithExactCommits(seed uint64) Result {
+	p := randomPlan(seed)
+	p.delaysExact = true
+	for range len(p.programs) {
+		p.programs = append(p.programs, exactTransfer)
+	}
+	p.programs = append(p.programs, staleRead, rewrite)
+	return run(seed, p)
+}
+
+// TestExactCommitsAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
+func TestExactCommitsAmongOtherTransactions(t *testing.T) { runSomeSeeds(t, runWithExactCommits) }

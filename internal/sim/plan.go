@@ -40,6 +40,7 @@ type plan struct {
 	ships    bool // contended one-shot transactions go to the executor of hot rows
 
 	echoes            bool // see cluster.intercept
+	delaysExact       bool // the prepares of exact commits are often late
 	holdsUnhurried    bool // see world.World
 	followsChanges    bool // a reader follows all changes, as a change feed does
 	alwaysUsesProxies bool // see route.Config

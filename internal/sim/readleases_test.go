@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -58,15 +57,7 @@ func runWithReadLeases(seed uint64) Result {
 }
 
 // TestReadLeasesAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
-func TestReadLeasesAmongOtherTransactions(t *testing.T) {
-	eachSeed(*first, (*seeds+3)/4, runWithReadLeases, func(seed uint64, r Result) bool {
-		if r.Err != nil {
-			headline, _, _ := strings.Cut(r.Err.Error(), "\n\n")
-			t.Errorf("seed %d: %.2000s", seed, headline)
-		}
-		return r.Err == nil
-	})
-}
+func TestReadLeasesAmongOtherTransactions(t *testing.T) { runSomeSeeds(t, runWithReadLeases) }
 
 // leaseRates puts the rates in us-east and the accounts in eu-central. It returns the node there, once that has a lease.
 func (c *cluster) leaseRates() *node {

@@ -106,8 +106,10 @@ func runWithReports(seed uint64) Result {
 }
 
 // TestReportsAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
-func TestReportsAmongOtherTransactions(t *testing.T) {
-	eachSeed(*first, (*seeds+3)/4, runWithReports, func(seed uint64, r Result) bool {
+func TestReportsAmongOtherTransactions(t *testing.T) { runSomeSeeds(t, runWithReports) }
+
+func runSomeSeeds(t *testing.T, runSeed func(uint64) Result) {
+	eachSeed(*first, (*seeds+3)/4, runSeed, func(seed uint64, r Result) bool {
 		if r.Err != nil {
 			headline, _, _ := strings.Cut(r.Err.Error(), "\n\n")
 			t.Errorf("seed %d: %.2000s", seed, headline)

@@ -80,6 +80,9 @@ func (c *cluster) intercept(m world.Message) (fate world.Fate) {
 		}
 		// The network promises at most one copy, and only a shipment and a first prepare rely on that.
 		repeatable = q.Kind != rpc.Prepare || q.Flags&rpc.Resent != 0
+		if c.delaysExact && !c.closing && q.Kind == rpc.Prepare && q.Time != 0 && m.To != m.From.Node && c.chance(0.3) {
+			fate.Delay = upTo(c.dice, oneOf(c.dice, 200*ms, 1600*ms))
+		}
 		echoes = c.echoes && !c.closing && repeatable && (q.Kind == rpc.Prepare || q.Kind == rpc.QueryTxn)
 	} else if inner.Port == host.ReplyPort && firstHop {
 		c.onReplies(inner)

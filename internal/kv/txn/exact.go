@@ -21,7 +21,7 @@ import (
 //
 // Such an exact commit takes no lock and no place key, so it commutes with the others. It is never the one that commits
 // late with a low id. Whoever else would do so has relied on the row's version, and the exact commit has written one.
-// A range that has served a read above the timestamp refuses the prepare, and the transaction runs again with new ids.
+// A range refuses the prepare if one of its keys has been read or written later, and the transaction runs again with new ids.
 // If it has met a lock, that run first queues for the lock that additions share. So it keeps no other exact commit out.
 
 const (
@@ -51,7 +51,7 @@ type lead struct {
 }
 
 // of returns the lead for rows whose leaseholders are so far away, one way. The transaction's new keys need none, as
-// nobody reads those: their ranges take any timestamp that is not yet past.
+// nobody else uses those.
 func (l *lead) of(now base.Interval, distance time.Duration, misses int) time.Duration {
 	half := now.Latest.Sub(now.Earliest) / 2
 	usual := max(distance+firstMargin+time.Duration(l.beyond.Load()), 0)
