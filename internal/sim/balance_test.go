@@ -39,8 +39,10 @@ func TestABusyNodeShedsItsRangesToItsRegion(t *testing.T) {
 	runScenario(t, func(p *plan) {
 		firstNodeIsBusy(p)
 		p.nodes = append(p.nodes, p.nodes...)
+		p.utilization = func(*cluster, *node) float64 { return 0.4 } // or it might have finished before it is counted
 	}, func(c *cluster) {
 		c.spreadOverUSEast()
+		firstNodeIsBusy(c.plan)
 		busy := c.nodes[0]
 		before := busy.Stats().Leases
 		c.within(patience, "it has fewer leases", func() bool { return busy.Stats().Leases < before })
