@@ -9,5 +9,5 @@ var _ = plant([]plantedBug{
 	{"no release", "Finding12", "kv/replica/lease/voter.go", "return p.Epoch != 0 && p.Term > v.released &&", "return p.Epoch != 0 &&"},
 	{"no lease check", "Finding14ACut", "kv/replica/lease/holder.go", "return t < h.end", "return true"},
 	{"the successor waits", "Finding16", "kv/replica/lease/election.go", "e.firstCampaignAt + time.Duration(place)*successorDelay;", "e.firstCampaignAt + 4*successorDelay;"},
-	{"a handover does not wait for its mark", "", "kv/replica/lease/holder.go", "case !isPast(h.maxServed, l.Earliest):", "case false:"},
+	{"a handover does not wait for its mark", "", "kv/replica/lease/holder.go", "case !isPast(h.MaxServed(), l.Earliest):", "case false:"},
 })

@@ -52,7 +52,7 @@ var _ = plant([]plantedBug{
 	{"a recheck ignores conditions", "ADeclineFitsLater", "kv/replica/participant/slices.go", " && table.Meets(slice, q.Time)", ""},
 	{"a change passes at any earlier time", "ARetryDoesNotSee", "kv/replica/participant/lock.go", "p.table.PassedAt(it, it.ReadAt) && ", ""},
 	{"an earlier grant ignores undecided changes", "AnEarlierGrantCounts", "kv/replica/participant/locks/hold.go", "!s.blocksRead(at) || ", "true || "},
-	{"a decline on a collected row", "ALongWait", "kv/replica/participant/lock.go", "answer == locks.Declined && q.Time < p.lease.MaxServed()", "false"},
+	{"a decline on a collected row", "ALongWait", "kv/replica/participant/lock.go", "answer == locks.Declined && q.Time < p.lease.MaxUsed()", "false"},
 	{"a record's age is not its own", "ARecordIsRecovered", "kv/replica/participant/batchjob.go", "age > abandonedAfter", "age > 10*abandonedAfter"},
 	{"a lock shows a row from beyond the lease", "ADeposedLeaseholderLocks", "kv/replica/participant/lock.go",
 		"!p.leader.Covers(written)", "false"},

@@ -291,7 +291,7 @@ func (p Footprint) OnlyReads() bool {
 			return false
 		}
 	}
-	isNoRead := func(s SpanItem) bool { return s.Barrier || s.Ingests || s.ReadAt == 0 && s.Digest == "" }
+	isNoRead := func(s SpanItem) bool { return s.Barrier || s.Ingests || s.Reserves || s.ReadAt == 0 && s.Digest == "" }
 	return !slices.ContainsFunc(p.SpanItems, isNoRead)
 }
 

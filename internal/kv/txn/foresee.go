@@ -34,7 +34,9 @@ type foresight struct {
 
 // Foresee is as in kv.Txn.
 func (t *Txn) Foresee(ctx context.Context, rows kv.IndexedRows) error {
-	if speculative, err := t.speculates(ctx); speculative || err != nil || len(rows.Entries.Spans) > maxForeseen {
+	if t.job != nil || len(rows.Entries.Spans) > maxForeseen {
+		return nil
+	} else if speculative, err := t.speculates(ctx); speculative || err != nil {
 		return err
 	}
 	first := rpc.Footprint{Items: []rpc.Item{{Key: rows.Entries.Spans[0].Start}}}

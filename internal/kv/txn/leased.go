@@ -46,7 +46,7 @@ func isLeased(call *route.Call) bool {
 // operations.
 func (t *Txn) findLeasedParents(ctx context.Context, ops []*kv.Op) ([]*kv.Op, error) {
 	held := t.c.leases.Held()
-	if len(held) == 0 || t.mode != locking {
+	if len(held) == 0 || t.mode != locking || t.job != nil {
 		return ops, nil
 	}
 	var parents []*buffer.Entry
@@ -80,7 +80,7 @@ func (t *Txn) findLeasedParents(ctx context.Context, ops []*kv.Op) ([]*kv.Op, er
 // leaveOutLeasedReads takes the ranges out of a commit that it has only read, and of which the node has leases.
 func (t *Txn) leaveOutLeasedReads(ctx context.Context, call *route.Call) {
 	t.attempts.leased = nil
-	if t.attempts.shunsLeases || !hasFewReads(call.Footprint) {
+	if t.attempts.shunsLeases || t.job != nil || !hasFewReads(call.Footprint) {
 		return
 	}
 	now, ok := t.c.cfg.Clock.Now()
