@@ -134,7 +134,7 @@ func (d *diversion) beginLoad() error {
 	}
 	blocks := d.sink.To
 	d.share.Release(&s.account)
-	if d.filling, err = s.newFilling(s.loadOf(d.loaded[0]), d.p, d.sink); err != nil {
+	if d.filling, err = s.newFilling(s.loadOf(d.loaded[0]), d.p, d.sink, new(rowShare)); err != nil {
 		return err
 	} else if err := s.placer.CopyPlacement(tables, d.loaded); err != nil {
 		return err

@@ -40,6 +40,8 @@ type loadSizes struct {
 	runBytes                int
 	// An INSERT with so many rows may change over to those routes: see divert.go.
 	divertFrom int
+	// Other nodes help with a table that has more than shareBytes: see shares.go.
+	shareBytes int64
 	// triesAhead bounds the runs of one statement that work ahead, each of which may be in vain.
 	triesAhead uint8
 }
@@ -53,7 +55,7 @@ func loadSizesFor(statementMemory, transactionMemory int64) loadSizes {
 	return loadSizes{
 		largeRows: 10_000, largeBytes: 4 << 20, blocksFrom: 64 << 10, spaceFrom: 16 << 20, spaceInBlockFrom: 1 << 20,
 		oneCommit: int(min(cmp.Or(transactionMemory, most), most)) / 4 * 3, oneStatement: statements / 2,
-		runBytes: statements / 4 / bulk.RunsHeld, divertFrom: 2048, triesAhead: 3,
+		runBytes: statements / 4 / bulk.RunsHeld, divertFrom: 2048, shareBytes: 1 << 30, triesAhead: 3,
 	}
 }
 
@@ -65,7 +67,7 @@ type ownLoad struct {
 }
 
 func (e *Engine) source(x *catalog.Index) bulk.Source {
-	return bulk.Source{DB: e.config.DB, Cluster: e.config.Cluster, Rows: x}
+	return bulk.Source{DB: e.config.DB, Cluster: e.config.Cluster, Rows: x, Span: x.Span()}
 }
 
 func (c changer) Large(t *catalog.Table) (bool, error) {
@@ -201,23 +203,45 @@ func (c changer) AllHaveParents(in catalog.Scope, t *catalog.Table, key *catalog
 	if err != nil {
 		return false, err
 	}
-	var share budget.Share
-	defer share.Release(&c.account)
-	config, err := c.bulkConfig(&share)
+	own := func(share *rowShare) error { return c.findParents(in, t, share) }
+	if c.mayShare(t, p) {
+		_, err = c.shareOut(t, rowShare{Key: key}, own, func(int) {})
+	} else {
+		err = own(&rowShare{Span: t.Primary.Span(), Key: key})
+	}
+	if _, ofSomeRow := err.(*sqlerr.Error); ofSomeRow || err == errNoParent {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// findParents is AllHaveParents for a share.
+func (s *Session) findParents(in catalog.Scope, t *catalog.Table, share *rowShare) error {
+	source, err := s.engine.sourceOf(t, share)
+	_, parents := in.Index(share.Key.ParentIndex)
+	if err != nil || parents == nil {
+		return ddl.ErrGone
+	}
+	p, err := plan.ParentKeys(in, t, share.Key)
 	if err != nil {
-		return false, err
+		return err
+	}
+	var memory budget.Share
+	defer memory.Release(&s.account)
+	config, err := s.bulkConfig(&memory)
+	if err != nil {
+		return err
 	}
 	parentsOf := func(ctx context.Context, rows []kv.Pair) ([]base.Key, error) {
-		twin := c.twin(ctx)
+		twin := s.twin(ctx)
 		defer twin.closeInternal()
 		return exec.NewIndexer(p, *twin.newContext()).Parents(rows)
 	}
-	_, parents := in.Index(key.ParentIndex)
-	all, err := c.engine.source(t.Primary).AllHaveParents(c.env.Context, config.RunBytes*bulk.RunsHeld, parents, parentsOf)
-	if _, ofSomeRow := err.(*sqlerr.Error); ofSomeRow {
-		return false, nil
+	all, err := source.AllHaveParents(s.env.Context, config.RunBytes*bulk.RunsHeld, parents, parentsOf)
+	if err == nil && !all {
+		return errNoParent
 	}
-	return all, err
+	return err
 }
 
 func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {

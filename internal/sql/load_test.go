@@ -23,7 +23,7 @@ import (
 // tinyLoads has a few dozen rows take the routes of millions.
 var tinyLoads = loadSizes{
 	largeRows: 8, largeBytes: 1 << 20, blocksFrom: 20, spaceFrom: 200, oneCommit: 24_000, oneStatement: 6000,
-	spaceInBlockFrom: 200, runBytes: 1, divertFrom: 4, triesAhead: 3,
+	spaceInBlockFrom: 200, runBytes: 1, divertFrom: 4, shareBytes: 1 << 30, triesAhead: 3,
 }
 
 // ingesting calls a function in place of each commit that ingests rows.

@@ -233,16 +233,35 @@ func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *cat
 	if err != nil {
 		return err
 	}
+	defer s.showProgress(nil)
+	count := s.showBuild(table, index)
+	own := func(share *rowShare) error { return s.backfillShare(scope, table, index, share, count) }
+	if s.mayShare(table, p) {
+		_, err := s.shareOut(table, rowShare{Index: index.ID}, own, count)
+		return err
+	}
+	return own(&rowShare{Span: table.Primary.Span()})
+}
+
+func (s *Session) backfillShare(
+	scope catalog.Scope, table *catalog.Table, index *catalog.Index, share *rowShare, count func(rows int),
+) error {
+	p, err := plan.Backfill(scope, table, index)
+	if err != nil {
+		return err
+	} else if !table.Primary.Span().Covers(share.Span) {
+		return ddl.ErrGone
+	}
 	e := s.engine
-	var share budget.Share
-	defer share.Release(&s.account)
-	config, err := s.bulkConfig(&share)
+	var memory budget.Share
+	defer memory.Release(&s.account)
+	config, err := s.bulkConfig(&memory)
 	if err != nil {
 		return err
 	}
-	defer s.showProgress(nil)
+	config.IsShare = share.Number > 1
 	return backfill.Run(s.env.Context, backfill.Job{
-		Table: table, Index: index, Count: s.showBuild(table, index),
+		Table: table, Index: index, Rows: share.Span, Count: count,
 		DB: e.config.DB, Catalog: e.catalog, Bulk: config,
 		NewIndexer: func(ctx context.Context) (*exec.Indexer, func()) {
 			twin := s.twin(ctx) // for the functions that the index calls

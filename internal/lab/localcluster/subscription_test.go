@@ -366,9 +366,14 @@ func TestASubscriptionOutlivesItsWorker(t *testing.T) {
 	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p")
 	p.to.await("SELECT rows_copied > 20000 FROM regionfast.subscriptions")
 	copier := p.worker()
+	// Five regions keep the snapshot, and then ask only whether it is alive.
+	p.from.await("SELECT count(*) = 5 FROM pg_stat_activity WHERE query = 'SELECT'")
+	const snapshots = "SELECT count(DISTINCT srsublsn) FROM pg_subscription_rel"
+	p.to.await("SELECT (" + snapshots + ") = 1")
 	copier.Kill()
 	p.check(blocker.Close(t.Context()))
 	p.to.await("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel")
+	p.to.expect(snapshots, "1")
 	p.check(copier.Start())
 	p.check(p.cluster.WaitReady(t.Context(), copier))
 

@@ -28,7 +28,7 @@ const spareTimeout = 15 * time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod:
+	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, errandMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -79,6 +79,11 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		})
 	case signalMethod:
 		return decoded(ctx, request, func(_ context.Context, s sql.Signal) (sql.Signalled, error) { return m.engine.Signal(s), nil })
+	case errandMethod:
+		if !m.serving.Load() {
+			return nil, n.notYet()
+		}
+		return decoded(ctx, request, m.engine.RunErrand)
 	case backup.Method:
 		if !m.serving.Load() {
 			return nil, n.notYet()

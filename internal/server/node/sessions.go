@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	sessionsMethod = "survey"  // monitor.Topic: monitor.Report
 	signalMethod   = "signal"  // sql.Signal: sql.Signalled
 	catalogMethod  = "catalog" // sql.CatalogNews: nothing
+	errandMethod   = "errand"  // sql.Errand: a count of rows
 
 	sessionsTimeout = 5 * time.Second
 )
@@ -78,4 +80,32 @@ func (p peers) Tell(ctx context.Context, news sql.CatalogNews) {
 	}
 	_ = p.m.engine.Hear(ctx, news)
 	wg.Wait()
+}
+
+func (p peers) Send(ctx context.Context, to base.NodeID, errand sql.Errand) (rows int64, _ error) {
+	address := p.liveAddress(to)
+	if address == "" {
+		return 0, fmt.Errorf("%w: node %d is not live", kv.ErrUnavailable, to)
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	go func() {
+		for sleep(ctx, time.Second) && p.liveAddress(to) == address {
+		}
+		hangUp()
+	}()
+	err := p.n.dialer.Call(ctx, address, errandMethod, errand, &rows)
+	return rows, err
+}
+
+// liveAddress is empty unless the node is another that is live, and that this one reaches.
+func (p peers) liveAddress(id base.NodeID) (address string) {
+	for _, node := range p.m.core.Cluster().Nodes() {
+		if node.ID == p.m.self.Node && slices.Contains(node.Unreached, id) {
+			return ""
+		} else if node.ID == id && node.Live {
+			address = node.Address
+		}
+	}
+	return address
 }

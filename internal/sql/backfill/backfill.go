@@ -29,6 +29,7 @@ import (
 type Job struct {
 	Table *catalog.Table
 	Index *catalog.Index
+	Rows  base.Span // those of the table that are to be indexed
 	// NewIndexer returns an indexer for one goroutine, and a function that frees it.
 	NewIndexer func(context.Context) (indexer *exec.Indexer, free func())
 	// Count is told of the rows that have been read, by several goroutines.
@@ -104,6 +105,7 @@ func (b *build) readInto(ctx context.Context, writer *bulk.Writer) error {
 		return writer.Flush()
 	}
 	source := bulk.Source{DB: b.job.DB, Cluster: b.job.Bulk.Cluster, Catalog: b, Rows: b.job.Table.Primary}
+	source.Span = b.job.Rows
 	return source.Read(ctx, bulk.Readers, func(ctx context.Context, page bulk.Page) error {
 		indexer, free := b.job.NewIndexer(ctx)
 		defer free()

@@ -22,10 +22,11 @@ func (s Source) AllHaveParents(
 	ctx context.Context, memory int, parents *catalog.Index,
 	parentsOf func(context.Context, []kv.Pair) ([]base.Key, error),
 ) (bool, error) {
-	asked := askedKeys{keys: map[base.Key]struct{}{}, limit: memory}
+	asked := askedKeys{keys: map[base.Key]struct{}{}, limit: memory / 2}
+	const bytesPerRead = 500
 	finders := make(chan *finder, Readers)
 	for range Readers {
-		f := &finder{source: s, span: parents.Span()}
+		f := &finder{source: s, span: parents.Span(), mostKeys: memory / 2 / Readers / bytesPerRead}
 		defer f.close()
 		finders <- f
 	}
@@ -51,19 +52,18 @@ func (s Source) AllHaveParents(
 
 // finder looks keys of a span up in this region. It keeps a transaction for a while, since that has its vouchers.
 type finder struct {
-	source Source
-	span   base.Span
-	txn    kv.Txn
-	at     base.Timestamp
-	keys   int // that txn remembers
+	source         Source
+	span           base.Span
+	txn            kv.Txn
+	at             base.Timestamp
+	keys, mostKeys int // that txn remembers
 }
 
 func (f *finder) get(ctx context.Context, at base.Timestamp, ops []kv.Op) (err error) {
-	const mostKeys = 1 << 16
 	if len(ops) == 0 {
 		return nil
 	}
-	if f.txn == nil || f.at != at || f.keys > mostKeys {
+	if f.txn == nil || f.at != at || f.keys > f.mostKeys {
 		f.close()
 		f.txn, f.at = f.source.beginAt(at), at
 		err = f.txn.Vouch(ctx, []base.Span{f.span}, rangesPerVouch, kv.Wait)

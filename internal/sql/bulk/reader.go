@@ -29,6 +29,7 @@ type Source struct {
 	Cluster kv.Cluster
 	Catalog kv.Catalog // may be nil
 	Rows    *catalog.Index
+	Span    base.Span // all of that index's, or a part
 }
 
 // Page is some rows in order, as they were at a timestamp.
@@ -53,7 +54,7 @@ func (s Source) Read(ctx context.Context, readers int, visit func(context.Contex
 	tasks.Begin(ctx)
 	tasks.Go(func(ctx context.Context) (err error) {
 		defer close(pieces)
-		for rest := s.Rows.Span(); !rest.Empty() && err == nil; {
+		for rest := s.Span; !rest.Empty() && err == nil; {
 			rest, err = s.cutSome(ctx, rest, began, pieces)
 		}
 		return err
@@ -240,7 +241,7 @@ func (s Source) beginAt(at base.Timestamp) kv.Txn {
 func (s Source) Exceeds(ctx context.Context, rows, bytes int) (bool, error) {
 	txn := s.DB.Begin(kv.Options{})
 	defer txn.Rollback()
-	for rest := s.Rows.Span(); !rest.Empty() && rows >= 0 && bytes >= 0; {
+	for rest := s.Span; !rest.Empty() && rows >= 0 && bytes >= 0; {
 		page, after, err := s.Rows.Scan(ctx, txn, rest, rows+1)
 		if err != nil {
 			return false, err

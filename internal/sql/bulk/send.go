@@ -38,7 +38,11 @@ func (w *Writer) send(ctx context.Context, runs, whole []sorted.Run) error {
 	if b.chunks == nil {
 		return nil
 	}
-	keys := w.spread.splits(runs)
+	smallest := smallestRange
+	if w.cfg.IsShare {
+		smallest = largestRange / 2
+	}
+	keys := w.spread.splits(runs, smallest)
 	w.tasks.Go(func(ctx context.Context) error {
 		defer close(b.ready)
 		if keys == nil {
@@ -163,13 +167,13 @@ func (s spreader) isAbove(stream int, rows sorted.Block) bool {
 	return stream >= len(s) || rows.From(s[stream].highest) == 0
 }
 
-func (s *spreader) splits(runs []sorted.Run) (keys []base.Key) {
+func (s *spreader) splits(runs []sorted.Run, smallest int) (keys []base.Key) {
 	*s = append(*s, make(spreader, max(len(runs)-len(*s), 0))...)
 	for stream, run := range runs {
 		f := &(*s)[stream]
 		_, fresh := run.Cut(f.highest)
 		for rows := range fresh.Chunks(chunkRows, chunkBytes) {
-			if f.sinceSplit >= min(max(f.bytes/8, smallestRange), largestRange) {
+			if f.sinceSplit >= min(max(f.bytes/8, smallest), largestRange) {
 				keys = append(keys, rows.Span().Start)
 				f.sinceSplit = 0
 			}

@@ -30,6 +30,8 @@ type Sink struct {
 	Rows int64
 	// Unchecked says that its user will check the foreign keys of all the rows afterwards.
 	Unchecked bool
+	// Again says that some of the rows may have been written already. One that is stored just so is then no duplicate.
+	Again bool
 
 	streams []stream
 	numbers map[*exec.Target]int // of each target's first stream
@@ -218,7 +220,7 @@ const chunkTimeout = time.Minute
 //
 // A chunk must be written exactly once, or it would seem to repeat its own keys. So its transaction also writes a
 // receipt, which every try reads first.
-func (s *Sink) WriteChunk(ctx context.Context, db kv.DB, load *catalog.Load, worker int, chunk Chunk) error {
+func (s *Sink) WriteChunk(ctx context.Context, db kv.DB, load *catalog.Load, worker string, chunk Chunk) error {
 	if chunk.Repeats != nil {
 		return s.repeated(chunk.Runs)
 	}
@@ -230,7 +232,13 @@ func (s *Sink) WriteChunk(ctx context.Context, db kv.DB, load *catalog.Load, wor
 		last, err := load.SwapReceipt(ctx, txn, worker, receipt)
 		if err != nil || bytes.Equal(last, receipt) {
 			return err
-		} else if taken != nil { // and not by an earlier try
+		}
+		if taken != nil && s.Again {
+			if chunk.Rows, taken, err = withoutStored(ctx, db, chunk.Rows); err != nil {
+				return err
+			}
+		}
+		if taken != nil { // and not by an earlier try
 			return s.Taken(chunk.Runs, taken)
 		} else if err := txn.Ingest(chunk.Rows, s.streams[chunk.Stream].vacancy); err != nil {
 			return err
@@ -250,4 +258,26 @@ func (s *Sink) WriteChunk(ctx context.Context, db kv.DB, load *catalog.Load, wor
 			return err
 		}
 	}
+}
+
+// withoutStored leaves out the rows that are stored as they are, and returns the keys that have other rows.
+func withoutStored(ctx context.Context, db kv.DB, rows sorted.Block) (_ sorted.Block, taken []base.Key, _ error) {
+	var ops []kv.Op
+	for key := range rows.All() {
+		ops = append(ops, kv.Op{Kind: kv.Get, Key: key})
+	}
+	txn := db.Begin(kv.Options{})
+	defer txn.Rollback()
+	if err := txn.Do(ctx, ops); err != nil {
+		return rows, nil, err
+	}
+	var same []base.Key
+	for i, op := range ops {
+		if _, value := rows.Row(i); op.Row != nil && bytes.Equal(op.Row, value) {
+			same = append(same, op.Key)
+		} else if op.Row != nil {
+			taken = append(taken, op.Key)
+		}
+	}
+	return rows.Without(same), taken, nil
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Spill       *spill.Folder
 	MergedRuns  int
 	LongestHold time.Duration
+	// IsShare says that other writers fill the same indexes, so that this one makes only large ranges.
+	IsShare bool
 	// Write commits a chunk, or fails for good. Each of the Workers, which have numbers from zero, calls it.
 	Write func(ctx context.Context, worker int, chunk Chunk) error
 }

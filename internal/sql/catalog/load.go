@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -148,13 +147,28 @@ func checkNote(row []byte) error {
 }
 
 // SwapReceipt makes a transaction one of the load's. It writes a worker's receipt, and returns the last.
-func (l *Load) SwapReceipt(ctx context.Context, txn kv.Txn, worker int, receipt []byte) (last []byte, _ error) {
-	ops := []kv.Op{{Kind: kv.Get, Key: l.Key()}, {Kind: kv.Get, Key: l.Key() + base.Key(fmt.Sprint("r", worker))}}
+func (l *Load) SwapReceipt(ctx context.Context, txn kv.Txn, worker string, receipt []byte) (last []byte, _ error) {
+	ops := []kv.Op{{Kind: kv.Get, Key: l.Key()}, {Kind: kv.Get, Key: l.Key() + "r" + base.Key(worker)}}
 	if err := txn.Do(ctx, ops); err != nil {
 		return nil, err
 	}
 	txn.Put(ops[1].Key, receipt)
 	return ops[1].Row, checkNote(ops[0].Row)
+}
+
+// PutDefinitions tells other nodes from which definition of a table the load fills which.
+func (l *Load) PutDefinitions(txn kv.Txn, from, to *Table) {
+	txn.Put(l.Key()+"d", encode([2]*Table{from, to}))
+}
+
+// Definitions returns those two, for Snapshot.With.
+func (l *Load) Definitions(ctx context.Context, txn kv.Txn) (tables [2]*Table, _ error) {
+	ops := []kv.Op{{Kind: kv.Get, Key: l.Key() + "d"}}
+	if err := txn.Do(ctx, ops); err != nil {
+		return tables, err
+	}
+	err := decode(ops[0].Row, &tables)
+	return tables, err
 }
 
 // ShowLife keeps other nodes from abandoning the load.

@@ -48,7 +48,7 @@ type Loading interface {
 	// RunOn runs a plan with some rows as exec.Context.Given.
 	RunOn(p *exec.Plan, rows []kv.Pair) error
 	// Load does that for each of some pages, but writes into a table that IsLoading, or into such an index.
-	Load(t *catalog.Table, p *exec.Plan, pages Pages) error
+	Load(from, to *catalog.Table, p *exec.Plan, pages Pages) error
 }
 
 // Pages passes all the rows of a table to a function.
@@ -136,7 +136,7 @@ func moveTo(t *catalog.Table, space uint32, how catalog.Loaded) {
 func (d *change) loadRows(old, t *catalog.Table, using map[row.Column]*pg.Node, large bool) error {
 	p := must(plan.RewriteGiven(d.Scope(), old, t, using))
 	pages := d.pagesOf(old, large)
-	if err := d.asRewriter(t, func() error { return d.Load(t, p, pages) }); err != nil {
+	if err := d.asRewriter(t, func() error { return d.Load(old, t, p, pages) }); err != nil {
 		return err
 	}
 	for _, index := range t.Indexes {
@@ -203,7 +203,7 @@ func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
 func (d *change) loadIndex(t *catalog.Table, index *catalog.Index) {
 	p := must(plan.Backfill(d.Scope(), t, index))
 	pages := d.pagesOf(t, true)
-	check(WhileIndexing(d.As(t.OwnerID(), func() error { return d.Load(t, p, pages) })))
+	check(WhileIndexing(d.As(t.OwnerID(), func() error { return d.Load(t, t, p, pages) })))
 	d.checkLoaded(t, index)
 }
 

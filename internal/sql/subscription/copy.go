@@ -1,58 +1,71 @@
 package subscription
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
 )
 
-// This file is the first copy. A temporary slot exports a snapshot, and several lanes read pieces of the tables from it.
-// A lane commits a chunk at a time, so memory does not grow with a table.
+// This file is the first copy. Each table is cut into pieces, which lanes on several nodes read at one snapshot (lane.go).
 //
-// A snapshot ends with its worker. The next worker keeps the tables that are finished, empties the others, and copies
-// those from a snapshot of its own. So each table remembers from which position on it needs the changes.
+// The next worker goes on where those have stopped, if the snapshot is still alive (snapshot.go). Otherwise it keeps the
+// tables that are finished, empties the others, and copies those from a new one. So each table remembers from which
+// position on it needs the changes.
 
 const (
-	// lanes is how many connections copy at once. Each waits for a commit much of the time.
-	lanes = 8
+	// Each node has two lanes, within these bounds. A lane has a connection, and waits for a commit much of the time.
+	lanesPerNode, fewestLanes, mostLanes = 2, 8, 32
 	// A piece is a range of a table's pages: from 1 MiB, which is worth a commit, to 128 MiB, so that lanes end together.
 	minPiecePages, maxPiecePages = 128, 16384
-	// chunkBytes and chunkRows bound a commit. The lanes then hold about 300 MiB, for tables with two indexes.
-	chunkBytes, chunkRows = 4 << 20, 32768
 )
 
-// tableCopy is the copy of one table from one snapshot.
-type tableCopy struct {
-	id catalog.ID
-	published
-	load   string // the COPY that loads its rows
-	pages  int64
-	pieces atomic.Int64 // that are not yet loaded
-	rows   [lanes]int64 // that each lane has committed
+// copyPlan says how a table is copied from one snapshot.
+type copyPlan struct {
+	Query, Load               string // for all its rows at the source, and the COPY that loads them
+	Pieces, PiecePages, Lanes int64
 }
 
-// piece is a query for some of a table's rows.
-type piece struct {
-	table *tableCopy
-	query string
+// queryOf returns the query for a piece. The last has no end.
+func (p copyPlan) queryOf(piece int64) string {
+	query := p.Query
+	if piece > 0 {
+		query += fmt.Sprintf(" AND ctid >= '(%d,0)'", piece*p.PiecePages)
+	}
+	if piece < p.Pieces-1 {
+		query += fmt.Sprintf(" AND ctid < '(%d,0)'", (piece+1)*p.PiecePages)
+	}
+	return query
+}
+
+// tableCopy is the copy of one table.
+type tableCopy struct {
+	id catalog.ID
+	tableName
+	plan  copyPlan
+	lanes atomic.Int64 // that have not ended
+}
+
+func (w *worker) unfinishedTables() (tables []*tableCopy) {
+	for id, m := range w.def.Tables {
+		if m.State != stateCopied && catalog.Get[*catalog.Table](w.scope().Snapshot, id) != nil {
+			tables = append(tables, &tableCopy{id: id, tableName: m.Source})
+		}
+	}
+	return tables
 }
 
 func (w *worker) copyTables(ctx context.Context) error {
-	var tables []*tableCopy
-	for id, m := range w.def.Tables {
-		if m.State != stateCopied && catalog.Get[*catalog.Table](w.scope().Snapshot, id) != nil {
-			tables = append(tables, &tableCopy{id: id, published: published{tableName: m.Source}})
-		}
-	}
-	if tables == nil {
+	if w.unfinishedTables() == nil {
 		return nil
 	}
 	session, err := w.openSession(ctx)
@@ -61,61 +74,111 @@ func (w *worker) copyTables(ctx context.Context) error {
 	}
 	defer session.Close()
 	w.show(func(c *claim) { c.Copying, c.PID = true, session.ID() })
+	kept, err := w.keptSnapshots(ctx)
+	for i := 0; i < len(kept) && err == nil; i++ {
+		if w.needs(kept[i]) {
+			err = w.resumeCopy(ctx, kept[i])
+		}
+	}
+	if tables := w.unfinishedTables(); tables != nil && err == nil {
+		err = w.copyAfresh(ctx, session, tables)
+	}
+	w.show(func(c *claim) { c.Copying, c.Snapshot = err != nil, exported{} })
+	return err
+}
+
+// resumeCopy finishes the tables that can go on from a snapshot. There are none if that has ended.
+func (w *worker) resumeCopy(ctx context.Context, kept exported) error {
+	from, snapshot, err := w.join(ctx, kept)
+	if errors.Is(err, errSnapshotEnded) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer from.close()
+	c, err := w.newCopier(ctx, from, snapshot)
+	if err != nil {
+		return err
+	}
+	var tables []*tableCopy
+	for _, t := range w.unfinishedTables() {
+		if goesOn, err := c.mayResume(ctx, t); err != nil {
+			return err
+		} else if goesOn {
+			w.log.Info("the copy of a table was interrupted, and goes on", "table", t.tableName)
+			tables = append(tables, t)
+		}
+	}
+	return c.run(ctx, tables)
+}
+
+// mayResume reads a table's plan, and reports whether that still stands.
+func (c *copier) mayResume(ctx context.Context, t *tableCopy) (bool, error) {
+	if c.def.Tables[t.id].Since != c.snapshot.Since {
+		return false, nil
+	}
+	now, err := c.survey(ctx, t)
+	if sqlerr.CodeOf(err) == sqlerr.ObjectNotInPrerequisiteState { // which a new snapshot may mend
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	var emptied bool
+	err = c.update(ctx, func(txn kv.Txn) (err error) {
+		if emptied, err = c.wasEmptied(ctx, txn, t); err != nil {
+			return err
+		}
+		return read(ctx, txn, slot{c.keys.copyOf(t.id).plan(), &t.plan})
+	})
+	return !emptied && t.plan.Query == now.Query && t.plan.Load == now.Load, err
+}
+
+func (w *worker) copyAfresh(ctx context.Context, session Session, tables []*tableCopy) error {
 	for _, t := range tables {
 		if err := w.undoCopy(ctx, session, t); err != nil {
 			return err
 		}
 	}
-	if err := w.setState(ctx, stateCopying, 0, tables...); err != nil {
+	from, snapshot, err := w.joinNew(ctx)
+	if err != nil {
 		return err
 	}
-	c := &copier{worker: w, tables: tables}
-	defer c.close()
-	if err := c.takeSnapshot(ctx); err != nil {
-		return err
-	} else if err := c.survey(ctx); err != nil {
-		return err
-	} else if err := c.run(ctx); err != nil {
+	defer from.close()
+	c, err := w.newCopier(ctx, from, snapshot)
+	for i := 0; i < len(tables) && err == nil; i++ {
+		tables[i].plan, err = c.survey(ctx, tables[i])
+	}
+	if err != nil {
 		return err
 	}
-	w.show(func(c *claim) { c.Copying = false })
-	return nil
+	err = c.setState(ctx, stateCopying, tables, func(txn kv.Txn, t *tableCopy) error {
+		put(txn, w.keys.copyOf(t.id).plan(), t.plan)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.run(ctx, tables)
 }
 
-func (w *worker) setState(ctx context.Context, state string, since lsn, tables ...*tableCopy) error {
+// setState also calls a function for each of the tables, in the same transaction.
+func (c *copier) setState(
+	ctx context.Context, state string, tables []*tableCopy, also func(kv.Txn, *tableCopy) error,
+) error {
 	change := func(d *definition) {
 		for _, t := range tables {
-			d.Tables[t.id] = member{Source: t.tableName, State: state, Since: since}
+			d.Tables[t.id] = member{Source: t.tableName, State: state, Since: c.snapshot.Since}
 		}
 	}
-	change(&w.def)
-	return w.update(ctx, func(txn kv.Txn) error {
+	change(&c.def)
+	return c.update(ctx, func(txn kv.Txn) error {
 		for _, t := range tables {
-			w.forgetCounts(txn, t)
+			if err := also(txn, t); err != nil {
+				return err
+			}
 		}
-		return w.editDefinition(ctx, txn, change)
+		return c.editDefinition(ctx, txn, change)
 	})
-}
-
-func (w *worker) forgetCounts(txn kv.Txn, t *tableCopy) {
-	for lane := range lanes {
-		txn.Put(w.keys.copied(t.id, lane), nil)
-		txn.Put(w.keys.stamps(t.id, lane), nil)
-	}
-}
-
-// copiedRows returns how many rows the unfinished copies of some tables have committed.
-func (k keys) copiedRows(ctx context.Context, txn kv.Txn, tables ...catalog.ID) (sum int64, _ error) {
-	counts := make([]int64, len(tables)*lanes)
-	slots := make([]slot, len(counts))
-	for i := range slots {
-		slots[i] = slot{k.copied(tables[i/lanes], i%lanes), &counts[i]}
-	}
-	err := read(ctx, txn, slots...)
-	for _, count := range counts {
-		sum += count
-	}
-	return sum, err
 }
 
 func (w *worker) localTable(t *tableCopy) (*catalog.Table, error) {
@@ -129,42 +192,21 @@ func (w *worker) localTable(t *tableCopy) (*catalog.Table, error) {
 // copier copies some tables from one snapshot.
 type copier struct {
 	*worker
-	tables    []*tableCopy
-	sources   []source // one for each lane, in a transaction at the snapshot
-	since     lsn
-	finishing sync.Mutex // guards the worker's definition
+	from      source // in a transaction that exports the snapshot, and locks the tables
+	snapshot  exported
+	published map[tableName]published
+	nodes     []base.NodeID // one for each lane that may run at once
+	finishing sync.Mutex    // guards the worker's definition
 }
 
-func (c *copier) close() {
-	for _, s := range c.sources {
-		s.close()
-	}
-}
-
-func (c *copier) takeSnapshot(ctx context.Context) error {
-	exporter, err := connect(ctx, c.def.Connection, c.meta.Name, true)
-	if err != nil {
-		return err
-	}
-	defer exporter.close()
-	var snapshot string
-	c.since, snapshot, err = exporter.createSlot(ctx, fmt.Sprintf("pg_%d_sync_%d", c.meta.ID, rand.Uint64()), true)
-	if err != nil {
-		return err
-	}
-	for range lanes {
-		from, err := connect(ctx, c.def.Connection, c.meta.Name, false)
-		if err != nil {
-			return err
-		}
-		c.sources = append(c.sources, from)
-		_, err = from.query(ctx,
-			"BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+literal(snapshot))
-		if err != nil {
-			return sourceError(ctx, "could not import the snapshot", err)
-		}
-	}
-	return nil
+func (w *worker) newCopier(ctx context.Context, from source, snapshot exported) (*copier, error) {
+	w.show(func(c *claim) { c.Snapshot = snapshot })
+	nodes := append([]base.NodeID{w.ID}, w.Others()...)
+	lanes := min(max(lanesPerNode*len(nodes), fewestLanes), mostLanes)
+	c := &copier{worker: w, from: from, snapshot: snapshot, nodes: slices.Repeat(nodes, fewestLanes)[:lanes]}
+	var err error
+	c.published, err = from.tables(ctx, w.def.Publications)
+	return c, err
 }
 
 // sizeQuery finds the pages of a table, or of its largest partition. A table that has been rewritten since the snapshot
@@ -175,182 +217,90 @@ const sizeQuery = `
 		current_setting('server_version_num')::int >= 140000 AS scanspages
 	FROM pg_class WHERE oid = %[1]d OR oid IN (SELECT relid FROM pg_partition_tree(%[1]d))`
 
-// survey asks what to copy of each table, and locks it, so that its rows stay on their pages.
-func (c *copier) survey(ctx context.Context) error {
-	from := c.sources[0]
-	published, err := from.tables(ctx, c.def.Publications)
+// survey asks what to copy of a table, and locks it, so that its rows stay on their pages.
+func (c *copier) survey(ctx context.Context, t *tableCopy) (plan copyPlan, _ error) {
+	p, ok := c.published[t.tableName]
+	if !ok {
+		return plan, notNow("table %q is no longer published: run ALTER SUBSCRIPTION ... REFRESH PUBLICATION", t.tableName)
+	}
+	table, err := c.localTable(t)
 	if err != nil {
-		return err
+		return plan, err
+	} else if _, err := localColumns(table, t.tableName, p.Columns); err != nil {
+		return plan, err
 	}
-	for _, t := range c.tables {
-		p, ok := published[t.tableName]
-		if !ok {
-			return notNow("table %q is no longer published: run ALTER SUBSCRIPTION ... REFRESH PUBLICATION", t.tableName)
-		}
-		t.published = p
-		table, err := c.localTable(t)
-		if err != nil {
-			return err
-		} else if _, err := localColumns(table, t.tableName, t.Columns); err != nil {
-			return err
-		}
-		t.load = "COPY " + t.quoted() + " FROM STDIN"
-		if len(t.Columns) > 0 {
-			t.load = fmt.Sprintf("COPY %s (%s) FROM STDIN", t.quoted(), list(t.Columns, catalog.QuoteAlways))
-		}
-		if _, err := from.query(ctx, "LOCK TABLE "+t.quoted()+" IN ACCESS SHARE MODE"); err != nil {
-			return sourceError(ctx, fmt.Sprintf("could not start initial contents copy for table %q", t.tableName), err)
-		}
-		sizes, err := ask[struct {
-			Pages                 int64
-			Rewritten, ScansPages bool
-		}](ctx, from, fmt.Sprintf(sizeQuery, t.OID))
-		if err != nil {
-			return err
-		} else if sizes[0].Rewritten {
-			return notNow("table %q was rewritten on the publisher as its copy began", t.tableName)
-		} else if sizes[0].ScansPages {
-			t.pages = sizes[0].Pages
-		}
+	if _, err := c.from.query(ctx, "LOCK TABLE "+t.quoted()+" IN ACCESS SHARE MODE"); err != nil {
+		return plan, sourceError(ctx, fmt.Sprintf("could not start initial contents copy for table %q", t.tableName), err)
 	}
-	return nil
+	sizes, err := ask[struct {
+		Pages                 int64
+		Rewritten, ScansPages bool
+	}](ctx, c.from, fmt.Sprintf(sizeQuery, p.OID))
+	if err != nil {
+		return plan, err
+	} else if sizes[0].Rewritten {
+		return plan, notNow("table %q was rewritten on the publisher as its copy began", t.tableName)
+	} else if !sizes[0].ScansPages {
+		sizes[0].Pages = 0
+	}
+	return p.planCopy(sizes[0].Pages, int64(len(c.nodes))), nil
 }
 
-// cut sends the pieces of a table. The last has no end.
-func (t *tableCopy) cut(ctx context.Context, to chan<- piece) error {
-	size := min(max(t.pages/lanes+1, minPiecePages), maxPiecePages)
-	count := t.pages/size + 1
-	t.pieces.Store(count)
+func (p published) planCopy(pages, lanes int64) (plan copyPlan) {
+	columns := list(p.Columns, catalog.QuoteAlways)
+	plan.Load = "COPY " + p.quoted() + " FROM STDIN"
+	if len(p.Columns) > 0 {
+		plan.Load = fmt.Sprintf("COPY %s (%s) FROM STDIN", p.quoted(), columns)
+	}
 	only := "ONLY "
-	if t.Partitioned {
+	if p.Partitioned {
 		only = ""
 	}
-	whole := fmt.Sprintf("SELECT %s FROM %s%s WHERE true", list(t.Columns, catalog.QuoteAlways), only, t.quoted())
-	if t.Filter != "" {
-		whole += " AND (" + t.Filter + ")"
+	plan.Query = fmt.Sprintf("SELECT %s FROM %s%s WHERE true", columns, only, p.quoted())
+	if p.Filter != "" {
+		plan.Query += " AND (" + p.Filter + ")"
 	}
-	for i := range count {
-		query := whole
-		if i > 0 {
-			query += fmt.Sprintf(" AND ctid >= '(%d,0)'", i*size)
-		}
-		if i < count-1 {
-			query += fmt.Sprintf(" AND ctid < '(%d,0)'", (i+1)*size)
-		}
-		select {
-		case to <- piece{t, query}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
+	plan.PiecePages = min(max(pages/lanes+1, minPiecePages), maxPiecePages)
+	plan.Pieces = pages/plan.PiecePages + 1
+	plan.Lanes = min(plan.Pieces, lanes)
+	return plan
 }
 
-func (c *copier) run(ctx context.Context) error {
+func (c *copier) run(ctx context.Context, tables []*tableCopy) error {
 	group, ctx := errgroup.WithContext(ctx)
-	pieces := make(chan piece)
-	group.Go(func() error {
-		defer close(pieces)
-		for _, t := range c.tables {
-			if err := t.cut(ctx, pieces); err != nil {
-				return err
-			}
+	idle := make(chan base.NodeID, len(c.nodes))
+	for _, node := range c.nodes {
+		idle <- node
+	}
+	for _, t := range tables {
+		t.lanes.Store(t.plan.Lanes)
+		for number := range t.plan.Lanes {
+			node := <-idle
+			group.Go(func() error {
+				defer func() { idle <- node }()
+				return c.Contain("copying a table", func() error { return c.runLane(ctx, node, t, number) })
+			})
 		}
-		return nil
-	})
-	for number := range lanes {
-		group.Go(func() error {
-			return c.Contain("copying a table", func() error { return c.runLane(ctx, number, pieces) })
-		})
 	}
 	return group.Wait()
 }
 
-func (c *copier) runLane(ctx context.Context, number int, pieces <-chan piece) error {
-	session, err := c.openSession(ctx)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	for p := range pieces {
-		l := &lane{ctx: ctx, worker: c.worker, session: session, number: number, table: p.table}
-		if err := l.copy(c.sources[number], p.query); err != nil {
-			return fmt.Errorf("copying table %q: %w", p.table.tableName, err)
-		}
-		if left := p.table.pieces.Add(-1); left > 0 {
-			continue
-		}
-		if err := c.finish(ctx, p.table); err != nil {
-			return err
+// runLane runs a lane here if another node has failed at it, or if its table is too small to be worth sending.
+func (c *copier) runLane(ctx context.Context, node base.NodeID, t *tableCopy, number int64) error {
+	lane := Lane{Subscription: c.meta, Epoch: c.epoch, Snapshot: c.snapshot, Table: t.id, Number: number}
+	isDone := node != c.ID && t.plan.Lanes > 1 && c.Send(ctx, node, lane) == nil
+	if !isDone {
+		if err := c.RunLane(ctx, lane); err != nil {
+			return fmt.Errorf("copying table %q: %w", t.tableName, err)
 		}
 	}
-	return nil
-}
-
-func (c *copier) finish(ctx context.Context, t *tableCopy) error {
+	if left := t.lanes.Add(-1); left > 0 {
+		return nil
+	}
 	c.finishing.Lock()
 	defer c.finishing.Unlock()
 	c.log.Info("a table is copied", "table", t.tableName)
-	return c.setState(ctx, stateCopied, c.since, t)
-}
-
-// lane loads one piece.
-type lane struct {
-	ctx     context.Context
-	worker  *worker
-	session Session
-	number  int
-	table   *tableCopy
-	chunk   []byte
-	rows    int
-	err     error // of loading
-}
-
-func (l *lane) copy(from source, query string) error {
-	_, err := from.CopyTo(l.ctx, l, "COPY ("+query+") TO STDOUT")
-	if l.err != nil {
-		return l.err
-	} else if err != nil {
-		return sourceError(l.ctx, "could not read from the publisher", err)
-	}
-	return l.load(l.chunk)
-}
-
-// Write takes one row.
-func (l *lane) Write(line []byte) (int, error) {
-	l.chunk = append(l.chunk, line...)
-	l.rows++
-	if len(l.chunk) >= chunkBytes || l.rows >= chunkRows {
-		l.err = l.load(l.chunk)
-		l.chunk, l.rows = l.chunk[:0], 0
-	}
-	return len(line), l.err
-}
-
-// load commits some lines, in halves if they do not fit in the node's memory.
-func (l *lane) load(lines []byte) error {
-	rows := int64(bytes.Count(lines, []byte{'\n'}))
-	if rows == 0 {
-		return nil
-	}
-	done := &l.table.rows[l.number]
-	key := l.worker.keys.copied(l.table.id, l.number)
-	work := []Statement{{SQL: l.table.load, Data: lines, Table: l.table.id}}
-	err := advance(l.ctx, l.worker, l.session, work, key, *done, *done+rows, func(txn kv.Txn) error {
-		return addStamps(l.ctx, txn, l.worker.keys.stamps(l.table.id, l.number), rows)
+	return c.setState(ctx, stateCopied, []*tableCopy{t}, func(txn kv.Txn, t *tableCopy) error {
+		return erase(ctx, txn, base.Key(c.keys.copyOf(t.id)))
 	})
-	if err == nil {
-		*done += rows
-		return nil
-	} else if rows == 1 || !tooLarge(err) {
-		return err
-	}
-	half := 0
-	for range rows / 2 {
-		half += bytes.IndexByte(lines[half:], '\n') + 1
-	}
-	if err := l.load(lines[:half]); err != nil {
-		return err
-	}
-	return l.load(lines[half:])
 }

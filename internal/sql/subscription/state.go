@@ -32,13 +32,34 @@ func (k keys) position() base.Key   { return base.Key(k + "position") }
 func (k keys) claim() base.Key      { return base.Key(k + "claim") }
 func (k keys) errors() base.Key     { return base.Key(k + "errors") }
 
-// copied counts the rows that one lane has committed to a table whose copy is unfinished.
-func (k keys) copied(table catalog.ID, lane int) base.Key {
-	return base.Key(fmt.Sprintf("%scopied %d %d", k, table, lane))
+// kept has the snapshot that a node of some region keeps.
+func (k keys) kept(region string) base.Key { return base.Key(k) + "kept " + base.Key(region) }
+
+// copyKeys begins the keys of a table whose copy is unfinished.
+type copyKeys base.Key
+
+func (k keys) copies() base.Key { return base.Key(k + "copy ") }
+
+func (k keys) copyOf(table catalog.ID) copyKeys {
+	return copyKeys(fmt.Sprintf("%s%d ", string(k.copies()), table))
 }
 
-// stamps has the stampSum of those rows.
-func (k keys) stamps(table catalog.ID, lane int) base.Key { return k.copied(table, lane) + " stamps" }
+func (k copyKeys) plan() base.Key      { return base.Key(k + "plan") }
+func (k copyKeys) lanes() base.Key     { return base.Key(k + "lane ") }
+func (k copyKeys) allStamps() base.Key { return base.Key(k + "stamps ") }
+
+// lane has a laneProgress, and stamps the stampSum of that lane's rows.
+func (k copyKeys) lane(number int64) base.Key   { return k.lanes() + base.Key(fmt.Sprint(number)) }
+func (k copyKeys) stamps(number int64) base.Key { return k.allStamps() + base.Key(fmt.Sprint(number)) }
+
+// copiedRows returns how many rows the copies under a prefix have committed. Only their lanes' keys have any Rows.
+func copiedRows(ctx context.Context, txn kv.Txn, prefix base.Key) (sum int64, _ error) {
+	lanes, err := readAll[laneProgress](ctx, txn, prefix)
+	for _, lane := range lanes {
+		sum += lane.Rows
+	}
+	return sum, err
+}
 
 // definition is what the statements have said, and which tables are copied.
 type definition struct {
@@ -85,6 +106,7 @@ type claim struct {
 	At       base.Timestamp
 	PID      uint32 // zero while the worker waits to try again
 	Copying  bool
+	Snapshot exported `json:",omitzero"` // of that copy
 	Received lsn
 	Sent     time.Time // when the source sent its last message
 	Heard    time.Time // and when that arrived
@@ -123,6 +145,16 @@ func read(ctx context.Context, txn kv.Txn, slots ...slot) error {
 	return err
 }
 
+// readAll reads the keys that have a prefix.
+func readAll[T any](ctx context.Context, txn kv.Txn, prefix base.Key) ([]T, error) {
+	rows, err := kv.ScanAll(ctx, txn, base.Prefix(prefix))
+	values := make([]T, len(rows))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = decode(rows[i].Row, &values[i])
+	}
+	return values, err
+}
+
 func decode(stored []byte, into any) error {
 	for field := range row.Fields(stored) {
 		return json.Unmarshal(field.Bytes, into)
@@ -150,10 +182,10 @@ func (k keys) nextEpoch(ctx context.Context, txn kv.Txn) (epoch uint64, _ error)
 
 var errFenced = errors.New("the subscription has been altered, or another worker has taken it over")
 
-// erase deletes all of a subscription's keys.
-func (k keys) erase(ctx context.Context, txn kv.Txn) error {
+// erase deletes the keys that have a prefix.
+func erase(ctx context.Context, txn kv.Txn, prefix base.Key) error {
 	const page = 1024
-	for span := base.Prefix(base.Key(k)); !span.Empty(); {
+	for span := base.Prefix(prefix); !span.Empty(); {
 		rows, rest, err := txn.Scan(ctx, span, page, false)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
@@ -267,7 +268,7 @@ func (c command) drop(s *pg.DropSubscriptionStmt) error {
 		} else if tables := withheldBy(meta.ID, c.Scope().Snapshot); len(tables) > 0 {
 			return nil, catalog.ErrWithheld(tables[0])
 		}
-		return c.Scope().With(c.replacing(s.Subname)), keysOf(meta.ID).erase(c.ctx, txn)
+		return c.Scope().With(c.replacing(s.Subname)), erase(c.ctx, txn, base.Key(keysOf(meta.ID)))
 	})
 }
 

@@ -1,6 +1,6 @@
 // Package subscription follows a live PostgreSQL: CREATE SUBSCRIPTION, the first copy, and then every change.
 //
-//	PostgreSQL --snapshot--> copy.go ------------------------------> COPY
+//	PostgreSQL --snapshot--> copy.go --> lane.go, on any node -----> COPY
 //	           --pgoutput--> receive.go --> apply.go --> merge.go --> write.go --> INSERT, UPDATE, DELETE of many rows
 //	                         whole          batches      each row's
 //	                         transactions                net change
@@ -32,6 +32,9 @@ type Node struct {
 	Open func(ctx context.Context, subscription catalog.Meta) (Session, error)
 	// EditCatalog commits a schema change.
 	EditCatalog func(context.Context, CatalogEdit) error
+	// Others returns the nodes to which Send may give a lane, for their RunLane.
+	Others func() []base.NodeID
+	Send   func(context.Context, base.NodeID, Lane) error
 	// Contain turns a panic into an error, since another node would take the same work over.
 	Contain func(what string, work func() error) error
 	// CommitBytes is more than the text of the rows of any one commit.

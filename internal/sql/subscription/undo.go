@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 
 	"regionfast/internal/base"
@@ -17,30 +18,27 @@ type stampSum struct {
 	LastRows int64
 }
 
-func readStamps(ctx context.Context, txn kv.Txn, keys ...base.Key) (total uint64, _ error) {
-	ops := make([]kv.Op, len(keys))
-	for i, key := range keys {
-		ops[i] = kv.Op{Kind: kv.Get, Key: key}
-	}
-	err := txn.Do(ctx, ops)
-	for i := 0; i < len(ops) && err == nil; i++ {
+func readStamps(ctx context.Context, txn kv.Txn, span base.Span) (total uint64, _ error) {
+	rows, err := kv.ScanAll(ctx, txn, span)
+	for i := 0; i < len(rows) && err == nil; i++ {
 		var sum stampSum
-		err = decode(ops[i].Row, &sum)
-		total += sum.Earlier + uint64(sum.LastRows)*uint64(ops[i].Written)
+		err = decode(rows[i].Row, &sum)
+		total += sum.Earlier + uint64(sum.LastRows)*uint64(rows[i].Written)
 	}
 	return total, err
 }
 
 // addStamps is called in a transaction that copies so many rows.
 func addStamps(ctx context.Context, txn kv.Txn, key base.Key, rows int64) error {
-	earlier, err := readStamps(ctx, txn, key)
+	earlier, err := readStamps(ctx, txn, base.Point(key))
 	put(txn, key, stampSum{earlier, rows})
 	return err
 }
 
 // undoCopy empties a table of what an interrupted copy has left. It refuses if the table has other rows too.
 func (w *worker) undoCopy(ctx context.Context, session Session, t *tableCopy) error {
-	copied, err := kv.View(w.DB, func(txn kv.Txn) (int64, error) { return w.keys.copiedRows(ctx, txn, t.id) })
+	prefix := base.Key(w.keys.copyOf(t.id))
+	copied, err := kv.View(w.DB, func(txn kv.Txn) (int64, error) { return copiedRows(ctx, txn, prefix) })
 	if err != nil || copied == 0 {
 		return err
 	}
@@ -50,8 +48,7 @@ func (w *worker) undoCopy(ctx context.Context, session Session, t *tableCopy) er
 	truncate := Statement{SQL: "TRUNCATE " + t.quoted(), Table: t.id, IgnoresReferences: true}
 	truncate.Check = func(txn kv.Txn, parts []*catalog.Table) error { return w.checkUntouched(ctx, txn, t, parts) }
 	err = session.Commit(ctx, []Statement{truncate}, func(txn kv.Txn) error {
-		w.forgetCounts(txn, t)
-		return w.checkEpoch(ctx, txn)
+		return cmp.Or(erase(ctx, txn, prefix), w.checkEpoch(ctx, txn))
 	})
 	if err == nil {
 		w.log.Info("the copy of a table was interrupted, and starts again", "table", t.tableName, "rows", copied)
@@ -61,11 +58,7 @@ func (w *worker) undoCopy(ctx context.Context, session Session, t *tableCopy) er
 
 // checkUntouched fails unless the parts of a table are empty, or as its copy has left them.
 func (w *worker) checkUntouched(ctx context.Context, txn kv.Txn, t *tableCopy, parts []*catalog.Table) error {
-	var keys []base.Key
-	for lane := range lanes {
-		keys = append(keys, w.keys.stamps(t.id, lane))
-	}
-	want, err := readStamps(ctx, txn, keys...)
+	want, err := readStamps(ctx, txn, base.Prefix(w.keys.copyOf(t.id).allStamps()))
 	if err != nil {
 		return err
 	}
@@ -92,4 +85,23 @@ func (w *worker) checkUntouched(ctx context.Context, txn kv.Txn, t *tableCopy, p
 			"empty it, and the copy starts again", t.tableName)
 	}
 	return nil
+}
+
+// wasEmptied reports whether a table has no rows, although its copy has committed some.
+func (w *worker) wasEmptied(ctx context.Context, txn kv.Txn, t *tableCopy) (bool, error) {
+	table, err := w.localTable(t)
+	if err != nil {
+		return false, err
+	}
+	for _, part := range w.scope().Tree(table) {
+		for rest := part.Primary.Span(); !rest.Empty(); {
+			rows, after, err := part.Primary.Scan(ctx, txn, rest, 1)
+			if err != nil || len(rows) > 0 {
+				return false, err
+			}
+			rest = after
+		}
+	}
+	copied, err := copiedRows(ctx, txn, w.keys.copyOf(t.id).lanes())
+	return copied > 0, err
 }

@@ -37,13 +37,7 @@ func (s *status) read(ctx context.Context, txn kv.Txn) error {
 	} else if !s.def.Enabled || s.claim.lapsed(now) {
 		s.claim = claim{}
 	}
-	var copying []catalog.ID
-	for id, m := range s.def.Tables {
-		if m.State == stateCopying {
-			copying = append(copying, id)
-		}
-	}
-	s.copied, err = k.copiedRows(ctx, txn, copying...)
+	s.copied, err = copiedRows(ctx, txn, k.copies())
 	return err
 }
 
@@ -136,6 +130,8 @@ func (s *status) memberRows(scope catalog.Scope) (rows [][]types.Value) {
 		m := s.def.Tables[id]
 		if m.State == stateCopied && s.at.LSN >= m.Since && s.at.Partial == 0 {
 			m.State = stateReady
+		} else if m.State == stateCopying {
+			m.Since = 0
 		}
 		if s.Parent == scope.DatabaseID && catalog.Get[*catalog.Table](scope.Snapshot, id) != nil {
 			rows = append(rows, []types.Value{idValue(s.ID), idValue(id), types.NewString(m.State), lsnValue(m.Since)})

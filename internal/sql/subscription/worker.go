@@ -20,21 +20,13 @@ import (
 const (
 	// renewEvery is how often a worker renews its claim, and how often the other nodes look at that.
 	renewEvery = time.Second
-	// claimLife is how long after the last renewal another node takes over. That loses an unfinished copy, so a worker
-	// that copies is given longer.
-	claimLife, copyingClaimLife = 5 * time.Second, 20 * time.Second
+	// claimLife is how long after the last renewal another node takes over.
+	claimLife = 5 * time.Second
 	// retryAfter is the pause after an error. It is PostgreSQL's wal_retrieve_retry_interval.
 	retryAfter = 5 * time.Second
 )
 
-func (c claim) life() time.Duration {
-	if c.Copying {
-		return copyingClaimLife
-	}
-	return claimLife
-}
-
-func (c claim) lapsed(now base.Timestamp) bool { return now.Sub(c.At) > c.life() }
+func (c claim) lapsed(now base.Timestamp) bool { return now.Sub(c.At) > claimLife }
 
 // all returns the subscriptions of every database.
 func all(snapshot *catalog.Snapshot) (list []catalog.Meta) {
@@ -48,7 +40,15 @@ func all(snapshot *catalog.Snapshot) (list []catalog.Meta) {
 func (n *Node) Watch(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	var busy sync.Map // by ID
+	var working, keeping sync.Map // by ID
+	start := func(busy *sync.Map, s catalog.Meta, work func(*worker, context.Context)) {
+		if _, was := busy.LoadOrStore(s.ID, true); !was {
+			tasks.Go(func() {
+				defer busy.Delete(s.ID)
+				work(n.newWorker(s), ctx)
+			})
+		}
+	}
 	var seen *catalog.Snapshot
 	var subscriptions []catalog.Meta
 	for sleep.For(ctx, renewEvery) == nil {
@@ -57,16 +57,16 @@ func (n *Node) Watch(ctx context.Context) {
 			subscriptions = all(now)
 		}
 		for _, s := range subscriptions {
-			if _, was := busy.LoadOrStore(s.ID, true); was {
-				continue
-			}
-			tasks.Go(func() {
-				defer busy.Delete(s.ID)
-				w := &worker{Node: n, meta: s, keys: keysOf(s.ID), log: n.Log.With("subscription", s.Name)}
-				w.run(ctx)
+			start(&working, s, (*worker).run)
+			start(&keeping, s, func(w *worker, ctx context.Context) {
+				_ = n.Contain("keeping a snapshot", func() error { return w.keep(ctx) }) // the next round tries again
 			})
 		}
 	}
+}
+
+func (n *Node) newWorker(s catalog.Meta) *worker {
+	return &worker{Node: n, meta: s, keys: keysOf(s.ID), log: n.Log.With("subscription", s.Name)}
 }
 
 // worker runs a subscription for one epoch.
@@ -150,7 +150,7 @@ func (w *worker) takeOver(ctx context.Context, txn kv.Txn) error {
 // renew stops the worker once it is fenced, or cannot renew its claim. One that is cut off must let go of the slot.
 func (w *worker) renew(ctx context.Context, stop func()) {
 	defer stop()
-	lapse := time.AfterFunc(copyingClaimLife, stop)
+	lapse := time.AfterFunc(2*claimLife, stop)
 	defer lapse.Stop()
 	for sleep.For(ctx, renewEvery) == nil {
 		c := w.claim()
@@ -158,7 +158,7 @@ func (w *worker) renew(ctx context.Context, stop func()) {
 		if errors.Is(err, errFenced) {
 			return
 		} else if err == nil {
-			lapse.Reset(2 * c.life())
+			lapse.Reset(2 * claimLife)
 		}
 	}
 }
