@@ -134,11 +134,13 @@ func (in *copyInput) insertAll(p *exec.Plan) (rows int64, err error) {
 func (in *copyInput) eachBatch(all bool, insert func() (int64, error)) (rows int64, err error) {
 	defer in.share.Release(&in.s.account)
 	for more := true; more; {
-		if more, err = in.readBatch(all); err != nil {
-			return 0, err
+		var unread error
+		more, unread = in.readBatch(all)
+		if _, ofSomeLine := unread.(*sqlerr.Error); unread != nil && (!ofSomeLine || all || len(in.lines) == 0) {
+			return 0, unread
 		}
-		count, err := insert()
-		if err != nil {
+		count, err := insert() // an earlier line may be at fault too
+		if err := cmp.Or(err, unread); err != nil {
 			return 0, err
 		}
 		rows += count
@@ -173,6 +175,7 @@ func (in *copyInput) readBatch(all bool) (more bool, err error) {
 	for size := 0; all || len(in.lines) < copyRows && size < most; {
 		earlier := len(in.values)
 		if more, err = in.parseRow(); err != nil || !more {
+			in.values = in.values[:earlier]
 			return false, err
 		}
 		in.lines = append(in.lines, in.reader.Line())

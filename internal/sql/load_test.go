@@ -383,3 +383,10 @@ func TestALargeRewriteLosesNoWriteThatGetsPastItsClosedTable(t *testing.T) {
 	c.must("ALTER TABLE t ALTER id TYPE bigint USING id + 1")
 	c.expect("SELECT count(*) FROM t", "49; SELECT 1")
 }
+
+func TestACopyFailsAtItsFirstFaultyLine(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE t (id int NOT NULL, a int, v int)")
+	if got := c.copyIn("COPY t FROM STDIN", "\\N\t1\t1\n2\tx\t2\n"); !strings.HasPrefix(got, "ERROR 23502") {
+		t.Error(got)
+	}
+}
