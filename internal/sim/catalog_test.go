@@ -78,6 +78,20 @@ func TestAViewIsReplacedInAFewTripsAndStopsOnlyItsReaders(t *testing.T) {
 	})
 }
 
+func TestAViewIsReadWhileOneChangeFollowsAnother(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		east, _, far := c.leaseEverywhere()
+		c.mustEnd(400*ms, "a change commits", east, replacing("v0"))
+		reader := c.send(far, using("v0"))
+		for range 5 {
+			c.mustEnd(400*ms, "a change commits", east, replacing("v0"))
+		}
+		if !reader.ended() {
+			c.fail("a reader has waited for five changes that came after it")
+		}
+	})
+}
+
 func TestAViewIsNotReadBeyondTheLease(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		east, _, far := c.leaseEverywhere()

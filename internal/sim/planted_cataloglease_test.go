@@ -5,10 +5,13 @@ package sim
 // The bugs that are planted in kv/cataloglease.
 var _ = plant([]plantedBug{
 	{"a lease on the catalog never ends", "AViewIsNotRead", "kv/cataloglease/lease.go",
-		"if at < l.end && !l.unsure", "if l.end != 0 && !l.unsure"},
-	{"a notice stops nobody", "ViewsHold", "kv/cataloglease/lease.go", " && !l.unsure.Overlaps(reads) {", " {"},
+		"if at < l.end && !unsure", "if l.end != 0 && !unsure"},
+	{"a notice stops nobody", "ViewsHold", "kv/cataloglease/lease.go", " && !unsure.Overlaps(reads) {", " {"},
 	{"a notice stops everybody", "AViewIsReplaced", "kv/cataloglease/lease.go",
-		"!l.unsure.Overlaps(reads) {", "l.unsure == nil {"},
+		"!unsure.Overlaps(reads) {", "l.unsure == nil {"},
+	{"a reader waits for later changes", "AViewIsReadWhile", "kv/cataloglease/notices.go",
+		"n.above >= at", "false"},
+	{"a reader passes an earlier change", "ViewsHold", "kv/cataloglease/notices.go", "n.above >= at", "true"},
 	{"a renewal waits for an undecided change", "AViewIsUsedWhileAnother", "kv/cataloglease/lease.go",
 		"_ = l.prolong(ctx)", "_ = l.Renew(ctx)"},
 	{"a lease that has run out is prolonged", "AViewIsLoadedAgain", "kv/cataloglease/lease.go",

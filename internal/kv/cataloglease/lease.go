@@ -70,7 +70,7 @@ type Lease struct {
 	mu         sync.Mutex
 	cache      kv.CatalogCache
 	end        base.Timestamp // the lease covers the timestamps below this
-	vouched    base.Timestamp // the highest that Confirm has returned for
+	vouched    base.Timestamp // the highest that Confirm has been called for
 	resigned   bool           // the lease is no longer extended
 	refreshing bool           // a task is loading the catalog for the waiters
 	waiters    []host.Signal  // notified, and forgotten, when the end or the notices change
@@ -289,12 +289,11 @@ func (l *Lease) now(ctx context.Context) (base.Interval, error) {
 
 // Confirm implements kv.CatalogLease.
 func (l *Lease) Confirm(ctx context.Context, at base.Timestamp, reads *kv.Footprint) (*kv.Footprint, error) {
-	if err := l.lockWhenCovered(ctx, at, reads); err != nil {
-		return nil, err
+	unsure, err := l.lockWhenCovered(ctx, at, reads, (*Lease).vouchFor)
+	if err == nil {
+		l.mu.Unlock()
 	}
-	defer l.mu.Unlock()
-	l.vouched = max(l.vouched, at)
-	return l.unsure, nil
+	return unsure, err
 }
 
 // Hold implements kv.CatalogLease.
@@ -304,7 +303,8 @@ func (l *Lease) Hold(ctx context.Context, reads *kv.Footprint) (base.Timestamp, 
 	if err != nil {
 		return 0, err
 	}
-	if err := l.lockWhenCovered(ctx, now.Latest.Add(timeToPrepare), reads); err != nil {
+	anyNotice := func(l *Lease, _ base.Timestamp) *kv.Footprint { return l.unsure }
+	if _, err := l.lockWhenCovered(ctx, now.Latest.Add(timeToPrepare), reads, anyNotice); err != nil {
 		return 0, err
 	}
 	defer l.mu.Unlock()
@@ -354,16 +354,19 @@ func (l *Lease) Release(reads *kv.Footprint, decided bool) {
 var errNotCovered = fmt.Errorf("%w: for %v this node could not make sure that its copy of the schema is current; "+
 	"the catalog's range may have no majority, or this node may be cut off", kv.ErrUnavailable, leaseWaitTimeout)
 
-// lockWhenCovered waits until the lease covers a timestamp and no notice overlaps the reads. Unless it fails, it
-// returns with l.mu locked, so that no notice can come in between.
-func (l *Lease) lockWhenCovered(ctx context.Context, at base.Timestamp, reads *kv.Footprint) error {
+// lockWhenCovered waits until the lease covers a timestamp and the reads have none of the entries that unsureAt gives.
+// Unless it fails, it returns those, with l.mu locked, so that no notice can come in between.
+func (l *Lease) lockWhenCovered(
+	ctx context.Context, at base.Timestamp, reads *kv.Footprint, unsureAt func(*Lease, base.Timestamp) *kv.Footprint,
+) (*kv.Footprint, error) {
 	var signal host.Signal
 	var giveUp time.Duration
 	for {
 		l.mu.Lock()
 		l.dropLoadedNotices()
-		if at < l.end && !l.unsure.Overlaps(reads) {
-			return nil
+		unsure := unsureAt(l, at)
+		if at < l.end && !unsure.Overlaps(reads) {
+			return unsure, nil
 		}
 		if signal == nil {
 			signal = l.cfg.Host.NewSignal()
@@ -376,10 +379,10 @@ func (l *Lease) lockWhenCovered(ctx context.Context, at base.Timestamp, reads *k
 		l.mu.Unlock()
 		signal.Wait(ctx, renewEvery/2) // a notice's deadline passes without any event
 		if err := ctx.Err(); err != nil {
-			return err
+			return nil, err
 		}
 		if l.cfg.Host.Now() >= giveUp {
-			return errNotCovered
+			return nil, errNotCovered
 		}
 	}
 }

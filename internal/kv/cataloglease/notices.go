@@ -62,6 +62,7 @@ type notice struct {
 	writes *kv.Footprint
 	until  base.Timestamp // a cache that has been loaded at this timestamp has the change, if it ever commits
 	since  base.Timestamp // as in its message
+	above  base.Timestamp // the ack keeps the change from committing at or below this
 }
 
 // owedAck is an ack that waits for attempts which were under way when it was asked for.
@@ -98,7 +99,7 @@ func (l *Lease) Receive(from base.Process, data []byte) {
 	l.mu.Lock()
 	switch m.Kind {
 	case noticeKind:
-		l.addNotice(notice{id, &m.Writes, m.Time, m.Since})
+		l.addNotice(notice{id, &m.Writes, m.Time, m.Since, l.vouched})
 		acks = l.oweAck(id, &m.Writes)
 	case probeKind:
 		acks = l.oweAck(id, &m.Writes)
@@ -194,6 +195,21 @@ func (l *Lease) noticesChanged() {
 		l.unsure.Merge(n.writes)
 	}
 	l.wakeWaiters()
+}
+
+// vouchFor has all later notices commit above a timestamp, and returns the writes of those that may not. So whoever reads
+// the whole catalog waits for one change, and not for a pause between changes. The caller holds l.mu.
+func (l *Lease) vouchFor(at base.Timestamp) *kv.Footprint {
+	l.vouched = max(l.vouched, at)
+	later := slices.IndexFunc(l.notices, func(n notice) bool { return n.above >= at })
+	if later < 0 {
+		return l.unsure
+	}
+	unsure := new(kv.Footprint)
+	for _, n := range l.notices[:later] {
+		unsure.Merge(n.writes)
+	}
+	return unsure
 }
 
 // hasEndedNotice reports whether loading the catalog now would drop a notice that overlaps some reads.
