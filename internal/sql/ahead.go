@@ -28,12 +28,14 @@ func (s *Session) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
 	return ahead, err
 }
 
-func (s *Session) finishAhead(ahead *ddl.Ahead, n *pg.Node) error {
-	gently, err := ahead.Finish(changer{s}, n)
-	if gently && err == nil {
-		s.pin.Gently()
-	}
-	return err
+// runAhead takes the turn, and runs a statement with the work that has been done for it, which may be nil.
+func (s *Session) runAhead(n *pg.Node, ahead *ddl.Ahead) error {
+	return s.asSchemaStatement(n, func() error {
+		before := s.pin.Snapshot()
+		gently, err := ahead.Finish(changer{s}, n)
+		s.pin.NoteStatement(before, gently && err == nil)
+		return err
+	})
 }
 
 // truncatesNothing reports whether a statement truncates a table that is empty, and so is done. That is how pg_restore
@@ -61,9 +63,12 @@ func (s *Session) truncatesNothing(n *pg.Node) (bool, error) {
 		return false, nil
 	}
 	t.queried, t.wrote = true, true
+	t.foundEmpty = table
 	changer{s}.Truncating(table)
 	return true, nil
 }
+
+func (c changer) ReliesOnEmpty(t *catalog.Table) bool { return c.txn.foundEmpty == t }
 
 // awaitClaim follows a schema change that has given way to a claim. It returns the error that has that run again.
 func (s *Session) awaitClaim(claimed catalog.ClaimedError) error {

@@ -3,9 +3,11 @@ package sql
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv/memkv"
@@ -29,13 +31,16 @@ func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
 		"ALTER TABLE t ALTER v TYPE bigint USING v / 2", "CREATE INDEX ON t (id)", "COMMIT",
 	}
 	for change, broken := range changesAhead {
-		for _, meddle := range meddles {
-			for _, rows := range []int{3, 12} {
-				for step, reached := 1, true; reached; step++ {
-					faketime.Test(t, func(t *testing.T) { reached = meddleAhead(t, rows, change, broken, meddle, step) })
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			for _, meddle := range meddles {
+				for _, rows := range []int{3, 12} {
+					for step, reached := 1, true; reached; step++ {
+						faketime.Test(t, func(t *testing.T) { reached = meddleAhead(t, rows, change, broken, meddle, step) })
+					}
 				}
 			}
-		}
+		})
 	}
 }
 
@@ -161,5 +166,40 @@ func TestTheRowsOfALargeQueryGoIntoALoad(t *testing.T) {
 		}
 		c.expect("SELECT count(*), sum(v) FROM "+table, "300|-45150; SELECT 1")
 		checkIndexes(c, db, table)
+	}
+}
+
+func TestChangesThatWaitForTheTurnShareACommit(t *testing.T) {
+	for _, meddle := range []string{"SELECT", "INSERT INTO t VALUES (1, 0)"} {
+		faketime.Test(t, func(t *testing.T) {
+			other, db := open(t, fmt.Sprintf(tablesAtRest, 30), "CREATE TABLE u AS TABLE t")
+			c, _ := loader(t, db)
+			db.Advance(restsAfter + time.Second)
+			c.must("CREATE INDEX first ON p (id)", "CREATE INDEX second ON p (id)") // so that the node has spare spaces
+			answers := map[string]string{
+				"CREATE INDEX a ON t (v)": "CREATE INDEX", "ALTER TABLE u ADD PRIMARY KEY (v)": "ALTER TABLE",
+				"COMMENT ON TABLE p IS 'x'": "COMMENT", "COMMENT ON TABLE missing IS 'x'": "ERROR 42P01",
+				"CREATE UNIQUE INDEX b ON t ((v / 2))": "ERROR 23505 b", "CREATE UNIQUE INDEX c ON t (id)": "CREATE INDEX",
+			}
+			if meddle != "SELECT" {
+				answers["CREATE UNIQUE INDEX c ON t (id)"] = "ERROR 23505 c"
+			}
+			other.must("BEGIN", "CREATE TABLE holds_the_turn ()")
+			var sessions sync.WaitGroup
+			for statement, want := range answers {
+				session := connect(t, c.engine)
+				sessions.Go(func() { session.expect(statement, want) })
+			}
+			time.Sleep(time.Second)
+			connect(t, other.engine).must(meddle)
+			other.must("COMMIT")
+			sessions.Wait()
+			checkIndexes(other, db, "t")
+			checkNothingIsLeft(other, db)
+			other.expect("SELECT count(*) FROM u WHERE v > 0", "30; SELECT 1")
+			if meddle == "SELECT" && committed(t, db, "u").Written != committed(t, db, "p").Written {
+				t.Error("the statements have committed one by one")
+			}
+		})
 	}
 }

@@ -90,6 +90,7 @@ type Engine struct {
 
 	maxBorrowedTurn time.Duration // the constant, but in tests
 	borrowers       borrowers
+	together        together
 	loadSizes       loadSizes
 	maxCatalogBytes int64 // as it is stored: see checkCatalogSize
 
@@ -147,6 +148,7 @@ func NewEngine(config Config) *Engine {
 	e.statements.pinned = map[string][]*statement{}
 	e.statements.held = map[*statement]struct{}{}
 	e.statements.byRole = map[catalog.ID]int64{}
+	e.together.leading = make(chan struct{}, 1)
 	return e
 }
 

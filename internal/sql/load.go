@@ -278,16 +278,19 @@ func (s *Session) describeDuplicate(p *exec.Plan, d *bulk.Duplicate) error {
 
 // completeLoads comes before the commit. A load whose statement was undone, or whose tables are gone, is left out.
 func (s *Session) completeLoads() error {
-	for _, l := range s.txn.loads {
+	var used []*catalog.Load
+	for _, l := range slices.Concat(s.txn.loads, s.txn.othersLoads) {
 		if !l.UsedBy(s.pin.Snapshot()) {
 			continue
 		} else if retention.HeardOf(s.engine.config.Cluster) != l.heard {
 			return catalog.ErrOvertaken
-		} else if err := l.Complete(s.env.Context, s.txn.kv); err != nil {
-			return err
 		}
+		used = append(used, l.Load)
 	}
-	return nil
+	if used == nil {
+		return nil
+	}
+	return catalog.Complete(s.env.Context, s.txn.kv, used)
 }
 
 // endLoads is called when the transaction has ended, or can no longer commit.

@@ -172,7 +172,8 @@ func TestBulkWorkGivesTheSameAnswersAsRowByRow(t *testing.T) {
 				}
 				both("SELECT id, a, v FROM t ORDER BY 1, 2, 3", "")
 				if seed%8 >= 4 {
-					time.Sleep(restsAfter + time.Second)
+					db.Advance(restsAfter + time.Second)
+					_ = inBulk.engine.lease.Renew(t.Context()) // or it would take every table for one that a feed reads
 				}
 			}
 			both("COMMIT", "")

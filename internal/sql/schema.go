@@ -83,8 +83,11 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 		switch ahead, err := s.workAhead(n, at); {
 		case err != nil:
 			return "", err
+		case (ahead != nil || ddl.IsBrief(n)) && !at.hasLed && s.mayChangeTogether():
+			at.hasLed = true // if it runs again, the others may be why
+			return tag, s.changeTogether(n, ahead)
 		case ahead != nil:
-			return tag, s.asSchemaStatement(n, func() error { return s.finishAhead(ahead, n) })
+			return tag, s.runAhead(n, ahead)
 		case online:
 			return tag, s.changeOnline(n, tag)
 		}

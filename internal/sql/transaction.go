@@ -36,10 +36,13 @@ type transaction struct {
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
 	loads      []ownLoad
-	nextRowID  int64          // of a twin that has had some reserved, or zero
-	stamp      sequence.Stamp // if it is to be an exact commit
-	exported   bool           // others may read at its snapshot, which therefore stays
-	stale      bool           // it reads with bounded staleness, or will if it starts now
+	// It completes the loads of the sessions that it changes the schema for, and lets the next group go: see together.go.
+	othersLoads []ownLoad
+	afterCommit func()
+	nextRowID   int64          // of a twin that has had some reserved, or zero
+	stamp       sequence.Stamp // if it is to be an exact commit
+	exported    bool           // others may read at its snapshot, which therefore stays
+	stale       bool           // it reads with bounded staleness, or will if it starts now
 
 	staleness time.Duration  // the bound under which it has begun to read
 	imported  base.Timestamp // the snapshot that SET TRANSACTION SNAPSHOT has named, or zero
@@ -60,9 +63,10 @@ type transaction struct {
 	deferred   []exec.DeferredCheck
 	timing     []timing // from SET CONSTRAINTS, the latest last
 
-	awaitsTurn   bool         // it is a borrower that is in the queue for the catalog's lock
-	borrowedTurn bool         // it has asked for the catalog's lock, and its client is no superuser: see turn.go
-	truncated    []catalog.ID // see lockPolicy.Preempts
+	awaitsTurn   bool           // it is a borrower that is in the queue for the catalog's lock
+	borrowedTurn bool           // it has asked for the catalog's lock, and its client is no superuser: see turn.go
+	truncated    []catalog.ID   // see lockPolicy.Preempts
+	foundEmpty   *catalog.Table // see truncatesNothing
 
 	positions map[base.Key]ownPosition // by the keys of their sequences
 
@@ -415,7 +419,7 @@ func (s *Session) commit() error {
 		s.writeOwnPositions()
 		err = s.locks.GuardAdvisory()
 	}
-	if err == nil && t.loads != nil {
+	if err == nil && s.pin.Locked() {
 		err = s.completeLoads()
 	}
 	if s.pin.Locked() && s.runner.isOneShot() && s.runner.holdsBack() {
@@ -440,6 +444,9 @@ func (s *Session) commit() error {
 		s.committing.Store(false)
 		s.endDrawing() // or a procedure that commits row by row would count as one bulk statement
 	}
+	if t.afterCommit != nil {
+		t.afterCommit()
+	}
 	if occupied, ok := errors.AsType[*kv.OccupiedError](err); ok && t.explainOccupied != nil {
 		err = t.explainOccupied(occupied)
 	}
@@ -447,8 +454,9 @@ func (s *Session) commit() error {
 		err = s.runner.fillGaps()
 	}
 	if err != nil {
+		isForOthers := t.afterCommit != nil
 		s.rollback()
-		if claimed, ok := err.(catalog.ClaimedError); ok {
+		if claimed, ok := err.(catalog.ClaimedError); ok && !isForOthers {
 			return s.awaitClaim(claimed)
 		}
 		return err

@@ -183,14 +183,18 @@ func (l *Load) ShowLife(ctx context.Context, db kv.DB) error {
 	})
 }
 
-// Complete removes the note in the transaction that gives tables the load's spaces. Tidy should follow its commit.
-func (l *Load) Complete(ctx context.Context, txn kv.Txn) error {
-	ops := []kv.Op{{Kind: kv.Lock, Key: l.Key()}}
-	if err := txn.Do(ctx, ops); err != nil {
-		return err
+// Complete removes the notes in the transaction that gives tables the keys of some loads. Tidy should follow its commit.
+func Complete(ctx context.Context, txn kv.Txn, loads []*Load) error {
+	var ops []kv.Op
+	for _, l := range loads {
+		ops = append(ops, kv.Op{Kind: kv.Lock, Key: l.Key()})
 	}
-	txn.Put(l.Key(), nil)
-	return checkNote(ops[0].Row)
+	err := txn.Do(ctx, ops)
+	for i := 0; i < len(ops) && err == nil; i++ {
+		txn.Put(ops[i].Key, nil)
+		err = checkNote(ops[i].Row)
+	}
+	return err
 }
 
 // Abandon makes sure that the load is never completed, unless it has been already. If it reports true, the caller

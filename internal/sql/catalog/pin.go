@@ -57,9 +57,10 @@ type Pin struct {
 	tried    []*Table  // those of cached that have the transaction's pending elements
 	numbered []*Table  // see KeepNumbers
 	online   bool
-	yields   bool      // see Yield
-	change   kv.Guard  // once Prepare has put changes of the catalog into the transaction
-	asFound  *Snapshot // private as Lock made it, before any statement changed it
+	gentle   map[ID]bool // see NoteStatement
+	yields   bool        // see Yield
+	change   kv.Guard    // once Prepare has put changes of the catalog into the transaction
+	asFound  *Snapshot   // private as Lock made it, before any statement changed it
 	// turns are the statements that have changed how written tables are published, by their place among the writes.
 	turns   map[kv.Savepoint]turn
 	editing *EditStart          // of the last statement that has begun to change the catalog
@@ -580,6 +581,19 @@ func (p *Pin) RollbackTo(s *Snapshot, locked bool) {
 // then fences nothing, and whoever is to rely on the changes must first retire the older catalogs.
 func (p *Pin) Gently() { p.online = true }
 
+// NoteStatement takes the catalog from before a statement. A table is changed as after Gently if all the statements that
+// have changed it were gentle. Either every statement of a transaction is noted, or none.
+func (p *Pin) NoteStatement(before *Snapshot, gentle bool) {
+	if p.gentle == nil {
+		p.gentle = map[ID]bool{}
+	}
+	for _, t := range All[*Table](before) {
+		if soFar, known := p.gentle[t.ID]; !p.private.Has(t) {
+			p.gentle[t.ID] = gentle && (soFar || !known)
+		}
+	}
+}
+
 // Prepare puts the transaction's changes to the catalog, if any, into txn, which is about to commit.
 // allTables is as for Traced.
 func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err error) {
@@ -592,7 +606,7 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err erro
 	if err := p.writeFeedNote(ctx, txn, allTables || endsPublication); err != nil {
 		return err
 	}
-	gently := func(was, _ *Table) bool { return p.online && was.PendingElements == nil }
+	gently := func(was, _ *Table) bool { return (p.online || p.gentle[was.ID]) && was.PendingElements == nil }
 	for _, table := range All[*Table](p.cached.Snapshot) {
 		if table.Kind == Stored && !p.private.Has(table) && !gently(table, nil) {
 			for _, span := range table.Spans() {

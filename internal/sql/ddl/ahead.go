@@ -31,13 +31,13 @@ type Ahead struct {
 	atRest     []catalog.ID
 	large      map[catalog.ID]bool
 	tasks      []*task
+	reads      []*catalog.Table // whose rows the tasks read
 }
 
 // task is some work on the rows of large tables.
 type task struct {
 	about string            // all that its result depends on, but for those rows, types and routines
 	in    *catalog.Snapshot // as the rehearsal had it by then
-	reads []*catalog.Table
 	work  func() (number uint32, _ error)
 
 	number uint32 // of the space or the index that it has filled
@@ -68,12 +68,8 @@ func WorkAhead(s Session, n *pg.Node) (*Ahead, error) {
 	if _, err := a.Finish(r, n); err != nil || a.atRest == nil {
 		return nil, s.Env().Context.Err()
 	}
-	var reads []*catalog.Table
-	for _, t := range a.tasks {
-		reads = append(reads, t.reads...)
-	}
-	if reads != nil {
-		if err := s.RelyOn(reads...); err != nil {
+	if a.reads != nil {
+		if err := s.RelyOn(a.reads...); err != nil {
 			return nil, err
 		}
 	}
@@ -93,12 +89,15 @@ func WorkAhead(s Session, n *pg.Node) (*Ahead, error) {
 }
 
 // Finish runs the statement, in the same transaction, once that has the turn. It reports whether the change may commit
-// gently, which it may if no rows have moved.
+// gently, which it may if no rows have moved. The receiver may be nil.
 func (a *Ahead) Finish(s Session, n *pg.Node) (gently bool, err error) {
 	run, _ := handler(n)
 	err = do(s, func(d *change) {
 		d.ahead = a
 		run(d)
+		if a == nil {
+			return
+		}
 		gently = true
 		for _, t := range d.tables() {
 			if was := catalog.Get[*catalog.Table](d.before.Snapshot, t.ID); was != t {
@@ -108,6 +107,20 @@ func (a *Ahead) Finish(s Session, n *pg.Node) (gently bool, err error) {
 		}
 	})
 	return gently, err
+}
+
+// ReliesOn returns the keys that must have stayed as they were, for the work to stand. The receiver may be nil.
+func (a *Ahead) ReliesOn() (sets []kv.KeySet) {
+	for i := 0; a != nil && i < len(a.reads); i++ {
+		sets = append(sets, kv.KeySet{Span: a.reads[i].Primary.Span(), Only: a.reads[i].Primary.Member()})
+	}
+	return sets
+}
+
+// IsBrief reports whether a statement is one that a parallel restore sends many of, and that touches no row.
+func IsBrief(n *pg.Node) bool {
+	return n.GetAlterTableStmt().GetObjtype() == pg.ObjectType_OBJECT_INDEX || n.GetCreateTrigStmt() != nil ||
+		n.GetCommentStmt() != nil
 }
 
 // rehearsal is a session in which a statement has no effect.
@@ -172,7 +185,8 @@ func (d *change) doneAhead(about []any, reads []*catalog.Table, work func() (uin
 	a := d.ahead
 	text := string(must(json.Marshal(append(about, d.Scope().Leaps()))))
 	if a.rehearsing {
-		a.tasks = append(a.tasks, &task{about: text, in: d.Scope().Snapshot, reads: reads, work: work, err: errAheadInVain})
+		a.tasks = append(a.tasks, &task{about: text, in: d.Scope().Snapshot, work: work, err: errAheadInVain})
+		a.reads = append(a.reads, reads...)
 		return 0, nil
 	}
 	done := first(a.tasks, func(t *task) bool { return t.about == text })

@@ -23,6 +23,8 @@ type Loading interface {
 	Large(*catalog.Table) (bool, error)
 	// Huge reports whether it has so many that one commit may not do.
 	Huge(*catalog.Table) (bool, error)
+	// ReliesOnEmpty reports whether the transaction commits only if no other has given a table any row.
+	ReliesOnEmpty(*catalog.Table) bool
 	// MayBeFed reports whether a change feed may send a table.
 	MayBeFed(*catalog.Table) bool
 	// IsWritten reports whether other transactions have written a table's rows in the last few seconds.
@@ -232,11 +234,14 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table, unchecked bool) err
 			if !d.Scope().Has(old) {
 				check(catalog.ErrOutdated)
 			}
-			large := must(d.Large(old))
+			hadRows := d.holds(old) || !d.ReliesOnEmpty(old)
+			large := hadRows && must(d.Large(old))
 			if large && must(d.IsWritten(old)) && must(d.Huge(old)) { // its writers would wait for long
 				check(ErrWrittenDuringLoad)
 			}
-			d.close(old)
+			if hadRows {
+				d.close(old)
+			}
 			d.abandonRows(old)
 			d.put(t.Clone())
 			for i := 0; unchecked && i < len(t.ForeignKeys); i++ {
@@ -245,7 +250,7 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table, unchecked bool) err
 				check(d.RelyOn(parents...))
 				d.checkCommittedParents(d.table(t.ID), t.ForeignKeys[i])
 			}
-			if !d.hasRows(old) {
+			if !hadRows || !d.hasRows(old) {
 				continue
 			} else if d.MayBeFed(old) { // a feed would send them again
 				check(ErrWrittenDuringLoad)
