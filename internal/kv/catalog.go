@@ -11,6 +11,9 @@ import (
 // writes. An entry is a number that SQL derives from an object's id or from a name. The zero Footprint is empty.
 type Footprint struct {
 	All bool // it holds every entry
+	// AllBut has sets outside each of which it holds every entry too. Only a lease's answer has any, and only Overlaps,
+	// with that as its receiver, looks at them.
+	AllBut []*Footprint
 
 	entries []uint64            // oldest first
 	later   map[uint64]struct{} // those after the first searchedEntries
@@ -63,20 +66,25 @@ func (f *Footprint) Merge(other *Footprint) {
 }
 
 // Empty reports whether the set holds nothing. A nil set is empty.
-func (f *Footprint) Empty() bool { return f == nil || !f.All && len(f.entries) == 0 }
+func (f *Footprint) Empty() bool { return f == nil || !f.All && len(f.entries) == 0 && f.AllBut == nil }
 
 // Overlaps reports whether two sets share an entry.
 func (f *Footprint) Overlaps(other *Footprint) bool {
 	if f.Empty() || other.Empty() {
 		return false
 	}
-	if f.All || other.All {
+	if f.All || other.All || slices.ContainsFunc(f.AllBut, other.Exceeds) {
 		return true
 	}
 	if len(f.entries) > len(other.entries) {
 		f, other = other, f
 	}
 	return slices.ContainsFunc(f.entries, other.Lists)
+}
+
+// Exceeds reports whether the set holds an entry that another does not list.
+func (f *Footprint) Exceeds(other *Footprint) bool {
+	return f.All || slices.ContainsFunc(f.entries, func(entry uint64) bool { return !other.Lists(entry) })
 }
 
 // CatalogLease tells a node, without a trip, that its cached catalog is still the catalog. Package cataloglease
@@ -104,6 +112,8 @@ type CatalogLease interface {
 	OutwaitLost(ctx context.Context) error
 	// Change returns the Guard for one transaction that writes some entries of the catalog.
 	Change(writes *Footprint) Guard
+	// Define is Change for entries of which CatalogCache.Invalidate need not be told. It is faster for changes in a row.
+	Define(writes *Footprint) Guard
 }
 
 // CatalogCache is a node's copy of the catalog, as its lease sees it.

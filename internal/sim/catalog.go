@@ -129,7 +129,7 @@ func (p *viewPin) EndAttempt(_ base.Timestamp, decided bool) { p.cache.lease.Rel
 func (s *session) guardViews(o *order, options *kv.Options) (err error) {
 	s.pin = nil
 	if o.replacesView != "" {
-		options.Guard = unlabelled{s.views.lease.Change(footprintOf(o.replacesView)), s.c}
+		options.Guard = unlabelled{s.views.lease.Define(footprintOf(o.replacesView)), s.c}
 	} else if o.usesView != "" {
 		if s.pin, err = s.views.pinView(s.ctx, o.usesView); err != nil {
 			return err

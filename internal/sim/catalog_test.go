@@ -92,6 +92,50 @@ func TestAViewIsReadWhileOneChangeFollowsAnother(t *testing.T) {
 	})
 }
 
+func TestViewsChangeInARowWithoutTheFarthestNode(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		east, _, far := c.leaseEverywhere()
+		inARow := func(changes int, limit time.Duration) {
+			for range changes {
+				c.mustEnd(limit, "a change commits", east, replacing("v0"))
+				c.mustEnd(ms, "a view that is in use is read at once", far, using("v1"))
+			}
+		}
+		inARow(6, 400*ms)
+		inARow(3, 100*ms)
+		c.mustEnd(400*ms, "the view that is in use changes", east, replacing("v1"))
+		c.mustEnd(400*ms, "and is read anew", far, using("v1"))
+		c.mustEnd(100*ms, "another changes", east, replacing("v2"))
+		c.mustEnd(400*ms, "and is read anew", far, using("v2"))
+	})
+}
+
+// One node changes a view again and again. The others keep reading another, and now and then read that one.
+func TestViewsChangeInARowUnderFaults(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		changer, _, _ := c.leaseEverywhere()
+		var change *call
+		var step func()
+		step = func() {
+			if changer.up() && (change == nil || change.ended() || change.process != changer.process) {
+				change = c.send(changer, replacing("v0"))
+			}
+			view := base.Key("v1")
+			if c.oneIn(100) {
+				view = "v0"
+			}
+			if n := oneOf(c.rand, c.nodes...); n.up() {
+				c.send(n, oneOf(c.rand, using(view), using(view), using(view, overwriting(c.key()))))
+			}
+			c.After(20*ms, func() { step() })
+		}
+		step()
+		c.pass(1500 * ms)
+		c.strike([]fault{pauseSome, isolateSome, cutOneWay, killSome, badNetwork})
+		step = func() {}
+	})
+}
+
 func TestAViewIsNotReadBeyondTheLease(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		east, _, far := c.leaseEverywhere()

@@ -43,6 +43,7 @@ type round struct {
 	// Guarded by Lease.mu.
 	silent  []holder       // have not acknowledged it
 	vouched base.Timestamp // the highest in any ack
+	kept    kv.Footprint   // what the acks to an open notice have left out of it
 }
 
 // Change implements kv.CatalogLease.
@@ -183,13 +184,18 @@ func (c *change) EndAttempt(committed base.Timestamp, decided bool) {
 	}
 }
 
+// newRound is called with l.mu held.
+func (l *Lease) newRound(holders []holder) *round {
+	l.lastRound++
+	r := &round{id: l.lastRound, holders: holders, silent: slices.Clone(holders), signal: l.cfg.Host.NewSignal()}
+	l.rounds[r.id] = r
+	return r
+}
+
 // ask sends a notice or a probe to the holders, and returns when all have acknowledged it or the time is up.
 func (l *Lease) ask(ctx context.Context, holders []holder, m message, timeout time.Duration) *round {
-	r := &round{holders: holders, silent: slices.Clone(holders), signal: l.cfg.Host.NewSignal()}
 	l.mu.Lock()
-	l.lastRound++
-	r.id = l.lastRound
-	l.rounds[r.id] = r
+	r := l.newRound(holders)
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()
@@ -214,9 +220,10 @@ func (l *Lease) ask(ctx context.Context, holders []holder, m message, timeout ti
 // noteAck counts an ack for the process that sent it, and not for an earlier run of its node. The caller holds l.mu.
 func (l *Lease) noteAck(from base.Process, ack *message) {
 	r := l.rounds[ack.Round]
-	if r == nil {
+	if r == nil || len(r.silent) == 0 { // and then an attempt may be reading it
 		return
 	}
+	r.kept.Merge(&ack.Writes)
 	r.silent = slices.DeleteFunc(r.silent, func(h holder) bool { return h.process == from })
 	r.vouched = max(r.vouched, ack.Time)
 	if len(r.silent) == 0 {

@@ -19,7 +19,9 @@
 //
 // A notice needs no disk. A restarted node is a new holder, and a holder that never hears "done" loads the catalog
 // at T, after which the change cannot commit. Safety rests only on comparing timestamps, so it survives pauses.
-// Transactions that have read nothing in W never wait. These are the leases of Gray and Cheriton (SOSP 1989), with
+// Transactions that have read nothing in W do not wait, except as open.go says.
+//
+// These are the leases of Gray and Cheriton (SOSP 1989), with
 // their callbacks narrowed to the entries that change. What the entries mean is package catalog's business.
 package cataloglease
 
@@ -89,6 +91,9 @@ type Lease struct {
 
 	lastRound uint64
 	rounds    map[uint64]*round // that this node has under way as a changer
+
+	usage  usage
+	opener opener
 
 	standing   standing
 	guarantor  guarantor
@@ -346,9 +351,7 @@ func (l *Lease) Release(reads *kv.Footprint, decided bool) {
 	delete(l.holds, reads)
 	acks := l.acksFreedBy(reads)
 	l.mu.Unlock()
-	for _, ack := range acks {
-		l.send(ack.to, &ack.message)
-	}
+	l.sendAll(acks)
 }
 
 var errNotCovered = fmt.Errorf("%w: for %v this node could not make sure that its copy of the schema is current; "+
@@ -364,6 +367,7 @@ func (l *Lease) lockWhenCovered(
 	for {
 		l.mu.Lock()
 		l.dropLoadedNotices()
+		l.noteUse(reads)
 		unsure := unsureAt(l, at)
 		if at < l.end && !unsure.Overlaps(reads) {
 			return unsure, nil
@@ -376,7 +380,9 @@ func (l *Lease) lockWhenCovered(
 			l.startRefresh(at >= l.end)
 		}
 		l.waiters = append(l.waiters, signal)
+		recalls := l.recalls(reads)
 		l.mu.Unlock()
+		l.sendAll(recalls)
 		signal.Wait(ctx, renewEvery/2) // a notice's deadline passes without any event
 		if err := ctx.Err(); err != nil {
 			return nil, err

@@ -20,6 +20,8 @@ const (
 	probeKind              // asks for an ack as a notice does, but binds the holder to nothing
 	ackKind                // the sender has vouched for timestamps up to Time
 	doneKind               // the change committed at Time, or never will if that is zero
+	openKind               // the sender may commit changes below Time, to any entries but the Writes of the ack
+	recallKind             // asks for the end of the sender's open notices
 )
 
 // maxEntries bounds a notice at about 40 kB. A larger change is announced as one to everything.
@@ -63,6 +65,25 @@ type notice struct {
 	until  base.Timestamp // a cache that has been loaded at this timestamp has the change, if it ever commits
 	since  base.Timestamp // as in its message
 	above  base.Timestamp // the ack keeps the change from committing at or below this
+
+	kept     *kv.Footprint // of an open notice: the only entries that it does not affect
+	recalled bool
+}
+
+func (n *notice) affects(reads *kv.Footprint) bool {
+	return n.writes.Overlaps(reads) || n.kept != nil && reads.Exceeds(n.kept)
+}
+
+// affected returns the entries that some notices affect.
+func affected(notices []notice) *kv.Footprint {
+	entries := new(kv.Footprint)
+	for _, n := range notices {
+		entries.Merge(n.writes)
+		if n.kept != nil {
+			entries.AllBut = append(entries.AllBut, n.kept)
+		}
+	}
+	return entries
 }
 
 // owedAck is an ack that waits for attempts which were under way when it was asked for.
@@ -99,7 +120,8 @@ func (l *Lease) Receive(from base.Process, data []byte) {
 	l.mu.Lock()
 	switch m.Kind {
 	case noticeKind:
-		l.addNotice(notice{id, &m.Writes, m.Time, m.Since, l.vouched})
+		l.startNotingUse()
+		l.addNotice(notice{id: id, writes: &m.Writes, until: m.Time, since: m.Since, above: l.vouched})
 		acks = l.oweAck(id, &m.Writes)
 	case probeKind:
 		acks = l.oweAck(id, &m.Writes)
@@ -107,10 +129,20 @@ func (l *Lease) Receive(from base.Process, data []byte) {
 		l.noteAck(from, &m)
 	case doneKind:
 		l.endNotice(id, m.Time)
+	case openKind:
+		l.startNotingUse()
+		acks = l.takeOpenNotice(id, &m)
+	case recallKind:
+		l.recallOpenNotices()
+		acks = l.endOpenNotices()
 	}
 	l.mu.Unlock()
-	for _, ack := range acks {
-		l.send(ack.to, &ack.message)
+	l.sendAll(acks)
+}
+
+func (l *Lease) sendAll(messages []outgoing) {
+	for _, m := range messages {
+		l.send(m.to, &m.message)
 	}
 }
 
@@ -189,10 +221,7 @@ func (l *Lease) dropLoadedNotices() {
 func (l *Lease) noticesChanged() {
 	l.unsure = nil
 	if len(l.notices) > 0 {
-		l.unsure = new(kv.Footprint)
-	}
-	for _, n := range l.notices {
-		l.unsure.Merge(n.writes)
+		l.unsure = affected(l.notices)
 	}
 	l.wakeWaiters()
 }
@@ -205,18 +234,14 @@ func (l *Lease) vouchFor(at base.Timestamp) *kv.Footprint {
 	if later < 0 {
 		return l.unsure
 	}
-	unsure := new(kv.Footprint)
-	for _, n := range l.notices[:later] {
-		unsure.Merge(n.writes)
-	}
-	return unsure
+	return affected(l.notices[:later])
 }
 
 // hasEndedNotice reports whether loading the catalog now would drop a notice that overlaps some reads.
 func (l *Lease) hasEndedNotice(reads *kv.Footprint) bool {
 	now, ok := l.cfg.Clock.Now()
 	return ok && slices.ContainsFunc(l.notices, func(n notice) bool {
-		return n.until <= now.Latest && n.writes.Overlaps(reads)
+		return n.until <= now.Latest && n.affects(reads)
 	})
 }
 

@@ -84,7 +84,7 @@ func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
 	// A barrier waits only for a table's writers, and those whom a materialized view is closed to only read it. So the
 	// catalog's lease must end their commits.
 	gently := func(was, _ *Table) bool { return !was.IsMaterialized() }
-	txn := p.store.db.Begin(kv.Options{Guard: p.store.lease.Change(writesBetween(p.cached.Snapshot, next, gently))})
+	txn := p.store.db.Begin(kv.Options{Guard: p.store.lease.Define(writesBetween(p.cached.Snapshot, next, gently))})
 	defer txn.Rollback()
 	err := write(ctx, txn, p.cached.Snapshot, next, gently)
 	if err == nil {

@@ -620,8 +620,10 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err erro
 		writes := writesBetween(p.cached.Snapshot, p.private, gently)
 		if endsPublication || p.private.Unnoted().publishesMore(p.cached.Snapshot) {
 			writes.Merge(FeedChange())
+			p.change = p.store.lease.Change(writes)
+		} else {
+			p.change = p.store.lease.Define(writes)
 		}
-		p.change = p.store.lease.Change(writes)
 	}
 	var unclaimed []ID
 	if p.yields && p.change != nil {
