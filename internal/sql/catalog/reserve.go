@@ -62,7 +62,9 @@ func (p *Pin) reserveSpaces(ctx context.Context, count uint32) (first uint32, _ 
 }
 
 func (s *Store) reserveWithSpares(ctx context.Context, count uint32) (first uint32, _ error) {
-	txn := s.db.Begin(kv.Options{}) // no query sees the count of spaces, so this needs no notice
+	writes := new(kv.Footprint)
+	writes.Add(entry(changeEntry, 0, ""))
+	txn := s.db.Begin(kv.Options{Guard: s.lease.Define(writes)})
 	defer txn.Rollback()
 	current, err := s.lock(ctx, txn, kv.Wait)
 	if err != nil {

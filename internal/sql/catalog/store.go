@@ -365,11 +365,22 @@ func (s *Store) lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) (*Cach
 	if err := s.Mend(ctx); err != nil {
 		return nil, err
 	}
-	current, err := s.Reload(ctx)
+	current, err := s.present(ctx)
 	if err == nil { // a definition that is being changed no longer says when it was Written
 		_, err = txn.Snapshot(ctx, current.version)
 	}
 	return current, err
+}
+
+// present is Reload, mostly without its trip. Only the removal of pending elements has no notice.
+func (s *Store) present(ctx context.Context) (*Cached, error) {
+	if len(s.Current().Tried()) == 0 {
+		current, err := s.confirmed(ctx, &kv.Footprint{All: true})
+		if err != nil || len(current.Tried()) == 0 {
+			return current, err
+		}
+	}
+	return s.Reload(ctx)
 }
 
 // ErrOvertaken is for a schema change that has lost its turn.
