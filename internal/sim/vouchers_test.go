@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/history"
 )
 
@@ -138,5 +139,22 @@ func TestLongScansBesideTransfersAndFaults(t *testing.T) {
 			c.pass(second)
 			c.start(victim)
 		}
+	})
+}
+
+// The shard's first slice meets few of the groups, or none.
+func TestALongScanCountsTheGroupsThatItsTaskMeetsFirst(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		keys := numbered("Z", 600)
+		c.mustCommit(setting(1, keys[:200]...), setting(2, keys[200:400]...), setting(3, keys[400:]...))
+		spans := []base.Span{base.Prefix("Z")}
+		byBalance := &row.Pushdown{
+			Tallies: []row.PartialAggregate{{Kind: row.CountRows}}, Group: row.Grouping{Columns: []row.Column{balance}},
+		}
+		c.mustCommit(totalling(spans, 2))
+		c.mustCommit(func(s *session) error { // checkWire judges the reply
+			_, err := s.txn.Read(s.ctx, kv.Query{Spans: spans, Pushdown: byBalance})
+			return err
+		})
 	})
 }

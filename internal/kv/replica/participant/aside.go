@@ -43,12 +43,12 @@ func (q *Request) Sift(key base.Key, row []byte, written base.Timestamp) (hasRoo
 func (q *Request) Advance(to base.Key, now time.Duration) *rpc.Reply {
 	rest := &q.SpanItems[0].Span
 	rest.Start = to
-	if !rest.Empty() && !q.isFull() && !q.overdue(now) {
-		return nil
-	} else if !rest.Empty() {
-		q.gathered.reply.Rest = *rest
+	if rest.Empty() {
+		return q.gathered.finish(base.Span{})
+	} else if q.isFull() || q.overdue(now) {
+		return q.gathered.finish(*rest)
 	}
-	return &q.gathered.reply
+	return nil
 }
 
 // KeepOnShard is for a scan that a task could not finish.

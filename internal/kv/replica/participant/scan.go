@@ -54,6 +54,13 @@ type gathered struct {
 	bytes  int        // the size of the reply's rows
 }
 
+// finish returns the reply of a scan that has yet to read some rest.
+func (g *gathered) finish(rest base.Span) *rpc.Reply {
+	g.reply.Groups = g.groups.List
+	g.reply.Rest = rest
+	return &g.reply
+}
+
 func (c *sliceQueue) renew(now time.Duration) {
 	if now >= c.next {
 		c.queued = sliceRows
@@ -106,15 +113,13 @@ func (s *Server) scan(q *Request, table *locks.Table) *rpc.Reply {
 		allowed = max(allowed, firstRows)
 	}
 	left, full := q.readSlice(table, allowed)
-	q.gathered.reply.Groups = q.gathered.groups.List
 	q.gathered.reply.Examined += allowed - left
 	*allowance -= allowed - left
 	if q.Empty() {
-		return &q.gathered.reply
+		return q.gathered.finish(base.Span{})
 	}
 	if full || overdue {
-		q.gathered.reply.Rest = q.Bounds()
-		return &q.gathered.reply
+		return q.gathered.finish(q.Bounds())
 	}
 	if q.Voucher == nil || !q.suitsTask() || !s.node.ScanAside(q) {
 		s.continueLater(q)
