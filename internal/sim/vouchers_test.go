@@ -142,12 +142,13 @@ func TestLongScansBesideTransfersAndFaults(t *testing.T) {
 	})
 }
 
-// The shard's first slice meets few of the groups, or none.
+// The shard's own slices meet few of the groups, or none.
 func TestALongScanCountsTheGroupsThatItsTaskMeetsFirst(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
-		keys := numbered("Z", 600)
-		c.mustCommit(setting(1, keys[:200]...), setting(2, keys[200:400]...), setting(3, keys[400:]...))
-		spans := []base.Span{base.Prefix("Z")}
+		keys := numberedKeys(2400)
+		c.mustCommit(setting(1, keys[:2000]...), setting(2, keys[2000:2200]...), setting(3, keys[2200:]...))
+		c.pass(second) // a task reads only what has reached the store
+		spans := []base.Span{base.Prefix("m")}
 		byBalance := &row.Pushdown{
 			Tallies: []row.PartialAggregate{{Kind: row.CountRows}}, Group: row.Grouping{Columns: []row.Column{balance}},
 		}

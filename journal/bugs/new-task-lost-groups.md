@@ -3,7 +3,7 @@
 Status: fixed. It came with 6da8ac0e, and was in no release.
 
 **How it showed.** Of 367 random reports on 90,000 rows of a real node, four differed from PostgreSQL's. A filtered
-`GROUP BY` counted 6,705 of its 45,162 rows. A plain `sum` lost all of its rows if the filter passed none of a range's first 128.
+`GROUP BY` counted 6,705 of its 45,162 rows. A plain `sum` lost all of its rows if the filter passed none of the shard's two slices.
 
 **Cause.** The shard copied the list of groups into the reply after each slice. The task that took the scan over added
 groups to that list, and never copied it again. The older groups were shared, and so came out right.
