@@ -86,10 +86,12 @@ func (r *Router) avoidProxiesTo(leaseholder base.NodeID, now time.Duration) {
 	u.directUntil[leaseholder] = now + directFor
 }
 
-// MayOvertake reports, after Do has failed, whether a copy of the call may still be with a proxy that the next request
-// for the same keys would not pass through, or on another connection.
+// MayOvertake reports, after Do has failed, whether a copy of the call may still be on a path that the next request for
+// the same keys would not take: with a proxy, without one, or on another connection.
 func (r *Router) MayOvertake(c *Call) bool {
-	bypassed := func(l *subRequest) bool { return !l.done && l.via != 0 && r.proxyFor(l.entry) != l.via }
+	bypassed := func(l *subRequest) bool {
+		return !l.done && l.maybe && l.entry != nil && c.Flags&rpc.ByProxy != 0 && r.proxyFor(l.entry) != l.via
+	}
 	return c.leftProxy || c.wentAsBulk || slices.ContainsFunc(c.subRequests, bypassed)
 }
 
