@@ -59,6 +59,19 @@ func (p *Partitions) Run(c *Context, emit func() error) error {
 	return nil
 }
 
+// readsOnlyOne reports whether all the partitions but one, at most, are pruned in this run.
+func (p *Partitions) readsOnlyOne(c *Context) (bool, error) {
+	read := 0
+	for i := 0; i < len(p.Scans) && read < 2; i++ {
+		if pruned, err := p.Scans[i].pruned(c); err != nil {
+			return false, err
+		} else if !pruned {
+			read++
+		}
+	}
+	return read < 2, nil
+}
+
 // Pruning lets a scan of a partition read nothing, if the statement's conditions on a partition key rule it out. Their
 // values may be parameters, or come from another table's row, so that is decided each time that the scan runs.
 type Pruning struct {

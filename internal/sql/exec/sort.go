@@ -133,6 +133,8 @@ type Sort struct {
 	Keys  []SortKey
 	Carry []Slot
 	Top   *Expr // if set, only so many rows are needed
+	// Ordered, if not nil, is Input, each of whose partitions gives its rows in order.
+	Ordered *Partitions
 }
 
 // Parts implements Node.
@@ -140,6 +142,13 @@ func (s *Sort) Parts() Parts { return Parts{Inputs: []Node{s.Input}, Exprs: keyE
 
 // Run implements Node.
 func (s *Sort) Run(c *Context, emit func() error) error {
+	if s.Ordered != nil {
+		if isOne, err := s.Ordered.readsOnlyOne(c); err != nil {
+			return err
+		} else if isOne {
+			return c.metered(s.Input).Run(c, emit)
+		}
+	}
 	rows := largeSorter{sorter: sorter{keys: s.Keys}}
 	defer rows.release(c)
 	if err := s.addInput(c, &rows); err != nil {

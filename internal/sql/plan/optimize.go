@@ -334,10 +334,13 @@ func (b *builder) optimizeSort(s *exec.Sort, d demand) node {
 		return input
 	}
 	s.Input, s.Carry = input, makes(input).within(d.need).list()
+	if p, ok := input.(*exec.Partitions); ok && slices.Contains(b.inOrderEach, p) {
+		s.Ordered = p
+	}
 	if d.exact {
 		s.Top = d.wanted
-		if p, ok := input.(*exec.Partitions); ok && slices.Contains(b.inOrderEach, p) {
-			p.Each = d.wanted
+		if s.Ordered != nil {
+			s.Ordered.Each = d.wanted
 		}
 	}
 	return s

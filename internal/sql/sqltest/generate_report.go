@@ -63,6 +63,7 @@ var reportGrammar = map[string][]string{
 		"SELECT a.id, b.id, a.s, b.free FROM <table> a <join> WHERE <filter> ORDER BY 1, 2",
 		"SELECT *, ARRAY[k, lo], k * interval '-1 day', lo / 3::float8 FROM <table> a WHERE <filter> ORDER BY <key>, id",
 		"SELECT id, s FROM <table> a WHERE <filter> ORDER BY <key> DESC, id LIMIT <20> OFFSET <3>",
+		"SELECT id, s FROM parted a WHERE id BETWEEN <100> AND 1<9>0 AND <filter> ORDER BY id DESC",
 		"SELECT id FROM <table> a ORDER BY <order>, <order>, id",
 		"SELECT a.id, b.s, b.n FROM <table> a LEFT JOIN <byKey> WHERE <filter> AND a.k <> 4 ORDER BY 1",
 		"SELECT b.k, <total> FROM <table> a JOIN <byKey> WHERE a.k <> 4 GROUP BY 1 ORDER BY 1",

@@ -127,6 +127,9 @@ func RoundFraction(t int64, digits int) int64 {
 
 // AppendPadded appends a number that is not negative, with at least the given number of digits.
 func AppendPadded(buf []byte, n int64, width int) []byte {
+	if width == 2 && n < 100 {
+		return append(buf, byte('0'+n/10), byte('0'+n%10))
+	}
 	for limit := int64(10); width > 1; width, limit = width-1, limit*10 {
 		if n < limit {
 			buf = append(buf, '0')
