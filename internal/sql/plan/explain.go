@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"regionfast/internal/sql/exec"
@@ -30,10 +31,8 @@ func Explain(env *types.Env, p *exec.Plan, meters *exec.Meters) (lines []string,
 		for _, detail := range details {
 			lines = append(lines, indent+detail)
 		}
-		for _, input := range n.Parts().Inputs {
-			if input != exec.OneEmptyRow {
-				visit(input, indent, "->  ")
-			}
+		for _, input := range x.inputsOf(n) {
+			visit(input, indent, "->  ")
 		}
 		for _, sub := range subqueriesOf(n) {
 			visit(sub.Plan, indent, "Subquery: ")
@@ -41,6 +40,15 @@ func Explain(env *types.Env, p *exec.Plan, meters *exec.Meters) (lines []string,
 	}
 	visit(p.Root, "", "")
 	return lines, err
+}
+
+// inputsOf returns those that are shown. A join that has become a hash join has that one's scan as a third.
+func (x *explainer) inputsOf(n node) []node {
+	inputs := slices.DeleteFunc(n.Parts().Inputs, func(input node) bool { return input == node(exec.OneEmptyRow) })
+	if j, ok := n.(*exec.Join); ok && j.Fallback != nil && x.meters != nil && x.meters.Counts[j.Fallback.Join.Right] != nil {
+		return append(inputs, j.Fallback.Join.Right)
+	}
+	return inputs
 }
 
 // actual spells what an operator has done, as PostgreSQL does.

@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
@@ -128,8 +127,7 @@ func (x *explainer) withInputs(n node, depth int) *Explained {
 	}
 	x.err = cmp.Or(x.env.Interrupted(), x.env.Reserve(bytes))
 	x.measure(n, out)
-	inputs := slices.DeleteFunc(n.Parts().Inputs, func(input node) bool { return input == node(exec.OneEmptyRow) })
-	for i, input := range inputs {
+	for i, input := range x.inputsOf(n) {
 		relationship := "Member"
 		if out.NodeType != "Append" {
 			relationship = [...]string{"Outer", "Inner"}[min(i, 1)]

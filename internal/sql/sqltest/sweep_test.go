@@ -113,6 +113,10 @@ func TestAJoinThatChangesItsMethodMidwayChangesNoAnswer(t *testing.T) {
 				t.Errorf("%s differs from its twin, with %d lines for %d %s", query, len(got), len(want), clever.Message)
 			}
 		}
+		analyzed, _ := clever.Play("EXPLAIN ANALYZE SELECT count(r.k) FROM l LEFT JOIN r ON l.k = r.id WHERE l.id > 3")
+		if text := strings.Join(analyzed, "\n"); !strings.Contains(text, "Full Scan using r_pkey on r (actual time") {
+			t.Errorf("the hash join's scan has no time in\n%s", text)
+		}
 		if store.Stats().SweptGets == 0 {
 			t.Error("no worker has looked a row up")
 		}
