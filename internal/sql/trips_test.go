@@ -38,6 +38,8 @@ func TestTripsAndRowsScanned(t *testing.T) {
 		{"SELECT * FROM transfers WHERE id = md5('5')::uuid", 2, 0},
 		{"SELECT * FROM transfers WHERE payee = 5 ORDER BY amount DESC LIMIT 2", 2, 2},
 		{"SELECT * FROM accounts a JOIN transfers t ON t.payee = a.id WHERE t.payer = 3", 2, 4},
+		{"SELECT * FROM (SELECT * FROM accounts WHERE balance >= 0) a JOIN transfers t ON t.payee = a.id WHERE t.payer = 3", 2, 4},
+		{"SELECT a.id FROM transfers t LEFT JOIN (SELECT id, -id FROM accounts) a ON t.payee = a.id WHERE t.payer = 3", 2, 4},
 		{"SELECT count(*) FROM transfers t LEFT JOIN accounts a ON a.id = t.payee", 2, 400},
 		{"SELECT count(*) FROM accounts a JOIN entries e ON e.account = a.id WHERE a.id <= 40", 4, 1240}, // memkv's pages are of 500 rows
 		{"SELECT count(*) FROM transfers t WHERE NOT EXISTS (SELECT FROM accounts WHERE id = t.payee)", 2, 400},

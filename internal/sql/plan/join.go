@@ -20,6 +20,9 @@ func (b *builder) optimizeJoin(j *exec.Join, d demand) (node, bool) {
 	if j.Kind == exec.LeftOuter && slices.ContainsFunc(d.filters, rejectsNulls(makes(j.Right))) {
 		j.Kind = exec.Inner
 	}
+	if hasView(j) {
+		unwrapViews(j, d)
+	}
 	if j.Kind == exec.Inner {
 		return b.optimizeInner(j, d)
 	}

@@ -249,7 +249,9 @@ func (b *builder) semiJoin(input node, e *expr) (join *exec.Join, outer []*expr)
 	switch filter.Input.(type) {
 	case *exec.Scan, *exec.VirtualScan, *exec.CTEScan:
 	default:
-		return nil, nil
+		if scan, _ := unwrapped(filter.Input, reads(filter.Condition)); scan == nil {
+			return nil, nil
+		}
 	}
 	b.finished[e.Sub] = true
 	inner := makes(filter.Input)
