@@ -91,7 +91,7 @@ func (j *Join) Run(c *Context, emit func() error) error {
 			return c.worker.changesOver(j, rows)
 		}
 		leftRows += rows
-		return leftRows >= j.Fallback.After, nil
+		return leftRows >= c.scaled(j.Fallback.After), nil
 	}
 	return j.Fallback.Join.hash(c, emit, func(probe func() error) error {
 		return c.measured(batches, lookUp, func(lookUp func() error) error {

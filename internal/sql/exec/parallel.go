@@ -54,3 +54,6 @@ func (c *Context) tasksFor(rows int) int {
 
 // rowsPerTask returns how many rows take well longer than it does to hand them to another goroutine.
 func (c *Context) rowsPerTask() int { return cmp.Or(c.Session.Spilling().TaskRows, BatchRows) }
+
+// scaled returns a number of rows that the planner has chosen. A test that lowers rowsPerTask lowers those too.
+func (c *Context) scaled(rows int) int { return rows * c.rowsPerTask() / BatchRows }

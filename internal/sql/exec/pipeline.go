@@ -6,7 +6,7 @@ import (
 	"regionfast/internal/sql/builtin"
 )
 
-// A pipeline is a scan of a table's own rows, or of its partitions', under operators that deal with each row by itself:
+// A pipeline is a scan of a table, or of its partitions, under operators that deal with each row by itself:
 // filters, projections, and the left sides of hash joins and of look-ups by key. Its rows are those of its pieces, one after
 // another. So workers can run it on different pieces at once: see sweep.go.
 
@@ -45,13 +45,17 @@ func sourceOf(n Node) (source Node, scans []*Scan) {
 	return nil, nil
 }
 
-// isSelective reports whether a scan may stop early, finds its rows by key, or does more than read them.
+// isSelective reports whether a scan may stop early, finds its rows by whole keys, or does more than read them.
 func (s *Scan) isSelective() bool {
-	if s.Point || s.Index != s.Table.Primary || s.Search != nil || s.Wanted != nil || s.Reverse {
+	if s.Point || s.Search != nil || s.Wanted != nil || s.Reverse {
 		return true
 	}
-	byKey := slices.ContainsFunc(s.Ranges, func(r KeyRange) bool { return r.Equal != nil })
-	return byKey || s.Lock || s.ForClause || s.Stored != 0 || s.Cache != 0
+	return s.Lock || s.ForClause || s.Stored != 0 || s.Cache != 0
+}
+
+// isKeyed reports whether a scan finds its rows by the values of an index's first columns, and so mostly finds few.
+func (s *Scan) isKeyed() bool {
+	return slices.ContainsFunc(s.Ranges, func(r KeyRange) bool { return r.Equal != nil })
 }
 
 // pipelineSuitsWorkers reports whether a worker can evaluate all of a pipeline's expressions, and make its joins.
@@ -68,6 +72,9 @@ func (c *Context) pipelineSuitsWorkers(root Node, scans []*Scan) bool {
 	}
 	for _, scan := range scans {
 		exprs = append(exprs, scan.Filter)
+		if scan.Whole != nil {
+			exprs = append(exprs, scan.Whole.Filter)
+		}
 	}
 	return suitWorkers(exprs)
 }

@@ -48,17 +48,18 @@ func (p *Prefetch) run(c *Context, emit func() error, isLast func(rows int) (boo
 	var rows, keys buffer
 	wanted := make([][]base.Span, len(p.Scans))
 	bypasses := false
+	overflowed := make([]bool, len(p.Scans))
 	flush := func() error {
 		defer rows.free(c)
 		defer keys.free(c)
 		for i, scan := range p.Scans {
 			f := new(fetched)
 			defer func() { c.caches[scan.Cache], c.used = nil, c.used-int64(f.bytes) }()
-			// For very few spans the scan does better by itself.
-			if n := len(wanted[i]); scan.Point || n > 2 || n == 2 && scan.Wanted == nil {
+			if scan.gainsByBatch(c, wanted[i], overflowed[i]) {
 				if err := f.read(c, scan, wanted[i]); err != nil {
 					return err
 				}
+				overflowed[i] = len(f.rows) == maxFetched
 			}
 			c.caches[scan.Cache] = f
 			wanted[i] = nil
@@ -83,6 +84,9 @@ func (p *Prefetch) run(c *Context, emit func() error, isLast func(rows int) (boo
 			return bypass()
 		}
 		for i, scan := range p.Scans {
+			if scan.isSuperseded(c) {
+				continue
+			}
 			// An error is the scan's to report, if it comes to run for this row.
 			more, err := scan.spans(c, wanted[i])
 			if ownFault(err) {
@@ -113,6 +117,18 @@ func (p *Prefetch) run(c *Context, emit func() error, isLast func(rows int) (boo
 		}
 	}
 	return flush()
+}
+
+// gainsByBatch reports whether it pays to read all the rows of some spans at once. The scan does better by itself for very
+// few spans, and for the first rows of long ones that are near by.
+func (s *Scan) gainsByBatch(c *Context, spans []base.Span, seemLong bool) bool {
+	switch {
+	case s.Point:
+		return true
+	case s.Wanted == nil:
+		return len(spans) >= 2
+	}
+	return len(spans) > 2 && !(seemLong && c.Session.Txn().IsVouched(spans[0]))
 }
 
 // fetched is all the rows of some spans of an index.

@@ -52,6 +52,10 @@ type Scan struct {
 	Cache int
 	// Last, if not 0, is the cache in which the scan remembers its last run.
 	Last int
+	// Hashed, if not 0, is the cache of the Hashed whose LookUp the scan is in.
+	Hashed int
+	// Whole, if not nil, gives the same rows in another order by reading the table, and not a secondary index.
+	Whole *Scan
 }
 
 // Parts implements Node.
@@ -258,7 +262,7 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 		if _, isLost := err.(*kv.LostSpeculation); err == nil || isLost { // so that the next run begins with the fence
 			err = cmp.Or(err, fence.consider(c, max(page.Examined, len(page.Rows))))
 		}
-		if err != nil {
+		if err := cmp.Or(err, s.countLookedUp(c, len(page.Rows))); err != nil {
 			return err
 		}
 		rows += len(page.Rows)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"sync"
 
 	"regionfast/internal/base"
@@ -45,7 +46,7 @@ type sweep struct {
 	sweeper  kv.Sweeper
 	asks     chan func() error
 	tables   map[*Join]builtTable
-	lookUps  map[int]lookUps // by Scan.Cache
+	lookUps  map[int]lookUps // by Scan.Last
 	leftRows map[*Join]int   // that have been looked up for
 	tooLarge Node            // whose table has not fitted in memory, or nil
 }
@@ -70,7 +71,11 @@ type job struct {
 // planSweep returns nil unless a tree is a pipeline over a large table, and workers can run it.
 func (c *Context) planSweep(root Node) *sweep {
 	source, scans := sourceOf(root)
-	if source == nil || !c.maySweep() || !c.pipelineSuitsWorkers(root, scans) {
+	if source == nil || !c.maySweep() {
+		return nil
+	} else if c.Session.Speculative() && slices.ContainsFunc(scans, (*Scan).isKeyed) {
+		return nil // if it is long after all, the next run measures it
+	} else if !c.pipelineSuitsWorkers(root, scans) {
 		return nil
 	}
 	s := &sweep{c: c, root: root, source: source}
@@ -89,6 +94,7 @@ func (c *Context) planSweep(root Node) *sweep {
 	if !s.measure() {
 		return nil
 	}
+	s.readWholeTables()
 	s.workers = c.affordableWorkers()
 	if s.workers < 1 {
 		return nil
@@ -127,6 +133,40 @@ func (s *sweep) measure() bool {
 	}
 	s.isHere = counts[kv.RangeElsewhere] == 0 && counts[kv.PartOfRange] > 0
 	return seen == manyPieces || counts[kv.PartOfRange] > 0
+}
+
+// readWholeTables replaces each scan of an index that names so many rows that it is cheaper to read all the table's.
+func (s *sweep) readWholeTables() {
+	// Looking up the rows of one piece of an index takes about as long as reading so many pieces of the table.
+	const costOfIndex, mostCounted = 48, 128
+	var stretches []piece
+	for rest := s.stretches; len(rest) > 0; {
+		scan, own := rest[0].scan, 1
+		for own < len(rest) && rest[own].scan == scan {
+			own++
+		}
+		chosen := rest[:own]
+		if whole := scan.Whole; whole != nil {
+			all := []piece{{scan: whole, span: whole.Index.Span(), filter: whole.pushdown(s.c, nil)}}
+			worth := costOfIndex * (s.countPieces(chosen, mostCounted) - len(chosen)) // a span's last piece may be tiny
+			if worth > 0 && s.countPieces(all, worth) < worth {
+				chosen = all
+			}
+		}
+		stretches = append(stretches, chosen...)
+		rest = rest[own:]
+	}
+	s.stretches = stretches
+}
+
+func (s *sweep) countPieces(stretches []piece, most int) (count int) {
+	for range (&sweep{c: s.c, stretches: stretches}).pieces {
+		count++
+		if count == most {
+			break
+		}
+	}
+	return count
 }
 
 func (s *sweep) pieces(yield func(piece, kv.PieceKind) bool) {

@@ -32,8 +32,26 @@ const (
 // access chooses how a scan reads its table, and reports whether that gives the order asked for.
 func (b *builder) access(scan *exec.Scan, d demand) bool {
 	p := b.bestPath(scan, d)
+	whole := b.wholeInstead(scan, p, d)
 	p.apply(scan, d)
+	scan.Whole = whole
 	return p.ordered
+}
+
+// wholeInstead returns exec.Scan.Whole. One plan serves all values, so only a run can tell that an index names most rows.
+func (b *builder) wholeInstead(scan *exec.Scan, p path, d demand) *exec.Scan {
+	if p.index.Def == scan.Table.Primary || p.index.Where != nil || p.point || p.search != nil {
+		return nil
+	} else if b.plan.Writes != "" || b.plan.Hides {
+		return nil
+	} else if d.order != nil && p.ordered || d.wanted != nil && d.order == nil || slices.ContainsFunc(d.filters, isOpaque) {
+		return nil
+	}
+	// The index's conditions go first, as they may guard the others.
+	used, others := divide(d.filters, func(e *expr) bool { return slices.Contains(p.used, e) })
+	whole := new(*scan)
+	path{index: b.indexesOf(scan)[0]}.apply(whole, demand{filters: append(used, others...), need: d.need})
+	return whole
 }
 
 func (p path) apply(scan *exec.Scan, d demand) {

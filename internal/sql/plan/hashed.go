@@ -25,14 +25,51 @@ func (b *builder) hashed(n node, d demand) node {
 	if keys == nil && ways == nil || slices.ContainsFunc(correlated, hasSubquery) || !free(n).empty() {
 		return nil
 	}
-	if _, isScan := n.(*exec.Scan); !isScan && !b.harmless(n) || b.looksUp(n, d, outer) {
+	if _, isScan := n.(*exec.Scan); !isScan && !b.harmless(n) {
 		return nil
 	}
-	need := d.need.union(reads(correlated...))
-	input, _ := b.optimize(n, demand{filters: local, need: need})
-	h := &exec.Hashed{Input: input, Keys: keys, Probes: probes, Ways: ways, Cache: b.newCache()}
-	h.Carry = makes(input).within(need).list()
+	d.need = d.need.union(reads(correlated...))
+	h := &exec.Hashed{Keys: keys, Probes: probes, Ways: ways}
+	if !b.looksUp(n, d, outer) {
+		h.Cache = b.newCache()
+	} else {
+		n = b.lookUpFirst(h, n, d, local)
+	}
+	if n == nil {
+		return nil
+	}
+	h.Input, _ = b.optimize(n, demand{filters: local, need: d.need})
+	h.Carry = makes(h.Input).within(d.need).list()
 	return filtered(h, correlated)
+}
+
+// lookUpFirst gives a Hashed its LookUp, if there may be so many runs that reading the table once is cheaper. It then
+// returns another scan of that table, and otherwise nil.
+func (b *builder) lookUpFirst(h *exec.Hashed, n node, d demand, local []*expr) node {
+	scan, ok := n.(*exec.Scan)
+	if !ok || !b.runsOften || h.Keys == nil || d.order != nil || b.plan.Hides || slices.ContainsFunc(d.filters, isOpaque) {
+		return nil
+	}
+	b.limitLookUps(h, scan, d, local)
+	if h.LookUps == 0 {
+		return nil
+	}
+	whole := b.anotherScan(scan)
+	h.Cache = b.newCache()
+	scan.Hashed = h.Cache
+	b.runsOften = false
+	h.LookUp, _ = b.optimize(scan, d)
+	b.runsOften = true
+	return whole
+}
+
+// limitLookUps says when a Hashed is to read its table. It leaves LookUps at 0 if that is not known to pay.
+func (b *builder) limitLookUps(h *exec.Hashed, scan *exec.Scan, d demand, local []*expr) {
+	const rowsPerFetch = 64 // as in rowsPerKey, but for a row that the session fetches itself
+	h.LookUps = int(b.breakEven(scan, b.bestPath(scan, d), local))
+	if h.LookUps > 0 {
+		h.LookUpRows = exec.BatchRows + int(b.tableRows(scan.Table))/rowsPerFetch
+	}
 }
 
 // takesNoFilterFurther reports whether a tree is where conditions on an outer row are best applied, if no index serves them.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// Looking up one key, or one span, costs about as much as reading so many rows in passing, on many cores.
-	rowsPerKey, rowsPerSpan = 8, 32
+	rowsPerKey, rowsPerSpan = 8, 128
 	// A larger right side is not hashed. The lower bound is for a plan whose joins cannot spill.
 	maxHashedRows, maxUnspilledRows = 20_000_000, 200_000
 )
@@ -33,10 +33,11 @@ func (b *builder) breakEven(scan *exec.Scan, lookup path, own []*expr) float64 {
 	if lookup.point {
 		cost = rowsPerKey
 	}
+	enough := exec.BatchRows + rows/float64(cost)
 	if divided(scan) {
-		cost *= len(b.Scope.Partitions(scan.Table))
+		enough /= float64(max(len(b.Scope.Partitions(scan.Table)), 1))
 	}
-	return max(min(rows, exec.BatchRows+rows/float64(cost)), minRows)
+	return max(min(rows, enough), minRows)
 }
 
 // dwarfs reports whether so many look-ups are known to cost more than reading a table once.

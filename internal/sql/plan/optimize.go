@@ -114,6 +114,9 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 	case *exec.LockRows:
 		return b.optimizeLock(n, d), false
 	case *exec.Aggregate:
+		if h := b.regrouped(n, d); h != nil {
+			return h, false
+		}
 		return b.optimizeAggregate(n, d), false
 	case *exec.SetOp:
 		return b.optimizeSetOp(n, d), false

@@ -97,7 +97,10 @@ func correlated(input node, exprs ...*expr) (subs []*exec.Subquery) {
 func (b *builder) forSubqueries(input node, exprs []*expr, need slotSet, wanted *expr) node {
 	var trees []exec.Rehearsable
 	for _, sub := range correlated(input, exprs...) {
+		outer := b.runsOften
+		b.runsOften = wanted == nil && readsInBulk(input)
 		b.optimizeSubquery(sub)
+		b.runsOften = outer
 		trees = append(trees, rehearsable(sub.Plan, sub.Kind == exec.Exists))
 	}
 	if trees == nil {

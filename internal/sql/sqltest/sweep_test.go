@@ -47,6 +47,9 @@ func TestSweepsAndSpillsChangeNoAnswer(t *testing.T) {
 			server := serveSpilling(t, store, workMemory)
 			plain, clever := connect(t, serve(t, memkv.New()), "admin"), connect(t, server, "admin")
 			statements := g.Setup()
+			if reports && !spills { // a sweep may read a table in place of its index, and so in another order
+				statements = slices.DeleteFunc(statements, func(s string) bool { return strings.HasPrefix(s, "CREATE INDEX") })
+			}
 			for range 100 {
 				statement := g.Statement()
 				if reports && !spills {
@@ -120,5 +123,39 @@ func TestAJoinThatChangesItsMethodMidwayChangesNoAnswer(t *testing.T) {
 		if store.Stats().SweptGets == 0 {
 			t.Error("no worker has looked a row up")
 		}
+	}
+}
+
+func TestALongReportStopsLookingRowsUp(t *testing.T) {
+	store := memkv.New()
+	store.DivideEvery(100)
+	clever, plain := connect(t, serve(t, store), "admin"), connect(t, serve(t, memkv.New()), "admin")
+	for _, client := range []*Client{clever, plain} {
+		expect(t, client, `
+			CREATE TABLE l (id int PRIMARY KEY); CREATE TABLE r (id int PRIMARY KEY, k int) PARTITION BY RANGE (id)
+			CREATE TABLE r0 PARTITION OF r DEFAULT; CREATE TABLE r1 PARTITION OF r FOR VALUES FROM (1) TO (700)
+			CREATE INDEX ON r (k); INSERT INTO l SELECT generate_series(1, 2500)
+			INSERT INTO r SELECT i, i * 7 % 1100 * 2 FROM generate_series(1, 1500) i
+			ANALYZE l, r`)
+	}
+	for query, readsWhole := range map[string]bool{
+		"SELECT id, (SELECT sum(id) FROM r WHERE k @ = l.id AND id > 9) FROM l ORDER BY 1":                          true,
+		"SELECT id, (SELECT count(*) + sum(100 / (k - 8)) FROM r WHERE k @ = l.id) FROM l WHERE id <> 8 ORDER BY 1": true,
+		"SELECT id, (SELECT count(*) FROM r WHERE k @ = nullif(l.id, 2400) HAVING count(*) < 2) FROM l ORDER BY 1":  true,
+		"SELECT id, EXISTS (SELECT FROM r WHERE k @ = l.id AND id < l.id) FROM l ORDER BY 1":                        true,
+		"SELECT id, (SELECT sum(id) FROM r WHERE k @ = l.id) FROM l WHERE id < 9 ORDER BY 1":                        false,
+	} {
+		got, _ := clever.Play(strings.ReplaceAll(query, "@", ""))
+		want, _ := plain.Play(strings.ReplaceAll(query, "@", "+ 0"))
+		analyzed, _ := clever.Play("EXPLAIN ANALYZE " + strings.ReplaceAll(query, "@", ""))
+		plan := strings.Join(analyzed, "\n")
+		if len(want) < 9 || !slices.Equal(got, want) || strings.Contains(plan, "r1_pkey on r1 (actual") != readsWhole {
+			t.Errorf("%s gives %d lines for %d, by\n%s", query, len(got), len(want), plan)
+		}
+	}
+	before := store.Stats().SweptGets
+	got, _ := clever.Play("SELECT sum(id) FROM r WHERE k >= 0")
+	if looked := store.Stats().SweptGets - before; looked > 0 || !slices.Contains(got, "1125750") {
+		t.Errorf("%q has taken %d look-ups, where an index names all the rows", got, looked)
 	}
 }
