@@ -232,7 +232,7 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 			return err
 		}
 	}
-	if s.Index != s.Table.Primary && s.Stored == 0 && !q.Pushdown.Counts() {
+	if s.Index != s.Table.Primary && s.Stored == 0 && !q.Pushdown.Counts() && c.worker == nil {
 		rows := kv.IndexedRows{Entries: q, Table: s.Table, Locks: s.Lock}
 		rows.Entries.Only, rows.Entries.Reverse = s.Index.Member(), s.Reverse
 		if err := s.txn(c).Foresee(c.ctx(), rows); err != nil {
