@@ -116,12 +116,19 @@ func (c *Coder) varint(u uint64) uint64 {
 		switch n := len(c.buf); {
 		case cap(c.buf)-n < binary.MaxVarintLen64:
 			c.buf = binary.AppendUvarint(c.buf, u)
-		case u>>56 != 0 && u>>63 == 0:
+		case u < 0x80:
+			c.buf = c.buf[:n+1]
+			c.buf[n] = byte(u)
+		case u>>56 == 0:
+			last := (bits.Len64(u) - 1) / 7
+			binary.LittleEndian.PutUint64(c.buf[n:n+8], splitGroups(u)|0x8080808080808080&(1<<(8*last&63)-1))
+			c.buf = c.buf[:n+last+1]
+		case u>>63 == 0:
 			c.buf = c.buf[:n+9]
 			binary.LittleEndian.PutUint64(c.buf[n:], splitGroups(u)|0x8080808080808080)
 			c.buf[n+8] = byte(u >> 56)
 		default:
-			c.buf = c.buf[:n+binary.PutUvarint(c.buf[n:n+binary.MaxVarintLen64], u)]
+			c.buf = binary.AppendUvarint(c.buf, u)
 		}
 		return u
 	}
