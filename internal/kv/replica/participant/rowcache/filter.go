@@ -1,6 +1,8 @@
 package rowcache
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -40,15 +42,16 @@ const (
 	// spareWords is the most room that a filter has beside that for twice its keys.
 	spareWords = 16
 	// filterOverhead is the size of the struct, in a list that is half empty.
-	filterOverhead = 2 * 64
+	filterOverhead = 2 * 80
 )
 
 // filter has all of a key's bits in one word, so a test reads one line of memory.
 type filter struct {
-	span  base.Span
-	words []uint64
-	room  int32 // how many more keys it can take
-	used  bool  // it has spared a look-up since Cache.hand last passed
+	span       base.Span
+	start, end uint64 // the heads of those bounds, which spare a search the reading of them
+	words      []uint64
+	room       int32 // how many more keys it can take
+	used       bool  // it has spared a look-up since Cache.hand last passed
 }
 
 func (f *filter) word(hash uint64) *uint64 { return &f.words[(hash>>32)*uint64(len(f.words))>>32] }
@@ -81,8 +84,42 @@ func (f *filter) bytes() int {
 
 // filterOf returns the place of the filter that covers a key, or else where that would go.
 func (r *Range) filterOf(key base.Key) (place int, covered bool) {
-	place = sort.Search(len(r.filters), func(i int) bool { return key < r.filters[i].span.End })
-	return place, place < len(r.filters) && r.filters[place].span.Start <= key
+	if len(r.filters) == 0 {
+		return 0, false
+	}
+	head := r.headOf(key)
+	place = sort.Search(len(r.filters), func(i int) bool {
+		f := &r.filters[i]
+		return head < f.end || head == f.end && key < f.span.End
+	})
+	if place == len(r.filters) {
+		return place, false
+	}
+	f := &r.filters[place]
+	return place, f.start < head || f.start == head && f.span.Start <= key
+}
+
+// headOf returns eight bytes of a key, from where the range's bounds begin to differ. Where two heads differ, they are in
+// the order of their keys.
+func (r *Range) headOf(key base.Key) uint64 {
+	shared := r.prefix[:r.prefixBytes]
+	if len(key) < len(shared) || string(key[:len(shared)]) != string(shared) {
+		if string(key) < string(shared) {
+			return 0
+		}
+		return math.MaxUint64
+	}
+	var head [8]byte
+	copy(head[:], key[len(shared):])
+	return binary.BigEndian.Uint64(head[:])
+}
+
+// notePrefix keeps what the range's bounds both begin with.
+func (r *Range) notePrefix(span base.Span) {
+	r.prefixBytes = uint8(copy(r.prefix[:], span.Start))
+	for !strings.HasPrefix(string(span.End), string(span.Start[:r.prefixBytes])) {
+		r.prefixBytes--
+	}
 }
 
 // addKey puts a key in a filter, and reports whether it surely had no version before.
@@ -136,6 +173,7 @@ func (r *Range) buildIfEarned(key base.Key, place int) {
 		r.reach = min(2*r.reach, c.maxReach())
 	}
 	f.span = openEnded(f.span, r.descriptor.Span)
+	f.start, f.end = r.headOf(f.span.Start), r.headOf(f.span.End)
 	if len(r.filters) == 0 {
 		r.place = len(c.filtered)
 		c.filtered = append(c.filtered, r)

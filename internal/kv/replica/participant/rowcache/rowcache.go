@@ -71,6 +71,9 @@ type Range struct {
 	place   int      // in Cache.filtered, if it has filters
 	credit  int      // what it may spend on building a filter, in keys read
 	reach   int      // how many keys the next filter may take in on each side of a new one
+
+	prefix      [15]byte // see notePrefix
+	prefixBytes uint8
 }
 
 // Open readies the Range of a leader that has applied all the entries of earlier terms.
@@ -94,6 +97,7 @@ func (r *Range) forget() {
 	r.cache.eras++
 	r.era = r.cache.eras
 	r.descriptor = r.state.Descriptor
+	r.notePrefix(r.descriptor.Span)
 	r.credit = 0
 	r.reach = min(firstReach, r.cache.maxReach())
 }
