@@ -19,6 +19,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/slab"
 )
 
 // Entry is the last word from a range's leaseholder. It is never modified.
@@ -36,10 +37,7 @@ type Entry struct {
 
 // Code is the entry's binary form.
 func (e *Entry) Code(c *codec.Coder) {
-	if c.Reading() {
-		e.Descriptor = new(Descriptor)
-	}
-	e.Descriptor.Code(c)
+	codeShared(c, &e.Descriptor)
 	codec.Uint(c, &e.Term)
 	c.Process(&e.Publisher)
 	codec.Uint(c, &e.Change)
@@ -63,6 +61,7 @@ func (e *Entry) newerThan(old *Entry) bool {
 type Map struct {
 	mu    sync.RWMutex
 	byEnd btree.Map[base.Key, *slot]
+	slots slab.Of[slot]
 	news  atomic.Uint64
 
 	flat    atomic.Pointer[flat] // or nil
@@ -77,6 +76,7 @@ type Map struct {
 type slot struct {
 	atomic.Pointer[Entry]
 	retired atomic.Bool // it has left the tree
+	end     [20]byte    // room for its key there, which outlives the entry
 }
 
 // News rises whenever some keys get a new leaseholder or a new range.
@@ -189,10 +189,13 @@ func (m *Map) Learn(e *Entry) bool {
 	for _, old := range overlapped {
 		s, _ := m.byEnd.Delete(old.Span.End)
 		s.retired.Store(true)
+		m.slots.Retire()
 	}
-	s := new(slot)
+	s := m.slots.New()
 	s.Store(e)
-	m.byEnd.Set(e.Span.End, s)
+	end := e.Span.End
+	packString(s.end[:], &end)
+	m.byEnd.Set(end, s)
 	if len(overlapped) != 1 || overlapped[0].ID != e.ID || overlapped[0].Term != e.Term {
 		m.news.Add(1)
 	}
