@@ -62,6 +62,7 @@ type Log struct {
 	groupsMu sync.RWMutex
 	groups   map[base.RangeID]*Group
 	all      []*Group // in order of creation; only ever appended to
+	unused   []Group  // memory for the next ones
 
 	mu        sync.Mutex // taken after checkpoints.mu and a group's mu
 	segments  []*segment // consecutive; the last is the head
@@ -101,10 +102,24 @@ func (l *Log) Group(id base.RangeID) *Group {
 	defer l.groupsMu.Unlock()
 	g = l.groups[id]
 	if g == nil {
-		g = &Group{log: l, id: id}
+		g = l.newGroup()
+		g.log, g.id = l, id
 		l.groups[id] = g
 		l.all = append(l.all, g)
 	}
+	return g
+}
+
+// maxSlab is how many groups share an allocation. None is ever freed, and Go's collector spends far less on a few large
+// objects than on many small ones.
+const maxSlab = 1024
+
+func (l *Log) newGroup() *Group {
+	if len(l.unused) == 0 {
+		l.unused = make([]Group, min(len(l.all)+1, maxSlab))
+	}
+	g := &l.unused[0]
+	l.unused = l.unused[1:]
 	return g
 }
 

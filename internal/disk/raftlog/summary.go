@@ -3,6 +3,7 @@ package raftlog
 import (
 	"slices"
 	"sort"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -39,8 +40,11 @@ type held struct {
 	}
 }
 
+// spareHelds are zero. A checkpoint empties the log of most groups, and their next entries are not far behind.
+var spareHelds = sync.Pool{New: func() any { return new(held) }}
+
 func newHeld() *held {
-	h := new(held)
+	h := spareHelds.Get().(*held)
 	h.terms = h.short.terms[:0]
 	h.trees = h.short.trees[:0]
 	h.pins = h.short.pins[:0]
@@ -128,6 +132,8 @@ func (s *summary) compact(index uint64) {
 	s.compactedTerm = s.term(index)
 	if h := s.held; index == s.last {
 		s.held = nil
+		*h = held{}
+		spareHelds.Put(h)
 	} else {
 		h.bytes = s.shareOfBytes(s.last - index)
 		h.terms = slices.Delete(h.terms, 0, h.runOf(index+1))
