@@ -380,6 +380,9 @@ func (r *replica) closedAt() base.Timestamp {
 	for len(c.soon) > 0 && c.soon[0].index <= r.state.Applied {
 		c.known = max(c.known, c.soon[0].at)
 		c.soon = c.soon[1:]
+		if len(c.soon) == 0 {
+			c.soon = nil // an empty list would keep its memory
+		}
 	}
 	if c.stream != nil && c.index <= r.state.Applied {
 		c.known = max(c.known, c.stream.closed)

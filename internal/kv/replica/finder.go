@@ -69,7 +69,7 @@ func (f *finder) want(id base.RangeID, p parts) want {
 		prefetch.Value(s.log)
 	}
 	if p&statePart != 0 {
-		prefetch.Value(s.state)
+		s.state.Warm()
 	}
 	return wantOf(s.replica, p)
 }

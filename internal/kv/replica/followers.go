@@ -53,7 +53,7 @@ type follower struct {
 	doubter uint32
 	barrier uint64
 
-	_ [16]byte // Go puts an object of over 240 bytes at the start of a cache line
+	_ [24]byte // so that the next begins a cache line too
 }
 
 func (l *leader) follower(id directory.ReplicaID) *follower {
@@ -89,7 +89,8 @@ func (l *leader) matchFollowers(added bool) {
 		if member.ID != l.r.id && l.follower(member.ID) == nil {
 			peer := l.shard.peers.View.Peers[member.ID.Node()]
 			l.shard.closingWith(member.ID.Node()).followers++
-			f := &follower{
+			f := l.newFollower()
+			*f = follower{
 				id: member.ID, run: peer.Incarnation, missing: added,
 				goal: l.r.log.LastIndex(), goalAt: l.shard.loop.Now,
 				nudgeAt: l.shard.loop.Now + nudgeAfter, nudged: peer.Received.Epoch,
@@ -101,6 +102,15 @@ func (l *leader) matchFollowers(added bool) {
 	for i, f := range l.followers[:min(len(l.followers), len(l.roomNodes))] {
 		l.roomNodes[i] = f.id.Node()
 	}
+}
+
+// newFollower never gives the same memory twice, as a flow may still know of a follower that has been dropped.
+func (l *leader) newFollower() *follower {
+	l.hadFollowers++
+	if l.hadFollowers > len(l.ownFollowers) {
+		return new(follower)
+	}
+	return &l.ownFollowers[l.hadFollowers-1]
 }
 
 func (l *leader) dropFollower(f *follower) {

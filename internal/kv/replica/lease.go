@@ -55,16 +55,22 @@ type leader struct {
 
 	txns  participant.Participant // the transactions that use the range
 	shape reshape.Range           // the progress of moves, splits and merges
+
+	fewDeferred  [2]raftpb.Entry // room for deferred
+	hadFollowers int             // how many it has had
+	ownFollowers [4]follower     // the first of those, each of which should begin a cache line
 }
 
 func newLeader(r *replica) *leader {
 	r.shard.rows.Commit() // what it has applied as a follower
 	r.voter.Lead()
 	r.closed = closedReplica{term: r.term()} // it will not hear an earlier leader end its promise
-	l := &leader{
+	l := r.shard.memory.leaders.New()
+	*l = leader{
 		r: r, shard: r.shard, state: r.state, electedAt: r.shard.loop.Now, lease: lease.NewHolder(r.shard.loop.Now),
 	}
 	l.followers = l.room[:0]
+	l.deferred = l.fewDeferred[:0]
 	l.shape = r.shard.reshape.Begin((*reshapeLeader)(l), r.id, r.state, &r.raft, &l.lease)
 	l.shape.RestsTo = r.restsTo
 	l.txns = participant.New(r.shard.server, (*participantRange)(l), &l.lease, r.state, r.term())
@@ -239,6 +245,9 @@ func (l *leader) end() {
 	}
 	r.voter.StopLeading(s.loop.Now, lease.Promise{Leader: r.id, Term: l.r.term()}, &l.lease, followers)
 	l.txns.Stop()
+	l.deferred = nil
+	clear(l.fewDeferred[:])
+	s.memory.leaders.Retire()
 	l.shape.End()
 	r.restsTo = l.shape.RestsTo
 	if l.published != nil {

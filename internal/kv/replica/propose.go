@@ -36,8 +36,11 @@ func (l *leader) proposeDeferred() {
 		l.r.raft.Propose(e)
 	}
 	l.deferred = loop.Emptied(l.deferred)
+	if cap(l.deferred) > len(l.fewDeferred) {
+		clear(l.fewDeferred[:]) // which it has outgrown
+	}
 	if cap(l.deferred) > maxKeptDeferred {
-		l.deferred = nil
+		l.deferred = l.fewDeferred[:0]
 	}
 	l.deferUpdate()
 }

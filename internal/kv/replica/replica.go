@@ -35,27 +35,35 @@ type replica struct {
 
 	// An append or an acknowledgement touches nothing below.
 
-	closed  closedReplica // the closed timestamp that its leader has promised it
+	due     time.Duration // the time of its next tick, or zero
 	pending *peek.Index   // the index for peeks, or nil unless there has lately been one
+	closed  closedReplica // the closed timestamp that its leader has promised it
 	stored  stored        // the progress of its checkpoints and garbage collection
 
 	askedAt time.Duration // the time at which it was last asked for a pre-vote
 	restsTo time.Duration // reshape.Range.RestsTo, between its terms as a leader
 	mending bool          // it has asked for a snapshot to end a stall
-	due     time.Duration // the time of its next tick, or zero
 	ended   bool          // it is gone because its whole range is
+
+	_          [16]byte    // the state then begins a cache line
+	ownState   state.State // what state points to
+	fewRecords state.Few[state.Record]
+	_          [24]byte // and so does the next replica of a slab
 }
 
-// open starts a replica from its state, which has been written to the rows' store. promised is what it has
+// open starts a replica from a copy of its state, which has been written to the rows' store. promised is what it has
 // promised, if it is not new.
 func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 	d := st.Descriptor
 	assert.That(s.replicas[d.ID] == nil, "range %d has two replicas here", d.ID)
 	member, _ := d.On(s.cfg.Self.Node)
-	r := &replica{
-		shard: s, id: member.ID, of: d.ID, state: st,
+	r := s.memory.replicas.New()
+	*r = replica{
+		shard: s, id: member.ID, of: d.ID, ownState: *st,
 		log: s.cfg.Log.Group(d.ID), voter: promised, stored: stored{saved: st.Applied, durable: st.Applied},
 	}
+	r.state = &r.ownState
+	r.state.Records.Use(&r.fewRecords)
 	r.raft.Init((*raftOwner)(r), &s.raft, r.log, r.id)
 	s.replicas[d.ID] = r
 	s.finder.add(r)
@@ -163,6 +171,7 @@ func (r *replica) stop() {
 	r.raft.Stop()
 	r.shard.repair.Stopped(r.of)
 	r.gone = true
+	r.shard.memory.retire(r)
 	delete(r.shard.replicas, r.state.Descriptor.ID)
 	r.shard.finder.remove(r.of)
 	r.shard.count.replicas.Add(-1)

@@ -47,6 +47,7 @@ type shard struct {
 	replicas map[base.RangeID]*replica
 	finder   finder // the same replicas
 	early    early
+	memory   memory
 	scratch
 
 	// The data path, in the order in which a write passes it.
@@ -183,6 +184,7 @@ func (s *shard) take(events []loop.Event) {
 	}
 	s.work = Work{}
 	s.uncountRecords()
+	s.memory.endTurn()
 	s.flush()
 	if s.server.HasSlices() { // last, so that no other answer waits for it
 		s.server.ServeSlices()

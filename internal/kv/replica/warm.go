@@ -40,9 +40,11 @@ func wantOf(r *replica, p parts) want {
 	case p == ackPart:
 		prefetch.Before(r, &r.voter)
 	case p&^(logPart|followersPart) == 0:
-		prefetch.Before(r, &r.closed)
+		prefetch.Before(r, &r.due)
+	case p&savedPart == 0:
+		prefetch.Before(r, &r.stored.gc)
 	default:
-		prefetch.Value(r)
+		prefetch.Before(r, &r.fewRecords)
 	}
 	return want{replica: r, parts: p}
 }
@@ -73,7 +75,7 @@ func (w want) warmHeaders() {
 		prefetch.Value(w.log)
 	}
 	if w.has(statePart) {
-		prefetch.Value(w.state)
+		w.state.Warm()
 	}
 	if !w.has(ackPart|followersPart|statePart) || w.lead == nil {
 		return
@@ -82,7 +84,8 @@ func (w want) warmHeaders() {
 		w.raft.Warm(!w.has(ackPart))
 	}
 	if l := w.lead; w.has(statePart) {
-		prefetch.Value(l)
+		prefetch.Before(l, &l.shape)
+		l.shape.Warm(w.parts == tickParts)
 	} else {
 		prefetch.Before(l, &l.deferred)
 	}

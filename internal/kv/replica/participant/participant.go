@@ -176,8 +176,11 @@ func (p *Participant) Stop() {
 	p.parked = nil
 	p.stopped = true
 	p.rows.Close()
+	p.attempts = state.ByTxn[*attempt]{} // the Participant's memory may stay for long
+	p.paces = nil
 	if p.Started() {
 		p.table.StopCounting()
+		p.table = locks.NewTable(&p.rows)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/config"
@@ -159,6 +160,10 @@ type Range struct {
 	awaitsMove, awaitsTransfer bool // it has a place in the shard's line for that
 	transferGranted            bool // its turn to transfer the lease has come
 
+	heat placement.Heat
+
+	// A request for a range that has a home touches nothing below.
+
 	leaveAt         time.Duration // its turn in a drain, or zero
 	awaitsTimeSince time.Duration // when its new voters began to wait for the time servers, or zero
 
@@ -176,8 +181,7 @@ type Range struct {
 	ranking    ranking
 
 	traffic placement.Traffic
-	usedAt  time.Duration // when traffic last counted a request, or zero
-	heat    placement.Heat
+	usedAt  time.Duration       // when traffic last counted a request, or zero
 	shedTo  directory.ReplicaID // the replica that is to take the lease off this busy node, or zero
 
 	bytes, measured int64 // the size, and State.Written at the time
@@ -237,3 +241,12 @@ func (l *Range) Settled() bool { return placement.Settled(l.state.Descriptor, l.
 
 // PlacedFor returns the cluster for which placement was last asked.
 func (l *Range) PlacedFor() *placement.Cluster { return l.forCluster }
+
+// Warm has the Range fetched from memory: all of it, or only what a request touches.
+func (l *Range) Warm(all bool) {
+	if all {
+		prefetch.Value(l)
+	} else {
+		prefetch.Before(l, &l.leaveAt)
+	}
+}

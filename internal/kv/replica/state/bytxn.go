@@ -20,6 +20,16 @@ type withTxn[V any] struct {
 	value V
 }
 
+// Few is room for a short list, in the memory of its owner.
+type Few[V any] [3]withTxn[V]
+
+// Use has an empty list begin in some room. The list must not be copied afterwards.
+func (m *ByTxn[V]) Use(room *Few[V]) {
+	if len(m.list) == 0 {
+		m.list = room[:0]
+	}
+}
+
 // Len returns how many attempts there are.
 func (m *ByTxn[V]) Len() int { return len(m.list) }
 
@@ -57,9 +67,16 @@ func (m *ByTxn[V]) Get(id base.TxnID) V {
 
 // Set gives an attempt a value.
 func (m *ByTxn[V]) Set(id base.TxnID, value V) {
-	if i, ok := m.find(id); ok {
+	i, ok := m.find(id)
+	if ok {
 		m.list[i].value = value
-	} else if i == len(m.list) {
+		return
+	}
+	if old := m.list; len(old) == cap(old) && len(old) <= shortList {
+		m.list = append(make([]withTxn[V], 0, max(4*len(old), shortList)), old...)
+		clear(old) // it may be a Few, which would keep their values
+	}
+	if i == len(m.list) {
 		m.list = append(m.list, withTxn[V]{id, value})
 	} else {
 		m.list = slices.Insert(m.list, i, withTxn[V]{id, value})

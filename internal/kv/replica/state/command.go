@@ -64,9 +64,7 @@ func (m *Command) Code(c *codec.Coder) {
 	default:
 		codec.Uint(c, &m.Time)
 		codec.Uint(c, &m.Past)
-		codec.Slice(c, &m.Descriptors, func(d **directory.Descriptor, c *codec.Coder) {
-			codec.Optional(c, d, (*directory.Descriptor).Code)
-		})
+		codec.Slice(c, &m.Descriptors, directory.CodeOptional)
 	}
 }
 

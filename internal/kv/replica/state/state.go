@@ -15,6 +15,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 )
@@ -38,11 +39,18 @@ type State struct {
 	// their own time; an outcome GC threshold is right for the outcomes that it is stored with.
 	OutcomeGCThreshold base.Timestamp
 
-	SchemaBarrier      base.Timestamp // catalogs that were read before this are turned away
-	InheritedMaxServed base.Timestamp // what was served before the last split, freeze or merge
+	SchemaBarrier base.Timestamp // catalogs that were read before this are turned away
 
 	// Into is the neighbour that this range is frozen for, or nil.
 	Into *directory.Descriptor
+
+	Written     int64 // bytes of rows, ever
+	Overwritten int64 // versions that may have made an older one garbage, ever
+	Writes
+
+	// A commit touches nothing beyond LastWrite.
+
+	InheritedMaxServed base.Timestamp // what was served before the last split, freeze or merge
 	// Discarded is the generation at which rows were last dropped, which a snapshot's versions do not show.
 	Discarded uint64
 
@@ -52,10 +60,13 @@ type State struct {
 
 	// Young is not part of the binary form, as it is nearly always empty. Each replica shortens it in its own time.
 	Young YoungRanges
+}
 
-	Written     int64 // bytes of rows, ever
-	Overwritten int64 // versions that may have made an older one garbage, ever
-	Writes
+// Warm has what a commit touches fetched from memory. The state may be nil.
+func (s *State) Warm() {
+	if s != nil {
+		prefetch.Before(s, &s.LastDeletion)
+	}
 }
 
 // Rows takes the row versions that commands write.
@@ -86,7 +97,8 @@ func (s *State) Resolve(m *Command, rows Rows) {
 // and all the outcomes: an attempt that was refused for good must stay refused on both sides.
 func (s *State) Split(m *Command) (born []*State) {
 	records := s.SortedRecords()
-	s.Descriptor, s.Records = m.Descriptors[0], ByTxn[Record]{}
+	s.Descriptor = m.Descriptors[0]
+	s.Records.Drop(func(base.TxnID, Record) bool { return true })
 	for _, d := range m.Descriptors[1:] {
 		right := New(d)
 		right.Outcomes, right.OutcomeGCThreshold, right.SchemaBarrier = s.Outcomes.Clone(), s.OutcomeGCThreshold, s.SchemaBarrier
@@ -143,7 +155,7 @@ func (s *State) SortedRecords() (records []*PreparedTxn) {
 
 // Code is the state's form in a checkpoint or a snapshot.
 func (s *State) Code(c *codec.Coder) {
-	codec.Optional(c, &s.Descriptor, (*directory.Descriptor).Code)
+	directory.CodeOptional(&s.Descriptor, c)
 	codec.Uint(c, &s.Applied)
 	codec.Uint(c, &s.AppliedTerm)
 	codec.Uint(c, &s.OutcomeGCThreshold)
@@ -158,7 +170,7 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Uint(c, &b.Replica)
 		codec.Uint(c, &b.Past)
 	})
-	codec.Optional(c, &s.Into, (*directory.Descriptor).Code)
+	directory.CodeOptional(&s.Into, c)
 
 	s.codeRecords(c)
 	codec.Slice(c, &s.Outcomes.list, func(o *withTxn[base.Timestamp], c *codec.Coder) {
