@@ -15,12 +15,18 @@ import (
 // useHugePages asks Linux for 2 MB pages under the heap and the store's memory, until ctx ends. A node spends
 // its time on first touches of 60,000 ranges' state, and in a virtual machine each costs twice as much on small
 // pages. Most systems give huge ones only to those who ask. Nothing depends on getting them.
-func useHugePages(ctx context.Context, heap int64) {
+func useHugePages(ctx context.Context, heap int64, worthIt func() bool) {
 	// Go maps its heap piece by piece, so map the whole now, without touching it, and hand it back.
 	reserve := make([]byte, heap)
-	adviseHuge(uintptr(unsafe.Pointer(unsafe.SliceData(reserve))), uintptr(heap))
+	reserved := uintptr(unsafe.Pointer(unsafe.SliceData(reserve)))
 	runtime.KeepAlive(reserve)
 	runtime.GC()
+	for !worthIt() {
+		if !sleep(ctx, 500*time.Millisecond) {
+			return
+		}
+	}
+	adviseHuge(reserved, uintptr(heap))
 
 	// The store's memory comes from C, in mappings that come and go.
 	for sleep(ctx, 500*time.Millisecond) {

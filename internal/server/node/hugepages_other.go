@@ -4,4 +4,4 @@ package node
 
 import "context"
 
-func useHugePages(context.Context, int64) {}
+func useHugePages(context.Context, int64, func() bool) {}

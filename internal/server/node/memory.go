@@ -73,8 +73,10 @@ func usableMemory() int64 {
 func TuneRuntime(ctx context.Context, memory int64) {
 	room := ownLimits(memory)
 	go fitProcessors(ctx)
-	if memory >= 1<<30 { // they round a small node's memory up by too much
-		go useHugePages(ctx, min(heapLimit(memory, 0), room.heap, 4<<30))
+	if memory >= 512<<20 {
+		// They round a small node's memory up by too much, unless it has much in use anyway.
+		worthIt := func() bool { return memory >= 1<<30 || liveBytes() >= 32<<20 }
+		go useHugePages(ctx, min(heapLimit(memory, 0), room.heap, 4<<30), worthIt)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(roomyPercent)
