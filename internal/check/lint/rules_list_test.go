@@ -387,8 +387,8 @@ var rules = []rule{
 		"disk/mvcc/input.go", "if in.isBelowCleared(in.key) {", "if true {",
 	},
 	{
-		"A merge keeps a removal until it reaches the bottom", "disk/mvcc.LayersAgainstAPlainMap",
-		"disk/mvcc/merge.go", "if table.space != bottom {", "if false {",
+		"A merge keeps a removal while anything older has its key", "disk/mvcc.LayersAgainstAPlainMap",
+		"disk/mvcc/merge.go", "if below.mayHave(in.key) {", "if false {",
 	},
 	{
 		"A merge keeps what a read at the threshold sees", "disk/mvcc.MergesThatDropVersionsAgainstAPlainMap",

@@ -33,7 +33,8 @@ type arena struct {
 	stretches []stretch // the long ones before it
 	imports   []importedRange
 
-	threshold int64 // the store's when it was sealed, which may be acted on once it has been flushed
+	threshold int64          // the store's when it was sealed, which may be acted on once it has been flushed
+	emptied   []emptiedRange // likewise
 
 	users  atomic.Int32
 	mapped bool // data is outside Go's heap, and is unmapped by the last user

@@ -132,6 +132,8 @@ func (s *Store) collectWith(
 	if overtaken {
 		b.discard()
 	}
+	s.noteRemovals(b, span.Start == s.collectedTo)
+	s.collectedTo = rest.Start
 	err := b.Commit()
 	s.putting.Unlock()
 	if overtaken && err == nil {

@@ -60,11 +60,11 @@ type runIterator struct {
 	key   []byte // the stored key that it is at
 }
 
-// newIterator holds the set until the iterator is closed.
-func (f *fileSet) newIterator(opts *pebble.IterOptions) fileIterator {
+// newIterator reads the last of the set's keyspaces. It holds the set until the iterator is closed.
+func (f *fileSet) newIterator(spaces []keyspace, opts *pebble.IterOptions) fileIterator {
 	f.hold()
-	it := fileIterator{set: f, runs: make([]runIterator, len(f.spaces)), order: make([]*runIterator, 0, len(f.spaces))}
-	for i, space := range f.spaces {
+	it := fileIterator{set: f, runs: make([]runIterator, len(spaces)), order: make([]*runIterator, 0, len(spaces))}
+	for i, space := range spaces {
 		it.runs[i] = runIterator{Iterator: f.iterate(space, *opts), space: space}
 	}
 	return it

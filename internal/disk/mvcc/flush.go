@@ -164,6 +164,7 @@ func (s *Store) seal() int64 {
 	defer s.queue.mu.Unlock()
 	if s.active != nil {
 		s.active.threshold = s.threshold.Load()
+		s.active.emptied, s.emptied = s.emptied, nil
 		s.active = nil
 		s.queue.sealed++
 		s.startFlush()
@@ -203,7 +204,10 @@ func (s *Store) flush(oldest *arena) {
 	if err == nil {
 		s.retire(oldest)
 		s.durableThreshold.Store(oldest.threshold)
-		s.startMerges()
+		sweeping := s.startMerges()
+		if !sweeping && oldest.emptied != nil {
+			s.runOrSpawn(func() { s.mergeEmptied(oldest.emptied) })
+		}
 	}
 	q := &s.queue
 	q.mu.Lock()

@@ -43,7 +43,8 @@ func release(files *fileSet, layers []layer) {
 // overlay holds some files and layers until the iterator is closed.
 func overlay(files *fileSet, layers []layer, opts *pebble.IterOptions) *iterator {
 	it := &iterator{
-		files: files.newIterator(opts), cursors: make([]cursor, len(layers)), lower: opts.LowerBound, upper: opts.UpperBound,
+		files: files.newIterator(files.spaces, opts), cursors: make([]cursor, len(layers)),
+		lower: opts.LowerBound, upper: opts.UpperBound,
 	}
 	for i, l := range layers {
 		l.hold()

@@ -39,12 +39,14 @@ func (s *Store) Size(span base.Span) (int64, error) {
 	if span.Empty() {
 		return 0, nil
 	}
-	keys := rangeOf(bounds(span))
-	var size int64
+	return s.sizeOf(rangeOf(bounds(span))), nil
+}
+
+func (s *Store) sizeOf(keys keyRange) (size int64) {
 	for _, space := range s.view.Load().files.spaces {
 		size += s.sizeIn(space, keys)
 	}
-	return size, nil
+	return size
 }
 
 const (

@@ -28,7 +28,9 @@ type merge struct {
 	output *sortedRun   // nil for the bottom
 	keys   keyRange     // what is left to do
 
-	everyTable bool // also those of the bottom that the runs add nothing to
+	// everyRun has each step take whatever runs there are, and all that the bottom has of its keys. No other step may be
+	// under way meanwhile.
+	everyRun bool
 }
 
 func (m *merge) target() keyspace {
@@ -59,7 +61,7 @@ func (s *Store) step(m *merge) error {
 	written := m.keys
 	if m.output == nil {
 		switch {
-		case m.everyTable:
+		case m.everyRun:
 		case len(order) == 0:
 			written.lower = written.upper
 		default:
@@ -71,10 +73,11 @@ func (s *Store) step(m *merge) error {
 	files := &stagedFiles{store: s, category: compactionWrites}
 	defer files.discard()
 	table := stagedTable{files: files, space: m.target()}
-	if end := s.mergeInto(&table, order); end != nil {
+	below := newOlderKeys(set, m)
+	if end := s.mergeInto(&table, order, below); end != nil {
 		written.upper = end
 	}
-	err = closeAll(inputs)
+	err = cmp.Or(closeAll(inputs), below.Close())
 	inputs = nil
 	table.finish()
 	if err := cmp.Or(err, files.err); err != nil {
@@ -115,7 +118,7 @@ func advance(order []*input) []*input {
 }
 
 // mergeInto fills a table from some inputs. It returns the prefix of the first row that is left, or nil.
-func (s *Store) mergeInto(table *stagedTable, order []*input) (end []byte) {
+func (s *Store) mergeInto(table *stagedTable, order []*input, below *olderKeys) (end []byte) {
 	// Mostly garbage would otherwise make a step as long as it likes.
 	const readPerWritten = 4
 	threshold := base.Timestamp(s.durableThreshold.Load())
@@ -137,7 +140,7 @@ func (s *Store) mergeInto(table *stagedTable, order []*input) (end []byte) {
 		read += len(in.key) + len(in.value)
 		switch {
 		case in.kind == isRemoval:
-			if table.space != bottom {
+			if below.mayHave(in.key) {
 				table.add(in.key, isRemoval, in.value)
 			}
 		case hidden:

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
@@ -139,5 +140,47 @@ func TestAnImportKeepsAVersionThatAMergeIsDropping(t *testing.T) {
 	must(t, to.step(&merge{runs: to.runs, keys: allKeys}))
 	if n, err := countFilled(to, 2); n != 1 || err != nil {
 		t.Errorf("there are %d rows (%v)", n, err)
+	}
+}
+
+// stepsOfScan returns how many entries of the files a scan passes.
+func stepsOfScan(t *testing.T, s *Store, span base.Span) (steps int) {
+	r := s.NewReader()
+	defer r.Close()
+	scan(t, r, span, base.MaxTimestamp, false, 1)
+	for _, run := range r.it.files.runs {
+		steps += run.Stats().ForwardStepCount[pebble.InternalIterCall]
+	}
+	return steps
+}
+
+// The rest of the store is so large that the bottom's turn never comes.
+func TestAQueueLeavesFewRemovalsToStepOver(t *testing.T) {
+	for _, queue := range []struct{ rounds, jobs int }{{128, 100}, {1, leastEmptiedKeys}} {
+		s, err := Open(Options{FS: vfs.NewMem(), Dir: "rows", Repeatable: true})
+		must(t, err)
+		b := s.NewBatch()
+		for i := range 2000 {
+			b.Put("old "+numbered(i), at(1), noise(i, 10_000))
+		}
+		must(t, b.Commit())
+		compact(t, s)
+		all := base.Span{Start: numbered(0), End: base.MaxKey}
+		for round := range queue.rounds {
+			for time, row := range [][]byte{{}, nil} {
+				for job := range queue.jobs {
+					b.Put(numbered(round*queue.jobs+job), at(time+1), row)
+				}
+			}
+			must(t, errors.Join(b.Commit(), s.Flush()))
+			for rest := all; !rest.Empty() && err == nil; {
+				rest, err = s.collect(rest, 3, 10_000, false)
+			}
+			must(t, errors.Join(err, s.Flush()))
+		}
+		if steps := stepsOfScan(t, s, all); steps > queue.rounds*queue.jobs/4 || s.Sweeps() > 0 {
+			t.Errorf("%v: a scan takes %d steps, after %d sweeps", queue, steps, s.Sweeps())
+		}
+		must(t, s.Close())
 	}
 }

@@ -181,22 +181,29 @@ func (s *Store) dueForARun() (due []*sortedRun) {
 	return slices.Clone(due)
 }
 
-// startMerges begins those that are due. A repeatable store also finishes them.
-func (s *Store) startMerges() {
+// startMerges begins those that are due, and reports whether one is into the bottom.
+func (s *Store) startMerges() (sweeping bool) {
 	for m := s.pickMerge(); m != nil; m = s.pickMerge() {
-		if s.repeatable {
-			s.finishMerge(m)
-		} else {
-			s.spawn(func() { s.finishMerge(m) })
-		}
+		sweeping = sweeping || m.output == nil
+		s.runOrSpawn(func() { s.finishMerge(m) })
+	}
+	return sweeping
+}
+
+// runOrSpawn has a repeatable store do its work at once.
+func (s *Store) runOrSpawn(work func()) {
+	if s.repeatable {
+		work()
+	} else {
+		s.spawn(work)
 	}
 }
 
-// finishMerge outlasts a full disk. It gives up on damage, and at Close.
-func (s *Store) finishMerge(m *merge) {
+// takeSteps outlasts a full disk. It gives up on damage, and at Close.
+func (s *Store) takeSteps(m *merge) (finished bool) {
 	for pause := time.Duration(0); !m.keys.empty(); {
 		if !s.rest(pause) || s.corrupt() != nil {
-			return
+			return false
 		}
 		took, err := s.stepInBackground(m)
 		switch {
@@ -208,6 +215,13 @@ func (s *Store) finishMerge(m *merge) {
 		default:
 			pause = 0
 		}
+	}
+	return true
+}
+
+func (s *Store) finishMerge(m *merge) {
+	if !s.takeSteps(m) {
+		return
 	}
 	_ = s.changeFiles(nil, func() error {
 		s.runs = slices.DeleteFunc(s.runs, func(run *sortedRun) bool { return slices.Contains(m.runs, run) })
@@ -238,8 +252,8 @@ func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
 	}
 	s.turns <- struct{}{}
 	defer func() { <-s.turns }()
-	s.stepping.RLock()
-	defer s.stepping.RUnlock()
+	endStep := s.beginStep(m)
+	defer endStep()
 	began := time.Now()
 	done := make(chan error)
 	go func() {
@@ -251,6 +265,19 @@ func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
 	}()
 	err = <-done
 	return time.Since(began), err
+}
+
+// beginStep takes s.stepping as a merge needs it.
+func (s *Store) beginStep(m *merge) (end func()) {
+	if !m.everyRun {
+		s.stepping.RLock()
+		return s.stepping.RUnlock
+	}
+	s.stopSteps()
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	m.runs = slices.Clone(s.runs)
+	return s.stepping.Unlock
 }
 
 // stopSteps takes s.stepping for writing. The steps that are under way end early for it.
@@ -282,13 +309,10 @@ func (s *Store) Compact(ctx context.Context, span base.Span) error {
 
 func (s *Store) compact(ctx context.Context, keys keyRange) error {
 	err := s.flushArenas()
-	for m := (&merge{keys: keys, everyTable: true}); err == nil && !m.keys.empty(); {
-		s.stopSteps()
-		s.changing.Lock()
-		m.runs = slices.Clone(s.runs)
-		s.changing.Unlock()
+	for m := (&merge{keys: keys, everyRun: true}); err == nil && !m.keys.empty(); {
+		endStep := s.beginStep(m)
 		err = errors.Join(s.step(m), ctx.Err())
-		s.stepping.Unlock()
+		endStep()
 	}
 	return err
 }

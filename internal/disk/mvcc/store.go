@@ -118,6 +118,9 @@ type Store struct {
 	merging sync.Mutex
 	partial map[base.Key]struct{}
 
+	collectedTo base.Key       // where the last call of Collect ended; under merging
+	emptied     []emptiedRange // since the last arena was sealed; under queue.mu
+
 	// A batch that has a Put holds putting for reading while it commits, and lowers oldestPut. So Collect can tell
 	// whether an old version has come since it looked, and keep any out until it has removed what it found.
 	putting   sync.RWMutex
