@@ -395,6 +395,10 @@ var rules = []rule{
 		"disk/mvcc/merge.go", "<= threshold &&", "-1 <= threshold &&",
 	},
 	{
+		"A new filter leaves the others their keys", "disk/mvcc.MergesThatDropVersionsAgainstAPlainMap",
+		"disk/mvcc/filters.go", "higher(after[0].lower, filter.upper)", "after[0].lower\n\t\tafter[0].bits = nil",
+	},
+	{
 		"A flush returns only once its rows are durable", "disk/mvcc.LayersAgainstAPlainMap",
 		"disk/mvcc/flush.go", "err := s.queue.awaitFlushed(sealed)", "err := s.queue.awaitFlushed(sealed - 1)",
 	},

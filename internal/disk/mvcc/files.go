@@ -14,10 +14,11 @@ import (
 // fileSet is Pebble's files as they were between two changes. Every read starts from one. An iterator that Pebble made
 // in the middle of a merge's step could lack both what that has removed and what it has added.
 type fileSet struct {
-	store  *Store
-	root   *pebble.Iterator // keeps the files, and is only ever cloned
-	spaces []keyspace       // the newest first, and the bottom last
-	users  atomic.Int32
+	store   *Store
+	root    *pebble.Iterator // keeps the files, and is only ever cloned
+	spaces  []keyspace       // the newest first, and the bottom last
+	filters map[keyspace]rangeFilters
+	users   atomic.Int32
 }
 
 // hold adds a user. The set must have one already.
@@ -46,18 +47,21 @@ func (f *fileSet) iterate(space keyspace, opts pebble.IterOptions) *pebble.Itera
 // fileIterator shows the runs laid over the bottom, as one list of stored keys. Its methods are those of Pebble's, but
 // it goes on only in the direction of its last seek.
 type fileIterator struct {
-	set      *fileSet
-	runs     []runIterator
-	order    []*runIterator // those that are at a key: the nearest first, and then the newest
-	backward bool
-	err      error
-	scratch  []byte
+	set             *fileSet
+	runs            []runIterator
+	order           []*runIterator // those that are at a key: the nearest first, and then the newest
+	backward        bool
+	err             error
+	keys            keyRange // the last that SetBounds was given
+	scratch, bounds []byte
 }
 
 type runIterator struct {
 	*pebble.Iterator
-	space keyspace
-	key   []byte // the stored key that it is at
+	space   keyspace
+	key     []byte // the stored key that it is at
+	filters rangeFilters
+	rebound bool // it has yet to be given the bounds
 }
 
 // newIterator reads the last of the set's keyspaces. It holds the set until the iterator is closed.
@@ -65,7 +69,7 @@ func (f *fileSet) newIterator(spaces []keyspace, opts *pebble.IterOptions) fileI
 	f.hold()
 	it := fileIterator{set: f, runs: make([]runIterator, len(spaces)), order: make([]*runIterator, 0, len(spaces))}
 	for i, space := range spaces {
-		it.runs[i] = runIterator{Iterator: f.iterate(space, *opts), space: space}
+		it.runs[i] = runIterator{Iterator: f.iterate(space, *opts), space: space, filters: f.filters[space]}
 	}
 	return it
 }
@@ -79,15 +83,20 @@ func (f *fileIterator) Close() error {
 	return f.err
 }
 
+// SetBounds keeps the slices that it is given.
 func (f *fileIterator) SetBounds(lower, upper []byte) {
-	r := rangeOf(lower, upper)
+	f.keys = rangeOf(lower, upper)
 	for i := range f.runs {
-		run := &f.runs[i]
-		f.scratch = run.space.appendKey(run.space.appendKey(f.scratch[:0], r.lower), r.upper)
-		middle := len(run.space) + len(r.lower)
-		run.SetBounds(f.scratch[:middle], f.scratch[middle:]) // which copies them
+		f.runs[i].rebound = true
 	}
 	f.order = f.order[:0]
+}
+
+func (f *fileIterator) bound(run *runIterator) {
+	f.bounds = run.space.appendKey(run.space.appendKey(f.bounds[:0], f.keys.lower), f.keys.upper)
+	middle := len(run.space) + len(f.keys.lower)
+	run.SetBounds(f.bounds[:middle], f.bounds[middle:]) // which copies them
+	run.rebound = false
 }
 
 func (f *fileIterator) Valid() bool  { return len(f.order) > 0 && f.err == nil }
@@ -124,18 +133,33 @@ func (f *fileIterator) SeekGE(key []byte) bool { return f.seek(false, key, (*peb
 func (f *fileIterator) SeekLT(key []byte) bool { return f.seek(true, key, (*pebble.Iterator).SeekLT) }
 
 func (f *fileIterator) SeekPrefixGE(key []byte) bool {
-	return f.seek(false, key, (*pebble.Iterator).SeekPrefixGE)
+	f.backward, f.err, f.order = false, nil, f.order[:0]
+	for i := range f.runs {
+		run := &f.runs[i]
+		f.scratch = run.space.appendKey(f.scratch[:0], key)
+		if !run.filters.exclude(run.space, prefixOf(f.scratch)) {
+			f.seekRun(run, (*pebble.Iterator).SeekPrefixGE)
+		}
+	}
+	return f.settle()
 }
 
 func (f *fileIterator) seek(backward bool, key []byte, seek func(*pebble.Iterator, []byte) bool) bool {
 	f.backward, f.err, f.order = backward, nil, f.order[:0]
 	for i := range f.runs {
-		run := &f.runs[i]
-		f.scratch = run.space.appendKey(f.scratch[:0], key)
-		f.order = slices.Insert(f.order, 0, run)
-		f.moved(0, seek(run.Iterator, f.scratch))
+		f.scratch = f.runs[i].space.appendKey(f.scratch[:0], key)
+		f.seekRun(&f.runs[i], seek)
 	}
 	return f.settle()
+}
+
+// seekRun takes its key from f.scratch.
+func (f *fileIterator) seekRun(run *runIterator, seek func(*pebble.Iterator, []byte) bool) {
+	if run.rebound {
+		f.bound(run)
+	}
+	f.order = slices.Insert(f.order, 0, run)
+	f.moved(0, seek(run.Iterator, f.scratch))
 }
 
 // Next moves to the next key in the direction of the last seek.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,6 +27,12 @@ type stagedFiles struct {
 	paths    []string
 	frees    int64 // see sortedRun
 	err      error // the first
+	filters  []stagedFilter
+}
+
+type stagedFilter struct {
+	space keyspace
+	rangeFilter
 }
 
 // compactionWrites is Pebble's name for them, by which a file system may pace them.
@@ -103,12 +110,22 @@ func (t *stagedTable) size() int {
 	return t.writer.size
 }
 
-func (t *stagedTable) finish() {
-	if t.writer != nil {
-		t.files.frees += int64(t.writer.frees)
-		t.files.err = cmp.Or(t.writer.finish(), t.files.err)
-		t.writer = nil
+// finish returns the table's Bloom filter, or nil if there is no table.
+func (t *stagedTable) finish() (filter []byte) {
+	w := t.writer
+	if w == nil {
+		return nil
 	}
+	t.writer = nil
+	t.files.frees += int64(w.frees)
+	t.files.err = cmp.Or(w.finish(), t.files.err)
+	return w.filterBits
+}
+
+// finishAs is finish for a table that has all of its keyspace's keys in a range.
+func (t *stagedTable) finishAs(keys keyRange) {
+	filter := rangeFilter{keyRange{bytes.Clone(keys.lower), bytes.Clone(keys.upper)}, t.finish()}
+	t.files.filters = append(t.files.filters, stagedFilter{t.space, filter})
 }
 
 // ingestLayer makes a run of the oldest arena, and puts tombstones on whatever it has cleared in the files.
@@ -141,6 +158,7 @@ func (s *Store) ingestLayer(l layer) error {
 		if err := s.db.Ingest(context.Background(), files.paths); err != nil {
 			return err
 		}
+		s.noteFilters(files)
 		s.newest = space
 		if s.sizeIn(space, allKeys) > 0 {
 			s.runs = slices.Insert(s.runs, 0, &sortedRun{space: space, frees: files.frees})
@@ -154,7 +172,7 @@ func (f *stagedFiles) addLayer(l layer, space keyspace, fresh []keyRange) {
 	run, loaded := stagedTable{files: f, space: space}, stagedTable{files: f, space: bottom}
 	_ = l.each(nil, nil, func(e entry) error {
 		for ; len(fresh) > 0 && compare(e.key(), fresh[0].upper) >= 0; fresh = fresh[1:] {
-			loaded.finish()
+			loaded.finishAs(fresh[0])
 		}
 		switch isFresh := len(fresh) > 0 && compare(e.key(), fresh[0].lower) >= 0; {
 		case e.kind() == deleteEntry:
@@ -166,8 +184,10 @@ func (f *stagedFiles) addLayer(l layer, space keyspace, fresh []keyRange) {
 		}
 		return f.err
 	})
-	loaded.finish()
-	run.finish()
+	if len(fresh) > 0 {
+		loaded.finishAs(fresh[0])
+	}
+	run.finishAs(allKeys)
 }
 
 // addTombstones writes one for each span in which a keyspace has anything, and reports whether there is such a span.

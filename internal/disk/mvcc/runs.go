@@ -86,6 +86,7 @@ func (s *Store) changeFiles(flushed *arena, change func() error) error {
 	err := change()
 	if err != nil {
 		flushed = nil
+		clear(s.filters) // Pebble may have taken the tables all the same
 	}
 	s.showFiles(flushed)
 	return err
@@ -104,6 +105,7 @@ func (s *Store) showFiles(flushed *arena) {
 		total += run.bytes
 	}
 	set.spaces = append(set.spaces, bottom)
+	set.filters = s.keepFilters(set.spaces)
 	s.flushedBytes.Store(total)
 
 	s.queue.mu.Lock()

@@ -87,9 +87,11 @@ type Store struct {
 
 	// A step of a merge holds stepping for reading. Whoever else changes what a run or the bottom has holds it for writing.
 	stepping    sync.RWMutex
-	changing    sync.Mutex   // orders the changes to Pebble, and guards the next two. It is taken after stepping
+	changing    sync.Mutex   // orders the changes to Pebble, and guards the next three. It is taken after stepping
 	runs        []*sortedRun // the newest first
 	bottomBytes int64
+	filters     map[keyspace]rangeFilters
+	filterBytes int           // the most that those take
 	newest      keyspace      // of the last flush; only flushes use it
 	turns       chan struct{} // has an item for each step that is under way
 	steps       atomic.Int64
@@ -148,6 +150,7 @@ func newStore(opts Options) *Store {
 		uncheckedFS: cmp.Or(opts.FS, vfs.Default),
 	}
 	s.fileBytes = max(s.arenaBytes/3, 8<<20)
+	s.filterBytes = int(memory / 32)
 	s.threshold.Store(math.MinInt64)
 	s.durableThreshold.Store(math.MinInt64)
 	s.queue.init()

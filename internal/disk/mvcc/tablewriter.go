@@ -133,9 +133,10 @@ type tableWriter struct {
 	times      sstable.BlockInterval
 	last       []byte // the last stored key
 
-	index  []*indexPart
-	filter pebble.FilterWriter
-	key    []byte // scratch, which begins with the keyspace
+	index      []*indexPart
+	filter     pebble.FilterWriter
+	filterBits []byte // once the table is finished
+	key        []byte // scratch, which begins with the keyspace
 
 	entries, blocks, keyBytes, valueBytes, frees uint64
 }
@@ -276,7 +277,8 @@ func (w *tableWriter) writeBuffered() {
 // finish writes the rest of the table, which must have a key, and syncs and closes its file.
 func (w *tableWriter) finish() error {
 	w.finishBlock(nil)
-	filter := w.writeBlock(w.filter.Finish(nil), notCompressed)
+	w.filterBits = w.filter.Finish(nil)
+	filter := w.writeBlock(w.filterBits, notCompressed)
 	whole := w.index[0]
 	if len(w.index) > 1 {
 		whole = new(indexPart)
