@@ -78,6 +78,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)
 - [An arena in place of the memtable, and a cheaper collection](arena.md)
 - [Merging sorted runs by size, so that a cluster does not age](sorted-runs.md)
+- [Making a collection of 60,000 ranges cheaper](fewer-objects.md)
 - [Blocks of rows, and less upkeep for each range](row-blocks-and-upkeep.md)
 - [Bulk loads: sorted blocks in ordinary commits, and a new space for any size](bulk-loads.md)
 - [Reports: vouchers, and sweeps of the region's own replicas](reports.md)
