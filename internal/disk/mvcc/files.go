@@ -51,7 +51,6 @@ type fileIterator struct {
 	runs            []runIterator
 	order           []*runIterator // those that are at a key: the nearest first, and then the newest
 	backward        bool
-	unfiltered      int // the runs that had no filter for the last SeekPrefixGE
 	err             error
 	keys            keyRange // the last that SetBounds was given
 	scratch, bounds []byte
@@ -135,15 +134,10 @@ func (f *fileIterator) SeekLT(key []byte) bool { return f.seek(true, key, (*pebb
 
 func (f *fileIterator) SeekPrefixGE(key []byte) bool {
 	f.backward, f.err, f.order = false, nil, f.order[:0]
-	f.unfiltered = 0
 	for i := range f.runs {
 		run := &f.runs[i]
 		f.scratch = run.space.appendKey(f.scratch[:0], key)
-		excluded, covered := run.filters.exclude(run.space, prefixOf(f.scratch))
-		if !covered {
-			f.unfiltered++
-		}
-		if !excluded {
+		if !run.filters.exclude(run.space, prefixOf(f.scratch)) {
 			f.seekRun(run, (*pebble.Iterator).SeekPrefixGE)
 		}
 	}

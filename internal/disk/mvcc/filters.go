@@ -25,15 +25,14 @@ func (all rangeFilters) from(prefix []byte) int {
 	return sort.Search(len(all), func(i int) bool { return string(all[i].upper) > string(prefix) })
 }
 
-// exclude reports whether a keyspace surely has no key with a prefix, which is as Pebble has it; and whether any filter
-// covers that.
-func (all rangeFilters) exclude(space keyspace, prefix []byte) (excluded, covered bool) {
+// exclude reports whether a keyspace surely has no key with a prefix, which is as Pebble has it.
+func (all rangeFilters) exclude(space keyspace, prefix []byte) bool {
 	stored := prefix[len(space):]
 	i := all.from(stored)
 	if i == len(all) || string(all[i].lower) > string(stored) {
-		return false, false
+		return false
 	}
-	return all[i].bits == nil || !filterPolicy.MayContain(pebble.TableFilter, all[i].bits, prefix), true
+	return all[i].bits == nil || !filterPolicy.MayContain(pebble.TableFilter, all[i].bits, prefix)
 }
 
 // with lays a filter over the others.

@@ -79,15 +79,6 @@ func (r *Reader) Get(key base.Key, at base.Timestamp) (row []byte, v base.Versio
 	return row, versionOf(r.it.Key()), nil
 }
 
-// MissesAreCheap reports whether, where the last Get has looked, one that finds nothing takes only a few microseconds.
-func (r *Reader) MissesAreCheap() bool {
-	if r.it == nil {
-		return false
-	}
-	unfiltered := r.it.files.unfiltered
-	return unfiltered == 0 || unfiltered == 1 && r.store.filtersFitInCache()
-}
-
 // Before returns a copy of a row as its versions below v leave it.
 func (r *Reader) Before(key base.Key, v base.Version) ([]byte, error) {
 	found, err := r.seek(key, v.Time)

@@ -98,9 +98,6 @@ func newShard(st *Store, index int) *shard {
 	s.server.Observer = st.cfg.Observer
 	s.server.ReadLeaseAfter = cmp.Or(st.cfg.Limits.ReadLeaseAfter, config.ReadLeaseAfter)
 	s.server.Cache.Config = cacheConfig(s.cfg)
-	if !s.server.Cache.Checked { // or the simulator's small stores would never need a filter
-		s.server.Cache.MissesAreCheap = s.rows.Reader.MissesAreCheap
-	}
 	s.loop.Init(s.cfg, host.ShardPort+host.Port(index), st.workers.Add(s.run))
 	s.peers.Init(s.cfg, &s.loop)
 	s.elections.Queue = lease.NewQueue[*replica](cmp.Or(st.cfg.Limits.Elections, DefaultLimits.Elections))

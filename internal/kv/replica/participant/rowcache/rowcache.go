@@ -43,10 +43,6 @@ type Config struct {
 // Cache is the memory that the ranges of one shard share. Only the shard's task may use it.
 type Cache struct {
 	Config
-	// MissesAreCheap, if not nil, says whether the store's own filters have made the last look-up so cheap that one here
-	// would cost more to keep up than it spared.
-	MissesAreCheap func() bool
-
 	store locks.Stored
 	now   func() time.Duration
 
@@ -131,7 +127,7 @@ func (r *Range) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
 		stored, newest = c.store.Get(key, base.MaxTimestamp)
 		c.newest.set(hash, r.era, key, newest, stored, c.Bytes/2)
 	}
-	if newest == (base.Version{}) && !covered && (c.MissesAreCheap == nil || !c.MissesAreCheap()) {
+	if newest == (base.Version{}) && !covered {
 		r.earn()
 		r.buildIfEarned(key, place)
 	}
