@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
@@ -182,5 +184,45 @@ func TestAQueueLeavesFewRemovalsToStepOver(t *testing.T) {
 			t.Errorf("%v: a scan takes %d steps, after %d sweeps", queue, steps, s.Sweeps())
 		}
 		must(t, s.Close())
+	}
+}
+
+func TestATableWithTheKeysOfSeveralRunsIsReadAndMerged(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	files := &stagedFiles{store: s}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(files.create()), s.fileOptions)
+	const rows = 4
+	for i, space := 0, bottom; i < rows; i, space = i+1, space.nextFlush() {
+		value := noise(i, 100)
+		if space != bottom {
+			value = append([]byte{isSet}, value...)
+		}
+		must(t, writer.Set(appendVersion([]byte(space), numbered(i), at(1), isRow), value))
+	}
+	must(t, errors.Join(writer.Close(), s.db.Ingest(t.Context(), files.paths), s.Close()))
+	s = openRepeatable(t, fs)
+	for range 2 {
+		if n, err := countFilled(s, 1); n != rows || err != nil {
+			t.Errorf("there are %d rows (%v)", n, err)
+		}
+		compact(t, s)
+	}
+}
+
+// Such a table has an index of two levels, and is cut in the middle of a block.
+func TestALargeTableIsMergedInParts(t *testing.T) {
+	s, err := Open(Options{FS: vfs.NewMem(), Dir: "rows", Repeatable: true})
+	must(t, err)
+	defer s.Close()
+	const rows = 150_000
+	fill(t, s, 0, rows, 1)
+	must(t, s.Flush())
+	fill(t, s, 0, rows, 2)
+	for _, part := range [][2]int{{70_001, 70_003}, {100_007, 140_000}, {0, rows}} {
+		must(t, s.Compact(t.Context(), base.Span{Start: numbered(part[0]), End: numbered(part[1])}))
+		if n, err := countFilled(s, 1); n != rows || err != nil || countVersions(t, s) != 2*rows {
+			t.Errorf("after %v there are %d rows and %d versions (%v)", part, n, countVersions(t, s), err)
+		}
 	}
 }

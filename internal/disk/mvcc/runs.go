@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -53,12 +52,9 @@ func (s *Store) findRuns() error {
 	levels, err := s.db.SSTables()
 	var spaces []keyspace
 	for _, table := range slices.Concat(levels...) {
-		space := keyspaceOf(table.Smallest.UserKey)
-		if space != keyspaceOf(table.Largest.UserKey) {
-			return fmt.Errorf("table %d has the keys of several runs", table.FileNum)
-		} else if space != bottom {
-			spaces = append(spaces, space)
-		}
+		found, readErr := s.runsIn(table)
+		spaces = append(spaces, found...)
+		err = errors.Join(err, readErr)
 	}
 	slices.Sort(spaces)
 	for _, space := range slices.Compact(spaces) {
@@ -66,6 +62,27 @@ func (s *Store) findRuns() error {
 		s.runs = slices.Insert(s.runs, 0, &sortedRun{space: space, frees: s.freedBy(space)})
 	}
 	return err
+}
+
+// runsIn returns the runs of which a table may have keys. Pebble is asked to end its tables where a keyspace does, but
+// whether a store opens must not rest on that.
+func (s *Store) runsIn(table pebble.SSTableInfo) (spaces []keyspace, _ error) {
+	first, last := keyspaceOf(table.Smallest.UserKey), keyspaceOf(table.Largest.UserKey)
+	if first != bottom {
+		spaces = append(spaces, first)
+	}
+	if first == last {
+		return spaces, nil
+	}
+	it, err := s.db.NewIter(&pebble.IterOptions{UpperBound: last.appendKey(nil, top)})
+	if err != nil {
+		return nil, err
+	}
+	for space := first; it.SeekGE(space.appendKey(nil, top)); {
+		space = keyspaceOf(it.Key())
+		spaces = append(spaces, space)
+	}
+	return spaces, it.Close()
 }
 
 // freedBy returns how many bytes a run's removals will free, as far as its tables can be read.

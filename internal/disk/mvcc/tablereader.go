@@ -142,6 +142,9 @@ func (t *tableReader) read(offset, length uint64) ([]byte, error) {
 // readBlock returns a block in some memory, if that is large enough.
 func (t *tableReader) readBlock(memory []byte, h block.Handle) ([]byte, error) {
 	data, err := t.read(h.Offset, h.Length+block.TrailerLen)
+	if len(data) > readAheadBytes {
+		t.window = nil // or each run of a merge would keep its largest row twice
+	}
 	switch {
 	case err != nil:
 		return nil, err
