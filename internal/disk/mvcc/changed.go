@@ -60,7 +60,7 @@ func (r *Reader) ChangedAfter(
 func (r *Reader) changedWithin(span base.Span, isChange func([]byte) bool, steps *int) (changed bool, err error) {
 	*steps -= spanSteps
 	if n := len(span.Start); len(span.End) == n+1 && span.End[n] == 0 && span.End[:n] == span.Start {
-		found, err := r.seek(span.Start, base.MaxTimestamp) // one row: the Bloom filters can answer
+		found, err := r.seek(span.Start, base.MaxTimestamp, (*iterator).seekNewest) // one row: the Bloom filters can answer
 		return found && isChange(r.it.Key()), err
 	}
 	err = r.within(span, func(it *iterator) {

@@ -54,6 +54,10 @@ type fileIterator struct {
 	err             error
 	keys            keyRange // the last that SetBounds was given
 	scratch, bounds []byte
+
+	// See iterator.seekNewest.
+	skipsOlder   bool
+	skippedBelow uint64
 }
 
 type runIterator struct {
@@ -137,12 +141,18 @@ func (f *fileIterator) SeekPrefixGE(key []byte) bool {
 	for i := range f.runs {
 		run := &f.runs[i]
 		f.scratch = run.space.appendKey(f.scratch[:0], key)
-		if !run.filters.exclude(run.space, prefixOf(f.scratch)) {
+		switch above := run.filters.timeAbove(run.space, prefixOf(f.scratch)); {
+		case above == 0:
+		case f.skipsOlder && len(f.order) > 0 && reaches(f.Key(), above):
+			f.skippedBelow = max(f.skippedBelow, above)
+		default:
 			f.seekRun(run, (*pebble.Iterator).SeekPrefixGE)
 		}
 	}
 	return f.settle()
 }
+
+func reaches(stored []byte, time uint64) bool { return instant(timeOf(stored)).Lower >= time }
 
 func (f *fileIterator) seek(backward bool, key []byte, seek func(*pebble.Iterator, []byte) bool) bool {
 	f.backward, f.err, f.order = backward, nil, f.order[:0]

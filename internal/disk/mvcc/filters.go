@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -15,7 +16,8 @@ import (
 // rangeFilter has the prefix of every key that a keyspace has in some range of prefixes.
 type rangeFilter struct {
 	keyRange
-	bits []byte // nil if there is no key
+	bits  []byte // nil if there is no key
+	above uint64 // the times of those keys are below this
 }
 
 // rangeFilters are in order, and do not overlap. They say nothing of the keys between them, and are never modified.
@@ -25,14 +27,17 @@ func (all rangeFilters) from(prefix []byte) int {
 	return sort.Search(len(all), func(i int) bool { return string(all[i].upper) > string(prefix) })
 }
 
-// exclude reports whether a keyspace surely has no key with a prefix, which is as Pebble has it.
-func (all rangeFilters) exclude(space keyspace, prefix []byte) bool {
+// timeAbove returns a time above that of every version which a keyspace has with a prefix, or zero if there surely is
+// none. The prefix is as Pebble has it.
+func (all rangeFilters) timeAbove(space keyspace, prefix []byte) uint64 {
 	stored := prefix[len(space):]
-	i := all.from(stored)
-	if i == len(all) || string(all[i].lower) > string(stored) {
-		return false
+	switch i := all.from(stored); {
+	case i == len(all) || string(all[i].lower) > string(stored):
+		return math.MaxUint64
+	case all[i].bits != nil && filterPolicy.MayContain(pebble.TableFilter, all[i].bits, prefix):
+		return max(all[i].above, 1)
 	}
-	return all[i].bits == nil || !filterPolicy.MayContain(pebble.TableFilter, all[i].bits, prefix)
+	return 0
 }
 
 // with lays a filter over the others.
@@ -43,7 +48,8 @@ func (all rangeFilters) with(filter rangeFilter) rangeFilters {
 	first, next := all.from(filter.lower), all.from(filter.upper)
 	before, after := slices.Clone(all[:first]), slices.Clone(all[next:])
 	if first < len(all) && string(all[first].lower) < string(filter.lower) {
-		before = append(before, rangeFilter{keyRange{all[first].lower, filter.lower}, all[first].bits})
+		before = append(before, all[first])
+		before[first].upper = filter.lower
 	}
 	if len(after) > 0 {
 		after[0].lower = higher(after[0].lower, filter.upper)

@@ -110,21 +110,22 @@ func (t *stagedTable) size() int {
 	return t.writer.size
 }
 
-// finish returns the table's Bloom filter, or nil if there is no table.
-func (t *stagedTable) finish() (filter []byte) {
+// finish returns the table's filter, but for its range.
+func (t *stagedTable) finish() rangeFilter {
 	w := t.writer
 	if w == nil {
-		return nil
+		return rangeFilter{}
 	}
 	t.writer = nil
 	t.files.frees += int64(w.frees)
 	t.files.err = cmp.Or(w.finish(), t.files.err)
-	return w.filterBits
+	return rangeFilter{bits: w.filterBits, above: w.timeAbove}
 }
 
 // finishAs is finish for a table that has all of its keyspace's keys in a range.
 func (t *stagedTable) finishAs(keys keyRange) {
-	filter := rangeFilter{keyRange{bytes.Clone(keys.lower), bytes.Clone(keys.upper)}, t.finish()}
+	filter := t.finish()
+	filter.keyRange = keyRange{bytes.Clone(keys.lower), bytes.Clone(keys.upper)}
 	t.files.filters = append(t.files.filters, stagedFilter{t.space, filter})
 }
 

@@ -132,6 +132,18 @@ func (it *iterator) SeekPrefixGE(key []byte) bool {
 	return it.settle(it.files.SeekPrefixGE(key))
 }
 
+// seekNewest is SeekPrefixGE for a caller that will not step on. It skips the runs that have only older versions than one
+// that it has found, unless that turns out to have been removed.
+func (it *iterator) seekNewest(key []byte) bool {
+	it.files.skipsOlder, it.files.skippedBelow = true, 0
+	found := it.SeekPrefixGE(key)
+	it.files.skipsOlder = false
+	if skipped := it.files.skippedBelow; skipped == 0 || found && reaches(it.key, skipped) {
+		return found
+	}
+	return it.SeekPrefixGE(key)
+}
+
 func (it *iterator) SeekLT(key []byte) bool {
 	it.seekCursorsLT(key)
 	return it.settle(it.files.SeekLT(key))

@@ -226,3 +226,19 @@ func TestALargeTableIsMergedInParts(t *testing.T) {
 		}
 	}
 }
+
+func TestAGetFindsAnOlderRunsVersionOnceTheNewerIsRemoved(t *testing.T) {
+	s := openRepeatable(t, vfs.NewMem())
+	for time := range 2 {
+		fill(t, s, 0, 1, time+1)
+		must(t, s.Flush())
+	}
+	b := s.NewBatch()
+	b.delete(appendVersion(nil, numbered(0), at(2), isRow))
+	must(t, b.Commit())
+	r := s.NewReader()
+	defer r.Close()
+	if _, v, err := r.Get(numbered(0), base.MaxTimestamp); v != at(1) || err != nil {
+		t.Errorf("got %v (%v)", v, err)
+	}
+}

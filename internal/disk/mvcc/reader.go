@@ -53,7 +53,7 @@ func (r *Reader) open() (err error) {
 }
 
 // seek finds a row's newest version with Time <= at.
-func (r *Reader) seek(key base.Key, at base.Timestamp) (bool, error) {
+func (r *Reader) seek(key base.Key, at base.Timestamp, seek func(*iterator, []byte) bool) (bool, error) {
 	r.key = appendSeek(appendPrefix(r.key[:0], key), at)
 	if err := r.open(); err != nil {
 		return false, err
@@ -62,13 +62,13 @@ func (r *Reader) seek(key base.Key, at base.Timestamp) (bool, error) {
 		r.it.SetBounds(nil, nil)
 		r.bounded = false
 	}
-	return r.it.SeekPrefixGE(r.key), r.it.Error()
+	return seek(r.it, r.key), r.it.Error()
 }
 
 // Get returns a copy of a row's newest version with Time <= at. For a deletion the row is nil; if
 // there is no such version, the version is zero too.
 func (r *Reader) Get(key base.Key, at base.Timestamp) (row []byte, v base.Version, err error) {
-	if found, err := r.seek(key, at); !found {
+	if found, err := r.seek(key, at, (*iterator).seekNewest); !found {
 		return nil, base.Version{}, err
 	}
 	if !deleted(r.it.Key()) {
@@ -81,7 +81,7 @@ func (r *Reader) Get(key base.Key, at base.Timestamp) (row []byte, v base.Versio
 
 // Before returns a copy of a row as its versions below v leave it.
 func (r *Reader) Before(key base.Key, v base.Version) ([]byte, error) {
-	found, err := r.seek(key, v.Time)
+	found, err := r.seek(key, v.Time, (*iterator).SeekPrefixGE)
 	for found && versionOf(r.it.Key()).Compare(v) >= 0 {
 		found = r.it.Next()
 		err = r.it.Error()

@@ -136,6 +136,7 @@ type tableWriter struct {
 	index      []*indexPart
 	filter     pebble.FilterWriter
 	filterBits []byte // once the table is finished
+	timeAbove  uint64 // all its versions
 	key        []byte // scratch, which begins with the keyspace
 
 	entries, blocks, keyBytes, valueBytes, frees uint64
@@ -243,6 +244,7 @@ func (w *tableWriter) finishBlock(next []byte) {
 	part.lastKey = appendSetKind(key)
 	part.add(w.writeBlock(w.rows.finish(), snappyCompressed), blockTimes{w.garbage.dueIfWorthAVisit(), w.times})
 	w.blocks++
+	w.timeAbove = max(w.timeAbove, w.times.Upper)
 	w.untilWhole, w.sameRow, w.garbage, w.times = 0, false, blockGarbage{}, sstable.BlockInterval{}
 }
 
