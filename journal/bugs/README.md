@@ -127,6 +127,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ## Disks, old copies and membership
 
+- [After a kill, a sound store was refused as damaged](new-sound-store-looks-behind.md)
 - [R1, K1. An old folder voted at once on its former machine](r1-old-folder-votes.md)
 - [R2. Three nodes that started without their disks were removed for good](r2-empty-folders-remove-a-majority.md)
 - [R3, K2. Copies from before a cluster grew served alone](r3-early-copies-serve-alone.md)

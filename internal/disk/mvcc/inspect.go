@@ -36,10 +36,12 @@ func (s *Store) position() uint64 {
 	return uint64(s.db.Metrics().Snapshots.EarliestSeqNum)
 }
 
-// noteIngested is for one ingestion at a time.
+// noteIngested is for one ingestion at a time. Its tables include what is left of those that it has cut.
 func (s *Store) noteIngested(info pebble.TableIngestInfo) {
-	if info.Err == nil && len(info.Tables) > 0 {
-		s.flushedTo.Store(uint64(info.GlobalSeqNum) + uint64(len(info.Tables)))
+	for _, table := range info.Tables {
+		if info.Err == nil {
+			s.flushedTo.Store(max(s.flushedTo.Load(), uint64(table.LargestSeqNum)+1))
+		}
 	}
 }
 

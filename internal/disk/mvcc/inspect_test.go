@@ -1,12 +1,15 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionfast/internal/base"
 
 	"regionfast/internal/base/assert"
 )
@@ -63,6 +66,29 @@ func TestNoDamageToTheManifestLosesRowsUnseen(t *testing.T) {
 					t.Fatalf("damage at byte %d leaves %d of %d flushes, unseen", at, len(left.Meta), flushes)
 				}
 			}
+		}
+	}
+}
+
+// A load into a gap cuts a table in two, and so does a merge. Pebble reports the halves among the tables that it has taken.
+func TestAStoreWhoseTablesWereCutIsNotBehindItself(t *testing.T) {
+	opts := Options{FS: vfs.NewMem(), Dir: "rows", Memory: 32 << 20, Repeatable: true}
+	for _, change := range []func(*Store){
+		func(s *Store) {
+			fill(t, s, 0, 10, 1)
+			fill(t, s, 9000, 9010, 1)
+			compact(t, s)
+		},
+		func(s *Store) { fill(t, s, 1000, 3000, 2) },
+		func(s *Store) { must(t, s.Compact(t.Context(), base.Span{Start: numbered(1500), End: numbered(1600)})) },
+	} {
+		s, err := Open(opts)
+		must(t, err)
+		before := s.Flushed()
+		change(s)
+		must(t, errors.Join(s.Flush(), s.Close()))
+		if found, err := Inspect(opts); err != nil || found.Position < s.Flushed() || s.Flushed() <= before {
+			t.Errorf("it was flushed to %d and then %d, and is found at %d (%v)", before, s.Flushed(), found.Position, err)
 		}
 	}
 }

@@ -56,6 +56,9 @@ func TestMergesThatDropVersionsAgainstAPlainMap(t *testing.T) {
 			case n < 9: // perhaps in the middle of a merge
 				r.Close()
 				must(t, errors.Join(s.Flush(), s.Close()))
+				if found, err := Inspect(opts); err != nil || found.Position < s.Flushed() {
+					t.Errorf("it was flushed to %d, and is found at %d (%v)", s.Flushed(), found.Position, err)
+				}
 				s = openTiny(t, opts)
 				r, b = s.NewReader(), s.NewBatch()
 			case n < 40:
