@@ -1,4 +1,4 @@
-package localcluster_test
+package subscription_test
 
 import (
 	"testing"
