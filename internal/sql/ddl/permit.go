@@ -5,7 +5,6 @@ import (
 
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
-	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -107,11 +106,6 @@ func (d *change) mayCheckNew(old *catalog.Table) {
 			d.mustHold(catalog.Get[*catalog.Routine](d.Scope().Snapshot, id), access.Execute)
 		}
 	}
-}
-
-// runAsOwner runs a plan that computes a table's indexes. Those are its owner's code, whoever has them built.
-func (d *change) runAsOwner(t *catalog.Table, p *exec.Plan) error {
-	return d.As(t.OwnerID(), func() error { return d.Run(p, ignoreRow) })
 }
 
 // asRewriter runs a plan that computes a table's rows anew. PostgreSQL does that as the user, and then builds the
