@@ -24,6 +24,8 @@ var _ = plant([]plantedBug{
 		"end = end.Add(-base.MaxPause)", ""},
 	{"a ping does not tell what is past", "AFrozenNodeNotices", "cluster/liveness/liveness.go",
 		"t.cfg.Clock.NotePast(m.Past)", ""},
+	{"a poll checks its own instant", "AFrozenGatewayDoesNotTrust", "cluster/clock/pauses.go",
+		"s.from <= moment", "s.from < moment"},
 	{"a pause within a round trip goes unnoticed", "AFrozenNodeNoticesTheShortest", "cluster/clock/machine.go",
 		"case v.hasShifted(b):", "case false:"},
 	{"a poll that spans a pause hides it", "AFrozenNodeNoticesTheShortest", "cluster/clock/pauses.go", " + quickest/8", ""},
