@@ -67,8 +67,8 @@ func (s *Store) step(m *merge) error {
 		default:
 			written.lower = higher(startOfTable(levels[len(levels)-1], order[0].key), written.lower)
 		}
-		begin(bottom, written)
 	}
+	begin(m.target(), written) // a new run has some of the keys if this step has failed before, and may be their only copy
 
 	files := &stagedFiles{store: s, category: compactionWrites}
 	defer files.discard()
