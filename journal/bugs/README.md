@@ -57,6 +57,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [The first range was rebuilt behind the ranges of other shards](new-register-waits-for-other-shards.md)
 - [All nodes checkpointed in step](new-checkpoints-in-step.md)
+- [A merge lost rows when one read of a table failed](new-merge-lost-rows-at-a-failed-read.md)
 - [V5, V15. An emptied node founded a second cluster](v5-emptied-node-founds-a-cluster.md), after [the earlier attempts](new-second-init-on-an-emptied-node.md)
 - [Clusters of the lab deleted each other's stamp pages](new-lab-shares-stamp-pages.md)
 - [Y10. A machine that was paused for 100 ms gave stale reads](y10-paused-machine-gave-stale-reads.md)

@@ -100,7 +100,7 @@ func (s *Store) freedBy(space keyspace) (sum int64) {
 func (s *Store) changeFiles(flushed *arena, change func() error) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	err := change()
+	err := s.cuts.during(change)
 	if err != nil {
 		flushed = nil
 		clear(s.filters) // Pebble may have taken the tables all the same

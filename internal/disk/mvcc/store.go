@@ -95,6 +95,7 @@ type Store struct {
 	newest      keyspace      // of the last flush; only flushes use it
 	turns       chan struct{} // has an item for each step that is under way
 	steps       atomic.Int64
+	cuts        cutGuard
 	sweeps      atomic.Int64
 	awaitSteps  atomic.Int32 // how many are in stopSteps
 	tasks       sync.WaitGroup
@@ -202,8 +203,9 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 			opts.BackgroundDone()
 		}
 	}
+	checked := &checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption}
 	o := &pebble.Options{
-		FS:                      &stagingFS{&checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption}},
+		FS:                      &stagingFS{&guardedFS{checked, &s.cuts}},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		DisableWAL:              true,
@@ -303,6 +305,7 @@ func (s *Store) compacted(pebble.CompactionInfo) {
 // foundCorruption makes every later Commit and Flush fail, so that the node stops even if only a
 // compaction met the damage.
 func (s *Store) foundCorruption(info pebble.DataCorruptionInfo) {
+	s.cuts.noteFailedRead()
 	err := fmt.Errorf("the rows in %s are corrupt: %w", info.Path, info.Details)
 	if s.corruption.CompareAndSwap(nil, &err) {
 		s.log.Error("corruption on disk", "error", err.Error())
