@@ -152,6 +152,7 @@ func (s *Session) drawUnderLocks(txn kv.Txn, call sequence.Call) (sequence.Value
 		return sequence.Value{}, err
 	}
 	call.Seen = max(call.Seen, seen)
+	call.Gateway = s.origin.nodeStarted
 	call.Urgent = s.runner.queueing.Crowded
 	if s.member != nil {
 		s.drawing.Repeats = true

@@ -132,6 +132,8 @@ type Call struct {
 	Drawing *Drawing
 	// The value is above those of all transactions that have committed up to Seen.
 	Seen base.Timestamp
+	// Gateway tells apart the nodes whose clients call, since a transaction may have been shipped to this one.
+	Gateway int64
 	// Urgent says that others queue for a lock that the transaction has.
 	Urgent bool
 }
@@ -230,6 +232,7 @@ func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call) (Value,
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.waits.noteGateway(c.Gateway)
 	seen := max(c.Seen, d.drawn[o].scheduled)
 	if d.Repeats {
 		o.repeaters++

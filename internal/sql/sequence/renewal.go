@@ -38,11 +38,12 @@ type waits struct {
 	calls         int
 	total         time.Duration // that the calls have waited
 	sharedAt      time.Time     // of the last that was shared, even before since
+	gateway       int64         // of the latest call
 }
 
 func (w *waits) note(askedAt time.Time, calls int, shared bool) {
 	if time.Since(w.since) > busyWindow {
-		*w = waits{since: time.Now(), sharedAt: w.sharedAt}
+		*w = waits{since: time.Now(), sharedAt: w.sharedAt, gateway: w.gateway}
 	}
 	w.count++
 	w.calls += calls
@@ -51,6 +52,16 @@ func (w *waits) note(askedAt time.Time, calls int, shared bool) {
 		w.shared++
 		w.sharedAt = time.Now()
 	}
+}
+
+// noteGateway counts the calls of other nodes' clients as shared. Otherwise an executor that had been shipped them all
+// would seem to be alone, and they would never go back to commuting.
+func (w *waits) noteGateway(gateway int64) {
+	if w.gateway != 0 && w.gateway != gateway {
+		w.shared++
+		w.sharedAt = time.Now()
+	}
+	w.gateway = gateway
 }
 
 func (w *waits) areLong() bool {
