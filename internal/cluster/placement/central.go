@@ -35,7 +35,7 @@ func (c *Cluster) central(d *directory.Descriptor, holder base.NodeID, traffic *
 		}
 	}
 	if slices.ContainsFunc(voters, func(n Node) bool { return !n.Live }) {
-		return region // Successors has spread the leases for the outage
+		return c.nearestInOutage(voters, holder, traffic, m)
 	}
 	slowest := func(leaseholder base.NodeID, leastRequests int) (longest time.Duration) {
 		for _, gateway := range voters {
@@ -51,6 +51,35 @@ func (c *Cluster) central(d *directory.Descriptor, holder base.NodeID, traffic *
 	}
 	for _, candidate := range voters {
 		if wait := slowest(candidate.ID, 1); wait < toBeat && candidate.Fit && m.HasRoom(candidate.ID) {
+			region = candidate.Region
+			toBeat = wait
+		}
+	}
+	return region
+}
+
+// nearestInOutage is central while some voters are dead. Successors has spread the leases, which costs a commit little.
+// But an interactive transaction makes several trips, so its ranges go where the mean round trip is clearly the shortest.
+func (c *Cluster) nearestInOutage(voters []Node, holder base.NodeID, traffic *Traffic, m Measurements) string {
+	region := c.Node(holder).Region
+	if traffic.trips < traffic.total/leastShare {
+		return region
+	}
+	voters = slices.DeleteFunc(voters, func(n Node) bool { return !n.Live })
+	mean := func(leaseholder base.NodeID) (sum time.Duration) {
+		for _, gateway := range voters {
+			if gateway.ID != leaseholder {
+				sum += m.RoundTrip(gateway.ID, leaseholder) * time.Duration(traffic.from(gateway.Region))
+			}
+		}
+		return sum / time.Duration(traffic.total)
+	}
+	toBeat := mean(holder) - leastGain
+	if toBeat > time.Second {
+		return region // some round trip is not known
+	}
+	for _, candidate := range voters {
+		if wait := mean(candidate.ID); wait < toBeat && candidate.Fit && m.HasRoom(candidate.ID) {
 			region = candidate.Region
 			toBeat = wait
 		}

@@ -39,3 +39,23 @@ func TestALeaseThatAllRegionsUseGoesToTheCentre(t *testing.T) {
 		}
 	}
 }
+
+// The clients of us-east have gone to us-central.
+func TestInAnOutageARangeThatIsLockedFromAfarGoesToItsUsers(t *testing.T) {
+	outage, d := fiveRegions.without(1)
+	var traffic Traffic
+	for range 100 {
+		for _, region := range []string{"r1", "r1", "r2", "r3", "r4"} {
+			traffic.Note(region)
+		}
+		traffic.NoteTrip()
+	}
+	for holder := base.NodeID(2); holder <= 5; holder++ {
+		if got := outage.Draws(d, holder, &traffic, geography{fiveRegions.millis, true}); got != "r1" {
+			t.Errorf("from n%d the lease is drawn to %s", holder, got)
+		}
+	}
+	if got := outage.Draws(d, 5, &traffic, geography{fiveRegions.millis, false}); got != "r4" {
+		t.Errorf("the lease is drawn to %s, which has no room", got)
+	}
+}

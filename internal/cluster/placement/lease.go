@@ -12,6 +12,7 @@ import (
 type Traffic struct {
 	counts []count
 	total  int
+	trips  int // of those, the steps of interactive transactions
 }
 
 type count struct {
@@ -24,6 +25,7 @@ func (t *Traffic) Note(region string) {
 	t.total++
 	if t.total == 128 {
 		t.total = 1
+		t.trips /= 2
 		for i := range t.counts {
 			t.counts[i].n /= 2
 			t.total += t.counts[i].n
@@ -37,6 +39,9 @@ func (t *Traffic) Note(region string) {
 	}
 	t.counts = append(t.counts, count{region, 1})
 }
+
+// NoteTrip follows Note, for a request that a transaction waits for while it may hold locks.
+func (t *Traffic) NoteTrip() { t.trips++ }
 
 // Draws returns the region that the lease should follow, or else the one that it is in. A region needs
 // most of the traffic and clearly more than the holder's, or two similar ones would trade the lease.

@@ -12,8 +12,9 @@ import (
 // at once, if other nodes draw too, and renews it in the background.
 
 const (
-	// urgentFor is a few turns of a long queue. A node looks at its schedule every tendUrgentEvery meanwhile.
-	urgentFor, tendUrgentEvery = 15 * time.Second, 100 * time.Millisecond
+	// urgentFor is long, since the queue forms again whenever it ends.
+	// A node looks at its schedule every tendUrgentEvery meanwhile.
+	urgentFor, tendUrgentEvery = time.Minute, 100 * time.Millisecond
 )
 
 // urgency is a sequence's latest call that was Call.Urgent. The mutex of its ordered guards it.

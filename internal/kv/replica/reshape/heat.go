@@ -30,8 +30,12 @@ func (l *Range) NoteRequest(q *participant.Request) (soon, now bool) {
 		s.Count.TableRequests.Add(1)
 	}
 	hasHome := l.state.Descriptor.Home != ""
-	if !hasHome && len(q.SpanItems) == 0 { // a scan of everything says nothing of where a range is used
+	isNarrow := len(q.SpanItems) == 0 || q.Kind == rpc.Scan && !sweeps
+	if !hasHome && isNarrow { // a scan of everything says nothing of where a range is used
 		l.traffic.Note(s.Peers.Cluster.Node(q.From.Node).Region)
+		if q.Kind == rpc.Lock {
+			l.traffic.NoteTrip()
+		}
 		l.usedAt = s.Loop.Now
 		soon = true
 	}
