@@ -90,6 +90,7 @@ func (t *Txn) leaveOutLeasedReads(ctx context.Context, call *route.Call) {
 	held := t.c.leases.Held()
 	leased := leasedReads{checkedAt: max(now.Latest, t.view.snapshot), until: base.MaxTimestamp}
 	others := make([]rpc.Footprint, 0, 8) // on the stack
+	needsCheck := false
 	for rest := call.Footprint; !rest.Empty(); {
 		entry := t.c.cfg.Router.RangeOf(rest.First())
 		if entry == nil {
@@ -105,12 +106,16 @@ func (t *Txn) leaveOutLeasedReads(ctx context.Context, call *route.Call) {
 		if lease != nil && lease.Written <= now.Latest && lease.Serves(leased.checkedAt) {
 			leased.shares = append(leased.shares, share)
 			leased.until = min(leased.until, lease.Until)
+			needsCheck = needsCheck || !wasReadSince(share, lease.Written)
 		} else {
 			others = append(others, share)
 		}
 	}
+	if len(leased.shares) == 0 || len(others) == 0 {
+		return
+	}
 	// If the reads do not hold, their leaseholders will say why.
-	if len(leased.shares) > 0 && len(others) > 0 && t.holdNearby(ctx, joined(leased.shares), leased.checkedAt) {
+	if !needsCheck || t.holdNearby(ctx, joined(leased.shares), leased.checkedAt) {
 		probe.Hit("a commit leaves out a range under a read lease")
 		call.Footprint = joined(others)
 		t.attempts.leased = new(leased)
@@ -130,6 +135,12 @@ func hasFewReads(part rpc.Footprint) bool {
 func (t *Txn) onlyReads(share rpc.Footprint) bool {
 	locks := func(it rpc.Item) bool { return it.ForUpdate || it.Shares || t.buf.Entry(it.Key).Asked }
 	return share.OnlyReads() && !slices.ContainsFunc(share.Items, locks)
+}
+
+// wasReadSince reports whether all of some reads were made at a snapshot, and that is at or above a timestamp.
+func wasReadSince(reads rpc.Footprint, at base.Timestamp) bool {
+	return !slices.ContainsFunc(reads.Items, func(it rpc.Item) bool { return it.ReadAt < at || it.Digest != "" }) &&
+		!slices.ContainsFunc(reads.SpanItems, func(s rpc.SpanItem) bool { return s.ReadAt < at || s.Digest != "" })
 }
 
 func joined(shares []rpc.Footprint) (all rpc.Footprint) {
