@@ -126,7 +126,7 @@ var _ = plant([]plantedBug{
 		"max(p.timestampFor(record), q.Time)", "max(p.timestampFor(record)*(1-min(q.Time, 1)), q.Time)"},
 	{"exact commits pass many additions", "ExactCommitsDoNotPass", "kv/replica/participant/locks/admit.go",
 		"rpc.Delta && it.ReadAt != 0", "rpc.Delta && false"},
-	{"a lost lock keeps its place", "IdsStayInOrder", "kv/txn/places.go", "e.LockedAt = d.behind", ""},
+	{"a lost lock keeps its place", "IdsStayInOrder", "kv/txn/places.go", "e.LockedAt = buffer.Earliest(e.LockedAt, d.behind)", ""},
 	{"a reading of the clock takes no place", "TimesThatAreRead", "kv/txn/drew.go",
 		"t.claims.noteDraw(wallClock, now.Earliest)", ""},
 	{"additions that read the clock go on commuting", "InteractiveLockersThatRead", "kv/txn/drew.go",

@@ -16,8 +16,8 @@ import (
 // no lock, additions share theirs, and a real one can be lost. Nor does a row that is only locked get a version to rely
 // on.
 //
-// So each pair of a sequence and a row has a place key, which never has a row. A transaction that has claimed the row
-// and then drawn from the sequence deletes that key, on condition that nobody has done so since its value was reserved:
+// So each row has a place key, which never has a row itself. A transaction that has claimed the row
+// and then drawn from a sequence deletes that key, on condition that nobody has done so since its value was reserved:
 //
 //	T  locks the row, draws 5 ......................................... is refused, and runs again
 //	U                            locks the row, draws 6, deletes the key
@@ -233,21 +233,23 @@ func (t *Txn) takePlace(row *buffer.Entry, d draw) {
 	case !row.ClaimsWrite(), row.Put && row.LockedAt != 0 && len(t.claims.rows) > manyClaims:
 		return
 	}
-	e := t.buf.Entry(placeKey(d.sequence, row.Key))
+	e := t.buf.Entry(placeKey(row.Key))
 	e.PlaceOf = row
 	e.Viewed = t.claims.needLocks
 	if !t.mode.peeks() {
-		e.LockedAt = d.behind // as if a lock had shown then that it has no row
+		e.LockedAt = buffer.Earliest(e.LockedAt, d.behind) // as if a lock had shown then that it has no row
 	} else {
 		e.Peeked = true
-		e.DrewBehind = d.behind
+		e.DrewBehind = buffer.Earliest(e.DrewBehind, d.behind)
 		e.Joins = row.Joins
 	}
-	t.Put(e.Key, nil)
+	if !e.Put {
+		t.Put(e.Key, nil)
+	}
 }
 
-// placeKey is short whatever the row's key. If two pairs have the same one, a transaction may be refused for nothing.
-func placeKey(sequence, row base.Key) base.Key {
-	sum := sha256.Sum256([]byte(sequence + row))
+// placeKey is short whatever the row's key. If two rows have the same one, a transaction may be refused for nothing.
+func placeKey(row base.Key) base.Key {
+	sum := sha256.Sum256([]byte(row))
 	return kv.PlacePrefix + base.Key(sum[:10])
 }

@@ -198,7 +198,7 @@ func (t *Txn) markSharedPlaces(ctx context.Context) error {
 	for _, d := range t.shares.draws {
 		var keys []base.Key
 		for _, shared := range t.shares.drawnUnder[:d.claims] {
-			key := placeKey(d.sequence, shared.Key)
+			key := placeKey(shared.Key)
 			if own, ok := t.buf.Get(key); !ok || !own.Put {
 				keys = append(keys, key)
 			}
