@@ -64,6 +64,10 @@ func (w *waits) noteGateway(gateway int64) {
 	w.gateway = gateway
 }
 
+// noteInexact counts a call that has cost its transaction an exact commit, as this sequence had no schedule and another
+// had. Its next run may be shipped, and then this node would not see it wait.
+func (w *waits) noteInexact() { w.note(time.Now().Add(-busyWait/4), 1, true) }
+
 func (w *waits) areLong() bool {
 	return w.calls >= busyCalls && w.total >= busyWait && time.Since(w.since) <= busyWindow
 }

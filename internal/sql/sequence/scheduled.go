@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -212,10 +213,13 @@ func (s *stamps) take(t turn) (place int64, ok bool) {
 func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.Txn, stamp *Stamp) (_ Value, ok bool, err error) {
 	o := &q.allocatorOf(c.Table).ordered
 	if q.self.Node >= 1<<nodeBits || !q.mayFollowSchedule(o, c) {
-		if stamp.IsSet() {
-			err = kv.ErrInexact
+		if !stamp.IsSet() {
+			return Value{}, false, nil
 		}
-		return Value{}, false, err
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.waits.noteInexact()
+		return Value{}, false, kv.ErrInexact
 	} else if err := confirmPosition(ctx, c.Pin, c.Table); err != nil {
 		return Value{}, false, err
 	}
@@ -261,15 +265,20 @@ func (q *Allocators) stampedValue(ctx context.Context, o *ordered, c Call, stamp
 		return 0, err
 	}
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	s := &o.schedule
 	s.demand = s.demand.atLeast(runs{places: stamp.place + 1, width: index + 1})
 	t := s.known.turnFrom(stamp.tick, c.Table, q.self)
 	renewing := q.keepSchedule(o, c, now, t.span != nil)
+	if t.span == nil && renewing == nil {
+		o.waits.noteInexact()
+	}
+	o.mu.Unlock()
 	switch {
 	case t.span == nil && renewing == nil, t.span != nil && index >= t.width:
 		return 0, kv.ErrInexact
-	case t.span == nil, t.tick != stamp.tick, stamp.place >= t.places:
+	case t.span == nil: // or else it would use up its misses meanwhile
+		return 0, cmp.Or(c.Drawing.pause(ctx, maxRenewalWait, renewing), kv.ErrMissed)
+	case t.tick != stamp.tick, stamp.place >= t.places:
 		return 0, kv.ErrMissed
 	}
 	return t.exactValue(t.tick, t.process, stamp.place, index), nil
