@@ -33,3 +33,56 @@ The gateway peeks at its region's copy of the index, and asks for those rows bes
 may be locked that way, if it is free. Vouchers for the index and the guessed rows would have needed no new code, but they wait a
 round longer for any row that is being written. Partitions already shared a trip from three up, and now do from two. A statement's
 checks already shared one.
+
+## A fee account
+
+With one fee account that every transfer updates first, we committed 1.4 a second and PostgreSQL 3.6. Transfers that take turns draw
+too seldom for their sequences to count as busy, so each turn included six trips for ids. A call whose transaction has queued for a
+lock now makes its sequence busy at once, for a minute (`sql/sequence/urgency.go`). The price is gaps in those ids.
+
+## The gain
+
+These are single runs of 25 s on a shared machine with a load of 80 to 170, so trust the medians more than the tails. They are
+from us-east, us-central, us-west, eu-west and eu-central. PostgreSQL's primary is in us-central.
+
+```sh
+regionfast bench ledger --schema orm --accounts 100000 --warm-up 12s --duration 25s --rate 100
+regionfast bench ledger --schema orm --accounts 100000 --uniform --fee --fee-order first --connections 20 --rate 100
+```
+
+| | PostgreSQL | Before | After |
+| --- | --- | --- | --- |
+| 100 a second: medians, ms | 320; 45; 410; 906; 1,085 | 72; 262; 486; 532; 663 | 82; 153; 226; 262; 302 |
+| Its p99 in two runs, ms | 1,507; 3,535 | 921; 1,023 | 438; 662 |
+| The fee first, a second | 3.6 | 1.4 | 4.9 |
+| The fee last | 11.4 | 47.7 | 54 |
+| The fee locked | 2.0 | 1.4 | 3.9 |
+
+The ledgers in `clients/` had four clients in each region, and ran side by side. They mostly measure how a starved Python runs.
+
+| | PostgreSQL: a second, in two runs | Its medians in the better, ms | Ours | Our medians |
+| --- | --- | --- | --- | --- |
+| Django | 65; 45 | 411; 86; 513; 1,077; 1,282 | 69 | 165; 246; 321; 368; 415 |
+| SQLAlchemy | 61; 45 | 372; 109; 456; 916; 1,082 | 59 | 213; 294; 378; 415; 469 |
+| Rails | 26 | 773; 255; 941; 1,584; 1,771 | 42 | 334; 447; 505; 543; 601 |
+
+With `--uniform` and two cores a region, in three runs on a machine of 32 cores, p99 was 333 to 493 ms at 1,000 a second. At 2,000 it was
+331 and 864 ms, and **once the backlog grew.** At 3,000 it always did: every lease is in us-east, whose node is then full.
+
+## With us-east lost
+
+| Load | The longest wait |
+| --- | --- |
+| 100 a second | 5.9 and **14.1 s**; 4.8 s with the change below |
+| The fee last, at 2 a second | 3.1 s |
+| The fee locked | 9.5 s |
+| The fee first | **22.2 and 13.5 s** |
+| The queue of jobs, at 100 a second | 2.5 s |
+
+The lost leases scatter over four regions, so each turn at a hot row has trips across the ocean, and its queue grows. Ranges that are
+mostly locked now move to their users during an outage too, which takes about ten seconds. The fee's rows are from before that.
+
+## What to do next
+
+- Spread a homeless table's leases over two regions once one node is full.
+- Members of groups use no read leases, and locks by key in several partitions still take a trip each.

@@ -18,7 +18,8 @@ func (c *cluster) anyRate() base.Key { return oneOf[base.Key](c.rand, "r0", "r1"
 // payAtRate relies on the rates in some way, and mostly writes an account.
 func payAtRate(c *cluster, o *order) {
 	o.prompt = !c.oneIn(4)
-	lookUp := oneOf(c.rand, doing(kv.Op{Key: c.anyRate()}), scanning(rates, 0, false), changing(false, c.anyRate(), &row.Delta{}))
+	lookUp := oneOf(c.rand,
+		doing(kv.Op{Key: c.anyRate()}), scanning(rates, 0, false), changing(false, c.anyRate(), &row.Delta{}))
 	write := oneOf(c.rand, overwriting(c.anyAccount()), updating(c.anyAccount(), kv.Lock, kv.Wait))
 	o.statements = oneOf(c.rand, []statement{lookUp, write}, []statement{lookUp, write}, []statement{write, lookUp})
 	if c.oneIn(4) {
@@ -36,7 +37,8 @@ func changingRates() program {
 			return
 		}
 		next = c.Now() + c.upTo(8*second)
-		o.statements = []statement{oneOf(c.rand, overwriting(c.anyRate()), overwriting(c.anyRate()), deleting(c.anyRate()))}
+		change := oneOf(c.rand, overwriting(c.anyRate()), overwriting(c.anyRate()), deleting(c.anyRate()))
+		o.statements = []statement{change}
 	}
 }
 
@@ -59,7 +61,7 @@ func runWithReadLeases(seed uint64) Result {
 // TestReadLeasesAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
 func TestReadLeasesAmongOtherTransactions(t *testing.T) { runSomeSeeds(t, runWithReadLeases) }
 
-// leaseRates puts the rates in us-east and the accounts in eu-central. It returns the node there, once that has a lease.
+// leaseRates puts the rates in us-east and the accounts in eu-central. It returns that node, once it has a lease.
 func (c *cluster) leaseRates() *node {
 	far := c.pin(world.EUCentral)
 	c.mustAllCommit([]*node{c.pinSpan(rates, world.USEast)}, overwriting("r0"))

@@ -59,7 +59,7 @@ func (c *Cluster) central(d *directory.Descriptor, holder base.NodeID, traffic *
 }
 
 // nearestInOutage is central while some voters are dead. Successors has spread the leases, which costs a commit little.
-// But an interactive transaction makes several trips, so its ranges go where the mean round trip is clearly the shortest.
+// But an interactive transaction makes several trips, so its ranges go where the mean trip is clearly the shortest.
 func (c *Cluster) nearestInOutage(voters []Node, holder base.NodeID, traffic *Traffic, m Measurements) string {
 	region := c.Node(holder).Region
 	if traffic.trips < traffic.total/leastShare {

@@ -10,9 +10,9 @@ import (
 	"regionfast/internal/kv/rpc"
 )
 
-// An INSERT must know that its key is free, even if a sequence has just given it out. An ORM sends one for each row, and
-// holds its accounts' locks meanwhile. But such a key is nearly always above all that its index has. So beside a request
-// for locks, a transaction asks for the ceilings of the indexes that it is likely to insert into next:
+// An INSERT must know that its key is free, even if a sequence has just given it out. An ORM sends one for each row,
+// and holds its accounts' locks meanwhile. But such a key is nearly always above all that its index has. So beside a
+// request for locks, a transaction asks for the ceilings of the indexes that it is likely to insert into next:
 //
 //	--lock accounts 7 and 9------------->
 //	--the ceiling of entries, at 100---->  nothing above id 5000
@@ -48,7 +48,9 @@ func (t *Txn) askForCeiling(span base.Span, at base.Timestamp) {
 	t.locks.ceilings = append(t.locks.ceilings, found)
 	request := rpc.Request{Kind: rpc.Ceiling, Time: at}
 	request.SpanItems = []rpc.SpanItem{{Span: span}}
-	found.start(t, request, func(_ rpc.Footprint, reply *rpc.Reply) { found.vacant, found.since = reply.Rest, reply.Time })
+	found.start(t, request, func(_ rpc.Footprint, reply *rpc.Reply) {
+		found.vacant, found.since = reply.Rest, reply.Time
+	})
 }
 
 // insertAboveCeilings runs some operations, if all are inserts of drawn keys that are known to be free. It reports

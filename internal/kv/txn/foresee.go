@@ -12,14 +12,14 @@ import (
 	"regionfast/internal/kv/rpc"
 )
 
-// A look-up through a secondary index takes one trip for the entries, and another for their rows. But the replica in this
-// region nearly always has the same entries. So the transaction peeks at those, and asks for their rows at once:
+// A look-up through a secondary index takes one trip for the entries, and another for their rows. But the replica in
+// this region nearly always has the same entries. So the transaction peeks at those, and asks for their rows at once:
 //
 //	--peek at the index--> a replica near by    row 7
 //	--get or lock row 7----------------> its leaseholder
 //	--read the index-------------------> its leaseholder    row 7 again, which is at hand by now
 //
-// The peek only chooses what to ask for. An answer that the statement does not come to is dropped, or its lock given back.
+// The peek only chooses what to ask for. An answer that the statement never needs is dropped, or its lock given back.
 
 // maxForeseen bounds the spans of such a query, and the rows that are asked for.
 const maxForeseen = 128
@@ -97,8 +97,8 @@ func (t *Txn) guessRows(ctx context.Context, rows kv.IndexedRows) (keys rpc.Foot
 	return keys
 }
 
-// readyEarlyLock turns a Get into a Lock, and reports whether that may be sent. It must be of one row and must not wait,
-// so that it changes nothing in the order of the transaction's locks.
+// readyEarlyLock turns a Get into a Lock, and reports whether that may be sent. It must be of one row and must not
+// wait, so that it changes nothing in the order of the transaction's locks.
 func (t *Txn) readyEarlyLock(request *rpc.Request) bool {
 	now, ok := t.c.cfg.Clock.Now()
 	if !ok || len(request.Items) > 1 || t.mode != locking || !t.inStatement {

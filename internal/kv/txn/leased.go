@@ -19,7 +19,7 @@ import (
 // its commit just to keep writers out until then. Under a read lease they are out already. So a replica near by checks
 // the reads, and the commit is given the lease's end as its limit.
 
-// maxLeasedFootprint bounds the keys and spans of a commit that looks for leases. A larger one may take longer than they last.
+// maxLeasedFootprint bounds the keys and spans of a commit that looks for leases. A larger one may outlast them.
 const maxLeasedFootprint = 256
 
 // leasedReads is what an attempt to commit has left out.
@@ -51,7 +51,8 @@ func (t *Txn) findLeasedParents(ctx context.Context, ops []*kv.Op) ([]*kv.Op, er
 	}
 	var parents []*buffer.Entry
 	for _, op := range ops {
-		if op.Kind == kv.Delta && onlyExists(op.Delta) && held.Of(rpc.Footprint{Items: []rpc.Item{{Key: op.Key}}}) != nil {
+		isCheck := op.Kind == kv.Delta && onlyExists(op.Delta)
+		if isCheck && held.Of(rpc.Footprint{Items: []rpc.Item{{Key: op.Key}}}) != nil {
 			parents = append(parents, t.buf.Entry(op.Key))
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// Transactions that draw under a hot row's lock take turns, and each turn is as long as its trips. So they draw too seldom
-// for their sequences to count as busy, and the turns stay long. A node that has had such a call therefore wants a schedule
-// at once, if other nodes draw too, and renews it in the background.
+// Transactions that draw under a hot row's lock take turns, and each turn is as long as its trips. So they draw too
+// seldom for their sequences to count as busy, and the turns stay long. A node that has had such a call therefore wants
+// a schedule at once, if other nodes draw too, and renews it in the background.
 
 const (
 	// urgentFor is long, since the queue forms again whenever it ends.

@@ -16,13 +16,13 @@ import (
 //	                   [=========]
 //	a writer              is refused ....... prepares       and no read lease is granted for a while
 //
-// Nothing is recalled, and nothing is replicated. A read lease counts as served, so the next leaseholder begins above it.
+// Nothing is recalled or replicated. A read lease counts as served, so the next leaseholder begins above it.
 
 const (
-	// readLeaseLength outlasts base.MaxPause and two renewals over the longest link. It is the most that a writer waits.
+	// readLeaseLength outlasts base.MaxPause and two renewals over the longest link. No writer waits for longer.
 	readLeaseLength = 900 * time.Millisecond
-	// Each writer that has had to wait doubles the time for which the range must be unwritten, between these bounds. That
-	// is forgotten once read leases have lasted for maxBackOff. So at most about one write a minute waits.
+	// Each writer that has had to wait doubles the time for which the range must be unwritten, between these bounds.
+	// That is forgotten once read leases have lasted for maxBackOff. So at most about one write a minute waits.
 	minBackOff, maxBackOff = 2 * time.Second, time.Minute
 )
 

@@ -29,13 +29,15 @@ import (
 )
 
 const (
-	// A node asks once leastCommits have wanted a lease, with less than idleFor between them, and until none has for idleFor.
+	// A node asks once leastCommits have wanted a lease, with less than idleFor between them, and until none has for
+	// idleFor.
 	leastCommits, idleFor = 3, 10 * time.Second
 	// renewEvery has the next lease arrive over the longest link while the last still has 200 ms of use.
 	renewEvery = 250 * time.Millisecond
 	// After a refusal a node does not ask for askAgainAfter. It gives up a request after as long.
 	askAgainAfter = time.Second
-	// maxLeases bounds the requests to a thousand a second. Up to maxWanted ranges are watched, and then the count restarts.
+	// maxLeases bounds the requests to a thousand a second. Up to maxWanted ranges are watched, and then the count
+	// restarts.
 	maxLeases, maxWanted = 256, 4096
 )
 
