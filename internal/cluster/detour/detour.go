@@ -32,6 +32,9 @@ const (
 	greetEvery = 200 * time.Millisecond
 	// silence is how long a way is used after the last greeting came by it: about what a ping is given.
 	silence = 1500 * time.Millisecond
+	// greetingsPerRound bounds those to passive peers, which beyond it take turns. In an overload every node may miss most
+	// others, and 1,000 nodes that all greeted each other never recovered.
+	greetingsPerRound = 50
 )
 
 // Config is what a Network needs.
@@ -51,6 +54,8 @@ type Network struct {
 	cfg  Config
 	mu   sync.Mutex // orders the changes of ways
 	ways atomic.Pointer[map[base.NodeID]way]
+
+	rounds int // of greetings, so far; only their task uses it
 }
 
 type way struct {
@@ -61,7 +66,18 @@ type way struct {
 	until time.Duration
 }
 
-// Envelope is a message on host.DetourPort. One whose own port is that too holds a greeting, which is gossip.
+// greeting keeps a way open.
+type greeting struct {
+	Gossip liveness.Gossip
+	Rounds int // how many will pass without one, before the next
+}
+
+func (g *greeting) Code(c *codec.Coder) {
+	g.Gossip.Code(c)
+	codec.Uint(c, &g.Rounds)
+}
+
+// Envelope is a message on host.DetourPort. One whose own port is that too holds a greeting.
 type Envelope struct {
 	From  base.Process
 	To    base.NodeID
@@ -132,17 +148,19 @@ func (g toGateways) Send(to base.NodeID, class host.Class, port host.Port, messa
 // Receive takes a message for host.DetourPort.
 func (n *Network) Receive(from base.Process, message []byte) {
 	var e Envelope
-	var gossip liveness.Gossip
+	var g greeting
 	switch {
 	case codec.Decode(message, &e) != nil || e.Class.Carrier() >= host.Classes:
 	case e.To != n.cfg.Self.Node:
 		n.cfg.Direct.Send(e.To, e.Class, host.DetourPort, message)
 	case e.Port != host.DetourPort:
 		n.cfg.Deliver(e.From, e.Port, e.Body)
-	case codec.Decode(e.Body, &gossip) == nil:
+	case codec.Decode(e.Body, &g) == nil:
+		gossip := g.Gossip
+		lasts := silence + 2*time.Duration(g.Rounds)*greetEvery
 		n.update(func(ways map[base.NodeID]way) {
 			asked := slices.Contains(gossip.Health.BrokenLinks, n.cfg.Self.Node)
-			ways[e.From.Node] = way{from.Node, e.From.Incarnation, gossip.Fit, asked, n.cfg.Host.Now() + silence}
+			ways[e.From.Node] = way{from.Node, e.From.Incarnation, gossip.Fit, asked, n.cfg.Host.Now() + lasts}
 		})
 		n.cfg.Heard(e.From, gossip)
 	}
@@ -175,10 +193,20 @@ func (n *Network) greet() {
 	if len(vias) == 0 {
 		return
 	}
-	gossip := n.cfg.Gossip()
-	greeting := codec.Append(nil, &gossip)
+	n.rounds++
+	turns := 1 + (len(vias)-1)/greetingsPerRound
+	peers := n.cfg.View().Peers
+	g := greeting{Gossip: n.cfg.Gossip()}
 	for _, to := range slices.Sorted(maps.Keys(vias)) {
-		n.sendVia(vias[to], &Envelope{n.cfg.Self, to, host.Control, host.DetourPort, greeting})
+		switch {
+		case peers[to].Active:
+			g.Rounds = 0
+		case (int(to)+n.rounds)%turns == 0:
+			g.Rounds = turns - 1
+		default:
+			continue
+		}
+		n.sendVia(vias[to], &Envelope{n.cfg.Self, to, host.Control, host.DetourPort, codec.Append(nil, &g)})
 	}
 }
 
