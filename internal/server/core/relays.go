@@ -13,8 +13,12 @@ import (
 // smallestRelayed is the fewest nodes of a region that has a relay. With fewer it would save hardly a message.
 const smallestRelayed = 4
 
+// nodesPerRelay is for how many of a region's nodes there is another relay. Each sends its share of all entries to the
+// whole region, which for 60,000 entries and 200 nodes is a gigabyte between them.
+const nodesPerRelay = 40
+
 // directoryRoutes takes the first healthy node of each large region as its relay. All publishers then choose the same
-// one, which is what fills its bundles.
+// one, which is what fills its bundles. In a very large region they begin to look at several places.
 func (c *Core) directoryRoutes() (routes directory.Routes) {
 	view := c.liveness.View()
 	broken := c.health.Report().BrokenLinks
@@ -27,8 +31,9 @@ func (c *Core) directoryRoutes() (routes directory.Routes) {
 	}
 	for _, region := range c.cluster.Load().Regions() {
 		large := len(region) >= smallestRelayed || c.cfg.AlwaysRelays
-		if first := slices.IndexFunc(region, canRelay); large && first >= 0 {
-			routes.Relays = append(routes.Relays, region[first].ID)
+		from := int(c.cfg.Self.Node) % max(len(region)/nodesPerRelay, 1) * nodesPerRelay
+		if first := slices.IndexFunc(region[from:], canRelay); large && first >= 0 {
+			routes.Relays = append(routes.Relays, region[from+first].ID)
 			continue
 		}
 		for _, n := range region {
