@@ -23,3 +23,8 @@ cluster is enough to find the next bottleneck.
 
 **Questions.** Do 150 nodes hold 50,000/s through a loss? With bulletins, do 1,000 form, commit and recover? Packets
 alone would fill 50 machines, by calculation, so this one has 100.
+
+## The fifth cluster
+
+**Questions.** The first cluster's again, on the day's last build. Beside it, on 100 more machines that go back after
+ten minutes: do 1,000 nodes now commit, and recover from a loss?

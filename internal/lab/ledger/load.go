@@ -118,7 +118,7 @@ func (b *Bank) Create(ctx context.Context, progress Progress) error {
 		return err
 	}
 	// Leases first go home, so that the many new ranges are born there.
-	if err := b.Settle(ctx, progress); err != nil || len(splits) == 0 {
+	if err := b.settleTables(ctx, progress); err != nil || len(splits) == 0 {
 		return err
 	}
 	err = runAll(ctx, progress, "splitting ranges", tables*wan.Regions, len(splits), func(ctx context.Context, i int) error {
@@ -127,7 +127,7 @@ func (b *Bank) Create(ctx context.Context, progress Progress) error {
 	if err != nil {
 		return err
 	}
-	return b.Settle(ctx, progress)
+	return b.settleTables(ctx, progress)
 }
 
 // ClaimRun fails if a run of this number has begun on this ledger before. It would draw the same transfers under
@@ -214,7 +214,7 @@ func (b *Bank) Load(ctx context.Context, progress Progress) error {
 	if b.System != Regionfast {
 		return b.Clients.Exec(ctx, wan.USCentral, "VACUUM ANALYZE accounts")
 	}
-	return b.Settle(ctx, progress)
+	return b.settleTables(ctx, progress)
 }
 
 // ballastRowBytes returns about how large a row of ballast is.

@@ -37,13 +37,23 @@ func (b *Bank) RaftGroups() string {
 // Settle returns once every range has been healthy for longer than ViewLag. It fails if the count of
 // unhealthy ranges stops falling.
 func (b *Bank) Settle(ctx context.Context, progress Progress) error {
+	return b.settle(ctx, progress, "NOT healthy")
+}
+
+// settleTables is Settle without the ranges of the cluster's own data, but for the first. Among a thousand nodes, some of
+// those are always being split for their load.
+func (b *Bank) settleTables(ctx context.Context, progress Progress) error {
+	return b.settle(ctx, progress, "NOT healthy AND (table_name IS NOT NULL OR range_id = 1)")
+}
+
+func (b *Bank) settle(ctx context.Context, progress Progress, unsettled string) error {
 	const pause, patience = 250 * time.Millisecond, 3 * time.Minute
 	var most, last int64
 	lastUnhealthy := time.Now()
 	lastFall := time.Now()
 	for b.System == Regionfast {
 		asked := time.Now()
-		unhealthy, err := b.CountRanges(ctx, wan.USCentral, "NOT healthy")
+		unhealthy, err := b.CountRanges(ctx, wan.USCentral, unsettled)
 		if err != nil {
 			return err
 		}
