@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,7 +30,7 @@ func packetsSent(conn net.Conn) (count uint32, known bool) {
 
 // withSocket calls use with a connection's socket, unless it has none or is closed.
 func withSocket(conn net.Conn, use func(fd int)) {
-	tcp, ok := underlying(conn).(*net.TCPConn)
+	tcp, ok := underlying(conn).(syscall.Conn)
 	if !ok {
 		return
 	}

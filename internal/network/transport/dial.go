@@ -43,10 +43,11 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	raw, err := d.connect(ctx, address)
+	tcp, err := d.connect(ctx, address)
 	if err != nil {
 		return nil, welcome{}, err
 	}
+	raw := &socket{Conn: tcp}
 	stop := context.AfterFunc(ctx, func() { abort(raw) })
 	h.Oldest = OldestProtocol
 	h.Newest = NewestProtocol

@@ -259,6 +259,9 @@ func (l *link) dial(ctx context.Context) error {
 		abort(conn)
 		return errOutdated
 	}
+	if err := n.poll(conn, l.class); err != nil {
+		return err
+	}
 	c := &connection{
 		conn: conn, peer: base.Process{Node: to.ID, Incarnation: w.Incarnation}, class: l.class,
 		side: dialled, version: w.Version, counters: &n.counters[l.class],
@@ -285,7 +288,7 @@ func (l *link) write(c *connection) {
 		now := time.Since(epoch)
 		lastWrite := time.Duration(l.lastWrite.Load())
 		pause := c.gatherFor(now, lastWrite)
-		if trip := l.peer.roundTrip(); trip <= distant || !l.net.holding.hasBeat(now) {
+		if trip := l.peer.roundTrip(); !l.net.holding.awaitsBeat(now, trip) {
 			pause = max(pause, l.net.pacer.pause(now, lastWrite, trip))
 		}
 		if pause > 0 && l.queue.size() < frameSize {

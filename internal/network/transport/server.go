@@ -89,13 +89,14 @@ func (s *Server) Close() {
 
 func (s *Server) accept() {
 	for s.ctx.Err() == nil {
-		conn, err := s.listener.Accept()
+		tcp, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil { // out of file descriptors, most likely
 			time.Sleep(minRedial)
 			continue
 		}
+		conn := &socket{Conn: tcp}
 		leave := s.preauth.Enter(conn)
 		s.tasks.Go(func() {
 			defer conn.Close()

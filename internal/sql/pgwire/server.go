@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/priority"
+	"regionfast/internal/network/poll"
 	"regionfast/internal/network/preauth"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/audit"
@@ -51,12 +52,15 @@ type Config struct {
 	MaxSessions int
 	// Scheduler, if not nil, slows key exchanges while transactions have a backlog.
 	Scheduler *priority.Scheduler
+	// Poller, if not nil, watches the clients' sockets.
+	Poller *poll.Poller
 }
 
 // Server serves one engine's SQL. It is safe for concurrent use.
 type Server struct {
 	engine     *sql.Engine
 	tls        *tls.Config
+	poller     *poll.Poller
 	log        *slog.Logger
 	draining   atomic.Bool
 	dismissing atomic.Bool // see SetDismissing
@@ -86,6 +90,7 @@ func NewServer(engine *sql.Engine, config Config) *Server {
 		engine:      engine,
 		maxSessions: cmp.Or(config.MaxSessions, MaxSessions),
 		tls:         config.TLS.Clone(),
+		poller:      config.Poller,
 		log:         config.Log,
 		arriving:    preauth.Set{Size: maxStrangers},
 		queued:      preauth.Set{Size: min(maxQueued, max(cmp.Or(config.MaxSessions, MaxSessions), maxStrangers))},
@@ -121,6 +126,9 @@ func (s *Server) Serve(listener net.Listener) error {
 
 	for !s.draining.Load() {
 		socket, err := listener.Accept()
+		if err == nil {
+			socket, err = s.poller.Adopt(socket)
+		}
 		if err == nil {
 			c := newConn(s, socket)
 			s.mu.Lock()
