@@ -52,6 +52,8 @@ type Ticket interface {
 	LeaveLane(ctx context.Context, refused bool)
 	// End ends the admission of a transaction that has ended with err.
 	End(err error)
+	// Warm asks the processor for the ticket's memory.
+	Warm()
 }
 
 // Options say how a transaction runs.
@@ -86,6 +88,8 @@ type Options struct {
 	Queueing *Queueing
 	// Holder, if not nil, is told of the memory that the transaction takes, and may make room for more.
 	Holder Holder
+	// Warm, if not nil, is called when the transaction wakes from a trip, to ask the processor for its client's memory.
+	Warm func()
 	// NotBefore is a timestamp that is past. A stale snapshot is no older than that, whatever MaxStaleness allows.
 	NotBefore base.Timestamp
 }

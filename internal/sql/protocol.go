@@ -158,6 +158,7 @@ func (s *Session) remove(name string) {
 	p := s.prepared[name]
 	s.drop(p.statement, p.bytesAs(name))
 	delete(s.prepared, name)
+	s.recent = recentStatements{}
 	if p.checked.plan != nil {
 		s.checked.forget()
 	}
@@ -178,7 +179,14 @@ func (s *Session) preparedNamed(name string) *prepared {
 	if name == "" && s.unnamed.statement != nil {
 		return &s.unnamed
 	}
-	return s.prepared[name]
+	if p := s.recent.find(name); p != nil {
+		return p
+	}
+	p := s.prepared[name]
+	if p != nil && len(name) <= maxRecentName {
+		s.recent.add(name, p)
+	}
+	return p
 }
 
 func noSuchStatement(name string) error {

@@ -111,6 +111,7 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.Txn {
 	options.Exactness = a.policy.Exactness()
 	options.MayWrite = writable && (!a.oneShot || a.mayAssume)
 	options.Ticket = r.ticket
+	options.Warm = r.s.bound.warm
 	options.Queueing = &r.queueing
 	options.Retry = cmp.Or(a.retry, r.loser)
 	a.retry = base.TxnID{}

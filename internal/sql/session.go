@@ -51,6 +51,7 @@ type Session struct {
 	reported settings.Values // as the client knows them
 
 	prepared    map[string]*prepared // by name
+	recent      recentStatements
 	checked     checkedPlans
 	unnamed     prepared
 	portal      portal             // the unnamed one
@@ -60,6 +61,7 @@ type Session struct {
 	drawing     sequence.Drawing
 	listener    *notify.Listener // nil until its first LISTEN
 	onListen    func(*notify.Listener)
+	warmClient  func() // or nil
 
 	copiedIn bool // the running batch has asked for the data of a COPY
 
@@ -117,6 +119,7 @@ type Session struct {
 // boundMethods are methods of the session that it passes on. Binding one allocates, so that is done once.
 type boundMethods struct {
 	runOnce, emit func() error
+	warm          func()
 }
 
 // NewSession opens a session with the parameters of a client's startup message ("user", "database",
@@ -156,7 +159,7 @@ func (e *Engine) newSession(client Client) *Session {
 	s.account.Pool = &e.budget
 	s.holds.lasting.Small = true
 	s.run = exec.Context{Env: &s.env, Session: s}
-	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit}
+	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit, warm: s.warmAfterWait}
 	s.runner.init(s)
 	s.pin.Reset(e.catalog)
 	s.locks = e.ordering.NewLocks(&s.pin, lockEnv{s})

@@ -6,3 +6,7 @@ import "unsafe"
 
 //go:noescape
 func lines(p unsafe.Pointer, bytes uintptr)
+
+// stack reads the lines within some bytes of the stack pointer, as far as they are the goroutine's. Of so many hints in a
+// row, the processor would drop some. A goroutine's record begins with the bounds of its stack, as cgo also assumes.
+func stack(below, above uintptr)

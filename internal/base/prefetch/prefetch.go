@@ -2,10 +2,13 @@
 //
 // A message for one of 60,000 ranges touches some thirty cache lines that have not been used for a second, and waits
 // for each in turn. Asked for together, the lines of a whole batch arrive in little more than the time of one.
-// It is only a hint: it reads nothing, cannot fault, and on other processors does nothing.
+// It is only a hint: it changes nothing, cannot fault, and on other processors does nothing.
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 // mostBytes is as much of a long list as is worth asking for. The processor follows a longer walk by itself.
 const mostBytes = 512
@@ -38,3 +41,29 @@ func String[T ~string](s T) {
 		lines(unsafe.Pointer(unsafe.StringData(string(s))), min(uintptr(len(s)), mostBytes))
 	}
 }
+
+// mostRoom is the same bound for a list that is filled anew for each use, and not walked from end to end at once.
+const mostRoom = 3 << 10
+
+// Room asks for the memory of a list, used or not.
+func Room[T any](list []T) {
+	if cap(list) > 0 {
+		lines(unsafe.Pointer(unsafe.SliceData(list)), min(uintptr(cap(list))*unsafe.Sizeof(list[0]), mostRoom))
+	}
+}
+
+// Pointee asks for the start of what an interface points to, if it holds a pointer.
+func Pointee(x any) {
+	if v := reflect.ValueOf(x); v.Kind() == reflect.Pointer {
+		lines(v.UnsafePointer(), v.Type().Elem().Size())
+	}
+}
+
+// stackBytes is about how deep a session's stack is while it waits for a range.
+const stackBytes = 12 << 10
+
+// Stack fetches the frames that the calling goroutine will return through.
+func Stack() { stack(0, stackBytes) }
+
+// FreeStack fetches the part of its stack that its next calls will use.
+func FreeStack() { stack(stackBytes, 1<<10) }

@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/prefetch"
 )
 
 // Ticket is one client's place at a limiter. It serves one transaction at a time, with all the reruns of that
@@ -32,6 +33,7 @@ type Ticket struct {
 	passed               int      // how many accounts have let it through: the gateway's own first, and then needs
 	waitsAt              *account // or nil
 	place                int      // in that account's queue
+	room                 [4]need  // for needs
 }
 
 // need is a credit at one node.
@@ -44,7 +46,9 @@ type need struct {
 // NewTicket returns a ticket. identify, if not nil, returns a number that is the same when the client sends the same
 // transaction again. It is called only if the transaction has to wait, or others have lately been refused.
 func (g *Limiter) NewTicket(identify func() uint64) *Ticket {
-	return &Ticket{limiter: g, identify: identify}
+	t := &Ticket{limiter: g, identify: identify}
+	t.needs = t.room[:0]
+	return t
 }
 
 // Admitted reports whether a call of the transaction has been sent, so that its later calls do not wait.
@@ -250,3 +254,6 @@ func (t *Ticket) End(answered bool) {
 	t.fingerprint = 0
 	t.waited = 0
 }
+
+// Warm asks the processor for the ticket's memory.
+func (t *Ticket) Warm() { prefetch.Value(t) }

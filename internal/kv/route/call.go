@@ -26,6 +26,8 @@ type Call struct {
 	rpc.Request
 	// Signal is the calling task's.
 	Signal host.Signal
+	// Warmer, if not nil, is called when that task wakes.
+	Warmer Warmer
 
 	// Unhurried says that no client waits for the call, so it may wait a little to share a packet.
 	Unhurried bool

@@ -77,6 +77,7 @@ func (c *Call) sleep() {
 		ctx = context.Background()
 	}
 	c.Signal.Wait(ctx, host.Forever)
+	c.warm()
 }
 
 // takeAnswers returns those that have come since it was last called. The Signal will hear of any later ones.

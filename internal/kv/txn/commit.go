@@ -163,6 +163,7 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 func (t *Txn) admitPrepares(ctx context.Context) (*route.Call, error) {
 	call := route.NewCall(rpc.Prepare)
 	call.Signal = t.taskSignal()
+	call.Warmer = t
 	call.Footprint = t.footprint(call)
 	t.leaveOutLeasedReads(ctx, call)
 	return call, t.admit(ctx, call)

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/group"
@@ -112,6 +113,7 @@ func (t *Txn) checkedCall(
 			t.memory.arrived = arrivals{storedBefore: t.buf.StoredBytes()}
 		}
 		call.Signal = t.taskSignal()
+		call.Warmer = t
 		heardAt := t.c.cfg.Host.Now()
 		take := func(share rpc.Footprint, reply *rpc.Reply) error {
 			now := t.c.cfg.Host.Now()
@@ -210,4 +212,13 @@ func (t *Txn) returnBuffer() {
 	t.locks.habits = nil
 	t.locks.early = nil
 	t.predicted.deferredRows = nil
+}
+
+// Warm implements route.Warmer.
+func (t *Txn) Warm() {
+	prefetch.Value(t)
+	t.buf.Warm()
+	if t.options.Warm != nil {
+		t.options.Warm()
+	}
 }

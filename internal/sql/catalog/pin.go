@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 )
 
@@ -630,4 +631,11 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err erro
 		unclaimed = p.affectedTables()
 	}
 	return write(ctx, txn, p.cached.Snapshot, p.private, gently, unclaimed...)
+}
+
+// Warm asks the processor for the pin's lists.
+func (p *Pin) Warm() {
+	prefetch.Value(p.view)
+	prefetch.Room(p.reads.footprint.Entries())
+	prefetch.Room(p.used)
 }

@@ -26,6 +26,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
@@ -488,4 +489,16 @@ func (c *Context) setNull(slots []Slot) {
 	for _, slot := range slots {
 		c.slots[slot] = types.Null
 	}
+}
+
+// Warm asks the processor for the lists that every statement uses.
+func (c *Context) Warm() {
+	prefetch.Room(c.slots)
+	prefetch.Room(c.caches)
+	prefetch.Room(c.stack)
+	prefetch.Room(c.scratch)
+	prefetch.Room(c.writes.list)
+	prefetch.Room(c.writes.ops)
+	prefetch.Room(c.writes.questions)
+	prefetch.Value(c.spareBatch)
 }

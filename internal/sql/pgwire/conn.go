@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/sqlerr"
@@ -132,6 +133,7 @@ func (c *conn) converse() error {
 	}
 	c.in.mayGrow = c.countInput
 	c.session.OnListen(c.startListening)
+	c.session.OnWake(c.warm)
 	c.batch = *spareBatches.Get().(*batch)
 	defer func() {
 		c.batch.reset()
@@ -175,6 +177,12 @@ func (c *conn) gatherInTime() (last bool, err error) {
 
 // gather reads messages into the batch until the client wants answers, or says that they are its last.
 func (c *conn) gather() (last bool, err error) {
+	if _, err := c.in.peek(); err != nil {
+		return false, err
+	}
+	c.warm()
+	prefetch.FreeStack()
+	c.session.Warm()
 	for !c.batch.full() {
 		kind, err := c.in.peek()
 		if err != nil {
@@ -285,4 +293,15 @@ func (r *copyReader) next() ([]byte, error) {
 	}
 	r.in.err = protocolViolation("unexpected message type 0x%02X during COPY from stdin", kind)
 	return nil, r.in.err
+}
+
+// warm asks the processor for the connection's memory: see sql.Session.Warm.
+func (c *conn) warm() {
+	prefetch.Value(c)
+	prefetch.Pointee(c.ctx)
+	prefetch.Pointee(c.socket)
+	prefetch.Slice(c.buf[:cap(c.buf)])
+	prefetch.Room(c.batch.requests)
+	prefetch.Room(c.batch.params)
+	prefetch.Room(c.batch.formats)
 }

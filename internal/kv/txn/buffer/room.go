@@ -1,6 +1,10 @@
 package buffer
 
-import "sync"
+import (
+	"sync"
+
+	"regionfast/internal/base/prefetch"
+)
 
 // roomEntries is as many keys as most transactions have.
 const roomEntries = 12
@@ -50,4 +54,18 @@ func (s *Set) newEntry() *Entry {
 	}
 	r.used++
 	return &r.entries[r.used-1]
+}
+
+// Warm asks the processor for the memory that the set has borrowed, and for its keys.
+func (s *Set) Warm() {
+	r := s.room
+	if r == nil {
+		return
+	}
+	prefetch.Before(r, &r.entries)
+	used := min(s.Len(), roomEntries)
+	prefetch.Room(r.entries[:used:used])
+	for i := range used {
+		prefetch.String(r.entries[i].Key)
+	}
 }

@@ -1,0 +1,47 @@
+package route
+
+import (
+	"regionfast/internal/base/prefetch"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/rpc"
+)
+
+// Warmer is whoever waits for a call. A trip outlasts the processor's caches, so its task wakes to find all its memory
+// cold.
+type Warmer interface {
+	// Warm asks the processor for the memory that the task is about to use.
+	Warm()
+}
+
+// warm comes when the call's task wakes.
+func (c *Call) warm() {
+	prefetch.Value(c)
+	prefetch.Stack()
+	if c.Warmer != nil {
+		c.Warmer.Warm()
+	}
+	prefetch.Room(c.items)
+	if c.Kind == rpc.Prepare { // its outcome goes the same way
+		warmRanges(c.ranges)
+	}
+}
+
+// warmRanges asks for what dispatch will read of the first few ranges, one level at a time.
+func warmRanges(ranges []*directory.Entry) {
+	ranges = ranges[:min(len(ranges), 2*fewSubRequests)]
+	for _, e := range ranges {
+		prefetch.Value(e)
+	}
+	for _, e := range ranges {
+		if e != nil {
+			prefetch.Value(e.Descriptor)
+		}
+	}
+	for _, e := range ranges {
+		if e != nil {
+			prefetch.String(e.Span.Start)
+			prefetch.String(e.Span.End)
+			prefetch.Slice(e.Replicas)
+		}
+	}
+}
