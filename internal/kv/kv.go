@@ -271,6 +271,12 @@ type Txn interface {
 	Rollback()
 }
 
+// Recyclable is a Txn whose memory can serve a later one.
+type Recyclable interface {
+	// Recycle says that the transaction has ended, and that nobody will call it again. Calling it is optional.
+	Recycle()
+}
+
 // Savepoint is a state of a transaction's writes.
 type Savepoint int
 

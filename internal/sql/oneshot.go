@@ -91,6 +91,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 		spent := r.queueing.Spent
 		err := s.runSteps(steps)
 		if err == nil {
+			r.recycle()
 			a.noteUnshipped()
 			if a.speculation.running() {
 				a.lastQuery.slowness.noteTimely()

@@ -53,6 +53,7 @@ type attempt struct {
 	lockTimeout time.Duration
 	// retry is the last transaction, if the next is to take its place: see kv.Options.Retry.
 	retry base.TxnID
+	ended kv.Recyclable // its latest transaction in package kv, once that has ended; or nil
 }
 
 func (r *runner) init(s *Session) {
@@ -131,8 +132,18 @@ func (r *runner) noteKey() { r.attempt.keyed = true }
 // noteRelease follows the end of the run's transaction in package kv.
 func (r *runner) noteRelease(txn kv.Txn) {
 	r.lastEnded = txn.ID()
+	if r.attempt.oneShot {
+		r.attempt.ended, _ = txn.(kv.Recyclable)
+	}
 	if job := &r.attempt.job; len(job.reads) > 0 {
 		job.snapshot, _ = txn.Observed()
+	}
+}
+
+// recycle follows a run that has succeeded. If it had only queries, nothing is left that knows its transaction.
+func (r *runner) recycle() {
+	if a := &r.attempt; a.ended != nil && a.repeatable && !r.s.txn.open {
+		a.ended.Recycle()
 	}
 }
 

@@ -691,3 +691,10 @@ func (t *txn) choose(ctx context.Context, ops []kv.Op) error {
 	}
 	return nil
 }
+
+// Recycle implements kv.Recyclable. It spoils the transaction, so that a test fails if it is called again.
+func (t *txn) Recycle() {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	t.db = nil
+}

@@ -15,6 +15,7 @@ package txn
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -144,10 +145,20 @@ func (c *Coordinator) Begin(options kv.Options) kv.Txn {
 	if firstMode(&options) == newMember {
 		return c.beginRun(options.Speculation.Member.(*group.Member), options)
 	}
-	t := new(Txn)
+	t := recycled.Get().(*Txn)
 	t.begin(c, options)
 	t.buf.Borrow() // which a member must not, as its group shares its entries
 	return t
+}
+
+var recycled = sync.Pool{New: func() any { return new(Txn) }}
+
+// Recycle implements kv.Recyclable. Other tasks may still know one that has had a group, an errand or locks.
+func (t *Txn) Recycle() {
+	if t.ended && !t.inStatement && t.member == nil && !t.sentErrand && !t.locks.vertex.Added() {
+		*t = Txn{}
+		recycled.Put(t)
+	}
 }
 
 func (t *Txn) begin(c *Coordinator, options kv.Options) {

@@ -28,6 +28,7 @@ type errand struct {
 // start sends a request in the background. take gets each answer that is no refusal, on another task.
 func (e *errand) start(t *Txn, request rpc.Request, take func(rpc.Footprint, *rpc.Reply)) {
 	c := t.c
+	t.sentErrand = true
 	e.at = request.Time
 	e.done = c.cfg.Host.NewSignal()
 	call := newCall(request)

@@ -33,6 +33,7 @@ type Txn struct {
 	mode        mode
 	inStatement bool
 	ended       bool
+	sentErrand  bool // whose task may outlast it
 
 	buf      buffer.Set
 	key      *buffer.Entry // the idempotency key

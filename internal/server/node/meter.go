@@ -86,6 +86,14 @@ func (t *meteredTxn) writes(key base.Key) {
 	}
 }
 
+// Recycle leaves this handle empty, so that a late call could not reach another client's transaction.
+func (t *meteredTxn) Recycle() {
+	if inner, ok := t.Txn.(kv.Recyclable); ok {
+		t.Txn = nil
+		inner.Recycle()
+	}
+}
+
 func (t *meteredTxn) Put(key base.Key, value []byte) {
 	t.writes(key)
 	t.Txn.Put(key, value)
