@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/network/certs"
+	"regionfast/internal/network/poll"
 )
 
 // patience is how long a test waits for something that must happen.
@@ -65,6 +66,8 @@ func startNode(t testing.TB, id base.NodeID, o options) *testNode {
 	if o.keyring != nil {
 		cfg.Dialer.TLS, security = o.keyring.Client(), o.keyring.Server(true)
 	}
+	cfg.Poller = must(poll.New())
+	t.Cleanup(cfg.Poller.Close)
 	n.Network = NewNetwork(cfg)
 	if o.configure != nil {
 		o.configure(n.Network)
