@@ -122,8 +122,6 @@ In the last quiet loss of each build, waits were not yet normal when the step en
 
 - **A collection still takes two fifths of a node's CPU while it lasts.** A range has about 18 objects on each node. Fewer would
   shorten it in proportion. Fewer bytes would make it rarer: a quarter of them are copies of messages that have arrived.
-- Sockets are still read by a goroutine each, so each frame wakes its node. `SO_RCVLOWAT` could leave distant frames for the beat to
-  read. We calculate a tenth of the CPU of 25 nodes, for half a period more on each commit.
-- Messages inside a region do not wait for the beat. On 25 nodes they are now most of the frames.
+- Each frame woke its node, and messages inside a region did not wait for the beat. [Gathering](gathering.md) has since changed both.
 - A read still passes from its session to a worker and back. The sync has a task of its own, which we calculate at under 1%.
 - The simulator runs a beat in a third of its random seeds, but its network holds nothing back for one.

@@ -1,0 +1,104 @@
+# A busy node takes its input in batches
+
+Status: in use. **The aim is missed.** It was to halve the cost of the client protocol, SQL, the gateway, the transport and the
+scheduler. They fell by a fifth to a quarter below saturation, and hardly at all on full cores. The code is `network/poll`,
+`kv/replica/beat`, `server/node/tempo.go`, and `warm.go` in `sql` and `kv/route`.
+
+## Why our stages cost more than the model's
+
+Those stages took about 250 µs of a transfer's 500, and their floor is 16. A profile by function or by line has no peak. So we timed
+SQL alone for a transfer, in µs, on a shared machine:
+
+| The session | The code | |
+| --- | --- | --- |
+| The same one again | hot | 11 to 18 |
+| One of 600 | hot | 21 to 30 |
+| One of 600 | after a sleep of 0.5 ms | 36 to 58 |
+| One of 600 | after a walk through 64 MiB | 130 to 175 |
+
+The second run after either is hot again. On these machines a random read takes 16 ns within 512 KiB, and 150 within 8 MiB, so the third
+cache is of no use. That makes two causes. Code is cold after each sleep, and each session's memory is always cold.
+
+## How it was measured
+
+Two equal steps of one cluster differed by up to a fifth, as the host's load changed. So an experimental build changed between
+its variants every 160 ms, on all nodes at once, and each node logged its CPU for each slot. A figure is the mean of the slots between the
+10th and the 70th percentile, which leaves out flushes and collections. Equal variants still differ by about 10 µs.
+Each figure is **one run** of a young cluster, in µs for a transfer and its read. Every run passed the ledger's check. That build was not kept.
+
+## Gathering, by itself
+
+On a quiet machine of 32 cores, two clusters at a time, with two cores a region:
+
+| | Period, ms | Before | All input once a beat | Twice | **Peers, then clients during the sync** |
+| --- | --- | --- | --- | --- | --- |
+| Standard, 16,000/s, cores 88% full | 4 | 567 | 532 | 543 | 534 |
+| The same, overloaded | 8 | 591 | 585 | 583 | 584 |
+| `--function --uniform`, 11,000/s | 6 | 680 | 559 | 587 | 568 |
+| `--one-by-one --for-update --uniform`, 6,000/s | 6 | 1,239 | 852 | 995 | 908 |
+| 25 nodes, 7,000/s | 8 | 1,272 | 1,165 | | |
+| The same, and frames within a region wait too | 8 | | 1,121 | 1,160 | 1,123 |
+
+With one core a region, at 7,000/s on the shared machine, the first two columns were 495 and 438, and with a period of 4 ms, 527 and 471.
+
+We chose the last column, and read the peers again after the sync. It costs as little as the cheapest. With all input at the start, a
+prepare waits for a sync that it does not need, and the local median was 1 to 7 ms longer than with two gatherings.
+On 25 nodes a transfer takes 5.2 frames in place of 7.7, and 5 wake-ups in place of 10.
+
+**The price is time.** A quiet local read took 4 to 9 ms in place of 1, and on 25 nodes 15 in place of 4.5. A local transfer's median rose by 2 to 9 ms, or by 30 to 50
+if it is sent one by one. So a node gathers only while its cores are well filled. We did not measure what it costs a hot row that interactive transactions lock.
+
+**Wrong guess: that this would raise the peak.** Full cores make batches by themselves. At 12,000/s on five cores a transfer took 445 µs with gathering, and 437 without.
+The gain is largest where cores are idle at the peak, as with `--fee`. With four cores a region, this and the next change together gave:
+
+| `--fee`, in steps of 5 s | CPU before, µs | After | p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| 22,000/s | 674 | 529 | 542 | 240 |
+| 28,000/s | 624 | 517 | 1,818 | 467 |
+
+**A goroutine still serves each connection.** In a batch, a transfer takes 4 µs to decode, 29 in SQL, 11 to send, 11 to announce its outcome, 6 to finish, and 14 to
+write. So a loop in place of the goroutines has little left to save, and any statement may block.
+
+## Fetching a session's memory
+
+A session now asks for its memory when it wakes, some 30 KB with its stack. It also keeps its last twelve named statements beside their map.
+
+| Gathering, one core a region | Nothing | `PREFETCHT1` | **`PREFETCHT0`** | Plain loads |
+| --- | --- | --- | --- | --- |
+| Only the shards fetch ahead | | 469, 440 | 453, 447 | 476, 455 |
+| Sessions do too | | 451, 444 | **431, 422** | 449, 451 |
+| SQL alone, for a transfer and a read | 42, 35, 36 | 35, 34, 31 | 34, 30, 27 | 35, 29, 26 |
+
+Other programs disturbed the second run. On the quiet machine the same change gave 577 against 561, 574 against 572 with `--function`, 997 against 932 one by one,
+and 1,145 against 1,136 on 25 nodes.
+
+At first it gained nothing, and we nearly removed it. The processor seems to drop many `PREFETCHT1` in a row. A hundred dependent reads within
+16 KiB of cold memory took 14.5 µs unaided, 4.7 after those hints, 2.3 after `PREFETCHT0`, and 1.1 after plain loads. But loads stall on scattered objects.
+
+## Reusing a transaction's memory
+
+A one-shot transaction's `Txn` goes back to a pool, unless it had locks, an errand or a group. The two of a transfer and its read were 2.3 KB, a tenth of all
+bytes that it allocates, and 0.65% of its CPU. That was not timed alone.
+
+## What gained nothing
+
+None of these was committed.
+
+| Tried | With | Without |
+| --- | --- | --- |
+| The program's text on huge pages, by `MADV_COLLAPSE`: cold SQL | 170, 170 | 174, 147 |
+| A profile-guided build: cold SQL | 161, 176 | 146, 131 |
+| The same: hot SQL | 18.8, 18.3 | 17.9, 17.5 |
+| All of a batch's reads, then all its SQL, then all its writes | 446, 476, 567 | 457, 468, 561 |
+| A worker that wakes lets the other goroutines go first | 432, 470, 573 | 446, 476, 561 |
+| Waiting 4 or 8 ms for a second worker, and not 0.5 | 528, 1,127 | 534, 1,123 |
+
+A test found one fault before it was in use. Linux does not report again what a nested epoll already had when it is enabled, so the gate now empties the epoll as it opens.
+
+## What to do next
+
+- SQL is now within twice its hot cost, so it must do less. [A compiled batch](repeated-batches.md) saved 14 µs. A session is 7 KB, and copies its settings
+  several times for each statement.
+- Writes to sockets take about 50 µs. On one machine a third of that is waking the client or the relay.
+- Copies of arrived messages are 6 KB a transfer. Followers keep pointers into them, so they cannot be reused as they are. Replies could be, but are few of those bytes.
+- A node of 25 sent 280 frames a second for pings and the time, beside 800 for transfers. Each wakes its receiver, and none can wait for a beat.
