@@ -29,6 +29,9 @@ import (
 // askEvery is how often a node without a beat asks whether it should have one.
 const askEvery = 200 * time.Millisecond
 
+// readsAwaitSync is how long the reads that have been gathered wait for the sync, so as to share the turns after it.
+const readsAwaitSync = time.Millisecond
+
 // Syncer syncs the log, and then calls Beat.Synced.
 type Syncer interface {
 	// Soon asks for a sync, and Hurry ends any pause before it.
@@ -110,10 +113,13 @@ func (b *Beat) gatherAndReplicate(ctx context.Context, tempo host.Tempo, period 
 	b.workers.Beat(ctx, period)
 
 	before, started := b.startSync()
+	giveUp := b.host.Now() + period
 	b.workers.Expect()
 	tempo.Gather(host.Clients)
-	if started {
-		b.awaitSync(ctx, before, period)
+	if started && !b.awaitSync(ctx, before, readsAwaitSync) {
+		b.workers.Beat(ctx, period/2)
+		b.awaitSync(ctx, before, giveUp-b.host.Now())
+		b.workers.Expect()
 	}
 	tempo.Gather(host.Peers)
 	b.workers.Beat(ctx, period/2)

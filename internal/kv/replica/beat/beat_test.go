@@ -146,7 +146,8 @@ func TestASlowDiskDoesNotStopTheClientsThatWereGathered(t *testing.T) {
 		n.gathers.Store(true)
 		n.syncTime.Store(int64(time.Minute))
 		n.jobs[0].WakeOnBeat()
-		expect(t, n.after(3 * period)[:6], "peers", "append", "clients", "peers", "reads", "frames")
+		expect(t, n.after(period+period/2), "peers", "append", "clients", "reads")
+		expect(t, n.after(period)[:2], "peers", "frames")
 	})
 }
 
