@@ -93,6 +93,9 @@ None of these was committed.
 | A worker that wakes lets the other goroutines go first | 432, 470, 573 | 446, 476, 561 |
 | Waiting 4 or 8 ms for a second worker, and not 0.5 | 528, 1,127 | 534, 1,123 |
 
+**At first all sockets stayed in our epoll,** with its gate open when the node did not gather (4e9f124e). But the goroutine that passes an event on makes Go wake a
+second thread. One client that repeated `SELECT 1` then cost its node 45 and 48 µs a statement, against 20 and 23 before. Now sockets move only while the node gathers.
+
 A test found one fault before it was in use. Linux does not report again what a nested epoll already had when it is enabled, so the gate now empties the epoll as it opens.
 
 ## What to do next

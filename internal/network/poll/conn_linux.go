@@ -42,21 +42,6 @@ type direction struct {
 	alarm *time.Timer // for the deadline; nil until the first
 }
 
-// detach takes a socket away from Go's poller, and closes the connection that had it.
-func detach(tcp *net.TCPConn) (*conn, error) {
-	defer tcp.Close()
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	c := &conn{local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
-	c.reading.news = make(chan struct{}, 1)
-	c.writing.news = make(chan struct{}, 1)
-	var dupErr error
-	err = raw.Control(func(fd uintptr) { c.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return c, errors.Join(err, os.NewSyscallError("fcntl", dupErr))
-}
-
 func (c *conn) takeEvents(events uint32) {
 	if events&unusual != 0 {
 		c.unusual.Store(true)
@@ -200,15 +185,6 @@ func (d *direction) setDeadline(t time.Time) {
 	} else {
 		d.alarm.Reset(left)
 	}
-}
-
-// SetLinger is as in net.TCPConn, for a time that is not negative.
-func (c *conn) SetLinger(seconds int) (err error) {
-	linger := unix.Linger{Onoff: 1, Linger: int32(seconds)}
-	closed := rawConn{c}.Control(func(fd uintptr) {
-		err = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &linger)
-	})
-	return errors.Join(closed, err)
 }
 
 // SyscallConn implements syscall.Conn, for Control only.

@@ -10,6 +10,7 @@
 //
 // Each Gather shuts the gate for a time that it names, so a caller that is held up delays nobody for longer.
 //
-// A socket is still a net.Conn with a goroutine of its own. It is read only when something has arrived, where Go begins
-// each wait with a read that finds nothing. On other systems than Linux, sockets stay with Go's poller.
+// A socket is still a net.Conn with a goroutine of its own. In the epoll it is read only when something has arrived, where
+// Go begins each wait with a read that finds nothing. But through the open gate a lone request wakes a second thread, so
+// sockets go back to Go's poller once nobody gathers. On other systems than Linux, they never leave it.
 package poll

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime"
 	"sync"
 	"testing"
@@ -28,13 +29,26 @@ func newPoller(t *testing.T) *Poller {
 	return p
 }
 
-// pair returns the two ends of a connection. The poller has the first.
-func pair(t *testing.T, p *Poller) (*conn, *net.TCPConn) {
+// plainPair returns the two ends of a connection.
+func plainPair(t *testing.T) (near, far *net.TCPConn) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	far := must(net.Dial("tcp", listener.Addr().String()))
+	far = must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
 	t.Cleanup(func() { far.Close() })
-	return must(p.Adopt(must(listener.Accept()))).(*conn), far.(*net.TCPConn)
+	return must(listener.Accept()).(*net.TCPConn), far
+}
+
+// pair is plainPair, but the poller has the first end.
+func pair(t *testing.T, p *Poller) (*conn, *net.TCPConn) {
+	near, far := plainPair(t)
+	defer near.Close()
+	return must(p.copyAcross(near)).(*conn), far
+}
+
+func following(p *Poller, c net.Conn) *Socket {
+	s := NewSocket(c)
+	s.Follow(p)
+	return s
 }
 
 // awaitKernel returns once a socket has an event, whether or not its poller has seen that.
@@ -59,9 +73,10 @@ func startRead(c *conn) <-chan error {
 
 func TestAConnectionKeepsTheContractOfNetConn(t *testing.T) {
 	p := newPoller(t)
+	p.wanted.Store(true)
 	nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
 		near, plain := pair(t, p)
-		far := must(p.Adopt(plain))
+		far := following(p, plain)
 		return near, far, func() { near.Close(); far.Close() }, nil
 	})
 }
@@ -124,6 +139,29 @@ func TestNothingIsLeftBehindAShortRead(t *testing.T) {
 	}
 }
 
+func TestASocketMovesBothWaysWithItsDeadline(t *testing.T) {
+	p := newPoller(t)
+	plain, _ := plainPair(t)
+	s := following(p, plain)
+	defer s.Close()
+	s.SetReadDeadline(time.Unix(1, 0))
+	expect := func(polled bool) {
+		t.Helper()
+		if _, err := s.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || s.polled != polled {
+			t.Fatalf("the read ended with %v, and polled is %t", err, s.polled)
+		}
+	}
+	expect(false)
+	p.Gather(time.Hour, time.Hour)
+	expect(true)
+	p.open()
+	p.leaver.Reset(0)
+	for p.wantsSockets() {
+		runtime.Gosched()
+	}
+	expect(false)
+}
+
 func TestClosingThePollerEndsItsConnections(t *testing.T) {
 	p := must(New())
 	near, far := pair(t, p)
@@ -132,7 +170,7 @@ func TestClosingThePollerEndsItsConnections(t *testing.T) {
 	if err := <-ended; !errors.Is(err, net.ErrClosed) {
 		t.Errorf("the read ended with %v", err)
 	}
-	if _, err := p.Adopt(far); !errors.Is(err, net.ErrClosed) {
+	if _, err := p.copyAcross(far); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("another connection was adopted with %v", err)
 	}
 }
@@ -145,7 +183,8 @@ func TestNoByteIsLostWhileTheGateOpensAndShuts(t *testing.T) {
 			source := rand.NewChaCha8([32]byte{byte(seed)})
 			random := rand.New(source)
 			for range 10 { // so descriptors are used again
-				near, far := pair(t, p)
+				plain, far := plainPair(t)
+				near := following(p, plain)
 				buffer := make([]byte, 64<<random.IntN(10))
 				go func() {
 					defer near.Close()
@@ -171,6 +210,7 @@ func TestNoByteIsLostWhileTheGateOpensAndShuts(t *testing.T) {
 	}()
 	for random := rand.New(rand.NewPCG(0, 0)); ; {
 		p.Gather(time.Duration(random.Int64N(2e6)), time.Duration(random.Int64N(1e6)))
+		p.wanted.Store(random.IntN(3) > 0)
 		select {
 		case <-done:
 			p.Gather(0, time.Hour) // which would wait for a reader that had been counted and forgotten

@@ -1,11 +1,13 @@
 package poll
 
 import (
+	"errors"
 	"math"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +20,8 @@ const (
 	unusual = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR | unix.EPOLLPRI
 	// eventsAtOnce is how many are taken in one system call.
 	eventsAtOnce = 256
+	// keepSocketsFor is how long the gate must stay open before sockets move back. A move takes some ten system calls.
+	keepSocketsFor = 2 * time.Second
 )
 
 // Poller watches sockets. It is safe for concurrent use, but only one goroutine may call Gather.
@@ -26,6 +30,7 @@ type Poller struct {
 	gate     int      // an epoll that has only the first
 	gateFile *os.File // the same, as Go's poller knows it
 
+	wanted   atomic.Bool   // see wantsSockets
 	starting atomic.Int64  // readers that have been woken, and have yet to finish their read
 	started  chan struct{} // that count has fallen to zero
 	patience *time.Timer   // of Gather
@@ -35,6 +40,7 @@ type Poller struct {
 	events  [eventsAtOnce]unix.EpollEvent
 	shut    bool        // the gate
 	opener  *time.Timer // runs while it is shut
+	leaver  *time.Timer // runs for a while after it has opened
 	stopped bool
 }
 
@@ -52,6 +58,7 @@ func New() (*Poller, error) {
 	p := &Poller{sockets: sockets, gate: gate, started: make(chan struct{}, 1), patience: time.NewTimer(0)}
 	p.gateFile = os.NewFile(uintptr(gate), "epoll")
 	p.opener = time.AfterFunc(math.MaxInt64, p.open)
+	p.leaver = time.AfterFunc(math.MaxInt64, func() { p.wanted.Store(false) })
 	go p.watch()
 	return p, nil
 }
@@ -75,6 +82,7 @@ func (p *Poller) Close() {
 	p.mu.Lock()
 	p.stopped = true
 	p.opener.Stop()
+	p.leaver.Stop()
 	conns := p.conns
 	p.conns = nil
 	p.mu.Unlock()
@@ -87,23 +95,37 @@ func (p *Poller) Close() {
 	unix.Close(p.sockets)
 }
 
-// Adopt returns a connection that replaces the given one, and has no deadlines. The given one must not be in use, and is
-// closed in any case. A nil Poller returns it as it is, and so does any for one that is not of TCP.
-func (p *Poller) Adopt(given net.Conn) (net.Conn, error) {
-	tcp, ok := given.(*net.TCPConn)
-	if p == nil || !ok {
-		return given, nil
-	}
-	c, err := detach(tcp)
+// wantsSockets reports whether Gather has been called lately.
+func (p *Poller) wantsSockets() bool { return p.wanted.Load() }
+
+// copyAcross returns a second connection on a socket: one of this poller's for one of Go's, or the reverse.
+func (p *Poller) copyAcross(given net.Conn) (net.Conn, error) {
+	fd, err := duplicate(given.(syscall.Conn))
 	if err != nil {
 		return nil, err
 	}
-	c.poller = p
+	if _, isOurs := given.(*conn); isOurs {
+		file := os.NewFile(uintptr(fd), "socket")
+		defer file.Close()
+		return net.FileConn(file)
+	}
+	c := &conn{fd: fd, poller: p, local: given.LocalAddr(), remote: given.RemoteAddr()}
+	c.reading.news = make(chan struct{}, 1)
+	c.writing.news = make(chan struct{}, 1)
 	if err := p.add(c); err != nil {
-		unix.Close(c.fd)
+		unix.Close(fd)
 		return nil, err
 	}
 	return c, nil
+}
+
+func duplicate(c syscall.Conn) (copied int, _ error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(fd uintptr) { copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return copied, errors.Join(closed, err)
 }
 
 func (p *Poller) add(c *conn) error {
@@ -150,6 +172,8 @@ func (p *Poller) watch() {
 func (p *Poller) Gather(hold, patience time.Duration) {
 	p.mu.Lock()
 	p.setGate(true)
+	p.leaver.Stop()
+	p.wanted.Store(true)
 	p.opener.Reset(hold)
 	p.passOnEvents()
 	p.mu.Unlock()
@@ -172,6 +196,7 @@ func (p *Poller) open() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.setGate(false)
+	p.leaver.Reset(keepSocketsFor)
 	p.passOnEvents() // the gate may not report those that have come meanwhile
 }
 

@@ -3,6 +3,7 @@
 package poll
 
 import (
+	"errors"
 	"net"
 	"time"
 )
@@ -13,8 +14,9 @@ type Poller struct{}
 // New returns a poller.
 func New() (*Poller, error) { return new(Poller), nil }
 
-// Adopt returns the connection as it is.
-func (*Poller) Adopt(conn net.Conn) (net.Conn, error) { return conn, nil }
+func (*Poller) wantsSockets() bool { return false }
+
+func (*Poller) copyAcross(net.Conn) (net.Conn, error) { return nil, errors.ErrUnsupported }
 
 // Gather returns at once.
 func (*Poller) Gather(hold, patience time.Duration) {}

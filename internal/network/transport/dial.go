@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/exprversion"
+	"regionfast/internal/network/poll"
 )
 
 // Dialer opens connections to nodes. The zero Dialer uses no TLS and any local address.
@@ -47,7 +48,7 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 	if err != nil {
 		return nil, welcome{}, err
 	}
-	raw := &socket{Conn: tcp}
+	raw := poll.NewSocket(tcp)
 	stop := context.AfterFunc(ctx, func() { abort(raw) })
 	h.Oldest = OldestProtocol
 	h.Newest = NewestProtocol

@@ -68,6 +68,7 @@ func startNode(t testing.TB, id base.NodeID, o options) *testNode {
 	}
 	cfg.Poller = must(poll.New())
 	t.Cleanup(cfg.Poller.Close)
+	cfg.Poller.Gather(0, 0) // so sockets move to it, and back in a long test
 	n.Network = NewNetwork(cfg)
 	if o.configure != nil {
 		o.configure(n.Network)

@@ -259,9 +259,6 @@ func (l *link) dial(ctx context.Context) error {
 		abort(conn)
 		return errOutdated
 	}
-	if err := n.poll(conn, l.class); err != nil {
-		return err
-	}
 	c := &connection{
 		conn: conn, peer: base.Process{Node: to.ID, Incarnation: w.Incarnation}, class: l.class,
 		side: dialled, version: w.Version, counters: &n.counters[l.class],

@@ -50,7 +50,7 @@ type Config struct {
 	// Reentrant, if not nil, reports whether the Receiver may be called for a port by whoever sends to it. The node's
 	// messages to itself are then delivered within Send, which saves waking a goroutine.
 	Reentrant func(host.Port) bool
-	// Poller, if not nil, watches the Live connections.
+	// Poller, if not nil, takes the Live connections while it gathers.
 	Poller *poll.Poller
 	Log    *slog.Logger
 }

@@ -201,7 +201,7 @@ func (n *Network) serve(conn net.Conn, h *peerHello, version int, established fu
 	}
 	n.members.Merge(h.From) // so that replies can flow before gossip has
 	established()
-	if n.poll(conn, h.Class) == nil && p.adopt(c) {
+	if p.adopt(c) {
 		n.deliverFrames(p, c, r)
 	}
 }

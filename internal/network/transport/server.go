@@ -13,6 +13,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/network/certs"
+	"regionfast/internal/network/poll"
 	"regionfast/internal/network/preauth"
 )
 
@@ -96,7 +97,7 @@ func (s *Server) accept() {
 			time.Sleep(minRedial)
 			continue
 		}
-		conn := &socket{Conn: tcp}
+		conn := poll.NewSocket(tcp)
 		leave := s.preauth.Enter(conn)
 		s.tasks.Go(func() {
 			defer conn.Close()

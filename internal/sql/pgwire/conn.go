@@ -13,6 +13,7 @@ import (
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
+	"regionfast/internal/network/poll"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/sqlerr"
@@ -24,7 +25,7 @@ type conn struct {
 	in           input
 	batch        batch
 	server       *Server
-	socket       net.Conn // beneath TLS
+	socket       *poll.Socket // beneath TLS
 	session      *sql.Session
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
@@ -42,7 +43,8 @@ type conn struct {
 	lastProgress atomic.Uint64 // what watchForHangUps saw last
 }
 
-func newConn(s *Server, socket net.Conn) *conn {
+func newConn(s *Server, accepted net.Conn) *conn {
+	socket := poll.NewSocket(accepted)
 	c := &conn{server: s, socket: socket, in: input{from: socket}, output: output{to: socket}}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.atRest.Store(true)
@@ -131,6 +133,7 @@ func (c *conn) converse() error {
 	if err := c.start(); err != nil || c.session == nil {
 		return err
 	}
+	c.socket.Follow(c.server.poller)
 	c.in.mayGrow = c.countInput
 	c.session.OnListen(c.startListening)
 	c.session.OnWake(c.warm)

@@ -2,7 +2,7 @@
 
 package pgwire
 
-import "net"
+import "regionfast/internal/network/poll"
 
 // hungUp needs POLLRDHUP. Without it a statement runs to its end, as in PostgreSQL by default.
-func hungUp(net.Conn) bool { return false }
+func hungUp(*poll.Socket) bool { return false }

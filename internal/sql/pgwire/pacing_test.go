@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/network/poll"
 )
 
 func TestAnAddressHasOnlySoManyLoginsUnderWay(t *testing.T) {
@@ -36,7 +37,7 @@ func TestStalledLoginsSlowOnlyTheirOwnAddress(t *testing.T) {
 			began := time.Now()
 			address := pacer.enter(client)
 			entered = append(entered, address)
-			_, _ = address.awaitTurn(t.Context(), nil)
+			_, _ = address.awaitTurn(t.Context(), poll.NewSocket(nil))
 			return time.Since(began)
 		}
 		busy := &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}

@@ -52,7 +52,7 @@ type Config struct {
 	MaxSessions int
 	// Scheduler, if not nil, slows key exchanges while transactions have a backlog.
 	Scheduler *priority.Scheduler
-	// Poller, if not nil, watches the clients' sockets.
+	// Poller, if not nil, takes the sessions' sockets while it gathers.
 	Poller *poll.Poller
 }
 
@@ -126,9 +126,6 @@ func (s *Server) Serve(listener net.Listener) error {
 
 	for !s.draining.Load() {
 		socket, err := listener.Accept()
-		if err == nil {
-			socket, err = s.poller.Adopt(socket)
-		}
 		if err == nil {
 			c := newConn(s, socket)
 			s.mu.Lock()

@@ -60,6 +60,7 @@ func serveOn(t testing.TB, listener net.Listener, config Config) *fixture {
 			t.Fatal(err)
 		}
 		t.Cleanup(poller.Close)
+		poller.Gather(0, 0) // so sockets move to it, and back in a long test
 		config.Poller = poller
 	}
 	f := &fixture{TB: t, server: NewServer(engine, config), store: store}
