@@ -120,6 +120,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [W21, W23 to W26. Five small differences from PostgreSQL](w21-small-differences.md)
 - [A long scan lost the groups that its task met first](new-task-lost-groups.md)
+- [A condition that was NULL did not guard the next one](new-null-did-not-guard.md)
 - [W22. A BEFORE trigger could not write its own table](w22-trigger-writes-own-table.md)
 - [W8. DROP DATABASE dropped a database that was in use](w8-drop-database-in-use.md)
 - [Y11. A cancel request through a load balancer did nothing](y11-cancel-through-a-proxy.md)

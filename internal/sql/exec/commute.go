@@ -239,7 +239,7 @@ func (m *Commute) change(c *Context, u *Update, key base.Key, pinned []byte) *ro
 	} else if m.ReadsKey && (table.DecodeKey(key, u.Scan.Slots, c.slots) != nil || table.DecodeKey(key, u.Target.Row, c.slots) != nil) {
 		return nil
 	}
-	if ok, err := m.KeyFilter.Holds(c); !ok || err != nil {
+	if ok, err := m.KeyFilter.Passes(c); !ok || err != nil {
 		return nil
 	}
 	p := new(pendingChange)

@@ -68,6 +68,20 @@ func (e *Expr) Holds(c *Context) (bool, error) {
 	return v.Bool(), err
 }
 
+// Passes is Holds for a condition that selects rows. As in PostgreSQL, an AND then stops at a NULL too, so that a term
+// guards the later ones from all the rows that it rejects.
+func (e *Expr) Passes(c *Context) (bool, error) {
+	if e == nil || e.Op != And {
+		return e.Holds(c)
+	}
+	for _, term := range e.Args {
+		if ok, err := term.Passes(c); !ok || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // Eval computes the expression from the Context's slots.
 func (e *Expr) Eval(c *Context) (types.Value, error) {
 	switch e.Op {

@@ -331,7 +331,7 @@ func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (
 func (on *OnConflict) evaluate(c *Context, t *Target, holder kv.Op, old oldRow) (bool, error) {
 	if err := t.Table.Decode(holder.Key, holder.Row, on.Existing, c.slots); err != nil {
 		return false, err
-	} else if ok, err := on.Where.Holds(c); !ok || err != nil {
+	} else if ok, err := on.Where.Passes(c); !ok || err != nil {
 		return false, err
 	}
 	err := t.compute(c, old, on.Set)

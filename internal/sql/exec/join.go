@@ -45,7 +45,7 @@ func (j *Join) pair(c *Context, emit func() error) (bool, error) {
 	if err := c.step(0); err != nil {
 		return false, err
 	}
-	ok, err := j.On.Holds(c)
+	ok, err := j.On.Passes(c)
 	if !ok || err != nil || j.Kind >= Semi {
 		return ok, err
 	}

@@ -39,7 +39,7 @@ func (m *Merge) Run(c *Context, emit func() error) error {
 			if clause.Matched == c.slots[m.Scan.Key].IsNull() {
 				continue
 			}
-			if applies, err := clause.When.Holds(c); err != nil || applies && clause.Command == "" {
+			if applies, err := clause.When.Passes(c); err != nil || applies && clause.Command == "" {
 				return err
 			} else if !applies {
 				continue

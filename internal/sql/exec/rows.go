@@ -95,7 +95,7 @@ func (f *Filter) Run(c *Context, emit func() error) error {
 		return err
 	}
 	return c.metered(f.Input).Run(c, func() error {
-		if ok, err := f.Condition.Holds(c); !ok || err != nil {
+		if ok, err := f.Condition.Passes(c); !ok || err != nil {
 			return err
 		}
 		return emit()

@@ -198,7 +198,7 @@ func (s *Scan) admit(c *Context, key base.Key, stored []byte) (bool, error) {
 	if s.Stored != 0 {
 		c.slots[s.Stored] = types.NewString(string(stored))
 	}
-	ok, err := s.Filter.Holds(c)
+	ok, err := s.Filter.Passes(c)
 	if !ok && s.Stored != 0 && c.aside.comeFrom(s) {
 		c.aside.of.rejects.Store(true)
 	}

@@ -210,7 +210,7 @@ func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (_ entry, err 
 			err = catalog.ErrUnfinished
 		}
 	}()
-	if ok, err := index.Where.Holds(c); !ok || err != nil {
+	if ok, err := index.Where.Passes(c); !ok || err != nil {
 		return entry{}, err
 	}
 	if index.Def.Inverted {

@@ -61,7 +61,7 @@ func (t *Trigger) applies(c *Context, old, now types.Value) (bool, error) {
 	}
 	c.slots[t.Old] = old
 	c.slots[t.New] = now
-	return t.When.Holds(c)
+	return t.When.Passes(c)
 }
 
 func (t *Trigger) fire(c *Context, old, now types.Value) (types.Value, error) {
