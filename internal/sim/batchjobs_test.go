@@ -143,7 +143,7 @@ func TestAFencedJobWinsBesidePaymentsAndThroughASplit(t *testing.T) {
 			return c.sendJob(gateway, fencing(payers), scanning(payers, 0, false), pausing(3*second), rewritingScanned(payers))
 		}, func(round int) {
 			if round == 30 {
-				c.splitAt(gateway, "b5")
+				c.splitAt(gateway, "b5", "d5")
 			}
 		})
 		c.mustEndWith(job, nil)
