@@ -16,6 +16,8 @@ type BulkReads interface {
 	Vouch(ctx context.Context, spans []base.Span, ranges int, policy WaitPolicy) error
 	// IsVouched reports whether Vouch has covered all of a span.
 	IsVouched(span base.Span) bool
+	// Survey lets Divide cut ranges that this node has no replica of. It may take a trip inside the region.
+	Survey(ctx context.Context, spans []base.Span)
 	// Divide cuts a span into pieces that each take some milliseconds to read, as far as that is known. It yields them in
 	// order, and makes no trip.
 	Divide(span base.Span) iter.Seq2[base.Span, PieceKind]
@@ -32,6 +34,7 @@ const (
 	PartOfRange    PieceKind = iota // this node has a replica, with more of the span than one piece takes
 	SmallRange                      // this node has a replica, with no more of the span
 	RangeElsewhere                  // this node has no replica, and does not know the size
+	PartElsewhere                   // this node has no replica, and another has cut the range
 	PieceKinds                      // how many there are
 )
 

@@ -56,6 +56,7 @@ func scanningInPieces(span base.Span) statement {
 			return scanning(span, 0, false)(s)
 		}
 		lookUpBy(s, sweeper, span)
+		s.txn.Survey(s.ctx, []base.Span{span})
 		for piece := range s.txn.Divide(span) {
 			var rows []kv.Pair
 			rest, err := sweeper.Scan(s.ctx, kv.KeySet{Span: piece}, nil, func(key base.Key, row []byte) error {

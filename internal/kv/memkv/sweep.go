@@ -19,6 +19,8 @@ func (db *DB) PieceKeys() int { return int(db.pieceKeys.Load()) }
 // Vouch does nothing, as there are no replicas.
 func (t *txn) Vouch(context.Context, []base.Span, int, kv.WaitPolicy) error { return nil }
 
+func (t *txn) Survey(context.Context, []base.Span) {}
+
 func (t *txn) IsVouched(base.Span) bool { return false }
 
 func (t *txn) Divide(span base.Span) iter.Seq2[base.Span, kv.PieceKind] {

@@ -24,6 +24,8 @@ func (s *shard) request(q *participant.Request) {
 		r.servePeek(q)
 	case q.Flags&rpc.Peek != 0:
 		s.server.TurnAway(q)
+	case q.Kind == rpc.Survey:
+		s.surveyAside(q)
 	case r != nil && r.lead != nil:
 		r.lead.noteRequest(q)
 		r.lead.txns.Serve(q)

@@ -88,12 +88,47 @@ func (st *Store) ReadVouched(ctx context.Context, read rpc.VouchedRead, do func(
 
 // ScanAside is as in participant.Node.
 func (o *participantNode) ScanAside(q *participant.Request) bool {
-	const withoutScheduler = 4
 	s := (*shard)(o)
+	return s.serveAside(q, func(work *priority.Work) *rpc.Reply { return s.store.finishScan(q, work) })
+}
+
+// surveyAside answers an rpc.Survey. If no task is free, more pieces would be of no use.
+func (s *shard) surveyAside(q *participant.Request) {
+	const mostHalvings = 6
+	survey := func(*priority.Work) *rpc.Reply {
+		reply := new(rpc.Reply)
+		for _, item := range q.SpanItems {
+			reply.Rows = s.store.appendCuts(reply.Rows, item.Span, mostHalvings)
+		}
+		return reply
+	}
+	if !s.serveAside(q, survey) {
+		s.server.Answer(q, rpc.Reply{})
+	}
+}
+
+func (st *Store) appendCuts(cuts []rpc.Row, span base.Span, halvings int) []rpc.Row {
+	if halvings == 0 {
+		return cuts
+	}
+	middle, ok := st.Halve(span, rpc.PieceBytes)
+	if !ok {
+		return cuts
+	}
+	cuts = st.appendCuts(cuts, base.Span{Start: span.Start, End: middle}, halvings-1)
+	return st.appendCuts(append(cuts, rpc.Row{Key: middle}), base.Span{Start: middle, End: span.End}, halvings-1)
+}
+
+// serveAside has a task work out a reply, and reports whether one was free. If it finds none, the shard goes on.
+func (s *shard) serveAside(q *participant.Request, serve func(*priority.Work) *rpc.Reply) bool {
+	const withoutScheduler, surveysPerCore = 4, 8
 	work := s.cfg.Scheduler.NewWork(func() (priority.Line, bool) { return priority.Line{Kind: priority.Reads}, true })
 	most := withoutScheduler
 	if work != nil {
 		most = work.Cores()
+	}
+	if q.Kind == rpc.Survey { // those of one table come all at once, and take a few milliseconds
+		most *= surveysPerCore
 	}
 	scans := &s.store.direct.scans
 	if int(scans.Add(1)) > most {
@@ -102,7 +137,7 @@ func (o *participantNode) ScanAside(q *participant.Request) bool {
 	}
 	s.cfg.Host.Go(func() {
 		priority.AddTasks(1)
-		reply := s.store.finishScan(q, work.Fork())
+		reply := serve(work.Fork())
 		priority.AddTasks(-1)
 		scans.Add(-1)
 		s.loop.Post(func() {

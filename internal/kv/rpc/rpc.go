@@ -59,6 +59,7 @@ const (
 	Fence                       // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
 	LeaseReads                  // of the range that the SpanItem is: a Voucher that holds up to the reply's Time, which lies ahead
 	Ceiling                     // of the SpanItem: the end of it that has no row from the reply's Time to the request's, as Rest
+	Survey                      // any replica names, as Rows, keys that cut the SpanItems into pieces of about PieceBytes
 
 	kinds // how many there are
 )

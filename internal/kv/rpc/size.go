@@ -50,6 +50,9 @@ func (l SizeLimits) Live() int { return l.share(1, 32) }
 // would get more. A leaseholder takes about 1 µs a key for the longest step of a commit.
 func (l SizeLimits) PartItems() int { return max(l.share(1, 8192), 64) }
 
+// PieceBytes is the most that a piece of a sweep takes in the compressed files: some 15,000 narrow rows.
+const PieceBytes = 384 << 10
+
 // MaxSplitKey is twice the longest key of a row. The bounds of a range are in heartbeats and in every directory.
 const MaxSplitKey = 16 << 10
 

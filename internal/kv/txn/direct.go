@@ -24,8 +24,6 @@ import (
 // shards, which serve payments, and can use all the cores.
 
 const (
-	// pieceBytes is the most that a piece of a span takes in the compressed files: some 15,000 narrow rows.
-	pieceBytes = 384 << 10
 	// directPageBytes is how much is read between two looks at the replica, which is about a millisecond's work.
 	directPageBytes = 512 << 10
 	// A task looks up between these numbers of one range's keys at a time. Fewer are cheaper to send to the shard.
@@ -89,7 +87,7 @@ func (t *Txn) Divide(span base.Span) iter.Seq2[base.Span, kv.PieceKind] {
 	return func(yield func(base.Span, kv.PieceKind) bool) {
 		for rest := span; !rest.Empty(); {
 			part, here := t.c.inOneRange(rest)
-			if here && !t.c.halveDown(part, kv.SmallRange, yield) || !here && !yield(part, kv.RangeElsewhere) {
+			if here && !t.c.halveDown(part, kv.SmallRange, yield) || !here && !t.cutAsSurveyed(part, yield) {
 				return
 			}
 			rest.Start = part.End
@@ -99,7 +97,7 @@ func (t *Txn) Divide(span base.Span) iter.Seq2[base.Span, kv.PieceKind] {
 
 // halveDown yields the pieces of a span, which is of some kind if it needs no cutting.
 func (c *Coordinator) halveDown(span base.Span, kind kv.PieceKind, yield func(base.Span, kv.PieceKind) bool) bool {
-	middle, ok := c.replicas.Halve(span, pieceBytes)
+	middle, ok := c.replicas.Halve(span, rpc.PieceBytes)
 	if !ok {
 		return yield(span, kind)
 	}

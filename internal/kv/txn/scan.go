@@ -22,9 +22,10 @@ const (
 
 // scanPace is what a transaction's scans have learned about how much to ask for at once.
 type scanPace struct {
-	examined   int  // see kv.Page; of the page that is being read
-	fan        int  // how many ranges the next one asks
-	manyGroups bool // a range has had more than fit in a small reply
+	examined   int                      // see kv.Page; of the page that is being read
+	fan        int                      // how many ranges the next one asks
+	manyGroups bool                     // a range has had more than fit in a small reply
+	cuts       map[base.Span][]base.Key // see survey.go
 }
 
 // Scan reads a page of a span.

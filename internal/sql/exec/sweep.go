@@ -122,17 +122,24 @@ func (c *Context) maySweep() bool {
 
 // measure looks at the first pieces, and reports whether the table is large.
 func (s *sweep) measure() bool {
+	spans := make([]base.Span, len(s.stretches))
+	for i := range spans {
+		spans[i] = s.stretches[i].span
+	}
+	if len(spans) > 0 && (!s.stretches[0].scan.isKeyed() || s.c.wasLong) {
+		s.c.Session.Txn().Survey(s.c.ctx(), spans)
+	}
 	var counts [kv.PieceKinds]int
 	seen := 0
 	for _, kind := range s.pieces {
 		counts[kind]++
 		seen++
-		if seen == manyPieces || counts[kv.PartOfRange] == manyPieces/8 {
+		if seen == manyPieces || counts[kv.PartOfRange]+counts[kv.PartElsewhere] == manyPieces/8 {
 			break
 		}
 	}
-	s.isHere = counts[kv.RangeElsewhere] == 0 && counts[kv.PartOfRange] > 0
-	return seen == manyPieces || counts[kv.PartOfRange] > 0
+	s.isHere = counts[kv.RangeElsewhere]+counts[kv.PartElsewhere] == 0 && counts[kv.PartOfRange] > 0
+	return seen == manyPieces || counts[kv.PartOfRange]+counts[kv.PartElsewhere] > 0
 }
 
 // readWholeTables replaces each scan of an index that names so many rows that it is cheaper to read all the table's.
@@ -149,6 +156,9 @@ func (s *sweep) readWholeTables() {
 		if whole := scan.Whole; whole != nil {
 			all := []piece{{scan: whole, span: whole.Index.Span(), filter: whole.pushdown(s.c, nil)}}
 			worth := costOfIndex * (s.countPieces(chosen, mostCounted) - len(chosen)) // a span's last piece may be tiny
+			if worth > 0 {
+				s.c.Session.Txn().Survey(s.c.ctx(), []base.Span{all[0].span})
+			}
 			if worth > 0 && s.countPieces(all, worth) < worth {
 				chosen = all
 			}
