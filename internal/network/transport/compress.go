@@ -9,7 +9,8 @@ import (
 )
 
 // Compression costs more CPU than the rest of a frame's journey, so it is kept for when bytes are dearer: a
-// link that has a queue, and a burst that is about to make one. journal/full-links.md has the measurements.
+// link that has a queue, and a burst to another region that is about to make one. Inside a region the link is faster
+// than the compressor. journal/full-links.md has the measurements.
 const (
 	// A link is full if every frame for a while takes this much longer than the quickest did. Catching up stays well
 	// below that, and a collection or a busy core lets some frames through on time.

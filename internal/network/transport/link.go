@@ -305,7 +305,7 @@ func (l *link) write(c *connection) {
 	for i, f := range b.frames {
 		var flags uint32
 		if l.class == host.Live { // Bulk keeps within the link by itself, and counts on knowing what it sends
-			f, flags = c.compress(now, f, b.bytes[0] > usual)
+			f, flags = c.compress(now, f, b.bytes[0] > usual && l.peer.roundTrip() > distant)
 			b.frames[i] = f
 		}
 		seal(f, uint32(now.Microseconds()), flags)
