@@ -311,6 +311,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ## Found on the way
 
+- [Estimates of size raced with Pebble's compactions](new-size-estimates-raced.md)
 - [The race detector crashed in a test on fake time](new-race-detector-crashed-on-fake-time.md) (fixed)
 - [Four tests failed by chance](flaky-tests.md)
 - [An online change that another node had removed ended with 55000](new-abandoned-change-says-55000.md)

@@ -161,7 +161,7 @@ func (s *Store) ingestLayer(l layer) error {
 		}
 		s.noteFilters(files)
 		s.newest = space
-		if s.sizeIn(space, allKeys) > 0 {
+		if !s.isEmpty(space) {
 			s.runs = slices.Insert(s.runs, 0, &sortedRun{space: space, frees: files.frees})
 		}
 		return nil

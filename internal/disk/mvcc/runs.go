@@ -144,9 +144,22 @@ func (s *Store) holdFiles() *fileSet {
 	return set
 }
 
-func (s *Store) sizeIn(space keyspace, keys keyRange) int64 {
-	size, _ := s.db.EstimateDiskUsage(space.bounds(keys)) // which fails only for bounds that are out of order
-	return int64(size)
+// sizeIn estimates the bytes of some keys, as far as their tables can be read. Pebble's EstimateDiskUsage would not list
+// the tables, but its cache of sums has a data race with Pebble's own compactions.
+func (s *Store) sizeIn(space keyspace, keys keyRange) (size int64) {
+	levels, _ := s.db.SSTables(pebble.WithApproximateSpanBytes(), pebble.WithKeyRangeFilter(space.bounds(keys)))
+	for _, tables := range levels {
+		for i := range tables {
+			size += int64(tables[i].ApproximateSpanBytes)
+		}
+	}
+	return size
+}
+
+// isEmpty reports whether a keyspace is known to have no table.
+func (s *Store) isEmpty(space keyspace) bool {
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(space.bounds(allKeys)))
+	return err == nil && len(slices.Concat(levels...)) == 0
 }
 
 // pickMerge begins the merge that is due, or returns nil.
