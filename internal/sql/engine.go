@@ -90,6 +90,7 @@ type Engine struct {
 
 	maxBorrowedTurn time.Duration // the constant, but in tests
 	borrowers       borrowers
+	newTables       tableRun
 	together        together
 	loadSizes       loadSizes
 	maxCatalogBytes int64 // as it is stored: see checkCatalogSize

@@ -1,9 +1,7 @@
 package sql
 
 import (
-	"context"
 	"errors"
-	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -208,19 +206,6 @@ func (s *Session) ownTransaction(work func() error) (err error) {
 		}
 	}
 	return err
-}
-
-// commitSchemaChange gives the new tables their ranges while it commits. If the commit fails, the next tables get those.
-func (s *Session) commitSchemaChange() error {
-	e := s.engine
-	var splitting sync.WaitGroup
-	defer splitting.Wait()
-	if bounds, _ := catalog.Difference(s.pin.WithoutLoads(), s.pin.Snapshot()); len(bounds) > 0 {
-		splitting.Go(func() {
-			_ = e.persist(2, func(ctx context.Context) error { return e.config.Cluster.Split(ctx, bounds) }) // or they share
-		})
-	}
-	return s.txn.kv.Commit(s.env.Context)
 }
 
 // Alone implements ddl.Session.

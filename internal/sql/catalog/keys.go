@@ -111,6 +111,14 @@ func (t *Table) Span() base.Span {
 	return base.Span{Start: base.Key(appendNumber(nil, t.Space)), End: base.Key(appendNumber(nil, t.Space+1))}
 }
 
+// NextBounds returns the keys at which the next so many tables will begin.
+func (s *Snapshot) NextBounds(count uint32) (bounds []base.Key) {
+	for i := range count {
+		bounds = append(bounds, base.Key(appendNumber(nil, s.counters.NextSpace+i)))
+	}
+	return bounds
+}
+
 // Prefix returns what all the index's keys begin with.
 func (x *Index) Prefix() base.Key { return x.prefix }
 
