@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"errors"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/kv"
@@ -17,10 +19,14 @@ func (s *Session) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
 		return nil, nil
 	}
 	at.triesAhead++
+	s.runner.queueing.Unbounded = true // so that it comes to the ordinary way, however long these runs take
 	if err := s.freshCatalog(); err != nil {
 		return nil, err
 	}
 	ahead, err := ddl.WorkAhead(changer{s}, n)
+	if errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrBacklogged) { // nothing has been changed so far
+		err = nil
+	}
 	if ahead == nil && err == nil && s.txn.kv != nil { // it must not go on relying on the tables
 		s.rollback()
 		s.open()

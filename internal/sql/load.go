@@ -254,8 +254,8 @@ func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {
 func (s *Session) bulkConfig(share *budget.Share) (bulk.Config, error) {
 	const shortestRun = 256 << 10
 	e := s.engine
-	free := int(e.budget.Limit - e.budget.Used())
-	run := min(e.loadSizes.runBytes, max(free/4/bulk.RunsHeld, shortestRun))
+	spare := int(e.budget.Limit/4*3 - e.budget.Used()) // the jobs of a restore must leave room for other statements
+	run := min(e.loadSizes.runBytes, max(spare/3/bulk.RunsHeld, shortestRun))
 	pressure := func() time.Duration { return e.config.Scheduler.Pressure(e.config.Queueing()) }
 	config := bulk.Config{
 		Cluster: e.config.Cluster, Queueing: pressure, RunBytes: run,
