@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 )
 
@@ -201,5 +203,60 @@ func TestChangesThatWaitForTheTurnShareACommit(t *testing.T) {
 				t.Error("the statements have committed one by one")
 			}
 		})
+	}
+}
+
+// overloadedOnce turns away the first call of one transaction, after it has admitted so many.
+type overloadedOnce struct {
+	*memkv.DB
+	admits atomic.Int64
+}
+
+type unadmittedTxn struct {
+	kv.Txn
+	admit func() error
+}
+
+func (db *overloadedOnce) Begin(options kv.Options) kv.Txn {
+	return unadmittedTxn{db.DB.Begin(options), sync.OnceValue(func() error {
+		if db.admits.Add(-1) == -1 {
+			return kv.ErrOverloaded
+		}
+		return nil
+	})}
+}
+
+func (t unadmittedTxn) Do(ctx context.Context, ops []kv.Op) error {
+	if err := t.admit(); err != nil {
+		return err
+	}
+	return t.Txn.Do(ctx, ops)
+}
+
+func (t unadmittedTxn) Commit(ctx context.Context) error {
+	if err := t.admit(); err != nil {
+		t.Rollback()
+		return err
+	}
+	return t.Txn.Commit(ctx)
+}
+
+func TestASchemaChangeOutlastsABriefOverload(t *testing.T) {
+	for change := range changesAhead {
+		for admits, wasRefused := int64(0), true; wasRefused && !t.Failed(); admits++ {
+			faketime.Test(t, func(t *testing.T) {
+				db := &overloadedOnce{DB: memkv.New()}
+				db.admits.Store(-1)
+				e := newEngine(t, db, db.DB)
+				e.loadSizes = tinyLoads
+				c := connect(t, e)
+				c.must(fmt.Sprintf(tablesAtRest, 10))
+				time.Sleep(2 * restsAfter)
+				db.admits.Store(admits)
+				c.must(change)
+				wasRefused = db.admits.Swap(-1) < 0
+				time.Sleep(time.Minute) // for a refusal of whoever tidies up
+			})
+		}
 	}
 }

@@ -92,6 +92,7 @@ type Engine struct {
 	borrowers       borrowers
 	newTables       tableRun
 	together        together
+	loadPace        priority.Pacer
 	loadSizes       loadSizes
 	maxCatalogBytes int64 // as it is stored: see checkCatalogSize
 

@@ -114,7 +114,9 @@ func (s *Session) beginLoad(reserve func(context.Context) (*catalog.Load, error)
 	}()
 	bounds := []base.Key{load.Span().Start, load.Span().End}
 	var both errgroup.Group
-	both.Go(func() error { return load.Begin(ctx, e.config.DB) })
+	both.Go(func() error {
+		return retry.WhileRefused(ctx, func() error { return load.Begin(ctx, e.config.DB) })
+	})
 	both.Go(func() error {
 		return retry.ThroughFailover(ctx, func() error { return e.config.Cluster.Divide(ctx, bounds) })
 	})
@@ -258,7 +260,7 @@ func (s *Session) bulkConfig(share *budget.Share) (bulk.Config, error) {
 	run := min(e.loadSizes.runBytes, max(spare/3/bulk.RunsHeld, shortestRun))
 	pressure := func() time.Duration { return e.config.Scheduler.Pressure(e.config.Queueing()) }
 	config := bulk.Config{
-		Cluster: e.config.Cluster, Queueing: pressure, RunBytes: run,
+		Cluster: e.config.Cluster, Queueing: pressure, Pace: &e.loadPace, RunBytes: run,
 		Spill: e.config.Spilling.Folder, MergedRuns: bulk.MostRuns,
 	}
 	return config, share.Cover(&s.account, run*bulk.RunsHeld)

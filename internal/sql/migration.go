@@ -45,16 +45,8 @@ func (s *Session) catchUp() error {
 }
 
 func (c changer) Empty(t *catalog.Table) (bool, error) {
-	txn := c.engine.config.DB.Begin(kv.Options{})
-	defer txn.Rollback()
-	for rest := t.Primary.Span(); !rest.Empty(); {
-		rows, after, err := t.Primary.Scan(c.env.Context, txn, rest, 1)
-		rest = after
-		if err != nil || len(rows) > 0 {
-			return false, err
-		}
-	}
-	return true, nil
+	hasRows, err := c.engine.source(t.Primary).Exceeds(c.env.Context, 0, 0)
+	return err == nil && !hasRows, err
 }
 
 func (c changer) Backfill(t *catalog.Table, index *catalog.Index) error {

@@ -59,7 +59,9 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 }
 
 func (s *Session) alter(tag string, change func() error) error {
-	return s.ownTransaction(func() error { return s.changeCatalog(tag, change) })
+	return retry.WhileRefused(s.env.Context, func() error {
+		return s.ownTransaction(func() error { return s.changeCatalog(tag, change) })
+	})
 }
 
 // stepTag is the command that a later step of a job counts as.

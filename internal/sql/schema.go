@@ -1,10 +1,14 @@
 package sql
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/budget"
@@ -60,8 +64,23 @@ func (s *Session) againWithTurn(change func() error) error {
 	return err
 }
 
-// changeSchema runs a DDL statement.
+// mostRefusals is how often an overloaded node may turn a schema change away before its client is told.
+const mostRefusals = 8
+
+var errRefusedChange = fmt.Errorf("%w: an overloaded node has turned the schema change away", kv.ErrConflict)
+
+// changeSchema runs a DDL statement. Tools such as pg_restore send none again, even if their own jobs are the overload.
 func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
+	tag, err = s.trySchemaChange(n, at)
+	if !errors.Is(err, kv.ErrOverloaded) || !s.runner.holdsBack() || at.refusals == mostRefusals {
+		return tag, err
+	}
+	at.refusals++
+	s.runner.queueing.Unbounded = true
+	return "", cmp.Or(sleep.For(s.env.Context, time.Duration(at.refusals)*100*time.Millisecond), errRefusedChange)
+}
+
+func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) {
 	if command := ddl.Standalone(n); command != "" {
 		if err := s.outsideBlock(at, command); err != nil {
 			return "", err

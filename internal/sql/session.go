@@ -244,6 +244,7 @@ type step struct {
 	position   int             // of a template among the statements of its Query
 	copied     *copyData       // what the client has sent to COPY FROM, kept for a second attempt
 	triesAhead uint8           // see workAhead
+	refusals   uint8           // see changeSchema
 	hasLed     bool            // it has been through changeTogether
 }
 

@@ -46,10 +46,19 @@ func UpTo(ctx context.Context, tries int, work func(context.Context) error) erro
 }
 
 // ThroughFailover tries work for at least 30 s, which outlasts a failover. One try may take as long as it needs.
-func ThroughFailover(ctx context.Context, work func() error) (err error) {
+func ThroughFailover(ctx context.Context, work func() error) error {
+	return while(ctx, IsTransient, work)
+}
+
+// WhileRefused is ThroughFailover for work that must not be done twice. It outlasts only an overload.
+func WhileRefused(ctx context.Context, work func() error) error {
+	return while(ctx, func(err error) bool { return errors.Is(err, kv.ErrOverloaded) }, work)
+}
+
+func while(ctx context.Context, mayPass func(error) bool, work func() error) (err error) {
 	for range 60 {
 		err = work()
-		if !IsTransient(err) {
+		if !mayPass(err) {
 			return err
 		}
 		if err := sleep.For(ctx, 500*time.Millisecond); err != nil {

@@ -238,7 +238,15 @@ func (s Source) beginAt(at base.Timestamp) kv.Txn {
 }
 
 // Exceeds reports whether the table has more than so many rows, or bytes.
-func (s Source) Exceeds(ctx context.Context, rows, bytes int) (bool, error) {
+func (s Source) Exceeds(ctx context.Context, rows, bytes int) (exceeds bool, err error) {
+	err = retry.WhileRefused(ctx, func() (err error) {
+		exceeds, err = s.exceeds(ctx, rows, bytes)
+		return err
+	})
+	return exceeds, err
+}
+
+func (s Source) exceeds(ctx context.Context, rows, bytes int) (bool, error) {
 	txn := s.DB.Begin(kv.Options{})
 	defer txn.Rollback()
 	for rest := s.Span; !rest.Empty() && rows >= 0 && bytes >= 0; {

@@ -125,11 +125,12 @@ func (w *Writer) write(ctx context.Context, worker int, chunk Chunk) error {
 
 // awaitTurn spaces the chunks out. Left to themselves they travel in a convoy, which a shard takes in one long turn.
 func (w *Writer) awaitTurn(ctx context.Context, chunk Chunk) error {
-	// A load begins at 96 MiB a second, and never falls below 24: see priority.Pacer.
+	// The loads of a node begin at 96 MiB a second together, and never fall below 24: see priority.Pacer.
 	const bytesPerWeight = 12
-	// A client is waiting for it, so it may cause this many times the queueing that a backup may.
+	// A client is waiting for each, so they may cause this many times the queueing that a backup may.
 	const tolerance = 3
-	return sleep.For(ctx, w.pace.Pause(time.Now(), chunk.Rows.Size()/bytesPerWeight, w.cfg.Queueing()/tolerance, 0))
+	pause := w.cfg.Pace.Pause(time.Now(), chunk.Rows.Size()/bytesPerWeight, w.cfg.Queueing()/tolerance, 0)
+	return sleep.For(ctx, pause)
 }
 
 // chunksOf cuts runs into chunks. Those that follow each other are far apart, and so mostly for different shards.

@@ -32,6 +32,7 @@ const (
 type Config struct {
 	Cluster  kv.Cluster
 	Queueing func() time.Duration // how long work now waits on this node
+	Pace     *priority.Pacer      // of all the node's writers
 	RunBytes int
 	// Up to MergedRuns, which is at most MostRuns, are merged in Spill. None waits for longer than LongestHold, unless
 	// that is zero. Spill may be nil.
@@ -110,7 +111,6 @@ type Writer struct {
 
 	held   heldRuns // sortAll's
 	spread spreader // sortAll's
-	pace   priority.Pacer
 }
 
 type fullBuffer struct {

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retry"
 )
 
 // To reserve a space takes the turn to change the catalog, and a commit. So a node that begins one load after another
@@ -58,7 +59,11 @@ func (p *Pin) reserveSpaces(ctx context.Context, count uint32) (first uint32, _ 
 	if first, ok := spare.take(count); ok {
 		return first, nil
 	}
-	return p.store.reserveWithSpares(ctx, count)
+	err := retry.WhileRefused(ctx, func() (err error) {
+		first, err = p.store.reserveWithSpares(ctx, count)
+		return err
+	})
+	return first, err
 }
 
 func (s *Store) reserveWithSpares(ctx context.Context, count uint32) (first uint32, _ error) {
