@@ -82,6 +82,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Making a collection of 60,000 ranges cheaper](fewer-objects.md)
 - [Blocks of rows, and less upkeep for each range](row-blocks-and-upkeep.md)
 - [Bulk loads: sorted blocks in ordinary commits, and a new space for any size](bulk-loads.md)
+- [Loads and schema changes that run side by side](parallel-loads.md)
 - [Reports: vouchers, and sweeps of the region's own replicas](reports.md)
 - [The first steps of the new data path, measured together](first-steps-of-the-new-data-path.md)
 

@@ -26,7 +26,7 @@ Its rows pass through the log and the arena, so it needs no new rule about what 
 
 Smaller choices:
 
-- **Runs are not merged.** An external sort would need encrypted room on the gateway's disk, and nothing could be sent until the input had ended.
+- **Runs were not merged at first.** An external sort would need encrypted room on the gateway's disk, and nothing could be sent until the input had ended.
 - **A load takes a new space, and not new index numbers.** Reserving one then changes no table, so it outdates no plan.
 - **A COPY holds neither the table nor the turn to change the catalog while it streams.** A client that feeds two COPYs from one thread would hang. Rows that
   others have written meanwhile are copied at the end.
@@ -92,10 +92,4 @@ Restoring in blocks, sizing a run by the last, and not counting chunks as traffi
 
 ## Next
 
-1. **Compactions.** Cut a flush where it passes over much stored data, so that it does not drag that along. Merge the runs of a random index before they are sent.
-2. **`pg_restore -j` is nearly serial,** since TRUNCATE, ADD PRIMARY KEY and a partitioned table's foreign key hold the one turn to change the catalog. A rewrite could fill its space
-   first, as COPY does, and TRUNCATE of an empty table needs no turn.
-3. **Index builds run at about 330,000 rows a second,** all through one gateway. Each node could index its own ranges. First try a looser pacer: that rate is about 11 MB/s, near its floor of 8,
-   and p99 had 140 ms to spare. We did not check that it is the limit.
-4. Pace the blocks of a single commit. Compress a block once, and not on each of four links (2.3 µs a row).
-5. CREATE TABLE AS, INSERT ... SELECT and REFRESH could use the same sink. Snapshots still travel as rows.
+[The next entry](parallel-loads.md) took up the compactions, `pg_restore` and index builds.

@@ -36,9 +36,9 @@ Where the rate is below 5,000, PostgreSQL committed no more on those cores.
   could not resume anyway, as the slot has moved on. So it gets neither the password nor a way to take the slot.
 - **An idle position is committed before it is confirmed.** That costs small commits, but the slot is then never ahead of
   the position. So a slot that is ahead proves that somebody else has read it.
-- **An interrupted copy starts its unfinished tables again.** A snapshot dies with its connections, and rows move between
-  pages, so pieces from two snapshots do not fit. Pieces by key could be kept, each with its own position. But an update
-  that moves a row between pieces lacks its unchanged large values. That is the next step for tables of terabytes.
+- **An interrupted copy goes on at the same snapshot.** Rows move between pages, so pieces from two snapshots do not fit. Pieces by key
+  could be kept, each with its own position, but an update that moves a row between pieces lacks its unchanged large values.
+  So a node in each region holds the snapshot, and can export it again. Only if all lose it do unfinished tables start again.
 - **A transaction that exceeds one commit is applied in parts.** The other choice was to stop for good.
   [Its tables are withheld meanwhile](bugs/new-subscription-showed-parts.md). [One that fits is never divided](bugs/new-subscription-divided-what-fitted.md).
 

@@ -113,6 +113,9 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A subscription took one row for another](new-subscription-took-one-row-for-another.md)
 - [A subscription divided a transaction that fitted in one commit](new-subscription-divided-what-fitted.md)
 - [A subscription showed a part of a transaction that exceeded one commit](new-subscription-showed-parts.md)
+- [A large COPY into one partition failed beside writers of another](new-copy-into-a-partition-beside-writers.md)
+- [COPY blamed the later of two faulty lines](new-copy-blames-a-later-line.md)
+- [A parallel restore overloaded its node, and lost an index](new-restore-overloads-its-node.md)
 - [A large COPY failed a running backup](new-large-copy-failed-a-backup.md)
 - [W17, W19, W20. Dumps and files as people save them were refused, and an error named no line](w20-files-as-people-save-them.md)
 
