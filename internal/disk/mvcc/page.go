@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 	"unsafe"
 
@@ -122,10 +123,12 @@ func isVersionOf(stored []byte, key base.Key) bool {
 	return split(stored) == len(key)+1 && string(stored[:len(key)]) == string(key)
 }
 
-// Halve returns a key that has some of a span's rows on each side, unless the span's files take at most so many bytes.
+// Halve returns a key that has some of a span's rows on each side, unless they would take at most so many bytes in files.
 // It is much cheaper than Middle, and much less even.
 func (s *Store) Halve(span base.Span, bytes int64) (middle base.Key, ok bool, err error) {
+	const bytesPerRow = 24 // of a narrow one, compressed
 	size, err := s.Size(span)
+	size += bytesPerRow * s.unflushedRows(span, 2*bytes/bytesPerRow)
 	if err != nil || size <= bytes {
 		return "", false, err
 	}
@@ -145,4 +148,26 @@ func (s *Store) Halve(span base.Span, bytes int64) (middle base.Key, ok bool, er
 	middle = midpoint(first, keyOf(it.Key()))
 	floor, err := s.Size(base.Point(middle))
 	return middle, size-floor > bytes, err
+}
+
+// unflushedRows estimates how many rows of a span the arenas have. It counts a leaf at a time, and stops at about most.
+func (s *Store) unflushedRows(span base.Span, most int64) (rows int64) {
+	v, layers := s.holdView()
+	defer release(v.files, layers)
+	lower, upper := bounds(span)
+	var leaf run
+	for _, l := range layers {
+		l.index.read(&leaf, positionOf(lower, noOffset), true)
+		for leaf.count > 0 && rows < most {
+			last := leaf.entries[leaf.count-1]
+			key := l.index.keyAt(last)
+			if compare(key, upper) >= 0 {
+				break
+			} else if !bytes.Equal(prefixOf(l.index.keyAt(leaf.entries[0])), prefixOf(key)) { // or else it is one hot row
+				rows += int64(leaf.count)
+			}
+			l.index.read(&leaf, positionOf(key, last), true)
+		}
+	}
+	return rows
 }

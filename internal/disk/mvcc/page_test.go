@@ -90,3 +90,20 @@ func TestHalvingEndsUnderALargeBlockOfAnotherFile(t *testing.T) {
 		t.Errorf("a megabyte is cut into %d pieces of 100 KiB", count)
 	}
 }
+
+func TestRowsThatAreNotFlushedAreHalvedToo(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	b := s.NewBatch()
+	for i := range 3000 {
+		b.Put(numbered(i), at(1), noise(1, 10))
+	}
+	if err := b.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	for rows, want := range map[int]bool{3000: true, 300: false} {
+		if _, ok, err := s.Halve(base.Span{Start: numbered(0), End: numbered(rows)}, 20<<10); ok != want || err != nil {
+			t.Errorf("halving %d rows gives %v: %v", rows, ok, err)
+		}
+	}
+}

@@ -242,8 +242,8 @@ func (s *sweep) runOver(pieces iter.Seq[piece], work func(*worker) error, take f
 		return err
 	}
 	ahead := s.workers
-	if take == nil { // a piece that is done holds nothing
-		ahead *= 4
+	if take == nil { // a piece that is done holds nothing, so the others need not wait for a slow one
+		ahead *= 32
 	}
 	queue := make(chan *job, ahead)
 	stop := s.startWorkers(queue, work)
