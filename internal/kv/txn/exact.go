@@ -21,8 +21,8 @@ import (
 //
 // Such an exact commit takes no lock and no place key, so it commutes with the others. It is never the one that commits
 // late with a low id. Whoever else would do so has relied on the row's version, and the exact commit has written one.
-// A range refuses the prepare if one of its keys has been read or written later, and the transaction runs again with new ids.
-// If it has met a lock, that run first queues for the lock that additions share. So it keeps no other exact commit out.
+// A range refuses the prepare if one of its keys has been read or written later. The transaction then runs again, with
+// new ids. If it has met a lock, it first queues for the lock that additions share, which keeps no exact commit out.
 
 const (
 	// maxLead bounds how far ahead of Latest an exact commit lies. It is nearly three times our longest one-way trip.
@@ -33,6 +33,8 @@ const (
 	leadStep, hitsPerMiss = 4 * time.Millisecond, 400
 	// The misses of one stall come together, and say no more than one does.
 	leadStepEvery = 40 * time.Millisecond
+	// What an overload has added beyond usualMargin goes sooner: half of it in each calmAfter without a miss.
+	usualMargin, calmAfter = 48 * time.Millisecond, time.Second
 
 	// After minMisses a transaction gives up, and locks its rows. That refuses other exact commits, which would
 	// give up in their turn for ever after. So all nodes give up only during the first giveUpFor of each giveUpPeriod,
@@ -46,8 +48,8 @@ const (
 
 // lead is how far ahead a gateway's exact commits must lie, to reach every leaseholder before a later read does.
 type lead struct {
-	beyond   atomic.Int64 // a duration, beyond firstMargin; it may be negative
-	raisedAt atomic.Int64 // on the host's clock
+	beyond  atomic.Int64 // a duration, beyond firstMargin; it may be negative
+	movedAt atomic.Int64 // on the host's clock
 }
 
 // of returns the lead for rows whose leaseholders are so far away, one way. The transaction's new keys need none, as
@@ -58,17 +60,26 @@ func (l *lead) of(now base.Interval, distance time.Duration, misses int) time.Du
 	return min(usual+time.Duration(misses)*(half+leadStep), maxLead)
 }
 
-func (l *lead) noteHit(used time.Duration) {
-	if used > 0 {
-		l.beyond.Add(-int64(leadStep / hitsPerMiss))
+func (l *lead) noteHit(used, now time.Duration) {
+	if used == 0 {
+		return
+	}
+	excess := l.beyond.Add(-int64(leadStep/hitsPerMiss)) - int64(usualMargin)
+	if excess > 0 && l.mayMove(now, calmAfter) {
+		l.beyond.Add(-excess / 2)
 	}
 }
 
 func (l *lead) noteMiss(used, now time.Duration) {
-	last := l.raisedAt.Load()
-	if used < maxLead && now-time.Duration(last) >= leadStepEvery && l.raisedAt.CompareAndSwap(last, int64(now)) {
+	if l.mayMove(now, leadStepEvery) && used < maxLead {
 		l.beyond.Add(int64(leadStep))
 	}
+}
+
+// mayMove is true for one caller, once the last move is so long ago.
+func (l *lead) mayMove(now, after time.Duration) bool {
+	last := l.movedAt.Load()
+	return now-time.Duration(last) >= after && l.movedAt.CompareAndSwap(last, int64(now))
 }
 
 // ExactFrom is as in kv.Txn.
