@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -96,6 +97,22 @@ func TestAnEarlyRecheckNoticesAChangedRead(t *testing.T) {
 			doing(kv.Op{Kind: kv.Lock, Key: "a2"}, kv.Op{Key: "a0"}), doing(kv.Op{Kind: kv.Lock, Key: "a1"}),
 		}})
 		c.mustEndWith(k, kv.ErrConflict)
+	})
+}
+
+func TestRowsThatAreLockedTogetherNeedNoRecheckAfterAWait(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustCommit(setting(5, "a0", "a1"))
+		first := kv.Op{Kind: kv.Lock, Key: "a0"}
+		c.send(c.pin(world.USEast), &order{statements: []statement{doing(first), pausing(second), setting(6, "a0")}})
+		c.pass(second / 2)
+		defer c.drop(func(m world.Message) bool {
+			q, ok := requestIn(m)
+			return ok && q.Kind == rpc.Recheck
+		})()
+		both := doing(first, kv.Op{Kind: kv.Lock, Key: "a1"})
+		k := c.send(c.in(world.EUWest)[0], &order{statements: []statement{both, setting(7, "a0", "a1")}})
+		c.within(4*second, "it commits", allCommitted(k))
 	})
 }
 

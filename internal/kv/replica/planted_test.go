@@ -24,6 +24,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ANewHalfThatIsGivenUp", "destroy.go", "s.receiver.Drop(id)", "s.rows.ClearFrom(id, in.State.Descriptor.Span.Start)"},
 	{"AnIdleRangeIsTicked", "reshape/move.go", "l.leader.TickIn(min(l.RestsTo-s.Loop.Now, restTick))", ""},
 	{"ARecordGoesAboveTheLastCommit", "participant/commit.go", "p.serveCommit(a.prepared.Footprint, at)", ""},
+	{"RowsThatAreLockedTogether", "participant/lock.go", "p.ServeRead(newest)", ""},
 	{"ALateExactRecord", "serve.go", "return t > o.shard.closing.closed", "return true"},
 	{"ALateExactRecord", "serve.go", "(*leader)(o).queueUpdate()\n\treturn t >", "return t >"},
 	{"AnOverrideFillsAGap", "repair/gaps.go", " && !s.Config.Directory.Withdrawn(e)", ""},

@@ -73,6 +73,21 @@ func TestARecordGoesAboveTheLastCommitOfItsKey(t *testing.T) {
 	}
 }
 
+func TestRowsThatAreLockedTogetherHoldAtTheTimeOfTheNewest(t *testing.T) {
+	w := newStill(t)
+	w.serving()
+	w.mustPrepare(firstTxn, writeOf("a"))
+	w.ask(outcomeOf(firstTxn, soon, "a"))
+	lock := rpc.Request{Kind: rpc.Lock, Owner: secondTxn, Time: 1, Footprint: writeOf("a", "b")}
+	if reply := w.call(lock); reply == nil || reply.Time != soon {
+		t.Fatalf("the reply is %+v", reply)
+	}
+	exact := rpc.Request{Kind: rpc.Prepare, Time: soon - 1, Txn: secondTxn, Owner: secondTxn, Footprint: writeOf("b")}
+	if accepted(w.call(exact)) {
+		t.Error("the other row can be written below that time")
+	}
+}
+
 // The shard has chosen its next closed timestamp, and may or may not have announced it.
 func TestALateExactRecordIsNamedBeforeItsTimestampIsClosed(t *testing.T) {
 	for _, announced := range []base.Timestamp{0, soon} {

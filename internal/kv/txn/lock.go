@@ -26,11 +26,12 @@ type lockState struct {
 	ceilings []*ceiling // that it has asked for beside that
 
 	// These are of the Do or the request that is under way, or else of the latest.
-	lookUps      *lookUps                // or nil
-	choice       *choice                 // or nil
-	early        *earlyRecheck           // if one was begun
-	refusedBy    map[base.Key]base.TxnID // the holders of the locks that it has not waited for
-	endedHolders int                     // that it has found to have ended
+	lookUps      *lookUps                    // or nil
+	choice       *choice                     // or nil
+	early        *earlyRecheck               // if one was begun
+	refusedBy    map[base.Key]base.TxnID     // the holders of the locks that it has not waited for
+	shownAt      map[base.Key]base.Timestamp // at which rows that were locked together hold, if that is after the request
+	endedHolders int                         // that it has found to have ended
 	justWaited   bool
 
 	hasExclusive bool          // it has been granted an exclusive lock
@@ -395,7 +396,7 @@ func (t *Txn) hold(
 	if c := t.locks.choice; c != nil && policy == kv.SkipLocked && len(request.Items) > 1 {
 		c.addTo(&request)
 	}
-	t.locks.early = nil
+	t.locks.early, t.locks.shownAt = nil, nil
 	answers, askedAt, err := t.foreseen(ctx, &request)
 	if answers == nil && err == nil {
 		t.dropForesight(ctx) // so that it waits with no lock that it has taken in vain
@@ -431,6 +432,7 @@ func (t *Txn) hold(
 			p.row = got.Row
 			p.holds = holds
 		default:
+			holds.until = max(holds.until, t.locks.shownAt[e.Key])
 			if err := t.noteLocked(e, got.Row, holds); err != nil {
 				return nil, err
 			}
@@ -492,6 +494,7 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 	keep := func(share rpc.Footprint, reply *rpc.Reply) {
 		copy(answers[request.From(share.First()):], reply.Rows)
 		t.noteRefusals(share, reply)
+		t.locks.noteShown(share, reply)
 	}
 	firstRangeEnd := func(part rpc.Footprint) base.Key { return t.c.cfg.Router.LimitSpan(part.Bounds(), 1, false).End }
 
@@ -533,6 +536,20 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 		return nil, errLockLost
 	}
 	return answers, err
+}
+
+// noteShown takes in the Time of an answer to a Lock.
+func (l *lockState) noteShown(share rpc.Footprint, reply *rpc.Reply) {
+	if reply.Time == 0 {
+		return
+	} else if l.shownAt == nil {
+		l.shownAt = map[base.Key]base.Timestamp{}
+	}
+	for i := range reply.Rows {
+		if reply.Rows[i].Granted {
+			l.shownAt[share.Items[i].Key] = reply.Time
+		}
+	}
 }
 
 // So 60,000 ranges take seven trips.

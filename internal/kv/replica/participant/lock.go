@@ -86,7 +86,20 @@ func (p *Participant) lock(q *Request) {
 	// A lock that is granted goes by the newest row, whatever the timestamp.
 	q.overtaken = p.leaseEndsSoon(q) || declined && p.overtaken(q)
 	p.history.noteAnswer(q)
-	p.answer(q, rpc.Reply{Rows: rows, Holders: refusedBy})
+	p.answer(q, rpc.Reply{Rows: rows, Holders: refusedBy, Time: p.serveTogether(q, rows)})
+}
+
+// serveTogether returns a timestamp after the request's, at which all the rows that it has locked exclusively hold, or
+// zero. A transaction that has waited for one of them would otherwise make a trip to recheck the others.
+func (p *Participant) serveTogether(q *Request, rows []rpc.Row) (newest base.Timestamp) {
+	for i := range rows {
+		newest = max(newest, rows[i].Written)
+	}
+	if len(rows) < 2 || newest <= q.Time {
+		return 0
+	}
+	p.ServeRead(newest)
+	return newest
 }
 
 // watchLocks comes before a lock is granted, so that Tick will find out if its transaction has ended.
