@@ -40,6 +40,9 @@ With one fee account that every transfer updates first, we committed 1.4 a secon
 too seldom for their sequences to count as busy, so each turn included six trips for ids. A call whose transaction has queued for a
 lock now makes its sequence busy at once, for a minute (`sql/sequence/urgency.go`). The price is gaps in those ids.
 
+A request that had waited for one row also made a trip to recheck the others that it had locked. Their leaseholder now does that as it
+answers, if they share a range. Moving leases after 16 requests for locks, and not 64 of any kind, made no difference in three runs.
+
 ## The gain
 
 These are single runs of 25 s on a shared machine with a load of 80 to 170, so trust the medians more than the tails. They are

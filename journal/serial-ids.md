@@ -80,11 +80,38 @@ The right's gain has not been timed.
   those then take locks. So a run that misses draws again, and all nodes give up only in the same fifth of each two seconds.
 - Members that only add made their row count as hot, so nobody ever went back from groups. That was [U4](bugs/u4-payments-stay-shipped.md).
 
+## Fewer reruns
+
+Counting how each run ended showed what gave way. A range refused every exact record that arrived after its timestamp, so a stall
+of 100 ms made all transfers run twice. Now a late record is judged by its own keys (`participant/behind.go`), a run that meets a lock
+queues for the shared one, and the lead follows the distance to the rows. On 32 cores, whose CPUs waited for the host's for
+65 to 285 s a run, with two cores a region and steps of 7 s, p99 in three alternating runs was:
+
+| Offered | Before (274e5aa9), ms | After | No serial ids |
+| --- | --- | --- | --- |
+| 500, from cold | 4,555; 5,194; 4,080 | 3,883; 2,834; 3,686 | |
+| 4,000 | 3,469; 175; 165 | 186; 186; 186 | |
+| 6,000 | not reached; collapsed; 188 | 189; 205; 211 | |
+| 8,000 | 285, in the third | collapsed; 272; collapsed | |
+| 12,000 | | | collapsed; 199; 181 |
+
+**The target of 70% is still missed: this is 40 to 50%.** Such a transfer has about eight prepares where the plain one has three,
+since rows that are keyed by a serial and their indexes by account lie in other ranges than the accounts.
+
+A cold start lingered for two more reasons. An executor that was shipped every draw seemed to be the sequence's only user. And a
+gateway never saw its transfers wait for their second sequence. With both mended, p99 from cold was 2.8 to 10.2 s in four runs on
+one core a region, against 4.9 and 6.3 s before. That shows no gain.
+
+**One idea failed.** An exact commit that has waited for admission is late, gives its credits back, and runs again on overdraft. We let
+it keep them and draw again before it sent anything, with leads of up to 400 ms. On one core a region, five variants answered 65
+to 3,533 of 4,000 a second, and two stayed collapsed afterwards. The build without them answered 3,983. The simulator's ledger, given
+exact commits at 300 a second, does not collapse with or without it.
+
 ## What to do next
 
-- Profile 4,000 to 8,000 a second. We do not know what gives way. Every transfer prepares at the last ranges of two tables, which
-  nothing splits ahead of their keys. And a busy node makes exact commits late, whose reruns make it busier.
-- A cold start under load spends four to ten seconds between groups and exact commits, until its hot rows have cooled.
+- Beyond its peak this load still collapses, and may stay so. Make the simulator show that first.
+- Every transfer prepares at the last ranges of two tables, which nothing splits ahead of their keys.
+- A cold start under load spends three to ten seconds between groups and exact commits, until its hot rows have cooled.
 - Place keys still share one prefix. Exact commits have none, but each interactive transfer prepares in that range too.
 - A node whose clock has been stopped can draw a low value until it notices. The guarantees now say so.
 

@@ -13,8 +13,8 @@ and [under a shared one](new-for-share-took-no-lock.md).
 **Fix.** A busy sequence takes no trip, and additions that draw from it commute: see [serial ids](../serial-ids.md). A quiet one
 still makes its trips, so as to leave no gaps. So does one whose columns are too narrow for the gaps, or are unknown.
 
-**Test.** The case "a serial" of the slow check that a transfer takes one round (D19) first makes its sequence busy. **It still fails from us-east,**
-with medians of 101 and 106 ms against a limit of 100, in one run at c01a3218 on a busy machine. The other four regions pass.
+**Test.** The case "a serial" of the slow check that a transfer takes one round (D19) first makes its sequence busy. It passed its latest run,
+with medians from us-east of 93 and 96 ms against a limit of 100.
 `TestATransferWithASerialTakesOneRound` in `sql` has a quiet sequence, and is expected to fail.
 
 **Cost.** See that entry.
