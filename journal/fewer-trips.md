@@ -41,7 +41,8 @@ too seldom for their sequences to count as busy, so each turn included six trips
 lock now makes its sequence busy at once, for a minute (`sql/sequence/urgency.go`). The price is gaps in those ids.
 
 A request that had waited for one row also made a trip to recheck the others that it had locked. Their leaseholder now does that as it
-answers, if they share a range. Moving leases after 16 requests for locks, and not 64 of any kind, made no difference in three runs.
+answers, if they share a range. In one pair of runs, later than those below, the locked fee account went from 3.1 a second to 3.6.
+Moving leases after 16 requests for locks, and not 64 of any kind, made no difference in three runs.
 
 ## The gain
 
@@ -56,7 +57,7 @@ regionfast bench ledger --schema orm --accounts 100000 --uniform --fee --fee-ord
 | | PostgreSQL | Before | After |
 | --- | --- | --- | --- |
 | 100 a second: medians, ms | 320; 45; 410; 906; 1,085 | 72; 262; 486; 532; 663 | 82; 153; 226; 262; 302 |
-| Its p99 in two runs, ms | 1,507; 3,535 | 921; 1,023 | 438; 662 |
+| Its p99 in each run, ms | 1,507; 3,535 | 921; 1,023 | 438; 662; 573 |
 | The fee first, a second | 3.6 | 1.4 | 4.9 |
 | The fee last | 11.4 | 47.7 | 54 |
 | The fee locked | 2.0 | 1.4 | 3.9 |
@@ -78,12 +79,13 @@ With `--uniform` and two cores a region, in three runs on a machine of 32 cores,
 | --- | --- |
 | 100 a second | 5.9 and **14.1 s**; 4.8 s with the change below |
 | The fee last, at 2 a second | 3.1 s |
-| The fee locked | 9.5 s |
-| The fee first | **22.2 and 13.5 s** |
+| The fee locked | 9.5 s; with that change, 9.4, **12.5, 14.9 and 19.8 s** |
+| The fee first | **22.2 and 13.5 s**; with it, 4.6 s |
 | The queue of jobs, at 100 a second | 2.5 s |
 
 The lost leases scatter over four regions, so each turn at a hot row has trips across the ocean, and its queue grows. Ranges that are
-mostly locked now move to their users during an outage too, which takes about ten seconds. The fee's rows are from before that.
+mostly locked now move to their users during an outage too, which takes about ten seconds.
+The locked fee account then takes about two a second, which is all that was offered, so its queue does not drain.
 
 ## What to do next
 
