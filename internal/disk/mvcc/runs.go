@@ -45,7 +45,13 @@ const (
 )
 
 // tableBytes returns the size at which a merge ends a table, and so a step.
-func (s *Store) tableBytes() int { return max(s.fileBytes, int(s.flushedBytes.Load()/maxTables)) }
+func (s *Store) tableBytes() int {
+	size := int(s.flushedBytes.Load())
+	if s.repeatable { // so that the simulator's small stores take several steps too
+		return min(s.fileBytes, max(size/3, 1<<10))
+	}
+	return max(s.fileBytes, size/maxTables)
+}
 
 // findRuns lists the runs that Pebble has. Damage to a table is left for whoever reads it. The caller holds s.changing.
 func (s *Store) findRuns() error {
