@@ -1,7 +1,7 @@
 # Go's garbage collector needs a spare core
 
 Status: a record of measurements. Nothing was changed. The losing design is in 2f40946.
-[A later trace](the-beat.md) found that the write barrier costs as much again.
+[A later trace](the-beat.md) found that the write barrier costs as much again, and [slabs](fewer-objects.md) halved the marking.
 
 **Problem, and how we knew.** On 25 machines, a loss of us-east missed the target for "normal" because of one second in
 which one gateway stalled for about 200 ms. On five nodes with 60,000 ranges, p99 near the peak was 164 to 172 ms in

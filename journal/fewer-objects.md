@@ -40,7 +40,8 @@ pointer to it costs three cold loads. Only slabs gained, since their bookkeeping
 **The choice.** Replicas, leaders, the log's groups and the directory's slots are in slabs (`base/slab`). The rest of the last row
 is replaced too often, or has no owner that knows when. No memory is used twice, because timers, lists and closures keep pointers
 to replicas that have gone. So dead objects can take half as much again as live ones, and beyond that slabs are given up. In a
-cluster of 30,000 ranges a mark then took 79 and 89 ms, against 133; one run of each.
+cluster of 30,000 ranges a mark then took 79 and 89 ms, against 133; one run of each. The benchmark ended at 3.5 and 3.2 µs,
+against 5.4 and 7.5 beside it. Putting a replica's descriptor and Raft's leader state in slabs too gave 3.6 and 3.7, and was dropped.
 
 We also suspected assists, since each goroutine's first is of 64 KB. They are a third of the marking once there is a backlog,
 but a fortieth before, so they deepen a stall and do not start it.

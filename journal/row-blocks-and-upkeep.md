@@ -1,6 +1,6 @@
 # Blocks of rows, and less upkeep for each range
 
-Status: in use. It follows [the short path](flat-raft.md) and [the arena](arena.md).
+Status: in use. It follows [the short path](flat-raft.md) and [the arena](arena.md). [Sorted runs](sorted-runs.md) rest on it.
 
 **Problem.** With full cores and 60,000 ranges, replication and the shards' loop took 176 µs of a transfer, against a
 floor of 2. Compactions took another 70 to 80 in bursts.

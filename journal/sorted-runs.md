@@ -40,13 +40,28 @@ or for one read. The old code calls `Collect` from the third minute, and the new
 So ten minutes show the cheaper row and the free collection, and hardly the fewer rewrites. Two fifths of what is left is
 compression. **Blocks of rows stay,** since the writer and the reader rest on them, and both of their costs are gone.
 
+## Reads
+
+Pebble takes 2 µs to reach a table's Bloom filter, and a look-up asks every run. These are µs of a transfer in a leader's
+look-ups and puts, with 12,000 ranges at 4,000/s, in one run of each.
+
+| | µs |
+| --- | --- |
+| Before | 34 |
+| **The store keeps the filters that it writes** | 27 |
+| ... and the leaseholder then builds none of its own (71b1323b, removed) | 32 |
+
+Each filter also has its table's newest time, so a look-up skips the runs that have only older versions. In the benchmark
+that took a Get from 10.7 and 9.8 µs to 7.5 and 7.1.
+
 ## What had to be got right
 
 - **Pebble shows an excision before the tables that come with it,** as we read its code. So no read asks Pebble for an
   iterator. All are cloned from one that was made between two changes.
 - **Pebble's snapshots do not survive an excision.** An export keeps the files instead. Merges into the bottom wait once it
   may be keeping a sixteenth of the store.
-- **A removal of one key** is an entry of its run. Pebble's own tombstones would have had to go into every run.
+- **A removal of one key** is an entry of its run. Pebble's own tombstones would have had to go into every run. At first
+  it stayed until the bottom's turn, which in a large store would have left a queue hours of them to step over (`removals.go`).
 - **A cleared span** does get Pebble's tombstones, in each run that has any of it, so that its space comes back at once. Such a
   flush waits for the steps under way, which might otherwise write the span again.
 - **A merge never drops a deletion,** and acts on a threshold only once that is durable.
@@ -55,8 +70,12 @@ compression. **Blocks of rows stay,** since the writer and the reader rest on th
 - The buffer of 64 KiB spoiled the pacing under a container's quota, [as it had before](arena.md#what-gained-nothing). That now
   counts bytes.
 
+Three faults were found within the hour, all in how Pebble cuts a table. A step that failed between two cuts was repeated, and
+replaced its own output with less (74360ccb). Pebble takes a failed read for the end of a table (9a389743). And
+[a sound store could look damaged](bugs/new-sound-store-looks-behind.md). The models had failed only writes, and never a read.
+
 ## What it costs
 
 - Rows that are overwritten at random can take up to twice their space, until the bottom has 8 GiB. From 64 GiB it is an eighth more.
 - An iterator is one of Pebble's for each run.
-- About 1,300 more lines.
+- About 1,800 more lines.
