@@ -1,128 +1,143 @@
 package mvcc
 
 import (
-	"bytes"
-	"encoding/binary"
-	"math/rand/v2"
+	"cmp"
 	"slices"
-	"syscall"
+	"strings"
 	"testing"
-	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
 )
 
-func payerKey(account int) []byte {
-	return binary.BigEndian.AppendUint32([]byte{2, 7}, uint32(account))
-}
-
-func accountSpan(first, end int) base.Span {
-	return base.Span{Start: base.Key(payerKey(first)), End: base.Key(payerKey(end))}
-}
-
-func openOnDisk(t testing.TB, memory int64) *Store {
-	s, err := Open(Options{Dir: t.TempDir(), Memory: memory})
-	must(t, err)
-	t.Cleanup(func() { must(t, s.Close()) })
-	return s
-}
-
-const transfersPerAccount = 20
-
-// putTransfers writes narrow rows, each of its own transaction.
-func putTransfers(t testing.TB, s *Store, accounts int) {
-	rng := rand.New(rand.NewPCG(1, 0))
-	batch := s.NewBatch()
-	for account := range accounts {
-		for range transfersPerAccount {
-			key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(payerKey(account), rng.Uint64()), rng.Uint64())
-			began := base.Timestamp(1<<60 + rng.Int64N(1e15))
-			gateway := base.NodeID(1 + rng.IntN(5))
-			txn := base.TxnID{Time: began, Gateway: base.Process{Node: gateway, Incarnation: uint32(gateway) * 0x2345678}}
-			batch.Put(base.Key(key), base.Version{Time: began + 4e7, Txn: txn}, binary.AppendUvarint(nil, rng.Uint64()))
-		}
-		must(t, batch.Commit())
-	}
-	must(t, s.Flush())
-}
-
-// exportInTurns returns the chunks of some spans, in the order in which their senders' turns would bring them.
-func exportInTurns(t testing.TB, from *Store, spans []base.Span, chunkBytes int) (chunks [][]byte) {
-	var exports []*Export
-	for _, span := range spans {
-		exports = append(exports, from.Export(span))
-	}
-	for ; len(exports) > 0; exports = exports[1:] {
-		data, last, err := exports[0].Next(chunkBytes)
-		must(t, err)
-		chunks = append(chunks, data)
-		if last {
-			exports[0].Close()
-		} else {
-			exports = append(exports, exports[0])
-		}
-	}
-	return chunks
-}
-
-func cpuOf(work func()) time.Duration {
-	var before, after syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before) // fails only for another first argument
-	work()
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
-	return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
-}
-
-// BenchmarkRebuild fills an empty store from eight ranges at once. It gives the CPU of each side, and the bytes that
-// are sent, written and kept, all for one row.
-func BenchmarkRebuild(b *testing.B) {
-	const accounts, ranges = 100_000, 8
-	const rows = accounts * transfersPerAccount
-	from := openOnDisk(b, 1<<30)
-	putTransfers(b, from, accounts)
-	var spans []base.Span
-	for i := range ranges {
-		spans = append(spans, accountSpan(i*accounts/ranges, (i+1)*accounts/ranges))
-	}
-	for b.Loop() {
-		to := openOnDisk(b, 512<<20)
-		var chunks [][]byte
-		sending := cpuOf(func() { chunks = exportInTurns(b, from, spans, 128<<10) })
-		sent := 0
-		receiving := cpuOf(func() {
-			for _, data := range chunks {
-				sent += len(data)
-				must(b, to.ImportReplacing(data, base.Everything, 0, ""))
+// A follower answers reads between the chunks of a snapshot. The sender has collected, and has later versions.
+func TestReadsStayRightWhileASnapshotIsImported(t *testing.T) {
+	eachSeed(t, func(t *testing.T, h *history) {
+		from, to := open(t, vfs.NewMem()), open(t, vfs.NewMem())
+		defer from.Close()
+		defer to.Close()
+		r := to.NewReader()
+		defer r.Close()
+		a, b := from.NewBatch(), to.NewBatch()
+		const closed, horizon = 20, 10
+		for range 300 {
+			key, v := randomKey(h.rng), at(1+h.rng.IntN(2*closed))
+			v.Txn.Time = base.Timestamp(h.rng.Int64())
+			var row []byte
+			if h.rng.IntN(3) > 0 {
+				row = []byte{1}
 			}
-			must(b, to.Flush())
-			to.tasks.Wait()
-		})
-		b.ReportMetric(float64(sending)/rows, "send-ns")
-		b.ReportMetric(float64(receiving)/rows, "receive-ns")
-		b.ReportMetric(float64(sent)/rows, "sent-B")
-		b.ReportMetric(float64(to.Metrics().WrittenBytes)/rows, "written-B")
-		size, err := to.Size(base.Everything)
-		must(b, err)
-		b.ReportMetric(float64(size)/rows, "kept-B")
-	}
+			a.Put(key, v, row)
+			if v.Time <= closed {
+				b.Put(key, v, row)
+			}
+		}
+		must(t, a.Commit())
+		must(t, b.Commit())
+		h.collect(t, from, randomSpan(h.rng), horizon)
+		h.collect(t, to, randomSpan(h.rng), horizon)
+
+		readAt := base.Timestamp(horizon + h.rng.IntN(closed-horizon+1))
+		want := scan(t, r, base.Everything, readAt, false, 1000)
+		export := from.Export(base.Everything)
+		defer export.Close()
+		for last := false; !last; {
+			var data []byte
+			var err error
+			data, last, err = export.Next(h.rng.IntN(200))
+			must(t, err)
+			must(t, to.Import(data, base.Everything, horizon))
+			r.Refresh()
+			got := scan(t, r, base.Everything, readAt, false, 1000)
+			if !slices.EqualFunc(got, want, func(a, b visible) bool { return a.fact == b.fact }) {
+				t.Fatalf("a read at %d finds %d rows, and found %d before", readAt, len(got), len(want))
+			}
+		}
+	})
 }
 
-func TestTheRowsOfARebuildAreWrittenOnce(t *testing.T) {
-	const accounts = 6000
-	from, to := openOnDisk(t, 0), openOnDisk(t, 32<<20)
-	putTransfers(t, from, accounts)
-	spans := []base.Span{accountSpan(0, accounts/2), accountSpan(accounts/2, accounts)}
-	for _, data := range exportInTurns(t, from, spans, 16<<10) {
-		must(t, to.ImportReplacing(data, base.Everything, 0, ""))
+// The two stores have unrelated histories.
+func TestAnImportThatReplacesEndsAsIfTheKeysHadBeenCleared(t *testing.T) {
+	eachSeed(t, func(t *testing.T, h *history) {
+		from, replacing, cleared := open(t, vfs.NewMem()), open(t, vfs.NewMem()), open(t, vfs.NewMem())
+		defer from.Close()
+		defer replacing.Close()
+		defer cleared.Close()
+		a, b, c := from.NewBatch(), replacing.NewBatch(), cleared.NewBatch()
+		for range 400 {
+			key, v, row := randomKey(h.rng), at(1+h.rng.IntN(20)), []byte{byte(h.rng.IntN(2))}
+			if h.rng.IntN(4) == 0 {
+				v.Txn.Time++
+				row = nil
+			}
+			if h.rng.IntN(2) == 0 {
+				a.Put(key, v, row)
+			} else {
+				b.Put(key, v, row)
+				c.Put(key, v, row)
+			}
+		}
+		const horizon = 5
+		replaceFrom := randomKey(h.rng)
+		c.Clear(base.Span{Start: replaceFrom, End: base.MaxKey})
+		must(t, cmp.Or(a.Commit(), b.Commit(), c.Commit()))
+
+		export := from.Export(base.Everything)
+		defer export.Close()
+		for last := false; !last; {
+			var data []byte
+			var err error
+			data, last, err = export.Next(h.rng.IntN(200))
+			must(t, err)
+			must(t, replacing.ImportReplacing(data, base.Everything, horizon, replaceFrom))
+			must(t, cleared.Import(data, base.Everything, horizon))
+		}
+		everything := func(s *Store) []byte {
+			all := s.Export(base.Everything)
+			defer all.Close()
+			data, _, err := all.Next(1 << 30)
+			must(t, err)
+			return data
+		}
+		if !slices.Equal(everything(replacing), everything(cleared)) {
+			t.Errorf("the stores differ after replacing from %q", replaceFrom)
+		}
+	})
+}
+
+// The sender has collected rows that were deleted. The receiver has them still, and removes them in several batches.
+func TestNoBatchOfAnImportBringsADeletedRowBack(t *testing.T) {
+	from, to := open(t, vfs.NewMem()), open(t, vfs.NewMem())
+	defer from.Close()
+	defer to.Close()
+	const keyBytes = 7000
+	b := to.NewBatch()
+	for i := range 2 * maxImportBatch / keyBytes {
+		key := numbered(i) + base.Key(strings.Repeat("x", keyBytes))
+		b.Put(key, at(1), []byte{})
+		b.Put(key, at(2), []byte{})
+		b.Put(key, at(3), nil)
 	}
-	must(t, to.Flush())
-	to.tasks.Wait()
-	size, err := to.Size(base.Everything)
+	must(t, b.Commit())
+	export := from.Export(base.Everything)
+	defer export.Close()
+	data, _, err := export.Next(1)
 	must(t, err)
-	if written := to.Metrics().WrittenBytes; written > size*5/4 {
-		t.Errorf("%d bytes were written, to keep %d", written, size)
+
+	r, batches := to.NewReader(), 0
+	defer r.Close()
+	commitAndRead := func(b *Batch) error {
+		err := b.Commit()
+		batches++
+		r.Refresh()
+		if len(scan(t, r, base.Everything, 5, false, 1)) > 0 {
+			t.Errorf("a deleted row is back after batch %d", batches)
+		}
+		return err
 	}
-	if !slices.EqualFunc(exportInTurns(t, from, spans, 1<<20), exportInTurns(t, to, spans, 1<<20), bytes.Equal) {
-		t.Error("the stores differ")
+	must(t, to.importWith(commitAndRead, data, base.Everything, 5, base.MaxKey))
+	if batches < 3 {
+		t.Errorf("there were only %d batches", batches)
 	}
 }
