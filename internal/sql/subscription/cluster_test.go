@@ -183,6 +183,7 @@ func (p *pair) writeAtRandom(most int, statements ...string) (stop func()) {
 }
 
 func TestASubscriptionFollowsEveryKindOfChange(t *testing.T) {
+	t.Parallel()
 	p := startPair(t)
 	p.both(`CREATE TYPE mood AS ENUM ('sad', 'glad');
 		CREATE DOMAIN small AS int CHECK (VALUE < 100);
@@ -255,6 +256,7 @@ func TestASubscriptionFollowsEveryKindOfChange(t *testing.T) {
 }
 
 func TestASubscriptionStopsAtAConflictAndKeepsItsPassword(t *testing.T) {
+	t.Parallel()
 	p := startPair(t)
 	p.both("CREATE TABLE t (id int PRIMARY KEY, v text)")
 	p.from.must("CREATE PUBLICATION p FOR TABLE t; CREATE TABLE absent (a int); CREATE PUBLICATION q FOR TABLE absent")

@@ -18,6 +18,7 @@ start_writers "$SOURCE"
 `
 
 func TestTheGuideToMigratingWorks(t *testing.T) {
+	t.Parallel()
 	p := startPair(t)
 	p.from.must(`CREATE TABLE accounts (id serial PRIMARY KEY, balance numeric(12, 2) NOT NULL CHECK (balance >= 0));
 		CREATE TABLE entries (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, account int REFERENCES accounts,

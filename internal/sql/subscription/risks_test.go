@@ -7,6 +7,7 @@ import (
 )
 
 func TestASubscriptionRunsATablesCodeAsItsOwner(t *testing.T) {
+	t.Parallel()
 	p := startPair(t)
 	p.from.must(`CREATE TABLE a (id int PRIMARY KEY, v int); CREATE TABLE b (id int PRIMARY KEY, u int UNIQUE DEFERRABLE);
 		CREATE TABLE c (id int); CREATE PUBLICATION p FOR ALL TABLES; INSERT INTO a VALUES (1, 1)`)
@@ -62,6 +63,7 @@ func (p *pair) awaitError(words string) {
 
 // Two rows at the source have one key for a moment, so the second change is not to the row that the first has moved.
 func TestASubscriptionDoesNotMistakeOneRowForAnother(t *testing.T) {
+	t.Parallel()
 	p := startPair(t)
 	p.both("CREATE TABLE same (id int UNIQUE DEFERRABLE, v text); ALTER TABLE same REPLICA IDENTITY FULL")
 	p.to.must("CREATE TABLE strict (id int PRIMARY KEY, v text)")
@@ -77,6 +79,7 @@ func TestASubscriptionDoesNotMistakeOneRowForAnother(t *testing.T) {
 }
 
 func TestAnInterruptedCopyLeavesAUsersRowsAlone(t *testing.T) {
+	t.Parallel()
 	p := startPair(t)
 	p.from.must(`CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100000);
 		CREATE PUBLICATION p FOR ALL TABLES`)
