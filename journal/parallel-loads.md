@@ -64,6 +64,13 @@ These restores of 1.5 million entries ran there one after another, not in altern
 | The third pace, for each load | 63, 69, 75 | 577, 531, 788 | 2,229 | Five updates, and one index |
 | The second, for all together | 50, 46, 47 | 362, 246, 254 | 733 | None |
 
+That is no cure where cores are short. Later, with far more else on the machine, one restore had four updates refused beside it. In another run no payment failed, but their p99 was 1.2 s.
+
+## Faults
+
+Five real nodes were killed or paused 40 times during seven rounds of COPY, CREATE INDEX and ADD PRIMARY KEY, and 40 times more with shares of 4 MiB.
+Other nodes took only about ten shares in that run. Every table and index was right. A feed, a backup and the archive each gave back the loaded rows.
+
 ## What failed
 
 - **A load's commit with a barrier, and no notice.** It would spare the writers of a partitioned table their wait of half a second. A test lost a DELETE that was planned with the old catalog.
@@ -72,5 +79,5 @@ These restores of 1.5 million entries ran there one after another, not in altern
 
 1. `pg_restore` sends its first statements, and each ATTACH of an index, one at a time. Those trips are over a quarter of its time.
 2. It builds a partition's indexes before its primary key, which builds them again.
-3. Measure shares. They have run only in tests, on small tables.
+3. Measure shares. They have run only on small tables.
 4. `regionfast restore` has blocks but no merge, and no row in `pg_stat_progress_copy`.
