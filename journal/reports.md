@@ -61,7 +61,9 @@ Of the reports above, only the volume by day is within it. A quiet machine, and 
 - One merge of all a sort's runs ran out of memory for their buffers, once a test forced runs of two rows. They are now merged in tiers.
   A file's room is not used again, so that join of millions of rows then filled the test's 256 MiB instead.
 
-## What is left
+## What was left
+
+[A later entry](report-speed.md) takes most of these up.
 
 - One core builds a join's table, at about 0.5 µs a row, and always from the right side. So a LEFT JOIN or a NOT EXISTS against all the
   entries took 3 to 4 s, against PostgreSQL's 0.6 to 2.4. Full joins, DISTINCT, sorts, windows, a join that has changed over, and the
