@@ -1,8 +1,25 @@
 # A busy node takes its input in batches
 
 Status: in use. **The aim is missed.** It was to halve the cost of the client protocol, SQL, the gateway, the transport and the
-scheduler. They fell by a fifth to a quarter below saturation, and hardly at all on full cores. The code is `network/poll`,
+scheduler. Against the build before, all of this entry saves about 4% of a transfer, and no rise of the peak is shown. The code is `network/poll`,
 `kv/replica/beat`, `server/node/tempo.go`, and `warm.go` in `sql` and `kv/route`.
+
+## Against the build before
+
+These are from eight cores of a shared machine, with 100,000 accounts and 1,000 ranges. Every run passed the ledger's check.
+In the first three rows two clusters took turns every 4 s, and their nodes shared the cores with the load. In the others the builds took turns, with steps of 7 s.
+
+| | CPU before, µs | After | p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| 4,000/s | 1,059 | 1,041 | 165 | 170 |
+| 6,000/s | 819; 822; 811; 780 | 789; 777; 784; 758 | 273; 214; 206; 207 | 198; 188; 185; 180 |
+| 7,000/s | 1,022; 704 | 688; 711 | 7,381; 193 | 280; 218 |
+| One core a node, 5,500/s | 618; 678 | 610; 600 | 166; 187 | 170; 180 |
+| One core a node, 7,500/s | 525; 566 | 541; 507 | 187; 363 | 525; 549 |
+| One core a node, 5,000/s, with us-east cut off | 677 | 690 | 3,240 | 3,674 |
+
+Another run with one core a node overloaded both builds. Two earlier pairs near the peak also had a longer tail, so **a node of one core does not gather.**
+We did not find the cause. Its sync keeps its only processor, so its clients cannot run meanwhile.
 
 ## Why our stages cost more than the model's
 
@@ -25,6 +42,10 @@ Two equal steps of one cluster differed by up to a fifth, as the host's load cha
 its variants every 160 ms, on all nodes at once, and each node logged its CPU for each slot. A figure is the mean of the slots between the
 10th and the 70th percentile, which leaves out flushes and collections. Equal variants still differ by about 10 µs.
 Each figure is **one run** of a young cluster, in µs for a transfer and its read. Every run passed the ledger's check. That build was not kept.
+
+**Its "before" flatters gathering.** It kept sockets in our epoll with the gate open, which we later found to cost up to 25 µs a request more than Go's poller
+(see the end). That matters most where cores are idle, and for statements that are sent one by one. So the next section ranks the variants soundly, but its
+gains over "before" are upper bounds. The other shapes and 25 nodes have not been measured against the build before.
 
 ## Gathering, by itself
 

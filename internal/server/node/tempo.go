@@ -22,8 +22,8 @@ const (
 	roomyPeriod, fullPeriod = 2 * time.Millisecond, host.LongestBeat
 	// A period is at most this share of the trip to a majority, so a cluster in one building has no beat.
 	periodsPerTrip = 8
-	// A node starts to gather when its cores are so full, and goes on while they are at least so. Gathering itself frees up
-	// to three tenths of them. It costs each exchange with a client about a period: journal/gathering.md.
+	// A node starts to gather when its cores are so full, and goes on while they are at least so. Gathering itself frees
+	// some of them. It costs each exchange with a client about a period: journal/gathering.md.
 	gatherFrom, gatherDownTo = 0.65, 0.45
 )
 
@@ -71,7 +71,8 @@ func (t *tempo) Period() time.Duration {
 	}
 	busy := t.cores.busy()
 	t.period = periodFor(busy, slices.Collect(maps.Values(t.RoundTrips())))
-	t.gathers = shouldGather(busy, t.wasBusy, t.gathers)
+	// On one core, gathering saved about 4% of the CPU, and lengthened the tail near the peak: journal/gathering.md.
+	t.gathers = priority.Cores() > 1 && shouldGather(busy, t.wasBusy, t.gathers)
 	t.wasBusy = busy
 	return t.period
 }
