@@ -18,6 +18,9 @@ const (
 	// From a mean wait of lateWait for a core, commits begin to outlast their clients, who then all log in again. So the
 	// share of logins falls, down to leastLoginShare, until the wait is shorter.
 	leastLoginShare, lateWait = 0.04, 25 * time.Millisecond
+	// The collection of old versions rests shortBacklogRest times as long in the first shortBacklog of a backlog. One that
+	// follows a failure is over by then, and nobody waits for a collection.
+	shortBacklog, shortBacklogRest = 15 * time.Second, 8
 	// fewestCores is the least that a node is taken to get, however little it has used.
 	fewestCores = 0.01
 	// Bulk work fills a node only up to fullShare, and leaves the other classes room to grow by a factor of headroom.
@@ -64,13 +67,14 @@ type Scheduler struct {
 	loginsPaid, bulkPaid time.Duration
 	linesPaid            map[Line]time.Duration // of the lines that have had work lately
 
-	obtained   float64       // the cores that the node seems able to get
-	loginShare float64       // of those, while it has a backlog
-	bulkCores  float64       // the share of bulk work
-	load       Load          // the latest
-	scannedAt  time.Duration // when bulk work last had ranges scan for it
-	round      shareTally
-	stats      Stats
+	obtained                float64       // the cores that the node seems able to get
+	loginShare              float64       // of those, while it has a backlog
+	bulkCores               float64       // the share of bulk work
+	load                    Load          // the latest
+	backlogSince, backlogAt time.Duration // of the latest backlog: when it began, and when it was last seen
+	scannedAt               time.Duration // when bulk work last had ranges scan for it
+	round                   shareTally
+	stats                   Stats
 }
 
 // shareTally is what has been seen since the share of bulk work was last set.
@@ -149,6 +153,12 @@ func (s *Scheduler) Observe(l Load) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.load = l
+	if l.Backlog {
+		if s.backlogAt == 0 || now-s.backlogAt > shortBacklog {
+			s.backlogSince = now
+		}
+		s.backlogAt = now
+	}
 	if l.CoreWait > lateWait {
 		s.round.late++
 	}
@@ -249,6 +259,9 @@ func (s *Scheduler) chargeBulk(line Line, slice time.Duration) time.Duration {
 	s.linesPaid[line] = paid
 
 	rest := max(paid-now, 0)
+	if line.Kind == Collection && s.load.Backlog && now-s.backlogSince < shortBacklog {
+		rest *= shortBacklogRest
+	}
 	s.round.bulk += slice
 	s.stats.BulkMicros += slice.Microseconds()
 	s.stats.BulkRestMicros += rest.Microseconds()

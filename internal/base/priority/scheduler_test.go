@@ -279,3 +279,14 @@ func TestLoginsGetTheirShareOfTheCoresThatAreReallyThere(t *testing.T) {
 	n.run()
 	near(t, "logins", used.Seconds()/(n.w.Now()-settling).Seconds(), 0.25)
 }
+
+func TestTheCollectionOfOldVersionsMakesWayForANewBacklog(t *testing.T) {
+	n := newNode(t, 1, 1)
+	n.serve(0.8)
+	n.load.Backlog = true
+	cores := n.query(1, priority.Line{Kind: priority.Collection}, true)
+	n.run()
+	if *cores == 0 || *cores > 0.03 {
+		t.Errorf("it had %.3f cores", *cores)
+	}
+}

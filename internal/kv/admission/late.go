@@ -100,5 +100,5 @@ func (t *Ticket) noteCommit(late []base.NodeID, now time.Duration) {
 // halve the calls as well would leave the cores idle a second later.
 func (g *Limiter) seesQueues(other *account, now time.Duration) bool {
 	lowGrant := other.limit < idleWindow && now-other.grantedAt < CreditLife
-	return lowGrant || g.stats.QueueDelayMicros > TargetDelay.Microseconds()
+	return lowGrant || g.delay > TargetDelay
 }

@@ -34,6 +34,7 @@ type Limiter struct {
 	nodes    map[base.NodeID]*account
 	lanes    [lanes]lane // for shipments
 	refusals refusals
+	delay    time.Duration // the lasting one in the node's queues
 	stats    Stats
 
 	// unread has each node's latest grant that came while mu was held. The clients' tasks never take unreadMu.
@@ -89,6 +90,7 @@ func (g *Limiter) Stats() Stats {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	stats := g.stats
+	stats.QueueDelayMicros = g.delay.Microseconds()
 	stats.AdmissionWindow = int64(g.own.limit)
 	stats.AdmissionCredits = int64(g.own.inUse)
 	for _, a := range g.nodes {
@@ -178,7 +180,7 @@ func (g *Limiter) setOwnLimit(limit int, delay time.Duration) {
 	defer g.mu.Unlock()
 	g.applyUnread(now)
 	g.own.limit = limit
-	g.stats.QueueDelayMicros = delay.Microseconds()
+	g.delay = delay
 	g.serve(&g.own, now)
 }
 

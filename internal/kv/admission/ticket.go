@@ -121,10 +121,10 @@ func (t *Ticket) wait(ctx context.Context) error {
 		t.signal = g.host.NewSignal()
 	}
 	began := g.host.Now()
-	deadline := began + MaxWait - t.waited
 	lastDeadline := began + longWait - t.waited
 
 	g.mu.Lock()
+	deadline := began + admitWithin(g.delay) - t.waited
 	g.stats.AdmissionWaits++
 	g.stats.AdmissionWaiting++
 	g.advance(t, began)
@@ -147,7 +147,7 @@ func (t *Ticket) wait(ctx context.Context) error {
 		heap.Remove(&t.waitsAt.waiting, t.place)
 		t.waitsAt = nil
 	}
-	delay := time.Duration(g.stats.QueueDelayMicros) * time.Microsecond
+	delay := g.delay
 	g.mu.Unlock()
 
 	t.waited += now - began
@@ -162,6 +162,13 @@ func (t *Ticket) wait(ctx context.Context) error {
 		return err
 	}
 	return ErrRefused
+}
+
+// admitWithin returns MaxWait, less what queues above their target will add to the commit. A transaction that would
+// outlast its client is better refused. It comes back as one of the oldest, and then has its whole second.
+func admitWithin(delay time.Duration) time.Duration {
+	const queues = 2 * QueuesOfACommit // with those at the gateway, and on the way
+	return max(MaxWait-queues*max(delay-TargetDelay, 0), MaxWait/6)
 }
 
 // refusalPause returns how long a refusal is held back, given the wait so far and that in each of the node's queues.
