@@ -17,9 +17,9 @@ const (
 	// Queues can have causes that refusing transactions does not cure, such as another program on the machine. So a
 	// node always leaves this many credits to its own clients, and this many to all gateways together.
 	smallestOwn, smallestShared = 48, 192
-	// longestWanted is how long a call should take on a full node. Elections can then take half of the CPU, and calls
-	// still end within a client's second.
-	longestWanted = 250 * time.Millisecond
+	// longestWanted is how long a call should take on a full node when a failover begins. Elections and logins can then
+	// take two thirds of the CPU, and calls still end within a client's second.
+	longestWanted = 200 * time.Millisecond
 )
 
 // Grantor sizes a node's two windows from its queues: one for its own clients' transactions, and one for the calls
@@ -43,7 +43,8 @@ type Grantor struct {
 // Others is what a Grantor needs to know of the rest of the cluster.
 type Others struct {
 	Nodes          int
-	SlowestBacklog int // the lowest BacklogRate above zero among the healthy nodes that share ranges with this one
+	Electing       bool // a node that shares ranges with this one has just fallen silent, so elections are to come or under way
+	SlowestBacklog int  // the lowest BacklogRate above zero among the healthy nodes that share ranges with this one
 }
 
 // BacklogAge returns how long the transactions that this node admits have waited since their first try, on average.
@@ -86,20 +87,20 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	g.intake.add(admitted, elapsed)
 	g.backlogAge.Store(int64(g.intake.age))
 	g.backlogRate.Store(int64(g.intake.backlogRate()))
-	most := g.mostOwn(used, admitted.ended)
+	most := g.mostOwn(used, admitted.ended, others.Electing)
 	g.own.update(elapsed, g.delays.times(g.intake.yieldFactor(others.SlowestBacklog)), used, smallestOwn, g.ownIdleWindow())
 	g.own.size = min(g.own.size, most)
 	gate.setOwnLimit(int(g.own.size), g.delays.lasting)
 }
 
 // mostOwn returns how far the own window may grow, with so many credits in use and so many calls ended.
-func (g *Grantor) mostOwn(used, ended int) float64 {
+func (g *Grantor) mostOwn(used, ended int, electing bool) float64 {
 	size := max(g.own.size, float64(g.ownIdleWindow()))
 	most := math.Inf(1)
 	if float64(used) >= size/2 { // As in TCP, only an answer widens it. Calls to a lost node make no queue here.
 		most = size + float64(ended)
 	}
-	if g.delays.recent > TargetDelay/4 { // The cores are nearly full, so more calls would only take longer.
+	if electing && g.delays.recent > TargetDelay/4 { // The cores are nearly full, so more calls would only take longer.
 		most = min(most, max(size, g.intake.endRate*longestWanted.Seconds()))
 	}
 	return most

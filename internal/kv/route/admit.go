@@ -154,12 +154,20 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		if r.stillUnserved(c) {
+			continue
+		}
 		if _, served := r.locate(c, room[:0]); served {
 			ticket.CountWait(r.cfg.Host.Now() - began)
 			return nil
 		}
 	}
 	return unavailable(c.unserved)
+}
+
+// stillUnserved reports whether a call's wait goes on, as far as that is known without a look at the directory.
+func (r *Router) stillUnserved(c *Call) bool {
+	return c.news == r.cfg.Directory.News() && c.unserved != nil && !r.cfg.Answering(c.unserved.Publisher)
 }
 
 // isCrowded reports whether too many calls wait for leaseholders, or lately have. Refusals alone soon bring their

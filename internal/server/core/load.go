@@ -82,18 +82,28 @@ func (c *Core) tellScheduler(coreWait time.Duration) {
 	})
 }
 
+// electingFor is how long after a node's last answer the elections for its leases are taken to last.
+const electingFor = 2500 * time.Millisecond
+
 func (c *Core) others() admission.Others {
 	peers := c.liveness.View().Peers
 	others := admission.Others{Nodes: len(peers)}
+	now := c.cfg.Host.Now()
+	oneIsDown := false
 	for _, peer := range peers {
-		if peer.Active && !peer.Live {
-			// One survivor has the lost node's clients too, so the backlogs are bound to differ. Yielding to that
-			// survivor would only make its active peers' backlogs last as long as its own.
-			return admission.Others{Nodes: len(peers)}
+		if !peer.Active {
+			continue
 		}
-		if rate := peer.Gossip.BacklogRate; rate > 0 && peer.Active && !peer.Gossip.Health.Sick {
+		oneIsDown = oneIsDown || !peer.Live
+		others.Electing = others.Electing || (peer.Overdue || !peer.Live) && now-peer.LastLive < electingFor
+		if rate := peer.Gossip.BacklogRate; rate > 0 && !peer.Gossip.Health.Sick {
 			others.SlowestBacklog = min(cmp.Or(others.SlowestBacklog, rate), rate)
 		}
+	}
+	if oneIsDown {
+		// One survivor has the lost node's clients too, so the backlogs are bound to differ. Yielding to that
+		// survivor would only make its active peers' backlogs last as long as its own.
+		others.SlowestBacklog = 0
 	}
 	return others
 }
