@@ -29,6 +29,7 @@ type Grantor struct {
 
 	grant       atomic.Int64 // perGateway's size, for the shards to read
 	heaviest    atomic.Int64 // the most credits that one gateway has reported in use since the last observation
+	calls       atomic.Int64 // that have come since then
 	backlogAge  atomic.Int64 // see BacklogAge
 	backlogRate atomic.Int64 // see BacklogRate
 	delay       atomic.Int64 // see Delay
@@ -38,6 +39,7 @@ type Grantor struct {
 	delays          delays
 	own, perGateway window
 	intake          intake
+	callRate        float64 // from all gateways, a second
 }
 
 // Others is what a Grantor needs to know of the rest of the cluster.
@@ -66,6 +68,7 @@ func (g *Grantor) Grant() int {
 
 // NoteUse takes a gateway's count of the credits that it has in use at this node.
 func (g *Grantor) NoteUse(credits int) {
+	g.calls.Add(1)
 	if int64(credits) > g.heaviest.Load() {
 		g.heaviest.Store(int64(credits)) // a race loses one sample of many
 	}
@@ -80,7 +83,9 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	g.delays = delays{recent: g.median(recentSamples), lasting: g.median(lastingSamples)}
 	g.delay.Store(int64(g.delays.recent))
 
-	g.perGateway.update(elapsed, g.delays, int(g.heaviest.Swap(0)), max(smallestShared/(others.Nodes+1), 2), idleWindow)
+	heaviest := int(g.heaviest.Swap(0))
+	g.callRate += min(elapsed.Seconds()/trip.Seconds(), 1) * (float64(g.calls.Swap(0))/elapsed.Seconds() - g.callRate)
+	g.perGateway.update(elapsed, g.delays, heaviest, g.smallestGrant(heaviest, others.Nodes), idleWindow)
 	g.grant.Store(int64(g.perGateway.size))
 
 	used, admitted := gate.takeUse()
@@ -91,6 +96,17 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	g.own.update(elapsed, g.delays.times(g.intake.yieldFactor(others.SlowestBacklog)), used, smallestOwn, g.ownIdleWindow())
 	g.own.size = min(g.own.size, most)
 	gate.setOwnLimit(int(g.own.size), g.delays.lasting)
+}
+
+// smallestGrant returns the grant that leaves smallestShared credits to all gateways together. Most calls come from the
+// few in the node's own region, so an even share of those would leave far fewer.
+func (g *Grantor) smallestGrant(heaviest, nodes int) int {
+	even := max(smallestShared/(nodes+1), 2)
+	inUse := g.callRate * (trip + QueuesOfACommit*g.delays.recent).Seconds() // by Little's law
+	if inUse <= smallestShared {
+		return max(even, min(int(g.perGateway.size), smallestShared))
+	}
+	return max(even, int(min(float64(heaviest), g.perGateway.size)*smallestShared/inUse))
 }
 
 // mostOwn returns how far the own window may grow, with so many credits in use and so many calls ended.
