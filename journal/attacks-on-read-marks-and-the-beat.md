@@ -69,4 +69,5 @@ Several of those clusters shared eight cores. The first run's record was not kep
 at a node that was then paused for 35 s.
 
 **More payments got `40003` at 274e5aa9:** 974 against 253 in `all`, and 1,925 against 677 in `adds`. Over half came as one overload began. The
-seeds and the machine's load differed, so that may be no change in the code.
+seeds and the machine's load differed. Half of the overloads also kill a node, by the seed. In a later run with 894, 885 came within a
+second of such a kill, which hit the executor. Whatever has been shipped to it is then unknown.

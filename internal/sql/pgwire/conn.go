@@ -38,6 +38,7 @@ type conn struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	atRest       atomic.Bool   // between transactions
+	inTLS        atomic.Bool   // its request for TLS has been granted
 	terminated   atomic.Bool   // by pg_terminate_backend
 	progress     atomic.Uint64 // odd while a batch runs
 	lastProgress atomic.Uint64 // what watchForHangUps saw last

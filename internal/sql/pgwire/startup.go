@@ -167,6 +167,7 @@ func (c *conn) startTLS() (err error) {
 		return err
 	}
 	c.moveTo(&c.server.arriving)
+	c.inTLS.Store(true)
 	c.buf = append(c.buf, 'S')
 	if err := c.Flush(); err != nil {
 		return err

@@ -6,10 +6,14 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"syscall"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionfast/internal/base/priority"
 	"regionfast/internal/network/preauth"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // A client is a stranger until it has authenticated. Strangers must neither keep others out, nor take the CPU from
@@ -28,8 +32,7 @@ const (
 	// 100.
 	maxStrangers     = 2048
 	handshakeTimeout = 10 * time.Second
-	// maxQueued is the size of the set of those that the node itself keeps waiting. A pool takes a connection that is
-	// pushed out for a sign of a dead node, and opens all of its connections anew.
+	// maxQueued is the size of the set of those that the node itself keeps waiting, which hold little.
 	maxQueued = 4 * maxStrangers
 	// freshKeyExchange is how long a key exchange may wait before newer ones go ahead of it. It has already waited for
 	// its address's turn.
@@ -65,8 +68,17 @@ func (s stranger) Close() error {
 		server.log.Warn("too many SQL connections have not logged in, so the oldest are being closed",
 			"client", s.socket.RemoteAddr().String())
 	}
+	if !s.inTLS.Load() {
+		_ = s.socket.Control(func(fd int) { _, _ = syscall.Write(fd, tooManyLogins) }) // which never waits
+	}
 	return s.socket.Close()
 }
+
+// tooManyLogins has a pool pause. One that gets no answer takes the node for dead, and drops its other connections too.
+var tooManyLogins, _ = (&pgproto3.ErrorResponse{
+	Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: string(sqlerr.TooManyConnections),
+	Message: "too many connections are logging in",
+}).Encode(nil)
 
 // moveTo puts the connection in another waiting set.
 func (c *conn) moveTo(set *preauth.Set) {

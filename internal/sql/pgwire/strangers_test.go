@@ -97,3 +97,21 @@ func BenchmarkNewConnection(b *testing.B) {
 		f.must(conn.Close(b.Context()))
 	}
 }
+
+func TestAStrangerThatIsPushedOutIsToldWhy(t *testing.T) {
+	f := serveOn(t, loopback(t), Config{})
+	silent, err := f.dial()
+	f.must(err)
+	defer silent.Close()
+	f.connect()            // so the first has been accepted too
+	crowd, err := f.dial() // stands for many from the same address
+	f.must(err)
+	defer crowd.Close()
+	for range maxStrangers {
+		defer f.server.arriving.Enter(crowd)()
+	}
+	message, err := pgproto3.NewFrontend(silent, silent).Receive()
+	if refusal, ok := message.(*pgproto3.ErrorResponse); !ok || refusal.Code != "53300" {
+		t.Errorf("it got %v, %v", message, err)
+	}
+}
