@@ -376,3 +376,18 @@ func TestAWindowWhoseCallsDoNotEndDoesNotGrow(t *testing.T) {
 		t.Errorf("the window is %d", window)
 	}
 }
+
+// Three of 24 gateways send nearly all the calls, and the node's queues have another cause.
+func TestAGrantIsNotSharedOutAmongGatewaysThatDoNotCall(t *testing.T) {
+	var grantor Grantor
+	g := NewLimiter(1, host.Machine{})
+	for now := ObserveEvery; now < 3*time.Second; now += ObserveEvery {
+		for range 20 {
+			grantor.NoteUse(40)
+		}
+		grantor.Observe(now, 2*TargetDelay, g, Others{Nodes: 24})
+	}
+	if grantor.Grant() < 40 {
+		t.Errorf("the grant fell to %d", grantor.Grant())
+	}
+}

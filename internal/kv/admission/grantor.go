@@ -15,11 +15,14 @@ const (
 	recentSamples, lastingSamples = 5, 15
 
 	// Queues can have causes that refusing transactions does not cure, such as another program on the machine. So a
-	// node always leaves this many credits to its own clients, and this many to all gateways together.
+	// node always leaves this many credits to its own clients, and shares this many evenly among all gateways.
 	smallestOwn, smallestShared = 48, 192
+	// Nor does it shrink its grant while fewer than fewCalls are under way from all of them. A transaction needs the grants
+	// of several nodes, so each that is too low idles the others too. Late commits still hold such a node's callers back.
+	fewCalls = 3 * smallestShared
 	// longestWanted is how long a call should take on a full node when a failover begins. Elections and logins can then
 	// take two thirds of the CPU, and calls still end within a client's second.
-	longestWanted = 200 * time.Millisecond
+	longestWanted = 300 * time.Millisecond
 )
 
 // Grantor sizes a node's two windows from its queues: one for its own clients' transactions, and one for the calls
@@ -98,15 +101,15 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	gate.setOwnLimit(int(g.own.size), g.delays.lasting)
 }
 
-// smallestGrant returns the grant that leaves smallestShared credits to all gateways together. Most calls come from the
+// smallestGrant returns the grant that leaves fewCalls to all gateways together. Most calls come from the
 // few in the node's own region, so an even share of those would leave far fewer.
 func (g *Grantor) smallestGrant(heaviest, nodes int) int {
 	even := max(smallestShared/(nodes+1), 2)
 	inUse := g.callRate * (trip + QueuesOfACommit*g.delays.recent).Seconds() // by Little's law
-	if inUse <= smallestShared {
+	if inUse <= fewCalls {
 		return max(even, min(int(g.perGateway.size), smallestShared))
 	}
-	return max(even, int(min(float64(heaviest), g.perGateway.size)*smallestShared/inUse))
+	return max(even, int(min(float64(heaviest), g.perGateway.size)*fewCalls/inUse))
 }
 
 // mostOwn returns how far the own window may grow, with so many credits in use and so many calls ended.

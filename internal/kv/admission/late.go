@@ -99,6 +99,6 @@ func (t *Ticket) noteCommit(late []base.NodeID, now time.Duration) {
 // seesQueues reports whether this node or another is already shrinking a window, for queues that explain late commits. To
 // halve the calls as well would leave the cores idle a second later.
 func (g *Limiter) seesQueues(other *account, now time.Duration) bool {
-	lowGrant := other.limit < idleWindow && now-other.grantedAt < CreditLife
+	lowGrant := other.limit < smallestShared && now-other.grantedAt < CreditLife
 	return lowGrant || g.delay > TargetDelay
 }
