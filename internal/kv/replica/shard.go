@@ -100,8 +100,7 @@ func newShard(st *Store, index int) *shard {
 	s.server.Cache.Config = cacheConfig(s.cfg)
 	s.loop.Init(s.cfg, host.ShardPort+host.Port(index), st.workers.Add(s.run))
 	s.peers.Init(s.cfg, &s.loop)
-	mostElections := cmp.Or(st.cfg.Limits.Elections, DefaultLimits.Elections)
-	s.elections.Queue = lease.NewQueue[*replica](mostElections, st.cfg.Limits.Cores)
+	s.elections.Queue = lease.NewQueue[*replica](cmp.Or(st.cfg.Limits.Elections, DefaultLimits.Elections))
 	shared := env.Shard{
 		Config: s.cfg, Loop: &s.loop, Peers: &s.peers, Rows: &s.rows, Storage: &st.storage, Syncer: &st.syncer,
 	}

@@ -14,7 +14,7 @@ const (
 	// An election of under quickElection has mostly waited for its round trips, so the cores have room for more. One of
 	// twice that length is still inside backFor, and seldom has a request sent again.
 	quickElection = 750 * time.Millisecond
-	// firstBound is for each of the node's cores. So many elections in each shard keep one busy for about quickElection.
+	// firstBound is about one round for 60,000 ranges on five nodes.
 	firstBound = 512
 	// narrowest is by how much the bound can shrink.
 	narrowest = 16
@@ -35,11 +35,11 @@ const (
 // The bound shrinks while elections are slow, so they stay within their timeouts on any machine. A Queue only delays
 // campaigns, and never votes, so safety does not rest on it. R identifies a replica.
 type Queue[R comparable] struct {
-	cores, most, bound int
-	waiting            [lines][]R
-	underWay           map[R]time.Duration // since when
-	begun              []begun[R]          // in order, with some that have ended
-	servedAt           time.Duration       // when the last of them gave a lease, or zero
+	most, bound int
+	waiting     [lines][]R
+	underWay    map[R]time.Duration // since when
+	begun       []begun[R]          // in order, with some that have ended
+	servedAt    time.Duration       // when the last of them gave a lease, or zero
 }
 
 type begun[R comparable] struct {
@@ -48,14 +48,14 @@ type begun[R comparable] struct {
 }
 
 // NewQueue returns a queue that allows at most so many elections at once, and some more for waiting requests.
-func NewQueue[R comparable](most, cores int) Queue[R] {
-	q := Queue[R]{most: most, cores: max(cores, 1)}
+func NewQueue[R comparable](most int) Queue[R] {
+	q := Queue[R]{most: most}
 	q.bound = q.first()
 	return q
 }
 
 // first returns the bound with which a failover begins.
-func (q *Queue[R]) first() int { return min(q.most, firstBound*q.cores) }
+func (q *Queue[R]) first() int { return min(q.most, firstBound) }
 
 func (q *Queue[R]) anyWaiting() bool {
 	return slices.ContainsFunc(q.waiting[:], func(line []R) bool { return len(line) > 0 })
@@ -102,11 +102,11 @@ func (q *Queue[R]) expire(now time.Duration) {
 		}
 	}
 	if q.underWay != nil && len(q.underWay) == 0 && !q.anyWaiting() {
-		*q = Queue[R]{cores: q.cores, most: q.most, bound: q.first(), servedAt: q.servedAt}
+		*q = Queue[R]{most: q.most, bound: q.first(), servedAt: q.servedAt}
 	}
 }
 
-func (q *Queue[R]) narrow() { q.bound = max(q.bound-1, min(q.most, firstBound)/narrowest, 1) }
+func (q *Queue[R]) narrow() { q.bound = max(q.bound-1, q.first()/narrowest, 1) }
 
 // Begin counts a replica's election.
 func (q *Queue[R]) Begin(r R, now time.Duration) {

@@ -10,7 +10,7 @@ func TestMoreElectionsAreHeldAtOnceOnlyWhileTheyAreQuick(t *testing.T) {
 	for took, want := range map[time.Duration]int{
 		quickElection / 2: most, quickElection: firstBound, 2 * slowElection: firstBound / narrowest,
 	} {
-		q := NewQueue[int](most, 1)
+		q := NewQueue[int](most)
 		for r := range 10 * most {
 			q.Join(r, wantedLine+1)
 		}
