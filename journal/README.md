@@ -12,6 +12,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A failover with more ranges than the survivors can take at once](crowded-failovers.md)
 - [A region's loss under load, second by second](loss-under-load.md)
 - [A region's loss at full size](loss-at-full-size.md)
+- [What made an overload feed itself](feedback-in-an-overload.md)
 - [Less work that grows with the square of the nodes](relays.md)
 - [Testing our part of Raft against the library](consensus.md)
 - [A commit in one round, and forgetting it afterwards](commit.md)

@@ -113,6 +113,16 @@ request, and from a directory that names successors. Both can be had without a n
 second nearest survivor follow, and the simulator, with free CPU, needs 1.55 to 1.65 s until all nodes know. Real
 nodes had 99% of their leaders after 1.6 and 2.0 s, and the last after 2.1 and 2.3 s. That figure needs a shorter support period, and so pings that never wait.
 
+## Cheaper walks
+
+`takeNews` and `recheckLeases` now walk the shard's hash table with the replicas fetched ahead, and sort nothing (10574a51). Beyond 128 in a
+shard, leaders that have only lost a follower are ticked from a second later. With those and fast campaigns, five idle nodes of two cores
+with 240,000 ranges served every lease after 3.1 s, in one run on a shared machine. That took about 190 µs for each lost lease, against 210
+to 225 with fast campaigns alone. `takeNews` was under 1% of it. 600,000 ranges were not run.
+
+The cores were 40% idle, so we tried a first bound of 512 for each core. That made queues of 40 ms and took 3.5 s, in one run, and was undone.
+The first lease served after 1.5 to 1.7 s, so 1.5 s for all is out of reach while a lease outlasts a stop of 800 ms.
+
 ## Fast campaigns, attacked
 
 The comparison with the library has a disk that syncs at once, and takes one message at a time. A second reader looked for
@@ -127,6 +137,4 @@ what that leaves out, and found no fault. The switch is gone.
 ## What to do next
 
 - Repeat those runs on a quiet machine, with more memory and a profile.
-- In the profile of 570,000 ranges `takeNews` took 29% and `sendUpdates` 21%.
-  They walk all replicas or all leaders whenever a node's fitness or support changes.
 - A node whose links are judged broken still lets its leases lapse during a failover.

@@ -40,7 +40,14 @@ ten times as long. At best they shortened the longest waits. In the simulator ne
 processes the runs differed more among themselves. Collections take about a fiftieth of a survivor's CPU, and an overloaded run
 without them was no better.
 
-[Later work](../loss-under-load.md) shortened the waits after a loss under load. It did not make the test below pass.
+[Later work](../loss-under-load.md) shortened the waits after a loss under load. It did not make the test below pass, and
+nor did [removing the feedback](../feedback-in-an-overload.md).
+
+**That test can pass only by luck.** In its ten seconds the four survivors have 667 ms of CPU at normal speed. With no other client, their
+pings, the elections and the 100 probes take 335 ms. The rest pays for at most 4,500 exchanges with clients, at 74 µs each, if no login
+and no other transfer is served. But 2,000 other requests share the clients' 200 connections, and a probe that is refused or times out
+queues behind them, so after 8 s it reaches a node about once in 3.5 s. A node cannot tell a probe from the others, either.
+With no other client at all, the last probe is answered after 7.3 s.
 
 **Test.** `TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare` in `sim` is expected to fail. It also demands that
 the overload ends by itself once the CPU is back, which it does.
