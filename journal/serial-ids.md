@@ -107,6 +107,10 @@ it keep them and draw again before it sent anything, with leads of up to 400 ms.
 to 3,533 of 4,000 a second, and two stayed collapsed afterwards. The build without them answered 3,983. The simulator's ledger, given
 exact commits at 300 a second, does not collapse with or without it.
 
+At 576aed97, on one core a region that nothing else used, one run held 4,000 a second with a p99 of 186 ms. Another held 3,000
+and collapsed at 4,000. The plain transfer held 6,500, and still answered 9,200 when it was offered 9,500. With two cores a region,
+of which other work took two thirds, the serial one collapsed at 2,000.
+
 ## What to do next
 
 - Beyond its peak this load still collapses, and may stay so. Make the simulator show that first.

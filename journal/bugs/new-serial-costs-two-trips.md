@@ -22,4 +22,4 @@ with medians from us-east of 93 and 96 ms against a limit of 100.
 **Known issue.** `nextval` makes two trips if its sequence is quiet, or is busy on several nodes and fills no column or one that is not `bigint`,
 as a plain `serial` does. Use `bigserial`.
 Additions to a hot row that then call it can wait for seconds, or get `53000`, in the first ten seconds of a load,
-and collapse at a quarter to a half of the usual peak.
+and collapse at about half of the usual peak, or sooner if nodes stall.
