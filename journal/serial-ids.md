@@ -83,7 +83,7 @@ The right's gain has not been timed.
 ## Fewer reruns
 
 Counting how each run ended showed what gave way. A range refused every exact record that arrived after its timestamp, so a stall
-of 100 ms made all transfers run twice. Now a late record is judged by its own keys (`participant/behind.go`), a run that meets a lock
+of 100 ms made all transfers run twice. Now a late record is judged by its own keys (128b7871, [since undone](bugs/new-late-exact-record.md), so the figures below need new runs), a run that meets a lock
 queues for the shared one, and the lead follows the distance to the rows. On 32 cores, whose CPUs waited for the host's for
 65 to 285 s a run, with two cores a region and steps of 7 s, p99 in three alternating runs was:
 

@@ -148,19 +148,20 @@ func TestExactCommitsOutwaitALockAndStayExact(t *testing.T) {
 	})
 }
 
+func choosingTimestamp(s *session) error {
+	from, err := s.txn.ExactFrom(s.ctx)
+	if from != 0 {
+		s.txn.DrewInTick("ids", kv.Tick{Behind: from, Exact: from.Add(ms) + base.Timestamp(s.c.newSerial().Int)})
+	}
+	return err
+}
+
 // exactTransfer chooses its timestamp, as if it had drawn an id. Some rely on a third row, or write one.
 func exactTransfer(c *cluster, o *order) {
 	transfer(c, o)
 	o.whole = true
-	stamp := func(s *session) error {
-		from, err := s.txn.ExactFrom(s.ctx)
-		if from != 0 {
-			s.txn.DrewInTick("ids", kv.Tick{Behind: from, Exact: from.Add(ms) + base.Timestamp(c.newSerial().Int)})
-		}
-		return err
-	}
 	last := oneOf(c.rand, doing(), doing(), changing(false, c.anyAccount(), &row.Delta{}), overwriting(c.anyAccount()))
-	o.statements = append(o.statements, stamp, last)
+	o.statements = append(o.statements, choosingTimestamp, last)
 }
 
 func runWithExactCommits(seed uint64) Result {
@@ -175,3 +176,18 @@ func runWithExactCommits(seed uint64) Result {
 
 // TestExactCommitsAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
 func TestExactCommitsAmongOtherTransactions(t *testing.T) { runSomeSeeds(t, runWithExactCommits) }
+
+// A leaseholder cannot tell a record that was slow on its way from one whose gateway's clock has stood still.
+func TestAnExactCommitOfAWokenGatewayComesAfterWhatWasCommittedMeanwhile(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		east := c.pin(world.USEast)
+		gateway := c.in(world.USCentral)[0]
+		c.mustCommit(setting(5, "f0"))
+		c.pass(4 * second)
+		c.After(second, c.drop(func(m world.Message) bool { return m.To == gateway.ID && pings(m) }))
+		c.freeze(gateway, base.MaxPause)
+		c.pass(150 * ms)
+		c.commitNow(east, writing(1000, "a0"))
+		c.wakeTo(gateway, &order{whole: true, statements: []statement{crediting("f0"), choosingTimestamp}})
+	})
+}

@@ -17,7 +17,7 @@ var _ = plant([]plantedBug{
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},
 	{"peeked spans are not checked", "", "kv/replica/participant/locks/admit.go", "base.MaxTimestamp); found {", "base.MaxTimestamp); found && false {"},
 	{"a reader's peeks are not checked", "", "kv/replica/participant/slices.go", "len(q.conflicts) == 0 && ", ""},
-	{"a record goes below its keys' versions", "", "kv/replica/participant/commit.go", "p.serveCommit(a.prepared.Footprint, at)", "p.lease.ServeKeys(at)"},
+	{"a record goes below its keys' versions", "", "kv/replica/participant/commit.go", "p.lease.Serve(at)", "p.lease.ServeKeys(at)"},
 	{"a record goes below a read", "", "kv/replica/participant/readmarks.go", "if p.newestMark >= lowest {", "if false {"},
 	{"a read whose timestamp has risen is not marked again", "", "kv/replica/participant/readmarks.go",
 		" && q.markedAt == q.Time {", " {"},

@@ -64,6 +64,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Y10. A machine that was paused for 100 ms gave stale reads](y10-paused-machine-gave-stale-reads.md)
 - [A woken node named a time before acknowledged commits, and trusted a poll from before its pause](new-woken-node-named-an-old-time.md)
 - [A distant node took a stopped time server to be further than it was](new-stopped-time-server-kept-its-lower-bound.md)
+- [A woken gateway's exact commit went below an acknowledged commit](new-late-exact-record.md)
 - [A stop just above the stated limit went unnoticed](new-short-stop-went-unnoticed.md)
 - [Y8, Y12, Y13. A node misjudged its machine](y8-limits-of-the-machine.md)
 

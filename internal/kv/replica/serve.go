@@ -116,11 +116,6 @@ func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).m
 
 func (o *participantRange) NextClosed() base.Timestamp { return o.shard.closing.nextClosed }
 
-func (o *participantRange) Reopen(t base.Timestamp) bool {
-	(*leader)(o).queueUpdate()
-	return t > o.shard.closing.closed
-}
-
 func (o *participantRange) Propose(command state.Command) {
 	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare && participant.Fills(command.Prepared.Footprint) {
 		(*leader)(o).spareFullDisks()

@@ -87,17 +87,3 @@ func TestRowsThatAreLockedTogetherHoldAtTheTimeOfTheNewest(t *testing.T) {
 		t.Error("the other row can be written below that time")
 	}
 }
-
-// The shard has chosen its next closed timestamp, and may or may not have announced it.
-func TestALateExactRecordIsNamedBeforeItsTimestampIsClosed(t *testing.T) {
-	for _, announced := range []base.Timestamp{0, soon} {
-		w := newStill(t)
-		l := w.serving()
-		l.updateQueued = false
-		w.closing.nextClosed, w.closing.closed = soon, announced
-		exact := rpc.Request{Kind: rpc.Prepare, Time: soon - 1, Txn: secondTxn, Owner: secondTxn, Footprint: writeOf("a")}
-		if reply := w.call(exact); accepted(reply) != (announced == 0) || accepted(reply) && !l.updateQueued {
-			t.Errorf("with %d closed, the reply is %+v, and an update is queued: %v", announced, reply, l.updateQueued)
-		}
-	}
-}

@@ -21,7 +21,7 @@ import (
 //
 // Such an exact commit takes no lock and no place key, so it commutes with the others. It is never the one that commits
 // late with a low id. Whoever else would do so has relied on the row's version, and the exact commit has written one.
-// A range refuses the prepare if one of its keys has been read or written later. The transaction then runs again, with
+// A range refuses the prepare if that time is past, or it has served a later read. The transaction then runs again, with
 // new ids. If it has met a lock, it first queues for the lock that additions share, which keeps no exact commit out.
 
 const (

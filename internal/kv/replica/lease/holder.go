@@ -25,7 +25,6 @@ type Holder struct {
 	end        base.Timestamp // as last worked out
 	maxServed  base.Timestamp // the highest timestamp read or written
 	floor      base.Timestamp // the same, without what binds only some keys. Every later write goes above it
-	readFloor  base.Timestamp // the same, without the commits that have left a version of each of their keys
 	sublet     base.Timestamp // the end of the read leases that it has granted
 	unleasedAt time.Duration  // since when there has been no lease, or zero
 
@@ -68,17 +67,8 @@ func (h *Holder) SubletUntil() base.Timestamp { return h.sublet }
 // Floor returns the timestamp that every new record must be above, whatever its keys. It is at most MaxServed.
 func (h *Holder) Floor() base.Timestamp { return h.floor }
 
-// ReadFloor is Floor for a record that also goes above the versions of its own keys.
-func (h *Holder) ReadFloor() base.Timestamp { return h.readFloor }
-
-// Serve raises MaxServed, Floor and ReadFloor to at least t.
+// Serve raises MaxServed and Floor to at least t.
 func (h *Holder) Serve(t base.Timestamp) {
-	h.readFloor = max(h.readFloor, t)
-	h.ServeWrites(t)
-}
-
-// ServeWrites is Serve for a commit that writes all its keys. It leaves ReadFloor alone.
-func (h *Holder) ServeWrites(t base.Timestamp) {
 	h.floor = max(h.floor, t)
 	h.ServeKeys(t)
 }

@@ -129,7 +129,7 @@ func (p *Participant) prepare(q *Request) {
 		Footprint: q.Footprint, Anchor: q.Anchor, AllKeys: q.AllKeys,
 	}
 	record.Time = max(p.timestampFor(record), q.Time)
-	isBackdated := q.Time != 0 && (p.isBackdated(q) || record.Time > q.Time && p.mayLieBehind(q))
+	isBackdated := q.Time != 0 && p.isBackdated(q)
 	if isBackdated {
 		probe.Hit("a record is backdated")
 		record.Time = q.Time
@@ -312,7 +312,7 @@ func (p *Participant) dropParkedPrepare(id base.TxnID) {
 func (p *Participant) decide(a *attempt, at base.Timestamp) {
 	assert.That(at == 0 || at >= a.prepared.Time || p.leader.Recovered(),
 		"a transaction commits below its record's timestamp")
-	p.serveCommit(a.prepared.Footprint, at)
+	p.lease.Serve(at)
 	p.newestCommit = max(p.newestCommit, at)
 	if at == 0 {
 		p.leader.ProposeSoon(state.Command{Kind: state.Resolve, Txn: a.prepared.Txn})

@@ -49,9 +49,6 @@ type Lease interface {
 	Covers(t base.Timestamp) bool
 	// NextClosed returns the timestamp up to which followers will be promised that nothing more is prepared.
 	NextClosed() base.Timestamp
-	// Reopen reports whether followers have yet to be promised that for a timestamp. If so, they will be told to wait
-	// for the entries that are proposed in this turn.
-	Reopen(t base.Timestamp) bool
 }
 
 // Log takes commands for the range's Raft log. They enter it in the order of the calls.

@@ -83,7 +83,7 @@ func (p *Participant) serveReadOf(q *Request) {
 	q.markedIn = p.table
 	q.markedAt = q.Time
 	q.decided = locks.Progress{}
-	if q.Time <= p.lease.ReadFloor() || len(q.Items) > fewItems || len(q.SpanItems) > fewSpans {
+	if q.Time <= p.lease.Floor() || len(q.Items) > fewItems || len(q.SpanItems) > fewSpans {
 		p.ServeRead(q.Time)
 		return
 	}

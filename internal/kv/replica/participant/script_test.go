@@ -261,7 +261,6 @@ func (*script) ScanAside(*Request) bool       { return false }
 func (*script) Paused() bool                  { return false }
 func (*script) NextClosed() base.Timestamp    { return 0 }
 func (*script) ProposeDeferred()              {}
-func (*script) Reopen(base.Timestamp) bool    { return false }
 func (*script) AcksDirectly(base.NodeID) bool { return false }
 func (*script) Replicated(time.Duration)      {}
 func (*script) Recovered() bool               { return false }

@@ -3,21 +3,7 @@ package locks
 import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv/row"
-	"regionfast/internal/kv/rpc"
 )
-
-// WrittenFrom reports whether one of some keys has a decided write at or above a timestamp.
-func (t *Table) WrittenFrom(items []rpc.Item, at base.Timestamp) bool {
-	for i := range items {
-		s := t.keyState(items[i].Key)
-		newest := t.newest(s)
-		t.tidy(s)
-		if newest >= at {
-			return true
-		}
-	}
-	return false
-}
 
 // VacantEnd returns the end of a span in which no key has a version, or may get one at or below a timestamp.
 func (t *Table) VacantEnd(span base.Span, at base.Timestamp) base.Span {
