@@ -63,6 +63,8 @@ func (p *Participant) Serve(q *Request) {
 		p.await(q)
 	case rpc.Split, rpc.SetHome, rpc.Discard, rpc.Unpin:
 		p.leader.Reshape(q)
+	case rpc.Survey: // the shard answers those itself, and no cuts are a right answer too
+		p.answer(q, rpc.Reply{})
 	default: // rpc.Request.Code refuses the kinds that do not exist
 		assert.That(false, "nothing serves a request of kind %d", q.Kind)
 	}
