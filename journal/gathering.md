@@ -7,13 +7,15 @@ scheduler. Against the build before, all of this entry saves about 4% of a trans
 ## Against the build before
 
 These are from eight cores of a shared machine, with 100,000 accounts and 1,000 ranges. Every run passed the ledger's check.
-In the first three rows two clusters took turns every 4 s, and their nodes shared the cores with the load. In the others the builds took turns, with steps of 7 s.
+In the first five rows two clusters took turns every 4 s, and their nodes shared the cores with the load. In the others the builds took turns, with steps of 7 s.
 
 | | CPU before, µs | After | p99 before, ms | After |
 | --- | --- | --- | --- | --- |
 | 4,000/s | 1,059 | 1,041 | 165 | 170 |
 | 6,000/s | 819; 822; 811; 780 | 789; 777; 784; 758 | 273; 214; 206; 207 | 198; 188; 185; 180 |
 | 7,000/s | 1,022; 704 | 688; 711 | 7,381; 193 | 280; 218 |
+| `--function --uniform`, 4,700/s | 1,008; 1,062; 1,124 | 962; 1,026; 1,042 | 264; 291; 323 | 270; 266; 281 |
+| `--one-by-one --for-update --uniform`, 2,800/s | 1,646; 1,606; 1,658 | 1,503; 1,579; 1,514 | 529; 526; 498 | 556; 536; 527 |
 | One core a node, 5,500/s | 618; 678 | 610; 600 | 166; 187 | 170; 180 |
 | One core a node, 7,500/s | 525; 566 | 541; 507 | 187; 363 | 525; 549 |
 | One core a node, 5,000/s, with us-east cut off | 677 | 690 | 3,240 | 3,674 |
@@ -45,7 +47,7 @@ Each figure is **one run** of a young cluster, in µs for a transfer and its rea
 
 **Its "before" flatters gathering.** It kept sockets in our epoll with the gate open, which we later found to cost up to 25 µs a request more than Go's poller
 (see the end). That matters most where cores are idle, and for statements that are sent one by one. So the next section ranks the variants soundly, but its
-gains over "before" are upper bounds. The other shapes and 25 nodes have not been measured against the build before.
+gains over "before" are upper bounds. `--fee`, the mixed ledger and 25 nodes have not been measured against the build before.
 
 ## Gathering, by itself
 
@@ -66,7 +68,7 @@ We chose the last column, and read the peers again after the sync. It costs as l
 prepare waits for a sync that it does not need, and the local median was 1 to 7 ms longer than with two gatherings.
 On 25 nodes a transfer takes 5.2 frames in place of 7.7, and 5 wake-ups in place of 10.
 
-**The price is time.** A quiet local read took 4 to 9 ms in place of 1, and on 25 nodes 15 in place of 4.5. A local transfer's median rose by 2 to 9 ms, or by 30 to 50
+**The price is time.** A quiet local read took 4 to 9 ms in place of 1, and on 25 nodes 15 in place of 4.5. A local transfer's median rose by 2 to 9 ms, or by 15 to 50
 if it is sent one by one. So a node gathers only while its cores are well filled. We did not measure what it costs a hot row that interactive transactions lock.
 
 **Wrong guess: that this would raise the peak.** Full cores make batches by themselves. At 12,000/s on five cores a transfer took 445 µs with gathering, and 437 without.
