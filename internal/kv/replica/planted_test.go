@@ -24,7 +24,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ANewHalfThatIsGivenUp", "destroy.go", "s.receiver.Drop(id)", "s.rows.ClearFrom(id, in.State.Descriptor.Span.Start)"},
 	{"AnIdleRangeIsTicked", "reshape/move.go", "l.leader.TickIn(min(l.RestsTo-s.Loop.Now, restTick))", ""},
 	{"ARecordGoesAboveTheLastCommit", "participant/commit.go", "p.lease.Serve(at)", ""},
-	{"RowsThatAreLockedTogether", "participant/lock.go", "p.ServeRead(newest)", ""},
+	{"RowsThatAreLockedTogether", "participant/lock.go", "\treturn newest\n", "\treturn newest + 1\n"},
 	{"AnOverrideFillsAGap", "repair/gaps.go", " && !s.Config.Directory.Withdrawn(e)", ""},
 	{"AnOverrideFillsAGap", "../../cluster/directory/publish.go", " && !s.repeated[e.Change]", ""},
 	{"ARowThatIsAppliedAmid", "transfer/receive.go", "r.State().Applied != in.applied", "false"},
