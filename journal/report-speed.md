@@ -32,7 +32,8 @@ four standbys. Each pair is in seconds: from the region of its primary, and from
 | `export_month` | 0.70, 1.10 | 0.71, 0.62 | 0.60, 0.64 | 162, 105, 124 |
 
 The targets were PostgreSQL's time plus 200 ms, and a p99 of 250 ms. The misses of the unpinned run are in bold. From near, all thirteen reports meet
-the first, and from Europe nine. [Three joins take seconds there](bugs/new-far-joins-take-seconds.md). Payments miss the second beside the two reports that
+the first, and from Europe nine. Three joins took seconds there, for [a cause that was mended after these runs](bugs/new-far-joins-take-seconds.md).
+Payments miss the second beside the two reports that
 come right after the load. Those have only 399 and 86 payments, and we do not know the cause.
 
 ## Each step by itself
@@ -98,7 +99,7 @@ ones over the 3 million entries.
 
 ## What is next
 
-- The far joins.
+- Time the far joins again at full size.
 - Parts of plans on the other nodes of a region.
 - Spilled sorts and joins, full joins, UNION ALL under an aggregate, and the text of an export are on one core.
 - A sweep waits for all its vouchers before it reads a row. It could begin with the ranges that have answered.

@@ -17,7 +17,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
-- [Three large joins take seconds from a far region](new-far-joins-take-seconds.md)
+- [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (partly fixed)
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (partly fixed)

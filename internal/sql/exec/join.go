@@ -27,6 +27,7 @@ type Join struct {
 	// LeftCarry and RightCarry are the slots of each side that are read here or above.
 	LeftCarry, RightCarry []Slot
 	Fallback              *Fallback // or nil
+	InBulk                bool      // Left may have many rows, and workers may look their matches up
 }
 
 // Fallback is a hash join that takes over from look-ups, once there have been so many left rows. It has no Left.

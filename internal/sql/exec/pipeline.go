@@ -67,7 +67,10 @@ func (c *Context) pipelineSuitsWorkers(root Node, scans []*Scan) bool {
 		}
 		exprs = append(exprs, n.Parts().Exprs...)
 		if j, ok := n.(*Join); ok && j.Again {
-			exprs = slices.Concat(exprs, j.Right.Parts().Exprs, j.Fallback.Join.Parts().Exprs)
+			exprs = slices.Concat(exprs, j.Right.Parts().Exprs)
+			if j.Fallback != nil {
+				exprs = append(exprs, j.Fallback.Join.Parts().Exprs...)
+			}
 		}
 	}
 	for _, scan := range scans {

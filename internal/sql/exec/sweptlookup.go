@@ -16,7 +16,7 @@ import (
 func (j *Join) pointLookUp() *Scan {
 	scan, isScan := j.Right.(*Scan)
 	batches, isBatched := j.Left.(*Prefetch)
-	if !isScan || !isBatched || j.Fallback == nil || batches.Deep != nil || !slices.Equal(batches.Scans, []*Scan{scan}) {
+	if !isScan || !isBatched || !j.InBulk || batches.Deep != nil || !slices.Equal(batches.Scans, []*Scan{scan}) {
 		return nil
 	} else if !scan.Point || scan.Lock || scan.Stored != 0 || scan.Search != nil {
 		return nil

@@ -51,7 +51,7 @@ func (b *builder) dwarfs(lookups float64, right *leaf, lookup path, own []*expr)
 
 // fallback returns the hash join to which look-ups give way, if their left side may turn out to have many rows.
 func (b *builder) fallback(j *exec.Join, right *leaf, lookup path, on []*expr, need slotSet) *exec.Fallback {
-	if !readsInBulk(j.Left) || b.plan.Hides || b.callsRoutine || slices.ContainsFunc(on, isOpaque) {
+	if !j.InBulk {
 		return nil
 	}
 	left := makes(j.Left)

@@ -316,6 +316,8 @@ func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr,
 		keys, _, _ := hashKeys(across, leftSlots, right.makes)
 		byKey = keys == nil
 	} else if byKey && wanted == nil {
+		isPlain := b.plan.Writes == "" && !b.plan.Hides && !b.callsRoutine && !slices.ContainsFunc(on, isOpaque)
+		j.InBulk = isPlain && readsInBulk(left)
 		j.Fallback = b.fallback(j, right, lookup, on, need)
 	}
 	if byKey || right.free.meets(leftSlots) {

@@ -126,6 +126,19 @@ func TestAJoinThatChangesItsMethodMidwayChangesNoAnswer(t *testing.T) {
 	}
 }
 
+func TestWorkersLookRowsUpInATableThatHasNoEstimates(t *testing.T) {
+	store := memkv.New()
+	store.DivideEvery(1000)
+	expect(t, connect(t, serve(t, store), "admin"), `
+		CREATE TABLE l (id int PRIMARY KEY, k int); CREATE TABLE r (id int PRIMARY KEY, k int)
+		INSERT INTO l SELECT i, i % 3000 FROM generate_series(1, 30000) i
+		INSERT INTO r SELECT i, 7 FROM generate_series(1, 1500) i`)
+	got, _ := connect(t, serve(t, store), "admin").Play("SELECT sum(r.k) FROM l LEFT JOIN r ON l.k = r.id")
+	if looked := store.Stats().SweptGets; looked == 0 || !slices.Contains(got, "105000") {
+		t.Errorf("the sum is %q, after %d look-ups by workers", got, looked)
+	}
+}
+
 func TestALongReportStopsLookingRowsUp(t *testing.T) {
 	store := memkv.New()
 	store.DivideEvery(100)
