@@ -134,6 +134,8 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Load from several machines](several-load-machines.md)
 - [What five separate machines showed](separate-machines.md)
 - [The cluster at its real size](full-size.md)
+- [Reading a row that has thousands of pending changes](hot-reads.md)
+- [Rebuilding a node from snapshots](rebuilding.md)
 - [Go's garbage collector needs a spare core](collector-stalls.md)
 - [A link's reader must not wait for the clients' locks](lock-convoys.md)
 - [Five regions on one machine](the-relay-between-regions.md)

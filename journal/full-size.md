@@ -1,30 +1,95 @@
 # The cluster at its real size
 
-**Status:** a record of measurements on separate machines.
+**Status:** a record of measurements on separate machines. What they led to is in [reads of a hot row](hot-reads.md),
+[relays](relays.md#bulletins) and [rebuilding a node](rebuilding.md).
+
+Servers have four virtual cores (AMD EPYC), `--memory 10GiB`, no TLS, and CUBIC. The round trips are the standard ones,
+with 2 to 4 ms inside a region. **Traffic passes through tunnels on the machines' own cores.** Those take about 50 µs for
+each packet, which is one core of the four. The hosts steal 0.1 to 1.0 more, and processors differ between machines. The
+workload is the standard one, with 40 million accounts and 60,000 ranges. A loss is a kill of all of us-east, which later
+starts again as after a reboot. Each figure is one run. Every run that ended passed the ledger's check.
+
+```sh
+regionfast bench ledger --cluster FILE --real-network --team ... --accounts 40000000 --ranges 60000 \
+  --connections 40000 --rate 50000 --await-loss us-east
+```
 
 ## The first cluster
 
-**Question.** Do 25 machines of four cores hold 50,000 transfers/s, with 40 million accounts and 60,000 ranges, for 15
-minutes and through the loss of us-east? If not, what stops them? One machine of 32 cores cannot say, as it has a third
-of those cores. The cluster is those 25, and a load machine of eight cores in each region. The build is 4d8c395d.
+**Question.** Do 25 machines of four cores hold 50,000 transfers/s for 15 minutes, and through the loss of us-east? If
+not, what stops them? One machine of 32 cores cannot say, as it has a third of those cores. The cluster is those 25, and a
+load machine of eight cores in each region. The build is 4d8c395d.
+
+**No.** The ranges took 41 s to make, and the accounts 15 s to load.
+
+| Offered | For | Achieved | CPU, µs | Median, ms | p99, ms | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | 15 s | all | 1,531 | 111 | 184 | held |
+| 30,000 | 15 s | all | 1,003 | 105 | 192 | held |
+| 40,000 | 15 s | all | 859 | 103 | 180 | held |
+| 50,000 | 20 s | 48,088 | 931 | 138 | 5,243 | eu-west's load machine lost two cores to its host, and was later replaced |
+| 65,000 | 20 s | 63,408 | 751 | 178 | 3,068 | one server was found sick |
+| 80,000 | 20 s | 34,991 | 1,386 | 17,105 | 30,048 | |
+| 50,000 | 75 s | 13,000 in the end | | | | collapsed with no fault; stopped, and not checked |
+| 36,000 | 15 min | all | 1,050 | 104 | 195 | held |
+
+After those 15 minutes us-east was lost. Every range had a leaseholder after 2.8 s, and commits were back at 35,000/s. Then
+they fell to between 3,000 and 25,000/s for good, and the longest wait was 123 s. There were two causes.
+
+- **The merchant's shard filled a core** with [reads that waited](hot-reads.md). Each collapse without a fault began there.
+- **A refusal cost nearly as much as a commit's SQL.** At 85,000 refusals a second that was a third of all cores, by calculation.
 
 ## The second cluster
 
 **Questions.** With the hot row mended, what stops 25 machines next? And what breaks first with 150 nodes, and with
 1,000? Our own machine has the memory for neither. A thousand nodes need 50 machines of four cores, so the cluster is
-those and the five load machines, for ten minutes.
+those and the five load machines, for ten minutes. The build is the code of 7a43d0a7.
+
+| Offered, on 25 machines | For | Achieved | CPU, µs | Median, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 | 25 s | all | 817 | 109 | 235 |
+| 62,000 | 20 s | 61,625 | 673 | 110 | 353 |
+| 75,000 | 15 s | all | 648 | 156 | 729 |
+
+- **1,000 nodes did not form** in 150 s. With 20 on each machine, their pings and new connections filled every core.
+- 150 nodes did not form either, but we had spoiled that test. It came right after the other, and one machine was still
+  sending 34,000 packets a second. It may mean that a new cluster waits for ever while one of its machines drops packets.
 
 ## The third cluster
 
 **Question.** With the hot row mended and refusals made cheap, do 25 machines come through a loss at 50,000/s? A young
-cluster is enough to find the next bottleneck.
+cluster is enough to find the next bottleneck. The build is e28ae0cd.
+
+**No, but they no longer collapse.** Commits stayed between 36,000 and 48,000/s, beside 25,000 to 61,000 refusals. So the
+backlog grew, and the longest wait was 89 s. Two or three nodes had no idle core, while those of Europe had one each.
+
+In the minute before the loss p99 was 1,260 ms. The load machines of eight cores lost up to four to their hosts, so later
+runs have two of four cores in each region. And once, reads timed out for five seconds at the merchant's share of them,
+until one record was recovered. We looked for a way to leave such a record, and [found one](bugs/new-abort-by-proxy.md).
 
 ## The fourth cluster
 
 **Questions.** Do 150 nodes hold 50,000/s through a loss? With bulletins, do 1,000 form, commit and recover? Packets
-alone would fill 50 machines, by calculation, so this one has 100.
+alone would fill 50 machines, by calculation, so this one has 100. The build is the code of 7166f633.
+
+**150 nodes,** two on each of 75 machines, formed in 13 s. A transfer took 11.6 frames and 1,830 µs.
+
+| At 50,000/s | Median, ms | p99, ms | Longest, s |
+| --- | --- | --- | --- |
+| 35 s before the loss | 105 | 182 | 0.5 |
+| The loss, and 10 s more | 172 | 7,070 | 12.0 |
+| The next 20 s | 159 | 275 | 1.2 |
+| 30 s after the return | 1,094 | 20,873 | 40.9 |
+
+Every range had a leaseholder after 3.4 s, and had been written after 10.3. **The return was worse than the loss.** Frames
+rose from 530,000 to 890,000 a second, on machines that had a third of their cores to spare.
+
+**1,000 nodes,** ten on each machine, formed in about 80 s. An idle one used 0.07 cores, and each time server 0.4. The
+cluster's own ranges kept splitting for their load, at least 370 in all, so the benchmark waited for them in vain. We then
+made 60,000 ranges at once with `split_at`. Within 30 s every machine was full, and each node took some 900 others for
+dead. It had not recovered after three minutes, because [all greeted all](relays.md#bulletins) by detours.
 
 ## The fifth cluster
 
-**Questions.** The first cluster's again, on the day's last build. Beside it, on 100 more machines that go back after
-ten minutes: do 1,000 nodes now commit, and recover from a loss?
+**Questions.** The first cluster's again, on the day's last build. Beside it, on 100 more machines: do 150 nodes come
+through a return if they keep their proxies? Do 1,000 now commit, and recover from a loss?

@@ -38,13 +38,38 @@ An answer to a question used to walk all ranges. It now walks only the publisher
 Passive peers' changes now wait for the next tick, at most 25 ms. While 300 simulated nodes started, one of them made 619
 views that the cluster was rebuilt for. It now makes at most 60 (`TestPassivePeersThatComeTogetherShareAView`).
 
+## Bulletins
+
+In use since 8818614a. The code is `cluster/liveness/bulletins.go`.
+
+Pings were then most of it: 64,000 in the same five seconds. Each node with news pinged everybody for five rounds, and each
+watcher of a dead node told everybody. [1,000 real nodes](full-size.md#the-second-cluster) each sent 500 to 2,400 such frames a
+second, and never formed a cluster.
+
+| Option | Verdict |
+| --- | --- |
+| Believe a relay that a node is live or dead | No pings between passive peers at all. But one broken link would kill a node for everybody. Not built. |
+| Relays carry gossip and alarms, and each node still pings a suspect itself | Chosen, above 64 nodes. Below that, the pings cost little and are quicker. |
+
+These are the messages that a node sends in a second, in `BenchmarkBusySeconds`. The simulator repeats them exactly.
+
+| Nodes | While all commit, before | After | In the 10 s after a region's loss, before | After |
+| --- | --- | --- | --- | --- |
+| 150 | 104 | 78 | 342 | 93 |
+| 600 | 284 | 165 | 589 | 119 |
+
+The 165 was a slow round that came in one burst, which is now spread. Five other bounds were not measured apart:
+
+- New connections are paced, at 120 a second after the first 150. A node that stays dead is pinged ever less often.
+- A node checks an alarm about one peer at most once in a hurried round. Otherwise an overload feeds itself.
+- A node offers its whole membership table to passive peers at about 100 kB a second.
+- **Detours greet at most 250 passive peers a second** (d0ab5d68). We had overlooked those. In the collapse of 1,000 nodes each sent
+  2,200 to 3,500 messages of that class a second. In a test, a node that misses 998 peers sent 5,000 greetings a second.
+- A region of 80 nodes or more has several relays of the directory (3bbb3506).
+
 ## What is left
 
-- **Pings are now most of it.** In the same five seconds there were 64,000 pings and pongs, with or without relays. Each
-  publisher still pings everybody for five rounds, and each watcher of a dead node tells everybody. A node's rounds are
-  capped at 250 pings a second, so this grows with the square of the nodes up to 150, and lasts longer beyond that. With
-  1,000 nodes a round takes 4 s, so a lost batch may be missed for 8 s or more.
-- A tick still walks all peers, and copies the view if any has changed. A view that is changed in place would touch
-  some sixty callers.
-- None of this has run on more than 25 real nodes, and all three loaded losses there with relays missed their verdict.
-  [The generator was short of cores](loss-under-load.md), as it was in one of two runs without them.
+- A tick still walks all peers, and copies the view if any has changed. With the survey that follows, it is a third of an idle
+  node's CPU among 1,000. A view that is changed in place would touch some sixty callers.
+- Every pair of nodes still has a connection. Each of the five time servers answers 7,000 polls a second among 1,000 idle nodes.
+- In a large cluster, a region's return [overloads the machines](full-size.md#the-fourth-cluster) more than its loss.

@@ -517,6 +517,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [`\m` matched at the end of a word, and `\M` at its start](new-word-edges-on-the-wrong-side.md)
 - [The wrong `keys.age` was reported as a corrupt Raft log](new-wrong-ring-looks-like-damage.md)
 - [An idle range kept a removed node for ever after a split](new-young-range-is-never-forgotten.md)
+- [An abort that took a proxy could overtake its prepare](new-abort-by-proxy.md)
 
 ## Suspected, and ruled out
 

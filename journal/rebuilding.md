@@ -1,0 +1,31 @@
+# Rebuilding a node from snapshots
+
+**Status:** in use since 8c06e0a1. The code is `disk/mvcc/fresh.go` and `kv/replica/transfer/flows.go`.
+
+**Problem.** An emptied node should be rebuilt at 100 MB/s, with p99 within 20%. At 85308f66 narrow rows came at 25 MB/s. They
+went through the store like any others, and so were written again by each merge.
+
+**The floor.** Somebody must read each row once, and somebody must write it into a table once.
+
+| Option | Verdict |
+| --- | --- |
+| Send the sender's own files | A range's rows are spread over all its runs, among those of other ranges. Not built. |
+| The sender writes tables, and the receiver ingests them | It moves the dearest step to the leaseholders. A table is durable at once, so it needs new rules for what a crash may leave. Not built. |
+| Send rows as before, and have the receiver's flush write them as tables of the bottom | Chosen. It costs one pass through the arena more, and no rule or format changes. |
+
+| `BenchmarkRebuild`, for a row that takes 52 bytes | Sender, ns | Receiver, ns | Bytes written |
+| --- | --- | --- | --- |
+| Before | 666; 680; 700 | 1,108; 1,114; 1,260 | 142 |
+| Chunks are gathered in memory that is reused (02ac2e19) | 488; 525; 526 | 1,125; 1,199; 1,312 | 142 |
+| And long stretches go to the bottom (8c06e0a1) | 487; 526; 535 | 631; 632; 688 | 52 |
+
+Those ran in turns on a busy shared machine. A stretch needs 4 MiB in one arena, or a terabyte would be a million files. So a
+flow now carries one large snapshot at a time (4a1848fb), which was not measured by itself. Small ranges gain nothing at the
+receiver.
+
+## Whole runs
+
+`regionfast bench return --wipe --headroom 0 --ballast-gb 0 --accounts 20000000 --ranges 40 --rate 1000 --cores-per-region 3` sends
+830 MB. On the shared machine it mostly measured the other programs. Before, it took 14 s, with p99 up by 95%. Afterwards it took
+27 s with p99 up by 39%, and over 30 s in a run that we traced. Its ranges split to about a megabyte, so none was large. In that
+trace, the receiver's three workers waited for the lock of an import for 3 s in 6.
