@@ -92,4 +92,5 @@ dead. It had not recovered after three minutes, because [all greeted all](relays
 ## The fifth cluster
 
 **Questions.** The first cluster's again, on the day's last build. Beside it, on 100 more machines: do 150 nodes come
-through a return if they keep their proxies? Do 1,000 now commit, and recover from a loss?
+through a return if they keep their proxies? Do 1,000 now commit, and recover from a loss? And on five more: how fast is an
+emptied node rebuilt, where no other programs take the cores?
