@@ -29,3 +29,12 @@ receiver.
 830 MB. On the shared machine it mostly measured the other programs. Before, it took 14 s, with p99 up by 95%. Afterwards it took
 27 s with p99 up by 39%, and over 30 s in a run that we traced. Its ranges split to about a megabyte, so none was large. In that
 trace, the receiver's three workers waited for the lock of an import for 3 s in 6.
+
+## On separate machines
+
+Five [machines of four cores](full-size.md#the-fifth-cluster) had 40 million accounts and 2,000 transfers/s. One node was emptied.
+**Both targets were missed,** in one run. It received 29 MB/s for 52 s, on 2.2 cores, and p99 was 289 ms. That compares with 166 ms
+before, and 216 while the node was away.
+
+Then it found itself "short of CPU", since its work queued while it used 1.75 cores, fewer than before. From then on it
+received about 5 MB/s, and it was not whole when the run ended, after 90 s. We have not found which of those caused the other.
