@@ -92,5 +92,21 @@ dead. It had not recovered after three minutes, because [all greeted all](relays
 ## The fifth cluster
 
 **Questions.** The first cluster's again, on the day's last build. Beside it, on 100 more machines: do 150 nodes come
-through a return if they keep their proxies? Do 1,000 now commit, and recover from a loss? And on five more: how fast is an
+through a return? Do 1,000 now commit, and recover from a loss? And on five more: how fast is an
 emptied node rebuilt, where no other programs take the cores?
+
+It stood idle for six minutes, because we started it before we saw that our build had failed. "Main" below is 90349cb3. "Trial" is
+11cf665e with four commits on admission and elections that had not landed. [The rebuild](rebuilding.md#on-separate-machines) ran on the trial.
+
+**25 machines did not hold 50,000/s even without a fault.** On the trial, commits stayed near 45,000/s and refusals rose to 44,000. An
+older build collapsed on the same machines after 35 s. One server was much slower than the rest, and five had under half an idle core.
+We stopped both runs unchecked. **So the slowest server sets the rate:** nothing moves its leases away, as `balance_load` is off.
+
+| 150 nodes at 50,000/s | p99 before, ms | Every range written, s | Longest wait, s | Unfinished |
+| --- | --- | --- | --- | --- |
+| Main | 264 | 14.5 | 17.4 in the loss, and 37.3 after the return | 1.6% |
+| Trial | 238 | 35.7 | 116, having collapsed before the return | 27% |
+
+**1,000 nodes formed in 92 s, but carried no transfer.** While the benchmark made 3,000 ranges, control frames rose from 160,000 to
+1.5 million a second. They stayed there for the minute until we stopped. The machine that we looked at had no idle core. The transport,
+liveness and their like took three quarters of the nodes' CPU. We suspect that late bulletins turn all back to pings, which keeps them late.
