@@ -263,6 +263,29 @@ func TestAFrozenNodeDoesNotReadAViewBeyondItsLease(t *testing.T) {
 	})
 }
 
+// A transaction may have seen a timestamp that lies ahead. After the freeze, the node's Latest is still below that.
+func TestAFrozenNodeSeesAChangeAboveWhatItHasVouchedFor(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		east, _, far := c.leaseEverywhere()
+		if !c.viewIsCovered(far, 200*ms) {
+			c.fail("%v has no lease on the catalog", far)
+		}
+		acknowledged := false
+		lift := c.drop(func(m world.Message) bool {
+			acknowledged = acknowledged || m.From.Node == far.ID && m.Port == host.CatalogPort
+			return acknowledged && m.To == far.ID && pings(m)
+		})
+		change := c.send(east, replacing("v0"))
+		c.RunUntil(second, func() bool { return acknowledged })
+		c.freeze(far, base.MaxPause)
+		c.After(400*ms, lift)
+		if !c.RunUntil(base.MaxPause-ms, change.ended) {
+			c.fail("the change has outlasted the freeze")
+		}
+		c.wakeTo(far, using("v0"))
+	})
+}
+
 // viewIsCovered reports whether a node's lease on the catalog reaches so far beyond its Latest.
 func (c *cluster) viewIsCovered(n *node, ahead time.Duration) (covered bool) {
 	n.process.Go(func() {

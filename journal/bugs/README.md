@@ -65,6 +65,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A woken node named a time before acknowledged commits, and trusted a poll from before its pause](new-woken-node-named-an-old-time.md)
 - [A distant node took a stopped time server to be further than it was](new-stopped-time-server-kept-its-lower-bound.md)
 - [A woken gateway's exact commit went below an acknowledged commit](new-late-exact-record.md)
+- [A woken node passed the notice of a change that had committed](new-woken-node-passed-a-notice.md)
 - [A stop just above the stated limit went unnoticed](new-short-stop-went-unnoticed.md)
 - [Y8, Y12, Y13. A node misjudged its machine](y8-limits-of-the-machine.md)
 

@@ -73,6 +73,7 @@ type Lease struct {
 	cache      kv.CatalogCache
 	end        base.Timestamp // the lease covers the timestamps below this
 	vouched    base.Timestamp // the highest that Confirm has been called for
+	lastNotice uint64         // the number of the latest
 	resigned   bool           // the lease is no longer extended
 	refreshing bool           // a task is loading the catalog for the waiters
 	waiters    []host.Signal  // notified, and forgotten, when the end or the notices change
@@ -294,7 +295,17 @@ func (l *Lease) now(ctx context.Context) (base.Interval, error) {
 
 // Confirm implements kv.CatalogLease.
 func (l *Lease) Confirm(ctx context.Context, at base.Timestamp, reads *kv.Footprint) (*kv.Footprint, error) {
-	unsure, err := l.lockWhenCovered(ctx, at, reads, (*Lease).vouchFor)
+	// The notices that come from now on commit above at. So whoever reads the whole catalog waits for one change, and not
+	// for a pause between changes. An earlier one counts whatever its timestamp, since this clock may have stood still.
+	var firstLater uint64
+	vouch := func(l *Lease, at base.Timestamp) *kv.Footprint {
+		l.vouched = max(l.vouched, at)
+		if firstLater == 0 {
+			firstLater = l.lastNotice + 1
+		}
+		return l.affectedBefore(firstLater)
+	}
+	unsure, err := l.lockWhenCovered(ctx, at, reads, vouch)
 	if err == nil {
 		l.mu.Unlock()
 	}

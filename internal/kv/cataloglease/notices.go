@@ -64,7 +64,7 @@ type notice struct {
 	writes *kv.Footprint
 	until  base.Timestamp // a cache that has been loaded at this timestamp has the change, if it ever commits
 	since  base.Timestamp // as in its message
-	above  base.Timestamp // the ack keeps the change from committing at or below this
+	number uint64         // in the order of arrival, from one
 
 	kept     *kv.Footprint // of an open notice: the only entries that it does not affect
 	recalled bool
@@ -121,7 +121,7 @@ func (l *Lease) Receive(from base.Process, data []byte) {
 	switch m.Kind {
 	case noticeKind:
 		l.startNotingUse()
-		l.addNotice(notice{id: id, writes: &m.Writes, until: m.Time, since: m.Since, above: l.vouched})
+		l.addNotice(notice{id: id, writes: &m.Writes, until: m.Time, since: m.Since})
 		acks = l.oweAck(id, &m.Writes)
 	case probeKind:
 		acks = l.oweAck(id, &m.Writes)
@@ -152,6 +152,8 @@ func (l *Lease) findNotice(id roundID) int {
 
 func (l *Lease) addNotice(n notice) {
 	if l.findNotice(n.id) < 0 {
+		l.lastNotice++
+		n.number = l.lastNotice
 		l.notices = append(l.notices, n)
 		l.noticesChanged()
 	}
@@ -226,11 +228,9 @@ func (l *Lease) noticesChanged() {
 	l.wakeWaiters()
 }
 
-// vouchFor has all later notices commit above a timestamp, and returns the writes of those that may not. So whoever reads
-// the whole catalog waits for one change, and not for a pause between changes. The caller holds l.mu.
-func (l *Lease) vouchFor(at base.Timestamp) *kv.Footprint {
-	l.vouched = max(l.vouched, at)
-	later := slices.IndexFunc(l.notices, func(n notice) bool { return n.above >= at })
+// affectedBefore returns the entries of the notices that came before the one with a number. The caller holds l.mu.
+func (l *Lease) affectedBefore(number uint64) *kv.Footprint {
+	later := slices.IndexFunc(l.notices, func(n notice) bool { return n.number >= number })
 	if later < 0 {
 		return l.unsure
 	}

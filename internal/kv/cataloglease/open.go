@@ -76,7 +76,7 @@ func (l *Lease) takeOpenNotice(id roundID, m *message) []outgoing {
 	if !knowsUse || kept.All || len(kept.Entries()) > maxEntries || l.findNotice(id) >= 0 {
 		return nil
 	}
-	l.addNotice(notice{id: id, writes: new(kv.Footprint), kept: kept, until: m.Time, since: m.Since, above: l.vouched})
+	l.addNotice(notice{id: id, writes: new(kv.Footprint), kept: kept, until: m.Time, since: m.Since})
 	return []outgoing{{id.changer.Node, message{Kind: ackKind, Round: id.round, Time: l.vouched, Writes: *kept}}}
 }
 

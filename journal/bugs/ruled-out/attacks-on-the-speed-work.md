@@ -8,6 +8,7 @@ The builds were those from e28ae0cd to 145c9992, so not every driver ran on the 
 - [A long scan lost groups.](../new-task-lost-groups.md)
 - [A merge lost rows at a failed read,](../new-merge-lost-rows-at-a-failed-read.md) in two ways.
 - [A late exact record broke the order of commits.](../new-late-exact-record.md)
+- [A woken node missed a schema change.](../new-woken-node-passed-a-notice.md)
 - [A NULL did not guard the next condition.](../new-null-did-not-guard.md)
 
 ## What held
