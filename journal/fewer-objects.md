@@ -56,3 +56,11 @@ but a fortieth before, so they deepen a stall and do not start it.
 | A leader fetches only the fields that a commit touches | with the slabs, fetching fell from 33 to 22 µs; one run each |
 | An integer is written without a loop | `BenchmarkFields`: 14.6 to 11.7 µs; one run each |
 | Huge pages in a busy node of 512 MiB | stages that had not changed fell by 6 to 11%, for 23 MiB; one run each |
+
+## Not reached, and next
+
+[The last run](sorted-runs.md#in-a-cluster) still missed its p99 at 65% busy, and the replica's stages took 229 µs at 82%.
+
+- A transfer allocates 17 KB, of which 6 are copies of frames. Followers' entries point into those, so they cannot simply be reused.
+- The write barrier's cost is spread over all the code that clears or fills pooled objects.
+- Outcomes that travel alone, and one log record for a frame, [are still not built](row-blocks-and-upkeep.md#not-built-and-next).

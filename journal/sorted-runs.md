@@ -36,9 +36,49 @@ or for one read. The old code calls `Collect` from the third minute, and the new
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Before | 13.1 | 7.9 | 842; 225 | 4.0 | 21.3 | 47 | 606; 746 |
 | **After** | 6.6 | 0 | 765; 205 | 3.5 | 15.1 | 41 | 392; 358 |
+| Before, with 360 flushes: an hour | 34.5 | 14.6 | 1,942; 199 | 5.1 | 36.5 | 94 | 648; 775 |
+| **After,** likewise | 9.9 | 0 | 1,072; 190 | 4.9 | 24.5 | 70 | 440; 456 |
+
+The machine was busier in the old code's long run: its plain writes took 5.5 µs, against 4.0.
 
 So ten minutes show the cheaper row and the free collection, and hardly the fewer rewrites. Two fifths of what is left is
 compression. **Blocks of rows stay,** since the writer and the reader rest on them, and both of their costs are gone.
+
+### In a cluster
+
+4d8c395d and 81310224 ran side by side for ten minutes, **once,** on a machine of 32 cores that ran only them and the cluster
+below. Its cores waited 500 s in all for the host's. The newer build also has [slabs](fewer-objects.md) and cheaper sessions.
+Every ledger passed its check.
+
+```sh
+regionfast bench ledger --cost --cores-per-region 1 --ranges 12000 --memory 512MiB --duration 60s --rate 4000,4000,...
+```
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Compaction and collection, µs: old | 46 | 61 | 101 | 172 | 171 | 168 | 226 | 309 | 281 | 347 |
+| ... new | 31 | 36 | 40 | 51 | 49 | 37 | 49 | 44 | 51 | 54 |
+| All, µs: old | 911 | 918 | 958 | 1,038 | 1,040 | 1,000 | 1,124 | 1,221 | 1,217 | 1,206 |
+| ... new | 817 | 809 | 800 | 816 | 815 | 784 | 839 | 846 | 872 | 825 |
+| p99, ms: old | 236 | 203 | 209 | 196 | 205 | 240 | 309 | 388 | 418 | 325 |
+| ... new | 174 | 171 | 167 | 168 | 167 | 168 | 179 | **225** | **220** | 176 |
+
+Two minutes still missed 200 ms, as the heap came up to its limit. No wait was over 570 ms. A node ended at 539 MiB, and an old
+one at 595. Both builds had a few elections in some minutes, which we did not tell apart from splits and moved leases.
+
+Two earlier runs of eight minutes on the shared machine did worse. With only the merges, the seventh minute collapsed into
+refusals and logins, from a cause that was not found. With slabs too, but every stage a third slower, p99 was 294 to 462 ms.
+
+The third cluster had 81310224, two cores a region, 60,000 ranges and 3 GiB:
+
+| Minute | 1 to 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- |
+| Offered | 7,000 | 10,000 | 13,000 | 17,000, of which 12,812 were achieved |
+| µs | 778; 798; 795; 809; 800; 763 | 652 | 629 | 745 |
+| Busy, % | 53 to 57 | 65 | 82 | 96 |
+| p99, ms | 161 to 170 | 216 | 823 | 17,465 |
+
+So it no longer ages in those minutes. **It is still far from the aim of 400 µs, and its p99 does not hold at 65% busy.**
 
 ## Reads
 
