@@ -109,4 +109,5 @@ We stopped both runs unchecked. **So the slowest server sets the rate:** nothing
 
 **1,000 nodes formed in 92 s, but carried no transfer.** While the benchmark made 3,000 ranges, control frames rose from 160,000 to
 1.5 million a second. They stayed there for the minute until we stopped. The machine that we looked at had no idle core. The transport,
-liveness and their like took three quarters of the nodes' CPU. We suspect that late bulletins turn all back to pings, which keeps them late.
+liveness and their like took three quarters of the nodes' CPU. Each source of such frames is now bounded, but their sum is too much for
+ten nodes on a machine. We did not count them by source.

@@ -73,3 +73,5 @@ The 165 was a slow round that came in one burst, which is now spread. Five other
   node's CPU among 1,000. A view that is changed in place would touch some sixty callers.
 - Every pair of nodes still has a connection. Each of the five time servers answers 7,000 polls a second among 1,000 idle nodes.
 - In a large cluster, a region's return [overloads the machines](full-size.md#the-fourth-cluster) more than its loss.
+- Once 1,000 nodes begin to miss each other, [each sends 1,500 control frames a second](full-size.md#the-fifth-cluster). Pings, probes and
+  greetings to passive peers need one budget between them.
