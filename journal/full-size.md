@@ -100,7 +100,19 @@ It stood idle for six minutes, because we started it before we saw that our buil
 
 **25 machines did not hold 50,000/s even without a fault.** On the trial, commits stayed near 45,000/s and refusals rose to 44,000. An
 older build collapsed on the same machines after 35 s. One server was much slower than the rest, and five had under half an idle core.
-We stopped both runs unchecked. **So the slowest server sets the rate:** nothing moves its leases away, as `balance_load` is off.
+We stopped both runs unchecked. The slowest server seems to set the rate. Nothing moves its leases away, as `balance_load` is off.
+
+**They carried 30,000/s for 11 minutes, and then through a loss,** on main. We had no time left for 15 minutes, or for a higher rate.
+
+| 25 machines at 30,000/s | Median, ms | p99, ms | Longest, s |
+| --- | --- | --- | --- |
+| The 11 minutes | 107 | 231 | 2.4 |
+| The loss, and 10 s more | 164 | 2,617 | 4.7 |
+| The next 25 s | 159 | 260 | 0.8 |
+| 30 s after the return | 147 | 734 | 2.2 |
+
+None of 22 million transfers failed, and every range had been written after 4.8 s. But p99 missed its 200 ms, and some ranges were
+not yet healthy 30 s after the return. As 50,000/s did not hold, we tried nothing that builds on it.
 
 | 150 nodes at 50,000/s | p99 before, ms | Every range written, s | Longest wait, s | Unfinished |
 | --- | --- | --- | --- | --- |
