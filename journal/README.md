@@ -74,6 +74,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Making the collapse happen on one machine, and from a seed](simulated-overload.md)
 - [A busy node replicates on a beat](the-beat.md)
 - [The cost of a transfer after the beat](cost-after-the-beat.md)
+- [The cost of a transfer with sorted runs](cost-with-sorted-runs.md)
 - [A busy node takes its input in batches](gathering.md)
 - [How long should a busy node wait to fill a frame?](filling-frames.md)
 - [A shared Raft log that may grow for an hour](raft-log.md)
