@@ -2,6 +2,7 @@
 
 **Status:** in use since ba0377a2 and d4816a5f. With two cores a region and a calm host, the longest wait was 6.4 s, and 5 to 8 s in close variants. **When the
 host takes much of the CPU, the verdict is still missed,** by this build as by the one before.
+Under TLS it is [missed with a calm host too](#under-tls-at-full-size-no-gain-shown).
 
 **Problem, and how we knew.** [That setting](loss-at-full-size.md) had waits of 8 to 45 s, and the worst run made five times
 the connections. On 25 machines at 36,000/s, refusals rose to 85,000 a second after a loss, and commits fell to a third for good.
@@ -70,6 +71,29 @@ Three single runs used the last build and the usual benchmark, on a shared machi
 | `bench failover` with 60,000 ranges, on those crowded cores | It had not recovered 20 s later, and was stopped. |
 
 On the crowded cores, three runs of the second loss at full size did not recover either: two of a variant in their first loss, and one of the build before in its second.
+
+## Under TLS at full size: no gain shown
+
+4d8c395d, which lacks these changes, and 6634b882 took turns on a machine of 32 cores that ran nothing else. They are 198
+commits apart, and the newer client drove both. **No run met the verdict, even with a calm host.**
+
+```sh
+regionfast bench ledger --bin BUILD --secure --cores-per-region 2 --rate 2500 --nodes-per-region 5 --memory 1GiB \
+  --accounts 1000000 --ranges 60000 --duration 35s --drain 10s --lose us-east --lose-how cut --lose-at 5s
+```
+
+| Run | Build | Cores waited for the host, s | Longest wait, s | Every range written, s | Normal, s | Unfinished | Achieved | CPU, µs | p50; p99, ms | Had to connect | Generator: cores; p99 late, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | 1,041 | no result | | | | | | | | |
+| 2 | new | 211 | 44.7 | never | never | 3,453 | 1,978 | 4,028 | 3,711; 35,914 | 203,875 | 5.06; 59 |
+| 3 | old | 94 | 45.7 | never | never | 23,931 | 1,013 | 8,336 | 16,204; 43,909 | 222,938 | 6.94; 8,585 |
+| 4 | new | 6.9 | 31.4 | never | never | 0 | 2,433 | 3,261 | 1,862; 17,105 | 115,899 | 4.59; 35 |
+| 5 | old | 1.6 | 20.1 | 20.8 | 20.0 | 0 | 2,500 | 3,127 | 486; 15,286 | 81,054 | 3.94; 36 |
+| 6 | new | 2.5 | 25.9 | 26.3 | 27.0 | 0 | 2,495 | 3,142 | 1,405; 16,319 | 113,440 | 4.32; 48 |
+
+We stopped run 1 at its limit of 205 s, so it has no check of the ledger. The other five passed the check, and none of
+their transfers failed. The host disturbed the first three runs. Of the calm ones, the old build's was better than both of the
+new build's. One run cannot prove that the new build is worse, but it may be.
 
 ## What failed, and wrong guesses
 
