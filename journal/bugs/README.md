@@ -45,6 +45,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V13. After folders were put back, backups verified and lacked commits](v13-backup-after-a-folder-was-put-back.md)
 - [A place could still mix two histories](new-second-history-in-a-place.md)
 - [Two clones could race for one place](new-clones-race-for-a-place.md)
+- [Of two backups that began together, one failed at its very end](new-backups-race-for-a-number.md)
 - [V7. `restore` without `--at` left the archive out](v7-restore-leaves-the-archive-out.md)
 - [V12. The backup of an encrypted cluster was plain](v12-plain-backup-of-an-encrypted-cluster.md)
 - [Y2, Y3. A folder that could not be read, or was a link, looked empty](y2-unreadable-folder-looks-empty.md)

@@ -25,7 +25,10 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -36,10 +39,6 @@ import (
 
 // Take makes a backup: an incremental one if it is given a parent.
 func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Options) (*Manifest, error) {
-	numbers, err := a.Numbers(ctx)
-	if err != nil {
-		return nil, err
-	}
 	if parent != nil {
 		if err := parent.CheckPresent(ctx); err != nil {
 			return nil, fmt.Errorf("%w; take a full backup", err)
@@ -51,6 +50,26 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 	if err := a.store.checkExclusive(ctx); err != nil {
 		return nil, err
 	}
+	for range maxNumberTries {
+		if m, err := takeNext(ctx, node, a, parent, o); !errors.Is(err, errNumberTaken) {
+			return m, err
+		}
+	}
+	return nil, errNumberTaken
+}
+
+// maxNumberTries is how many backups may begin at once. One of them wins every try.
+const maxNumberTries = 20
+
+var errNumberTaken = errors.New("too many other backups are beginning in that place")
+
+// takeNext makes the backup with the next number, or fails with errNumberTaken. It gets its timestamp after it has seen
+// the earlier numbers, and before it claims its own. So a backup with a higher number is never of an earlier time.
+func takeNext(ctx context.Context, node *Client, a *Archive, parent *Chain, o Options) (*Manifest, error) {
+	numbers, err := a.Numbers(ctx)
+	if err != nil {
+		return nil, err
+	}
 	began, err := node.ask(ctx, message{op: opBegin})
 	if err != nil {
 		return nil, err
@@ -60,6 +79,11 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 		return nil, err
 	}
 	m := &Manifest{Number: slices.Max(append(numbers, 0)) + 1, Cluster: began.text, At: began.at}
+	if err := a.put(ctx, claimName(m.Number), []byte(rand.Text())); errors.Is(err, fs.ErrExist) {
+		return nil, errNumberTaken
+	} else if err != nil {
+		return nil, fmt.Errorf("backup %d %w: %w", m.Number, ErrUnfinished, err)
+	}
 	m.Taken = time.Unix(0, began.wall).UTC()
 	m.notePlacement(began.ranges)
 	tasks := divide(began.ranges, o.Direct)
