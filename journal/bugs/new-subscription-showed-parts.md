@@ -1,6 +1,6 @@
 # A subscription showed a part of a transaction that exceeded one commit
 
-Status: fixed, but for the change feed.
+Status: fixed.
 
 **How it showed.** While such a transaction was applied, a reader saw its debits without its credits. If it then broke a constraint,
 or the source was lost, the tables stayed like that.
@@ -22,4 +22,21 @@ transaction deletes its rows one by one, so that it can be undone too.
 **Test.** `TestNobodySeesAPartOfATransactionThatExceedsOneCommit`.
 
 **Cost.** Such a transaction stops the other users of its tables, and starts again from its first row if its worker dies. Each statement looks at one more
-field of each table. Still open: the change feed sends each part as a transaction.
+field of each table.
+
+## The change feed
+
+The feed still sent each part as a transaction, so a copy downstream showed debits without their credits.
+
+**Fix** (`sql/feed/joined.go`). All that commits while a published table is marked is sent as one transaction, which ends where the last
+mark does. The decoder goes over that stretch twice, since LSNs count back from the commit and it may not fit in memory. The slot stays before it meanwhile.
+Parts that were undone come with their undoing, in the same transaction.
+
+| Option | Why not |
+| --- | --- |
+| Send other tables' commits meanwhile, and the parts at the end | The slot would move past the parts, and their history could be collected. |
+| Send the tables anew, as after a load | It costs the size of the tables, and a consumer of changes would get a truncation. |
+
+**Test.** The end of the test above, which got 1,000 debits as a transaction before.
+
+**Cost.** A feed of such a table stands still until the last part, and gets the commits of that time as one. Other feeds are not affected.

@@ -107,6 +107,8 @@ type decoder struct {
 	working func()
 	// earlierSteps are those of the commit that is being decoded, up to the edit that is: see steps.go.
 	earlierSteps []kv.StepChanges
+	// joined is nil unless the position is inside a subscription's large transaction: see joined.go.
+	joined *joined
 }
 
 func (s Source) newDecoder(ctx context.Context, from base.Timestamp, selects selection) (*decoder, error) {
@@ -118,6 +120,9 @@ func (s Source) newDecoder(ctx context.Context, from base.Timestamp, selects sel
 	}
 	d := &decoder{source: s, selects: selects, position: from}
 	d.adopt(replayed)
+	if d.withholds() {
+		d.joined = &joined{after: from, catalog: replayed}
+	}
 	return d, nil
 }
 
@@ -180,6 +185,7 @@ func (d *decoder) decode(
 	ctx context.Context, query kv.ChangeQuery, page kv.ChangePage, emit func(*transaction) error,
 ) (err error) {
 	d.density = page.Density(query.After)
+	emit = d.joining(emit)
 	for rest := page.Changes; len(rest) > 0; {
 		end := kv.CeilTick(rest[0].Version.Time)
 		tick := prefix(rest, func(c *kv.Change) bool { return c.Version.Time <= end })
@@ -188,9 +194,13 @@ func (d *decoder) decode(
 		if d.upcoming, err = d.missingSpans(tick, query.Spans); err != nil || d.upcoming != nil {
 			return err // the next page begins with this tick again
 		}
+		before := d.catalog
 		t, err := d.decodeTick(ctx, tick)
 		if err != nil {
 			return err
+		}
+		if d.catalog != before && d.joined == nil && d.withholds() {
+			d.joined = &joined{after: d.position, catalog: before}
 		}
 		t.end = end
 		if len(t.restored) > 0 || len(t.refilled) > 0 {
@@ -200,6 +210,11 @@ func (d *decoder) decode(
 		}
 		if err != nil {
 			return err
+		}
+		if d.catalog != before && d.joined != nil && !d.withholds() {
+			if wentBack, err := d.endJoined(end); wentBack || err != nil {
+				return err
+			}
 		}
 	}
 	d.position = page.Through

@@ -277,7 +277,7 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 		}
 		return errors.Join(st.conn.Flush(), ctx.Err())
 	})
-	st.sent.Store(int64(st.decoder.position))
+	st.sent.Store(int64(st.decoder.emitted()))
 	return st.decoder.position >= through, err
 }
 
@@ -285,7 +285,7 @@ func (st *stream) refreshTimeline(ctx context.Context) error {
 	if time.Since(st.timelineAt) < timelineEvery && st.timeline[len(st.timeline)-1].Epoch == st.Cluster.ClockEpoch() {
 		return nil
 	}
-	timeline, err := walltime.Read(ctx, st.DB, st.Cluster, st.decoder.position, st.WallClock)
+	timeline, err := walltime.Read(ctx, st.DB, st.Cluster, st.decoder.emitted(), st.WallClock)
 	if err == nil {
 		st.timeline = timeline
 		st.timelineAt = time.Now()
@@ -352,7 +352,7 @@ func (st *stream) sendKeepalive() {
 	st.keepaliveAt = time.Now()
 	st.unanswerable = 0
 	st.buf = append(st.buf[:0], 'k')
-	st.appendPosition(max(st.slot.sayable(st.decoder.position), st.slot.Confirmed, st.start,
+	st.appendPosition(max(st.slot.sayable(st.decoder.emitted()), st.slot.Confirmed, st.start,
 		base.Timestamp(st.lastEnd.Load())))
 	st.appendNow()
 	var replyNow byte

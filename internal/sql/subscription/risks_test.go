@@ -1,9 +1,14 @@
 package subscription_test
 
 import (
+	"errors"
+	"io"
 	"testing"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/lab/client"
 )
 
 func TestASubscriptionRunsATablesCodeAsItsOwner(t *testing.T) {
@@ -139,6 +144,8 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 		(SELECT id FROM accounts WHERE name = 'new5'), (SELECT count(*) FROM entries), (SELECT sum(day) FROM days),
 		(SELECT count(*) FROM padded)`
 	before := p.to.must(state)
+	p.to.must("CREATE PUBLICATION onward FOR TABLE accounts, untouched")
+	p.to.must("SELECT pg_create_logical_replication_slot('onward', 'pgoutput')")
 	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
 	p.check(err)
 	_, err = blocker.Exec(t.Context(), "SELECT pg_advisory_lock(1)").ReadAll()
@@ -154,6 +161,7 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 	p.to.refuses("SET lock_timeout = 50; INSERT INTO entries VALUES (1, 1)", "55P03")
 	p.to.refuses("ALTER TABLE accounts ADD note text", "55006")
 	p.to.must("TABLE untouched")
+	p.to.must("INSERT INTO untouched VALUES (1)")
 	p.check(blocker.Close(t.Context()))
 	p.to.expect(state, before)
 	p.to.expect("SELECT nextval('days_id_seq') > 7", "t")
@@ -165,4 +173,33 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 	}
 	p.from.expect(state, seen)
 	p.compare("accounts", "entries", "days", "last", "(SELECT n::int FROM padded)")
+	p.expectWholeFeed()
+}
+
+// expectWholeFeed checks that no transaction of the feed leaves a balance of -1, and that the other table's row comes.
+func (p *pair) expectWholeFeed() {
+	now, err := pglogrepl.ParseLSN(p.to.must("SELECT pg_current_wal_lsn()"))
+	p.check(err)
+	overdrawn := map[string]bool{}
+	changes := map[string]int{}
+	feed := client.Feed{DSN: p.to.dsn, Slot: "onward", Publication: "onward", Patience: awaitFor}
+	err = feed.Follow(p.Context(), func(t client.FeedTxn) error {
+		for _, c := range t.Changes {
+			changes[c.Table]++
+			if c.Table == "accounts" && c.Operation != 'D' && c.Values[1] == "-1" {
+				overdrawn[c.Values[0]] = true
+			} else if c.Table == "accounts" {
+				delete(overdrawn, c.Values[0])
+			}
+		}
+		if len(overdrawn) > 0 {
+			return errors.New("the feed has a part of a transaction")
+		} else if t.End >= now {
+			return io.EOF
+		}
+		return nil
+	})
+	if !errors.Is(err, io.EOF) || changes["untouched"] != 1 || changes["accounts"] < 3000 {
+		p.Errorf("after the changes %v: %v", changes, err)
+	}
 }
