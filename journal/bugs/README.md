@@ -10,6 +10,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed)
 - [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open)
+- [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed)
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
@@ -38,7 +39,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Y15. Debezium 3.3 delivered nothing](y15-current-debezium.md)
 - [Many additions to a wide row filled the memory of the feed's node](new-wide-additions-fill-the-feed.md)
 - [In two cases the feed sent only a transaction's net effect](new-feed-sent-net-effects.md)
-- [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md)
 
 ### Backups and restores
 

@@ -1,6 +1,6 @@
 # After folders were put back, a subscriber skipped commits
 
-Status: fixed.
+Status: fixed, unless a second reader has used the slot.
 
 **How it showed.** A node's folder was put back to a copy that was 25 s old. Its PostgreSQL subscriber was refused for some
 seconds, and then went on by itself. It kept a row that was gone, and never got one that had been committed meanwhile.
@@ -43,6 +43,12 @@ until the consumer returns: `pg_recvlogical` names no position at first, and doe
 
 **Test.** The last part of the test in `server/node`, which got no error before.
 
-**What is left.** A lost position passes if it falls on the microsecond of a new commit or of the grid, or in the half second
-before a transaction of over 510 changes. While a slot is in doubt, a position that another node gave as the current LSN is
+Any position in the half second before a transaction of over 510 changes passed at first, since the LSNs of such a transaction may reach back that far.
+The look-up now numbers the changes, and takes only an LSN of that form which they do reach: two microseconds for a thousand changes.
+The test is `TestALargeTransactionVouchesOnlyForItsOwnPositions`.
+
+**What is left.** After a second reader, a lost position passes if it falls within a microsecond of a new commit, of one of its changes, or of the grid.
+At 1,000 commits a second that is one case in 500. The second reader would send the very same request when it reconnects, so no look-up can tell
+the two apart, and no test can expect a refusal. The cure is for two histories to share no timestamps, as by a long random leap of time at each cold
+start. That changes the clock and all that expires by it, and was not tried. While a slot is in doubt, a position that another node gave as the current LSN is
 refused until the slot is advanced to it.

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pglogrepl"
+
+	"regionfast/internal/kv"
 )
 
 func (n *testNode) expectFeedFrom(slot string, from pglogrepl.LSN, want string) []pglogrepl.LSN {
@@ -69,4 +71,25 @@ func TestAPositionOfALostHistoryIsRefusedHoweverLateItComes(t *testing.T) {
 	n.expectFeedFrom("shared", ends[1], "I t[more]")
 	_, _, err = n.readFeed("admin", "shared", lost)
 	fails(t, err, "22023")
+}
+
+func TestALargeTransactionVouchesOnlyForItsOwnPositions(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+	n.stop()
+	n.start().awaitReady().run("INSERT INTO t SELECT generate_series(1, 2000)")
+	_, ends, err := n.readFeed("admin", "s", 0)
+	ok(t, err)
+	const tick = pglogrepl.LSN(kv.ChangeTick)
+	_, _, err = n.readFeed("admin", "s", ends[0]-3*tick+200) // one of its first changes
+	ok(t, err)
+	for _, foreign := range []pglogrepl.LSN{ends[0] - 10*tick, ends[0] - 20*tick + 200} {
+		_, _, err := n.readFeed("admin", "s", foreign)
+		if err == nil { // one tick of the two may be a keepalive's
+			_, _, err = n.readFeed("admin", "s", foreign-5*tick)
+		}
+		fails(t, err, "22023")
+	}
 }

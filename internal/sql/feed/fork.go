@@ -79,14 +79,24 @@ func (s *Slot) noteStart(from base.Timestamp) {
 	s.noteProven(from)
 }
 
-// hasCommitAt reports whether a starting point is the LSN of a transaction's end, or of one of its changes.
+// hasCommitAt reports whether a starting point is in the tick of a commit, or is the LSN of one of its changes.
 func (s Source) hasCommitAt(
-	ctx context.Context, slot *Slot, from, now base.Timestamp, selects selection,
+	ctx context.Context, slot *Slot, lsn, now base.Timestamp, selects selection,
 ) (bool, error) {
 	found := errors.New("found")
-	// The LSNs of a large transaction reach back from its commit: see lsn.go.
-	through := kv.FloorTick(min(from+2*maxSpares, now.Add(-kv.ClosedAfter)))
-	d, err := s.newDecoder(ctx, from-kv.ChangeTick, selects)
+	from := kv.FloorTick(lsn)
+	through := from + kv.ChangeTick
+	if isSpare(lsn) { // the LSNs of a large transaction reach back from its commit: see lsn.go
+		through += 2 * maxSpares
+	}
+	through = kv.FloorTick(min(through, now.Add(-kv.ClosedAfter)))
+	after := from - kv.ChangeTick
+	var numbers numbering
+	if after >= slot.Confirmed {
+		numbers.taken = slot.Taken
+	}
+	d, err := s.newDecoder(ctx, after, selects)
+	inside := err == nil && d.joined != nil // then the earlier changes are not counted
 	for err == nil && d.position < through {
 		d.allTables = slot.SendsAllTables()
 		d.working = func() {}
@@ -96,11 +106,18 @@ func (s Source) hasCommitAt(
 			break
 		}
 		err = d.decode(ctx, query, page, func(t *transaction) error {
-			if t.end <= from+kv.ChangeTick || t.later+len(t.events) > ownLSNs {
+			if t.begun {
+				return nil
+			}
+			numbers.number(t)
+			if t.end <= from+kv.ChangeTick || t.lsnOf(0) <= lsn {
 				return found
 			}
 			return nil
 		})
+		if inside && (d.joined == nil || d.joined.end != 0) {
+			return true, nil
+		}
 	}
 	if errors.Is(err, found) || errors.Is(err, kv.ErrTooOld) {
 		return errors.Is(err, found), nil

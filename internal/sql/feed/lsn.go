@@ -39,6 +39,9 @@ func (s spare) lsn() base.Timestamp {
 	return base.Timestamp(s)/halfTick*kv.ChangeTick + base.Timestamp(s)%halfTick + 1
 }
 
+// isSpare reports whether an LSN is in the lower half of its tick.
+func isSpare(lsn base.Timestamp) bool { return (lsn-1)%kv.ChangeTick < halfTick }
+
 // run is the spare LSNs from Start, and below End.
 type run struct{ Start, End spare }
 

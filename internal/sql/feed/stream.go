@@ -152,7 +152,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		}
 		known := st.knowsPosition(slot, from, at)
 		if known && slot.doubts(from) && !st.Issued.has(from) {
-			if known, err = st.hasCommitAt(ctx, slot, from, at, selects); err != nil {
+			if known, err = st.hasCommitAt(ctx, slot, request.From, at, selects); err != nil {
 				return err
 			}
 		}
