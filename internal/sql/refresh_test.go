@@ -60,32 +60,38 @@ func TestAWriterThatReadsAViewIsSerializedWithItsRefresh(t *testing.T) {
 	}
 }
 
-// Whoever has seen a payment beside the old rows puts that payment before the refresh, which must then count it.
-func TestThoseWhoDoNotWaitForARefreshAreSerializedWithIt(t *testing.T) {
-	for _, c := range []struct{ refresh, pay string }{
-		{"REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)"},
-		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay SELECT n FROM total"},
-	} {
-		var symptom error
-		atEachStep(t, c.refresh, func(other conn) (meddle, check func()) {
-			var saw string
-			meddle = func() {
-				other.ask(c.pay)
-				saw = other.ask("SELECT n, (SELECT count(*) FROM pay) FROM total")
+// missedPayment tries a payment at each step of a refresh. Whoever has then seen it beside the old rows puts it before
+// the refresh, which must count it.
+func missedPayment(t *testing.T, refresh, pay string) (symptom error) {
+	atEachStep(t, refresh, func(other conn) (meddle, check func()) {
+		var saw string
+		meddle = func() {
+			other.ask(pay)
+			saw = other.ask("SELECT n, (SELECT count(*) FROM pay) FROM total")
+		}
+		return meddle, func() {
+			if saw == "0|1; SELECT 1" && other.number("SELECT n FROM total") == 100 {
+				symptom = errors.New(refresh + " lacks a payment that was seen beside the old rows")
 			}
-			return meddle, func() {
-				if saw == "0|1; SELECT 1" && other.number("SELECT n FROM total") == 100 {
-					symptom = errors.New(c.refresh + " lacks a payment that was seen beside the old rows")
-				}
-			}
-		})
-		knownbug.Expect(t, "new-refresh-is-two-transactions", symptom)
+		}
+	})
+	return symptom
+}
+
+func TestAReaderOfAViewIsSerializedWithItsRefresh(t *testing.T) {
+	if err := missedPayment(t, "REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)"); err != nil {
+		t.Error(err)
 	}
+}
+
+func TestThoseWhoDoNotWaitForARefreshAreSerializedWithIt(t *testing.T) {
+	symptom := missedPayment(t, "REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay SELECT n FROM total")
+	knownbug.Expect(t, "new-refresh-is-two-transactions", symptom)
 }
 
 func TestARefreshKeepsOutNobodyElse(t *testing.T) {
 	for _, c := range []struct{ refresh, other string }{
-		{"REFRESH MATERIALIZED VIEW total", "SELECT n FROM total"},
+		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "SELECT n FROM total"},
 		{"REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)"},
 		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay SELECT n FROM total"},
 	} {

@@ -184,7 +184,7 @@ func (s *Session) Use(p *exec.Plan) error {
 		return err
 	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
-	if err == nil && (p.Targets != nil || s.locks.HasPassedAny()) && s.pin.UsesClosedView() {
+	if err == nil && s.pin.UsesClosedView() {
 		return catalog.ErrClosed
 	}
 	if err == nil && s.mustAwaitSubscription(p) {

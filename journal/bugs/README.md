@@ -9,7 +9,7 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 Each has a line in [the README](../../README.md#known-issues).
 
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed)
-- [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open)
+- [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open for `CONCURRENTLY`)
 - [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed)
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)

@@ -1,6 +1,6 @@
 # To those who do not wait for it, a lone refresh is two transactions
 
-Status: open.
+Status: fixed, but for `CONCURRENTLY`.
 
 **How it showed.** This is what [V16](v16-lone-refresh-was-not-serializable.md) left. During a refresh a row is inserted, and a reader sees it
 beside the old view. The new view lacks the row. So the refresh came before the insert, the insert before the reader, and the reader before the
@@ -8,7 +8,9 @@ refresh. With `CONCURRENTLY` the writer can be that reader. Taken as one transac
 
 **Cause.** It reads at a snapshot and commits later, and neither the tables' writers nor the view's readers wait for it.
 
-**Fix.** None. One of three must give way, and the manual has promised each.
+**Fix.** One of three must give way, and the manual had promised each. We left it open at first, and then chose the first: a plain refresh
+closes the view to all its readers. That is what PostgreSQL does, a default should give no wrong answer, and `CONCURRENTLY` keeps the old behaviour.
+`pg_dump` and `\d` do not wait.
 
 | Who gives way | What that costs |
 | --- | --- |
@@ -19,7 +21,8 @@ refresh. With `CONCURRENTLY` the writer can be that reader. Taken as one transac
 It is not enough that only readers of both the view and a table wait. One that reads only the view, after the insert was acknowledged, breaks
 the order in real time. In PostgreSQL a refresh with `CONCURRENTLY` has the same anomaly, unless every party is SERIALIZABLE.
 
-**Test.** `TestThoseWhoDoNotWaitForARefreshAreSerializedWithIt` in `sql`, which is expected to fail.
+**Test.** `TestAReaderOfAViewIsSerializedWithItsRefresh` in `sql`. `TestThoseWhoDoNotWaitForARefreshAreSerializedWithIt` has `CONCURRENTLY`, and is
+expected to fail. `TestARefreshKeepsOutNobodyElse` used to demand that a reader pass a plain refresh, and now demands that of `CONCURRENTLY`.
 
-**Known issue.** A refresh that is sent by itself counts as two transactions, each strictly serializable. The view is always the query's result
-at one moment after the refresh began. Refresh inside a transaction block to make it one.
+**Known issue.** A refresh with `CONCURRENTLY` that is sent by itself counts as two transactions, each strictly serializable. The view is always the
+query's result at one moment after the refresh began.

@@ -1,6 +1,6 @@
 # V16. A lone REFRESH MATERIALIZED VIEW was not serializable
 
-Status: fixed for writers. [Readers, and `CONCURRENTLY`](new-refresh-is-two-transactions.md), are a known issue.
+Status: fixed. This page is about writers. [Readers were made to wait later, and `CONCURRENTLY` is a known issue](new-refresh-is-two-transactions.md).
 
 **How it showed.** A writer read the view during a refresh, and inserted into the table that the view counts. It saw the old view, and the new
 view lacked its row.

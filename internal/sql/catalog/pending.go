@@ -32,8 +32,8 @@ var (
 	ErrClosed = fmt.Errorf("%w: a migration has closed the table to other writers", kv.ErrConflict)
 )
 
-// Closed reports whether a migration keeps other writers out of the table. Out of a materialized view it keeps the
-// readers that write anything.
+// Closed reports whether a migration keeps other writers out of the table. Out of a materialized view a refresh
+// keeps the readers.
 func (t *Table) Closed() bool {
 	return slices.ContainsFunc(t.PendingElements, func(trial *PendingElement) bool { return trial.Closed })
 }

@@ -13,10 +13,10 @@ import (
 )
 
 // A materialized view is a stored table that also has a view's definition. REFRESH gives it new and empty keys, as
-// TRUNCATE does, and fills those. Until the commit, everybody else reads the old ones.
+// TRUNCATE does, and fills those.
 //
 // A refresh that is sent by itself reads at a snapshot, and commits later. A transaction that read the old rows in
-// between and wrote a table would come both before and after it. So the view is closed to those, unless the refresh is
+// between would come both before and after it. So the view is closed meanwhile, as in PostgreSQL, unless the refresh is
 // CONCURRENTLY, which asks that nobody wait.
 
 // fillBatch is how many rows a refresh holds before it writes them.

@@ -49,12 +49,6 @@ func (p *passages) hasPassed(table catalog.ID) bool {
 	return hasPassage(p.open, table) || hasPassage(p.shared, table)
 }
 
-// HasPassedAny reports whether the transaction has begun to write a table that others can write too.
-func (l *Locks) HasPassedAny() bool {
-	p := &l.passages
-	return len(p.open)+len(p.shared)+len(p.locked) > 0
-}
-
 // DrawAbove returns the timestamp after which the transaction's serial values must have been reserved.
 func (l *Locks) DrawAbove() base.Timestamp { return l.passages.above }
 
