@@ -28,7 +28,8 @@ const (
 	statementCost  = 40 * µs   // each time that it is run: SQL, the transaction and its routing
 	exchangeCost   = 65 * µs   // reading a client's batch, and writing its answers
 	connectionCost = 320 * µs  // accepting, starting a session, and preparing its statements
-	handshakeCost  = 1200 * µs // what TLS adds to that
+	acceptCost     = 165 * µs  // the part of that which a login costs even if its client gives up
+	handshakeCost  = 1200 * µs // what TLS adds to a login
 )
 
 // giveCPU gives a node's new process its budget, if the plan has one. It returns what the shards call to pay.

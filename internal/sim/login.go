@@ -10,7 +10,7 @@ import (
 )
 
 // logins is a node's queue of logins. It stands in for package pgwire, which has real sockets. As there, a few
-// run at once, fresh waiters go first, and a client that has hung up costs no more.
+// run at once, fresh waiters go first, and a client that has hung up costs only its socket.
 type logins struct {
 	running int
 	waiting []*login // the newest is last
@@ -34,10 +34,11 @@ var (
 	secureLogin = loginKind{cost: connectionCost + handshakeCost, atOnce: 8, freshFor: 150 * ms}
 )
 
-// serve does a node's side of a login.
-func (q *logins) serve(s *session, kind loginKind, scheduler *priority.Scheduler) {
+// serve does a node's side of a login. Of its cost, socketCost comes before the queue.
+func (q *logins) serve(s *session, kind loginKind, socketCost time.Duration, scheduler *priority.Scheduler) {
 	c := s.c
 	l := &login{since: c.Now(), turn: s.process.NewSignal()}
+	s.process.Compute(socketCost)
 	q.waiting = append(q.waiting, l)
 	q.grant(s, kind, scheduler)
 	for !l.granted {
@@ -52,7 +53,7 @@ func (q *logins) serve(s *session, kind loginKind, scheduler *priority.Scheduler
 		_ = host.Sleep(context.Background(), s.process, µs) // goes to the back of the queue for a core
 	}
 	if c.Now()-l.since < silence {
-		s.process.Compute(kind.cost)
+		s.process.Compute(kind.cost - socketCost)
 	}
 	q.running--
 	q.grant(s, kind, scheduler)
