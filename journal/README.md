@@ -75,7 +75,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A busy node replicates on a beat](the-beat.md)
 - [The cost of a transfer after the beat](cost-after-the-beat.md)
 - [The cost of a transfer with sorted runs](cost-with-sorted-runs.md)
-- [A busy node takes its input in batches](gathering.md)
+- [Taking a busy node's input in batches, which was removed again](gathering.md)
 - [How long should a busy node wait to fill a frame?](filling-frames.md)
 - [A shared Raft log that may grow for an hour](raft-log.md)
 - [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)

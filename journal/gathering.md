@@ -1,8 +1,37 @@
-# A busy node takes its input in batches
+# Taking a busy node's input in batches
 
-Status: in use. **The aim is missed.** It was to halve the cost of the client protocol, SQL, the gateway, the transport and the
-scheduler. Against the build before, all of this entry saves about 4% of a transfer, and no rise of the peak is shown. The code is `network/poll`,
-`kv/replica/beat`, `server/node/tempo.go`, and `warm.go` in `sql` and `kv/route`.
+Status: **gathering was removed, because it did not raise the peak.** ef833857 has its code, in `network/poll`, `kv/replica/beat` and
+`server/node/tempo.go`. Fetching a session's memory (`warm.go` in `sql` and `kv/route`) and reusing a transaction's are still in use.
+
+A node whose cores were 65% full left what arrived in its sockets, and [the beat](the-beat.md) took each kind of input in a batch.
+That was to halve the cost of the client protocol, SQL, the gateway, the transport and the scheduler.
+
+## The decision
+
+ef833857 ran with gathering and without it, alternately, three times each, on a quiet machine of 32 cores. The clusters were young,
+and every run passed the ledger's check. Figures are in the order of the runs.
+
+```sh
+regionfast bench ledger --cores-per-region 2 --ranges 60000 --memory 3GiB --rate 10000,12000,14000,16000 --duration 12s --warm-up 2s
+```
+
+| Offered | Gathering | CPU, µs | Busy, % | p50, ms | p99, ms | Local median in us-central, ms | A quiet read's median, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10,000 | without | 695; 645; 616 | 69; 64; 62 | 84; 80; 79 | 202; 189; 165 | 53; 51; 50 | 0.9; 0.8; 0.7 |
+| | with | 620; 612; 609 | 62; 61; 61 | 82; 80; 80 | 168; 165; 163 | 52; 50; 51 | 3.3; 1.0; 1.6 |
+| 12,000 | without | 578; 576; 570 | 69; 69; 68 | 82; 82; 81 | 168; 221; 171 | 53; 52; 52 | 0.9; 0.9; 0.8 |
+| | with | 532; 526; 529 | 64; 63; 63 | 84; 84; 83 | 243; 221; 170 | 53; 53; 53 | 3.9; 3.9; 3.8 |
+| 14,000 | without | 535; 546; 528 | 74; 76; 74 | 85; 87; 85 | 363; 387; 323 | 54; 55; 55 | 1.1; 1.2; 1.0 |
+| | with | 535; 495; 521 | 75; 69; 73 | 104; 88; 90 | 982; 269; 314 | 61; 56; 58 | 5.6; 4.6; 5.0 |
+| 16,000 | without | 550; 542; 527 | 88; 86; 85 | 114; 129; 111 | 1,358; 1,233; 645 | 82; 119; 78 | 3.3; 2.8; 2.1 |
+| | with | 542; 518; 542 | 87; 82; 86 | 163; 122; 164 | 1,368; 831; 1,249 | 451; 106; 135 | 10.2; 7.3; 9.9 |
+
+By the medians, gathering saved 5%, 8%, 3% and nothing of the CPU. So it saved CPU only while there was some to spare. Each
+variant held three of its twelve steps, and neither held 14,000/s. Near the peak a read took four to five times as long.
+
+Users pay for the cores that the peak needs, so we removed it, with about 1,100 lines and an epoll of our own. The price is those few
+percent of CPU at middling loads. It may be more for `--fee` and for statements that are sent one by one, where the runs below
+gained most, and which we did not run again. The rest of this entry describes the work as it was while gathering was in use.
 
 ## Against the build before
 

@@ -122,6 +122,6 @@ In the last quiet loss of each build, waits were not yet normal when the step en
 
 - **A collection still takes two fifths of a node's CPU while it lasts.** A range has about 18 objects on each node. Fewer would
   shorten it in proportion. Fewer bytes would make it rarer: a quarter of them are copies of messages that have arrived.
-- Each frame woke its node, and messages inside a region did not wait for the beat. [Gathering](gathering.md) has since changed both.
+- Each frame woke its node, and messages inside a region did not wait for the beat. [Gathering](gathering.md) changed both, but did not raise the peak, and was removed.
 - A read still passes from its session to a worker and back. The sync has a task of its own, which we calculate at under 1%.
 - The simulator runs a beat in a third of its random seeds, but its network holds nothing back for one.

@@ -6,8 +6,8 @@ import (
 	"regionfast/internal/base/host"
 )
 
-// tempo is a host.Tempo that rests for one second in four, so that beats start and stop under load. It gathers in
-// another. The simulated network holds nothing back for it.
+// tempo is a host.Tempo that rests for one second in four, so that beats start and stop under load. The simulated
+// network holds nothing back for it.
 type tempo struct {
 	host   host.Host
 	period time.Duration
@@ -26,9 +26,5 @@ func (t tempo) Period() time.Duration {
 	}
 	return t.period
 }
-
-func (t tempo) Gathers() bool { return t.host.Now()/second%4 == 2 }
-
-func (tempo) Gather(host.Source) {}
 
 func (tempo) EndBeat() {}

@@ -83,23 +83,9 @@ func (c Class) Carrier() Class {
 type Tempo interface {
 	// Period returns the time from one beat to the next, or zero for no beat.
 	Period() time.Duration
-	// Gathers reports whether the node leaves what arrives in its sockets for the beat. Only Period changes that.
-	Gathers() bool
-	// Gather has a node that does so take in what has come from a source. It waits for a period at most.
-	Gather(Source)
 	// EndBeat has the network send what it has held back for the beat.
 	EndBeat()
 }
-
-// Source is those who send a node its work.
-type Source uint8
-
-// The sources.
-const (
-	Peers Source = iota // in the Live class
-	Clients
-	Sources = 2
-)
 
 // No period is above LongestBeat. Whatever has waited for a beat for BeatOverdue goes ahead without it.
 const LongestBeat, BeatOverdue = 8 * time.Millisecond, 20 * time.Millisecond

@@ -40,7 +40,6 @@ type Pool struct {
 	running int // jobs
 	wokeAt  time.Duration
 
-	expected   bool // see Expect
 	inBeat     bool // the beat's task is taking jobs
 	unfinished int  // jobs of the latest beat
 }
@@ -154,14 +153,6 @@ func (c *Pool) HasBeat() bool {
 // StopBeat says that none is.
 func (c *Pool) StopBeat() { c.beatUntil.Store(0) }
 
-// Expect has even the jobs that cannot wait for a beat wait for the next call of Beat, which must follow soon. They
-// then take all that has come meanwhile in one run.
-func (c *Pool) Expect() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.expected = true
-}
-
 // Beat runs the jobs that have waited for it, on the calling task. If workers come to help, it waits for them too, but
 // for no longer than patience. Only one task may call it, after Start.
 func (c *Pool) Beat(ctx context.Context, patience time.Duration) {
@@ -187,7 +178,6 @@ func (c *Pool) beginBeat() bool {
 	}
 	c.tasks++
 	c.inBeat = true
-	c.expected = false
 	now := c.host.Now()
 	c.beatUntil.Store(int64(now + host.BeatOverdue))
 	for _, j := range c.jobs {
@@ -236,7 +226,7 @@ func (c *Pool) callForHelp(now time.Duration) {
 		patience = crowdedJobWait
 	}
 	attended := c.awake > 0 || c.inBeat && now < time.Duration(c.beatUntil.Load())
-	if len(c.ready) == 0 || c.expected || attended && now-max(c.ready[0].readyAt, c.wokeAt) < patience {
+	if len(c.ready) == 0 || attended && now-max(c.ready[0].readyAt, c.wokeAt) < patience {
 		return
 	}
 	for _, w := range c.workers {

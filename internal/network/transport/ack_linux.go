@@ -28,4 +28,14 @@ func packetsSent(conn net.Conn) (count uint32, known bool) {
 }
 
 // withSocket calls use with a connection's socket, unless it has none or is closed.
-func withSocket(conn net.Conn, use func(fd int)) { _ = socketOf(conn).Control(use) }
+func withSocket(conn net.Conn, use func(fd int)) {
+	tcp, ok := underlying(conn).(*net.TCPConn)
+	if !ok {
+		return
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+}

@@ -85,9 +85,6 @@ func (c *connection) newReader() *bufio.Reader { return bufio.NewReaderSize(c, r
 func (n *Network) deliverFrames(p *peer, c *connection, r *bufio.Reader) {
 	defer p.forget(c)
 	defer context.AfterFunc(n.ctx, func() { c.fail(net.ErrClosed) })()
-	if c.class == host.Live { // pings must not wait for the beat, and Bulk has no need to
-		socketOf(c.conn).Follow(n.cfg.Poller)
-	}
 	deliver := func(port host.Port, message []byte) {
 		p.noteDelivery(port)
 		n.receive(c.peer, port, message)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"regionfast/internal/base/exprversion"
-	"regionfast/internal/network/poll"
 )
 
 // Dialer opens connections to nodes. The zero Dialer uses no TLS and any local address.
@@ -44,11 +43,10 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	tcp, err := d.connect(ctx, address)
+	raw, err := d.connect(ctx, address)
 	if err != nil {
 		return nil, welcome{}, err
 	}
-	raw := poll.NewSocket(tcp)
 	stop := context.AfterFunc(ctx, func() { abort(raw) })
 	h.Oldest = OldestProtocol
 	h.Newest = NewestProtocol

@@ -15,7 +15,6 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/network/certs"
-	"regionfast/internal/network/poll"
 )
 
 // patience is how long a test waits for something that must happen.
@@ -66,9 +65,6 @@ func startNode(t testing.TB, id base.NodeID, o options) *testNode {
 	if o.keyring != nil {
 		cfg.Dialer.TLS, security = o.keyring.Client(), o.keyring.Server(true)
 	}
-	cfg.Poller = must(poll.New())
-	t.Cleanup(cfg.Poller.Close)
-	cfg.Poller.Gather(0, 0) // so sockets move to it, and back in a long test
 	n.Network = NewNetwork(cfg)
 	if o.configure != nil {
 		o.configure(n.Network)

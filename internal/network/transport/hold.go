@@ -33,7 +33,7 @@ func (l *link) urgencyOf(class host.Class) urgency {
 	switch {
 	case class == host.Unhurried && (beating || l.net.pacer.busy(now)) && l.expectsCompany(now):
 		return unhurried
-	case beating && l.net.holding.awaitsBeat(now, l.peer.roundTrip()):
+	case beating && l.peer.roundTrip() > distant:
 		return onBeat
 	}
 	return atOnce
@@ -46,9 +46,8 @@ func (l *link) expectsCompany(now time.Duration) bool {
 }
 
 // EndBeat writes what has waited for the node's beat. While it is called regularly, Live messages to distant peers wait
-// for the next call. With nearToo, so do those to all others.
-func (n *Network) EndBeat(nearToo bool) {
-	n.holding.nearToo.Store(nearToo)
+// for the next call.
+func (n *Network) EndBeat() {
 	n.holding.beatUntil.Store(int64(time.Since(epoch) + host.BeatOverdue))
 	n.holding.release()
 }
@@ -57,7 +56,6 @@ func (n *Network) EndBeat(nearToo bool) {
 // no beat comes first.
 type holding struct {
 	beatUntil atomic.Int64 // since epoch
-	nearToo   atomic.Bool  // see EndBeat
 
 	mu      sync.Mutex
 	batches []heldBatch // some may have left already
@@ -71,11 +69,6 @@ type heldBatch struct {
 }
 
 func (h *holding) hasBeat(now time.Duration) bool { return now < time.Duration(h.beatUntil.Load()) }
-
-// awaitsBeat reports whether the beat decides when a link with such a round trip is written to.
-func (h *holding) awaitsBeat(now, trip time.Duration) bool {
-	return h.hasBeat(now) && (trip > distant || trip > 0 && h.nearToo.Load())
-}
 
 func (h *holding) add(l *link, number uint64, u urgency) {
 	now := time.Since(epoch)

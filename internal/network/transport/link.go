@@ -285,7 +285,7 @@ func (l *link) write(c *connection) {
 		now := time.Since(epoch)
 		lastWrite := time.Duration(l.lastWrite.Load())
 		pause := c.gatherFor(now, lastWrite)
-		if trip := l.peer.roundTrip(); !l.net.holding.awaitsBeat(now, trip) {
+		if trip := l.peer.roundTrip(); trip <= distant || !l.net.holding.hasBeat(now) {
 			pause = max(pause, l.net.pacer.pause(now, lastWrite, trip))
 		}
 		if pause > 0 && l.queue.size() < frameSize {

@@ -21,6 +21,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/membership"
-	"regionfast/internal/network/poll"
 )
 
 // Membership is where a Network finds addresses, and where it reports the members that dial it.
@@ -50,9 +50,7 @@ type Config struct {
 	// Reentrant, if not nil, reports whether the Receiver may be called for a port by whoever sends to it. The node's
 	// messages to itself are then delivered within Send, which saves waking a goroutine.
 	Reentrant func(host.Port) bool
-	// Poller, if not nil, takes the Live connections while it gathers.
-	Poller *poll.Poller
-	Log    *slog.Logger
+	Log       *slog.Logger
 }
 
 // Network is a host.Network over TCP.
@@ -229,4 +227,24 @@ func (n *Network) RoundTrips() map[base.NodeID]time.Duration {
 		}
 	}
 	return trips
+}
+
+// underlying returns the socket under TLS and other wrappers.
+func underlying(c net.Conn) net.Conn {
+	for {
+		wrapper, ok := c.(interface{ NetConn() net.Conn })
+		if !ok {
+			return c
+		}
+		c = wrapper.NetConn()
+	}
+}
+
+// abort closes a connection and discards what it has not sent. It never waits, as closing TLS might.
+func abort(c net.Conn) {
+	c = underlying(c)
+	if tcp, ok := c.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+	c.Close()
 }

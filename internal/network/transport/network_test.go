@@ -360,20 +360,9 @@ func TestMessagesToADistantPeerWaitForTheBeatButNotForEver(t *testing.T) {
 	if held.due() || !send(2, host.Control).due() || !send(3, host.Live).due() {
 		t.Fatal("only a Live message to a distant peer should wait")
 	}
-	n.EndBeat(false)
+	n.EndBeat()
 	if !held.due() {
 		t.Fatal("the beat left a message behind")
-	}
-	near := &n.peer(3).links[host.Live].queue
-	near.take(new(batch))
-	n.EndBeat(true)
-	n.holding.beatUntil.Store(math.MaxInt64)
-	if send(3, host.Live).due() {
-		t.Fatal("a message to a near peer did not wait, although the node gathers")
-	}
-	n.EndBeat(true)
-	if !near.due() {
-		t.Fatal("the beat left that message behind")
 	}
 	held.take(new(batch))
 	eventually(t, "a message leaves although no beat comes", send(2, host.Live).due)

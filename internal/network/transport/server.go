@@ -13,7 +13,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/network/certs"
-	"regionfast/internal/network/poll"
 	"regionfast/internal/network/preauth"
 )
 
@@ -90,14 +89,13 @@ func (s *Server) Close() {
 
 func (s *Server) accept() {
 	for s.ctx.Err() == nil {
-		tcp, err := s.listener.Accept()
+		conn, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil { // out of file descriptors, most likely
 			time.Sleep(minRedial)
 			continue
 		}
-		conn := poll.NewSocket(tcp)
 		leave := s.preauth.Enter(conn)
 		s.tasks.Go(func() {
 			defer conn.Close()

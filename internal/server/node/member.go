@@ -205,7 +205,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		}
 	}
 	m.network = transport.NewNetwork(transport.Config{Cluster: id.Cluster, Self: m.self, Dialer: n.dialer, Log: m.log,
-		Reentrant: core.Reentrant, Poller: n.pollers[host.Peers],
+		Reentrant: core.Reentrant,
 		Outdated: func(why error) {
 			n.fail(fmt.Errorf("%w, so %s may lack what that has promised; run only one of the two", why, n.cfg.Data))
 		},
@@ -225,7 +225,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,
-		Tempo: &tempo{Network: m.network, pollers: n.pollers},
+		Tempo: &tempo{Network: m.network},
 	})
 	if err != nil {
 		m.network.Close()
@@ -244,7 +244,6 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{
 		TLS: n.security(false), Log: m.log, MaxSessions: maxSessions, Scheduler: m.background.scheduler,
-		Poller: n.pollers[host.Clients],
 	})
 	return m, nil
 }

@@ -23,12 +23,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base/encryption"
-	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/network/certs"
-	"regionfast/internal/network/poll"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/sql/audit"
 )
@@ -64,7 +62,6 @@ type node struct {
 
 	server      *transport.Server
 	sqlListener *sqlListener
-	pollers     [host.Sources]*poll.Poller
 	logins      logins
 	candidate   *candidate
 	admitting   chan struct{}          // closed once the node can admit others
@@ -141,11 +138,6 @@ func Run(ctx context.Context, cfg Config) error {
 func (n *node) run(ctx context.Context) error {
 	ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
-	closePollers, err := n.openPollers()
-	if err != nil {
-		return err
-	}
-	defer closePollers()
 	closeListeners, err := n.listen()
 	if err != nil {
 		return err

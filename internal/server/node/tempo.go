@@ -3,13 +3,11 @@ package node
 import (
 	"maps"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/priority"
-	"regionfast/internal/network/poll"
 	"regionfast/internal/network/transport"
 )
 
@@ -22,35 +20,17 @@ const (
 	roomyPeriod, fullPeriod = 2 * time.Millisecond, host.LongestBeat
 	// A period is at most this share of the trip to a majority, so a cluster in one building has no beat.
 	periodsPerTrip = 8
-	// A node starts to gather when its cores are so full, and goes on while they are at least so. Gathering itself frees
-	// some of them. It costs each exchange with a client about a period: journal/gathering.md.
-	gatherFrom, gatherDownTo = 0.65, 0.45
 )
 
 // tempo is the host.Tempo of a real node. It trades a commit's time for CPU as far as CPU is short.
 type tempo struct {
 	*transport.Network
-	pollers [host.Sources]*poll.Poller
-	cores   coreGauge
+	cores coreGauge
 
 	at       time.Time
 	messages uint64 // the count at that time
 	period   time.Duration
-	wasBusy  float64
-	gathers  bool
 }
-
-func (t *tempo) Gathers() bool { return t.gathers }
-
-// Gather lets sockets wake their readers again if the next beat is a period late, as it is behind a long turn.
-func (t *tempo) Gather(source host.Source) {
-	if source == host.Clients {
-		runtime.Gosched() // or the sync that has just been asked for would queue behind them
-	}
-	t.pollers[source].Gather(2*t.period, t.period)
-}
-
-func (t *tempo) EndBeat() { t.Network.EndBeat(t.gathers) }
 
 func (t *tempo) Period() time.Duration {
 	elapsed := time.Since(t.at)
@@ -65,24 +45,10 @@ func (t *tempo) Period() time.Duration {
 		rate *= 1.5
 	}
 	t.period = 0
-	if rate < fewestMessages {
-		t.gathers = false
-		return 0
+	if rate >= fewestMessages {
+		t.period = periodFor(t.cores.busy(), slices.Collect(maps.Values(t.RoundTrips())))
 	}
-	busy := t.cores.busy()
-	t.period = periodFor(busy, slices.Collect(maps.Values(t.RoundTrips())))
-	// On one core, gathering saved about 4% of the CPU, and lengthened the tail near the peak: journal/gathering.md.
-	t.gathers = priority.Cores() > 1 && shouldGather(busy, t.wasBusy, t.gathers)
-	t.wasBusy = busy
 	return t.period
-}
-
-// shouldGather takes how full the cores are, and were at the last look. One burst, such as a flush, is no reason to start.
-func shouldGather(busy, wasBusy float64, gathers bool) bool {
-	if gathers {
-		return busy >= gatherDownTo
-	}
-	return min(busy, wasBusy) >= gatherFrom
 }
 
 // coreGauge measures how full a node's cores are.
@@ -117,22 +83,4 @@ func periodFor(busy float64, trips []time.Duration) time.Duration {
 		return 0
 	}
 	return period
-}
-
-// openPollers gives the node a poller for each source of work.
-func (n *node) openPollers() (closeAll func(), err error) {
-	peers, err := poll.New()
-	if err != nil {
-		return nil, err
-	}
-	clients, err := poll.New()
-	if err != nil {
-		peers.Close()
-		return nil, err
-	}
-	n.pollers = [host.Sources]*poll.Poller{host.Peers: peers, host.Clients: clients}
-	return func() {
-		clients.Close()
-		peers.Close()
-	}, nil
 }

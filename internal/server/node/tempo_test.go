@@ -26,17 +26,3 @@ func TestThePeriodFollowsTheLoadAndTheDistance(t *testing.T) {
 		}
 	}
 }
-
-func TestANodeGathersOnlyWhileItsCoresStayBusy(t *testing.T) {
-	wasBusy, gathers := 0.0, false
-	for i, look := range []struct {
-		busy float64
-		want bool
-	}{{0.5, false}, {0.9, false}, {0.5, false}, {0.7, false}, {0.7, true}, {0.5, true}, {0.4, false}, {0.6, false}} {
-		gathers = shouldGather(look.busy, wasBusy, gathers)
-		wasBusy = look.busy
-		if gathers != look.want {
-			t.Errorf("at look %d, gathering is %t", i, gathers)
-		}
-	}
-}

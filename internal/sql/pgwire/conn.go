@@ -13,7 +13,6 @@ import (
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
-	"regionfast/internal/network/poll"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/sqlerr"
@@ -25,7 +24,7 @@ type conn struct {
 	in           input
 	batch        batch
 	server       *Server
-	socket       *poll.Socket // beneath TLS
+	socket       net.Conn // beneath TLS
 	session      *sql.Session
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
@@ -44,8 +43,7 @@ type conn struct {
 	lastProgress atomic.Uint64 // what watchForHangUps saw last
 }
 
-func newConn(s *Server, accepted net.Conn) *conn {
-	socket := poll.NewSocket(accepted)
+func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, in: input{from: socket}, output: output{to: socket}}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.atRest.Store(true)
@@ -134,7 +132,6 @@ func (c *conn) converse() error {
 	if err := c.start(); err != nil || c.session == nil {
 		return err
 	}
-	c.socket.Follow(c.server.poller)
 	c.in.mayGrow = c.countInput
 	c.session.OnListen(c.startListening)
 	c.session.OnWake(c.warm)

@@ -1,19 +1,26 @@
 package pgwire
 
 import (
-	"errors"
+	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"regionfast/internal/network/poll"
 )
 
 // hungUp reports whether the peer has closed the connection, even behind data that is still unread.
-func hungUp(socket *poll.Socket) bool {
+func hungUp(socket net.Conn) bool {
+	withDescriptor, ok := socket.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := withDescriptor.SyscallConn()
+	if err != nil {
+		return true
+	}
 	gone := false
-	err := socket.Control(func(fd int) {
+	err = raw.Control(func(fd uintptr) {
 		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
 		gone = n > 0
 	})
-	return gone || err != nil && !errors.Is(err, errors.ErrUnsupported)
+	return gone || err != nil
 }

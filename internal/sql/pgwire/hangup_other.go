@@ -2,7 +2,7 @@
 
 package pgwire
 
-import "regionfast/internal/network/poll"
+import "net"
 
 // hungUp needs POLLRDHUP. Without it a statement runs to its end, as in PostgreSQL by default.
-func hungUp(*poll.Socket) bool { return false }
+func hungUp(net.Conn) bool { return false }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
-	"regionfast/internal/network/poll"
 	"regionfast/internal/sql/audit"
 )
 
@@ -18,7 +17,7 @@ func TestARefusedLoginAddsLittleToTheLog(t *testing.T) {
 	var logged strings.Builder
 	socket, _ := net.Pipe()
 	defer socket.Close()
-	c := &conn{socket: poll.NewSocket(socket), server: &Server{tls: new(tls.Config), log: slog.New(slog.NewTextHandler(&logged, nil))}}
+	c := &conn{socket: socket, server: &Server{tls: new(tls.Config), log: slog.New(slog.NewTextHandler(&logged, nil))}}
 	name := strings.Repeat("\x01\xff", 4000)
 	c.logLogin(name, errors.New("no role "+name))
 	if logged.Len() == 0 || logged.Len() > 2000 {
@@ -32,7 +31,7 @@ func TestAFloodOfRefusedLoginsAddsLittleToTheLog(t *testing.T) {
 		log := slog.New(slog.NewTextHandler(&logged, nil))
 		socket, _ := net.Pipe()
 		defer socket.Close()
-		c := &conn{socket: poll.NewSocket(socket), server: &Server{tls: new(tls.Config), log: log}}
+		c := &conn{socket: socket, server: &Server{tls: new(tls.Config), log: log}}
 		queue := audit.NewQueue(nil, log)
 		for range 1000 {
 			c.logLogin("eve", errors.New("wrong password"))

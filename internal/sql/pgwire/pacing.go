@@ -6,8 +6,6 @@ import (
 	"net/netip"
 	"sync"
 	"time"
-
-	"regionfast/internal/network/poll"
 )
 
 // When a region fails, a connection pool tries to open thousands of connections at once. A TLS login costs the client
@@ -62,7 +60,7 @@ func (p *loginPacer) enter(client net.Addr) *clientAddress {
 }
 
 // awaitTurn waits until a connection may begin its login. The caller calls end when that has succeeded or failed.
-func (a *clientAddress) awaitTurn(ctx context.Context, socket *poll.Socket) (end func(), err error) {
+func (a *clientAddress) awaitTurn(ctx context.Context, socket net.Conn) (end func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	waited, err := a.logins.take(ctx)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
-	"regionfast/internal/network/poll"
 )
 
 func TestAnAddressHasOnlySoManyLoginsUnderWay(t *testing.T) {
@@ -37,7 +36,7 @@ func TestStalledLoginsSlowOnlyTheirOwnAddress(t *testing.T) {
 			began := time.Now()
 			address := pacer.enter(client)
 			entered = append(entered, address)
-			_, _ = address.awaitTurn(t.Context(), poll.NewSocket(nil))
+			_, _ = address.awaitTurn(t.Context(), nil)
 			return time.Since(began)
 		}
 		busy := &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}

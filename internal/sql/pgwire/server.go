@@ -25,7 +25,6 @@ import (
 	"time"
 
 	"regionfast/internal/base/priority"
-	"regionfast/internal/network/poll"
 	"regionfast/internal/network/preauth"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/audit"
@@ -52,15 +51,12 @@ type Config struct {
 	MaxSessions int
 	// Scheduler, if not nil, slows key exchanges while transactions have a backlog.
 	Scheduler *priority.Scheduler
-	// Poller, if not nil, takes the sessions' sockets while it gathers.
-	Poller *poll.Poller
 }
 
 // Server serves one engine's SQL. It is safe for concurrent use.
 type Server struct {
 	engine     *sql.Engine
 	tls        *tls.Config
-	poller     *poll.Poller
 	log        *slog.Logger
 	draining   atomic.Bool
 	dismissing atomic.Bool // see SetDismissing
@@ -90,7 +86,6 @@ func NewServer(engine *sql.Engine, config Config) *Server {
 		engine:      engine,
 		maxSessions: cmp.Or(config.MaxSessions, MaxSessions),
 		tls:         config.TLS.Clone(),
-		poller:      config.Poller,
 		log:         config.Log,
 		arriving:    preauth.Set{Size: maxStrangers},
 		queued:      preauth.Set{Size: min(maxQueued, max(cmp.Or(config.MaxSessions, MaxSessions), maxStrangers))},

@@ -17,7 +17,6 @@ import (
 
 	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv/memkv"
-	"regionfast/internal/network/poll"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/types"
@@ -53,15 +52,6 @@ func serveOn(t testing.TB, listener net.Listener, config Config) *fixture {
 	engine := sql.NewEngine(sql.Config{DB: store, Cluster: store, WallClock: time.Now, Node: 1, Memory: 64 << 20})
 	if err := engine.Start(t.Context()); err != nil {
 		t.Fatal(err)
-	}
-	if _, hasSockets := listener.(*net.TCPListener); hasSockets {
-		poller, err := poll.New()
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(poller.Close)
-		poller.Gather(0, 0) // so sockets move to it, and back in a long test
-		config.Poller = poller
 	}
 	f := &fixture{TB: t, server: NewServer(engine, config), store: store}
 	f.dial = func() (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }

@@ -69,9 +69,22 @@ func (s stranger) Close() error {
 			"client", s.socket.RemoteAddr().String())
 	}
 	if !s.inTLS.Load() {
-		_ = s.socket.Control(func(fd int) { _, _ = syscall.Write(fd, tooManyLogins) }) // which never waits
+		writeWithoutWaiting(s.socket, tooManyLogins)
 	}
 	return s.socket.Close()
+}
+
+// writeWithoutWaiting sends as much of a last message as the socket has room for.
+func writeWithoutWaiting(socket net.Conn, message []byte) {
+	withDescriptor, ok := socket.(syscall.Conn)
+	if !ok {
+		return
+	}
+	raw, err := withDescriptor.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) { _, _ = syscall.Write(int(fd), message) })
 }
 
 // tooManyLogins has a pool pause. One that gets no answer takes the node for dead, and drops its other connections too.

@@ -7,12 +7,6 @@
 //
 // Reads, locks and pings do not wait for it. A quiet node has no beat, and takes each step as soon as it can.
 //
-// A node that is short of CPU also gathers. It leaves what arrives in its sockets, so that nothing wakes it between two
-// beats, and each kind of work runs back to back. Then reads and locks do wait:
-//
-//	peers' frames --> the shards' turns --> one sync ------------> peers' frames --> the shards' turns --> frames
-//	                                        the clients' batches
-//
 // The beat decides only when work is done. If it is held up, by a shard that is stuck for example, the node goes back to
 // taking each step at once, and the other workers and the network's own timer see to what was waiting.
 package beat
@@ -28,9 +22,6 @@ import (
 
 // askEvery is how often a node without a beat asks whether it should have one.
 const askEvery = 200 * time.Millisecond
-
-// readsAwaitSync is how long the reads that have been gathered wait for the sync, so as to share the turns after it.
-const readsAwaitSync = time.Millisecond
 
 // Syncer syncs the log, and then calls Beat.Synced.
 type Syncer interface {
@@ -88,57 +79,21 @@ func (b *Beat) Run(ctx context.Context, tempo host.Tempo) {
 			continue
 		}
 		next := b.host.Now() + period
-		if tempo.Gathers() {
-			b.gatherAndReplicate(ctx, tempo, period)
-		} else {
-			b.replicate(ctx, period)
+		b.workers.Beat(ctx, period)
+		if b.wantsSync.Swap(false) && b.sync(ctx, period) {
+			b.workers.Beat(ctx, period/2)
 		}
 		tempo.EndBeat()
 		b.hurry.Wait(ctx, wholeSleep(next-b.host.Now()))
 	}
 }
 
-func (b *Beat) replicate(ctx context.Context, period time.Duration) {
-	b.workers.Beat(ctx, period)
-	before, started := b.startSync()
-	if started && b.awaitSync(ctx, before, period) {
-		b.workers.Beat(ctx, period/2)
-	}
-}
-
-// gatherAndReplicate runs the clients while the disk works. Their prepares still leave with this beat's frames.
-func (b *Beat) gatherAndReplicate(ctx context.Context, tempo host.Tempo, period time.Duration) {
-	b.workers.Expect()
-	tempo.Gather(host.Peers)
-	b.workers.Beat(ctx, period)
-
-	before, started := b.startSync()
-	giveUp := b.host.Now() + period
-	b.workers.Expect()
-	tempo.Gather(host.Clients)
-	if started && !b.awaitSync(ctx, before, readsAwaitSync) {
-		b.workers.Beat(ctx, period/2)
-		b.awaitSync(ctx, before, giveUp-b.host.Now())
-		b.workers.Expect()
-	}
-	tempo.Gather(host.Peers)
-	b.workers.Beat(ctx, period/2)
-}
-
-// startSync starts a sync if one is wanted, and returns how many had ended before.
-func (b *Beat) startSync() (before uint64, started bool) {
-	if !b.wantsSync.Swap(false) {
-		return 0, false
-	}
-	before = b.syncs.Load()
+// sync starts a sync, and reports whether one has ended in time. A slow disk must not hold up the appends to others.
+func (b *Beat) sync(ctx context.Context, patience time.Duration) bool {
+	before := b.syncs.Load()
+	giveUp := b.host.Now() + patience
 	b.syncer.Hurry()
 	b.syncer.Soon()
-	return before, true
-}
-
-// awaitSync reports whether another sync has ended in time. A slow disk must not hold up the appends to others.
-func (b *Beat) awaitSync(ctx context.Context, before uint64, patience time.Duration) bool {
-	giveUp := b.host.Now() + patience
 	for ; patience > 0 && ctx.Err() == nil; patience = giveUp - b.host.Now() {
 		b.synced.Wait(ctx, patience)
 		if b.syncs.Load() != before {

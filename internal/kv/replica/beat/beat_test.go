@@ -25,7 +25,6 @@ type node struct {
 	jobs  []*workerpool.Job
 
 	period, syncTime atomic.Int64
-	gathers          atomic.Bool
 
 	mu     sync.Mutex
 	events []string
@@ -33,22 +32,8 @@ type node struct {
 
 func (n *node) Now() time.Duration    { return time.Since(n.start) + time.Second }
 func (n *node) Period() time.Duration { return time.Duration(n.period.Load()) }
-func (n *node) Gathers() bool         { return n.gathers.Load() }
 func (n *node) EndBeat()              { n.note("frames") }
 func (n *node) Hurry()                {}
-
-// Gather finds three clients, which read one after another.
-func (n *node) Gather(source host.Source) {
-	if source == host.Peers {
-		n.note("peers")
-		return
-	}
-	n.note("clients")
-	for range 3 {
-		n.jobs[1].Wake()
-		time.Sleep(period / 100)
-	}
-}
 
 func (n *node) Soon() {
 	time.AfterFunc(time.Duration(n.syncTime.Load()), func() {
@@ -131,26 +116,6 @@ func TestOneBeatAppendsSyncsAndAcknowledges(t *testing.T) {
 	})
 }
 
-func TestANodeThatGathersRunsItsClientsDuringTheSyncAndServesThemInOneTurn(t *testing.T) {
-	faketime.Test(t, func(t *testing.T) {
-		n := startNode(t, follower(), func(n *node) { n.note("reads") })
-		n.gathers.Store(true)
-		n.jobs[0].WakeOnBeat()
-		expect(t, n.after(period+period/2), "peers", "append", "clients", "sync", "peers", "reads", "acknowledge", "frames")
-	})
-}
-
-func TestASlowDiskDoesNotStopTheClientsThatWereGathered(t *testing.T) {
-	faketime.Test(t, func(t *testing.T) {
-		n := startNode(t, follower(), func(n *node) { n.note("reads") })
-		n.gathers.Store(true)
-		n.syncTime.Store(int64(time.Minute))
-		n.jobs[0].WakeOnBeat()
-		expect(t, n.after(period+period/2), "peers", "append", "clients", "reads")
-		expect(t, n.after(period)[:2], "peers", "frames")
-	})
-}
-
 func TestAHurriedBeatComesAtOnce(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		n := startNode(t, follower())
@@ -203,7 +168,6 @@ func TestNoWakeIsLostWhileTheBeatStartsAndStops(t *testing.T) {
 				}
 				if random.IntN(30) == 0 {
 					n.period.Store(random.Int64N(3) * int64(period))
-					n.gathers.Store(random.IntN(2) == 0)
 				}
 				time.Sleep(time.Duration(random.ExpFloat64() * float64(period)))
 				for i := range askedAt {
@@ -213,7 +177,6 @@ func TestNoWakeIsLostWhileTheBeatStartsAndStops(t *testing.T) {
 					}
 				}
 			}
-			n.gathers.Store(false)
 			time.Sleep(time.Second)
 		})
 	}
