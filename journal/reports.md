@@ -83,3 +83,19 @@ Someone who had not written it found no wrong answer.
   was split into 16 ranges meanwhile. All 1,267 reports had every row, a sum of zero, and at least as many transfers as had been
   acknowledged before they began.
 - No run forced a merge, or a snapshot in the middle of a sweep. Those were only read.
+
+## Sorted and lateral subqueries
+
+Only a subquery in an expression, with no ORDER BY, changed over from look-ups to reading its table once. Now a lateral one does too, and one that
+would have sorted its rows anyway. These are seconds of the node's CPU for 30,000 outer rows and 90,000 inner ones, found by a secondary index.
+Each is one run on a crowded machine, with one node.
+
+| Subquery | Before | After | PostgreSQL, elapsed |
+| --- | --- | --- | --- |
+| `ARRAY(SELECT ... ORDER BY ...)` | 0.96 | 0.23 | 0.17 |
+| `LATERAL (SELECT sum(...))` | 0.84 | 0.20 | 0.15 |
+| `LATERAL (... ORDER BY ... LIMIT 2)`, which needs both changes | 0.98 | 0.33 | 0.20 |
+| `ORDER BY ... LIMIT 1` in the order of the index | 0.77 | 0.78 | 0.15 |
+
+The last keeps to look-ups, since it may want one row of an account that has millions. Rows that are found by their primary key took 0.1 to 0.3 s
+both before and after. Subqueries under row security also keep to look-ups, and some over views with joins or groups still take over ten times PostgreSQL's time.

@@ -47,8 +47,14 @@ func (b *builder) hashed(n node, d demand) node {
 // returns another scan of that table, and otherwise nil.
 func (b *builder) lookUpFirst(h *exec.Hashed, n node, d demand, local []*expr) node {
 	scan, ok := n.(*exec.Scan)
-	if !ok || !b.runsOften || h.Keys == nil || d.order != nil || b.plan.Hides || slices.ContainsFunc(d.filters, isOpaque) {
+	if !ok || !b.runsOften || h.Keys == nil || b.plan.Hides || slices.ContainsFunc(d.filters, isOpaque) {
 		return nil
+	}
+	if d.order != nil {
+		if b.bestPath(scan, d).ordered { // a look-up then needs no sort, and may stop early
+			return nil
+		}
+		d = d.anyOrder()
 	}
 	b.limitLookUps(h, scan, d, local)
 	if h.LookUps == 0 {

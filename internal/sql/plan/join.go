@@ -334,7 +334,12 @@ func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr,
 	} else if j.Again {
 		d.wanted = wanted
 	}
+	outer := b.runsOften
+	if j.Again && !byKey { // it is lateral
+		b.runsOften = outer || wanted == nil && readsInBulk(left)
+	}
 	j.Right, _ = b.optimize(right.root, d)
+	b.runsOften = outer
 	need = need.union(reads(on...))
 	j.LeftCarry, j.RightCarry = leftSlots.within(need).list(), makes(j.Right).within(need).list()
 	if j.Again {
