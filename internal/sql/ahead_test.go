@@ -49,6 +49,7 @@ func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
 func meddleAhead(t *testing.T, rows int, change, broken, meddle string, step int) (reached bool) {
 	other, db := open(t, fmt.Sprintf(tablesAtRest, rows), "SET statement_timeout = 20")
 	plain, _ := open(t, fmt.Sprintf(tablesAtRest, rows))
+	db.Advance(restsAfter + time.Second)
 	if meddle == "COMMIT" {
 		other.must("BEGIN", "INSERT INTO t VALUES (0, -1)")
 		plain.must("BEGIN", "INSERT INTO t VALUES (0, -1)")
@@ -93,6 +94,7 @@ func TestWorkAheadHoldsUpNoSchemaChangeAndEndsNoReader(t *testing.T) {
 	for _, change := range []string{"CREATE INDEX ON t (v)", "ALTER TABLE t ADD PRIMARY KEY (v)"} {
 		faketime.Test(t, func(t *testing.T) {
 			other, db := open(t, fmt.Sprintf(tablesAtRest, 30), "SET lock_timeout = 20")
+			db.Advance(restsAfter + time.Second)
 			reader := connect(t, other.engine)
 			c, hook := loader(t, db)
 			var done atomic.Bool

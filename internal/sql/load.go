@@ -135,6 +135,9 @@ func (c changer) IsWritten(t *catalog.Table) (bool, error) {
 	if t.Loaded != nil {
 		since = max(since, min(t.Loaded.Ended, t.Written))
 	}
+	if written, err := c.beginsWithWriteAfter(t, since); written || err != nil {
+		return written, err
+	}
 	written, err := c.isWrittenBetween(t, since, now)
 	if errors.Is(err, kv.ErrTooOld) && since < t.Written { // its last change has discarded keys near by
 		return c.isWrittenBetween(t, t.Written, now)
@@ -142,13 +145,29 @@ func (c changer) IsWritten(t *catalog.Table) (bool, error) {
 	return written, err
 }
 
-// isWrittenBetween leaves out the writes of the table's last schema change.
+// isOfRewrite reports whether a write may be from a schema change that only moved the rows. A table that still has its
+// first keys has had none: the rows that came with it are a writer's, as if they had been inserted a moment later.
+func isOfRewrite(t *catalog.Table, written base.Timestamp) bool {
+	return written == t.Written && t.Primary.Number != 0
+}
+
+// beginsWithWriteAfter looks at a table's first rows. A read sees a commit at once, whereas the changes wait for its
+// ranges to hear of it, which on a quiet table takes most of a second.
+func (s *Session) beginsWithWriteAfter(t *catalog.Table, after base.Timestamp) (bool, error) {
+	const firstRows = 16
+	txn := s.engine.config.DB.Begin(kv.Options{})
+	defer txn.Rollback()
+	rows, _, err := t.Primary.Scan(s.env.Context, txn, t.Primary.Span(), firstRows)
+	return slices.ContainsFunc(rows, func(r kv.Pair) bool { return r.Written > after && !isOfRewrite(t, r.Written) }), err
+}
+
+// isWrittenBetween leaves out the writes of a rewrite.
 func (s *Session) isWrittenBetween(t *catalog.Table, after, through base.Timestamp) (bool, error) {
 	query := kv.ChangeQuery{
 		Spans: []base.Span{t.Primary.Span()}, After: max(after, 0), Through: through, Mode: kv.NewestChange,
 		MaxBytes: 64 << 10,
 	}
-	counts := func(c kv.Change) bool { return c.Version.Time != t.Written && t.Primary.Member().Holds(c.Key) }
+	counts := func(c kv.Change) bool { return !isOfRewrite(t, c.Version.Time) && t.Primary.Member().Holds(c.Key) }
 	for len(query.Spans) > 0 {
 		page, err := s.engine.config.Cluster.Changes(s.env.Context, query)
 		if err != nil || slices.ContainsFunc(page.Changes, counts) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/check/faketime"
@@ -60,6 +61,7 @@ func shareWork(t *testing.T, change, lastRow string, losesEvery int64) {
 		INSERT INTO t SELECT i, i %% 5, i FROM generate_series(1, 60) i; INSERT INTO t VALUES (%s)`, lastRow)
 	plain, _ := open(t, setup)
 	other, db := open(t, setup)
+	db.Advance(restsAfter + time.Second)
 	c, _ := loader(t, db)
 	peers := &helpers{engine: other.engine, losesEvery: losesEvery}
 	c.engine.config.Peers = peers
