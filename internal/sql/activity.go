@@ -84,6 +84,7 @@ type activity struct {
 	loan                   loan
 	progress               *monitor.Progress // never changed, only replaced
 	catalog                base.Timestamp    // the version that its open transaction uses, unless that is changing it
+	wantsTurn              bool              // it is waiting for the turn to change the catalog
 	cancelKey              *CancelKey
 }
 

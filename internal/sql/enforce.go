@@ -28,21 +28,24 @@ type CatalogNews struct {
 	DrainOldCatalog bool // answer only once no transaction has an older catalog, or after a while
 }
 
-// Hear takes news from another node.
+// Hear takes news from another node. The changer may hold the turn meanwhile, so a drain waits neither for those who
+// want that, nor again for a transaction that has outlasted one.
 func (e *Engine) Hear(ctx context.Context, news CatalogNews) error {
 	if _, err := e.catalog.CatchUp(ctx, news.Version); err != nil || !news.DrainOldCatalog {
 		return err
 	}
 	behind := e.sessionList.all()
+	outlasted := base.Timestamp(e.drainedCatalog.Load())
 	for end := time.Now().Add(catalogDrainTime); time.Now().Before(end); {
 		behind = slices.DeleteFunc(behind, func(s *Session) bool {
 			a, _ := s.look()
-			return a.catalog == 0 || a.catalog >= news.Version
+			return a.catalog == 0 || a.catalog >= news.Version || a.catalog < outlasted || a.wantsTurn
 		})
 		if len(behind) == 0 || sleep.For(ctx, 10*time.Millisecond) != nil {
-			break
+			return nil
 		}
 	}
+	e.drainedCatalog.Store(int64(news.Version))
 	return nil
 }
 

@@ -92,6 +92,7 @@ type Engine struct {
 	borrowers       borrowers
 	newTables       tableRun
 	together        together
+	drainedCatalog  atomic.Int64 // the last version for which Hear has waited in full
 	loadPace        priority.Pacer
 	loadSizes       loadSizes
 	maxCatalogBytes int64 // as it is stored: see checkCatalogSize

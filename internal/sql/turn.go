@@ -80,6 +80,8 @@ func (s *Session) takeTurn() error {
 		return nil
 	}
 	ctx := s.env.Context
+	s.setWantsTurn(true)
+	defer s.setWantsTurn(false)
 	borrows := s.clientIsOrdinary()
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
@@ -104,6 +106,12 @@ func (s *Session) takeTurn() error {
 		s.setLoan(loan{since: time.Now(), migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())})
 	}
 	return err
+}
+
+func (s *Session) setWantsTurn(wants bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.wantsTurn = wants
 }
 
 func (s *Session) patienceForTurn() time.Duration {
