@@ -19,6 +19,8 @@ type fileSet struct {
 	spaces  []keyspace       // the newest first, and the bottom last
 	filters map[keyspace]rangeFilters
 	users   atomic.Int32
+
+	tableEnds [][]byte // the last of Pebble's keys in each table, in order
 }
 
 // hold adds a user. The set must have one already.

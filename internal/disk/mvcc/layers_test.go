@@ -358,7 +358,7 @@ func TestALoadInOrderIsWrittenOnce(t *testing.T) {
 
 func checkWrittenOnce(t *testing.T, s *Store) {
 	s.tasks.Wait()
-	if written, size := s.Metrics().WrittenBytes, s.sizeIn(bottom, allKeys); written < size || written > size+size/50 {
+	if written, size := s.Metrics().WrittenBytes, s.view.Load().files.sizeIn(bottom, allKeys); written < size || written > size+size/50 {
 		t.Errorf("%d bytes were written, and the bottom has %d", written, size)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math/big"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -43,10 +44,41 @@ func (s *Store) Size(span base.Span) (int64, error) {
 }
 
 func (s *Store) sizeOf(keys keyRange) (size int64) {
-	for _, space := range s.view.Load().files.spaces {
-		size += s.sizeIn(space, keys)
+	set := s.view.Load().files
+	for _, space := range set.spaces {
+		size += set.sizeIn(space, keys)
 	}
 	return size
+}
+
+// tablesInEstimate is how many tables Pebble is asked about at once. From 17 on they may fill a node of its tree of
+// tables. It would cache their sum there, in a data race with its own compactions (annotator.go of v2.1.7).
+const tablesInEstimate = 4
+
+// sizeIn estimates the bytes of some keys, as far as their tables can be read. The set need not be held.
+func (f *fileSet) sizeIn(space keyspace, keys keyRange) (size int64) {
+	for lower, upper := space.bounds(keys); compare(lower, upper) < 0; {
+		last := upper
+		first, _ := slices.BinarySearchFunc(f.tableEnds, lower, compare)
+		if i := first + tablesInEstimate - 1; i < len(f.tableEnds) && compare(f.tableEnds[i], upper) < 0 {
+			last = f.tableEnds[i]
+		}
+		part, _ := f.store.db.EstimateDiskUsage(lower, last) // which fails only for bounds that are out of order
+		size += int64(part)
+		lower = comparer.ImmediateSuccessor(lower[:0], prefixOf(last))
+	}
+	return size
+}
+
+func (s *Store) listTableEnds() (ends [][]byte) {
+	levels, _ := s.db.SSTables() // which reads no file
+	for _, tables := range levels {
+		for i := range tables {
+			ends = append(ends, tables[i].Largest.UserKey)
+		}
+	}
+	slices.SortFunc(ends, compare)
+	return ends
 }
 
 const (

@@ -120,11 +120,12 @@ func (s *Store) showFiles(flushed *arena) {
 	set := &fileSet{store: s}
 	set.users.Store(1)
 	set.root, _ = s.db.NewIter(nil) // which fails only for a batch
-	s.bottomBytes = s.sizeIn(bottom, allKeys)
+	set.tableEnds = s.listTableEnds()
+	s.bottomBytes = set.sizeIn(bottom, allKeys)
 	total := s.bottomBytes
 	for _, run := range s.runs {
 		set.spaces = append(set.spaces, run.space)
-		run.bytes = s.sizeIn(run.space, allKeys)
+		run.bytes = set.sizeIn(run.space, allKeys)
 		total += run.bytes
 	}
 	set.spaces = append(set.spaces, bottom)
@@ -148,18 +149,6 @@ func (s *Store) holdFiles() *fileSet {
 	set := s.view.Load().files
 	set.hold()
 	return set
-}
-
-// sizeIn estimates the bytes of some keys, as far as their tables can be read. Pebble's EstimateDiskUsage would not list
-// the tables, but its cache of sums has a data race with Pebble's own compactions.
-func (s *Store) sizeIn(space keyspace, keys keyRange) (size int64) {
-	levels, _ := s.db.SSTables(pebble.WithApproximateSpanBytes(), pebble.WithKeyRangeFilter(space.bounds(keys)))
-	for _, tables := range levels {
-		for i := range tables {
-			size += int64(tables[i].ApproximateSpanBytes)
-		}
-	}
-	return size
 }
 
 // isEmpty reports whether a keyspace is known to have no table.
