@@ -31,7 +31,8 @@ A stop makes `Earliest` too low, which is always safe. Only the uses of `Latest`
 | A gateway that reads | It misses commits. | The leaseholder marks the reply if a later write exists, and the gateway then checks its clock. | any P |
 | A gateway that names a time for others | A backup, an exported snapshot or an LSN misses commits. | It [checks its clock first](bugs/new-woken-node-named-an-old-time.md). | any P |
 | A gateway that writes | It is ordered before an acknowledged commit. | A conflict orders it anyway. Besides, the leaseholder stamps no lower than its own `Earliest`. | any P, if the leaseholder is another node |
-| A gateway with its own lease | The lease may have gone to another. | A reply is marked, too, if the lease ends within `MaxPause`. | `MaxPause` |
+| A gateway with its own lease | The lease may have gone to another. | A reply is marked, too, if the lease ends within `MaxPause`. | `MaxPause`, and any P [once it has noticed](bugs/new-old-leases-after-a-noticed-stop.md) |
+| A gateway with a read lease | The lease may have run out. | It stops `MaxPause` before the end. | the same |
 | The catalog's lease | The same. | A holder stops `MaxPause` before a changer may take its lease for ended. | `MaxPause` |
 | Bounded staleness | The read is P older. | The snapshot is `MaxPause` younger. | `MaxPause` |
 | A time server | Others advance its last reply too far. `Earliest` can rise only to the next honest lower bound, so the promise is missed by at most the skew between two counters: up to 61 µs in the simulator, in clusters of three nodes in one region. | A node drops a lower bound that a reply makes unlikely. A server that has been set back starts again at once, so that lagging counters do not add up to a majority. | one machine at a time |

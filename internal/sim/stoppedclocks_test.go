@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/sim/history"
@@ -187,4 +188,55 @@ func TestTheTimeKeeperOfTwoNodesWakesAboveWhatIsPast(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// readAfterNoticing has a frozen node begin a transaction as it wakes, and read a key once it has noticed the stop. The
+// row must be the last that was written.
+func (c *cluster) readAfterNoticing(woken *node, key base.Key) {
+	write := c.lastTxn()
+	wakes := woken.frozen.from + woken.frozen.length
+	if c.Now() >= wakes {
+		c.fail("%v woke before the end of %v", woken, write)
+	}
+	noticing := func(s *session) error {
+		at, err := s.txn.Snapshot(s.ctx, 0)
+		if err == nil && at >= write.Version.Time {
+			c.fail("%v has noticed before the transaction began", woken)
+		}
+		for err == nil && woken.Clock().Pauses() == 0 {
+			err = host.Sleep(s.ctx, s.process, ms)
+		}
+		return err
+	}
+	statements := []statement{noticing, pausing(oneOf(c.rand, 0, 500*ms)), getting(key)}
+	k := c.wakeTo(woken, &order{readOnly: true, prompt: true, statements: statements})[0]
+	if k.err == nil && !history.Same(k.record.Steps[0].Row, write.Steps[len(write.Steps)-1].Row) {
+		c.fail("%v\nhas missed %v", k.record, write)
+	}
+}
+
+func TestANodeThatHasNoticedAStopUsesNoOldReadLease(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		far := c.leaseRates()
+		c.After(4*second, c.drop(func(m world.Message) bool { return m.To == far.ID }))
+		c.freeze(far, 4*second)
+		c.pass(second)
+		c.commitNow(c.in(world.USEast)[0], writing(1000, "r0"))
+		c.readAfterNoticing(far, "r0")
+	})
+}
+
+// The node hears only the time, so it does not learn that it has a successor.
+func TestANodeThatHasNoticedAStopUsesNoOldLease(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		old := c.pin(world.USEast)
+		c.pass(4 * second)
+		c.sever(allButTime, old)
+		c.After(5*second, c.drop(func(m world.Message) bool { return m.To == old.ID }))
+		c.After(8*second, func() { c.filters = nil })
+		c.freeze(old, 5*second)
+		c.pass(3 * second)
+		c.commitNow(c.in(world.USCentral)[0], writing(1000, "a0"))
+		c.readAfterNoticing(old, "a0")
+	})
 }

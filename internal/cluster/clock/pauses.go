@@ -153,6 +153,11 @@ func (m *machine) width(now time.Duration) time.Duration {
 // Moment returns the local time, for Check.
 func (s *Service) Moment() time.Duration { return s.cfg.Monotonic() }
 
+// DoubtsSince reports whether the node already doubts a moment, or any later one. It takes no lock.
+func (s *Service) DoubtsSince(moment time.Duration) bool {
+	return moment <= time.Duration(s.doubtedUpTo.Load())
+}
+
 // Check reports whether this node's clock was right at a moment, so that a Latest from after it was above all that
 // was past. If not, the clock may have been paused. Check waits for the reply to a poll from after that moment.
 func (s *Service) Check(ctx context.Context, moment, timeout time.Duration) (right bool, err error) {

@@ -61,6 +61,7 @@ type Service struct {
 	cfg              Config
 	reading          atomic.Pointer[reading]
 	earliest, latest atomic.Int64 // the highest that Now has returned
+	doubtedUpTo      atomic.Int64 // see DoubtsSince
 	pollNow, saveNow host.Signal
 	checkNow         host.Signal
 
@@ -164,6 +165,9 @@ func (s *Service) step(input func(now time.Duration)) {
 	checked := s.m.checks.checked
 	now := s.cfg.Monotonic()
 	input(now)
+	if doubted := s.m.checks.doubted; len(doubted) > 0 {
+		s.doubtedUpTo.Store(int64(doubted[len(doubted)-1].to))
+	}
 	if s.m.checks.awaitsVouching() {
 		s.checkUntil = max(s.checkUntil, now+2*checkPeriod)
 		s.startPolling()

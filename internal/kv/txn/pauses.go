@@ -20,6 +20,8 @@ type Clock interface {
 	base.Clock
 	// Moment returns the local time.
 	Moment() time.Duration
+	// DoubtsSince reports whether the clock has been found in doubt, at a moment or since. It is cheap.
+	DoubtsSince(moment time.Duration) bool
 	// Check reports whether the clock was right at a moment. It may wait for a trip to the nearest time servers.
 	Check(ctx context.Context, moment, timeout time.Duration) (right bool, err error)
 }
