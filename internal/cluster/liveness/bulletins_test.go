@@ -1,6 +1,7 @@
 package liveness_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -48,4 +49,39 @@ func TestARegionThatWasCutOffForLongIsSoonLiveAgain(t *testing.T) {
 		c.Run(2500 * time.Millisecond)
 		c.mustAgree(t, c.isLiveIfRunning)
 	}
+}
+
+// Messages are lost, late and out of order, while nodes, relays among them, die and come back.
+func TestBulletinsTellOnlyWhatTheSameRunHasSaid(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	c := newCrowd(t, 70, true)
+	c.Intercept = func(world.Message) world.Fate {
+		isLate := rng.IntN(8) == 0
+		if isLate {
+			return world.Fate{Delay: time.Duration(rng.Int64N(int64(3 * time.Second)))}
+		}
+		return world.Fate{Drop: rng.IntN(8) == 0}
+	}
+	saidBy := map[base.Timestamp]base.Process{}
+	for news := base.Timestamp(1); news <= 200; news++ {
+		switch id := c.ids[rng.IntN(20)]; {
+		case c.trackers[id] == nil:
+			c.start(id)
+		case rng.IntN(4) == 0:
+			c.kill(id)
+		default:
+			c.gossip[id] = liveness.Gossip{Fit: rng.IntN(2) == 0, Swept: news}
+			saidBy[news] = c.processes[id].ID()
+		}
+		c.Run(50 * time.Millisecond)
+		c.mustAgree(t, func(id base.NodeID, peer liveness.Peer) bool {
+			return peer.Gossip.Swept == 0 || saidBy[peer.Gossip.Swept] == base.Process{Node: id, Incarnation: peer.Incarnation}
+		})
+	}
+	c.Intercept = nil
+	c.Run(11 * time.Second) // the last late message, and two slow rounds
+	c.mustAgree(t, c.isLiveIfRunning)
+	c.mustAgree(t, func(id base.NodeID, peer liveness.Peer) bool {
+		return !peer.Live || peer.Gossip.Swept == c.gossip[id].Swept
+	})
 }
