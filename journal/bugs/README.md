@@ -320,6 +320,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ## Found on the way
 
 - [A node that had noticed a stop of its clock still read by its old leases](new-old-leases-after-a-noticed-stop.md)
+- [A loss of power could leave a marker without its MANIFEST](new-marker-without-its-manifest.md)
 - [Estimates of size raced with Pebble's compactions](new-size-estimates-raced.md)
 - [The race detector crashed in a test on fake time](new-race-detector-crashed-on-fake-time.md) (fixed)
 - [Four tests failed by chance](flaky-tests.md)

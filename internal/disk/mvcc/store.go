@@ -205,7 +205,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	}
 	checked := &checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption}
 	o := &pebble.Options{
-		FS:                      &stagingFS{&guardedFS{checked, &s.cuts}},
+		FS:                      &stagingFS{&guardedFS{&manifestFS{checked}, &s.cuts}},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		DisableWAL:              true,
