@@ -44,11 +44,29 @@ func TestD28ASchemaChangeOutlivesItsNode(t *testing.T) {
 	builds := map[string]string{"CREATE INDEX i ON t (v)": "t", "CREATE UNIQUE INDEX i ON t ((v % 39000))": ""}
 	for sql, want := range builds {
 		restart(t, c, n)
-		ask(t, dsn, "DROP INDEX IF EXISTS i")
+		ask(t, dsn, "DROP INDEX IF EXISTS i", "UPDATE t SET v = -v WHERE id = 5") // so that it is not at rest
 		background(n.DSN(), sql)
 		awaitAnswer(t, dsn, valid, "f")
 		n.Kill()
 		atMost(t, sql+" is taken over and ended", awaitAnswer(t, dsn, valid, want), 30*time.Second)
+	}
+	// A table that nobody has written for ten seconds gets its index in one commit, or nothing is left.
+	for _, after := range []time.Duration{500 * time.Millisecond, 1200 * time.Millisecond, 1900 * time.Millisecond} {
+		restart(t, c, n)
+		ask(t, dsn, "DROP INDEX IF EXISTS i")
+		time.Sleep(12 * time.Second)
+		result := background(n.DSN(), "CREATE INDEX i ON t (v)")
+		time.Sleep(after)
+		n.Kill()
+		err := <-result
+		atMost(t, "a table at rest takes a write",
+			awaitAnswer(t, dsn, "UPDATE t SET v = -v WHERE id = 5 RETURNING id", "5"), 10*time.Second)
+		got := ask(t, dsn, valid)
+		t.Logf("killed after %v: the statement gave %v, and the index is %q", after, err, got)
+		if got == "f" || got == "" && err == nil {
+			t.Error("the index is half made, or lost")
+		}
+		expect(t, dsn, "SELECT count(*) FROM t WHERE v IN (-5, 5, 1, 20000, 40000)", "4")
 	}
 }
 
