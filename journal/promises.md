@@ -28,13 +28,13 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | ID | Promise | Where | Verdict | Checked by |
 | --- | --- | --- | --- | --- |
 | B1 | A transaction is saved once its commit is acknowledged. It survives the loss of any one region, or any two replicas of a range, and is never rolled back. | brief; README, promise 1 | kept | ledger; promises `durable`; verify; power loss; reproductions |
-| B2 | Committed transactions are strictly serializable. A read sees every commit acknowledged before the read began. | brief; README, promise 2 | kept | ledger; promises `strictly-serializable`, `fresh-reads`; verify; reproductions |
+| B2 | Committed transactions are strictly serializable. A read sees every commit acknowledged before the read began. | brief; README, promise 2 | **broken**: [a machine that stops with its clock](bugs/y10-paused-machine-gave-stale-reads.md), [`REFRESH ... CONCURRENTLY`](bugs/new-refresh-is-two-transactions.md). No recorded load showed either | ledger; promises `strictly-serializable`, `fresh-reads`; verify; reproductions |
 | B3 | After any single region fails, every range has a leaseholder in the surviving regions and accepts writes again within 10 seconds. | brief; README, promise 3 | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md), [just after two reboots](bugs/k33-three-replicas-gone-or-rebooted.md) | ledger; promises `recovery`; verify; reproductions |
 | B4 | A range without a majority refuses or delays reads and writes. Reads are stale only when a client asks for bounded staleness, and never older than the bound. | brief; README, promise 4 | kept | ledger; promises `minority`, `staleness-bound`; verify; reproductions |
 | B5 | A commit whose outcome is unknown returns an explicit ambiguous-result error. Retrying with the same idempotency key never applies the transaction twice. | brief; README, promise 5 | kept | ledger; promises `honest-errors`, `idempotency`; verify; reproductions |
-| B6 | When a region dies and about 12,000 of 60,000 ranges lose their leaseholders at once, at 50,000 write transactions a second on 150 nodes, failover takes seconds and not minutes. | brief, first failure at scale | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md); that rate and 150 nodes were not run | [`regionfast bench failover`](results/2027-01-02-losses.md), with 60,000 ranges on one machine; reproductions |
+| B6 | When a region dies and about 12,000 of 60,000 ranges lose their leaseholders at once, at 50,000 write transactions a second on 150 nodes, failover takes seconds and not minutes. | brief, first failure at scale | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md), and [some runs of 150 nodes collapsed](full-size.md) | [runs on separate machines](full-size.md); `regionfast bench failover`; reproductions |
 | B7 | A leaseholder that pauses for 2 seconds, or is cut off while its clock is 300 ms off, serves no stale read and accepts no conflicting write. | brief, second failure at scale | kept | ledger; promises `pause-leaseholder`, `cut-leaseholder-with-skew` |
-| B8 | A region that returns after an hour, behind on all its replicas, catches up without starving live traffic. | brief, third failure at scale; operations.md, "A node or a region comes back" | kept | promises `region-returns`, with an absence of seconds and not an hour; reproductions |
+| B8 | A region that returns after an hour, behind on all its replicas, catches up without starving live traffic. | brief, third failure at scale; operations.md, "A node or a region comes back" | **broken**: [a return has overloaded 150 nodes](full-size.md) | promises `region-returns`, with an absence of seconds and not an hour; reproductions |
 
 ## Transactions and errors
 
@@ -43,7 +43,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D1 | Any error other than `40003` or a lost connection means "not committed". That includes `40001`, `40P01`, `57P03`, `53000` and `57014`. | README, table of SQLSTATEs; sql.md, "Transactions and errors" | kept | ledger; promises `honest-errors` |
 | D2 | `23505` on constraint `idempotency_key` means that an earlier transaction committed under this key. A retry of a committed transaction gets it, and never a result or an error that shows the earlier one's effects. | README; sql.md; testing.md, promise 5 | kept | ledger; promises `idempotency` |
 | D3 | Idempotency keys are the rows of `regionfast.idempotency_keys`, and stay until they are deleted or `key_retention` passes. Rolling back to a savepoint does not unset one. | sql.md, "Idempotency keys"; operations.md, "Settings" | kept | ledger; reproductions |
-| D4 | Every transaction is strictly serializable, whichever isolation level it asks for. | sql.md, "Transactions and errors" | kept | ledger; promises; reproductions |
+| D4 | Every transaction is strictly serializable, whichever isolation level it asks for. | sql.md, "Transactions and errors" | **broken** as B2 is | ledger; promises; reproductions |
 | D5 | The results and errors of a transaction that fails or rolls back are of one state of the database, and so are errors that an EXCEPTION block catches. A decline is one that some serial order gives. | sql.md, "Transactions and errors"; architecture.md, "Failed transactions" | kept | ledger |
 | D6 | When a whole transaction that writes ends in `40003`, `57P03`, `53000` or `57014`, that error comes in place of its first answer. | sql.md, "Transactions and errors" | kept | ledger; reproductions |
 | D7 | Additions that commute give the result of running them one by one. A CHECK bound is never broken, and `RETURNING` gives exactly what it would had all taken turns. | sql.md, "Let additions commute"; architecture.md, "Hot rows" | kept | ledger; promises `declines`; reproductions |
@@ -57,11 +57,11 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D15 | Partitions by range, list and hash work as in PostgreSQL, and a row hashes to the same partition. | sql.md, "Partitions" | kept | ledger (hash partitions); the SQL scripts; reproductions |
 | D16 | With no fault and no overload, no client gets `40003` or `57P03`, and no statement hangs. Errors are only the documented ones. | README, table of SQLSTATEs; testing.md, "Also" | **broken**: [a large commit on a slow link](bugs/new-large-commit-blocks-link.md), [stalls seen once](bugs/k28-stalls-seen-once.md) | ledger; verify; reproductions |
 | D17 | A read under `max_staleness` sees one consistent snapshot. A transaction that writes, and a SELECT that locks rows or calls a volatile function, is never stale. | sql.md, "Transactions and errors" | kept | ledger; promises `staleness-snapshot`; reproductions |
-| D18 | Results, errors and error codes are PostgreSQL 15's, but for the listed differences. Whatever is lacking fails with `0A000`, names the feature and changes nothing. | sql.md, first paragraph | **broken**: [locks that order nothing](bugs/new-shared-locks-order-nothing.md), [a deadlock](bugs/new-additions-that-draw-deadlock.md), [wrong codes](bugs/k44-wrong-codes-and-early-checks.md), [the catalog](bugs/new-descriptions-differ.md), [look-ups that wait](bugs/new-look-up-waits-for-rows-not-selected.md), [rare forms](bugs/new-rare-forms-differ.md) | the SQL scripts, which hold PostgreSQL's answers; reproductions |
+| D18 | Results, errors and error codes are PostgreSQL 15's, but for the listed differences. Whatever is lacking fails with `0A000`, names the feature and changes nothing. | sql.md, first paragraph | **broken**: [wrong codes](bugs/k44-wrong-codes-and-early-checks.md), [the catalog](bugs/new-descriptions-differ.md), [look-ups that wait](bugs/new-look-up-waits-for-rows-not-selected.md) | the SQL scripts, which hold PostgreSQL's answers; reproductions |
 | D19 | A transfer that is sent whole commits in one round across the WAN, also if it reads and has no rival. | README; sql.md, "A transfer in one round" | **broken**: [with a `serial`](bugs/new-serial-costs-two-trips.md) | clauses |
 | D20 | Functions, procedures, triggers and domains run in the caller's transaction, as in PostgreSQL. EXCEPTION catches neither conflicts, nor a used idempotency key, nor a cancellation, nor `0A000`. | sql.md, "Functions, triggers and domains" | kept | ledger; reproductions |
 | D21 | Hanging up cancels the running statement within half a second. `statement_timeout`, `lock_timeout`, cancel requests and `idle_in_transaction_session_timeout` work as in PostgreSQL. | clients.md, "What differs"; diagnosis.md | kept | clauses; reproductions |
-| D22 | The listed drivers, ORMs and tools work, and a plain `pg_dump` loads both ways between Regionfast and PostgreSQL. | clients.md, "What is tested" | **broken**: [some views are dumped wrongly](bugs/new-dumped-views-differ.md) | `clients/run.sh`; reproductions |
+| D22 | The listed drivers, ORMs and tools work, and a plain `pg_dump` loads both ways between Regionfast and PostgreSQL. | clients.md, "What is tested" | kept | `clients/run.sh`; reproductions |
 
 ## The schema
 
@@ -77,7 +77,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D30 | Schema changes wait for no open transaction, or for a second or two at most. Statements that use what is being changed wait for that commit, and no others do. | sql.md, "Changing the schema" | kept | clauses; reproductions |
 | D31 | A node that has not reached the catalog's range for 14 s fails every statement that names a table with `57P03`. `SELECT 1` and `regionfast.nodes` still work for `admin`. | sql.md, "Changing the schema" | kept | clauses |
 | D32 | A change that rewrites a table, `place_with`, `place_apart`, ATTACH and DETACH keep every row, and ROLLBACK undoes them. | sql.md, "Changing the schema", "Table groups", "Partitions" | kept | ledger; clauses |
-| D33 | Readers never wait for REFRESH MATERIALIZED VIEW. By itself it reads a snapshot, and conflicts with no writer that does not read the view. | sql.md, "Materialized views" | kept | clauses |
+| D33 | Readers never wait for REFRESH MATERIALIZED VIEW. By itself it reads a snapshot, and conflicts with no writer that does not read the view. | sql.md, "Materialized views" | **broken** on purpose: [readers wait unless it is `CONCURRENTLY`](bugs/new-refresh-is-two-transactions.md), for the sake of D91 | clauses |
 
 ## Locks and sequences
 
@@ -94,7 +94,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | ID | Promise | Where | Verdict | Checked by |
 | --- | --- | --- | --- | --- |
 | D39 | A feed has whole transactions in commit order, and nothing that was rolled back. | change-feed.md | kept | ledger; verify; reproductions |
-| D40 | A consumer can reconnect to any node, after any fault, and misses nothing. It may get again what it had not confirmed. | change-feed.md | kept | ledger; verify; reproductions |
+| D40 | A consumer can reconnect to any node, after any fault, and misses nothing. It may get again what it had not confirmed. | change-feed.md | **broken** [if all folders are put back and a second reader uses the slot](bugs/new-consumer-skips-after-folders-are-put-back.md) | ledger; verify; reproductions |
 | D41 | A change arrives a little over two seconds after its commit. The feed sends something every second, and a node that is cut off ends its stream after about 10 s. | change-feed.md | kept | clauses |
 | D42 | A subscriber copies the tables as of one moment, and follows the feed from exactly there. PostgreSQL's subscriber, Debezium and `pg_recvlogical` work. | change-feed.md | kept | verify; a PostgreSQL subscriber through faults; reproductions |
 | D43 | A slot that falls behind by more than `change_retention` is lost, says so, holds nothing back and gives `55000`. Missing history is an error, never silence. | change-feed.md, "Slots"; architecture/history.md | kept | clauses |
@@ -115,7 +115,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D48 | A backup fails rather than be wrong, and then leaves no manifest. `backup` refuses a place that holds another cluster's backups. | operations.md, "Backups" | kept | clauses; reproductions |
 | D49 | `backup verify` reads every file that a restore would need. A restore checks every file first, shows no table until all are whole, and can be run again if it is interrupted. | operations.md, "Backups" | kept | clauses; reproductions |
 | D50 | With `--direct`, a folder that only looks shared is noticed, and if a node dies the one at `--host` does its share. | operations.md, "Backups" | kept | clauses |
-| D51 | The archive copies every change, is at most about four seconds behind, turns to another node if its own dies, and goes on where it was after a stop. Two may write to one place. A gap is reported. | recovery.md, "Keep an archive" | **broken**: [it may report a gap that is not there](bugs/new-archiver-warns-of-no-gap.md) | clauses; twenty restores through faults; reproductions |
+| D51 | The archive copies every change, is at most about four seconds behind, turns to another node if its own dies, and goes on where it was after a stop. Two may write to one place. A gap is reported. | recovery.md, "Keep an archive" | kept | clauses; twenty restores through faults; reproductions |
 | D52 | `restore --at` gives whole transactions and a state that the database really had, with the tables, roles, sequences and idempotency keys of that moment. A moment that the archive lacks is refused. | recovery.md | kept | clauses; twenty restores through faults; reproductions |
 | D53 | `restore --table` brings back one table's columns, primary key and rows while the cluster is in use, also a dropped table, and shows it only once it is whole. | recovery.md, "Bring one table back" | kept | clauses; reproductions |
 | D54 | `regionfast.as_of` reads the database as it was, within `version_retention`. A table that has been created, altered or truncated since, or a collected time, is refused with `72000`. | recovery.md, "Read the past" | kept | ledger; reproductions |
@@ -143,7 +143,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D71 | `status`, `node list`, the console, `/health/ready`, `pg_stat_activity` and `pg_locks` tell the truth, and answer when ranges do not. | operations.md, "Watching it"; diagnosis.md | kept | clauses (sick nodes only); reproductions |
 | D72 | Every node obeys a setting within a few seconds. Defaults for roles and databases apply to new sessions, and `CONNECTION LIMIT` and `VALID UNTIL` hold across nodes. | operations.md, "Settings"; diagnosis.md, "Limits" | kept | clauses |
 | D73 | Ranges need no care: they split above 512 MiB or 500 requests a second, small cold ones merge, and leases follow homes and traffic. Space comes back after DROP, and after `version_retention` for deleted rows. | operations.md, "Where ranges go", "A disk fills" | kept | clauses (not the split by size); reproductions |
-| D74 | Nodes can be upgraded one at a time. Nodes with no protocol in common refuse each other, and a binary that cannot read a folder leaves it untouched. | operations.md, "Upgrading" | kept between builds that share a protocol. a1363c0, 858e19d and 6d63ac8e share none with this one, and are replaced all at once. [The way back to them was given up](bugs/new-older-build-opens-a-newer-folder.md) | clauses; `TestReleases` |
+| D74 | Nodes can be upgraded one at a time. Nodes with no protocol in common refuse each other, and a binary that cannot read a folder leaves it untouched. | operations.md, "Upgrading" | kept between builds that share a protocol. 85308f66 and earlier ones share none with this one, and are replaced all at once. [There is no way back to them](bugs/new-older-build-opens-a-newer-folder.md) | clauses; `TestReleases` |
 
 ## Limits
 
@@ -170,3 +170,26 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D88 | An audit entry of kind `write`, `schema`, `privileges` or `setting` exists if and only if its statement committed, once however often it was retried, also through views, functions, triggers and foreign keys. | audit-log.md, "What you can rely on" | kept | ledger; reproductions |
 | D89 | Nobody can insert into, update or truncate the audit log, a deletion from it leaves an entry, and only superusers and grantees read it. Its role is the one that logged in. | audit-log.md | kept | clauses |
 | D90 | A renewed certificate is used within a second, and replacing the authority shuts out the old certificates. | operations.md, "Routine work", "Replacing the authority" | kept | clauses |
+
+## Promised since a1363c0
+
+A row that names only `Test...` has been checked by its authors' tests, and not from outside.
+
+| ID | Promise | Where | Verdict | Checked by |
+| --- | --- | --- | --- | --- |
+| D91 | A plain REFRESH that is sent by itself is serializable. The view's readers wait for it, and the tables' writers do not. | sql.md, "Materialized views" | kept | clauses |
+| D92 | A machine that stops with its clock for up to 300 ms gives no stale read. No stop of under a minute loses a commit. | guarantees.md | kept | reproductions; `TestAFrozen...` in `sim` |
+| D93 | A sequence's value is above those of all transactions that committed before its statement began. Transactions that call `nextval` after taking one lock commit in the order of their values. | sql.md, "What a sequence promises" | kept | verify `ids`; reproductions |
+| D94 | A busy `bigserial` adds no trip to a transfer, and additions before it go on commuting. | README; sql.md, "What `nextval` costs" | **broken** [as a load begins, and above its peak](bugs/new-serial-costs-two-trips.md) | clauses (D19) |
+| D95 | A read of a table that is seldom written takes no trip, and is as fresh as any other. The next write waits for up to a second. | sql.md, "Transactions that are sent one statement at a time" | kept, but for the stops of B2 | verify `rates`; `TestASeldomWrittenRangeIsReadWithNoTrip` |
+| D96 | A batch job that is sent whole finishes on a busy table, and is serializable. Only those wait whom the manual names. | sql.md, "Batch jobs" | kept | clauses; reproductions; `TestABatchJobStopsNoMoreThanItMust` |
+| D97 | A report reads one fresh snapshot, also from its own region's replicas, on many cores and when it spills. It keeps that for up to `snapshot_retention`. | sql.md, "Reports" and "Batch jobs" | kept | clauses; `TestSweepsAndSpillsChangeNoAnswer`; `TestALongTransactionHoldsItsSnapshot` |
+| D98 | A load is atomic, and one that fails leaves nothing. A COPY into an empty table, an index build and a rewrite may have any size. The feed and backups have a load whole. | loading.md | kept; nothing near 30 TB was tried | verify `loads`; reproductions; `TestALoadTakesMoreThanTheNodesMemory`; `TestABackupHasALoadWholeOrNotAtAll` |
+| D99 | An index or a constraint on a table at rest is one commit. If its node dies first, nothing is left. | sql.md, "Changing the schema" | kept | clauses (D28) |
+| D100 | A subscription applies each change exactly once, shows only states that the source has had, and goes on if its node dies. | migrating.md | kept | `TestASubscriptionOutlivesItsWorker`; `TestNobodySeesAPartOfATransactionThatExceedsOneCommit`; `TestTheGuideToMigratingWorks` |
+| D101 | A feed has every change, even one that its own transaction or group overwrites. | change-feed.md | kept | reproductions; `TestTheFeedHasWhatATransactionHasOverwritten` |
+| D102 | Workers in every region get jobs from a `SKIP LOCKED` queue. A queue for a lock is at most 20 s long. | sql.md, "Where we differ" and "Locks and deadlocks" | kept | reproductions; `TestAQueueThatWouldTakeAMinuteRefusesItsLastClients` |
+| D103 | An owner that is no superuser can run its own migrations, and gains no other right by that. This replaces the last sentence of D81. | clients.md, "Logging in" | kept | `TestADefinitionGivesItsOwnerNoNewRights` and its neighbours |
+| D104 | The folders, backups and archives of released builds open whole. Indexes whose expressions now give other results are rebuilt. | CHANGELOG.md; operations.md, "Upgrading" | kept | clauses (D74); upgrades of killed folders, backups and archives; `TestReleases` |
+| D105 | A cancel request works whichever node it reaches. | CHANGELOG.md | kept | reproductions; `TestACancelRequestMayComeToAnyNode` |
+| D106 | Slow statements are logged. Ranges show their load, and metrics show sessions, errors, and the lag of slots and backups. | diagnosis.md | kept | `TestSlowStatementsAreLogged`; `TestEveryNodeShowsARangesLoad`; `TestMetrics...` |

@@ -18,3 +18,4 @@ after, the three took 0.57, 0.48 and 0.39 s longer from afar than from near, and
 **Cost.** After 4,096 look-ups such a transaction relies on the whole table, as it already did where there were estimates.
 
 **What is left.** The full size has not been timed since. A first join still cannot change over to hashing.
+No test is expected to fail, as what is left is only time, which benchmarks judge.
