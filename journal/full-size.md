@@ -123,3 +123,9 @@ not yet healthy 30 s after the return. As 50,000/s did not hold, we tried nothin
 1.5 million a second. They stayed there for the minute until we stopped. The machine that we looked at had no idle core. The transport,
 liveness and their like took three quarters of the nodes' CPU. Each source of such frames is now bounded, but their sum is too much for
 ten nodes on a machine. We did not count them by source.
+
+## The sixth cluster
+
+**Questions.** Do the changes to admission in 3fff5997 to f389593a make 150 nodes collapse in a loss, as the trial did? And why does a
+region's return overload 150 nodes, when it does not overload 25? One machine has neither the cores nor the memory for 150 nodes at
+50,000/s. The cluster is the one that showed both: 75 machines with two nodes each, and ten load machines.
