@@ -300,7 +300,11 @@ func (p *Participant) resolve(q *Request) {
 	}
 }
 
+// dropParkedPrepare follows every outcome, so it must not walk the thousands of reads that may wait for a hot row.
 func (p *Participant) dropParkedPrepare(id base.TxnID) {
+	if !p.hasParkedPrepare {
+		return
+	}
 	if i := slices.IndexFunc(p.parked, func(q *Request) bool { return q.Kind == rpc.Prepare && q.Txn == id }); i >= 0 {
 		p.parked = slices.Delete(p.parked, i, i+1)
 		p.Wake()

@@ -163,3 +163,32 @@ func TestTheLastEntriesOfAHotRowTakeFewScansOfTheStore(t *testing.T) {
 		t.Errorf("%d reads are left, after %d scans of the store", len(m.asked), m.storeScans)
 	}
 }
+
+func TestAnOutcomeLooksAtNoParkedRead(t *testing.T) {
+	m := newMerchant(500)
+	m.askForBalance()
+	m.leader.parked[0] = nil // so a look at it panics
+	m.abort(base.TxnID{Time: m.clock() + 1})
+}
+
+func TestAnAbortDropsAPrepareThatIsParkedAmongReads(t *testing.T) {
+	for wakes := range 3 {
+		m := newMerchant(500)
+		m.askForBalance()
+		m.leaseEnd = 0
+		m.repeatPayment()
+		for range wakes {
+			m.leader.Wake()
+			m.server.ResumeWoken()
+		}
+		before := m.leader.Parked()
+		m.abort(base.TxnID{Time: m.clock() + 1})
+		if after := m.leader.Parked(); before != 2 || after != 1 {
+			t.Errorf("after %d wakes, the abort left %d of %d parked requests, want 1 of 2", wakes, after, before)
+		}
+	}
+}
+
+func (m *merchant) abort(txn base.TxnID) {
+	m.ask(rpc.Request{Kind: rpc.Resolve, Txn: txn, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: "m"}}}}, rpc.OK)
+}

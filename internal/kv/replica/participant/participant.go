@@ -85,6 +85,9 @@ type Participant struct {
 	woken    bool                  // the parked requests will be served again before the turn ends
 	stopped  bool                  // the term has ended
 
+	// hasParkedPrepare is false only if no parked request is a Prepare.
+	hasParkedPrepare bool
+
 	paces map[base.Key]pace // of the keys whose locks have queues
 
 	history      lockHistory    // see latecopy.go

@@ -173,8 +173,15 @@ func (p *Participant) Park(q *Request) {
 		p.server.TurnAway(q)
 		return
 	}
-	p.parked = append(p.parked, q)
+	p.addParked(q)
 	p.leader.TickIn(waitersTick)
+}
+
+func (p *Participant) addParked(q *Request) {
+	p.parked = append(p.parked, q)
+	if q.Kind == rpc.Prepare {
+		p.hasParkedPrepare = true
+	}
 }
 
 // Wake has the parked requests served again before the turn ends.
@@ -192,6 +199,7 @@ func (p *Participant) resume() {
 	parked := p.parked
 	p.woken = false
 	p.parked = nil
+	p.hasParkedPrepare = false
 	if len(parked) > 1 { // most will wait again
 		p.parked = make([]*Request, 0, len(parked)+1)
 	}
@@ -201,7 +209,7 @@ func (p *Participant) resume() {
 	orderQueues(parked)
 	for _, q := range parked {
 		if q.awaits != nil && !q.awaits.resolving { // a hot row wakes its hundreds of readers with each outcome
-			p.parked = append(p.parked, q)
+			p.addParked(q)
 			continue
 		}
 		q.awaits = nil
