@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
@@ -87,10 +88,18 @@ func (l *leader) staysBehind(unreported []base.NodeID) bool {
 		return false
 	}
 	if l.reportAt == 0 {
-		l.reportAt = now + behindAfter
+		l.reportAt = now + reportDelay(len(l.shard.peers.View.Peers))
 	}
 	if now < l.reportAt {
 		l.r.tickIn(l.reportAt - now)
 	}
 	return now >= l.reportAt
+}
+
+// reportDelay returns how long a node with so many peers leaves a returned replica to the gossip. Every node must apply
+// each report, and a second one once the replica has caught up. In a large cluster that costs more than the catching up
+// itself: see journal/full-size.md.
+func reportDelay(peers int) time.Duration {
+	const fewPeers, perPeer, longest = 25, 200 * time.Millisecond, 30 * time.Second
+	return min(behindAfter+time.Duration(max(peers-fewPeers, 0))*perPeer, longest)
 }
