@@ -129,3 +129,9 @@ ten nodes on a machine. We did not count them by source.
 **Questions.** Do the changes to admission in 3fff5997 to f389593a make 150 nodes collapse in a loss, as the trial did? And why does a
 region's return overload 150 nodes, when it does not overload 25? One machine has neither the cores nor the memory for 150 nodes at
 50,000/s. The cluster is the one that showed both: 75 machines with two nodes each, and ten load machines.
+
+## The seventh cluster
+
+**Questions.** On the build that the docs measure, what is the highest rate that 25 machines hold for 15 minutes and then through
+the loss of us-east, and what stops them there? That takes those 25 and ten load machines. And do 150 nodes now come through a return?
+For that one question the sixth cluster's 85 machines are borrowed again, for the length of its runs.
