@@ -133,5 +133,5 @@ region's return overload 150 nodes, when it does not overload 25? One machine ha
 ## The seventh cluster
 
 **Questions.** On the build that the docs measure, what is the highest rate that 25 machines hold for 15 minutes and then through
-the loss of us-east, and what stops them there? That takes those 25 and ten load machines. And do 150 nodes now come through a return?
-For that one question the sixth cluster's 85 machines are borrowed again, for the length of its runs.
+the loss of us-east, and what stops them there? Each rate takes those 25 and ten load machines, and three rates run side by side.
+Then 85 of the same machines show whether 150 nodes come through a return, with and without the two fixes.
