@@ -78,3 +78,35 @@ func TestHealthIsTrueOfANodeThatIsBackAndBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeClusterLeavesAReturnedNodeToTheGossipForLonger(t *testing.T) {
+	runScenario(t, func(p *plan) {
+		manyRanges(p)
+		p.nodes = append(p.nodes, slices.Repeat([]world.Region{world.USWest}, 35)...)
+	}, func(c *cluster) {
+		home := c.pin(world.USEast)
+		back := c.in(world.EUWest)[0]
+		c.splitInto("m", 20)
+		c.pass(30 * second) // the ranges move to their nodes, and their sizes are published
+		c.kill(back)
+		c.pass(5 * second)
+		c.sever(replication, back)
+		bytes := 0
+		c.tap = func(m world.Message) {
+			if m.Port == host.DirectoryPort && m.To == c.in(world.EUCentral)[0].ID {
+				bytes += len(m.Data)
+			}
+		}
+		c.start(back)
+		c.pass(4 * second)
+		early := bytes
+		if healthy, _ := rangesShown(home, back); healthy > 0 {
+			c.fail("%d ranges are shown as healthy", healthy)
+		}
+		c.pass(4 * second)
+		c.tap = nil
+		if early > bytes/4 || bytes == 0 {
+			c.fail("%d of the directory's %d bytes came within four seconds of the return", early, bytes)
+		}
+	})
+}
