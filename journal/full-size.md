@@ -130,6 +130,34 @@ ten nodes on a machine. We did not count them by source.
 region's return overload 150 nodes, when it does not overload 25? One machine has neither the cores nor the memory for 150 nodes at
 50,000/s. The cluster is the one that showed both: 75 machines with two nodes each, and ten load machines.
 
+The build is 79899fda, with `--memory 5GiB`. The second run followed the first on the same data, and we took profiles in both returns.
+The cluster stood idle for nine minutes between them.
+
+| 150 nodes at 50,000/s | p99 before, ms | Every range written, s | Longest wait in the loss, s | After the return, s | Unfinished |
+| --- | --- | --- | --- | --- | --- |
+| First | 181 | 5.6 | 6.0 | 19.6 | none |
+| Second | 226 | 8.4 | 14.4 | 40.1 | 0.2% |
+
+**The changes to admission do not bring a collapse.** Both losses ended sooner than the fifth cluster's without them, so they stay.
+We ran no build without them on these machines, and do not know why the trial collapsed.
+
+**A return overloads the cluster in three steps.** Every node's metrics were kept, at intervals of two seconds.
+
+1. Clients come back two seconds after their nodes start. Those nodes are then catching up at 150 MB/s in all, and taking 1,200
+   leases a second. Their queues reach 20 to 120 ms, and thousands of requests a second time out and connect again.
+2. Each range that is still behind after two seconds tells every node, and again once it has caught up. Applying the directory's
+   news took 13% of the returned nodes' CPU. Five machines, which we take for those of the five relays, each sent about 10 to 17 MB/s more than the rest.
+   The one that we profiled spent 42% of its CPU on compressing frames.
+3. Slow commits make the merchant's reads wait, and its shard then fills a core. Each outcome searched all waiting reads for its
+   prepare, which took up to 27% of that node's CPU. Scans that passed over newer pending entries took up to 16%. That node's queue
+   reached 580 ms, and the cluster refused 100,000 attempts a second. This goes on after most replicas have caught up.
+
+Two small changes followed. 2753b390 skips that search unless a prepare is parked. `BenchmarkHotRow` shows no gain from it, probably because it
+wakes all reads after every outcome, where a shard does so once in a turn. 551a6c0e waits 200 ms longer to report for each peer beyond 25.
+
+**A wrong guess.** We expected catching up to drown the tunnels in small turns, as 120 senders share a receiver's limit, and wrote a change
+for larger ones. But its frames were 10 kB each, and only 2% of all frames. We never ran that change.
+
 ## The seventh cluster
 
 **Questions.** On the build that the docs measure, what is the highest rate that 25 machines hold for 15 minutes and then through
