@@ -534,6 +534,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Attacks on the later fixes](ruled-out/attacks-on-the-later-fixes.md)
 - [Attacks on the speed work after 4d8c395d](ruled-out/attacks-on-the-speed-work.md)
 - [Attacks on sorted runs, reused memory, bulletins and stopped clocks](ruled-out/attacks-on-sorted-runs.md)
+- [A second attack on the SQL after 4d8c395d](ruled-out/a-second-attack-on-sql.md)
 - [Attacks on loads, subscriptions and the new index paths](ruled-out/attacks-on-loads-and-subscriptions.md)
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: how the executor reads and adds](ruled-out/executor.md)
