@@ -13,6 +13,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A region's loss under load, second by second](loss-under-load.md)
 - [A region's loss at full size](loss-at-full-size.md)
 - [What made an overload feed itself](feedback-in-an-overload.md)
+- [The order and share of TLS logins after a loss](logins-after-a-loss.md)
 - [Less work that grows with the square of the nodes](relays.md)
 - [Testing our part of Raft against the library](consensus.md)
 - [A commit in one round, and forgetting it afterwards](commit.md)

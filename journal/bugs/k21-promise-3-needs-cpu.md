@@ -42,6 +42,7 @@ without them was no better.
 
 [Later work](../loss-under-load.md) shortened the waits after a loss under load. It did not make the test below pass, and
 nor did [removing the feedback](../feedback-in-an-overload.md).
+[Another order or a larger share for logins](../logins-after-a-loss.md) did not make the second test below pass.
 
 **That test can pass only by luck.** In its ten seconds the four survivors have 667 ms of CPU at normal speed. With no other client, their
 pings, the elections and the 100 probes take 335 ms. The rest pays for at most 4,500 exchanges with clients, at 74 µs each, if no login
