@@ -50,7 +50,7 @@ type Postgres struct {
 	block   byte // N of its network, 127.N
 	claim   net.Listener
 	owner   *syscall.Credential // of the servers, or nil for this process's own user
-	servers [wan.Regions]*proc.Process
+	servers [wan.Regions]*proc.Family
 }
 
 // StartPostgres starts the servers from the programs in binDir, and returns once every standby is streaming.
@@ -186,7 +186,7 @@ func (p *Postgres) startStandby(ctx context.Context, region wan.Region) error {
 
 func (p *Postgres) startServer(region wan.Region, args ...string) (err error) {
 	args = append(args, "-D", p.dataDir(region), "-h", p.address(region).Addr().String(), "-p", strconv.Itoa(sqlPort))
-	p.servers[region], err = proc.Start(p.command(context.Background(), "postgres", args...))
+	p.servers[region], err = proc.StartFamily(p.command(context.Background(), "postgres", args...))
 	return err
 }
 
@@ -227,7 +227,7 @@ func (p *Postgres) awaitTrue(ctx context.Context, question string) error {
 func (p *Postgres) Usages() (all []proc.Usage) {
 	for _, server := range p.servers {
 		if server != nil {
-			all = append(all, server.FamilyUsage())
+			all = append(all, server.Usage())
 		}
 	}
 	return all

@@ -6,16 +6,14 @@
 package proc
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -103,8 +101,8 @@ func (p *Process) Kill() {
 // Usage measures the process. Once it has ended, its CPU time stays and its memory is zero.
 func (p *Process) Usage() Usage {
 	if p.Running() {
-		if u, err := measure(strconv.Itoa(p.PID())); err == nil {
-			return u
+		if stat, err := readStat(p.PID()); err == nil {
+			return Usage{time.Duration(stat.UTime+stat.STime) * tick, int64(stat.ResidentMemory())}
 		}
 		select { // most likely it ended just now
 		case <-p.exited:
@@ -122,35 +120,14 @@ func OwnCPU() time.Duration {
 	return time.Duration(r.Utime.Nano() + r.Stime.Nano())
 }
 
-// The fields of /proc/PID/stat, as proc(5) numbers them.
-const utime, stime, childrenUtime, childrenStime, rss = 14, 15, 16, 17, 24
-
 const tick = 10 * time.Millisecond // USER_HZ is 100 on every Linux
 
-func measure(pid string) (Usage, error) {
-	stat, err := readStat(pid)
+func readStat(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return Usage{}, err
+		return procfs.ProcStat{}, err
 	}
-	return Usage{time.Duration(stat(utime)+stat(stime)) * tick, stat(rss) * int64(os.Getpagesize())}, nil
-}
-
-// readStat returns a process's fields by number.
-func readStat(pid string) (func(field int) int64, error) {
-	stat, err := os.ReadFile("/proc/" + pid + "/stat")
-	if err != nil {
-		return nil, err
-	}
-	// The second field is a name in brackets, which may hold spaces.
-	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
-	const first = 3
-	if len(fields) <= rss-first {
-		return nil, fmt.Errorf("/proc/%s/stat is too short", pid)
-	}
-	return func(field int) int64 {
-		n, _ := strconv.ParseInt(fields[field-first], 10, 64)
-		return n
-	}, nil
+	return process.Stat()
 }
 
 // AwaitStopped returns once a SIGSTOP has reached every thread, or the process has ended.
