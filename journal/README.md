@@ -130,6 +130,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Running real protocol code from a seed](simulated-world.md)
 - [Checking hot balances from outside](outside-check.md)
 - [Checking the new data path from outside](check-of-the-new-data-path.md)
+- [One relay and one supervisor](one-relay.md)
 - [The check of 6634b882](check-of-6634b882.md)
 - [A second reading of changed tests](second-reading-of-tests.md)
 - [Attacks on read marks, the beat, relays, row blocks and upgrades](attacks-on-read-marks-and-the-beat.md)

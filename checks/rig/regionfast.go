@@ -82,11 +82,6 @@ func (s *regionfast) describe(n *node) nodeDescription {
 }
 
 func (s *regionfast) bringUp(ctx context.Context) error {
-	for _, n := range s.nodes {
-		if err := s.network.Expose(n.relayAddr(peerPort), n.host, n.addr(peerPort)); err != nil {
-			return err
-		}
-	}
 	log.Printf("starting %d nodes", len(s.nodes))
 	if err := each(s.nodes, func(n *node) error {
 		if err := errors.Join(os.Mkdir(n.dataDir(), 0o700), n.setClockOffset(0)); err != nil {

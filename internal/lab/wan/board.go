@@ -17,6 +17,8 @@ const MaxSites = 250
 type board struct {
 	bytesPerSecond atomic.Int64
 	mends          atomic.Int64 // a change tells workers to look again at what they hold
+	tunnelEnd      atomic.Int64 // the site that tunnels lead to
+	connections    atomic.Int64
 	links          [Regions][Regions]link
 	cut            [MaxSites][MaxSites]atomic.Bool
 }

@@ -20,6 +20,7 @@ const (
 // flow is one direction of a connection.
 type flow struct {
 	src, dst int
+	call     *call
 	back     *flow
 	link     *link
 	cut      *atomic.Bool
@@ -37,6 +38,7 @@ type flow struct {
 	blocked  bool // dst is full
 	stalled  bool // the head of the queue has waited for dst or a cut, which is not the relay's lateness
 	held     bool // in worker.held
+	broken   bool // src has failed, so its end is passed on as a reset
 	done     bool
 }
 
@@ -46,29 +48,48 @@ type chunk struct {
 	data []byte
 }
 
-func (w *worker) newFlow(src, dst, from, to int) *flow {
+func (w *worker) newFlow(c *call, from, to int) *flow {
 	a := w.Sites[from].Region
 	b := w.Sites[to].Region
-	f := &flow{src: src, dst: dst, link: &w.board.links[a][b], cut: &w.board.cut[from][to], delay: a.RoundTrip(b) / 2, wide: a != b}
-	w.readers[int32(src)] = f
-	return f
+	return &flow{
+		src: noSocket, dst: noSocket, call: c,
+		link: &w.board.links[a][b], cut: &w.board.cut[from][to], delay: a.RoundTrip(b) / 2, wide: a != b,
+	}
 }
 
 // pump moves a flow on as far as it can go now, and arranges for the next time.
 func (w *worker) pump(f *flow) {
-	if f.done || f.held {
+	if f.done {
+		return
+	}
+	if f.dst == noSocket {
+		w.handshake(f.call)
 		return
 	}
 	if f.cut.Load() {
-		f.held = true
-		f.stalled = len(f.queue) > 0
-		w.held = append(w.held, f)
+		w.hold(f)
 		return
 	}
 	w.deliver(f)
 	w.fill(f)
-	if len(f.queue) > 0 && !f.blocked && f.wake == 0 {
-		f.wake = f.queue[0].due
+	if len(f.queue) > 0 && !f.blocked {
+		w.wakeAt(f, f.queue[0].due)
+	}
+}
+
+// hold sets a flow aside until some cut is mended.
+func (w *worker) hold(f *flow) {
+	f.stalled = len(f.queue) > 0
+	if !f.held {
+		f.held = true
+		w.held = append(w.held, f)
+	}
+}
+
+// wakeAt has a flow pumped at the given time, unless that is due sooner.
+func (w *worker) wakeAt(f *flow, at time.Duration) {
+	if f.wake == 0 {
+		f.wake = at
 		heap.Push(&w.due, f)
 	}
 }
@@ -87,7 +108,8 @@ func (w *worker) fill(f *flow) {
 			f.readable = false
 			return
 		}
-		n = max(n, 0) // a reset is passed on as a close
+		f.broken = f.broken || err != nil
+		n = max(n, 0)
 		f.drained = n == 0
 		f.readable = n == len(w.buffer) || f.ending
 		leaves := w.now()
@@ -103,7 +125,10 @@ func (w *worker) fill(f *flow) {
 // deliver writes the chunks that are due.
 func (w *worker) deliver(f *flow) {
 	for now := w.now(); len(f.queue) > 0 && f.queue[0].due <= now && !f.blocked; {
-		if len(f.queue[0].data) == 0 {
+		if ended := len(f.queue[0].data) == 0; ended && f.broken {
+			w.reset(f.call)
+			return
+		} else if ended {
 			w.finish(f)
 			return
 		}
@@ -120,6 +145,7 @@ func (w *worker) deliver(f *flow) {
 			f.stalled = true
 			return
 		} else if err != nil {
+			f.back.broken = true // the kernel reports an error only once
 			w.finish(f)
 			return
 		}
@@ -153,9 +179,6 @@ func (w *worker) finish(f *flow) {
 	f.queue = nil
 	_ = unix.Shutdown(f.dst, unix.SHUT_WR) // fails if the other end is gone already
 	if f.back.done {
-		for _, fd := range [...]int{f.src, f.dst} {
-			delete(w.readers, int32(fd))
-			_ = unix.Close(fd)
-		}
+		w.close(f.call)
 	}
 }

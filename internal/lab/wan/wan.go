@@ -6,7 +6,7 @@
 //
 //	site a ── 127.N.1.1 → relay ···· 32.5 ms ···· → site b
 //
-// Connecting costs a whole round trip. A cut holds bytes, closes and new connections until it
+// Connecting costs a whole round trip. A cut holds bytes, closes, resets and new connections until it
 // heals, so it looks like silence. Under a cap, all connections between two regions share one queue
 // in each direction, so bulk data delays the rest. Nothing is lost, and there is no slow start.
 //
@@ -23,6 +23,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"regionfast/internal/lab/proc"
@@ -33,6 +34,10 @@ type Site struct {
 	Region    Region
 	Listen    netip.AddrPort // where it really listens; its calls come from this IP
 	Advertise netip.AddrPort // where others call it, and the relay listens
+
+	// Tunnel is for programs that cannot choose their source IP. A call to Advertise then counts as this site's own,
+	// whoever makes it, and goes to the site that PointTunnels has named.
+	Tunnel bool
 }
 
 // Network is a running relay. Sites are known by their index in the list given to Start. It is safe
@@ -40,6 +45,7 @@ type Site struct {
 type Network struct {
 	board   *board
 	workers []*proc.Process
+	ended   chan error
 }
 
 // Start starts a relay. It is listening when Start returns.
@@ -52,7 +58,7 @@ func Start(sites []Site) (*Network, error) {
 		return nil, fmt.Errorf("sharing memory with the relay: %w", err)
 	}
 	defer file.Close()
-	n := &Network{board: board}
+	n := &Network{board: board, ended: make(chan error, len(sites))}
 	workers := workerCount(len(sites))
 	for w := range workers {
 		job := assignment{Sites: sites}
@@ -97,10 +103,21 @@ func (n *Network) startWorker(job assignment, board *os.File) error {
 	}
 	cmd.Env = []string{workerVariable + "=" + string(text), "GOMAXPROCS=2", "GOGC=400"}
 	p, err := proc.Start(cmd)
-	if err == nil {
-		n.workers = append(n.workers, p)
+	if err != nil {
+		return err
 	}
-	return err
+	n.workers = append(n.workers, p)
+	go func() { n.ended <- fmt.Errorf("a worker of the relay has ended: %v", p.Status()) }()
+	return nil
+}
+
+// Ended reports each worker that ends. Before Close that is a fault of the relay, after which results mean nothing.
+func (n *Network) Ended() <-chan error { return n.ended }
+
+// PointTunnels sends new calls through tunnels to a site, and resets those that went to another.
+func (n *Network) PointTunnels(site int) {
+	n.board.tunnelEnd.Store(int64(site))
+	n.board.mends.Add(1)
 }
 
 // Cut holds what one site sends to another, but not the answers. Cuts add up until Heal.
@@ -113,29 +130,48 @@ func (n *Network) Mend(from, to int) {
 	}
 }
 
-// Heal undoes every cut.
-func (n *Network) Heal() {
-	for from := range MaxSites {
-		for to := range MaxSites {
-			n.Mend(from, to)
+// Partition cuts the sites on different sides from each other, or with oneWay only what an earlier side sends to a later
+// one. It undoes every other cut.
+func (n *Network) Partition(sides [][]int, oneWay bool) {
+	var cut [MaxSites][MaxSites]bool
+	for i, side := range sides {
+		for _, a := range side {
+			for _, b := range slices.Concat(sides[i+1:]...) {
+				cut[a][b], cut[b][a] = true, !oneWay
+			}
+		}
+	}
+	for _, cutting := range [...]bool{true, false} { // nothing slips through between two partitions
+		for from := range MaxSites {
+			for to := range MaxSites {
+				if cutting && cut[from][to] {
+					n.Cut(from, to)
+				} else if !cutting && !cut[from][to] {
+					n.Mend(from, to)
+				}
+			}
 		}
 	}
 }
+
+// Heal undoes every cut.
+func (n *Network) Heal() { n.Partition(nil, false) }
 
 // Cap limits each direction between each two regions. Zero lifts the limit.
 func (n *Network) Cap(bytesPerSecond int64) { n.board.bytesPerSecond.Store(bytesPerSecond) }
 
 // Stats counts from the start.
 type Stats struct {
-	Bytes      [Regions][Regions]int64 // delivered, by sender and receiver
-	Writes     int64
-	LateWrites int64 // over a millisecond late: above 1% or so, the relay is short of CPU
-	CPU        time.Duration
+	Bytes       [Regions][Regions]int64 // delivered, by sender and receiver
+	Writes      int64
+	LateWrites  int64 // over a millisecond late: above 1% or so, the relay is short of CPU
+	CPU         time.Duration
+	Connections int64 // open now
 }
 
 // Stats reads the counters.
 func (n *Network) Stats() Stats {
-	var s Stats
+	s := Stats{Connections: n.board.connections.Load()}
 	for from := range Regions {
 		for to := range Regions {
 			l := &n.board.links[from][to]

@@ -31,7 +31,8 @@ func echoes(t testing.TB) (*Network, func(from, to Region) *net.TCPConn) {
 			}
 		}()
 		listen := l.Addr().(*net.TCPAddr).AddrPort()
-		sites = append(sites, Site{r, listen, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 99, 2, 1 + byte(r)}), listen.Port())})
+		advertise := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 99, 2, 1 + byte(r)}), listen.Port())
+		sites = append(sites, Site{Region: r, Listen: listen, Advertise: advertise})
 	}
 	n, err := Start(sites)
 	if err != nil {
@@ -104,10 +105,11 @@ func TestACapSlowsALink(t *testing.T) {
 func TestAOneWayCutHoldsOnlyThatWayUntilItHeals(t *testing.T) {
 	n, dial := echoes(t)
 	conn := dial(USEast, USCentral)
+	ping(t, conn) // a handshake needs both directions
 	n.Cut(int(USCentral), int(USEast))
 	conn.Write([]byte("held"))
 	conn.CloseWrite()
-	for n.Stats().Bytes[USEast][USCentral] == 0 {
+	for n.Stats().Bytes[USEast][USCentral] <= 1 {
 		time.Sleep(time.Millisecond)
 	}
 	conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))

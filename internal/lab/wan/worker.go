@@ -55,6 +55,9 @@ type worker struct {
 	readers map[int32]*flow // by the socket that they read
 	due     flowHeap        // flows with something on its way
 	held    []*flow         // flows stopped by a cut
+	closing []int           // sockets to close when the turn ends, so that no event is taken for one on a reused descriptor
+	tunnels bool            // some site is a tunnel
+	failure error
 	mends   int64
 	buffer  []byte
 	vector  [][]byte
@@ -77,6 +80,7 @@ func work(job assignment) (err error) {
 	w.epochClock = time.Duration(clock.Nano())
 	for i, s := range job.Sites {
 		w.siteAt[s.Listen.Addr()] = i
+		w.tunnels = w.tunnels || s.Tunnel
 	}
 	for i := range job.Serves {
 		err = errors.Join(err, unix.SetNonblock(firstListenerFD+i, true), w.watch(firstListenerFD+i, unix.EPOLLIN))
@@ -98,7 +102,7 @@ func (w *worker) watch(fd int, events uint32) error {
 // turn waits for something to do, and does it.
 func (w *worker) turn(events []unix.EpollEvent) error {
 	timeout := -1
-	if len(w.held) > 0 {
+	if len(w.held) > 0 || w.tunnels {
 		timeout = int(mendCheck.Milliseconds())
 	}
 	if len(w.due) > 0 && w.due[0].wake != w.alarm {
@@ -127,6 +131,7 @@ func (w *worker) turn(events []unix.EpollEvent) error {
 		held := w.held
 		w.mends = mends
 		w.held = nil
+		w.resetOldTunnels()
 		for _, f := range held {
 			f.held = false
 			w.pump(f)
@@ -137,7 +142,11 @@ func (w *worker) turn(events []unix.EpollEvent) error {
 		f.wake = 0
 		w.pump(f)
 	}
-	return nil
+	for _, socket := range w.closing {
+		_ = unix.Close(socket)
+	}
+	w.closing = w.closing[:0]
+	return w.failure
 }
 
 // notice takes in an event on the socket that f reads and f.back writes.
@@ -152,39 +161,6 @@ func (w *worker) notice(f *flow, events uint32) {
 		f.ending = f.ending || events&ended != 0
 		w.pump(f)
 	}
-}
-
-// accept takes one call for a site, and calls the site.
-func (w *worker) accept(listener, callee int) error {
-	in, source, err := unix.Accept4(listener, unix.SOCK_NONBLOCK)
-	if err == unix.EAGAIN || err == unix.ECONNABORTED || err == unix.EINTR {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("accepting with %d sockets open: %w", len(w.readers), err)
-	}
-	caller, known := w.siteAt[netip.AddrFrom4(source.(*unix.SockaddrInet4).Addr)]
-	if !known {
-		return unix.Close(in)
-	}
-	out, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
-	if err != nil {
-		return fmt.Errorf("calling with %d sockets open: %w", len(w.readers), err)
-	}
-	// A failure shows later as the end of the socket, and reaches the caller as any close does.
-	target := w.Sites[callee].Listen
-	_ = unix.Connect(out, &unix.SockaddrInet4{Addr: target.Addr().As4(), Port: int(target.Port())})
-
-	there := w.newFlow(in, out, caller, callee)
-	back := w.newFlow(out, in, callee, caller)
-	there.back, back.back = back, there
-	there.notBefore = w.now() + 2*there.delay // the handshake
-	for _, fd := range [...]int{in, out} {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) // fails only if already reset
-		if err := w.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // flowHeap has the flow to wake first at its top.
