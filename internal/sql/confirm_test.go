@@ -217,3 +217,17 @@ func TestNoNodeKeepsASequencesBlockAfterItHasBeenMoved(t *testing.T) {
 		}
 	}
 }
+
+// Many drivers send BEGIN by Parse. It has done nothing that a change of the catalog could conflict with.
+func TestParsingAUtilityStatementSurvivesAChangeOnAnotherNode(t *testing.T) {
+	for _, test := range catalogChanges {
+		for _, declared := range [][]uint32{nil, {23}} {
+			changer, other := prepareCase(t, test.setup, test.after)
+			other.must(test.sql)
+			changer.must(test.change)
+			if got := other.send(Request{Kind: Parse, SQL: "BEGIN", ParamOIDs: declared}, Request{Kind: Sync}); got != "" {
+				t.Errorf("after a change of %s: %s", test.name, got)
+			}
+		}
+	}
+}

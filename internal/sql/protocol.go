@@ -113,8 +113,11 @@ func (s *Session) prepare(st *statement, declared []types.OID) (p prepared, err 
 			p.returnsRows = plan.ReturnsRows
 			return p, nil
 		}
-	} else if p.params, err = typesOf(s.Scope(), declared); err != nil {
-		return p, err
+	} else if len(declared) > 0 {
+		p.params, err = resolved(s, func() ([]*types.Type, error) { return typesOf(s.Scope(), declared) })
+		if err != nil {
+			return p, err
+		}
 	}
 	p.columns, p.returnsRows, err = s.utilityColumns(st)
 	return p, err
