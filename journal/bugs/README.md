@@ -93,6 +93,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V3. A sequence's `last_value` was ahead of `nextval`, and then fell](v3-last-value-was-ahead.md)
 - [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
 - [Parsing BEGIN failed with 40001 after a schema change on another node](new-parse-of-begin-fails.md)
+- [Some thousands of additions to one row made a transaction too large](new-many-additions-were-too-large.md)
 - [U4. After one long lock, payments stayed shipped](u4-payments-stay-shipped.md)
 - [Transfers that took their rows in one order deadlocked, if they then drew an id](new-additions-that-draw-deadlock.md)
 - [An index build did not wait for an exact commit](new-barrier-passes-an-exact-commit.md)

@@ -123,7 +123,7 @@ func (c *Delta) Apply(row []byte) []byte {
 
 // Then returns the one change that does c and then next, or false if there is none.
 func (c *Delta) Then(next *Delta) (*Delta, bool) {
-	both := &Delta{Tests: slices.Clone(c.Tests), Adds: slices.Clone(c.Adds), Sets: slices.Clone(c.Sets)}
+	both := &Delta{Tests: condensed(c.Tests), Adds: slices.Clone(c.Adds), Sets: slices.Clone(c.Sets)}
 	for _, t := range next.Tests {
 		added := indexOf(c.Adds, t.Operand.Column)
 		if indexOf(c.Sets, t.Operand.Column) >= 0 || added >= 0 && !t.Numeric() {
@@ -158,6 +158,31 @@ func (c *Delta) Then(next *Delta) (*Delta, bool) {
 		}
 	}
 	return both, true
+}
+
+// condensed returns a copy of some tests that the same rows pass. If they are many, it leaves out those that others
+// imply, or else a transaction's changes of one row would take room by the square of their number.
+func condensed(tests []Test) (kept []Test) {
+	// A transfer has few for one row, and pays nothing. Tests that imply no others are not worth comparing in pairs.
+	const few, hopeless = 8, 128
+	if len(tests) <= few || len(tests) > hopeless {
+		return slices.Clone(tests)
+	}
+	for _, t := range tests {
+		if !slices.ContainsFunc(kept, func(other Test) bool { return other.implies(t) }) {
+			kept = append(slices.DeleteFunc(kept, t.implies), t)
+		}
+	}
+	return kept
+}
+
+// implies reports whether t makes the same comparison as another test, and is at least as strict.
+func (t Test) implies(other Test) bool {
+	if t.Comparison != other.Comparison || t.Operand.Column != other.Operand.Column {
+		return false
+	}
+	var bound apd.Decimal
+	return t.Operand.Same(other.Operand) || t.Numeric() && t.Operand.Number(&bound) && other.HoldsFor(&bound)
 }
 
 func indexOf(fields []Field, column Column) int {
