@@ -20,3 +20,9 @@ Both give `ok` without that one line, but may then not reach their case.
   With one more write first, T10 passes, set-up and all.
 - T17's statement now takes 0.77 s in all, where it took 1.52. More writes first did not restore its set-up, and we do not know why.
   In eight other races between a new foreign key and an open transaction that makes an orphan, the key was rightly refused.
+
+## The payments that hung
+
+The record of that `groups` run was not kept. Another with its seed, at ef833857, had 18 such payments. All were at one node, which the checker
+paused for 35 s. They had been sent 13 to 21 s before the pause, as a bridge partition ended. So the pause explains the 45 s. What they waited for
+before it was not traced; a queue for a hot row may take 20 s.

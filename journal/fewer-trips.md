@@ -87,6 +87,12 @@ The lost leases scatter over four regions, so each turn at a hot row has trips a
 mostly locked now move to their users during an outage too, which takes about ten seconds.
 The locked fee account then takes about two a second, which is all that was offered, so its queue does not drain.
 
+Two later runs at ef833857, on a less busy machine, gave 4.8 and 4.5 s with the fee locked. A trace of one showed no lock of a dead gateway and no
+long timeout. The queue stood still for 2 s. The accounts' lease then went to eu-west, while the other tables were in us-central, and moved only
+after 8 s more, since a range must count 64 requests first. [A patch](results/failover-to-users.patch) names the users' region as first
+successor. With it three runs gave 2.7, 5.1 and 6.6 s, which shows no gain, so it is not in use. A silent cut gave **32.4 s** in one run
+without it. That fits this ledger's clients, which wait 30 s before they leave a silent node.
+
 ## What to do next
 
 - Spread a homeless table's leases over two regions once one node is full.

@@ -111,6 +111,34 @@ At 576aed97, on one core a region that nothing else used, one run held 4,000 a s
 and collapsed at 4,000. The plain transfer held 6,500, and still answered 9,200 when it was offered 9,500. With two cores a region,
 of which other work took two thirds, the serial one collapsed at 2,000.
 
+## Why it stays collapsed
+
+These are single runs on a shared machine, with two cores a region. Other work took half of those cores in the first, and about a tenth in
+the second. So they show causes, and no gain. The peak since the late record's rule was undone has not been measured here.
+
+```sh
+regionfast bench ledger --schema serial --accounts 100000 --ranges 400 --memory 1GiB --cores-per-region 2 \
+  --duration 6s --warm-up 2s --drain 1s --rate 500,3000,9000,3000
+```
+
+| Achieved, when offered | 3,000 | 9,000 | 3,000 again |
+| --- | --- | --- | --- |
+| ef833857 (200,000 accounts, steps of 7 s) | 3,026 | 526 | 268 |
+| Credits are taken before the draw, by reruns too | 3,015 | 1,026 | 1,053 |
+| And a gateway halves its exact runs while most are late | 2,968 | 3,018 | 439 |
+
+Counts of how runs ended, and dumps of goroutines, showed four things.
+
+- Admission holds no exact commit back. One that waits for credits is then late, passes them to the next, and runs again as an admitted
+  transaction, up to 24 times.
+- Queues that admission accepts, of about 20 ms each, are already too long for a lead of 200 ms. Its windows stay wide while most runs miss.
+- Hundreds of runs at a time wait for a range's leaseholder after they have drawn, and are then late. We suspect splits and moves of the
+  tables' last ranges, and have not shown it.
+- The last step comes after some seconds with no transfers, so its schedules have run out. It may be a cold start more than a lasting
+  overload: the nodes' queues were empty in it. A cold start at 3,000 a second, with both changes, achieved 884 over 14 s.
+
+**Neither change makes it recover, so neither is in use.** Their code is in [a patch](results/early-credits.patch).
+
 ## What to do next
 
 - Beyond its peak this load still collapses, and may stay so. Make the simulator show that first.
