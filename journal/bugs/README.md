@@ -321,6 +321,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ## Found on the way
 
+- [A table that was just filled counted as at rest, and asking took 0.75 s](new-fresh-table-counted-as-at-rest.md)
 - [A node that had noticed a stop of its clock still read by its old leases](new-old-leases-after-a-noticed-stop.md)
 - [A loss of power could leave a marker without its MANIFEST](new-marker-without-its-manifest.md)
 - [Estimates of size raced with Pebble's compactions](new-size-estimates-raced.md)

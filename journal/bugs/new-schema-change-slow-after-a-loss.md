@@ -1,11 +1,32 @@
 # A schema change took 15.5 s after a region's loss
 
-Status: open.
+Status: open. Two needless waits are gone, but the same seed still breaks the promise.
 
-**How it showed.** `regionfast verify --with all --seed 8211766` at 6634b882, on a crowded machine, called promise 3 broken.
-us-east was cut off at 77.6 s. Rows took writes in time, but the probe's schema change ended at 93.1 s.
+**How it showed.** `regionfast verify --with all --seed 8211766` at 6634b882 called promise 3 broken.
+us-east was cut off at 77.6 s. Rows took writes within 2 s, but the probe's schema change ended at 93.1 s.
+At a613f88a, with the fix below, that seed gave 17.9 s. Both runs were on a shared machine.
 
-**Cause.** Unknown. A change of a trigger had begun at 74.9 s and ended at 92.5 s, so the probe probably waited behind it.
-We have not ruled out [the open notices](../parallel-loads.md), which were new.
+**Cause.** It is most likely the queue for the turn, with a REINDEX or a rewrite of the `loads` workload at its head. The record leaves those statements out, so this is inferred:
 
-**Test.** None, as it has been seen once.
+- A change of a trigger lasted from 74.9 to 92.5 s. After the failover its readers did not wait until 92.2 s, so it was only queueing too. We had taken it for the culprit.
+- The change before it waited from 64 to 74.3 s with no fault at all. The loaded table was closed from 69 to 73.6 s, as a rewrite closes it.
+- In the second run a COPY waited from 74.3 to 81.2 s, across the cut at 76.2 s. Nothing shows who had the turn from 83 to 94 s.
+
+We then sampled the stack of one such statement, sent from eu-central for 30,000 rows, and paused a node in its middle. Each line is one run, before the fix.
+
+| Statement, and the node that is lost | It took | A CREATE VIEW, sent at the loss, took |
+| --- | --- | --- |
+| REINDEX beside an idle transaction; eu-west | 8.7 s | 8.4 s |
+| The same; us-east, which has the catalog | 11.2 s, as it lost the turn and began again | 3.9 s |
+| A rewrite; us-east, at two moments | 8.5 s, 8.4 s | 5.8 s, 3.7 s |
+
+The lost node's lease takes 4.3 s to end. A REINDEX holds the turn through two steps, each with a commit and up to 1.5 s for older transactions to finish.
+So one takes about 6 s on a busy cluster, however small its table, and two in the queue would explain the figure. No sample showed a wait for an [open notice](../parallel-loads.md), which lasts only 1.5 s.
+
+**Fix, in part.** Each step waited its full 1.5 s for the very changes that were queued behind it, and again for a transaction that had outlasted the step before. It now waits for neither.
+That cannot help where some transaction always takes 1.5 s, as on the hot rows of `verify`.
+
+**Next.** Record the rebuilds in `verify`. Let a REINDEX by itself give the turn back between its steps, as CREATE INDEX does.
+
+**Test.** `TestARebuildWaitsOnceForATransactionAndNeverForThoseBehindIt` took 3 s of fake time without the fix, and takes under 1.5 with it.
+What is left has no test that is expected to fail, since it has shown only on five real nodes under the whole workload. The seed has repeated it in two runs of two.
