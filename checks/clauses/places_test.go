@@ -44,8 +44,12 @@ func TestD48D49D87APlaceIsNotTrusted(t *testing.T) {
 				t.Errorf("these are plain: %v", plain)
 			}
 		}
+		// These only claim a backup's number. The last restore shows that they are not needed.
+		must(t, os.Remove(place+"/000001/begun"))
+		must(t, os.WriteFile(place+"/000002/begun", []byte("damaged"), 0o600))
+		must(t, run(nil, "backup", "verify", place, "--backup", "2"))
 		must(t, filepath.WalkDir(place, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || !strings.Contains(path, "place/0") {
+			if err != nil || entry.IsDir() || !strings.Contains(path, "place/0") || entry.Name() == "begun" {
 				return err
 			}
 			sound := readFile(t, path)
