@@ -31,3 +31,27 @@ fallen to a quarter. That resembles the loss under TLS on real processes, which 
 The arithmetic in [K21's page](bugs/k21-promise-3-needs-cpu.md) is right, and leaves out the logins, which only strengthens it. It shows that no order of
 admission passes at today's costs. It does not show that no design can. The 335 ms for pings, elections and probes are what this code takes, and taking over
 by node would cut them. So the test stays, as an expected failure.
+
+## From ef833857 to dc9547d4
+
+| Change | As strict as before? |
+| --- | --- |
+| The tests of gathering and of `network/poll` are gone. | Yes. So is their code, and no other assertion went with them. |
+| The planted bug "a lease leaves no room for a pause" matches shorter text. | Yes. It removes the same margin. |
+| The case of a plain refresh is an ordinary test, and no longer an expected failure. | Stricter. |
+| `TestARefreshKeepsOutNobodyElse` lets a reader pass only `CONCURRENTLY`. | No. Promise D33 was given up for serializability. |
+| The lab's test of a one-way cut connects first. | Yes, and `TestOneWayPartition` covers the handshake. |
+| The supervisor's tests moved. They allow 1.9 to 2.9 s of CPU for 1.7 to 2.5, and a minute for a stop for 5 s. | Yes, in effect. A child that is missed or counted twice still fails, and so does a process that is not woken. |
+| [The relay's tests](one-relay.md) moved. | Yes for cuts, resets, handshakes, bytes and the least delays. No for the rest, below. |
+
+The relay's tests lost more than their upper bounds on time. None now shows that a small message waits 250 ms behind bulk data under a cap, that the other
+direction does not, or that a cap can be lifted. The code still has that queue. A sender may get 128 MiB beyond the window taken, where it was 2. And none runs
+a relay out of files, although one kills it.
+
+## Changes to the outside checks
+
+The checker made these, and nobody else has read them.
+
+- **D28** waited for an invalid index, which a table at rest no longer shows. It now writes the table first, with the same limits, and also kills three builds on a table at rest.
+- **D33** allows the readers of a plain refresh 5 s in place of 1, since they now wait for it. That is looser, as the promise is. D91 is new, and fails at ef833857.
+- **D49** harmed every file of a backup, and demanded that `verify` fail. The new file `begun` only claims a number. The test now demands a whole restore with it gone or damaged.
