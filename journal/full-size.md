@@ -163,3 +163,38 @@ for larger ones. But its frames were 10 kB each, and only 2% of all frames. We n
 **Questions.** On the build that the docs measure, what is the highest rate that 25 machines hold for 15 minutes and then through
 the loss of us-east, and what stops them there? Each rate takes those 25 and ten load machines, and three rates run side by side.
 Then 85 of the same machines show whether 150 nodes come through a return, with and without the two fixes.
+
+The build is 4dcf1d8e, which lacks those fixes. In each run us-east stayed away for 35 s. No transfer failed or was left unfinished.
+The first load machine of each run had eight cores.
+
+**25 machines carried 50,000/s for 15 minutes and through the loss, but no rate met the verdict.** Each missed only its last part, that
+p99 soon stays under 300 ms. At 35,000/s that took 30.8 s, and at the others it never happened. Each rate had its own machines.
+We profiled every node for 10 s before the loss, and from 13 to 21 s after it. At the two higher rates p99 rose just then, so our
+profiles may have caused some of that. But all three also had seconds above 300 ms later.
+
+| 25 machines | 15 minutes: median; p99, ms | Longest, s | Loss: every range written, s | Longest wait, s | p99 from 10 to 35 s after it, ms | Return: longest wait, s | Healthy after, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 35,000/s | 93; 177 | 1.6 | 4.3 | 4.8 | 267 | 2.3 | 38 |
+| 42,000/s | 95; 178 | 1.3 | 4.7 | 6.7 | 1,514 | 3.9 | 48 |
+| 50,000/s | 102; 315 | 9.6 | 6.4 | 6.6 | 626 | 4.7 | over 60 |
+
+**The bottleneck is now brief queues at single nodes.** At 50,000/s a node used 1.4 cores, or 700 µs for a transfer. Compaction was 3% of that,
+where it had been 14%. After the loss a survivor used 1.5 to 1.9 cores, and each still had 0.7 or more idle on average. Reads of the store
+rose from 5% to 13%. Yet every few seconds some node's queue neared 100 ms, and p99 rose with it. Without a fault, p99 was over a second
+four times in the 15 minutes, for 35 s in all. One read waited 16.5 s. See [the bug's page](bugs/new-slow-tail-at-full-size.md).
+
+**With the two fixes, a return no longer overloads 150 nodes.** The builds took turns on the same machines, each on new data, with 30 s
+of load before the loss. 48b7b070 is 4dcf1d8e with both fixes. We had no time to measure what each gains by itself.
+
+| 150 nodes at 50,000/s | p99 before, ms | Loss: every range written, s | Longest wait, s | Normal after, s | Return: p99, ms | Longest wait, s | Healthy after, s | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4dcf1d8e | 186 | 5.9 | 7.0 | 16.5 | 7,930 | 46.4 | over 45 | missed |
+| 48b7b070 | 196 | 6.0 | 6.0 | 8.7 | 499 | 6.6 | over 45 | met |
+| 4dcf1d8e | 180 | 6.4 | 8.9 | 7.7 | 10,912 | 37.7 | over 45 | missed |
+| 48b7b070 | 196 | 7.6 | 8.7 | 26.6 | 280 | 3.1 | 40 | missed, as waits were normal too late |
+
+Catching up also ran at 250 to 320 MB/s, where it had reached 160. The cost is that health is coarser for up to 30 s after a return:
+while one of a leaseholder's replicas on a returned node is behind, all of them are shown so.
+
+**We did not try 1,000 nodes again,** as nothing that [choked them](bugs/new-a-thousand-nodes-choke.md) has changed. Nor did we try
+100,000/s on 50 machines, since 25 have yet to meet the verdict.

@@ -13,6 +13,8 @@ Each has a line in [the README](../../README.md#known-issues).
 - [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed)
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
+- [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
+- [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
 - [A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md) (open)
@@ -74,6 +76,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ### Failovers
 
 - [A leaseholder that has restarted shows a lagging replica as current](new-restarted-leader-forgets-who-is-behind.md)
+- [A region's return overloaded 150 nodes](new-return-overloads-a-large-cluster.md)
 - [The first node of a returning region was given every range](new-first-node-back-gets-every-range.md)
 - [A follower acknowledged an entry that it had never written](new-replaced-entry-was-acknowledged.md)
 - [A node with flapping links won and lost its leases again and again](new-flapping-node-keeps-losing-leases.md)

@@ -1,0 +1,12 @@
+# On 25 machines, p99 does not settle after a region's loss
+
+Status: open.
+
+**How it showed.** At 35,000 to 50,000 transfers/s, every range was written within 6.4 s of the loss, and no transfer failed. But p99
+kept rising above 300 ms while the region was away. At 50,000/s it was 315 ms without a fault.
+[The runs](../full-size.md#the-seventh-cluster) have the figures.
+
+**Cause.** It is not known. Single nodes queue for a second or so, although each has idle cores on average. The suspects are cores
+that the hosts take away, bursts of compaction, and the cold caches of new leaseholders.
+
+**Test.** There is none, as it has shown only on 25 machines.
