@@ -6,29 +6,70 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 ## Open
 
-Each has a line in [the README](../../README.md#known-issues).
+These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
-- [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed)
-- [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open for `CONCURRENTLY`)
-- [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed)
-- [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
-- [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
+- [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed).
+  A machine that is stopped together with its clock for over 300 ms can give a stale read in the moment before it notices.
+  After a shorter stop, a transaction there can be ordered before an earlier commit with which it has no conflict.
+  A cluster of two nodes is not covered, nor are three machines that stop at once.
+  [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) have the limits.
+- [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open for `CONCURRENTLY`).
+  `REFRESH MATERIALIZED VIEW CONCURRENTLY` stores the tables as of its start, as in PostgreSQL. Others can see a table's
+  new row beside the old view, and then a new view that lacks the row.
+- [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
+  If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
+  sometimes not told. Drop the slots when you put folders back.
+- [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
+  `LOCK TABLE` does not wait for the writers under way, but fails them with `40001`. It can stop a hot account for
+  about 4 s, and keeps out no reader and no schema change.
+- [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).
+  If the surviving nodes are short of CPU, some ranges may take no write for over 10 s after a region is lost, and
+  the backlog may not drain until it is back. Keep the load at or below half of the peak.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
 - [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
-- [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
-- [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
-- [A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md) (open)
-- [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
-- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
-- [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
+- [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
+  If three of a range's replicas are each gone or just rebooted, and one stays gone, the range waits for `regionfast
+  recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
+  folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
+  can run into that, and then calls promise 1 broken because it cannot read the rows.
+- [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open).
+  If a cluster has just grown to five nodes, and most of its old nodes are lost while all the others restart within that
+  same moment, some ranges wait for `regionfast recover`. Once `regionfast status` calls every range healthy, that is
+  over.
+- [A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md) (open).
+  Beside REINDEX and rewrites, schema changes have waited 18 s after a region's loss.
+- [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
+  A node whose network links break every second or so, but work most of the time, sometimes keeps its leases. Schema
+  changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
+- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed).
+  A transaction whose rows take over ten seconds to cross a link between regions delays the other commits in its own
+  ranges, and they may get `40003`. One that spans ranges, and whose rows need over four seconds to reach a leaseholder
+  over a slow link or from a starved node, may be sent again and again, and end with `40001` or `40003`. So may one on
+  disks of a few MB a second. Load large amounts in transactions of a few megabytes.
+- [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed).
+  A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
-- [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
-- [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (partly fixed)
-- [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (partly fixed)
-- [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
-- [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
-- [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
-- [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
+- [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed).
+  A role that overloads a node can get other roles' transactions refused with `53000`.
+- [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (partly fixed).
+  `nextval` makes two trips if its sequence is quiet, or is busy on several nodes and fills no column or one that is not `bigint`,
+  as a plain `serial` does. Use `bigserial`.
+  Additions to a hot row that then call it can wait for seconds, or get `53000`, in the first ten seconds of a load,
+  and collapse at about half of the usual peak, or sooner if nodes stall. A collapse can outlast the overload.
+- [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (partly fixed).
+  If many transactions first add to hot rows and then lock them, or lock them in different orders, those rows now and
+  then take few writes or none for up to about 5 s.
+- [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed).
+  Without `NOWAIT`, a locking look-up by key still waits for a locked row that fails only a condition such as
+  `lower(name) = 'x'`, or that has over 4 KiB. Under `lock_timeout` it then fails with `55P03`.
+- [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open).
+  A few stalls of up to some seconds, and one of minutes after every node had lost power under load, have been seen once
+  and not explained. So have a wait of 26 s and a few `40P01`s beside large migrations. None gave a wrong answer.
+- [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed).
+  A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are accepted.
+  A row that breaks a NOT VALID foreign key cannot change its primary key.
+- [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
+  The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
 
 ## The faults of 85308f66
 
