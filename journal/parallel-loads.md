@@ -81,3 +81,14 @@ Other nodes took only about ten shares in that run. Every table and index was ri
 2. It builds a partition's indexes before its primary key, which builds them again.
 3. Measure shares. They have run only on small tables.
 4. `regionfast restore` has blocks but no merge, and no row in `pg_stat_progress_copy`.
+
+## Four million entries, beside PostgreSQL
+
+These are single runs of `regionfast bench month-end` with four million entries, on a quiet machine of 32 cores. Five regions took 200 payments a second.
+The restore's jobs each had a pace of their own then, so it may now take longer beside payments.
+
+| | Regionfast | PostgreSQL 15, with standbys over the same links |
+| --- | --- | --- |
+| COPY into a partitioned table, with its indexes | 15 s | 26 s |
+| CREATE INDEX CONCURRENTLY, on 1.3 million rows | 5 s | not measured |
+| `pg_restore -j 8` of the whole ledger | 42 s | not measured |

@@ -595,3 +595,14 @@ These rules are checked at the moment that they apply, in every seed and every s
 | A log is cut | The rows and the state are flushed up to there. |
 | A lease begins, or serves | No two leases of a key share a timestamp. |
 | A leaseholder answers from its cache of rows or from a filter | The store has the same newest version, or none. |
+
+## Making verify catch a real loss
+
+To see the whole tool catch
+a real loss, give `--scenario old-disk --restart process` a `--bin` that fools the stamp page by keeping it on the disk:
+
+```sh
+#!/bin/sh
+if [ "$1" = start ]; then export REGIONFAST_WITNESS_DIR="$4/witness"; mkdir -p "$4/witness"; fi
+exec regionfast "$@"
+```
