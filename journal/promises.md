@@ -4,16 +4,16 @@ These are the 98 promises of the customer's brief (B) and of the project's docum
 **The list is frozen.** Weakening a document removes no row, and each broken promise is a bug, even if it is a known issue.
 Where a document concedes what the brief promises, as D29 and D36 do against B3, the brief stands. A document named
 without a folder is in docs/. At a1363c0, 68 were broken, 17 were kept and 13 had not been checked.
+[Sixteen more](#promised-since-a1363c0) have been added since.
 
-Somebody who wrote none of the fixes gave the verdicts, for a796f509, the last fix: **83 are kept and 15 broken.** Those are
-B3, B6, D16, D18, D19, D22, D51, D58, D59, D60, D61, D63, D64, D68 and D77, each by a known issue.
+Somebody who wrote none of the code gave the verdicts, for dc9547d4: **95 are kept and 19 broken.** Those are B2, B3, B6, B8,
+D4, D16, D18, D19, D29, D40, D58, D59, D60, D61, D63, D64, D77 and D94, each by a known issue, and D33, which was given up.
 
 "Kept" means that the checks in its row put the promise to the test and found nothing, and that no known issue is against
-it. It is no proof. The checks in the table below were all repeated on that commit, but not the benchmarks of losses, the twenty
-restores or the PostgreSQL subscriber.
-On a starved machine the checks of B3, D19, D26, D29, D33 and D77 missed their limits of time, and one rebuild took over a minute.
-With less load they passed, so D26, D29 and D33 are "kept" only where the nodes have CPU to spare.
-[testing.md](test-runs.md#the-promises-checked-a-fifth-time) has the commits, the seeds and every run.
+it. It is no proof. The checks in the table below were all repeated on that commit. The benchmarks of losses, the twenty
+restores, the PostgreSQL subscriber through faults, `clients/run.sh` and the tests that are named were not part of that check.
+The limits of time in D26 have been missed on a starved machine.
+[The runs](test-runs.md#the-checks-of-ef833857-595700aa-and-dc9547d4) have the commits and the seeds.
 
 | "Checked by" | What it is |
 | --- | --- |
@@ -29,7 +29,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | --- | --- | --- | --- | --- |
 | B1 | A transaction is saved once its commit is acknowledged. It survives the loss of any one region, or any two replicas of a range, and is never rolled back. | brief; README, promise 1 | kept | ledger; promises `durable`; verify; power loss; reproductions |
 | B2 | Committed transactions are strictly serializable. A read sees every commit acknowledged before the read began. | brief; README, promise 2 | **broken**: [a machine that stops with its clock](bugs/y10-paused-machine-gave-stale-reads.md), [`REFRESH ... CONCURRENTLY`](bugs/new-refresh-is-two-transactions.md). No recorded load showed either | ledger; promises `strictly-serializable`, `fresh-reads`; verify; reproductions |
-| B3 | After any single region fails, every range has a leaseholder in the surviving regions and accepts writes again within 10 seconds. | brief; README, promise 3 | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md), [just after two reboots](bugs/k33-three-replicas-gone-or-rebooted.md) | ledger; promises `recovery`; verify; reproductions |
+| B3 | After any single region fails, every range has a leaseholder in the surviving regions and accepts writes again within 10 seconds. | brief; README, promise 3 | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md), [just after two reboots](bugs/k33-three-replicas-gone-or-rebooted.md), [a schema change behind others](bugs/new-schema-change-slow-after-a-loss.md) | ledger; promises `recovery`; verify; reproductions |
 | B4 | A range without a majority refuses or delays reads and writes. Reads are stale only when a client asks for bounded staleness, and never older than the bound. | brief; README, promise 4 | kept | ledger; promises `minority`, `staleness-bound`; verify; reproductions |
 | B5 | A commit whose outcome is unknown returns an explicit ambiguous-result error. Retrying with the same idempotency key never applies the transaction twice. | brief; README, promise 5 | kept | ledger; promises `honest-errors`, `idempotency`; verify; reproductions |
 | B6 | When a region dies and about 12,000 of 60,000 ranges lose their leaseholders at once, at 50,000 write transactions a second on 150 nodes, failover takes seconds and not minutes. | brief, first failure at scale | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md), and [some runs of 150 nodes collapsed](full-size.md) | [runs on separate machines](full-size.md); `regionfast bench failover`; reproductions |
@@ -73,7 +73,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D26 | CREATE INDEX, ADD CONSTRAINT, VALIDATE CONSTRAINT and SET NOT NULL cost the table's other users nothing. The quick changes make the table wait for one commit, about 0.4 s. | sql.md, table in "Changing the schema" | kept | clauses |
 | D27 | After a schema change fails with any error but `40003` or a lost connection, nothing of it is left. A failed CREATE INDEX CONCURRENTLY leaves no invalid index. | sql.md, "If its node dies" and "Where we differ" | kept | ledger |
 | D28 | If its node dies, a migration is undone and its tables are open again within seconds. A statement by itself is taken over within about twenty seconds, and finished or removed. | sql.md, "If its node dies" | kept | ledger; clauses; reproductions |
-| D29 | For about 17 s after a node is lost, schema changes and `setval` wait. Other statements do not. A node that stops on SIGTERM delays none. | README, "Not there yet"; sql.md, "Changing the schema" | kept; `LOCK TABLE` may now wait as a schema change does, about 3 s | ledger; clauses; reproductions |
+| D29 | For about 17 s after a node is lost, schema changes and `setval` wait. Other statements do not. A node that stops on SIGTERM delays none. | README, "Not there yet"; sql.md, "Changing the schema" | **broken**: [one waited 17.9 s](bugs/new-schema-change-slow-after-a-loss.md), where the manual now says about 5. `LOCK TABLE` may now wait as a schema change does, about 3 s | ledger; clauses; reproductions |
 | D30 | Schema changes wait for no open transaction, or for a second or two at most. Statements that use what is being changed wait for that commit, and no others do. | sql.md, "Changing the schema" | kept | clauses; reproductions |
 | D31 | A node that has not reached the catalog's range for 14 s fails every statement that names a table with `57P03`. `SELECT 1` and `regionfast.nodes` still work for `admin`. | sql.md, "Changing the schema" | kept | clauses |
 | D32 | A change that rewrites a table, `place_with`, `place_apart`, ATTACH and DETACH keep every row, and ROLLBACK undoes them. | sql.md, "Changing the schema", "Table groups", "Partitions" | kept | ledger; clauses |

@@ -427,6 +427,37 @@ This came after loads in blocks, subscriptions, vouchers, read marks, exact comm
 
 The checks of 4d8c395d and 274e5aa9 are [with the attacks of that day](attacks-on-read-marks-and-the-beat.md#the-checks-from-outside).
 
+## The checks of ef833857, 595700aa and dc9547d4
+
+Somebody who wrote none of the code ran these side by side, once each, on new seeds. The machine had 32 cores and other work, with a load average
+of up to 214. No run lost a commit or gave a wrong answer. The check of 595700aa was stopped for that of dc9547d4, with five scenarios and two
+clauses under way. An empty cell was not run.
+
+| Check | ef833857 | 595700aa | dc9547d4 |
+| --- | --- | --- | --- |
+| `regionfast verify` | | passed, seed 9234101 | passed, 9235101 |
+| The same `--with all` | | passed, 9234102 | passed, 9235102 |
+| `ledger all` | | passed, 9234103; 1 payment hung | passed, 9235103; 15,054 payments committed |
+| `ledger operated` | passed, 9223001 | passed, 9234104 | passed, 9235104; 8,098 |
+| `ledger groups` | | passed, 9234105 | passed, 9235105; 7,767 |
+| `ledger overlap` | passed, 9223002 | passed, 9234106 | passed, 9235106; 6,238 |
+| `ledger moving` | | passed, 9234107; 5 hung | passed, 9235107; 10,372 |
+| `ledger adds` | | passed, 9234108 | passed, 9235108; 12,872 |
+| `ledger calm` | | passed, 9234109 | passed, 9235109; 3,406 |
+| `power-loss` | | passed, 9234110 | passed, 9235110; 7 rounds, 39,662 transfers |
+| Killed folders, backups and archives of 85308f66 and of a1363c0 | | both whole | both whole |
+| `regionfast bench ledger` | | passed, 9234113 | passed, 9235113; 22,598 transfers checked |
+| `selftest` | | passed, 9234114 | passed, 9235114 |
+| `promises`, a seed for each scenario in order of name | 16 of 16, from 9223003 | the first 3, from 9234117 | 16 of 16, from 9235117 |
+| `clauses -slow`, with both older builds | 37 of 38: **D28 failed** | 29 of the first 30: **D49 failed** | 39 of 40: **D49 failed** |
+| Reproductions of the faults of 85308f66 | | 59 of 59 | 59 of 59 |
+| Reproductions of earlier bugs | | 170 of 170 | 170 of 170 |
+
+- Both failures were [the checker's own](second-reading-of-tests.md#changes-to-the-outside-checks). Mended, D28 passed twice on ef833857, and D49 twice on dc9547d4.
+- A payment that hung had no answer for 45 s, near a fault. We did not find out why. None hung at dc9547d4.
+- The new clause D91 failed on ef833857, as it should, since readers did not yet wait for a refresh.
+- Seed 8211766 of `verify --with all`, which [breaks promise 3](bugs/new-schema-change-slow-after-a-loss.md), was not run on these commits.
+
 ## Sick disks, restarts and steady updates
 
 Five nodes with the real round trips, on one machine of 8 cores, at 81714e0 unless it says otherwise. For the disks, the node with ten of twenty leases had a file system of its own, of 1 GiB,
