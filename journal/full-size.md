@@ -181,7 +181,8 @@ profiles may have caused some of that. But all three also had seconds above 300 
 **The bottleneck is now brief queues at single nodes.** At 50,000/s a node used 1.4 cores, or 700 µs for a transfer. Compaction was 3% of that,
 where it had been 14%. After the loss a survivor used 1.5 to 1.9 cores, and each still had 0.7 or more idle on average. Reads of the store
 rose from 5% to 13%. Yet every few seconds some node's queue neared 100 ms, and p99 rose with it. Without a fault, p99 was over a second
-four times in the 15 minutes, for 35 s in all. One read waited 16.5 s. See [the bug's page](bugs/new-slow-tail-at-full-size.md).
+four times in the 15 minutes, for 35 s in all. In the three longer spells, the node that queued was losing 1.7 to 2.4 cores to its host.
+One read waited 16.5 s. See [the bug's page](bugs/new-slow-tail-at-full-size.md).
 
 **With the two fixes, a return no longer overloads 150 nodes.** The builds took turns on the same machines, each on new data, with 30 s
 of load before the loss. 48b7b070 is 4dcf1d8e with both fixes. We had no time to measure what each gains by itself.

@@ -6,7 +6,11 @@ Status: open.
 kept rising above 300 ms while the region was away. At 50,000/s it was 315 ms without a fault.
 [The runs](../full-size.md#the-seventh-cluster) have the figures.
 
-**Cause.** It is not known. Single nodes queue for a second or so, although each has idle cores on average. The suspects are cores
+**Cause.** Without a fault, each of three long spells began at a node that lost about half of its cores to its host. It took up to 6 s to
+give up its leases, and once kept them for all 17 s.
+
+The cause after the loss is not known.
+Single nodes queue for a second or so, although each has idle cores on average. The suspects are cores
 that the hosts take away, bursts of compaction, and the cold caches of new leaseholders.
 
 **Test.** There is none, as it has shown only on 25 machines.
