@@ -204,6 +204,9 @@ func TestWhatWentWrongNeverLooksRight(t *testing.T) {
 		t.Fatalf("the last backup is %d, after passing over %v", chain.Manifests[0].Number, chain.Skipped)
 	}
 
+	for _, number := range []string{"000002", "000003"} { // the last restore below must be whole without these claims
+		ok(t, os.Remove(filepath.Join(folder, number, "begun")))
+	}
 	files, _ := filepath.Glob(filepath.Join(folder, "00000[23]", "*"))
 	if len(files) < 4 {
 		t.Fatalf("the files are %v", files)
