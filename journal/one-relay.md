@@ -20,6 +20,8 @@ A rig has at most 250 nodes, which the old limit on files did not allow either.
 
 **The relay's tests** moved to `lab/wan`, so CI now runs them. They lost their upper bounds on time, which a busy machine
 would break, and keep the lower ones. `BenchmarkError` measures lateness, and replaces the rig's `wanload`.
+A second reader found more missing. Queueing behind bulk and lifting a cap have a test again. The bound on what a blocked
+sender can hand over is now loose, as the kernel's buffers vary, and running out of files is tested only as a worker's end.
 
 **Wrong guesses.** The first version started a handshake on the socket's first event, so a caller that sent nothing was never
 put through. The rig's tests passed all the same, as all its callers speak first; the moved tests found it. And the lab's test

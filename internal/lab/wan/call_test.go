@@ -196,6 +196,31 @@ func TestConnectionsShareOneQueueUnderACap(t *testing.T) {
 	}
 }
 
+func TestBulkDelaysOthersUnderACapUntilItIsLifted(t *testing.T) {
+	const bytesPerSecond = 256 << 10 // the bulk would outlast our patience
+	n := newTestNetwork(t)
+	sender, receiver := n.connect(east1, west)
+	eastEnd, westEnd := n.connect(east2, west)
+	n.Cap(bytesPerSecond)
+	link := &n.board.links[USEast][USWest]
+	bulk := string(make([]byte, 32<<20))
+	start := time.Now()
+	go io.WriteString(sender, bulk)
+	for link.busyUntil.Load() == 0 {
+		time.Sleep(ms)
+	}
+	for first := link.busyUntil.Load(); time.Duration(link.busyUntil.Load()-first) < maxLinkQueue; {
+		time.Sleep(ms)
+	}
+	send(t, eastEnd, "behind")
+	expect(t, westEnd, "behind")
+	if took := time.Since(start); took < maxLinkQueue+eastWest/2 {
+		t.Errorf("bytes that were sent behind a full queue arrived after %v", took)
+	}
+	n.Cap(0)
+	expect(t, receiver, bulk)
+}
+
 func TestTunnelsCanBeRepointed(t *testing.T) {
 	n := newTestNetwork(t, east1)
 	n.PointTunnels(west)
