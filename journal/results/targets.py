@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Runs one side of the comparisons in 2027-01-09-targets.md, on a machine of 32 cores.
+"""Runs one round of the comparisons in 2027-01-09-targets.md, on a machine of 32 cores.
 
-    targets.py losses|aged ours|rival NEW_BUILD OLD_BUILD SIZE
+    targets.py losses|aged|shapes ours|rival NEW_BUILD OLD_BUILD SIZE
 
-Run the sides in turn. SIZE is the entries of the month end for `losses`, and the seconds of ageing for `aged`.
+`losses` runs PostgreSQL on the side `rival`, so run its sides in turn. The other parts run both builds.
+SIZE is the entries of the month end for `losses`, and the seconds of ageing for `aged`.
 The new build's client drives every system. Each run prints a short line, and its whole output stays in a folder.
 """
 
@@ -12,15 +13,14 @@ import re
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PART, SIDE, NEW, OLD, SIZE = sys.argv[1:]
 OURS = SIDE == "ours"
 POSTGRES = "" if OURS else "--postgres-bin /usr/lib/postgresql/15/bin"
-BUILD = "" if OURS else f"--bin {OLD}"
 LOGS = Path(tempfile.mkdtemp(prefix=f"targets-{PART}-"))
 TURN = len(list(LOGS.parent.glob(f"targets-{PART}-*")))
 BEGAN = time.monotonic()
@@ -153,55 +153,61 @@ def losses() -> None:
         print("overlap: four")
 
 
-def short_runs() -> None:
-    """These use spare cores while the main cluster ages."""
-    small = f"ledger {BUILD} --cores-per-region 1 --accounts 100000 --memory 2GiB --duration 6s --warm-up 1s --drain 4s"
+def shapes() -> None:
+    """Four other ledgers run side by side. In each, the builds take turns."""
+    small = "ledger --cores-per-region 1 --accounts 100000 --memory 2GiB --duration 5s --warm-up 1s --drain 3s"
 
-    def lane(cores: str, *variants: tuple[str, str, str, str]) -> None:
-        for name, flags, ours, rival in variants:
-            Run(name, cores, 75, steps, f"{small} {flags} --rate {ours if OURS else rival}").wait()
+    def lane(cores: str, name: str, flags: str, new_rates: str, old_rates: str) -> None:
+        Run(f"{name}-old", cores, 70, steps, f"{small} {flags} --bin {OLD} --rate {old_rates}").wait()
+        Run(f"{name}-new", cores, 70, steps, f"{small} {flags} --rate {new_rates}").wait()
 
-    function = ("function", "--ranges 2000 --function --uniform", "3000,4700,5500,6300", "2000,2700,3200,3700")
-    mixed = ("mixed", "--schema mixed", "1500,2200,2900,3600,4400", "1500,2200,2900,3600,4400")
-    single = ("single", "--ranges 2000 --one-by-one --for-update --uniform",
-              "2000,3300,4000,4700", "1300,1700,2000,2300")
-    fee = ("fee", "--ranges 2000 --fee", "4000,6000,7500,9000", "2000,2500,3000,3500")
-    other = threading.Thread(target=lane, args=("16-23", function, mixed))
-    other.start()
-    lane("24-31", single, fee)
-    other.join()
-    ledger = "ledger --memory 3GiB --drain 2s"
-    if OURS:
-        serial = "--schema serial --accounts 200000 --ranges 400 --cores-per-region 2 --warm-up 2s --duration 6s"
-        Run("serial", "16-31", 80, steps, f"{ledger} {serial} --rate 500,3000,5000,7000,9000").wait()
-        uniform = "--schema orm --uniform --accounts 100000 --steps /dev/stdin"
-        run = Run("orm2000", "16-31", 70, steps, f"{ledger} {uniform}")
-        run.offer(500, 10)
-        run.offer(2000, 12, last=True)
-        run.wait()
-    else:  # these two need no rival
-        idle = "failover --cores-per-region 2 --memory 1GiB --region us-east --rate 10 --calm 2s --hold 1s"
-        Run("idle", "16-31", 100, loss, idle).wait()
-        Run("follow", "16-31", 60, follow, "follow --duration 15s --accounts 100000").wait()
+    single = "--ranges 2000 --one-by-one --for-update --uniform"
+    with ThreadPoolExecutor() as lanes:
+        lanes.submit(lane, "0-7", "function", "--ranges 2000 --function --uniform", "3000,5200,6200", "2000,3000,3600")
+        lanes.submit(lane, "8-15", "single", single, "2000,3500,4400", "1300,2000,2400")
+        lanes.submit(lane, "16-23", "mixed", "--schema mixed", "1500,2200,2900,3600", "1500,2200,2900,3600")
+        lanes.submit(lane, "24-31", "fee", "--ranges 2000 --fee", "4000,6000,7000,8000", "2000,2500,3000,3500")
+
+
+def without_rival() -> None:
+    """These use spare cores while the main clusters age."""
+    Run("follow", "24-31", 60, follow, "follow --duration 15s --accounts 100000").wait()
+    idle = "failover --cores-per-region 0 --memory 1GiB --region us-east --rate 10 --calm 2s --hold 1s"
+    Run("idle", "24-31", 90, loss, f"{idle} --nodes-per-region 1 --accounts 200000").wait()
+    ledger = "ledger --memory 3GiB --drain 2s --accounts 100000"
+    run = Run("orm2000", "24-31", 70, steps, f"{ledger} --schema orm --uniform --steps /dev/stdin")
+    run.offer(500, 10)
+    run.offer(2000, 12, last=True)
+    run.wait()
+    serial = "--schema serial --ranges 400 --cores-per-region 1 --warm-up 2s --duration 5s"
+    Run("serial", "24-31", 70, steps, f"{ledger} {serial} --rate 500,2000,3000,4000").wait()
     print(f"short runs ended at {time.monotonic() - BEGAN:.0f}")
 
 
 def aged() -> None:
-    peak, full = (10000, 15500) if OURS else (5000, 8500)
-    ledger = f"ledger {BUILD} --cores-per-region 2 --ranges 60000 --memory 3GiB --warm-up 1s --steps /dev/stdin"
-    run = Run("aged", "0-31", int(SIZE) + 340, aged_steps, ledger)
-    beside = threading.Thread(target=short_runs)
-    beside.start()
-    run.offer(peak * 70 // 100, int(SIZE) - 60)
-    run.offer(peak * 70 // 100, 60)
-    run.offer(peak, 60)
-    run.await_text("CPU each; ", 3)
-    held = find(r"CPU each; (\w+)", run.log.read_text()).endswith("held")
-    run.offer(peak * (115 if held else 85) // 100, 60)
-    run.offer(full, 15, last=True)
-    beside.join()
+    """Both builds age at once, on cores of their own. Then each in turn tries a peak, and a rate that fills them."""
+    ledger = "ledger --cores-per-region 2 --ranges 60000 --memory 3GiB --warm-up 1s --steps /dev/stdin"
+    builds = [("old", f"--bin {OLD}", 5000, 8000), ("new", "", 9000, 14500)][:: 1 if TURN % 2 else -1]
+    runs = []
+    for (name, flags, guess, _), cores in zip(builds, ("0-9,20-31", "10-31")):
+        runs.append(Run(name, cores, int(SIZE) + 360, aged_steps, f"{ledger} {flags}"))
+        runs[-1].offer(guess * 70 // 100, int(SIZE) - 60 + 78 * (len(runs) - 1))
+        runs[-1].offer(guess * 70 // 100, 60)
+    without_rival()
+    for (name, _, guess, full), run in zip(builds, runs):
+        search = LOGS.parent / f"next-peak-{name}"
+        peak = int(search.read_text()) if TURN > 1 else guess
+        run.offer(peak, 60)
+        run.offer(full, 12)
+        run.await_text("CPU each; ", 4)
+        held = find(r"CPU each; (\w+)", run.log.read_text()).split()[2:3] == ["held"]
+        search.write_text(str(peak + guess * (15 if held else -15) // 100))
+        print(name, "tried", peak)
+    for run in runs:
+        assert run.process.stdin
+        run.process.stdin.close()
 
 
 if __name__ == "__main__":
-    {"losses": losses, "aged": aged}[PART]()
+    {"losses": losses, "aged": aged, "shapes": shapes}[PART]()
     print("\n".join([run.line() for run in reversed(RUNS)]))
