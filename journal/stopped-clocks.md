@@ -171,3 +171,11 @@ The last row's p99 is of two runs. With other seeds the new build took 4.4 s as 
   back, which is 75 ms from the farthest region.
 - A veto was considered: a gateway that notices during a commit would abort it. It closes the last gap only if every
   commit waits for a poll, and it would add an exception to "committed once every record exists".
+
+## A short stop that one of two nodes did not notice
+
+Seed 800028699 fails at dc9547d4. In a cluster of two, the node with two seats stops for 28 ms while the other is cut off from
+some traffic. The way between them is 15 ms, so the simulator demands that the stop be noticed within 2 s. When those end,
+a node's `Latest` is still 9.3 ms below a timestamp that is past. The run stops at that check, so it shows no wrong answer and
+rules none out. A guess, not tested: the node's uncertainty grew during the cut and hid the stop. The check is unchanged, and
+`TestOneOfTwoNodesNoticesAShortStopDuringACut` replays the seed as an expected failure.

@@ -14,7 +14,7 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// These are the hardest scenarios for a machine that stops with its clock. journal/stopped-clocks.md says why three of
+// These are the hardest scenarios for a machine that stops with its clock. journal/stopped-clocks.md says why some of
 // them are expected to fail.
 
 func mustNotShow(t *testing.T, symptom error) {
@@ -239,4 +239,9 @@ func TestANodeThatHasNoticedAStopUsesNoOldLease(t *testing.T) {
 		c.commitNow(c.in(world.USCentral)[0], writing(1000, "a0"))
 		c.readAfterNoticing(old, "a0")
 	})
+}
+
+// In this seed the lesser of two nodes stops for 28 ms while the other is cut off from some traffic.
+func TestOneOfTwoNodesNoticesAShortStopDuringACut(t *testing.T) {
+	knownbug.Expect(t, "Y10", runAimed(800028699).Err)
 }
