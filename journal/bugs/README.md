@@ -82,6 +82,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [Y15. Debezium 3.3 delivered nothing](y15-current-debezium.md)
 - [Many additions to a wide row filled the memory of the feed's node](new-wide-additions-fill-the-feed.md)
 - [In two cases the feed sent only a transaction's net effect](new-feed-sent-net-effects.md)
+- [A keepalive gave a joined transaction's end before its commit was sent](new-keepalive-passed-a-joined-transaction.md)
 
 ### Backups and restores
 

@@ -63,10 +63,12 @@ func (d *decoder) joining(emit func(*transaction) error) func(*transaction) erro
 		case len(t.events) > j.unsent:
 			return errMiscounted
 		}
-		j.unsent -= len(t.events)
-		part := transaction{end: j.end, events: t.events, begun: j.begun, later: j.unsent}
+		// The part counts as unsent until emit returns, or a keepalive inside the last one would give the end as reached.
+		later := j.unsent - len(t.events)
+		err := emit(&transaction{end: j.end, events: t.events, begun: j.begun, later: later})
+		j.unsent = later
 		j.begun = true
-		return emit(&part)
+		return err
 	}
 }
 
