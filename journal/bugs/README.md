@@ -583,6 +583,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [Attacks on the speed work after 4d8c395d](ruled-out/attacks-on-the-speed-work.md)
 - [Attacks on sorted runs, reused memory, bulletins and stopped clocks](ruled-out/attacks-on-sorted-runs.md)
 - [A second attack on the SQL after 4d8c395d](ruled-out/a-second-attack-on-sql.md)
+- [A reading of the fixes after ef833857](ruled-out/a-reading-of-the-last-fixes.md)
 - [Attacks on loads, subscriptions and the new index paths](ruled-out/attacks-on-loads-and-subscriptions.md)
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: how the executor reads and adds](ruled-out/executor.md)
