@@ -61,7 +61,10 @@ func TestNoSetvalIsMadeOnceItsSessionsAdvisoryLockWasTaken(t *testing.T) {
 			}
 		}
 		_ = c.Run(t.Context(), []Request{{Kind: Query, SQL: fmt.Sprintf(reserve, 100)}}) // it may end the session
+		hook.mu.Lock()
 		reached = hook.calls >= step
+		hook.meddle = nil // what the session does later, as when it closes, is no step of that statement
+		hook.mu.Unlock()
 		if next := other.number("SELECT nextval('s')"); next <= reserved {
 			t.Errorf("step %d: the sequence gives %d, though values up to %d are reserved", step, next, reserved)
 		}
