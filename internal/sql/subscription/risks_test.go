@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/lab/client"
 )
 
@@ -151,6 +152,7 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 	_, err = blocker.Exec(t.Context(), "SELECT pg_advisory_lock(1)").ReadAll()
 	p.check(err)
 	p.from.must(`UPDATE accounts SET balance = -1, name = 'new' || name; DELETE FROM accounts WHERE id > 900;
+		UPDATE accounts SET name = '1' WHERE id = 800;
 		TRUNCATE days RESTART IDENTITY; INSERT INTO days (day) VALUES (2);
 		INSERT INTO padded SELECT lpad(i::text, 100000) FROM generate_series(1, 150) i;
 		INSERT INTO last VALUES (1); UPDATE accounts SET balance = 0`)
@@ -182,10 +184,18 @@ func (p *pair) expectWholeFeed() {
 	p.check(err)
 	overdrawn := map[string]bool{}
 	changes := map[string]int{}
+	names := map[string]string{}
+	var repeated error
 	feed := client.Feed{DSN: p.to.dsn, Slot: "onward", Publication: "onward", Patience: awaitFor}
 	err = feed.Follow(p.Context(), func(t client.FeedTxn) error {
 		for _, c := range t.Changes {
 			changes[c.Table]++
+			if c.Table == "accounts" && c.Operation != 'D' {
+				names[c.Values[0]] = c.Values[2]
+			}
+			if names["1"] == "1" && names["800"] == "1" {
+				repeated = errors.New("the feed gave two accounts one name")
+			}
 			if c.Table == "accounts" && c.Operation != 'D' && c.Values[1] == "-1" {
 				overdrawn[c.Values[0]] = true
 			} else if c.Table == "accounts" {
@@ -202,4 +212,5 @@ func (p *pair) expectWholeFeed() {
 	if !errors.Is(err, io.EOF) || changes["untouched"] != 1 || changes["accounts"] < 3000 {
 		p.Errorf("after the changes %v: %v", changes, err)
 	}
+	knownbug.Expect(p, "undone-parts-repeat-a-unique-value", repeated)
 }
