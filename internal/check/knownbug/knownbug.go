@@ -6,7 +6,7 @@
 //	_, err := client.Play("SELECT ...")
 //	knownbug.Expect(t, "Q7", err) // nil means that the bug did not show
 //
-// Each bug is described under "Known issues" in the README, and in journal/bugs. With REGIONFAST_KNOWN_BUGS=fail in the
+// Each bug is listed under "Open" in journal/bugs/README.md. With REGIONFAST_KNOWN_BUGS=fail in the
 // environment a bug that shows fails its test, which is how to work on it.
 package knownbug
 
