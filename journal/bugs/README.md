@@ -1,4 +1,4 @@
-# The bugs of a1363c0, and those found while mending them
+# The bugs of a1363c0 and of later commits
 
 One file for each bug: how it showed, its cause, the fix, the test that shows it, and what the fix cost. A letter and a
 number are a bug's ID in the review of that commit, and a bug that was found twice has two. [Earlier bugs](../bugs.md)
@@ -73,6 +73,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   A row that breaks a NOT VALID foreign key cannot change its primary key.
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
+
+## Fixed since 5e2a1ea6
+
+These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
 ## The faults of 85308f66
 
