@@ -86,7 +86,7 @@ func (d *change) fillView(t, old *catalog.Table) (rows int64) {
 	if isApart && old != nil {
 		check(d.Announce(d.Committed().WithPendingElement(old.ID, catalog.PendingElement{Closed: true})))
 	}
-	return must(d.Fill(must(plan.InsertInput(d.Scope(), t)), func(insert func([]types.Value) error) error {
+	produce := func(insert func([]types.Value) error) error {
 		batch := []types.Value{}
 		flush := func() error {
 			defer func() { batch = batch[:0] }()
@@ -112,7 +112,13 @@ func (d *change) fillView(t, old *catalog.Table) (rows int64) {
 			return d.Apart(read)
 		}
 		return read(d.Session)
+	}
+	store := must(plan.InsertInput(d.Scope(), t))
+	check(d.As(owner, func() (err error) { // the end of a load runs the view's code too
+		rows, err = d.Fill(store, produce)
+		return err
 	}))
+	return rows
 }
 
 // findAs finds a relation of the kind that a statement names.

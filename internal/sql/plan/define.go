@@ -157,8 +157,9 @@ func rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 			n.Input = &exec.Given{Table: old, Slots: scan.Slots}
 		}
 		n.Target.Builds = true
-		n.Target.Checks = slices.DeleteFunc(n.Target.Checks, func(c exec.Check) bool { // old rows may break these
-			return c.Def.NotValid && !c.Def.Adding
+		hasPassed := passedChecks(old, n.Target, using)
+		n.Target.Checks = slices.DeleteFunc(n.Target.Checks, func(c exec.Check) bool {
+			return c.Def.NotValid && !c.Def.Adding || hasPassed(c) // old rows may break the former
 		})
 		for i, c := range now.Columns {
 			if c.Generated != "" && old.Column(c.ID) != nil { // as in PostgreSQL, it is converted like any other
@@ -179,6 +180,23 @@ func rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 		}
 		return b.finish(&query{root: n, silent: true})
 	})
+}
+
+// passedChecks returns a function that reports whether a rewrite leaves a check, and all that it reads, as they were. As in
+// PostgreSQL, such a check is not made again. It is its owner's code, which whoever moves the rows has not asked to run.
+func passedChecks(old *catalog.Table, to *exec.Target, using map[row.Column]*pg.Node) func(exec.Check) bool {
+	var changed slotSet
+	for i, c := range to.Table.Columns {
+		was := old.Column(c.ID)
+		_, converted := using[c.ID]
+		if was == nil || converted || was.DeclaredType() != c.DeclaredType() || was.Collated() != c.Collated() {
+			changed.add(to.Row[i])
+		}
+	}
+	return func(c exec.Check) bool {
+		isIt := func(was *catalog.Check) bool { return was.ID == c.Def.ID && was.Expr == c.Def.Expr && !was.NotValid }
+		return !reads(c.Expr).meets(changed) && (c.Domain != nil || slices.ContainsFunc(old.Checks, isIt))
+	}
 }
 
 // Fill plans the storing of a query's rows in a new table that has the same columns. The scope need not have the table.
