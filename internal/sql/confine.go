@@ -1,9 +1,6 @@
 package sql
 
 import (
-	"cmp"
-
-	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -42,15 +39,6 @@ func (s *Session) unlessRestricted(action string) error {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot %s within security-restricted operation", action)
 	}
 	return nil
-}
-
-// permitCall checks a call that a new default, constraint or index makes for the rows that are there already.
-func (s *Session) permitCall(r *catalog.Routine) error {
-	r = cmp.Or(r.Generic, r)
-	if !s.confinement.unvetted || s.confinement.mending || r.ID == 0 { // a DO block has no ID
-		return nil
-	}
-	return access.Check(s.pin.Snapshot(), s.role(), access.Need{Object: r, Privileges: access.Execute})
 }
 
 // unvetted runs a plan whose calls permitCall is to check.

@@ -238,7 +238,19 @@ func (s *Session) lendersDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool
 	})
 }
 
+// permitPlan returns an error unless the session's role may run a plan.
 func (s *Session) permitPlan(plan *exec.Plan) error {
+	err := s.checkPlan(plan)
+	if err == nil {
+		s.permitted = plan
+	}
+	return err
+}
+
+func (s *Session) checkPlan(plan *exec.Plan) error {
+	if plan.ForNobody {
+		return sqlerr.New(sqlerr.InternalError, "a plan that was made for no role cannot run as a role's statement")
+	}
 	if plan.ForRole != 0 && !plan.Suits(s.roleID()) {
 		return sqlerr.Unsupported("changing the role between binding and running a statement that policies apply to")
 	}
@@ -254,6 +266,35 @@ func (s *Session) permitPlan(plan *exec.Plan) error {
 		return nil
 	}
 	return s.permitEvenAdmin(plan, check)
+}
+
+// permitCall comes before every call of a routine. A plan lists the calls that it is known to make. Any other is checked
+// here: one of a foreign key's action, of a schema change, or for a value that a trigger has set.
+func (s *Session) permitCall(c *exec.Context, call *exec.Expr) error {
+	r := cmp.Or(call.Routine.Generic, call.Routine)
+	need := access.Need{Object: r, Privileges: access.Execute, ViewOwner: call.CalledFor}
+	if r.ID == 0 || c.Runs(s.permitted) && slices.Contains(s.permitted.Needs, need) { // a DO block has no ID
+		return nil
+	}
+	if s.confinement.mending && r.Volatility != catalog.Volatile {
+		return nil
+	}
+	check := func() error {
+		in := s.pin.Snapshot()
+		err := access.Check(in, s.role(), need)
+		table := c.Recomputing()
+		switch {
+		case err == nil || table == nil:
+			return err
+		case !r.Definer: // it can do nothing that its caller could not
+			return nil
+		}
+		return access.Check(in, catalog.Get[*catalog.Role](in, table.OwnerID()), need)
+	}
+	if s.internal || s.confinement.restricted { // the work was permitted as a whole, under the catalog that it keeps to
+		return check()
+	}
+	return s.permit(check)
 }
 
 // censored leaves the values of a row out of an error, unless the role may read them.

@@ -22,10 +22,11 @@ import (
 )
 
 // Call implements exec.Session.
-func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) ([]types.Value, error) {
-	if err := s.permitCall(r); err != nil {
+func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]types.Value, error) {
+	if err := s.permitCall(c, call); err != nil {
 		return nil, err
 	}
+	r := call.Routine
 	if c.CallsForPolicy(r) {
 		s.policyCalls++
 		defer func() { s.policyCalls-- }()
@@ -140,6 +141,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 
 func (h host) Statement(p *exec.Plan, run func() error) error {
 	t := &h.txn
+	defer func(callers *exec.Plan) { h.permitted = callers }(h.permitted)
 	err := h.permitPlan(p)
 	if err == nil && p.Writes != "" {
 		err = h.beginWrite(p)

@@ -36,6 +36,7 @@ type Session struct {
 	definer     catalog.ID // inside a SECURITY DEFINER routine, its owner
 	paths       usablePaths
 	confinement confinement
+	permitted   *exec.Plan // the latest that permitPlan has let through
 	loginRole   catalog.ID // it never changes, so other goroutines may read it
 	superuser   bool       // when it logged in; other goroutines may read this too
 	database    catalog.ID
@@ -311,6 +312,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.queryText = ""
 	s.current = nil
 	s.failedStep = nil
+	s.permitted = nil
 	s.audited = audited{}
 	s.viewer.ForgetLocks()
 	s.reportTracked()

@@ -178,7 +178,7 @@ func Held(s *catalog.Snapshot, role *catalog.Role, object catalog.Object) (held 
 type Need struct {
 	Object     catalog.Object
 	Privileges catalog.Privileges
-	// ViewOwner, if a view's query does it, is the role that must hold the privileges in place of the user.
+	// ViewOwner, if a view's query or an aggregate does it, is the role that must hold the privileges in place of the user.
 	ViewOwner catalog.ID
 }
 

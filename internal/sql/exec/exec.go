@@ -82,6 +82,7 @@ type Plan struct {
 	Cascades []catalog.ID
 
 	ForRole    catalog.ID     // if not zero, row security makes it right for this user only
+	ForNobody  bool           // it was made for no user, so no policy applies in it, and no user may run it
 	Restricted *catalog.Table // one of those whose policies it applies, or nil
 	Hides      bool           // it has a Barrier, and so reads rows that its user must learn nothing of
 
@@ -133,7 +134,9 @@ func IsDiagnostic(t *catalog.Table) bool {
 }
 
 // Suits reports whether a user may run the plan, as far as row security goes.
-func (p *Plan) Suits(user catalog.ID) bool { return p.ForRole == 0 || p.ForRole == user }
+func (p *Plan) Suits(user catalog.ID) bool {
+	return !p.ForNobody && (p.ForRole == 0 || p.ForRole == user)
+}
 
 // Current reports whether a cached plan is still as good as a new one.
 func (p *Plan) Current() bool { return p.Outdated == nil || !p.Outdated() }
@@ -185,8 +188,8 @@ type Session interface {
 	// Cascade runs a foreign key's action as the owner of the table that it changes, and one level deeper in
 	// pg_trigger_depth. It fails unless that role has what is needed.
 	Cascade(need access.Need, work func() error) error
-	// Call runs a routine, and returns its one result or, if it returns a set, all of them.
-	Call(c *Context, r *catalog.Routine, args []types.Value) ([]types.Value, error)
+	// Call runs a call's Routine, if the role may, and returns its one result or, if it returns a set, all of them.
+	Call(c *Context, call *Expr, args []types.Value) ([]types.Value, error)
 	// Fire runs a trigger's routine, and returns the row that it does.
 	Fire(c *Context, t *Trigger, old, now types.Value) (types.Value, error)
 }
@@ -231,6 +234,8 @@ type Context struct {
 	fenced     []kv.KeySet // in which the statement locks no row
 	worker     *worker     // that the Context belongs to, or nil if it is the session's
 	triggers   map[triggerEvent]*statementTrigger
+
+	recomputing *catalog.Table // see Recomputing
 
 	spareBatch *directBatch // or nil
 	borrowed   *runLists    // that those lists have come from, or nil

@@ -57,6 +57,7 @@ type Expr struct {
 	Sub       *Subquery
 	Name      string     // of a Column, for messages
 	Domain    catalog.ID // that PostgreSQL would give as its type, if any; Type is then that domain's base
+	CalledFor catalog.ID // the role that needs EXECUTE on Routine in place of the user, or 0
 }
 
 // Holds reports whether a condition is true. A nil one is.
@@ -198,16 +199,16 @@ func (e *Expr) convert(c *Context, from types.Value) (types.Value, error) {
 
 func (e *Expr) invoke(c *Context, args []types.Value) (types.Value, error) {
 	defer c.pop(args)
-	results, err := c.callRoutine(e.Routine, args)
+	results, err := c.callRoutine(e, args)
 	if err != nil || len(results) == 0 {
 		return types.Null, err
 	}
 	return c.keep(e, results[0], 0)
 }
 
-func (c *Context) callRoutine(r *catalog.Routine, args []types.Value) ([]types.Value, error) {
-	results, err := c.Session.Call(c, r, args)
-	if r.Volatility == catalog.Volatile {
+func (c *Context) callRoutine(call *Expr, args []types.Value) ([]types.Value, error) {
+	results, err := c.Session.Call(c, call, args)
+	if call.Routine.Volatility == catalog.Volatile {
 		c.spoil(err)
 	}
 	return results, err

@@ -85,7 +85,7 @@ func (n *Insert) propose(c *Context) (*Target, error) {
 	if err := t.before(c, catalog.OnInsert, oldRow{}); err != nil {
 		return nil, err
 	}
-	return t, t.complete(c, catalog.OnInsert, nil)
+	return t, t.complete(c, catalog.OnInsert, oldRow{}, nil)
 }
 
 // proposals is rows that wait to learn whether they conflict.

@@ -173,6 +173,7 @@ func (t *Target) change(c *Context, old oldRow, set []*Expr) error {
 	if err != nil {
 		return err
 	}
+	replaced := old
 	if to != from { // as in PostgreSQL, a move to another partition fires the triggers of a DELETE and of an INSERT
 		if slices.ContainsFunc(from.Children, func(ch *Child) bool { return ch.Key.Parent != from.Table.ID }) {
 			return sqlerr.Unsupported("moving a row to another partition of a table that a foreign key refers to")
@@ -184,15 +185,15 @@ func (t *Target) change(c *Context, old oldRow, set []*Expr) error {
 			return err
 		}
 		to.forgetGenerated(c, nil)
-		old = oldRow{}
+		replaced = oldRow{}
 		if to.Triggers != nil || from.Triggers != nil { // which may have changed any column
 			set = nil
 		}
 	}
-	if err := to.complete(c, catalog.OnUpdate, set); err != nil {
+	if err := to.complete(c, catalog.OnUpdate, old, set); err != nil {
 		return err
 	}
-	return to.write(c, old)
+	return to.write(c, replaced)
 }
 
 // erase deletes a row.

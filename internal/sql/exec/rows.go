@@ -276,7 +276,7 @@ func (s SetCall) allRows(c *Context) (types.Value, error) {
 		return types.Null, err
 	}
 	defer c.pop(args)
-	rows, err := c.callRoutine(s.Call.Routine, args)
+	rows, err := c.callRoutine(s.Call, args)
 	if err == nil && s.Cache != 0 {
 		err = c.Grow(SizeOf(rows))
 	}

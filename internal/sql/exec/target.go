@@ -96,7 +96,7 @@ func (x *Trigger) mayChangeUpdate() bool { return x.Def.Before && x.Event == cat
 
 // complete computes the generated columns of the row in t.Row, and checks NOT NULL and CHECK. In a row that is not
 // new, it computes only those that are NULL: see forgetGenerated. If set is not nil, it is what an update has assigned.
-func (t *Target) complete(c *Context, event catalog.Event, set []*Expr) (err error) {
+func (t *Target) complete(c *Context, event catalog.Event, old oldRow, set []*Expr) (err error) {
 	values := t.values(c)
 	for i, e := range t.Generated {
 		if e != nil && (event == catalog.OnInsert || values[i].IsNull()) {
@@ -121,8 +121,7 @@ func (t *Target) complete(c *Context, event catalog.Event, set []*Expr) (err err
 		if set != nil && !t.Rechecks(check, set) {
 			continue
 		}
-		v, err := check.Expr.Eval(c)
-		switch violated := err == nil && !v.IsNull() && !v.Bool(); {
+		switch violated, err := t.violates(c, check, old); {
 		case check.Def.Adding && (violated || ownFault(err)):
 			return catalog.ErrUnfinished
 		case err != nil:
@@ -320,7 +319,9 @@ func (t *Target) write(c *Context, old oldRow) error {
 		if old.key != "" {
 			was = oldEntries[i]
 		}
+		t.noteIfUnchanged(c, old, t.Indexes[i].Def.Uses...)
 		err = t.moveEntry(c, t.Indexes[i], was, key, stored)
+		c.recomputing = nil
 	}
 	if err != nil {
 		return err
@@ -362,7 +363,9 @@ func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, er
 	start := len(c.stack)
 	c.stack = append(c.stack, values...)
 	copy(values, old.values)
+	c.recomputing = t.Table
 	defer func() {
+		c.recomputing = nil
 		copy(values, c.stack[start:])
 		c.stack = c.stack[:start]
 	}()

@@ -173,7 +173,7 @@ func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
 		if trigger.Event != event || !trigger.Def.Before {
 			continue
 		}
-		if err := t.checkGiven(c, event); err != nil {
+		if err := t.checkGiven(c, event, was); err != nil {
 			return err
 		}
 		old, now := t.rows(c, event, was)
@@ -194,11 +194,11 @@ func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
 	return nil
 }
 
-func (t *Target) checkGiven(c *Context, event catalog.Event) error {
+func (t *Target) checkGiven(c *Context, event catalog.Event, was oldRow) error {
 	for i := 0; i < len(t.Given) && event != catalog.OnDelete; i++ {
-		if v, err := t.Given[i].Expr.Eval(c); err != nil {
+		if violated, err := t.violates(c, t.Given[i], was); err != nil {
 			return err
-		} else if !v.IsNull() && !v.Bool() {
+		} else if violated {
 			return t.Given[i].OutsideDomain()
 		}
 	}

@@ -89,7 +89,7 @@ func (t *Target) compute(c *Context, old oldRow, set []*Expr) error {
 	if err := t.assign(c, old, set); err != nil {
 		return err
 	}
-	return t.complete(c, catalog.OnUpdate, set)
+	return t.complete(c, catalog.OnUpdate, old, set)
 }
 
 // assign fills t.Row with the updated row, as the BEFORE triggers leave it.

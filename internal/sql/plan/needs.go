@@ -12,7 +12,8 @@ import (
 )
 
 // A plan is shared between users, so it only notes the privileges that it needs, for the session to check. What a
-// view reads or writes needs the privileges of the view's owner. A routine always needs the user's, even in a view.
+// view reads or writes needs the privileges of the view's owner. A routine needs the user's, even in a view. A call
+// that is not noted here is checked when it is made.
 
 // ownerActingFor returns the role whose privileges a view's query needs, or 0 if those are the user's.
 func ownerActingFor(view *catalog.Table) catalog.ID {
@@ -130,7 +131,7 @@ func (b *builder) needCallsOf(exprs []*expr) {
 	for _, e := range exprs {
 		e.Walk(func(e *expr) bool {
 			if e.Routine != nil {
-				b.needToCall(e.Routine)
+				b.needToCall(e.Routine, e.CalledFor)
 			}
 			return true
 		})
@@ -166,8 +167,9 @@ func recomputed(t *exec.Target, set []*expr) (exprs []*expr) {
 	return exprs
 }
 
-func (b *builder) needToCall(r *catalog.Routine) {
-	b.addNeeds(access.Need{Object: cmp.Or(r.Generic, r), Privileges: access.Execute})
+// needToCall notes that a role needs EXECUTE, or for 0 that the user does.
+func (b *builder) needToCall(r *catalog.Routine, role catalog.ID) {
+	b.addNeeds(access.Need{Object: cmp.Or(r.Generic, r), Privileges: access.Execute, ViewOwner: role})
 }
 
 var writePrivileges = map[string]catalog.Privileges{

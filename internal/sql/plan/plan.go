@@ -131,6 +131,7 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	defer outer.Finish(reads)
 	// Slot 0 stands for none, and cache 0 is the plan's input.
 	b := &builder{Options: o, plan: &exec.Plan{Slots: 1, Caches: 1, CatalogReads: reads}, finished: map[*exec.Subquery]bool{}}
+	b.plan.ForNobody = o.Scope.UserID == 0
 	b.subqueryNames = subqueryNames{}
 	b.idleCasts = map[*pg.TypeCast]bool{}
 	b.arrayed = map[catalog.ID]types.Collation{}

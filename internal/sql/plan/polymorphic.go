@@ -74,28 +74,37 @@ func (s site) userAggregate(n *pg.FuncCall, r *catalog.Routine, state *types.Typ
 	for i, arg := range args {
 		inputs = append(inputs, inDomain(standIn(fold.Args[i], arg), arg.Domain))
 	}
-	step := s.supportCall(def.Step, inputs)
+	step := s.supportCall(r, def.Step, inputs)
 	fold.Strict = !step.Func.CalledOnNull
 	fold.Step = s.assign(step, state, "the state", nowhere)
 	fold.Final = inputs[0]
 	if def.Final.Name != "" {
-		fold.Final = s.supportCall(def.Final, inputs[:1])
+		fold.Final = s.supportCall(r, def.Final, inputs[:1])
 	}
 	f := &builtin.Func{Name: r.Name, Args: typesOf(args), Result: fold.Final.Type, CalledOnNull: true, Grows: true}
 	f.Aggregate = func() builtin.Accumulator { return nil } // the fold takes its place
 	return s.aggregate(n, f, fold, args)
 }
 
-// supportCall binds a call of an aggregate's step or final function.
-func (s site) supportCall(f catalog.Support, args []*expr) *expr {
+// supportCall binds a call of an aggregate's step or final function. As in PostgreSQL, it is the aggregate's owner who
+// needs EXECUTE on that.
+func (s site) supportCall(aggregate *catalog.Routine, f catalog.Support, args []*expr) *expr {
 	if f.Routine == 0 {
 		return s.builtinCall(f.Name, args...)
 	}
-	defer s.withoutNeeds()() // EXECUTE on the aggregate is enough
+	forget := s.withoutNeeds()
 	n := &pg.FuncCall{Funcname: []*pg.Node{pg.MakeStrNode(f.Name)}, Args: make([]*pg.Node, len(args)), Location: nowhere}
 	call := s.routineCall(n, []*catalog.Routine{catalog.Get[*catalog.Routine](s.Scope.Snapshot, f.Routine)}, nil, args, false)
 	if call == nil {
 		s.fail(nowhere, sqlerr.UndefinedFunction, "function %s does not take these arguments", f.Name)
 	}
+	forget()
+	call.Walk(func(e *expr) bool { // its parameters' defaults and domains may call routines too
+		if e.Routine != nil {
+			e.CalledFor = aggregate.OwnerID()
+		}
+		return true
+	})
+	s.needCallsOf([]*expr{call})
 	return call
 }

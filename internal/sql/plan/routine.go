@@ -242,7 +242,7 @@ func (s site) routineCall(
 		}
 		inputs = append(inputs, input)
 	}
-	s.needToCall(m.routine)
+	s.needToCall(m.routine, 0)
 	s.plan.UsesRoutine = true
 	if def := m.routine.Aggregate; def != nil {
 		return s.userAggregate(n, m.routine, concrete(def.State), inputs)

@@ -57,7 +57,7 @@ func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
 
 // index compiles an index over a row in the given slots.
 func (b *builder) index(table *catalog.Table, slots []slot, def *catalog.Index) *exec.Index {
-	defer b.withoutNeeds()() // to read an index, or to remove an entry, needs no privilege on its functions
+	defer b.withoutNeeds()() // to read an index needs no privilege on its functions; for writes, see needToStore
 	index := &exec.Index{Def: def}
 	for _, key := range def.Keys {
 		if i := table.Ordinal(key.Column); i >= 0 {
