@@ -177,11 +177,9 @@ func (s *Session) permitEvenAdmin(plan *exec.Plan, check func() error) error {
 }
 
 // confirmRights fails if what a check has just read of roles and policies is no longer so. A transaction that stays at
-// an old timestamp must not keep its rights. plan is nil unless the check was for one.
+// an old timestamp must not keep its rights. Nor must one that has locked the catalog, since that lock is lost with its
+// leaseholder. plan is nil unless the check was for one.
 func (s *Session) confirmRights(plan *exec.Plan) error {
-	if s.pin.Locked() {
-		return nil
-	}
 	present := s.engine.catalog.Current().Snapshot
 	if plan == nil || len(plan.Needs) > 0 { // most expressions of a routine need nothing
 		var err error

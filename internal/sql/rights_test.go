@@ -21,3 +21,18 @@ func TestAPlanForNoRoleIsRefused(t *testing.T) {
 		t.Error("a role may run it")
 	}
 }
+
+func TestRightsEndForATransactionThatHasLostTheCatalogsLock(t *testing.T) {
+	for _, revoke := range []string{"REVOKE ALL ON cards FROM readers", "REVOKE readers FROM clerk", "DROP ROLE clerk"} {
+		t.Run(revoke, func(t *testing.T) {
+			admin, db := open(t, "CREATE ROLE readers; CREATE ROLE clerk; GRANT readers TO clerk",
+				"CREATE TABLE cards AS SELECT 4111 AS number; GRANT SELECT ON cards TO readers")
+			clerk := connect(t, newEngine(t, db, db))
+			clerk.must("SET ROLE clerk", "BEGIN", "CREATE TEMP TABLE scratch (id int)")
+			clerk.expect("TABLE cards", "4111; SELECT 1")
+			db.LoseLocks()
+			admin.must(revoke)
+			clerk.expect("TABLE cards", "ERROR 40001")
+		})
+	}
+}
