@@ -102,14 +102,19 @@ func (s *Snapshot) withNextSpace(space uint32) *Snapshot {
 func (p *Pin) NewLoad(ctx context.Context, tables []*Table) (*Load, error) {
 	first, err := p.reserveSpaces(ctx, uint32(len(tables)))
 	l := &Load{Space: first, Spaces: uint32(len(tables))}
+	var areas []Area
 	for i, t := range tables {
 		if t.Primary.In != nil {
+			areas = append(areas, t.Area())
 			moved := *t
 			moved.Space = first + uint32(i)
 			moved.Primary = new(*t.Primary)
 			moved.linkPrimary()
 			l.Guests = append(l.Guests, NotedRow{[]byte(strandedKey(&moved)), strandedNote(&moved)})
 		}
+	}
+	if err == nil && p.Locked() { // or else it knows only areas that are committed
+		err = p.reserveAreas(ctx, areas)
 	}
 	return l, err
 }
@@ -127,9 +132,22 @@ func (l *Load) Begin(ctx context.Context, db kv.DB) error {
 	return unlessAmbiguous(txn.Commit(ctx))
 }
 
-// WithoutLoads returns Committed, but with the spaces unused that have been reserved since the pin was Locked. The
-// transaction may have made tables below those, and dropped them again.
-func (p *Pin) WithoutLoads() *Snapshot { return p.cached.withNextSpace(p.asFound.counters.NextSpace) }
+// WithoutLoads returns Committed, but with the spaces and index numbers unused that have been reserved since the pin was
+// Locked. The transaction may have made tables or indexes below those, and dropped them again.
+func (p *Pin) WithoutLoads() *Snapshot {
+	s := p.cached.withNextSpace(p.asFound.counters.NextSpace)
+	if p.reserved == nil {
+		return s
+	}
+	for _, was := range All[*Table](p.asFound) {
+		if t := Get[*Table](s, was.ID); t.LastIndex > was.LastIndex {
+			t = t.Clone()
+			t.LastIndex = was.LastIndex
+			s = s.With(t)
+		}
+	}
+	return s
+}
 
 // HasReadAll reports whether any change of the catalog would outdate the transaction.
 func (p *Pin) HasReadAll() bool { return p.reads.footprint.All }
@@ -233,27 +251,42 @@ func (l *Load) Tidy(ctx context.Context, db kv.DB) error {
 func SilentLoads(ctx context.Context, db kv.DB, silence time.Duration) (loads []*Load, _ error) {
 	txn := db.Begin(kv.Options{})
 	defer txn.Rollback()
-	rows, err := kv.ScanAll(ctx, txn, Loads)
+	all, err := readLoads(ctx, txn)
 	now, _ := txn.Observed()
+	for _, l := range all {
+		if now.Sub(l.lastWritten) >= silence {
+			loads = append(loads, l.Load)
+		}
+	}
+	return loads, err
+}
+
+// storedLoad is a load as any node finds it.
+type storedLoad struct {
+	*Load
+	lastWritten base.Timestamp // of the note, and of all under it
+}
+
+func readLoads(ctx context.Context, txn kv.Txn) (loads []storedLoad, _ error) {
+	rows, err := kv.ScanAll(ctx, txn, Loads)
 	for len(rows) > 0 && err == nil {
-		number := []byte(rows[0].Key[len(loadPrefix):])
-		l := &Load{Space: parseNumber(number[:numberLength(number[0])])}
+		l := storedLoad{Load: &Load{Space: leadingNumber(rows[0].Key[len(loadPrefix):])}}
 		if rows[0].Key == l.Key() { // or else it was completed, and only receipts are left
-			err = decode(rows[0].Row, l)
+			err = decode(rows[0].Row, l.Load)
 		}
-		silent := true
 		for ; len(rows) > 0 && base.Prefix(l.Key()).Contains(rows[0].Key); rows = rows[1:] {
-			silent = silent && now.Sub(rows[0].Written) >= silence
+			l.lastWritten = max(l.lastWritten, rows[0].Written)
 		}
-		if silent {
-			loads = append(loads, l)
-		}
+		loads = append(loads, l)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return loads, nil
 }
+
+// leadingNumber returns the number with which a key begins.
+func leadingNumber(key base.Key) uint32 { return parseNumber([]byte(key[:numberLength(key[0])])) }
 
 // numberLength returns how many bytes appendNumber has written, given the first.
 func numberLength(first byte) int {

@@ -57,6 +57,7 @@ type Pin struct {
 	private  *Snapshot // once the transaction has locked the catalog, what it has made of it
 	tried    []*Table  // those of cached that have the transaction's pending elements
 	numbered []*Table  // see KeepNumbers
+	reserved []Area    // see reserveAreas
 	online   bool
 	gentle   map[ID]bool // see NoteStatement
 	yields   bool        // see Yield
@@ -550,6 +551,10 @@ func (p *Pin) Lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) error {
 	p.asFound = p.private
 	p.reads.noteAll() // snapshots that come from private take no notes
 	p.Keep()
+	if err := p.reserveLeftovers(ctx); err != nil {
+		p.private = nil // so that the next statement looks again
+		return err
+	}
 	return nil
 }
 
@@ -565,6 +570,9 @@ func (p *Pin) Change(next *Snapshot) {
 			t.LastIndex = tried.LastIndex
 			next = next.With(t)
 		}
+	}
+	for _, area := range p.reserved {
+		next = next.withCountersPast(area)
 	}
 	p.private = next
 }

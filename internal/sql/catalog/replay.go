@@ -84,9 +84,9 @@ func (r *Replayed) Garbage() []base.Span {
 	return garbage
 }
 
-// UnbornKeys returns the keys that are kept for the tables to come. Only an unfinished restore has rows there.
-func (r *Replayed) UnbornKeys() base.Span {
-	return base.Span{Start: (&Table{Space: r.counters.NextSpace}).Span().Start, End: AuditLog.Span().Start}
+// UnbornKeys returns the keys that are kept for the tables to come. Only an unfinished restore writes rows there.
+func (s *Snapshot) UnbornKeys() base.Span {
+	return base.Span{Start: (&Table{Space: s.counters.NextSpace}).Span().Start, End: AuditLog.Span().Start}
 }
 
 // Bounds returns the keys at which the tables begin and end, in order.

@@ -34,7 +34,8 @@ type Store struct {
 
 	past chan *Cached // holds what Past last read, or nil. Whoever has taken that out may read another
 
-	spare spareSpaces
+	spare             spareSpaces
+	leftoversReserved atomic.Bool // see Pin.reserveLeftovers
 
 	// These are for mend.go.
 	cluster kv.Cluster                      // or nil

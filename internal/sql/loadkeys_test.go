@@ -1,0 +1,111 @@
+package sql
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
+	"regionfast/internal/sql/catalog"
+)
+
+// These tests are about where a load writes: never where another object, of the present or the future, can read.
+
+const groupOfTwo = `CREATE TABLE p (id int PRIMARY KEY, owner int);
+	CREATE TABLE t (id int, a int REFERENCES p, v int, PRIMARY KEY (a, id))`
+
+// newArea gives that group other keys, as a TRUNCATE of large tables does.
+const newArea = "SELECT regionfast.place_with('p', NULL); SELECT regionfast.place_with('t', 'p')"
+
+const fiveParents = "INSERT INTO p SELECT i, i FROM generate_series(0, 4) i"
+
+// mustLoad runs a COPY of some lines into t, and fails unless that was a load.
+func (c conn) mustLoad(from, to int) {
+	c.t.Helper()
+	before := len(c.txn.loads)
+	if got := c.copyIn("COPY t FROM STDIN", lines(from, to)); strings.Contains(got, "ERROR") || len(c.txn.loads) == before {
+		c.t.Fatalf("the COPY gave %s, and made %d loads", got, len(c.txn.loads)-before)
+	}
+}
+
+// withSpareSpaces returns a loader whose next load needs no reservation, and a function that ends its node's work in
+// the background, as if that had died.
+func withSpareSpaces(t *testing.T, db *memkv.DB) (c conn, die func()) {
+	c, _ = loader(t, db)
+	c.engine.background, die = context.WithCancel(t.Context())
+	c.must("CREATE TABLE first (id int, a int, v int); CREATE TABLE second (LIKE first)")
+	c.copyIn("COPY first FROM STDIN", lines(1, 200))
+	c.copyIn("COPY second FROM STDIN", lines(1, 200))
+	return c, die
+}
+
+func TestALoadThatIsUndoneShowsInNoLaterObject(t *testing.T) {
+	const newTable = "CREATE TABLE scratch (a int); SELECT count(*) FROM scratch"
+	const newIndex = "CREATE INDEX ON p (owner); SELECT count(*) - 1 FROM p WHERE owner = 3"
+	for name, test := range map[string]struct{ committed, own, undo, later string }{
+		"a table":                    {"", groupOfTwo + ";" + fiveParents, "ROLLBACK", newTable},
+		"a table after a savepoint":  {"", "SAVEPOINT s;" + groupOfTwo + ";" + fiveParents, "ROLLBACK TO s", newTable},
+		"an index":                   {groupOfTwo + ";" + fiveParents, newArea, "ROLLBACK", newIndex},
+		"an index after a savepoint": {groupOfTwo + ";" + fiveParents, "SAVEPOINT s;" + newArea, "ROLLBACK TO s", newIndex},
+		"an index of a new table": {
+			"", groupOfTwo + ";" + fiveParents + "; SAVEPOINT s;" + newArea, "ROLLBACK TO s", newIndex,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				c, die := withSpareSpaces(t, memkv.New())
+				c.must(test.committed, "BEGIN", test.own)
+				c.mustLoad(1, 200)
+				die()
+				c.must(test.undo)
+				if got := c.ask("%s", test.later); !strings.HasSuffix(got, "; 0; SELECT 1") {
+					t.Error(got)
+				}
+			})
+		})
+	}
+}
+
+// Release 5e2a1ea6 left what a load does here, but with the catalog as it was before.
+func TestRowsThatAnOlderReleaseLeftShowInNoLaterObject(t *testing.T) {
+	for name, test := range map[string]struct {
+		committed, own, later string
+		notes                 base.Span
+	}{
+		"a table":               {"", groupOfTwo + ";" + fiveParents, "CREATE TABLE u (a int); SELECT count(*) FROM u", catalog.Loads},
+		"a table, with no note": {"", groupOfTwo + ";" + fiveParents, "CREATE TABLE u (a int); SELECT count(*) FROM u", base.Span{}},
+		"an index": {groupOfTwo + ";" + fiveParents, newArea,
+			"CREATE INDEX ON p (owner); SELECT count(*) - 1 FROM p WHERE owner = 3", catalog.Loads},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				db, upgraded := memkv.New(), memkv.New()
+				carryOver := func(span base.Span) {
+					err := kv.Update(t.Context(), upgraded, func(txn kv.Txn) error {
+						for _, pair := range scanAll(db, span) {
+							txn.Put(pair.Key, pair.Row)
+						}
+						return nil
+					})
+					if err != nil {
+						t.Fatal(err)
+					}
+				}
+				c, _ := withSpareSpaces(t, db)
+				c.must(test.committed)
+				carryOver(base.Span{Start: kv.FirstSQLKey, End: kv.FirstTableKey})
+				c.must("BEGIN", test.own)
+				c.mustLoad(1, 200)
+				carryOver(test.notes)
+				carryOver(base.Span{Start: kv.FirstTableKey, End: base.MaxKey})
+				after := connect(t, newEngine(t, upgraded, upgraded))
+				if got := after.ask("%s", test.later); !strings.HasSuffix(got, "; 0; SELECT 1") {
+					t.Error(got)
+				}
+			})
+		})
+	}
+}
