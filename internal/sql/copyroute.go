@@ -259,12 +259,6 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	if s.Optimistic() { // there may be no second run
 		return 0, kv.ErrWrongAssumption
 	}
-	// A wait for the turn outside the transaction could be part of a deadlock that nobody sees.
-	if s.pin.HasReadAll() || !s.mayAwaitMigration() {
-		if err := s.takeTurn(); err != nil {
-			return 0, err
-		}
-	}
 	unchecked, err := s.hasTooManyParents(loadedTables(p))
 	if err != nil {
 		return 0, err
@@ -377,9 +371,16 @@ func (in *copyInput) planForNewSpace(p *exec.Plan, planIn func(catalog.Scope) (*
 	return moved, nil
 }
 
-// beginLoadOf returns a catalog in which some tables have the keys of a new load.
+// beginLoadOf returns a catalog in which some tables have the keys of a new load. It goes by the catalog under which the
+// load was chosen, even if the transaction moves to a newer one meanwhile. ddl.FinishLoad sees to the difference.
 func (s *Session) beginLoadOf(tables []*catalog.Table) (*catalog.Snapshot, error) {
-	in := s.pin.Snapshot()
+	in := s.pin.Snapshot().Unnoted()
+	// A wait for the turn outside the transaction could be part of a deadlock that nobody sees.
+	if s.pin.HasReadAll() || !s.mayAwaitMigration() {
+		if err := s.takeTurn(); err != nil {
+			return nil, err
+		}
+	}
 	var drafts []*catalog.Table
 	draft := ddl.ForLoad(in, tables, 0)
 	for _, t := range tables {

@@ -119,8 +119,6 @@ func (d *diversion) beginLoad() error {
 	if possible, err := d.mayLoad(tables); !possible {
 		d.noLoad = true
 		return err
-	} else if err := s.takeTurn(); err != nil { // since it has locks, and so must not wait for that aside
-		return err
 	}
 	moved, err := s.beginLoadOf(tables)
 	if err != nil {

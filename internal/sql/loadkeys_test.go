@@ -3,12 +3,15 @@ package sql
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
+	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -18,7 +21,7 @@ const groupOfTwo = `CREATE TABLE p (id int PRIMARY KEY, owner int);
 	CREATE TABLE t (id int, a int REFERENCES p, v int, PRIMARY KEY (a, id))`
 
 // newArea gives that group other keys, as a TRUNCATE of large tables does.
-const newArea = "SELECT regionfast.place_with('p', NULL); SELECT regionfast.place_with('t', 'p')"
+const newArea = "SELECT regionfast.place_apart('p'); SELECT regionfast.place_with('t', 'p')"
 
 const fiveParents = "INSERT INTO p SELECT i, i FROM generate_series(0, 4) i"
 
@@ -107,5 +110,63 @@ func TestRowsThatAnOlderReleaseLeftShowInNoLaterObject(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestALargeInsertStaysHiddenWhenAnotherTableJoinsItsOwn(t *testing.T) {
+	for end, rows := range map[string]string{"COMMIT": "200", "ROLLBACK": "0"} {
+		faketime.Test(t, func(t *testing.T) {
+			db := memkv.New()
+			c, _ := loader(t, db)
+			other := connect(t, c.engine)
+			c.must("CREATE TABLE t (id int PRIMARY KEY, v text); CREATE INDEX ON t (v); CREATE TABLE u (id int PRIMARY KEY)", "BEGIN")
+			time.AfterFunc(time.Second/2, func() { other.must("SELECT regionfast.place_with('u', 't')") })
+			c.expect("INSERT INTO t SELECT i, pg_sleep((i = 2)::int) FROM generate_series(1, 200) i", "INSERT 0 200")
+			other.expect("SELECT count(*) FROM t", "0; SELECT 1")
+			c.must(end)
+			other.expect("SELECT count(*) FROM t", rows+"; SELECT 1")
+			checkIndexes(other, db, "t")
+			checkNothingIsLeft(other, db)
+			if table, _ := other.Scope().FindRelation("", "t"); len(other.Scope().Group(table.Area())) != 2 {
+				t.Error("the tables are not in one group")
+			}
+		})
+	}
+}
+
+func TestALoadWhoseGroupDissolvesDeletesTheOldRows(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		other, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, v int); CREATE TABLE u (id int PRIMARY KEY)",
+			"SELECT regionfast.place_with('u', 't'); INSERT INTO t VALUES (0, 0, 0)")
+		c, hook := loader(t, db)
+		var done atomic.Bool
+		hook.commit = func(really func() error) error {
+			if !done.Swap(true) {
+				other.must("DROP TABLE u")
+			}
+			return really()
+		}
+		c.must("BEGIN")
+		c.mustLoad(1, 200)
+		c.must("COMMIT")
+		checkNothingIsLeft(c, db)
+	})
+}
+
+func TestALoadIsRefusedKeysThatAreNotItsOwn(t *testing.T) {
+	db := memkv.New()
+	c, _ := loader(t, db)
+	c.must(groupOfTwo, fiveParents, "INSERT INTO t VALUES (0, 0, 0)", "BEGIN")
+	c.mustLoad(1, 200)
+	table, _ := c.Scope().FindRelation("", "t")
+	for _, pair := range scanAll(db, table.Primary.Span()) { // the parents, the old row and the new ones
+		var rows sorted.Builder
+		rows.Add(pair.Key, pair.Row, 0)
+		txn := db.Begin(kv.Options{})
+		_, err := c.txn.loads[0].SwapReceipt(t.Context(), txn, rows.Sort().Block, "worker", []byte("receipt"))
+		txn.Rollback()
+		if own := table.Primary.Member().Holds(pair.Key); own && err != nil || !own && err != catalog.ErrOutsideLoad {
+			t.Errorf("the key %q gave %v", pair.Key, err)
+		}
 	}
 }

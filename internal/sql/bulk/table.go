@@ -229,7 +229,7 @@ func (s *Sink) WriteChunk(ctx context.Context, db kv.DB, load *catalog.Load, wor
 	try := func() error {
 		txn := db.Begin(kv.Options{})
 		defer txn.Rollback()
-		last, err := load.SwapReceipt(ctx, txn, worker, receipt)
+		last, err := load.SwapReceipt(ctx, txn, chunk.Rows, worker, receipt)
 		if err != nil || bytes.Equal(last, receipt) {
 			return err
 		}

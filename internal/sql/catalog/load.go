@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -155,23 +156,60 @@ func (p *Pin) HasReadAll() bool { return p.reads.footprint.All }
 // KeepNumbers keeps a table's present index numbers from being used again, even if the running statement is undone.
 func (p *Pin) KeepNumbers(t *Table) { p.numbered = append(p.numbered, t) }
 
-// checkNote takes the row of a load's note.
-func checkNote(row []byte) error {
-	var found Load
+// liveNote takes the row of a load's note, and fails if the load has ended.
+func liveNote(row []byte) (found Load, _ error) {
 	if row == nil || decode(row, &found) != nil || found.Abandoned {
-		return ErrLoadAbandoned
+		return found, ErrLoadAbandoned
 	}
-	return nil
+	return found, nil
 }
 
-// SwapReceipt makes a transaction one of the load's. It writes a worker's receipt, and returns the last.
-func (l *Load) SwapReceipt(ctx context.Context, txn kv.Txn, worker string, receipt []byte) (last []byte, _ error) {
+func checkNote(row []byte) error {
+	_, err := liveNote(row)
+	return err
+}
+
+// SwapReceipt makes a transaction one of the load's, which is to write some rows. It writes a worker's receipt, and
+// returns the last.
+func (l *Load) SwapReceipt(
+	ctx context.Context, txn kv.Txn, rows sorted.Block, worker string, receipt []byte,
+) (last []byte, _ error) {
 	ops := []kv.Op{{Kind: kv.Get, Key: l.Key()}, {Kind: kv.Get, Key: l.Key() + "r" + base.Key(worker)}}
 	if err := txn.Do(ctx, ops); err != nil {
 		return nil, err
 	}
+	note, err := liveNote(ops[0].Row)
+	if err != nil {
+		return nil, err
+	} else if !note.owns(rows) {
+		return nil, ErrOutsideLoad
+	}
 	txn.Put(ops[1].Key, receipt)
-	return ops[1].Row, checkNote(ops[0].Row)
+	return ops[1].Row, nil
+}
+
+// ErrOutsideLoad stops a load whose caller has a bug, before that does any harm.
+var ErrOutsideLoad = sqlerr.New(sqlerr.InternalError, "a load was about to write keys that are not its own")
+
+// owns reports whether a note names all of some keys. No table reads those until the load commits, and they are deleted
+// if it never does.
+func (l *Load) owns(rows sorted.Block) bool {
+	if rows.Len() == 0 || l.Span().Covers(rows.Span()) {
+		return true
+	}
+	return slices.ContainsFunc(l.Guests, func(guest NotedRow) bool {
+		var note stranded
+		if decode(guest.Row, &note) != nil || len(note.Tag) == 0 || !note.Area.Span().Covers(rows.Span()) {
+			return false
+		}
+		member := note.member()
+		for key := range rows.All() {
+			if !member.Holds(key) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // PutDefinitions tells other nodes from which definition of a table the load fills which.

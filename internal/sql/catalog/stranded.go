@@ -19,6 +19,10 @@ type stranded struct {
 	From  []byte // the rows below this key have been deleted
 }
 
+func (s *stranded) member() row.Member {
+	return row.Member{Prefix: uint8(len(s.Area.prefix())), Shape: s.Shape, Tag: string(s.Tag)}
+}
+
 // StrandedSpan holds the notes.
 var StrandedSpan = base.Prefix(strandedPrefix)
 
@@ -60,8 +64,7 @@ func DeleteStranded(ctx context.Context, db kv.DB, key base.Key) (done bool, _ e
 	scan := db.Begin(kv.Options{})
 	defer scan.Rollback()
 	span := note.Area.Span().Intersect(base.Span{Start: base.Key(note.From), End: base.MaxKey})
-	member := row.Member{Prefix: uint8(len(note.Area.prefix())), Shape: note.Shape, Tag: string(note.Tag)}
-	rows, rest, err := kv.ScanMember(ctx, scan, span, member, strandedAtOnce)
+	rows, rest, err := kv.ScanMember(ctx, scan, span, note.member(), strandedAtOnce)
 	if err != nil {
 		return false, err
 	}

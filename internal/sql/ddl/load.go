@@ -230,37 +230,47 @@ func ForLoad(in *catalog.Snapshot, tables []*catalog.Table, firstSpace uint32) *
 func FinishLoad(s Session, earlier, loaded []*catalog.Table, unchecked bool) error {
 	return do(s, func(d *change) {
 		for i, t := range loaded {
-			old := earlier[i]
-			if !d.Scope().Has(old) {
-				check(catalog.ErrOutdated)
-			}
-			hadRows := d.holds(old) || !d.ReliesOnEmpty(old)
-			large := hadRows && must(d.Large(old))
-			if large && must(d.IsWritten(old)) && must(d.Huge(old)) { // its writers would wait for long
-				check(ErrWrittenDuringLoad)
-			}
-			if hadRows {
-				d.close(old)
-			}
-			d.abandonRows(old)
-			d.put(t.Clone())
-			for i := 0; unchecked && i < len(t.ForeignKeys); i++ {
-				parents := d.Scope().Tree(d.table(t.ForeignKeys[i].Parent))
-				d.close(parents...)
-				check(d.RelyOn(parents...))
-				d.checkCommittedParents(d.table(t.ID), t.ForeignKeys[i])
-			}
-			if !hadRows || !d.hasRows(old) {
-				continue
-			} else if d.MayBeFed(old) { // a feed would send them again
-				check(ErrWrittenDuringLoad)
-			}
-			check(d.loadRows(old, d.table(t.ID), nil, large))
+			d.finishLoad(earlier[i], t, unchecked)
 		}
 		for _, t := range loaded {
 			d.edit(t.ID, func(t *catalog.Table) { t.Loaded.Ended, _ = d.Txn().Observed() })
 		}
 	})
+}
+
+func (d *change) finishLoad(old, t *catalog.Table, unchecked bool) {
+	if !d.Scope().Has(old) {
+		check(catalog.ErrOutdated)
+	}
+	hadRows := d.holds(old) || !d.ReliesOnEmpty(old)
+	large := hadRows && must(d.Large(old))
+	if large && must(d.IsWritten(old)) && must(d.Huge(old)) { // its writers would wait for long
+		check(ErrWrittenDuringLoad)
+	}
+	if hadRows {
+		d.close(old)
+	}
+	// Other tables may have joined or left its group meanwhile, which does not change its own definition.
+	inGroup, loadedInGroup := d.sharesArea(old), t.Area() == old.Area()
+	if inGroup || loadedInGroup {
+		d.Strand(old)
+	}
+	d.put(t.Clone())
+	for i := 0; unchecked && i < len(t.ForeignKeys); i++ {
+		parents := d.Scope().Tree(d.table(t.ForeignKeys[i].Parent))
+		d.close(parents...)
+		check(d.RelyOn(parents...))
+		d.checkCommittedParents(d.table(t.ID), t.ForeignKeys[i])
+	}
+	if hadRows && d.hasRows(old) {
+		if d.MayBeFed(old) { // a feed would send them again
+			check(ErrWrittenDuringLoad)
+		}
+		check(d.loadRows(old, d.table(t.ID), nil, large))
+	}
+	if inGroup && !loadedInGroup {
+		d.rewriteIn(d.table(t.ID), new(old.Area()), nil)
+	}
 }
 
 // checkCommittedParents is checkParents for tables that the transaction has not written, and whose writers cannot break
