@@ -15,7 +15,7 @@ import (
 // the pin has confirmed that they hold at the transaction's timestamp. This file has the ways to ask for that.
 
 // confirmed returns a statement's error, or nil, if the catalog that led to it holds, and so do the locks of LOCK TABLE
-// that its snapshot relies on. Otherwise it returns why not.
+// that its snapshot relies on, and the rows of its loads. Otherwise it returns why not.
 func (s *Session) confirmed(err error) error {
 	if !s.txn.open || s.txn.failed || needsNoCheck(err) {
 		return err
@@ -24,6 +24,9 @@ func (s *Session) confirmed(err error) error {
 		return unconfirmed
 	}
 	if lost := s.locks.ConfirmGateLocks(); lost != nil {
+		return lost
+	}
+	if lost := s.confirmLoads(s.env.Context); lost != nil {
 		return lost
 	}
 	return err
@@ -81,7 +84,7 @@ func (s *Session) withholdUnchecked(err error) {
 func (s *Session) holdsWithoutWaiting() bool {
 	stopped, cancel := context.WithCancel(s.ctx)
 	cancel()
-	if err := s.pin.Confirm(stopped, s.txn.kv); err != nil {
+	if err := s.pin.Confirm(stopped, s.txn.kv); err != nil || s.confirmLoads(stopped) != nil {
 		return false
 	}
 	return s.txn.kv == nil || s.txn.kv.Validated()

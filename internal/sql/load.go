@@ -7,13 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"regionfast/internal/base"
-	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/retention"
-	"regionfast/internal/kv/retry"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/bulk"
 	"regionfast/internal/sql/catalog"
@@ -23,10 +18,7 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// This file is ddl.Loading, and the life of a catalog.Load.
-
-// A load gives a sign of life so often, and is abandoned after strandedIdleFor without one.
-const loadLifeEvery = 20 * time.Second
+// This file is ddl.Loading.
 
 // loadSizes says which work is done in bulk. Tests make them small.
 type loadSizes struct {
@@ -59,13 +51,6 @@ func loadSizesFor(statementMemory, transactionMemory int64) loadSizes {
 	}
 }
 
-// ownLoad is a load that the open transaction has begun.
-type ownLoad struct {
-	*catalog.Load
-	heard retention.Heard // of unsafe recoveries, any of which may have lost some of its rows
-	end   context.CancelFunc
-}
-
 func (e *Engine) source(x *catalog.Index) bulk.Source {
 	return bulk.Source{DB: e.config.DB, Cluster: e.config.Cluster, Rows: x, Span: x.Span()}
 }
@@ -95,32 +80,6 @@ func (c changer) BeginLoad(tables ...*catalog.Table) (space uint32, _ error) {
 func (c changer) BeginIndexLoad(t *catalog.Table) (number uint32, _ error) {
 	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) { return c.pin.NewIndexLoad(ctx, t) })
 	return load.IndexNumber(), err
-}
-
-func (s *Session) beginLoad(reserve func(context.Context) (*catalog.Load, error)) (*catalog.Load, error) {
-	e := s.engine
-	ctx := s.env.Context
-	heard := retention.HeardOf(e.config.Cluster)
-	load, err := reserve(ctx)
-	if err != nil {
-		return load, err
-	}
-	living, end := context.WithCancel(e.background)
-	s.txn.loads = append(s.txn.loads, ownLoad{load, heard, end})
-	go func() {
-		for sleep.For(living, loadLifeEvery) == nil {
-			_ = load.ShowLife(living, e.config.DB) // the next may do
-		}
-	}()
-	bounds := []base.Key{load.Span().Start, load.Span().End}
-	var both errgroup.Group
-	both.Go(func() error {
-		return retry.WhileRefused(ctx, func() error { return load.Begin(ctx, e.config.DB) })
-	})
-	both.Go(func() error {
-		return retry.ThroughFailover(ctx, func() error { return e.config.Cluster.Divide(ctx, bounds) })
-	})
-	return load, both.Wait()
 }
 
 // restsAfter is how long after its last write a table is taken to be at rest.
@@ -194,7 +153,7 @@ func (s *Session) loadOf(t *catalog.Table) *catalog.Load {
 }
 
 func (s *Session) loadOfIndex(x *catalog.Index) *catalog.Load {
-	i := slices.IndexFunc(s.txn.loads, func(l ownLoad) bool { return l.Span() == x.Span() })
+	i := slices.IndexFunc(s.txn.loads, func(l *ownLoad) bool { return l.Span() == x.Span() })
 	return s.txn.loads[i].Load
 }
 
@@ -295,58 +254,4 @@ func (s *Session) describeDuplicate(p *exec.Plan, d *bulk.Duplicate) error {
 		d.Row.Row = ops[0].Row
 	}
 	return s.newContext().Duplicate(p, d.Target, d.Index, d.Row)
-}
-
-// completeLoads comes before the commit. A load whose statement was undone, or whose tables are gone, is left out.
-func (s *Session) completeLoads() error {
-	var used []*catalog.Load
-	for _, l := range slices.Concat(s.txn.loads, s.txn.othersLoads) {
-		if !l.UsedBy(s.pin.Snapshot()) {
-			continue
-		} else if retention.HeardOf(s.engine.config.Cluster) != l.heard {
-			return catalog.ErrOvertaken
-		}
-		used = append(used, l.Load)
-	}
-	if used == nil {
-		return nil
-	}
-	return catalog.Complete(s.env.Context, s.txn.kv, used)
-}
-
-// endLoads is called when the transaction has ended, or can no longer commit.
-func (s *Session) endLoads() {
-	for _, l := range s.txn.loads {
-		l.end()
-		go s.engine.endLoad(l.Load)
-	}
-	s.txn.loads = nil
-}
-
-// endLoad discards a load unless it was completed, and removes its note. If it fails, any node does that later.
-func (e *Engine) endLoad(load *catalog.Load) {
-	const tries = 10
-	db := e.config.DB
-	var abandoned bool
-	_ = e.persist(tries, func(ctx context.Context) (err error) {
-		abandoned, err = load.Abandon(ctx, e.catalog)
-		if abandoned {
-			err = retention.Discard(ctx, db, e.config.Cluster, load.Span())
-		}
-		if err != nil {
-			return err
-		}
-		return load.Tidy(ctx, db)
-	})
-	for i := 0; abandoned && i < len(load.Guests); i++ {
-		e.deleteStranded(base.Key(load.Guests[i].Key))
-	}
-}
-
-// endSilentLoads ends those of nodes that have died. Any that it misses wait for the next call.
-func (e *Engine) endSilentLoads(ctx context.Context, silence time.Duration) {
-	loads, _ := catalog.SilentLoads(ctx, e.config.DB, silence)
-	for _, load := range loads {
-		e.endLoad(load)
-	}
 }

@@ -35,9 +35,9 @@ type transaction struct {
 	number     int64      // for txid_current, or zero until that is called
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
-	loads      []ownLoad
+	loads      []*ownLoad
 	// It completes the loads of the sessions that it changes the schema for, and lets the next group go: see together.go.
-	othersLoads []ownLoad
+	othersLoads []*ownLoad
 	afterCommit func()
 	nextRowID   int64          // of a twin that has had some reserved, or zero
 	stamp       sequence.Stamp // if it is to be an exact commit

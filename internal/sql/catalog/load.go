@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -229,37 +230,47 @@ func (l *Load) Definitions(ctx context.Context, txn kv.Txn) (tables [2]*Table, _
 
 // ShowLife keeps other nodes from abandoning the load.
 func (l *Load) ShowLife(ctx context.Context, db kv.DB) error {
-	return kv.Update(ctx, db, func(txn kv.Txn) error {
+	return unlessAmbiguous(kv.Update(ctx, db, func(txn kv.Txn) error {
 		ops := []kv.Op{{Kind: kv.Get, Key: l.Key()}}
 		if err := txn.Do(ctx, ops); err != nil {
 			return err
 		}
 		txn.Put(l.lifeKey(), []byte{})
 		return checkNote(ops[0].Row)
-	})
+	}))
 }
 
-// Complete removes the notes in the transaction that gives tables the keys of some loads. Tidy should follow its commit.
-func Complete(ctx context.Context, txn kv.Txn, loads []*Load) error {
+// Complete is for a transaction that has begun some loads, and is about to commit a catalog. It removes the notes of those
+// that the catalog uses. The others must not have been abandoned either, since the transaction may have read their rows.
+// Tidy should follow the commit.
+func Complete(ctx context.Context, txn kv.Txn, loads []*Load, committing *Snapshot) error {
 	var ops []kv.Op
 	for _, l := range loads {
 		ops = append(ops, kv.Op{Kind: kv.Lock, Key: l.Key()})
 	}
 	err := txn.Do(ctx, ops)
 	for i := 0; i < len(ops) && err == nil; i++ {
-		txn.Put(ops[i].Key, nil)
+		if loads[i].UsedBy(committing) {
+			txn.Put(ops[i].Key, nil)
+		}
 		err = checkNote(ops[i].Row)
 	}
 	return err
 }
 
+// ErrLoadLives says that a load which seemed dead has given a sign of life.
+var ErrLoadLives = errors.New("the load is still under way")
+
 // Abandon makes sure that the load is never completed, unless it has been already. If it reports true, the caller
-// discards the load's Span, and deletes the rows of its Guests. Tidy should follow in either case.
-func (l *Load) Abandon(ctx context.Context, store *Store) (abandoned bool, err error) {
+// discards the load's Span, and deletes the rows of its Guests. Tidy should follow in either case. It fails with
+// ErrLoadLives if there has been a sign of life after a timestamp.
+func (l *Load) Abandon(ctx context.Context, store *Store, silentSince base.Timestamp) (abandoned bool, err error) {
 	err = kv.Update(ctx, store.db, func(txn kv.Txn) error {
-		ops := []kv.Op{{Kind: kv.Lock, Key: l.Key()}}
+		ops := []kv.Op{{Kind: kv.Lock, Key: l.Key()}, {Kind: kv.Get, Key: l.lifeKey()}}
 		if err := txn.Do(ctx, ops); err != nil {
 			return err
+		} else if ops[1].Row != nil && ops[1].Written > silentSince {
+			return ErrLoadLives
 		}
 		current, err := store.Reload(ctx) // an unsafe recovery may have kept the note of a load that was completed
 		abandoned = err == nil && ops[0].Row != nil && !l.UsedBy(current.Snapshot)
@@ -286,34 +297,34 @@ func (l *Load) Tidy(ctx context.Context, db kv.DB) error {
 }
 
 // SilentLoads returns those that have given no sign of life for some time.
-func SilentLoads(ctx context.Context, db kv.DB, silence time.Duration) (loads []*Load, _ error) {
+func SilentLoads(ctx context.Context, db kv.DB, silence time.Duration) (loads []FoundLoad, _ error) {
 	txn := db.Begin(kv.Options{})
 	defer txn.Rollback()
 	all, err := readLoads(ctx, txn)
 	now, _ := txn.Observed()
 	for _, l := range all {
-		if now.Sub(l.lastWritten) >= silence {
-			loads = append(loads, l.Load)
+		if now.Sub(l.LastWritten) >= silence {
+			loads = append(loads, l)
 		}
 	}
 	return loads, err
 }
 
-// storedLoad is a load as any node finds it.
-type storedLoad struct {
+// FoundLoad is a load as any node finds it.
+type FoundLoad struct {
 	*Load
-	lastWritten base.Timestamp // of the note, and of all under it
+	LastWritten base.Timestamp // of the note, and of all under it
 }
 
-func readLoads(ctx context.Context, txn kv.Txn) (loads []storedLoad, _ error) {
+func readLoads(ctx context.Context, txn kv.Txn) (loads []FoundLoad, _ error) {
 	rows, err := kv.ScanAll(ctx, txn, Loads)
 	for len(rows) > 0 && err == nil {
-		l := storedLoad{Load: &Load{Space: leadingNumber(rows[0].Key[len(loadPrefix):])}}
+		l := FoundLoad{Load: &Load{Space: leadingNumber(rows[0].Key[len(loadPrefix):])}}
 		if rows[0].Key == l.Key() { // or else it was completed, and only receipts are left
 			err = decode(rows[0].Row, l.Load)
 		}
 		for ; len(rows) > 0 && base.Prefix(l.Key()).Contains(rows[0].Key); rows = rows[1:] {
-			l.lastWritten = max(l.lastWritten, rows[0].Written)
+			l.LastWritten = max(l.LastWritten, rows[0].Written)
 		}
 		loads = append(loads, l)
 	}
