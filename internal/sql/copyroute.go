@@ -35,8 +35,8 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	sizes := s.engine.loadSizes
 	data := in.data
 	hasBytes := func(bytes int) bool { return data.readAhead(func() bool { return data.bytes >= bytes }) }
-	alone := s.copiesAlone()
-	if !hasBytes(sizes.blocksFrom) || !s.suitsBulk(p, alone) {
+	alone := s.runner.isLone()
+	if !hasBytes(sizes.blocksFrom) || !s.suitsBulk(p) {
 		return asInserts, nil
 	}
 	tables := loadedTables(p)
@@ -96,12 +96,8 @@ func (s *Session) mayMove(tables []*catalog.Table) (bool, error) {
 	return possible, err
 }
 
-func (s *Session) copiesAlone() bool {
-	return s.runner.isOneShot() && s.runner.shape().isLoneStatement()
-}
-
 // mayCloseTables is false for a client that may only insert, and could then keep all writers out by sitting idle.
-func (s *Session) mayCloseTables() bool { return s.copiesAlone() || !s.clientIsOrdinary() }
+func (s *Session) mayCloseTables() bool { return s.runner.endsWithStatement() || !s.clientIsOrdinary() }
 
 // isBackingUp reports whether a backup may be under way, which would fail if a table got new keys.
 func (s *Session) isBackingUp() bool {
@@ -112,11 +108,11 @@ func (s *Session) isBackingUp() bool {
 }
 
 // suitsBulk reports whether nothing needs to see the rows before the statement has ended.
-func (s *Session) suitsBulk(p *exec.Plan, alone bool) bool {
+func (s *Session) suitsBulk(p *exec.Plan) bool {
 	if !exec.Loadable(p) || p.Closed || refersToItself(s.Scope(), p.Targets) || s.txn.exported || s.txn.imported != 0 {
 		return false
 	}
-	mayWait := func(key *catalog.ForeignKey) bool { return key.Deferrable && !alone }
+	mayWait := func(key *catalog.ForeignKey) bool { return key.Deferrable && !s.runner.isLone() }
 	tables := loadedTables(p)
 	return len(tables) > 0 && !slices.ContainsFunc(tables, func(t *catalog.Table) bool {
 		return t.EmptyOnCommit || t.DropOnCommit || catalog.IsSystem(t) || t.PendingElements != nil ||

@@ -44,7 +44,7 @@ func (s *Session) newDiversion(p *exec.Plan, run *exec.Context) *diversion {
 		return nil
 	}
 	writesMore := len(p.Targets) > len(exec.LoadTargets(p))
-	if writesMore || s.runner.speculates() || s.member != nil || !s.suitsBulk(p, s.copiesAlone()) {
+	if writesMore || s.runner.speculates() || s.member != nil || !s.suitsBulk(p) {
 		return nil
 	}
 	return &diversion{s: s, p: p, run: run}
@@ -191,7 +191,7 @@ func (s *Session) divertRow() error {
 	if e.rows == int64(s.engine.loadSizes.divertFrom) && e.plan.Command == "INSERT" {
 		e.diversion = s.newDiversion(e.plan, &s.run)
 		readsTarget := func(scan *exec.Scan) bool { return slices.Contains(e.plan.Targets, scan.Table) }
-		if e.diversion != nil && s.copiesAlone() && !s.runner.foundKeysInUse() {
+		if e.diversion != nil && s.runner.isLone() && !s.runner.foundKeysInUse() {
 			e.diversion.mayIngest = !slices.ContainsFunc(e.plan.Sources, readsTarget)
 		}
 	}

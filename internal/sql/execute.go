@@ -45,6 +45,7 @@ func (s *Session) runPortal(p *portal, at *step) error {
 	}
 	p.done = true
 	s.txn.statements++
+	s.runner.beginStatement(p)
 	if err := s.mayStart(p); err != nil {
 		return err
 	}

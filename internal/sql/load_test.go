@@ -29,7 +29,8 @@ var tinyLoads = loadSizes{
 // ingesting calls a function in place of each commit that ingests rows.
 type ingesting struct {
 	*memkv.DB
-	commit func(really func() error) error
+	commit    func(really func() error) error
+	hadBlocks atomic.Bool // a client's own transaction has ingested some
 }
 
 func (db *ingesting) Begin(options kv.Options) kv.Txn {
@@ -44,6 +45,9 @@ type ingestingTxn struct {
 
 func (t *ingestingTxn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 	t.ingests = true
+	if t.ofClient {
+		t.db.hadBlocks.Store(true)
+	}
 	return t.Txn.Ingest(rows, vacancy)
 }
 

@@ -43,6 +43,7 @@ type attempt struct {
 	gateWait    gateWait
 	job         batchJob
 
+	lone         bool      // see isLone
 	portable     bool      // its session could be shipped when it began
 	leftQueue    bool      // it is shipped only because of a queue for locks
 	keyed        bool      // it has an idempotency key

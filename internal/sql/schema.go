@@ -96,7 +96,7 @@ func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) 
 		return tag, err
 	}
 	// Only a statement that is a whole transaction by itself can be made into several.
-	if s.runner.isOneShot() && s.runner.shape().isLoneStatement() {
+	if s.runner.isLone() {
 		switch ahead, err := s.workAhead(n, at); {
 		case err != nil:
 			return "", err
@@ -228,7 +228,7 @@ func (s *Session) ownTransaction(work func() error) (err error) {
 }
 
 // Alone implements ddl.Session.
-func (c changer) Alone() bool { return c.runner.shape().isLoneStatement() }
+func (c changer) Alone() bool { return c.runner.isLone() }
 
 // KeepsLosing implements ddl.Session.
 func (c changer) KeepsLosing() bool { return c.runner.keepsLosing() }

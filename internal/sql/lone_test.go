@@ -1,0 +1,65 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"regionfast/internal/kv/memkv"
+)
+
+// pipelined returns the messages that run a statement without ending its transaction.
+func pipelined(sql string) []Request {
+	return []Request{{Kind: Parse, SQL: sql}, {Kind: Bind}, {Kind: Execute}}
+}
+
+func TestALargeInsertHeedsWhatItsArgumentsHaveWritten(t *testing.T) {
+	c, _ := loader(t, memkv.New())
+	c.must(`CREATE TABLE entries (id int PRIMARY KEY, journal int); CREATE TABLE journals (id int, lines int);
+		CREATE FUNCTION close() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN UPDATE journals SET lines = (SELECT count(*) FROM entries); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER close AFTER INSERT ON journals INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION close();
+		CREATE FUNCTION new_journal() RETURNS int LANGUAGE sql AS 'INSERT INTO journals VALUES (1) RETURNING id';
+		CREATE FUNCTION one_entry() RETURNS int LANGUAGE sql AS 'INSERT INTO entries VALUES (110, 7) RETURNING 2'`,
+		"PREPARE post (int, int) AS INSERT INTO entries SELECT $1 + i, $2 FROM generate_series(1, 12) i",
+		"EXECUTE post(0, new_journal())")
+	c.expect("SELECT lines FROM journals", "12; SELECT 1")
+	c.expect("EXECUTE post(100, one_entry())", "ERROR 23505 entries_pkey")
+}
+
+func TestASchemaChangeKeepsWhatItsPipelineHasDone(t *testing.T) {
+	for _, before := range []string{"SET search_path = tenant", "SELECT set_config('search_path', 'tenant', true)"} {
+		db := memkv.New()
+		c, _ := loader(t, db)
+		c.must(`CREATE SCHEMA tenant CREATE TABLE accounts (id int PRIMARY KEY) CREATE TABLE entries (account int);
+			CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE entries (account int)`,
+			"INSERT INTO tenant.entries SELECT generate_series(1, 20)")
+		db.Advance(restsAfter + time.Second)
+		c.send(pipelined(before)...)
+		change := pipelined("ALTER TABLE entries ADD CONSTRAINT known FOREIGN KEY (account) REFERENCES accounts")
+		if got := c.send(append(change, Request{Kind: Sync})...); got != "ERROR 23503 known" {
+			t.Errorf("after %s: %s", before, got)
+		}
+	}
+}
+
+func TestAStatementIsLoneOnlyIfItsTransactionDoesNothingElse(t *testing.T) {
+	insert := pipelined("INSERT INTO t SELECT generate_series(1, 10)")
+	for _, test := range []struct {
+		before string
+		after  []Request
+		lone   bool
+	}{
+		{"", nil, true}, {"SELECT 1", nil, true}, {"SET ROLE admin", nil, false}, {"LISTEN news", nil, false},
+		{"SET CONSTRAINTS ALL DEFERRED", nil, false}, {"", pipelined("SELECT 1")[:2], false},
+	} {
+		c, hook := loader(t, memkv.New())
+		c.must("CREATE TABLE t (id int)")
+		c.send(pipelined(test.before)...)
+		got := c.send(slices.Concat(insert, test.after, []Request{{Kind: Sync}})...)
+		if !strings.HasSuffix(got, "INSERT 0 10") || hook.hadBlocks.Load() != test.lone {
+			t.Errorf("after %q it gave %s, and went in blocks: %t", test.before, got, hook.hadBlocks.Load())
+		}
+	}
+}
