@@ -54,7 +54,7 @@ func (s *Session) EnterPartition(partition, through *catalog.Table) error {
 func (s *Session) guardTokens() error {
 	if s.locks.Taken() {
 		return ordering.ErrLockTaken
-	} else if s.locks.Count() == 0 || s.txn.outbox.Len() == 0 && (s.txn.kv == nil || s.txn.kv.Savepoint() == 0) {
+	} else if s.locks.Count() == 0 || s.txn.outbox.Len() == 0 && !s.txn.hasWrites() {
 		return nil
 	}
 	s.Txn()

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -62,4 +63,32 @@ func TestAStatementIsLoneOnlyIfItsTransactionDoesNothingElse(t *testing.T) {
 			t.Errorf("after %q it gave %s, and went in blocks: %t", test.before, got, hook.hadBlocks.Load())
 		}
 	}
+}
+
+func TestNoCopyCommitsOnceItsSessionsAdvisoryLockWasTaken(t *testing.T) {
+	for _, rows := range []int{1, 12, 200} { // as inserts, in blocks, and as a load
+		rival, db := open(t, "CREATE TABLE t (id int, a int, v int)")
+		holder, _ := loader(t, db)
+		holder.must("SELECT pg_advisory_lock(1)")
+		holder.out.copyIn = lines(1, rows)
+		holder.client = slowToCopy{holder.out, func() {
+			db.LoseLocks()
+			rival.must("SELECT pg_advisory_lock(1)")
+		}}
+		if err := holder.Run(t.Context(), []Request{{Kind: Query, SQL: "COPY t FROM STDIN"}}); err == nil {
+			t.Errorf("a COPY of %d rows has left its session alive", rows)
+		}
+		rival.expect("SELECT count(*) FROM t", "0; SELECT 1")
+	}
+}
+
+// slowToCopy is a client that does something else before it sends the data of a COPY.
+type slowToCopy struct {
+	*recorder
+	meanwhile func()
+}
+
+func (c slowToCopy) CopyIn(binary bool, columns int) (io.Reader, error) {
+	c.meanwhile()
+	return c.recorder.CopyIn(binary, columns)
 }

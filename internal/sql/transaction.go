@@ -102,6 +102,11 @@ func (t *transaction) untouched() bool {
 	return t.kv == nil && !t.failed && t.savepoints == nil && t.portals == nil && t.outbox == nil
 }
 
+// hasWrites reports whether the commit has any rows to write. A savepoint does not count those that go in blocks.
+func (t *transaction) hasWrites() bool {
+	return t.kv != nil && (t.kv.Savepoint() != 0 || t.explainOccupied != nil)
+}
+
 // open starts an implicit transaction, if there is none.
 func (s *Session) open() {
 	if !s.txn.open {
