@@ -133,16 +133,16 @@ func (s *Session) withAuditEntry(command string, change func() error) func() err
 	}
 }
 
-// changeCatalog runs change as a statement that has the catalog to itself.
+// changeCatalog runs change as a statement that has the catalog to itself. Deferred checks wait for the commit.
 func (s *Session) changeCatalog(command string, change func() error) error {
 	return s.changeCatalogBy(new(pg.Node), command, change)
 }
 
-// changeCatalogBy is changeCatalog for a statement whose syntax may show that deferred checks can wait.
+// changeCatalogBy is changeCatalog for a statement that may alter a table on which checks have been deferred.
 func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() error) error {
 	err := s.mayWrite(command)
-	if err == nil && len(s.txn.deferred) > 0 {
-		err = s.settleEarly(ddl.Upsets(s.Scope(), n))
+	if err == nil && len(s.txn.deferred) > 0 && n.Node != nil {
+		err = s.settleEarly(ddl.Upsets(s.Scope(), s.role(), n))
 	}
 	if err == nil {
 		err = s.takeTurn()

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/exec"
 )
 
 // A session's temporary tables are ordinary ones, in a schema of its own that it searches first. The
@@ -36,6 +37,15 @@ func (c changer) TempSchema() (string, error) {
 func (s *Session) dropTemporaries(schema string) error {
 	if schema == "" {
 		return nil
+	}
+	isDropped := func(check exec.DeferredCheck) bool {
+		t := catalog.Get[*catalog.Table](s.pin.Snapshot(), check.Table())
+		return t != nil && s.allTemporary(t)
+	}
+	if slices.ContainsFunc(s.txn.deferred, isDropped) {
+		if err := s.settleEarly(isDropped); err != nil {
+			return err
+		}
 	}
 	return s.changeCatalog("DISCARD TEMP", func() error { return ddl.DropTemporaries(changer{s}, schema) })
 }

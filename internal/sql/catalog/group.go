@@ -104,6 +104,20 @@ func (x *Index) AppendColumn(key []byte, position int, t *types.Type, v types.Va
 	return key
 }
 
+// MovedKey returns what a key of the index is in a later definition, which has the same columns in another place. The key
+// must not end in that of a row, as the entries of some secondary indexes do.
+func (x *Index) MovedKey(key base.Key, to *Index) base.Key {
+	if x.prefix == to.prefix && x.member == to.member {
+		return key
+	}
+	columns := key[len(x.prefix):]
+	first := 0
+	if x.member.Prefix != 0 {
+		first = x.member.Shape.Size(string(columns))
+	}
+	return to.prefix + columns[:first] + base.Key(to.member.Tag) + columns[first+len(x.member.Tag):]
+}
+
 // Scan is kv.Txn.Scan for the index's keys in a part of its Span.
 func (x *Index) Scan(ctx context.Context, txn kv.Txn, span base.Span, limit int) ([]kv.Pair, base.Span, error) {
 	return kv.ScanMember(ctx, txn, span, x.member, limit)

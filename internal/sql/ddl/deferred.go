@@ -5,19 +5,20 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
 )
 
-// A deferred check holds keys and values of the table that was written. So it must be made before a statement that may
-// change that table, where PostgreSQL would mostly fail. Any other leaves it for the commit: see plan.Recompiled.
+// A deferred check holds keys and values of the table that was written. So it must be made before a statement that
+// alters, truncates or drops that table, where PostgreSQL would mostly fail. Any other change leaves it for the commit,
+// even one that moves the table's keys: see plan.Recompiled.
 
-// Upsets returns a test for the deferred checks that must be made before a statement.
-func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
-	names, known := altered(n)
-	if !known {
+// Upsets returns a test for the deferred checks that must be made before a user's statement.
+func Upsets(in catalog.Scope, user *catalog.Role, n *pg.Node) func(exec.DeferredCheck) bool {
+	if mayAlterAny(n) {
 		return func(exec.DeferredCheck) bool { return true }
 	}
 	var tables []catalog.ID
@@ -36,10 +37,18 @@ func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
 			}
 		}
 	}
-	for _, name := range names {
+	for _, name := range altered(n) {
 		schema, name, _ := plan.SplitName(in, name) // the statement itself will report a bad one
 		if t, _ := in.FindRelation(schema, name); t != nil {
 			add(t)
+		}
+	}
+	for _, spec := range n.GetDropOwnedStmt().GetRoles() {
+		owner, err := access.FindRole(in, user, spec.GetRoleSpec())
+		for _, t := range catalog.All[*catalog.Table](in.Unnoted()) {
+			if err == nil && t.OwnerID() == owner.ID {
+				add(t)
+			}
 		}
 	}
 	parse.Each(n, func(*pg.PartitionCmd) { // it changes which rows a foreign key is about, for the other end too
@@ -55,26 +64,31 @@ func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
 	return func(check exec.DeferredCheck) bool { return slices.Contains(tables, check.Table()) }
 }
 
-// altered returns the names of the relations that a statement changes in such a way, or false if it may change any.
-func altered(n *pg.Node) (names [][]string, known bool) {
+// mayAlterAny reports whether a statement drops something with CASCADE that any column may depend on.
+func mayAlterAny(n *pg.Node) bool {
+	const cascade = pg.DropBehavior_DROP_CASCADE
+	drop := n.GetDropStmt()
+	return drop.GetBehavior() == cascade && !dropsRelations(drop) || n.GetDropOwnedStmt().GetBehavior() == cascade
+}
+
+// dropsRelations reports whether all that can go with a DROP is views, routines and foreign keys, and no other table's rows.
+func dropsRelations(drop *pg.DropStmt) bool {
+	switch drop.RemoveType {
+	case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_VIEW,
+		pg.ObjectType_OBJECT_MATVIEW, pg.ObjectType_OBJECT_SEQUENCE:
+		return true
+	}
+	return false
+}
+
+// altered returns the names of the relations that a statement alters, truncates or drops.
+func altered(n *pg.Node) (names [][]string) {
 	add := func(r *pg.RangeVar) { names = append(names, []string{r.Catalogname, r.Schemaname, r.Relname}) }
 	switch s := n.Node.(type) {
-	case *pg.Node_SelectStmt, *pg.Node_CreateTableAsStmt, *pg.Node_ViewStmt, *pg.Node_RefreshMatViewStmt,
-		*pg.Node_IndexStmt, *pg.Node_CreateSeqStmt, *pg.Node_AlterSeqStmt, *pg.Node_CreateEnumStmt,
-		*pg.Node_CompositeTypeStmt, *pg.Node_CreateDomainStmt, *pg.Node_CreateFunctionStmt, *pg.Node_AlterFunctionStmt,
-		*pg.Node_DefineStmt, *pg.Node_CreateExtensionStmt, *pg.Node_CommentStmt, *pg.Node_CreatePolicyStmt,
-		*pg.Node_AlterPolicyStmt, *pg.Node_GrantStmt, *pg.Node_GrantRoleStmt, *pg.Node_CreateRoleStmt,
-		*pg.Node_AlterRoleStmt, *pg.Node_AlterDefaultPrivilegesStmt, *pg.Node_AlterEnumStmt, *pg.Node_AlterDomainStmt,
-		*pg.Node_AlterOwnerStmt, *pg.Node_DropRoleStmt, *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt,
-		*pg.Node_CreateStmt:
-		return nil, true
-	case *pg.Node_CreateSchemaStmt:
-		return nil, s.CreateSchemaStmt.SchemaElts == nil
 	case *pg.Node_CreateTrigStmt:
 		if s.CreateTrigStmt.Replace {
 			add(s.CreateTrigStmt.Relation)
 		}
-		return names, true
 	case *pg.Node_AlterTableStmt:
 		parse.Each(n, func(command *pg.AlterTableCmd) {
 			if partition := command.Def.GetPartitionCmd(); partition != nil {
@@ -83,22 +97,14 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 				add(s.AlterTableStmt.Relation)
 			}
 		})
-		return names, true
 	case *pg.Node_TruncateStmt:
 		parse.Each(n, add)
-		return names, true
 	case *pg.Node_DropStmt:
-		switch s.DropStmt.RemoveType {
-		case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_VIEW,
-			pg.ObjectType_OBJECT_MATVIEW, pg.ObjectType_OBJECT_SEQUENCE:
-			for _, object := range s.DropStmt.Objects {
-				names = append(names, plan.Strings(object.GetList().Items))
-			}
-			return names, true // what goes with them is views, routines and foreign keys, and no other table's rows
+		for i := 0; dropsRelations(s.DropStmt) && i < len(s.DropStmt.Objects); i++ {
+			names = append(names, plan.Strings(s.DropStmt.Objects[i].GetList().Items))
 		}
-		return nil, s.DropStmt.Behavior != pg.DropBehavior_DROP_CASCADE
 	}
-	return nil, false
+	return names
 }
 
 // leavesRowsAlone reports whether a command of ALTER TABLE changes no row, key or constraint.

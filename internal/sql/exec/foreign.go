@@ -97,24 +97,33 @@ func (o DeferredCheck) Table() catalog.ID {
 	return o.child.Parent.ID
 }
 
-// Recompiled returns the obligation with its foreign key or its trigger compiled anew. It returns false if a function
-// returns nil, to say that this has gone.
+// Recompiled returns the obligation with its foreign key or its trigger compiled anew, and with its key where a load, a
+// REINDEX or a change of groups has moved that. It returns false if a function returns nil, to say that this has gone.
 func (o DeferredCheck) Recompiled(
 	in *catalog.Snapshot, parent func(*Parent) *Parent, child func(*Child) *Child, trigger func(*Trigger) *Trigger,
 ) (DeferredCheck, bool) {
-	if o.index != nil {
+	switch was := o; {
+	case o.index != nil:
 		table := catalog.Get[*catalog.Table](in, o.table.ID)
 		if table != nil && table.Index(o.index.ID) != nil { // it may have another name
 			o.table, o.index = table, table.Index(o.index.ID)
+			o.key = was.index.MovedKey(o.key, o.index)
 		}
-	} else if o.trigger != nil {
+	case o.trigger != nil:
 		o.trigger = trigger(o.trigger)
 		return o, o.trigger != nil
-	} else if o.parent != nil {
+	case o.parent != nil:
 		o.parent = parent(o.parent)
+		// A row with no primary key gets a new ID when it moves. It is checked as it was, under its old key.
+		if o.parent != nil && o.parent.Child.HasPrimaryKey() {
+			o.key = was.parent.Child.Primary.MovedKey(o.key, o.parent.Child.Primary)
+		}
 		return o, o.parent != nil
-	} else if o.child != nil {
+	case o.child != nil:
 		o.child = child(o.child)
+		if o.child != nil {
+			o.key = was.child.Index.MovedKey(o.key, o.child.Index)
+		}
 		return o, o.child != nil
 	}
 	return o, true
