@@ -73,6 +73,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   A row that breaks a NOT VALID foreign key cannot change its primary key.
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
+- [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (open), if its `--join` names none of the others.
 
 ## Fixed since 5e2a1ea6
 
@@ -82,6 +83,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [G2, G3, G4. A role called routines on which it had no EXECUTE](5e2a1ea6/g2-calls-without-execute.md)
 - [G12, G13. Moving a table's rows ran its owner's code as the caller](5e2a1ea6/g12-moved-rows-run-code-as-the-caller.md)
 - [MN1. A transaction that had changed the schema kept its rights after a REVOKE](5e2a1ea6/mn1-rights-outlive-the-catalogs-lock.md)
+- [KB16. A founder's old copy made four sound nodes lose a commit](5e2a1ea6/kb16-a-founders-copy-destroyed-replicas.md)
+- [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md)
 
 ## The faults of 85308f66
 

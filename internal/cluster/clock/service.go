@@ -47,6 +47,8 @@ type Config struct {
 	// was written. That is before Now first answers, and the next Save must make its effects durable too. It must not
 	// wait, or call the service.
 	Outdated func()
+	// Confirmed, if it is set, is called once, before Now first answers. It must not wait, or call the service.
+	Confirmed func()
 	// Founder makes this node the holder of all five seats of a new cluster. It is ignored once
 	// something has been saved.
 	Founder bool
@@ -68,6 +70,7 @@ type Service struct {
 	mu                sync.Mutex
 	m                 *machine
 	recoveringUnsaved bool
+	toldConfirmed     bool
 	coder             codec.Coder
 	checkers          []host.Signal   // wait in Check; notified, and forgotten, when more has been checked
 	checkUntil        time.Duration   // extra polls are wanted until then
@@ -175,6 +178,10 @@ func (s *Service) step(input func(now time.Duration)) {
 	out := s.m.out
 	if out.outdated && s.cfg.Outdated != nil {
 		s.cfg.Outdated()
+	}
+	if s.m.confirmed && !s.toldConfirmed && s.cfg.Confirmed != nil {
+		s.toldConfirmed = true
+		s.cfg.Confirmed()
 	}
 	if out.newReading {
 		r := s.m.reading

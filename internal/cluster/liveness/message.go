@@ -27,6 +27,7 @@ type Gossip struct {
 	Unreported      []base.NodeID  // these may be behind in any range that it leads, whatever the directory says
 	Finished        Finished       // the commit attempts of this run whose outcomes need not be kept
 	Orphaned, Swept base.Timestamp // see txn.Sweeps
+	Beat            uint64         // see syncstamp.Beats
 	Links           []Link         // its active peers that answer
 }
 
@@ -154,6 +155,7 @@ func (g *Gossip) Code(c *codec.Coder) {
 	})
 	codec.Uint(c, &g.Orphaned)
 	codec.Uint(c, &g.Swept)
+	codec.Uint(c, &g.Beat)
 	codec.Slice(c, &g.Links, func(l *Link, c *codec.Coder) {
 		codec.Uint(c, &l.Node)
 		codec.Uint(c, &l.RoundTrip)

@@ -23,6 +23,7 @@ import (
 	"syscall"
 
 	"regionfast/internal/base"
+	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 )
 
@@ -58,6 +59,8 @@ type Identity struct {
 	// Members is the membership table at admission, this node included. The log has a later one, if the node got that
 	// far.
 	Members []membership.Member
+	// Starts is what the node that admitted this one knew of the time when the cluster was small.
+	Starts []fork.Start `json:",omitempty"`
 }
 
 // Dir is a locked data folder.

@@ -40,8 +40,10 @@ type Notes interface {
 }
 
 // A stamp page's file is a Page and then a label: the machine's boot id and the data folder, a line each.
+// The Beats follow, in all but the files of older releases.
 const (
-	fileBytes   = 4096
+	beatsOffset = 4096
+	fileBytes   = beatsOffset + int(unsafe.Sizeof(Beats{}))
 	labelOffset = 64
 	fileSuffix  = ".witness"
 	pathNote    = "witness"
@@ -85,7 +87,9 @@ func open(opts Options) (_ *Stamp, err error) {
 		}
 	}
 	if path == "" {
-		return New(new(Page), rand.Uint64()), nil
+		w := New(new(Page), rand.Uint64())
+		w.Beats = new(Beats)
+		return w, nil
 	}
 	if path != last {
 		opts.Notes.SetNote(pathNote, []byte(path))
@@ -138,7 +142,7 @@ func LeftByMembers(dir, folder string) (paths []string) {
 		}
 		path := filepath.Join(dir, entry.Name())
 		content, _ := os.ReadFile(path)
-		if len(content) != fileBytes || (*Page)(unsafe.Pointer(&content[0])).hasPeers.Load() == 0 {
+		if len(content) < beatsOffset || (*Page)(unsafe.Pointer(&content[0])).hasPeers.Load() == 0 {
 			continue
 		}
 		_, dataDir := parseLabel(content)
@@ -184,11 +188,11 @@ func mapFile(path, dataDir string) (_ *Stamp, err error) {
 	n, _ := file.ReadAt(content, 0)
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	boot = bytes.TrimSpace(boot)
-	if oldBoot, _ := parseLabel(content); n != fileBytes || oldBoot != string(boot) {
+	if oldBoot, _ := parseLabel(content); n < beatsOffset || oldBoot != string(boot) {
 		clear(content)
 	}
-	clear(content[labelOffset:])
-	copy(content[labelOffset:], fmt.Sprintf("%s\n%s\n", boot, dataDir))
+	clear(content[labelOffset:beatsOffset])
+	copy(content[labelOffset:beatsOffset], fmt.Sprintf("%s\n%s\n", boot, dataDir))
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return nil, err
 	}
@@ -198,6 +202,7 @@ func mapFile(path, dataDir string) (_ *Stamp, err error) {
 		return nil, err
 	}
 	w := New((*Page)(unsafe.Pointer(&memory[0])), rand.Uint64())
+	w.Beats = (*Beats)(unsafe.Pointer(&memory[beatsOffset]))
 	w.release = func() error { return errors.Join(unix.Munmap(memory), file.Close()) }
 	return w, nil
 }

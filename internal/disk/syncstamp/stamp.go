@@ -15,11 +15,11 @@
 // The order at start matters, because from the first sync on the folder is vouched for again:
 //
 //	if !w.Vouches(log.Stamp()) { log.SetNote("doubt", ...) }
-//	log.SetRun(w.Run())
+//	log.SetRun(w.Incarnation())
 //	log.Sync(); w.Note(log.Stamp())    // and so after every Sync
 //
 // A stamp page knows only its own machine. Whether the node has run on another since is for its
-// peers to say: see boots.go in package clock.
+// peers to say: see boots.go in package clock. So is whether the machine has been put back: see Beats.
 package syncstamp
 
 import (
@@ -41,6 +41,8 @@ type Page struct {
 
 // Stamp is one run's use of a page. It is for one goroutine at a time.
 type Stamp struct {
+	Beats *Beats // nil, unless it comes from Open
+
 	page    *Page
 	run     uint64
 	release func() error
@@ -60,6 +62,10 @@ func (w *Stamp) NotePeers() { w.page.hasPeers.Store(1) }
 // Vouches reports whether a log with this stamp is current. Call it once, before the first sync.
 func (w *Stamp) Vouches(run, syncs uint64) bool {
 	p := w.page
+	if w.Beats != nil && w.Beats.putBack.Load() != 0 {
+		p.run.Store(0)
+		p.next.Store(0)
+	}
 	var current bool
 	if run == p.run.Load() {
 		current = run != 0 && syncs >= p.syncs.Load()
@@ -68,6 +74,10 @@ func (w *Stamp) Vouches(run, syncs uint64) bool {
 	}
 	if current {
 		p.note(run, syncs) // this run may rely on a sync that the last one did not live to note
+	}
+	if w.Beats != nil && (!current || w.Beats.Own() == 0) {
+		w.Beats.own.Store(w.run<<32 | 1)
+		w.Beats.putBack.Store(0)
 	}
 	p.next.Store(w.run)
 	return current

@@ -57,7 +57,7 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 	}
 	if err != nil {
 		abort(raw)
-		return nil, welcome{}, err
+		return nil, w, err
 	}
 	return conn, w, nil
 }

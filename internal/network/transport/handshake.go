@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 )
 
@@ -33,8 +34,8 @@ const (
 // the first and still speaks the one before, so that a cluster can be upgraded a node at a time.
 // A test in package lint fails when an encoding changes, and says what to do.
 const (
-	NewestProtocol = 23
-	OldestProtocol = 23
+	NewestProtocol = 24
+	OldestProtocol = 24
 )
 
 type hello struct {
@@ -52,12 +53,20 @@ type peerHello struct {
 	Incarnation uint32 `json:"Run"`
 	To          base.NodeID
 	Class       host.Class
+	Told        Introduction
+}
+
+// Introduction is what each of two peers tells the other, so that they can see whether either has gone back in time.
+type Introduction struct {
+	Account fork.Account
+	Heard   uint64 // the last beat of the other: see syncstamp.Beats
 }
 
 type welcome struct {
 	Refusal     *Refusal        `json:",omitempty"`
 	Version     int             `json:",omitempty"`
 	Incarnation uint32          `json:"Run,omitempty"`
+	Told        *Introduction   `json:",omitempty"` // to a peer, also with a refusal that follows from it
 	Reply       json.RawMessage `json:",omitempty"`
 }
 

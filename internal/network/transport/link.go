@@ -245,8 +245,18 @@ func (l *link) dial(ctx context.Context) error {
 	self, _ := view.Member(n.cfg.Self.Node)
 	asked := l.peer.runsSeen()
 	conn, w, err := n.cfg.Dialer.greet(ctx, to.Address, handshakeTimeout, hello{
-		Peer: &peerHello{Cluster: n.cfg.Cluster, From: self, Incarnation: n.cfg.Self.Incarnation, To: to.ID, Class: l.class},
+		Peer: &peerHello{
+			Cluster: n.cfg.Cluster, From: self, Incarnation: n.cfg.Self.Incarnation, To: to.ID, Class: l.class,
+			Told: n.introduce(to.ID),
+		},
 	})
+	if w.Told != nil {
+		verdict := n.judge(to, *w.Told)
+		if verdict != nil && err == nil {
+			abort(conn)
+			return verdict
+		}
+	}
 	if refusal := (*Refusal)(nil); errors.As(err, &refusal) && (refusal.Reason == Removed || refusal.Reason == Replaced) {
 		n.cfg.Removed(refusal.Reason == Replaced)
 	} else if ReasonOf(err) == Outdated && n.cfg.Outdated != nil {

@@ -47,6 +47,10 @@ type Config struct {
 	Removed func(replaced bool)
 	// Outdated, if not nil, is called when a peer turns this run away for that reason. It must not wait.
 	Outdated func(error)
+	// Introduce returns what to tell a peer, and Meet judges what a peer has told, before any message passes on a
+	// connection. An error keeps the two apart. Both may be nil, and neither may wait.
+	Introduce func(to base.NodeID) Introduction
+	Meet      func(membership.Member, Introduction) error
 	// Reentrant, if not nil, reports whether the Receiver may be called for a port by whoever sends to it. The node's
 	// messages to itself are then delivered within Send, which saves waking a goroutine.
 	Reentrant func(host.Port) bool

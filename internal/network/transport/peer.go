@@ -174,6 +174,20 @@ func (n *Network) vet(h *peerHello) *Refusal {
 	return nil
 }
 
+func (n *Network) introduce(to base.NodeID) Introduction {
+	if n.cfg.Introduce == nil {
+		return Introduction{}
+	}
+	return n.cfg.Introduce(to)
+}
+
+func (n *Network) judge(peer membership.Member, told Introduction) error {
+	if n.cfg.Meet == nil {
+		return nil
+	}
+	return n.cfg.Meet(peer, told)
+}
+
 // serve finishes the handshake with a peer, calls established, and delivers its messages until the connection ends.
 func (n *Network) serve(conn net.Conn, h *peerHello, version int, established func()) {
 	if !n.enter() {
@@ -185,13 +199,19 @@ func (n *Network) serve(conn net.Conn, h *peerHello, version int, established fu
 		_ = writeJSON(conn, welcome{Refusal: refusal})
 		return
 	}
+	refusal := asRefusal(n.judge(h.From, h.Told))
+	told := n.introduce(h.From.ID)
+	if refusal != nil {
+		_ = writeJSON(conn, welcome{Refusal: refusal, Told: &told})
+		return
+	}
 	p := n.peer(h.From.ID)
 	c := &connection{
 		conn: conn, peer: base.Process{Node: p.id, Incarnation: h.Incarnation}, class: h.Class,
 		side: accepted, version: version, number: p.hellos.Add(1), counters: &n.counters[h.Class],
 	}
 	asked := p.runsSeen()
-	if writeJSON(conn, welcome{Version: version, Incarnation: n.cfg.Self.Incarnation}) != nil {
+	if writeJSON(conn, welcome{Version: version, Incarnation: n.cfg.Self.Incarnation, Told: &told}) != nil {
 		return
 	}
 	// The dialler's first frame follows at once. It is the answer that meet needs.

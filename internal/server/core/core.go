@@ -18,12 +18,14 @@ import (
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/detour"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/cataloglease"
@@ -44,6 +46,7 @@ type Config struct {
 	Members    []membership.Member // known at the start, this node included
 	Recovering bool                // the disk may be an older copy
 	Seeds      []string            // addresses at which other members may be; see SeedAnswered
+	Starts     []fork.Start        // see Inheritance
 
 	Host      host.Host
 	Network   host.Network
@@ -51,7 +54,8 @@ type Config struct {
 	CPU       health.CPU // or nil
 	Log       *raftlog.Log
 	Store     *mvcc.Store
-	Synced    func() // called after each sync of the log, before anything relies on it
+	Synced    func()           // called after each sync of the log, before anything relies on it
+	Beats     *syncstamp.Beats // or nil
 	Logger    *slog.Logger
 	// CPUTime returns the CPU time that the node has used, divided by the number of its cores. If it is nil, the node
 	// never says that it has room for more leases.
@@ -87,6 +91,7 @@ const (
 	clockNote         = "clock"
 	clockRecoveryNote = "clock doubt"
 	bootsNote         = "boots"
+	historyNote       = "history"
 )
 
 // Core is a node's protocol. It is safe for concurrent use.
@@ -96,6 +101,7 @@ type Core struct {
 	end  context.CancelFunc
 
 	membership   *membership.Table
+	forks        *fork.Guard
 	clock        *clock.Service
 	liveness     *liveness.Tracker
 	health       *health.Monitor
@@ -119,6 +125,7 @@ type Core struct {
 	reach        reach
 	seeds        seeds
 	offerAt      atomic.Int64 // see offerMembership
+	heardBeat    atomic.Bool  // since the last of its own
 
 	draining atomic.Bool
 	stopping atomic.Int32 // how many commands are finding out whether the node may stop, or have said that it may
@@ -166,7 +173,7 @@ func New(cfg Config) (*Core, error) {
 	}
 	c.clock = clock.New(clock.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Monotonic: cfg.Monotonic, Members: c.timeServers, Log: cfg.Logger,
-		Unreached: c.unreachedSeeds, Outdated: c.outdated,
+		Unreached: c.unreachedSeeds, Outdated: c.outdated, Confirmed: func() { c.forks.Serve() },
 		Saved:      clock.Record{Servers: cfg.Log.Note(clockNote), Boots: cfg.Log.Note(bootsNote)},
 		Recovering: len(cfg.Log.Note(clockRecoveryNote)) > 0, Founder: cfg.Founder && cfg.Log.Note(clockNote) == nil,
 		Save: func(saved clock.Record) error {
@@ -244,6 +251,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.health = c.newMonitor()
 	c.membership.Merge(cfg.Members...)
+	c.forks = c.newForkGuard()
 	c.survey()
 	return c, nil
 }
@@ -273,6 +281,7 @@ func (c *Core) Start(ctx context.Context) {
 		defer c.end()
 		for signal := c.cfg.Host.NewSignal(); ctx.Err() == nil; signal.Wait(ctx, 100*time.Millisecond) {
 			c.survey()
+			c.beat()
 			c.noteFinished(c.cfg.Self, c.txns.Committer().Finished())
 		}
 	})

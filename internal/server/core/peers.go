@@ -267,7 +267,7 @@ func (c *Core) gossip() liveness.Gossip {
 		Published: published, Unreported: unreported, Finished: c.txns.Committer().Finished(),
 		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
-		Reach:   c.reach.get(),
+		Reach: c.reach.get(), Beat: c.ownBeat(),
 		Serving: c.pacing.serving.Load(), Moving: moving, Transferring: transferring, Load: c.balancing.lastLoad(),
 	}
 }
@@ -297,6 +297,7 @@ func (c *Core) offerMembership(to base.NodeID) {
 func (c *Core) learnFrom(from base.Process, g liveness.Gossip) {
 	c.directory.Heard(from, g.Published, g.Unreported...)
 	c.noteFinished(from, g.Finished)
+	c.hearBeat(from.Node, g.Beat)
 	c.txns.Committer().HearOf(commit.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
 	"regionfast/internal/network/transport"
@@ -57,6 +58,7 @@ type probeReply struct {
 	// HasMembers says that the caller was told the members. They are left out if it knows the same.
 	HasMembers bool
 	Members    []membership.Member
+	Account    fork.Account // with the members, which are of no use to another history
 }
 
 type claim struct {
@@ -68,6 +70,7 @@ type admission struct {
 	Cluster string
 	Self    membership.Member
 	Members []membership.Member
+	Starts  []fork.Start
 }
 
 // candidate is the state of a node that is not yet a member.
@@ -294,7 +297,10 @@ func (c *complaint) due() bool {
 }
 
 func (n *node) adopt(a admission, regions int) error {
-	if err := n.dir.Save(datadir.Identity{Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members}); err != nil {
+	id := datadir.Identity{
+		Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members, Starts: a.Starts,
+	}
+	if err := n.dir.Save(id); err != nil {
 		return fmt.Errorf("cannot write to the data folder: %w", err)
 	}
 	n.cluster.Store(&a.Cluster)
@@ -307,7 +313,7 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 	if m != nil { // one that missed its answer is a member, and a cold start may be waiting for it
 		view := m.core.Membership().View()
 		if self, ok := view.Admitted(a); ok {
-			return admission{Cluster: *n.cluster.Load(), Self: self, Members: view.Members}, nil
+			return n.admissionOf(ctx, self, view.Members)
 		}
 	}
 	if !n.admits() {
@@ -325,10 +331,21 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 	}
 	select {
 	case o := <-app.outcome:
-		return admission{Cluster: *n.cluster.Load(), Self: o.self, Members: o.all}, o.err
+		if o.err != nil {
+			return admission{}, o.err
+		}
+		return n.admissionOf(ctx, o.self, o.all)
 	case <-ctx.Done():
 		return admission{}, ctx.Err()
 	}
+}
+
+func (n *node) admissionOf(ctx context.Context, self membership.Member, all []membership.Member) (admission, error) {
+	starts, err := n.member.Load().core.Inheritance(ctx)
+	if err != nil {
+		return admission{}, transport.Refuse(transport.NotYet, "%v", err)
+	}
+	return admission{Cluster: *n.cluster.Load(), Self: self, Members: all, Starts: starts}, nil
 }
 
 // checkAddress sees that it is the applicant who answers at its address, since whoever else has that is to be removed.

@@ -134,8 +134,8 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	n.server.Close()
 	if err := m.close(); err != nil {
 		m.log.Warn("exiting without closing the data folder, which is safe", "why", err)
-		if errors.Is(context.Cause(ctx), errReplaced) {
-			return fmt.Errorf("%v, and must be started again", errReplaced)
+		if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errPutBack) {
+			return fmt.Errorf("%v, and must be started again", cause)
 		}
 	}
 	m.log.Info("stopped")
@@ -205,7 +205,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		}
 	}
 	m.network = transport.NewNetwork(transport.Config{Cluster: id.Cluster, Self: m.self, Dialer: n.dialer, Log: m.log,
-		Reentrant: core.Reentrant,
+		Reentrant: core.Reentrant, Introduce: m.introduce,
+		Meet: func(peer membership.Member, told transport.Introduction) error { return n.meet(m, peer, told) },
 		Outdated: func(why error) {
 			n.fail(fmt.Errorf("%w, so %s may lack what that has promised; run only one of the two", why, n.cfg.Data))
 		},
@@ -221,6 +222,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	}
 	m.core, err = core.New(core.Config{
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: n.otherSeeds(),
+		Starts: id.Starts, Beats: m.syncStamp.Beats,
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,

@@ -119,7 +119,11 @@ func Run(ctx context.Context, cfg Config) error {
 	for {
 		n := &node{cfg: cfg, log: cfg.Log, dir: dir, files: files, keyring: keyring, token: rand.Uint64(),
 			began: time.Now(), admitting: make(chan struct{})}
-		if err := n.run(ctx); !errors.Is(err, errReplaced) {
+		err := n.run(ctx)
+		if errors.Is(err, errPutBack) {
+			cfg.Log.Error("this machine has been put back to a snapshot; the node starts again, as after a reboot")
+			continue
+		} else if !errors.Is(err, errReplaced) {
 			return err
 		}
 		// The folder is a copy from before the node was wiped. The same command line must still start it.

@@ -23,7 +23,8 @@ func (n *node) askSeed(ctx context.Context, m *member, seed string) {
 	for delay := minRetry; ctx.Err() == nil && !m.core.Ready(); delay = min(2*delay, maxSeedRetry) {
 		request := probeRequest{Cluster: cluster, Digest: m.core.Membership().View().Digest}
 		reply, err := n.probe(ctx, seed, request)
-		if err == nil && (reply.Cluster != cluster || reply.HasMembers) {
+		forked := reply.Account.HasLeft(m.core.Forks().Account())
+		if err == nil && (reply.Cluster != cluster || reply.HasMembers && !forked) {
 			m.core.SeedAnswered(seed, reply.Members)
 		}
 		sleep(ctx, delay)
@@ -37,6 +38,7 @@ func (n *node) tellMembers(r probeRequest, reply *probeReply) {
 		return
 	}
 	reply.HasMembers = true
+	reply.Account = m.core.Forks().Account()
 	if view := m.core.Membership().View(); view.Digest != r.Digest {
 		reply.Members = view.Members
 	}

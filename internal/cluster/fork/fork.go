@@ -1,0 +1,173 @@
+// Package fork keeps two histories of one cluster apart.
+//
+// The folders of a cluster of one or two nodes may all be older copies, from before it grew. If they know of nobody who
+// could say so, they serve, and so begin a second history with the first one's node ids, terms and generations:
+//
+//	start a -- start b -- nodes 2 to 5 join -- ...     they know of a and b
+//	    \
+//	     copy ................ put back: start c       it served among {1}
+//
+// No rule of Raft or of the directory holds across the two, so they must not exchange a single message. Each start of
+// a node in a small cluster has an id, which its peers learn when they connect, and which new nodes inherit. A node
+// remembers the last start under which it served in a small cluster, and among whom. If another node was not among
+// those, it must have joined later, and so must know of that start. If it does not, the first node has forked.
+//
+// A copy that has not served since it was put back is no fork. It joins the others as any old disk does.
+package fork
+
+import (
+	"slices"
+	"sync"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/base/codec"
+)
+
+// maxSmall is the most members whose disks may all be older copies at once.
+const maxSmall = 2
+
+// maxStarts keeps a handshake under 2 KiB. A copy from more starts ago than this is taken for a fork, which is safe.
+const maxStarts = 128
+
+// A Start is the id of one start of a node in a small cluster. It is above all that the node knew of.
+type Start uint64
+
+// A Node is a member. Two histories give out the same ids, but not with the same tokens.
+type Node struct {
+	ID    base.NodeID
+	Token uint64
+}
+
+// History is what a node knows of the times when its cluster was small. Its slices are never modified.
+type History struct {
+	Starts []Start // in order
+	Served Start   // under which it last served in a small cluster, or zero
+	Among  []Node  // the members then
+}
+
+// Code is the history's binary form.
+func (h *History) Code(c *codec.Coder) {
+	codec.Uints(c, &h.Starts)
+	codec.Uint(c, &h.Served)
+	codec.Slice(c, &h.Among, func(n *Node, c *codec.Coder) {
+		codec.Uint(c, &n.ID)
+		codec.Uint(c, &n.Token)
+	})
+}
+
+// Account is what a node tells another before they exchange messages.
+type Account struct {
+	History
+	Of    Node
+	Grown bool // it knows that the cluster is not small
+}
+
+// HasLeft reports whether the node has served in a history that is not another's.
+func (a Account) HasLeft(other Account) bool {
+	return a.Served != 0 && !slices.Contains(a.Among, other.Of) && !slices.Contains(other.Starts, a.Served)
+}
+
+// Config is what a Guard needs of its node.
+type Config struct {
+	Self      Node
+	Run       uint32        // random
+	Members   func() []Node // those that have not been removed; it must not call the Guard
+	Inherited []Start       // from the node that admitted this one
+	Saved     []byte        // what an earlier run last gave to Save, or nil
+	// Save stores the history, no later than anything that the node writes afterwards. It must not wait.
+	Save func([]byte)
+}
+
+// Guard keeps one node's history. It is safe for concurrent use.
+type Guard struct {
+	cfg Config
+
+	mu      sync.Mutex
+	history History
+	grown   bool // this run began in a cluster that is not small, or a peer has said that it is not
+	serving bool
+}
+
+// New returns the guard of a node that is starting.
+func New(cfg Config) *Guard {
+	g := &Guard{cfg: cfg, grown: len(cfg.Members()) > maxSmall}
+	if cfg.Saved != nil {
+		assert.NoError(codec.Decode(cfg.Saved, &g.history), "reading the node's history")
+	}
+	g.learn(cfg.Inherited)
+	if !g.grown {
+		g.learn([]Start{(g.newest()>>32+1)<<32 | Start(cfg.Run)})
+	}
+	return g
+}
+
+func (g *Guard) newest() Start {
+	if len(g.history.Starts) == 0 {
+		return 0
+	}
+	return g.history.Starts[len(g.history.Starts)-1]
+}
+
+func (g *Guard) learn(starts []Start) (changed bool) {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.history.Starts, starts))))
+	all = all[max(0, len(all)-maxStarts):]
+	changed = !slices.Equal(all, g.history.Starts)
+	g.history.Starts = all
+	return changed
+}
+
+// Account returns what the node has to tell.
+func (g *Guard) Account() Account {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.account()
+}
+
+func (g *Guard) account() Account {
+	return Account{History: g.history, Of: g.cfg.Self, Grown: g.grown || len(g.cfg.Members()) > maxSmall}
+}
+
+// A Verdict says whether two nodes may exchange messages.
+type Verdict uint8
+
+// The verdicts.
+const (
+	SameHistory Verdict = iota
+	PeerHasLeft
+	SelfHasLeft
+)
+
+// Meet judges another node's account, and learns from it if both are of one history.
+func (g *Guard) Meet(peer Account) Verdict {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch own := g.account(); {
+	case own.HasLeft(peer):
+		return SelfHasLeft
+	case peer.HasLeft(own):
+		return PeerHasLeft
+	}
+	g.grown = g.grown || peer.Grown
+	if g.learn(peer.Starts) {
+		g.save()
+	}
+	return SameHistory
+}
+
+// Serve is called before the node's replicas first do anything in this run.
+func (g *Guard) Serve() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.serving = true
+	g.save()
+}
+
+// save names the newest start, and not this run's own, which the restarts of a peer could push out of the list.
+func (g *Guard) save() {
+	if members := g.cfg.Members(); g.serving && !g.grown && len(members) <= maxSmall {
+		g.history.Served = g.newest()
+		g.history.Among = members
+	}
+	g.cfg.Save(codec.Append(nil, &g.history))
+}

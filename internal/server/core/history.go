@@ -1,0 +1,63 @@
+package core
+
+import (
+	"context"
+
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/fork"
+	"regionfast/internal/cluster/membership"
+)
+
+// This file keeps what nodes tell each other before they exchange messages: see package fork, and syncstamp.Beats.
+
+// newForkGuard needs the membership table as it is at the start.
+func (c *Core) newForkGuard() *fork.Guard {
+	self, _ := c.membership.View().Member(c.cfg.Self.Node)
+	return fork.New(fork.Config{
+		Self: fork.Node{ID: self.ID, Token: self.Token}, Run: c.cfg.Self.Incarnation, Inherited: c.cfg.Starts,
+		Members: func() (nodes []fork.Node) {
+			for _, m := range c.membership.View().Members {
+				if m.Status != membership.Removed {
+					nodes = append(nodes, fork.Node{ID: m.ID, Token: m.Token})
+				}
+			}
+			return nodes
+		},
+		Saved: c.cfg.Log.Note(historyNote),
+		Save:  func(saved []byte) { c.cfg.Log.SetNote(historyNote, saved) },
+	})
+}
+
+// Forks returns the node's guard against a second history of its cluster.
+func (c *Core) Forks() *fork.Guard { return c.forks }
+
+// Inheritance returns Config.Starts for a node that this one has admitted. It first stores that admission, as this node
+// would otherwise seem to have forked if it lost power and served again without that member.
+func (c *Core) Inheritance(ctx context.Context) ([]fork.Start, error) {
+	err := c.replicas.Sync(ctx)
+	return c.forks.Account().Starts, err
+}
+
+// beat counts a beat if the node is in touch with the cluster.
+func (c *Core) beat() {
+	if !c.heardBeat.Swap(false) {
+		return
+	}
+	if _, hasTime := c.clock.Now(); hasTime {
+		c.cfg.Beats.Beat()
+	}
+}
+
+func (c *Core) ownBeat() uint64 {
+	if c.cfg.Beats == nil {
+		return 0
+	}
+	return c.cfg.Beats.Own()
+}
+
+func (c *Core) hearBeat(from base.NodeID, beat uint64) {
+	if c.cfg.Beats != nil {
+		c.cfg.Beats.Hear(from, beat)
+		c.heardBeat.Store(true)
+	}
+}
