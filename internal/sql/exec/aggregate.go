@@ -46,6 +46,10 @@ func callParts(input Node, exprs []*Expr, calls []*AggregateCall) Parts {
 	for _, call := range calls {
 		p.Exprs = append(p.Exprs, call.Exprs()...)
 		p.Makes = append(p.Makes, call.Slot)
+		if fold := call.Fold; fold != nil {
+			p.Exprs = append(p.Exprs, fold.Initial, fold.Step, fold.Final)
+			p.Uses = append(append(p.Uses, fold.State), fold.Args...)
+		}
 	}
 	return p
 }

@@ -51,6 +51,7 @@ type Parts struct {
 	Exprs  []*Expr // may hold nils
 	Reads  []Slot  // apart from those in Exprs
 	Makes  []Slot
+	Uses   []Slot // that it fills only for its own Exprs to read
 }
 
 // Plan is a whole statement.

@@ -38,6 +38,12 @@ type hashedRows struct {
 // Parts implements Node.
 func (h *Hashed) Parts() Parts {
 	p := Parts{Inputs: []Node{h.Input}, Exprs: slices.Concat(h.Keys, h.Probes)}
+	for _, way := range h.Ways {
+		p.Exprs = append(p.Exprs, way.Keys...)
+		for _, bound := range way.Bounds {
+			p.Exprs = append(p.Exprs, bound.Value)
+		}
+	}
 	if h.LookUp != nil {
 		p.Inputs = append(p.Inputs, h.LookUp)
 	}

@@ -126,5 +126,5 @@ func (s *Scan) appendReach(c *Context, spans []base.Span) []base.Span {
 func (s *Scan) hasFixedKeys() bool {
 	hasList := func(r KeyRange) bool { return slices.ContainsFunc(r.Equal, func(t KeyTerm) bool { return t.Many }) }
 	varies := func(e *Expr) bool { return e.Contains((*Expr).varies) }
-	return !slices.ContainsFunc(s.Ranges, hasList) && !slices.ContainsFunc(s.Parts().Exprs[1:], varies)
+	return !slices.ContainsFunc(s.Ranges, hasList) && !slices.ContainsFunc(s.KeyExprs(), varies)
 }

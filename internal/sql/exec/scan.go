@@ -60,13 +60,16 @@ type Scan struct {
 
 // Parts implements Node.
 func (s *Scan) Parts() Parts {
-	p := Parts{Exprs: []*Expr{s.Filter}, Makes: append(slices.Clip(s.Slots), s.Key, s.OID, s.Stored)}
-	for _, r := range s.Ranges {
-		for _, term := range slices.Concat(r.Equal, r.Bounds) {
-			p.Exprs = append(p.Exprs, term.Value)
+	exprs := append([]*Expr{s.Filter}, s.KeyExprs()...)
+	if s.Search != nil {
+		for _, condition := range s.Search.Conditions {
+			exprs = append(exprs, condition.Operand)
+		}
+		for _, arm := range s.Search.Arms {
+			exprs = appendValuesOf(exprs, arm.Ranges)
 		}
 	}
-	return p
+	return Parts{Exprs: exprs, Makes: append(slices.Clip(s.Slots), s.Key, s.OID, s.Stored)}
 }
 
 // maxBatchKeyBytes ends a batch of look-ups early if its keys are long.

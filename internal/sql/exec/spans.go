@@ -36,6 +36,33 @@ type KeyTerm struct {
 	Tie *KeyTerm
 }
 
+// KeyExprs returns all the expressions that spans evaluates. It may hold nils.
+func (s *Scan) KeyExprs() []*Expr {
+	exprs := appendValuesOf(nil, s.Ranges)
+	for _, p := range s.Prunings {
+		exprs = appendValuesOf(exprs, p.Keys.Ranges)
+	}
+	return exprs
+}
+
+func appendValuesOf(exprs []*Expr, ranges []KeyRange) []*Expr {
+	add := func(term *KeyTerm) {
+		for ; term != nil; term = term.Tie {
+			exprs = append(exprs, term.Value)
+		}
+	}
+	for _, r := range ranges {
+		for i := range r.Equal {
+			add(&r.Equal[i])
+		}
+		for i := range r.Bounds {
+			add(&r.Bounds[i])
+		}
+		add(r.Like)
+	}
+	return exprs
+}
+
 // spans appends what is to be read, in order and disjoint. Those of a Point scan have only a Start.
 func (s *Scan) spans(c *Context, spans []base.Span) (_ []base.Span, err error) {
 	if s.Prunings != nil {

@@ -11,8 +11,7 @@ import (
 // suitsWorkers reports whether the window has partitions, and its functions need nothing of the session.
 func (w *Window) suitsWorkers() bool {
 	needsSession := func(call *AggregateCall) bool { return call.Fold != nil || call.Distinct || !call.Func.SelfContained }
-	exprs := append(w.Parts().Exprs, w.Start.Beyond, w.End.Beyond)
-	return w.Partition != nil && suitWorkers(exprs) && !slices.ContainsFunc(w.Calls, needsSession)
+	return w.Partition != nil && suitWorkers(w.Parts().Exprs) && !slices.ContainsFunc(w.Calls, needsSession)
 }
 
 // trySweep is emitPartitions on many cores, if that pays. It reports whether it has been.

@@ -72,8 +72,10 @@ type FrameBound struct {
 
 // Parts implements Node.
 func (w *Window) Parts() Parts {
-	exprs := append(keyExprs(slices.Concat(w.Partition, w.Order)), w.Start.Offset, w.End.Offset)
-	return callParts(w.Input, exprs, w.Calls)
+	exprs := append(keyExprs(slices.Concat(w.Partition, w.Order)), w.Start.Offset, w.End.Offset, w.Start.Beyond, w.End.Beyond)
+	p := callParts(w.Input, exprs, w.Calls)
+	p.Uses = append(p.Uses, w.Start.Distance, w.Start.Other, w.End.Distance, w.End.Other)
+	return p
 }
 
 // windowPartition is the sorted rows of one partition, divided into groups of peers.

@@ -75,7 +75,7 @@ func (x *explainer) actual(n node) string {
 func subqueriesOf(n node) (subqueries []*exec.Subquery) {
 	for _, e := range n.Parts().Exprs {
 		e.Walk(func(e *expr) bool {
-			if e.Op == exec.Query {
+			if e.Op == exec.Query && !slices.Contains(subqueries, e.Sub) {
 				subqueries = append(subqueries, e.Sub)
 			}
 			return true

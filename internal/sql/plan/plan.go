@@ -216,9 +216,16 @@ func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
 		if o.MaxRows > 0 && q.command == "SELECT" {
 			q.root = firstRows(q.root, o.MaxRows)
 		}
-		return b.finish(q)
+		p := b.finish(q)
+		if inspect != nil {
+			inspect(p)
+		}
+		return p
 	})
 }
+
+// inspect, which only a test sets, sees the plan of every statement.
+var inspect func(*exec.Plan)
 
 // firstRows returns a tree that stops after so many rows. A WITH query that writes still runs to its end.
 func firstRows(root node, count int64) node {

@@ -27,7 +27,7 @@ func (b *builder) prefetched(input node, trees []exec.Rehearsable, need slotSet,
 			if !ok {
 				return
 			}
-			keys := scan.Parts().Exprs[1:]
+			keys := scan.KeyExprs()
 			if read := reads(keys...); scan.Cache != 0 || read.meets(inside) || correlatedAtAll(keys...) {
 				deep = true
 			} else if read.meets(given) && !slices.ContainsFunc(keys, volatile) && !scan.Lock && scan.Stored == 0 {

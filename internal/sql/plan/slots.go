@@ -121,6 +121,7 @@ func makes(n node) (s slotSet) {
 func ownReads(p exec.Parts) slotSet {
 	s := reads(p.Exprs...)
 	s.add(p.Reads...)
+	s.remove(p.Uses...)
 	return s
 }
 
