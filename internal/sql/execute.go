@@ -123,9 +123,9 @@ func (s *Session) replanning(run func() error) error {
 	}
 }
 
-// currentPlan is planFor for a statement that is about to run.
+// currentPlan is planToRun for a statement that is about to run.
 func (s *Session) currentPlan(p *portal) (*exec.Plan, error) {
-	plan, err := s.planFor(&p.prepared)
+	plan, err := s.planToRun(p)
 	if err != nil || !plan.ReadsCatalog || s.pin.Excused() {
 		return plan, err
 	}
@@ -139,7 +139,7 @@ func (s *Session) currentPlan(p *portal) (*exec.Plan, error) {
 			return nil, err
 		}
 	}
-	return s.planFor(&p.prepared)
+	return s.planToRun(p)
 }
 
 // sink is where a result's rows go: to the client's buffer, or else it says how many bytes it has kept.

@@ -65,7 +65,7 @@ func (s *Session) explain(n *pg.ExplainStmt, p *portal, at *step) error {
 		if err := s.freshCatalog(); err != nil {
 			return err
 		}
-		current, err := s.planFor(&p.prepared)
+		current, err := s.planToRun(p)
 		if err == nil {
 			err = s.permitPlan(current)
 		}

@@ -24,6 +24,7 @@ import (
 type portal struct {
 	prepared
 	values  []types.Value
+	readAs  []*types.Type // of those values whose types follow the catalog, or nil: see params.go
 	formats []int16
 	done    bool
 	cursor  *cursor // once it is being read a part at a time
@@ -591,6 +592,7 @@ func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error
 		return err
 	}
 	p.prepared, p.values, p.hold = from.prepared, slices.Clone(from.values), n.Options&cursorHold != 0
+	p.readAs = slices.Clone(from.readAs)
 	if n.Options&cursorBinary != 0 {
 		p.formats = []int16{binaryFormat}
 	}
@@ -630,8 +632,10 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 		return err
 	}
 	into.columns = slices.Clone(from.columns)
+	carriers := make([]catalog.Carrier, len(into.columns))
 	for i, c := range into.columns {
-		into.columns[i].Type = s.pin.Snapshot().WithPresentLabels(c.Type)
+		carriers[i] = s.pin.Snapshot().CarrierOf(c.Type)
+		into.columns[i].Type = carriers[i].Type
 	}
 	if into.simple && !n.Ismove {
 		into.formats = append(into.formats, from.formats...)
@@ -639,6 +643,7 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 	}
 	var rows [][]types.Value
 	moved, err := from.cursor.move(n.Direction, n.HowMany, func(row []types.Value) error {
+		row = carryRow(carriers, row)
 		switch {
 		case n.Ismove:
 		case at.request.MaxRows > 0:

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -206,10 +205,12 @@ func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
 	}
 	plan, err := s.plan(p.statement, p.declared, !p.simple)
 	same := func(a, b *types.Type) bool { return a.Declared() == b.Declared() }
-	if err == nil && !slices.EqualFunc(plan.Params, p.params, same) {
+	if err == nil && slices.EqualFunc(plan.Params, p.params, same) {
+		p.params = plan.Params // a row among them may be that of another table now
+	} else if err == nil {
 		fixed := make([]types.OID, len(p.params))
 		for i, t := range p.params {
-			fixed[i] = t.Declared()
+			fixed[i] = cmp.Or(t.RowOf, t.Declared())
 		}
 		plan, err = s.plan(p.statement, fixed, true)
 	}
@@ -325,12 +326,13 @@ func (s *Session) bindValues(p *portal, r *Request) error {
 		if err := s.env.Reserve(len(data)); err != nil {
 			return err
 		}
-		v, err := s.decodeParam(p.params[i], data, formatAt(r.ParamFormats, i) == binaryFormat)
+		v, t, err := s.decodeParam(p.params[i], data, formatAt(r.ParamFormats, i) == binaryFormat)
 		if err != nil {
 			return err
 		}
 		p.values = append(p.values, v)
-		if t := p.params[i]; t.Declared() >= catalog.FirstUserID || t.Base() == types.RegClass {
+		p.noteType(i, t)
+		if t.FollowsCatalog() || t.Base() == types.RegClass {
 			s.pin.Keep() // the value was looked up in the catalog, and will not be again
 		}
 	}
@@ -347,22 +349,27 @@ func (s *Session) bindValues(p *portal, r *Request) error {
 	return s.recount(0)
 }
 
-func (s *Session) decodeParam(t *types.Type, data []byte, binary bool) (types.Value, error) {
+// decodeParam returns a parameter's value, and the type by which it was read.
+func (s *Session) decodeParam(t *types.Type, data []byte, binary bool) (v types.Value, now *types.Type, err error) {
+	if !t.FollowsCatalog() {
+		v, err = s.decodeFromClient(t, data, binary)
+		return v, t, err
+	}
+	v, err = resolved(s, func() (types.Value, error) {
+		now = s.pin.Snapshot().Present(t)
+		return s.decodeFromClient(now, data, binary)
+	})
+	return v, now, err
+}
+
+func (s *Session) decodeFromClient(t *types.Type, data []byte, binary bool) (types.Value, error) {
 	if from := s.settings.current.Encoding; from != 0 {
 		var err error
 		if data, err = convertValue(from.Decode, t, data, binary); err != nil {
 			return types.Null, err
 		}
 	}
-	if t.Declared() < catalog.FirstUserID {
-		return s.decode(t, data, binary)
-	}
-	return resolved(s, func() (types.Value, error) { // an enum may have gained a label
-		if now := s.pin.Snapshot().Type(t.Declared()); now != nil {
-			t = now
-		}
-		return s.decode(t, data, binary)
-	})
+	return s.decode(t, data, binary)
 }
 
 // decode reads a value from the client. It reserves the memory of one that is much larger than its bytes, as 1e100000 is.

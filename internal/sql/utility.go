@@ -170,14 +170,20 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 	} else if target.statement.node.GetExecuteStmt() != nil {
 		return sqlerr.Unsupported("EXECUTE of an EXECUTE")
 	}
+	params := make([]*types.Type, len(target.params))
 	arguments, err := resolved(s, func() (*exec.Plan, error) {
-		options := plan.Options{Scope: s.Scope(), Text: p.statement.source, Params: p.params}
-		params := slices.Clone(target.params)
-		for i, t := range params {
-			params[i] = options.Scope.WithPresentLabels(t)
+		options := plan.Options{Scope: s.Scope(), Text: p.statement.source}
+		for _, t := range p.params {
+			options.Params = append(options.Params, options.Scope.Present(t))
+		}
+		for i, t := range target.params {
+			params[i] = options.Scope.Present(t)
 		}
 		return plan.Values(options, n.Params, params)
 	})
+	if err == nil {
+		err = s.carryValues(p, arguments)
+	}
 	if err != nil {
 		return err
 	}
@@ -194,6 +200,10 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 	}
 	p.prepared = *target
 	p.values = rows[0]
+	p.readAs = nil
+	for i, t := range params {
+		p.noteType(i, t)
+	}
 	p.done = false
 	return s.runPortal(p, at)
 }

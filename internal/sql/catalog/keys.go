@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -171,6 +172,16 @@ func (c *Column) NullMarker() row.Column { return c.ID + MaxColumns }
 // MaxColumns is PostgreSQL's limit, which counts dropped columns too.
 const MaxColumns = 1600
 
+// CheckKinds fails if a row has a value that its column could not read back. Only a bug can bring one this far.
+func (t *Table) CheckKinds(values []types.Value) error {
+	for i, c := range t.Columns {
+		if !c.Type.Holds(values[i]) {
+			return sqlerr.New(sqlerr.InternalError, "the value for column %q of relation %q is not of type %s", c.Name, t.Name, c.Type)
+		}
+	}
+	return nil
+}
+
 // AppendRow appends the stored form of a row.
 func (t *Table) AppendRow(buf []byte, values []types.Value) []byte {
 	for i, c := range t.Columns {
@@ -289,7 +300,7 @@ func (t *Table) link(s *Snapshot) {
 	}
 	fields := make([]types.Field, len(t.Columns))
 	for i, c := range t.Columns {
-		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain, Collation: c.Collation}
+		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain, Collation: c.Collation, Column: c.ID}
 	}
 	t.rowType = types.NewRow(t.ID, fields)
 	if t.Kind == Composite {

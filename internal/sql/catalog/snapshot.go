@@ -230,38 +230,6 @@ func (s *Snapshot) Type(oid types.OID) *types.Type {
 	return nil
 }
 
-// WithPresentLabels returns a type whose values are laid out as those of t, and whose enums have the labels that they
-// have in this catalog. A type holds a copy of its labels, so whoever keeps one across statements must renew it.
-func (s *Snapshot) WithPresentLabels(t *types.Type) *types.Type {
-	switch {
-	case !hasEnum(t):
-		return t
-	case t.Declared() >= FirstUserID:
-		if now := s.Type(t.Declared()); now != nil && haveOneLayout(t, now) {
-			return now
-		}
-		return t
-	case t.Elem != nil:
-		return s.WithPresentLabels(t.Elem).Array()
-	}
-	fields := slices.Clone(t.Fields)
-	for i := range fields {
-		fields[i].Type = s.WithPresentLabels(fields[i].Type)
-	}
-	return types.NewRow(t.RowOf, fields)
-}
-
-func hasEnum(t *types.Type) bool {
-	inField := func(f types.Field) bool { return hasEnum(f.Type) }
-	return t.Category == types.CategoryEnum || t.Elem != nil && hasEnum(t.Elem) || slices.ContainsFunc(t.Fields, inField)
-}
-
-func haveOneLayout(a, b *types.Type) bool {
-	alike := func(x, y types.Field) bool { return haveOneLayout(x.Type, y.Type) }
-	return a.Declared() == b.Declared() && (a.Elem == nil || haveOneLayout(a.Elem, b.Elem)) &&
-		slices.EqualFunc(a.Fields, b.Fields, alike)
-}
-
 // copy returns a snapshot that can be given other objects. Their parts are shared until then.
 func (s *Snapshot) copy() *Snapshot { return s.withObjects(new(*s.objects)) }
 

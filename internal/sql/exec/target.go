@@ -105,6 +105,9 @@ func (t *Target) complete(c *Context, event catalog.Event, old oldRow, set []*Ex
 			}
 		}
 	}
+	if err := t.Table.CheckKinds(values); err != nil {
+		return err
+	}
 	if t.Policies != nil {
 		if _, err := t.Policies[event].Holds(c); err != nil {
 			return err

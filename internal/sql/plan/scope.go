@@ -360,6 +360,11 @@ func (r *relation) row() *expr {
 		columns = r.fields
 	}
 	e := wholeRow(columns)
+	for i, c := range columns {
+		if c.table == r.rowOf {
+			e.Type.Fields[i].Column = c.id
+		}
+	}
 	e.Type = types.NewRow(r.rowOf, e.Type.Fields)
 	if r.present == nil {
 		return e

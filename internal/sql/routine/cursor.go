@@ -128,6 +128,7 @@ func (f *frame) closeAfterLoop(cursor *plpgsql.Variable, named bool) {
 func (f *frame) overCursor(s *plpgsql.Loop) (advancer, error) {
 	f.declared[s.Targets[0].Index].loose = true
 	f.types[s.Targets[0].Index] = types.Record
+	delete(f.carried, s.Targets[0].Index)
 	next := &plpgsql.Fetch{Cursor: s.Cursor.Cursor, Direction: pg.FetchDirection_FETCH_FORWARD, Fixed: 1, Into: s.Targets}
 	return func() (bool, error) {
 		count, found := f.rowCount, f.values[f.found] // the loop's body sees them as they were

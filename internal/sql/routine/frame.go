@@ -23,7 +23,8 @@ type frame struct {
 	values   []types.Value
 	types    []*types.Type
 	declared []declared
-	typesOf  *catalog.Snapshot // the catalog whose labels the enums among those types have
+	typesOf  *catalog.Snapshot // the catalog that those types are of
+	carried  map[int]given     // the variables that have followed a schema change since they were assigned
 	sizes    []int
 	found    int           // the variable FOUND
 	trigger  *exec.Trigger // that has called it, or nil
@@ -60,20 +61,6 @@ func newFrame(in catalog.Scope, r *catalog.Routine, body *compiled) *frame {
 		f.setFound(false)
 	}
 	return f
-}
-
-// renewLabels gives the variables' enums the labels that they have in a catalog.
-func (f *frame) renewLabels(in *catalog.Snapshot) {
-	if f.typesOf != nil && f.typesOf.Same(in) {
-		return
-	}
-	f.typesOf = in
-	for i, t := range f.types {
-		f.types[i] = in.WithPresentLabels(t)
-	}
-	if f.result != nil {
-		f.result = in.WithPresentLabels(f.result)
-	}
 }
 
 // variableBytes is what a frame takes for each variable, whatever its value.
@@ -121,6 +108,8 @@ func (c *compiled) typeNamedBy(in catalog.Scope, d plpgsql.Declaration) (*namedT
 func (f *frame) declare(d plpgsql.Declaration) (err error) {
 	i := d.Index
 	in := f.session.Scope()
+	f.follow(in.Snapshot)
+	delete(f.carried, i)
 	f.values[i] = types.Null
 	if d.Like != nil {
 		var field int
@@ -168,7 +157,13 @@ func (f *frame) evaluateInto(t plpgsql.Target, q *plpgsql.Query) error {
 }
 
 func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error {
+	if err := f.readyFor(t.Index, from, t.Field == "" && t.Subscript == nil); err != nil {
+		return err
+	}
 	if t.Field == "" && f.declared[t.Index].loose && !(v.IsNull() && f.types[t.Index].Is(types.Record) && from.Fields == nil) {
+		if f.types[t.Index] != from && from.FollowsCatalog() {
+			f.typesOf = nil // the row may be of a query that began before a schema change
+		}
 		f.types[t.Index] = from
 	}
 	to, field, err := f.place(t)
@@ -197,6 +192,7 @@ func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error 
 	}
 	more := v.Size() - f.sizes[t.Index]
 	f.values[t.Index] = v
+	delete(f.carried, t.Index)
 	f.sizes[t.Index] = f.sizes[t.Index] + more
 	f.bytes = f.bytes + more
 	return f.caller.Grow(more)
@@ -266,13 +262,22 @@ func (f *frame) convert(v types.Value, from, to *types.Type) (_ types.Value, err
 		return v, sqlerr.New(sqlerr.DatatypeMismatch, "cannot use a value of type %s as a row", from.Plain())
 	case to.Fields != nil:
 		fields := make([]types.Value, len(to.Fields))
-		for i, field := range v.List()[:min(len(fields), len(v.List()))] {
-			if fields[i], err = f.convert(field, from.FieldType(i, field), to.Fields[i].Type); err != nil {
-				return v, err
+		source := func(i int) int {
+			if to.RowOf != 0 && from.RowOf == to.RowOf { // perhaps of another catalog
+				return from.PositionOf(to.Fields[i])
+			}
+			return i
+		}
+		for i := range fields {
+			if at := source(i); at >= 0 && at < len(v.List()) {
+				field := v.List()[at]
+				if fields[i], err = f.convert(field, from.FieldType(at, field), to.Fields[i].Type); err != nil {
+					return v, err
+				}
 			}
 		}
 		for i := 0; i < len(fields) && err == nil; i++ {
-			if i >= len(from.Fields) || from.Fields[i].Domain != to.Fields[i].Domain {
+			if at := source(i); at < 0 || at >= len(from.Fields) || from.Fields[at].Domain != to.Fields[i].Domain {
 				err = f.inDomain(fields[i], to.Fields[i].Domain)
 			}
 		}
@@ -312,7 +317,8 @@ func (f *frame) checkDomains(v types.Value, oid types.OID, t *types.Type) error 
 
 // yield adds a value to the results.
 func (f *frame) yield(v types.Value, from *types.Type) (err error) {
-	if !v.IsNull() && f.result.Fields != nil && from.Is(types.Record) && len(v.List()) != len(f.result.Fields) {
+	byPosition := from.Is(types.Record) && (from.RowOf == 0 || from.RowOf != f.result.RowOf)
+	if !v.IsNull() && f.result.Fields != nil && byPosition && len(v.List()) != len(f.result.Fields) {
 		return sqlerr.New(sqlerr.DatatypeMismatch, "the returned row has %d columns, and %s must return %d", len(v.List()), f.routine.Name, len(f.result.Fields))
 	}
 	if v, err = f.convert(v, from, f.result); err == nil {
@@ -347,9 +353,22 @@ func (f *frame) yieldRows(found rows) (err error) {
 func (f *frame) yieldOutputs() error {
 	var outputs []types.Value
 	for i, p := range params(f.routine) {
-		if p.IsOutput() {
-			outputs = append(outputs, f.values[i])
+		if !p.IsOutput() {
+			continue
 		}
+		v := f.values[i]
+		if v.Kind() == types.KindList && f.result.FollowsCatalog() { // the variable may have followed a schema change
+			to := f.result
+			if f.routine.Result == types.Record.OID {
+				to = f.result.Fields[len(outputs)].Type
+			}
+			was, _ := f.lastGiven(i)
+			var err error
+			if v, err = f.convert(was.value, was.typ, to); err != nil {
+				return err
+			}
+		}
+		outputs = append(outputs, v)
 	}
 	switch {
 	case f.result == types.Void:

@@ -95,7 +95,7 @@ func (f *frame) planAnew(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*ex
 
 // planIn returns a query's plan, and the type of its rows.
 func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (_ *exec.Plan, record *types.Type, _ error) {
-	f.renewLabels(in.Snapshot)
+	f.follow(in.Snapshot)
 	var known []*planned
 	if list := f.plans[q.Index].Load(); list != nil && (*list)[0].scope.Same(in.Snapshot) {
 		known = *list
@@ -364,6 +364,7 @@ func recordOf(columns []exec.Output) *types.Type {
 // written runs a statement that the body spells out.
 func (f *frame) written(q *plpgsql.Query, keep wanted) (rows, error) {
 	if !isQuery(q.Node) {
+		f.follow(f.session.Scope().Snapshot)
 		return f.utility(q.Node, f.options(f.session.Scope(), q), f.values)
 	}
 	p, record, err := f.planIn(f.session.Scope(), q, keep.maxRows())

@@ -14,6 +14,8 @@ package types
 import (
 	"cmp"
 	"slices"
+
+	"regionfast/internal/kv/row"
 )
 
 // OID is PostgreSQL's number for a type.
@@ -72,8 +74,9 @@ type Label struct {
 type Field struct {
 	Name      string
 	Type      *Type
-	Domain    OID       // whose base type Type is, or zero
-	Collation Collation // or none, for that of Type
+	Domain    OID        // whose base type Type is, or zero
+	Collation Collation  // or none, for that of Type
+	Column    row.Column // of the table of which the record is a row, or zero if that is not known
 	// OtherNames says that in some of the records the field is not called Name: see unlike.go.
 	OtherNames bool
 }
