@@ -249,11 +249,14 @@ check_examples() {
   local program paid refused
   for program in "$work/transfer" "python python/transfer.py" "node javascript/transfer.js" "java java/Transfer.java"; do
     read -r paid refused < <(python -c 'import uuid; print(uuid.uuid4(), uuid.uuid4())')
+    [ "$($program "${paid^^}" 1 2 30)" = paid ]
     [ "$($program "$paid" 1 2 30)" = paid ]
+    sql -U admin -c 'DELETE FROM regionfast.idempotency_keys'
     [ "$($program "$paid" 1 2 30)" = paid ]
-    [ "$($program "$refused" 1 2 5000)" = declined ]
+    [ "$($program "${refused^^}" 1 2 5000)" = declined ]
     [ "$($program "$refused" 1 2 5)" = declined ] # a refusal is final
   done
+  PYTHONPATH=python python "$here/python/interrupted_transfer.py"
   [ "$(sql -At -c 'SELECT array_agg(balance ORDER BY id) FROM accounts')" = '{880,120}' ]
 }
 

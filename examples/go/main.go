@@ -31,10 +31,12 @@ func settle(ctx context.Context, db *pgxpool.Pool, t transfer) (paid bool, err e
 		if settled {
 			err = db.QueryRow(ctx, "SELECT EXISTS (SELECT FROM transfers WHERE payer = $1 AND id = $2)", t.payer, t.id).Scan(&paid)
 		} else {
-			paid, err = !declined, db.SendBatch(ctx, statements(t, declined)).Close()
+			paid, err = true, db.SendBatch(ctx, statements(t, declined)).Close()
 		}
 		var refusal *pgconn.PgError
 		switch {
+		case err == nil && declined && !settled:
+			settled = true
 		case err == nil:
 			return paid, nil
 		case !errors.As(err, &refusal) || slices.Contains(retryable, refusal.Code):
@@ -50,16 +52,18 @@ func settle(ctx context.Context, db *pgxpool.Pool, t transfer) (paid bool, err e
 	return false, err
 }
 
-// statements returns one attempt. A batch is one transaction.
+// statements returns one attempt.
 func statements(t transfer, declined bool) *pgx.Batch {
 	b := &pgx.Batch{}
-	b.Queue("SELECT set_config('regionfast.idempotency_key', $1, true)", t.id)
+	b.Queue("BEGIN")
+	b.Queue("SELECT set_config('regionfast.idempotency_key', $1::uuid::text, true)", t.id)
 	if !declined {
 		b.Queue("UPDATE accounts SET balance = balance - $1 WHERE id = $2", t.amount, t.payer)
 		b.Queue("UPDATE accounts SET balance = balance + $1 WHERE id = $2", t.amount, t.payee)
 		b.Queue("INSERT INTO transfers VALUES ($1, $2, $3, $4)", t.payer, t.id, t.payee, t.amount)
 		b.Queue("INSERT INTO entries (account, transfer, amount) VALUES ($1, $2, $3), ($4, $2, $5)", t.payer, t.id, -t.amount, t.payee, t.amount)
 	}
+	b.Queue("COMMIT")
 	return b
 }
 

@@ -5,23 +5,25 @@ import org.postgresql.util.PSQLException;
 
 public record Transfer(UUID id, long payer, long payee, long amount) {
   static final Set<String> RETRYABLE = Set.of("40001", "40P01", "40003", "53000", "57P01", "57P03");
-  static final String USE_KEY = "SELECT set_config('regionfast.idempotency_key', ?, true);";
-  // Statements that are sent together are one transaction.
+  static final String USE_KEY = "BEGIN; SELECT set_config('regionfast.idempotency_key', ?, true);";
+  static final String DECLINE = USE_KEY + "COMMIT";
   static final String PAY = USE_KEY + """
       UPDATE accounts SET balance = balance - ? WHERE id = ?;
       UPDATE accounts SET balance = balance + ? WHERE id = ?;
       INSERT INTO transfers VALUES (?, ?, ?, ?);
-      INSERT INTO entries (account, transfer, amount) VALUES (?, ?, ?), (?, ?, ?)""";
+      INSERT INTO entries (account, transfer, amount) VALUES (?, ?, ?), (?, ?, ?);
+      COMMIT""";
 
   /** Returns whether the transfer was paid. After an exception, call it again later with the same id. */
-  boolean settle(String url) throws SQLException, InterruptedException {
+  boolean settle(String url, Properties login) throws SQLException, InterruptedException {
     boolean declined = false, settled = false;
     for (int n = 0; n < 20; n++) {
-      try (Connection db = DriverManager.getConnection(url)) { // a service would take one from its pool
+      try (Connection db = DriverManager.getConnection(url, login)) { // a service would take one from its pool
         if (settled) return run(db, "SELECT 1 FROM transfers WHERE payer = ? AND id = ?", payer, id).next();
-        if (declined) run(db, USE_KEY, id.toString());
+        if (declined) run(db, DECLINE, id.toString());
         else run(db, PAY, id.toString(), amount, payer, amount, payee, payer, id, payee, amount, payer, id, -amount, payee, id, amount);
-        return !declined;
+        if (!declined) return true;
+        settled = true;
       } catch (PSQLException e) {
         String state = e.getSQLState();
         if (state.startsWith("08") || RETRYABLE.contains(state)) Thread.sleep((long) (Math.random() * Math.min(10 << n, 1000)));
@@ -42,8 +44,11 @@ public record Transfer(UUID id, long payer, long payee, long amount) {
 
   public static void main(String[] args) throws Exception {
     var env = System.getenv();
-    var url = "jdbc:postgresql://%s:%s/%s?user=%s".formatted(env.get("PGHOST"), env.get("PGPORT"), env.get("PGDATABASE"), env.get("PGUSER"));
+    var url = "jdbc:postgresql://%s:%s/%s".formatted(env.get("PGHOST"), env.get("PGPORT"), env.get("PGDATABASE"));
+    var login = new Properties();
+    login.put("user", env.get("PGUSER"));
+    if (env.containsKey("PGPASSWORD")) login.put("password", env.get("PGPASSWORD"));
     var transfer = new Transfer(UUID.fromString(args[0]), Long.parseLong(args[1]), Long.parseLong(args[2]), Long.parseLong(args[3]));
-    System.out.println(transfer.settle(url) ? "paid" : "declined");
+    System.out.println(transfer.settle(url, login) ? "paid" : "declined");
   }
 }

@@ -10,7 +10,7 @@ async function attempt(pool, { id, payer, payee, amount }, declined) {
   db.on("error", ignore);
   try {
     await db.query("BEGIN");
-    await db.query("SELECT set_config('regionfast.idempotency_key', $1, true)", [id]);
+    await db.query("SELECT set_config('regionfast.idempotency_key', $1::uuid::text, true)", [id]);
     if (!declined) {
       await db.query("UPDATE accounts SET balance = balance - $1 WHERE id = $2", [amount, payer]);
       await db.query("UPDATE accounts SET balance = balance + $1 WHERE id = $2", [amount, payee]);
@@ -35,7 +35,8 @@ async function settle(pool, transfer) {
         return found.rowCount > 0;
       }
       await attempt(pool, transfer, declined);
-      return !declined;
+      if (!declined) return true;
+      settled = true;
     } catch (error) {
       if (!(error instanceof DatabaseError) || retryable.includes(error.code)) await sleep(Math.random() * Math.min(10 * 2 ** n, 1000));
       else if (error.constraint === "idempotency_key") settled = true;

@@ -8,18 +8,20 @@ import psycopg
 RETRYABLE = {None, "40001", "40P01", "40003", "53000", "57P01", "57P03"}  # None: the connection was lost
 
 
-def attempt(db, id, payer, payee, amount, declined):
-    with db.pipeline():  # what one pipeline holds is one transaction
-        db.execute("SELECT set_config('regionfast.idempotency_key', %s, true)", [id])
+def attempt(db: psycopg.Connection, id: str, payer: int, payee: int, amount: int, declined: bool) -> None:
+    with db.pipeline():
+        db.execute("BEGIN")  # without it, an exception in this block would commit the statements before it
+        db.execute("SELECT set_config('regionfast.idempotency_key', %s::uuid::text, true)", [id])
         if not declined:
             db.execute("UPDATE accounts SET balance = balance - %s WHERE id = %s", [amount, payer])
             db.execute("UPDATE accounts SET balance = balance + %s WHERE id = %s", [amount, payee])
             db.execute("INSERT INTO transfers VALUES (%s, %s, %s, %s)", [payer, id, payee, amount])
             db.execute("INSERT INTO entries (account, transfer, amount) VALUES (%s, %s, %s), (%s, %s, %s)",
                        [payer, id, -amount, payee, id, amount])
+        db.execute("COMMIT")
 
 
-def settle(id, payer, payee, amount):
+def settle(id: str, payer: int, payee: int, amount: int) -> bool:
     """Returns whether the transfer was paid. After an exception, call it again later with the same id."""
     declined = settled = False
     for n in range(20):
@@ -29,7 +31,9 @@ def settle(id, payer, payee, amount):
                 if settled:
                     return bool(db.execute("SELECT 1 FROM transfers WHERE payer = %s AND id = %s", [payer, id]).rowcount)
                 attempt(db, id, payer, payee, amount, declined)
-                return not declined
+                if not declined:
+                    return True
+                settled = True
         except psycopg.IntegrityError as error:
             if error.diag.constraint_name == "idempotency_key":
                 settled = True

@@ -87,6 +87,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md)
 - [E8, E9, E10, E11. A subquery in a LIKE or a keyset ran out of turn](5e2a1ea6/e8-subquery-in-a-key-ran-early.md)
 - [PG2, PG3. A row's type kept the columns that its table used to have](5e2a1ea6/pg2-rows-kept-their-old-columns.md)
+- [J3, J7. The examples committed half a transfer, or gave one transfer two keys](5e2a1ea6/j3-the-examples-paid-in-half.md)
 
 ## The faults of 85308f66
 
