@@ -293,6 +293,9 @@ func (l *Load) writeAll(ctx context.Context, share []target, through []string, f
 		for _, target := range share {
 			p.statements = append(p.statements, target.write(t.ID)...)
 		}
+		if len(share) == 1 && share[0].table == keys { // a key alone is used up only in a block
+			p.statements = []statement{sql("BEGIN"), p.statements[0], sql("COMMIT")}
+		}
 		if err := l.send(t, g, p); err == nil || !sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
