@@ -208,6 +208,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 
 // beginQuery checks that the transaction may run a plan, and decides whether it is a lone SELECT.
 func (s *Session) beginQuery(plan *exec.Plan) error {
+	s.txn.usedTables = s.txn.usedTables || plan.Stored()
 	if err := s.permitPlan(plan); err != nil {
 		return err
 	}

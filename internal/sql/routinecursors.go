@@ -93,8 +93,8 @@ func (h host) BeforeEnd(finish func() error) (forget func()) {
 // EndTransaction implements routine.Session.
 func (h host) EndTransaction(commit, chain bool) (err error) {
 	s := h.Session
-	splitsKeyed := s.txn.key != "" && s.txn.statements > 1 // the rest would commit without the caller's key
-	if s.txn.explicit || s.inQueryBlock || splitsKeyed || s.enclosures > 0 {
+	// Under its caller's key, the rest of a procedure would commit without that key.
+	if s.txn.explicit || s.inQueryBlock || s.calledUnderKey || s.enclosures > 0 {
 		return routine.ErrCannotEndTransaction
 	}
 	if err := s.cannotRepeat(); err != nil {

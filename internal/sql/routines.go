@@ -31,6 +31,8 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 		s.policyCalls++
 		defer func() { s.policyCalls-- }()
 	}
+	defer func(outer bool) { s.calledUnderKey = outer }(s.calledUnderKey)
+	s.calledUnderKey = s.txn.key != ""
 	return routine.Call(host{s}, c, r, args)
 }
 
@@ -154,6 +156,7 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 	} else if !p.Stored() {
 		return run()
 	}
+	t.usedTables = true
 	err = h.asStatement(run)
 	if p.Writes == exec.ForUpdate {
 		h.endDrawing()

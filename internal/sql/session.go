@@ -89,6 +89,7 @@ type Session struct {
 	current          *portal // of the running statement, or of one that has just failed
 	audited          audited
 	placer           placing.Placer
+	calledUnderKey   bool           // the innermost running routine began under an idempotency key
 	enclosures       int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
 	loops            []func() error // see host.BeforeEnd
 	portalsMade      int            // numbers the named portals

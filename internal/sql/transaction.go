@@ -11,16 +11,13 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/sequence"
-	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
-	"regionfast/internal/sql/types"
 )
 
 // transaction is the state of the open transaction. Its zero value stands for none.
@@ -32,6 +29,7 @@ type transaction struct {
 	queried    bool // so it is too late to stop being read-only
 	statements int  // that the client has run in it
 	wrote      bool
+	usedTables bool       // it has begun a plan that reads or writes one
 	number     int64      // for txid_current, or zero until that is called
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
@@ -55,7 +53,9 @@ type transaction struct {
 	// explainOccupied, if not nil, gives the error for keys that it has ingested, and that were not vacant.
 	explainOccupied func(*kv.OccupiedError) error
 
-	sets int // how many of its statements are SET or RESET
+	// These are where its writes and its notifications stood just after the key was written.
+	afterKey      kv.Savepoint
+	notifiedAtKey int
 
 	settings   sessionSettings // at its start
 	savepoints []savepoint
@@ -315,48 +315,6 @@ func (s *Session) mayWrite(command string) error {
 	return s.drainPortals()
 }
 
-// maxKeyBytes bounds an idempotency key.
-const maxKeyBytes = 1024
-
-// useKey puts the transaction under an idempotency key.
-func (s *Session) useKey(key string, local bool) error {
-	t := &s.txn
-	switch {
-	case key == "": // an application that has lost its key must not go on as if it had one
-		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key must not be empty or null")
-	case key == t.key:
-		return t.doomed
-	case !local:
-		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key belongs to one transaction").
-			WithHint("Use SET LOCAL, or set_config with true as its last argument.")
-	case t.key != "":
-		return sqlerr.New(sqlerr.ActiveSQLTransaction, "the transaction already has an idempotency key")
-	case t.wrote:
-		return sqlerr.New(sqlerr.ActiveSQLTransaction, "the idempotency key must be set before the transaction's first write")
-	case len(key) > maxKeyBytes:
-		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key may have at most %d bytes", maxKeyBytes)
-	}
-	if err := s.mayWrite("SET regionfast.idempotency_key"); err != nil {
-		return err
-	} else if err := s.permit(func() error { return access.CheckKeyUser(s.pin.Snapshot(), s.role()) }); err != nil {
-		return err
-	}
-	t.key = key
-	s.runner.noteKey()
-	return s.writeKey()
-}
-
-func (s *Session) writeKey() error {
-	t := &s.txn
-	txn := s.Txn()
-	table := catalog.IdempotencyKeys
-	values := []types.Value{types.NewString(t.key), types.NewTimestamptz(s.env.StatementTime)}
-	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
-	t.keyAt = txn.Savepoint()
-	t.doomed = txn.UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
-	return t.doomed
-}
-
 // finishImplicit commits a transaction that had no BEGIN.
 func (s *Session) finishImplicit() error {
 	if !s.txn.open || s.txn.explicit {
@@ -371,12 +329,7 @@ func (s *Session) finishImplicit() error {
 			s.env.Context = s.ctx
 		}()
 	}
-	if t := &s.txn; t.key != "" && t.sets > 0 && t.sets == t.statements && t.doomed == nil {
-		// A driver in autocommit mode has sent it. To commit would use up the key of a payment that is yet to be made.
-		t.doomed = sqlerr.New(sqlerr.NoActiveSQLTransaction,
-			"SET LOCAL %s can only be used in transaction blocks", settings.IdempotencyKey).
-			WithDetail("The key has not been used.").WithHint("Send BEGIN first.")
-	}
+	s.refuseLoneKey()
 	err := s.commit()
 	if err != nil {
 		s.withholdUnchecked(err)

@@ -36,10 +36,8 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 	case *pg.Node_TransactionStmt:
 		tag, err = s.transactionStatement(n.TransactionStmt)
 	case *pg.Node_VariableSetStmt:
-		s.txn.sets++
 		tag, err = s.setStatement(n.VariableSetStmt, at)
 	case *pg.Node_ConstraintsSetStmt:
-		s.txn.sets++
 		if !s.inBlock(at) {
 			s.warn(sqlerr.NoActiveSQLTransaction, "SET CONSTRAINTS can only be used in transaction blocks")
 		}

@@ -88,6 +88,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [E8, E9, E10, E11. A subquery in a LIKE or a keyset ran out of turn](5e2a1ea6/e8-subquery-in-a-key-ran-early.md)
 - [PG2, PG3. A row's type kept the columns that its table used to have](5e2a1ea6/pg2-rows-kept-their-old-columns.md)
 - [J3, J7. The examples committed half a transfer, or gave one transfer two keys](5e2a1ea6/j3-the-examples-paid-in-half.md)
+- [KB13, J8, L10. One key paid twice, or was used up with no payment](5e2a1ea6/kb13-a-key-paid-twice-or-never.md)
 
 ## The faults of 85308f66
 

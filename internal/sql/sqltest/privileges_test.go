@@ -166,7 +166,7 @@ func TestAnIdempotencyKeyNeedsItsOwnPrivilege(t *testing.T) {
 	admin := connect(t, server, "admin")
 	expect(t, admin, "CREATE TABLE notes (n int); CREATE USER writer; GRANT ALL ON notes TO writer")
 	writer := connect(t, server, "writer")
-	const useKey = "SELECT set_config('regionfast.idempotency_key', gen_random_uuid()::text, true) => "
+	const useKey = "SELECT set_config('regionfast.idempotency_key', gen_random_uuid()::text, true), count(*) FROM notes => "
 	expect(t, writer, useKey+"ERROR 42501")
 	expect(t, admin, "GRANT INSERT ON regionfast.idempotency_keys TO writer")
 	expect(t, writer, useKey+`SELECT 1
@@ -211,7 +211,7 @@ func TestChangesOfOwnersAndOfExecuteHoldAtOnceOnEveryNode(t *testing.T) {
 		CREATE FUNCTION who() RETURNS name LANGUAGE sql SECURITY DEFINER AS 'SELECT current_user'`)
 	const (
 		asAdmin = "SELECT WHERE who() = 'admin'"
-		useKey  = "SELECT set_config('regionfast.idempotency_key', gen_random_uuid()::text, true)"
+		useKey  = "SELECT set_config('regionfast.idempotency_key', gen_random_uuid()::text, true), count(*) FROM some_secrets"
 	)
 	for _, step := range []struct{ change, statement, want string }{
 		{"GRANT EXECUTE ON FUNCTION who TO PUBLIC", asAdmin, "SELECT 1"},

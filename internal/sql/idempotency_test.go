@@ -1,0 +1,57 @@
+package sql
+
+import "testing"
+
+const (
+	setKeyK    = "set_config('regionfast.idempotency_key', 'k', true)"
+	keysAndPay = "SELECT (SELECT count(*) FROM regionfast.idempotency_keys), (SELECT count(*) FROM pay)"
+)
+
+func TestAKeyThatIsSetAloneIsNotUsedUp(t *testing.T) {
+	c, _ := open(t, `CREATE TABLE pay (id int); PREPARE keyed AS SELECT `+setKeyK+`;
+		CREATE FUNCTION use_key() RETURNS text LANGUAGE sql AS $$ SELECT `+setKeyK+` $$`)
+	for _, lone := range []string{
+		"SELECT " + setKeyK, "SELECT use_key()", "EXECUTE keyed", "DO $$ BEGIN PERFORM " + setKeyK + "; END $$",
+		"SET lock_timeout = '1s'; SELECT set_config('app.tenant', '7', false), " + setKeyK + "; SHOW lock_timeout",
+	} {
+		c.expectError(lone, "25P01")
+	}
+	c.expect(keysAndPay, "0|0; SELECT 1")
+	c.expect("BEGIN; SELECT "+setKeyK+"; COMMIT", "BEGIN; k; SELECT 1; COMMIT")
+	c.expect(keysAndPay, "1|0; SELECT 1")
+}
+
+func TestAFunctionThatReadsAndDeclinesUsesItsKeyUp(t *testing.T) {
+	c, _ := open(t, `CREATE TABLE pay (id int); CREATE FUNCTION try() RETURNS bool LANGUAGE plpgsql AS $$
+		BEGIN PERFORM `+setKeyK+`; RETURN EXISTS (SELECT FROM pay); END $$`)
+	c.expect("SELECT try()", "f; SELECT 1")
+	c.expect(keysAndPay, "1|0; SELECT 1")
+}
+
+func TestOneTransactionCannotHoldAPaymentAndItsRepeat(t *testing.T) {
+	c, _ := open(t, `CREATE TABLE pay (id int); CREATE FUNCTION pay() RETURNS int LANGUAGE plpgsql AS $$
+		BEGIN PERFORM `+setKeyK+`; INSERT INTO pay VALUES (1); RETURN 1; END $$`)
+	c.expectError("SELECT pay(); SELECT pay()", "25001")
+	c.expectError("SELECT pay() FROM generate_series(1, 2)", "25001")
+	c.expect(keysAndPay, "0|0; SELECT 1")
+
+	// Neither naming the key twice at the start, nor another try after a savepoint, is a repeat.
+	c.expect("BEGIN; SELECT "+setKeyK+"; SAVEPOINT s; SELECT pay(); ROLLBACK TO s; SELECT pay(); COMMIT",
+		"BEGIN; k; SELECT 1; SAVEPOINT; 1; SELECT 1; ROLLBACK; 1; SELECT 1; COMMIT")
+	c.expect(keysAndPay, "1|1; SELECT 1")
+}
+
+func TestAProcedureCannotDropAKeyThatItDidNotSet(t *testing.T) {
+	for _, end := range []string{"ROLLBACK", "COMMIT"} {
+		c, _ := open(t, `CREATE TABLE pay (id int);
+			CREATE PROCEDURE pay(note text) LANGUAGE plpgsql AS $$ BEGIN `+end+`; INSERT INTO pay VALUES (1); END $$`)
+		c.expectError("CALL pay("+setKeyK+")", "2D000")
+		c.expectError("DO $$ BEGIN PERFORM "+setKeyK+"; CALL pay(''); END $$", "2D000")
+		c.expectError("DO $$ BEGIN COMMIT; PERFORM "+setKeyK+"; CALL pay(''); END $$", "2D000")
+		c.expect(keysAndPay, "0|0; SELECT 1")
+		c.expect(`DO $$ BEGIN FOR i IN 1..2 LOOP
+			PERFORM set_config('regionfast.idempotency_key', i::text, true); INSERT INTO pay VALUES (i); COMMIT;
+			END LOOP; END $$`, "DO")
+		c.expect(keysAndPay, "2|2; SELECT 1")
+	}
+}
