@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -31,6 +32,13 @@ func (c changer) As(role catalog.ID, work func() error) error {
 		return err
 	}
 	return c.unlessRestricted("fire deferred trigger")
+}
+
+// isWaivedForMending reports whether a table's owner may do without a privilege while a node mends the table. Its writers
+// may have had more than it has. To call a routine that lends no rights gives it nothing of theirs.
+func isWaivedForMending(need access.Need) bool {
+	r, isCall := need.Object.(*catalog.Routine)
+	return isCall && !r.Definer && r.Aggregate == nil
 }
 
 // unlessRestricted returns an error inside changer.As. The action completes "cannot".

@@ -38,8 +38,7 @@ func (e *Engine) whileDoubted(
 		return nil
 	}
 	return e.contain("comparing a table with its definition", func() error {
-		schema := catalog.Get[*catalog.Schema](current.Snapshot, table.Parent)
-		s := e.internalSession(ctx, schema.Parent)
+		s := e.sessionFor(ctx, current.Snapshot, table, mendingSettings(current.Snapshot, table, nil))
 		defer s.closeInternal()
 		s.confinement.mending = true
 		return work(s, table)

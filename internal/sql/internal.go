@@ -12,7 +12,8 @@ import (
 
 // This file is the sessions that no client has opened, and the work that a node does in the background.
 
-// internalSession returns a session with no client. The caller must end it with closeInternal.
+// internalSession returns a session with no client. The caller must end it with closeInternal. It has the built-in
+// settings, so work on a table's rows takes sessionFor.
 func (e *Engine) internalSession(ctx context.Context, database catalog.ID) *Session {
 	s := e.newSession(noClient{})
 	s.internal = true

@@ -217,7 +217,7 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 	table := catalog.Get[*catalog.Table](current.Snapshot, job.Table)
 	database := catalog.Get[*catalog.Schema](current.Snapshot, table.Parent).Parent
 	err = e.contain("finishing a schema change", func() error {
-		s := e.internalSession(ctx, database)
+		s := e.sessionFor(ctx, current.Snapshot, table, makersSettings(current.Snapshot, table, job.Origin(table)))
 		defer s.closeInternal()
 		return s.carryOut(job)
 	})

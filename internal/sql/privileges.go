@@ -258,7 +258,11 @@ func (s *Session) checkPlan(plan *exec.Plan) error {
 				"query would be affected by row-level security policy for table %q", plan.Restricted.Name)
 		}
 	}
-	check := func() error { return access.Check(s.pin.Snapshot(), s.role(), plan.Needs...) }
+	needs := plan.Needs
+	if s.confinement.mending {
+		needs = slices.DeleteFunc(slices.Clone(needs), isWaivedForMending)
+	}
+	check := func() error { return access.Check(s.pin.Snapshot(), s.role(), needs...) }
 	// A view can do no more than its owner may, whoever reads it.
 	if s.isAdmin() && !slices.ContainsFunc(plan.Needs, func(need access.Need) bool { return need.ViewOwner != 0 }) {
 		return nil

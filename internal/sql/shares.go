@@ -127,7 +127,8 @@ func (e *Engine) runShare(ctx context.Context, share *rowShare) (int64, error) {
 	if table == nil {
 		return 0, ddl.ErrGone
 	}
-	s := e.internalSession(ctx, catalog.Get[*catalog.Schema](current.Snapshot, table.Parent).Parent)
+	origin := ddl.Job{ID: share.Index}.Origin(table)
+	s := e.sessionFor(ctx, current.Snapshot, table, makersSettings(current.Snapshot, table, origin))
 	defer s.closeInternal()
 	s.definer = table.OwnerID()
 	s.open()

@@ -137,15 +137,16 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 	if !got {
 		return nil
 	}
-	schema := catalog.Get[*catalog.Schema](e.catalog.Current().Snapshot, table.Parent)
-	if schema == nil {
+	current := e.catalog.Current().Snapshot
+	table = catalog.Get[*catalog.Table](current, table.ID)
+	if table == nil || table.Index(index) == nil {
 		return nil
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	step := func(change func(*Session, *catalog.Table) error) error {
 		return e.contain("rebuilding an index", func() error {
-			s := e.internalSession(ctx, schema.Parent)
+			s := e.sessionFor(ctx, current, table, mendingSettings(current, table, table.Index(index).Origin))
 			defer s.closeInternal()
 			defer s.endYielding()
 			s.confinement.mending = true

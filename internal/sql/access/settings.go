@@ -1,6 +1,7 @@
 package access
 
 import (
+	"maps"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -29,6 +30,42 @@ func Settings(s *catalog.Snapshot, role, database catalog.ID) (all []catalog.Set
 		}
 	}
 	return all
+}
+
+// WritersSettings returns the defaults that shape results for the sessions which write a table, by their names in lower
+// case. Superusers count only if no other role can log in and write it. If the writers differ, it returns those of the
+// owner if that is one of them, and otherwise the database's.
+func WritersSettings(s *catalog.Snapshot, table *catalog.Table) map[string]string {
+	database := catalog.Get[*catalog.Schema](s, table.Parent).Parent
+	of := func(role catalog.ID) map[string]string {
+		values := map[string]string{}
+		for _, setting := range Settings(s, role, database) {
+			if name := settings.Fold(setting.Name); settings.ShapesResults(name) {
+				values[name] = setting.Value
+			}
+		}
+		return values
+	}
+	var writers, superusers []catalog.ID
+	for _, role := range catalog.All[*catalog.Role](s) {
+		writes := func(t *catalog.Table) bool { return Held(s, role, t)&(Insert|Update) != 0 }
+		if role.Login && role.Superuser {
+			superusers = append(superusers, role.ID)
+		} else if role.Login && slices.ContainsFunc(append(s.Ancestors(table), table), writes) {
+			writers = append(writers, role.ID)
+		}
+	}
+	if writers == nil {
+		writers = append(superusers, catalog.OwnerRole)
+	}
+	first := of(writers[0])
+	switch {
+	case !slices.ContainsFunc(writers, func(role catalog.ID) bool { return !maps.Equal(of(role), first) }):
+		return first
+	case slices.Contains(writers, table.OwnerID()):
+		return of(table.OwnerID())
+	}
+	return of(catalog.Everybody)
 }
 
 // alterSettings takes a nil role for all roles, and an empty name for all databases.

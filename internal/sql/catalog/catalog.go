@@ -286,6 +286,8 @@ type Index struct {
 	Unmendable bool `json:",omitempty"`
 	// Machine is the builtin.MachineDigest of the node that built it, if its entries may depend on that.
 	Machine string `json:",omitempty"`
+	// Origin is that of its CREATE INDEX or its latest REINDEX, if it has an expression.
+	Origin *Origin `json:",omitempty"`
 	// In is set for a primary key whose rows are not in the area of its own Number, but among other tables' rows.
 	In *Area `json:",omitempty"`
 	// Inferred says that nobody asked for In: it comes from a foreign key.
@@ -328,7 +330,8 @@ type Check struct {
 	Adding, ForNotNull bool `json:",omitempty"`
 	// Doubted says that it was valid, and is NotValid only until the nodes have checked the rows again. That is after an
 	// unsafe recovery or, if it is Outdated too, only because another version of expressions has checked them.
-	Doubted, Outdated bool `json:",omitempty"`
+	Doubted, Outdated bool    `json:",omitempty"`
+	Origin            *Origin `json:",omitempty"` // if it calls a routine, or is not immutable
 }
 
 // Action is what a foreign key does when its parent goes. It is pg_constraint.confdeltype.

@@ -221,7 +221,7 @@ func (x *Index) Enforceable() error {
 	case x.Unmendable:
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
 			"index %q could not be rebuilt after an upgrade or an unsafe recovery, and this write needs it", x.Name).
-			WithHint("Run REINDEX INDEX, and delete the rows that it complains of.")
+			WithHint("Run REINDEX INDEX, and mend what it complains of.")
 	}
 	return ErrClosed
 }

@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
@@ -117,12 +118,16 @@ func (d *change) addCheck(table catalog.ID, c *pg.Constraint, notValid bool) cat
 		fail(sqlerr.InvalidTableDefinition, "cannot add NO INHERIT constraint to partitioned table %q", t.Name)
 	}
 	condition := d.settled(t, c.RawExpr, nil)
-	def := &catalog.Check{Uses: must(plan.Define(d.Scope(), t, condition, "check constraint", types.Bool)).Uses, NotValid: notValid}
+	defined := must(plan.Define(d.Scope(), t, condition, "check constraint", types.Bool))
+	def := &catalog.Check{Uses: defined.Uses, NotValid: notValid}
 	var names []string
 	if len(def.Uses) == 1 {
 		names = []string{t.Column(def.Uses[0]).Name}
 	}
 	def.ID, def.Name, def.Expr = d.newID(), d.constraintName(t, c.Conname, names, "check"), exprText(condition)
+	if defined.Routines != nil || defined.Volatility != builtin.Immutable {
+		def.Origin = d.originOf(def.Expr)
+	}
 	d.edit(table, func(t *catalog.Table) { t.Checks = append(t.Checks, def) })
 	return def.ID
 }

@@ -61,6 +61,7 @@ type Session interface {
 	IgnoresReferences() bool
 	Migration
 	Loading
+	Origins
 }
 
 // change is one statement in progress.

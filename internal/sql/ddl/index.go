@@ -150,6 +150,7 @@ func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 	index.Stale = false // it may be a copy of one that is
 	index.Unmendable = false
 	index.Machine = d.machineOf(index)
+	index.Origin = cmp.Or(d.originOf(textOf(catalog.PendingElement{Index: index})), index.Origin)
 	t := d.edit(table, func(t *catalog.Table) {
 		t.LastIndex++
 		index.Number = t.LastIndex

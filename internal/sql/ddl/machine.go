@@ -9,19 +9,25 @@ import (
 	"regionfast/internal/sql/parse"
 )
 
-// machineOf returns Index.Machine for an index that this node is about to fill. It goes by the names in its expressions,
-// and in the routines that those may reach, and so may find too many.
+// machineOf returns Index.Machine for an index that this node is about to fill.
 func (d *change) machineOf(index *catalog.Index) string {
-	text := textOf(catalog.PendingElement{Index: index})
-	if text == "" {
-		return ""
-	}
-	unreached := catalog.All[*catalog.Routine](d.Scope().Snapshot)
-	for texts := []string{text}; len(texts) > 0; texts = texts[1:] {
-		names := calledIn(texts[0])
-		if slices.ContainsFunc(names, builtin.DependsOnMachine) {
+	for _, text := range d.withCallees(textOf(catalog.PendingElement{Index: index})) {
+		if slices.ContainsFunc(calledIn(text), builtin.DependsOnMachine) {
 			return builtin.MachineDigest()
 		}
+	}
+	return ""
+}
+
+// withCallees returns a text, and those of the routines that it may reach. It goes by their names, and so may find too many.
+func (d *change) withCallees(text string) []string {
+	if text == "" {
+		return nil
+	}
+	texts := []string{text}
+	unreached := catalog.All[*catalog.Routine](d.Scope().Snapshot)
+	for i := 0; i < len(texts); i++ {
+		names := calledIn(texts[i])
 		unreached = slices.DeleteFunc(unreached, func(r *catalog.Routine) bool {
 			reached := slices.Contains(names, strings.ToLower(r.Name))
 			if reached {
@@ -30,7 +36,7 @@ func (d *change) machineOf(index *catalog.Index) string {
 			return reached
 		})
 	}
-	return ""
+	return texts
 }
 
 // calledIn returns, in lower case, the words of a text that stand before a parenthesis, and its operators.

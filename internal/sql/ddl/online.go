@@ -194,6 +194,17 @@ func Finish(s Session, job Job, checked Checked) error {
 	})
 }
 
+// Origin returns that of the index or the CHECK which a job adds to its table, or nil.
+func (job Job) Origin(t *catalog.Table) *catalog.Origin {
+	if index := t.Index(job.ID); index != nil {
+		return index.Origin
+	}
+	if c, _ := constraintByID(t, job.ID); c != nil {
+		return c.Origin
+	}
+	return nil
+}
+
 // Finished reports whether a job has come to its end, on this node or another.
 func (job Job) Finished(s *catalog.Snapshot) bool {
 	t := catalog.Get[*catalog.Table](s, job.Table)

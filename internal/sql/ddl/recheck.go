@@ -46,12 +46,16 @@ func Recheck(s Session, table catalog.ID) (f *Findings, err error) {
 		t := d.table(table)
 		f.rows = d.rowsBehind(t)
 		for id, name := range doubtedConstraints(t) {
-			if c, _ := constraintByID(t, id); c != nil && c.Outdated && !d.isImmutable(t, c) {
+			c, _ := constraintByID(t, id)
+			if c != nil && c.Outdated && !d.isImmutable(t, c) {
 				f.holds[id] = true // it only ever held at the time of each write
 				continue
 			}
-			f.holds[id] = f.passes(d, func(d *change) { d.checkRows(table, id) }, fmt.Sprintf(
-				"Constraint %q is now NOT VALID; mend the rows, and run ALTER TABLE ... VALIDATE CONSTRAINT", name))
+			check(d.Mend(t, cmp.Or(c, new(catalog.Check)).Origin, func() error {
+				f.holds[id] = f.passes(d, func(d *change) { d.checkRows(table, id) }, fmt.Sprintf(
+					"Constraint %q is now NOT VALID; mend the rows, and run ALTER TABLE ... VALIDATE CONSTRAINT", name))
+				return nil
+			}))
 		}
 		if t.Doubted && t.Partitioning == nil {
 			d.recheckColumns(t, f)

@@ -107,6 +107,7 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == rebuilt.ID })
 		t.Index(index.ID).Number = rebuilt.Number
 		t.Index(index.ID).Machine = rebuilt.Machine
+		t.Index(index.ID).Origin = rebuilt.Origin
 		t.Index(index.ID).Stale = false
 		t.Index(index.ID).Unmendable = false
 	})

@@ -105,6 +105,15 @@ func Spelling(name string) string {
 	return Fold(name)
 }
 
+// IsCustom reports whether a parameter that has been set, in lower case, is one that an application has made up.
+func IsCustom(name string) bool { return byName[name] == nil }
+
+// ShapesResults reports whether a parameter, in lower case, can change what an expression returns. The others say who the
+// session is, how it talks to its client, or how it runs its transactions.
+func ShapesResults(name string) bool {
+	return IsCustom(name) || slices.Contains([]string{"search_path", "timezone", "datestyle", "intervalstyle"}, name)
+}
+
 //go:embed postgres_parameters.txt
 var postgresParameters string
 
