@@ -180,10 +180,10 @@ func TestGeneratedColumnsAreComputedAgainAfterAnUpgrade(t *testing.T) {
 	_, db := open(t, `CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT replace($1, 'old', '')$$;
 		CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$`,
 		`CREATE TABLE t (id int PRIMARY KEY, a text, called text GENERATED ALWAYS AS (f(a)) STORED,
-		g text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED CONSTRAINT once UNIQUE CHECK (g <> '7')); CREATE INDEX ON t (g, id)`,
+		g text GENERATED ALWAYS AS (regexp_replace(a, 'old', '', 'g')) STORED CONSTRAINT once UNIQUE CHECK (g <> '7')); CREATE INDEX ON t (g, id)`,
 		"INSERT INTO t SELECT n, 'new' || n FROM generate_series(1, 2500) n",
 		"CREATE TRIGGER fires BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION refuse()",
-		`CREATE TABLE keyed (a text, g text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED PRIMARY KEY);
+		`CREATE TABLE keyed (a text, g text GENERATED ALWAYS AS (regexp_replace(a, 'old', '', 'g')) STORED PRIMARY KEY);
 		INSERT INTO keyed VALUES ('new1')`)
 	c := upgraded(t, db, unnumbered, "'old'", "'new'")
 	c.expect("INSERT INTO t VALUES (0, '1')", "ERROR 55P03")
@@ -198,7 +198,46 @@ func TestGeneratedColumnsAreComputedAgainAfterAnUpgrade(t *testing.T) {
 	c.expectNothingOutdated()
 }
 
-const generatedText = " text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED "
+func TestAnUpgradeKeepsGeneratedValuesThatNoChangeOfOursMadeWrong(t *testing.T) {
+	for _, test := range []struct{ was, is, expression string }{
+		{"numeric(12,0)", "numeric(12,2)", "n / 40"},
+		{"numeric(12,-1)", "numeric", "n / 7"},
+		{"interval day", "interval", "at - '2020-01-01'::timestamptz"},
+		// These have a function that has changed.
+		{"numeric(12,0)", "numeric(12,2)", "power(n, 0.5)"},
+		{"numeric(12,3)", "numeric", "power(n, 0.5)"},
+		{"numeric(12,2)", "numeric", "regexp_replace(a, ' ', '')::numeric"},
+		{"numeric(12,2)", "text", "power(n, 0.5)"},
+		{"int", "float8", "regexp_replace(a, ' ', '')::float8"},
+		{"int[]", "numeric[]", "ARRAY[power(n, 0.5)]"},
+		{"real", "float8", "power(n, 0.5)"},
+		{"real", "numeric", "power(n, 0.5)"},
+		{"timestamp(0)", "timestamp", "at AT TIME ZONE 'Asia/Tokyo'"},
+		{"date", "timestamp", "at AT TIME ZONE 'Asia/Tokyo'"},
+		{"timestamp", "timestamptz", "at AT TIME ZONE 'Asia/Tokyo'"},
+		{"char(9)", "text", "initcap(a)"},
+	} {
+		t.Run(test.was+" to "+test.is, func(t *testing.T) {
+			old, db := open(t, "SET TimeZone = 'Europe/Paris'",
+				fmt.Sprintf("CREATE TABLE t (id int PRIMARY KEY, n numeric, at timestamptz, a text, "+
+					"kept %s GENERATED ALWAYS AS (%s) STORED)", test.was, test.expression),
+				"INSERT INTO t VALUES (1, 110, '2026-01-01 10:00:00.75', '2.5 '), (2, 110, '2026-01-01 10:00:00.75', '2.5 ')",
+				"ALTER TABLE t ALTER kept TYPE "+test.is,
+				"ALTER TABLE t ADD wrong text GENERATED ALWAYS AS (regexp_replace(a, '.+', 'old')) STORED")
+			const query = "SELECT kept::text FROM t"
+			stored := old.ask(query)
+			c := upgraded(t, db, unnumbered, "'old'", "'new'")
+			c.must("UPDATE t SET id = 0 WHERE id = 2") // a row that moves is renewed on the way
+			c.settle()
+			c.must("SET TimeZone = 'Europe/Paris'")
+			c.expect(query, stored)
+			c.expect("SELECT wrong FROM t", "new; new; SELECT 2")
+			c.expectNothingOutdated()
+		})
+	}
+}
+
+const generatedText = " text GENERATED ALWAYS AS (regexp_replace(a, 'old', '', 'g')) STORED "
 
 func TestGeneratedKeysAreComputedAgainUnlessThatLosesARowOrALink(t *testing.T) {
 	_, db := open(t, "CREATE TABLE t (a text UNIQUE, g"+generatedText+"PRIMARY KEY, h"+generatedText+")",
@@ -206,7 +245,7 @@ func TestGeneratedKeysAreComputedAgainUnlessThatLosesARowOrALink(t *testing.T) {
 		"CREATE TABLE nulled (g text REFERENCES t ON UPDATE SET NULL); INSERT INTO nulled VALUES ('new3')",
 		"CREATE TABLE follows (g text REFERENCES t ON UPDATE CASCADE); INSERT INTO follows VALUES ('new4')")
 	c := upgraded(t, db, unnumbered, "'old'", "'new'")
-	c.expect("SELECT g FROM t WHERE replace(a, 'new', '') = '1'", "new1; SELECT 1")
+	c.expect("SELECT g FROM t WHERE regexp_replace(a, 'new', '', 'g') = '1'", "new1; SELECT 1")
 	c.expect("SELECT a FROM t WHERE g = 'new1'", "new1; SELECT 1")
 	c.settle()
 	c.expect("SELECT g, h FROM t ORDER BY h, g", "1|1; 2|2; new2|2; new3|3; new4|4; newz|newz; z|z; SELECT 7")
@@ -240,7 +279,7 @@ func TestGeneratedForeignKeysAreComputedAgainAfterTheirParents(t *testing.T) {
 
 func TestRowsThatMoveWhileTheyAreComputedAgainAreNotMissed(t *testing.T) {
 	const rows = 3 * regeneratedRows
-	_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a text, g text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED)",
+	_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a text, g text GENERATED ALWAYS AS (regexp_replace(a, 'old', '', 'g')) STORED)",
 		fmt.Sprintf("CREATE INDEX ON t (g); INSERT INTO t SELECT n, 'new' FROM generate_series(1, %d) n", rows))
 	c := upgraded(t, db, unnumbered, "'old'", "'new'")
 	mover := connect(t, c.engine)

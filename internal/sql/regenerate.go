@@ -32,9 +32,10 @@ type regeneration struct {
 	*Session
 	table *catalog.Table
 	// In the latest pass, kept is how many values could not be renewed, and refusals says why, by column.
-	kept     int
-	refusals map[row.Column]*refusedValues
-	spared   map[string]bool // the columns that call a routine
+	kept      int
+	refusals  map[row.Column]*refusedValues
+	spared    map[string]bool // the columns that call a routine
+	differing map[string]bool // those that keep values which no known change of ours has made wrong
 }
 
 type refusedValues struct {
@@ -44,7 +45,7 @@ type refusedValues struct {
 
 func (e *Engine) regenerate(ctx context.Context, table catalog.ID) error {
 	return e.whileDoubted(ctx, table, (*catalog.Table).HasOutdatedColumns, func(s *Session, t *catalog.Table) error {
-		r := &regeneration{Session: s, table: t, spared: map[string]bool{}}
+		r := &regeneration{Session: s, table: t, spared: map[string]bool{}, differing: map[string]bool{}}
 		for range maxRegenerations {
 			before := r.kept
 			if err := r.pass(ctx); err != nil {
@@ -148,11 +149,11 @@ func (r *regeneration) renewAtOnce(columns []row.Column, rows []kv.Pair) error {
 		if err != nil {
 			return err
 		}
-		for i, set := range p.Root.(*exec.Regenerate).Set {
-			if c := now.Columns[i]; set == nil && c.Generated != "" && slices.Contains(columns, c.ID) {
-				r.spared[c.Name] = true
-			}
+		root := p.Root.(*exec.Regenerate)
+		for _, i := range root.Skipped {
+			r.spared[now.Columns[i].Name] = true
 		}
+		root.Keep = func(i int) { r.differing[now.Columns[i].Name] = true }
 		r.txn.wrote = true
 		return changer{r.Session}.As(now.OwnerID(), func() error {
 			return r.asStatement(func() error { return changer{r.Session}.Run(p, func([]types.Value) error { return nil }) })
@@ -163,6 +164,10 @@ func (r *regeneration) renewAtOnce(columns []row.Column, rows []kv.Pair) error {
 func (r *regeneration) report() {
 	for column := range r.spared {
 		r.engine.config.Log.Warn("a generated column keeps its values, as it calls a routine; "+
+			"to renew them, run UPDATE ... SET column = DEFAULT", "table", r.table.Name, "column", column)
+	}
+	for column := range r.differing {
+		r.engine.config.Log.Warn("a generated column keeps values that its expression does not give, as after a change of type; "+
 			"to renew them, run UPDATE ... SET column = DEFAULT", "table", r.table.Name, "column", column)
 	}
 	const message = "rows keep the old values of a generated column, as the new ones do not fit; " +

@@ -11,7 +11,7 @@ import (
 // marks, in its own copy, all that rests on an expression whose results may differ:
 //
 //   - An index is Stale, so that no query reads it, and no write relies on it, until it has been rebuilt.
-//   - A generated column is Outdated, until its values have been computed again.
+//   - A generated column is Outdated, until its values have been compared, and those renewed that we had made wrong.
 //   - A CHECK is Doubted, and so is a partition, until it has been compared with the rows.
 //
 // Every node finds the same marks, so that takes no transaction, and there is no moment before it: not after an upgrade,

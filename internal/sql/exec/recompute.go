@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
 )
 
 // To change or delete a row here is to compute some things again for values that it already has: its old index entries,
@@ -25,19 +26,19 @@ func (t *Target) noteIfUnchanged(c *Context, old oldRow, columns ...row.Column) 
 	}
 	differs := func(id row.Column) bool {
 		i := t.Table.Ordinal(id)
-		if i < 0 { // only a migration has it yet
-			return false
-		}
-		was, now := old.values[i], t.values(c)[i]
-		if was.IsNull() || now.IsNull() {
-			return was.IsNull() != now.IsNull()
-		}
-		of := t.Table.Columns[i].Type
-		return !bytes.Equal(row.Append(nil, of.Field(id, was)), row.Append(nil, of.Field(id, now)))
+		return i >= 0 && !identical(t.Table.Columns[i], old.values[i], t.values(c)[i]) // a migration's column is not there yet
 	}
 	if !slices.ContainsFunc(columns, differs) {
 		c.recomputing = t.Table
 	}
+}
+
+// identical reports whether a column would store two values alike. Equal ones may not be, such as 1.0 and 1.00.
+func identical(c *catalog.Column, a, b types.Value) bool {
+	if a.IsNull() || b.IsNull() {
+		return a.IsNull() == b.IsNull()
+	}
+	return bytes.Equal(row.Append(nil, c.Type.Field(c.ID, a)), row.Append(nil, c.Type.Field(c.ID, b)))
 }
 
 // violates reports whether the row in t.Row, which takes the place of old, fails a check.

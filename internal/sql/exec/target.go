@@ -20,6 +20,7 @@ type Target struct {
 	Generated []*Expr // for each column, or nil
 	// GeneratedFrom has, for each of Generated, the positions of the columns that it reads.
 	GeneratedFrom [][]int
+	Outdated      []OutdatedColumn
 	Checks        []Check // in order of name, as PostgreSQL tries them
 	Given         []Check // those of them, of domains, that a row must pass before a trigger sees it
 	// Policies, if there are any, has for an insert and for an update what fails unless row security admits the row.
@@ -104,6 +105,9 @@ func (t *Target) complete(c *Context, event catalog.Event, old oldRow, set []*Ex
 				return err
 			}
 		}
+	}
+	if t.Outdated != nil && set != nil {
+		t.keepRounded(c, old, set)
 	}
 	if err := t.Table.CheckKinds(values); err != nil {
 		return err

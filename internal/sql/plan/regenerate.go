@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
@@ -19,6 +20,7 @@ func Regenerate(in catalog.Scope, table *catalog.Table, columns []row.Column, ro
 		t := b.unlinkedTarget(table, b.newSlots(width))
 		t.Builds = true
 		clear(t.GeneratedFrom) // no other column changes with the key
+		t.Outdated = nil
 		b.guardForeignKeys(t)
 		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *exec.Index) bool { return x.Def.Stale && !x.Def.Building })
 		t.Checks = slices.DeleteFunc(t.Checks, func(c exec.Check) bool { // old rows may break these
@@ -28,10 +30,15 @@ func Regenerate(in catalog.Scope, table *catalog.Table, columns []row.Column, ro
 			b.addPendingElement(t, pending)
 		}
 		n := &exec.Regenerate{Target: t, Rows: rows, Old: b.newSlots(width)}
-		n.Set = make([]*expr, width)
 		for i, e := range t.Generated {
-			if c := table.Columns[i]; regenerates(c, e) && slices.Contains(columns, c.ID) {
-				n.Set[i] = constant(c.Type, types.Null)
+			switch c := table.Columns[i]; {
+			case e == nil || !c.Outdated || !slices.Contains(columns, c.ID):
+			case callsRoutine(e):
+				n.Skipped = append(n.Skipped, i)
+			case regenerates(c, e):
+				n.Renewed = append(n.Renewed, i)
+			default:
+				n.Compared = append(n.Compared, i)
 			}
 		}
 		b.plan.Writes = "UPDATE"
@@ -42,10 +49,34 @@ func Regenerate(in catalog.Scope, table *catalog.Table, columns []row.Column, ro
 	})
 }
 
-// regenerates reports whether a column is to get new values from its expression. One that calls a routine keeps its
-// own: if that has been replaced, the old values exist nowhere else.
+// regenerates reports whether a column is to get new values from its expression. Its old ones exist nowhere else, so only
+// a known change of ours is a reason. A routine may have been replaced, and a cast to a later type may depend on the session.
 func regenerates(c *catalog.Column, e *expr) bool {
-	return c.Outdated && e != nil && !e.Contains(func(e *expr) bool { return e.Routine != nil })
+	return c.Outdated && e != nil && e.Contains(hasChanged) && !callsRoutine(e) && !e.Cast.Stable
+}
+
+func callsRoutine(e *expr) bool { return e.Contains(func(e *expr) bool { return e.Routine != nil }) }
+
+// changedFunctions are the functions and operators that some release has given other results: those of regular expressions,
+// of the cases and forms of letters, and of time zones. Whoever raises exprversion.Revision adds to them.
+var changedFunctions = strings.Fields(`~ ~* !~ !~* similar_to_escape regexp_count regexp_instr regexp_like regexp_match
+	regexp_replace regexp_split_to_array regexp_substr lower upper initcap ~~* !~~* normalize is_normalized timezone`)
+
+// hasChanged reports whether some release has changed the results of one operation.
+func hasChanged(e *expr) bool {
+	if e.Op != exec.Call {
+		return false
+	}
+	switch e.Func.Name {
+	case "substring": // by a pattern
+		return e.Args[1].Type.Category == types.CategoryString
+	case "date_trunc": // in a zone
+		return len(e.Args) == 3
+	case "power", "pow", "^":
+		return e.Type.Is(types.Numeric)
+	}
+	// The escapes of json are read by other rules than they were.
+	return slices.Contains(changedFunctions, e.Func.Name) || len(e.Args) > 0 && e.Args[0].Type.Is(types.JSON)
 }
 
 // guardForeignKeys has a target refuse a row that would lose its parent or its children. No action runs, since SET NULL

@@ -230,6 +230,7 @@ func (b *builder) unlinkedTarget(table *catalog.Table, slots []slot) *exec.Targe
 		}
 		// A row must not take its old value along to a key that Regenerate has passed.
 		if regenerates(table.Columns[i], e) {
+			t.Outdated = append(t.Outdated, exec.OutdatedColumn{Position: i, Reads: slices.Clone(positions)})
 			for _, id := range table.Primary.Uses {
 				positions = append(positions, table.Ordinal(id))
 			}
