@@ -97,6 +97,9 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [PG2, PG3. A row's type kept the columns that its table used to have](5e2a1ea6/pg2-rows-kept-their-old-columns.md)
 - [J3, J7. The examples committed half a transfer, or gave one transfer two keys](5e2a1ea6/j3-the-examples-paid-in-half.md)
 - [KB13, J8, L10. One key paid twice, or was used up with no payment](5e2a1ea6/kb13-a-key-paid-twice-or-never.md)
+- [N1, N8, N3. The nodes built indexes without their makers' settings or rights](5e2a1ea6/n1-rebuilds-ignore-settings.md)
+- [N2. An upgrade overwrote generated values that no release had changed](5e2a1ea6/n2-upgrade-overwrites-generated-values.md)
+- [N7, N4. The changelog's steps for owners did harm, or were missing](5e2a1ea6/n7-wrong-steps-for-owners.md)
 
 ## The faults of 85308f66
 
