@@ -47,7 +47,7 @@ func (a *applier) run(ctx context.Context) error {
 		for len(batch) == 0 || len(a.queue.waiting) > 0 && weight < batchWeight && len(batch) < queueLength {
 			select {
 			case t := <-a.queue.waiting:
-				batch = append(batch, t)
+				batch = append(batch, a.admit(t))
 				weight += t.weight
 			case <-ctx.Done():
 				return ctx.Err()
@@ -60,6 +60,14 @@ func (a *applier) run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// admit empties a transaction that is to be skipped, or has been applied. It comes before every way of applying one.
+func (a *applier) admit(t *transaction) *transaction {
+	if t.commit == a.def.Skip || t.commit < a.at.LSN {
+		t.changes = nil
+	}
+	return t
 }
 
 // apply commits a batch. If it cannot, it commits all that comes before the transaction which fails, and names that.
@@ -109,10 +117,8 @@ func (a *applier) translate(batch []*transaction, careful bool) (_ []Statement, 
 	m := merger{scope: a.scope(), members: a.def.Tables, careful: careful}
 	to = a.at
 	for _, t := range batch {
-		if t.commit != a.def.Skip && t.commit >= to.LSN {
-			if err := m.add(t.commit, t.changes); err != nil {
-				return nil, to, err
-			}
+		if err := m.add(t.commit, t.changes); err != nil {
+			return nil, to, err
 		}
 		to = to.after(t)
 	}

@@ -1,0 +1,28 @@
+package subscription_test
+
+import "testing"
+
+func TestASkippedTransactionTruncatesNothing(t *testing.T) {
+	p := startPair(t)
+	p.both("CREATE TABLE kept (id serial PRIMARY KEY); CREATE TABLE last (id int)")
+	p.from.must(`CREATE TABLE padded (n text); INSERT INTO kept SELECT generate_series(1, 10);
+		CREATE PUBLICATION p FOR ALL TABLES`)
+	// A check stands in for the limit on a commit, so the transaction goes by parts, of which the last never ends.
+	p.to.must(`CREATE TABLE padded (n int, at timestamptz DEFAULT now()); SELECT setval('kept_id_seq', 10);
+		CREATE FUNCTION fits() RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+			IF EXISTS (SELECT FROM public.padded WHERE at = now()) THEN RAISE program_limit_exceeded; END IF;
+			PERFORM pg_sleep(3600) FROM public.last;
+			RETURN true; END$$;
+		ALTER TABLE last ADD CHECK (fits()); INSERT INTO last VALUES (0)`)
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p")
+	p.compare("kept")
+	p.from.must("SELECT pg_create_logical_replication_slot('look', 'pgoutput')")
+	p.from.must(`TRUNCATE kept RESTART IDENTITY;
+		INSERT INTO padded SELECT lpad(i::text, 100000) FROM generate_series(1, 150) i; INSERT INTO last VALUES (1)`)
+	commit := p.from.must(`SELECT '0/0'::pg_lsn + ('x' || encode(substr(data, 2, 8), 'hex'))::bit(64)::bigint
+		FROM pg_logical_slot_peek_binary_changes('look', NULL, NULL, 'proto_version', '1', 'publication_names', 'p') LIMIT 1`)
+	p.to.await("SELECT bool_and(srsubstate = 's') FROM pg_subscription_rel")
+	p.to.must("ALTER SUBSCRIPTION s SKIP (lsn = '" + commit + "')")
+	p.compare()
+	p.to.expect("SELECT count(*), nextval('kept_id_seq') > 10, (SELECT count(*) FROM padded) FROM kept", "10\nt\n0")
+}
