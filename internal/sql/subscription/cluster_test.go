@@ -128,6 +128,13 @@ func (p *pair) both(sql string) {
 	p.to.must(sql)
 }
 
+// subscribe follows the publication p until the first error, and waits for the first copy.
+func (p *pair) subscribe() {
+	p.Helper()
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
+	p.compare()
+}
+
 // compare waits until the subscription has all that the source has committed, and compares some tables or subqueries.
 func (p *pair) compare(tables ...string) {
 	p.Helper()

@@ -131,10 +131,9 @@ func (m *merger) truncate(commit lsn, c change) error {
 		byOwner[i] = append(byOwner[i], table)
 	}
 	for _, tables := range byOwner {
-		s := Statement{Table: tables[0].ID}
+		// A table that is not named may refer to these, such as a partitioned one, or one with another owner.
+		s := Statement{Table: tables[0].ID, IgnoresReferences: true}
 		s.SQL = "TRUNCATE " + list(tables, func(t *catalog.Table) string { return names[t].quoted() })
-		// A table that is left out may refer to these. It has another owner, or was copied after the truncation.
-		s.IgnoresReferences = len(tables) < len(c.truncated)
 		if c.restart {
 			s.SQL += " RESTART IDENTITY"
 		}

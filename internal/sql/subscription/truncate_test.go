@@ -26,3 +26,15 @@ func TestASkippedTransactionTruncatesNothing(t *testing.T) {
 	p.compare()
 	p.to.expect("SELECT count(*), nextval('kept_id_seq') > 10, (SELECT count(*) FROM padded) FROM kept", "10\nt\n0")
 }
+
+func TestATruncationChecksNoForeignKey(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both(`CREATE TABLE accounts (id int PRIMARY KEY); CREATE UNLOGGED TABLE carts (account int REFERENCES accounts);
+		CREATE TABLE entries (account int REFERENCES accounts) PARTITION BY LIST (account);
+		CREATE TABLE all_entries PARTITION OF entries DEFAULT`)
+	p.from.must("INSERT INTO accounts VALUES (1); INSERT INTO entries VALUES (1); CREATE PUBLICATION p FOR ALL TABLES")
+	p.subscribe()
+	p.from.must("TRUNCATE accounts CASCADE")
+	p.compare("accounts", "entries")
+}
