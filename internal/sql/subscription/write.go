@@ -64,8 +64,22 @@ func appendElement(array []byte, value *pglogrepl.TupleDataColumn) []byte {
 	return append(array, '"')
 }
 
+// oldValue returns a value as its column has stored it, whose modifier may have rounded or padded it.
 func (b *builder) oldValue(i int) string {
-	return b.param(func(row *netChange) *pglogrepl.TupleDataColumn { return row.old[i] }) + "::" + b.typeName(i)
+	sent := b.param(func(row *netChange) *pglogrepl.TupleDataColumn { return row.old[i] }) + "::" + b.typeName(i)
+	t := b.columns[i].Type
+	stored := sent + "::" + t.String()
+	category, unpadded := t.Category, "bpchar"
+	if t.Elem != nil {
+		category, unpadded = t.Elem.Category, "bpchar[]"
+	}
+	switch {
+	case t.Mod < 0 || category == types.CategoryBits:
+		return sent
+	case category == types.CategoryString: // a text that is too long was never stored, and must not match its beginning
+		return fmt.Sprintf("CASE WHEN %[1]s::%[3]s = %[2]s::%[3]s THEN %[1]s END", stored, sent, unpadded)
+	}
+	return stored
 }
 
 func (b *builder) newValue(i int) string {
@@ -159,12 +173,7 @@ func (b *builder) rewriteByKey(set []int) string {
 // are deleted, numbered and paired with the changes, and those that are to stay are inserted again.
 func (b *builder) rewriteByValue(deletes bool) string {
 	present := "ROW(" + list(b.columns, func(c *catalog.Column) string { return "t." + quotedName(c) }) + ")::text"
-	sought := "ROW(" + list(b.key, func(i int) string {
-		if t := b.columns[i].Type; t.Mod >= 0 { // which may have rounded or padded what is stored
-			return b.oldValue(i) + "::" + t.String()
-		}
-		return b.oldValue(i)
-	}) + ")::text"
+	sought := "ROW(" + list(b.key, b.oldValue) + ")::text"
 	returned := list(b.stored(), func(c *catalog.Column) string { return fmt.Sprintf("t.%s AS c%d", quotedName(c), c.ID) })
 	values := list(b.stored(), func(c *catalog.Column) string {
 		if i := slices.Index(b.columns, c); i >= 0 && !deletes {
