@@ -96,9 +96,11 @@ var postgresBin = cmp.Or(os.Getenv("PG_BIN"), "/usr/lib/postgresql/15/bin")
 
 const sourcePassword = "opensesame"
 
-func startPair(t *testing.T) *pair {
-	binary := testbinary.Build(t)
-	if _, err := os.Stat(filepath.Join(postgresBin, "initdb")); err != nil {
+// startSource returns a pair that has no cluster.
+func startSource(t *testing.T) *pair {
+	if testing.Short() {
+		t.Skip("-short leaves out the tests that start processes")
+	} else if _, err := os.Stat(filepath.Join(postgresBin, "initdb")); err != nil {
 		t.Skip("PostgreSQL 15 is not installed: set PG_BIN to the folder of its programs")
 	}
 	p := &pair{T: t}
@@ -106,12 +108,18 @@ func startPair(t *testing.T) *pair {
 	p.postgres, err = localcluster.StartPublisher(t.Context(), postgresBin)
 	p.check(err)
 	t.Cleanup(p.postgres.Close)
-	p.cluster, err = localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Memory: "1GiB"})
+	p.from = database{t, p.postgres.DSN(localcluster.PostgresPrimary) + "&password=" + sourcePassword}
+	p.connection = " CONNECTION '" + p.from.dsn + "' "
+	return p
+}
+
+func startPair(t *testing.T) *pair {
+	p := startSource(t)
+	var err error
+	p.cluster, err = localcluster.Start(t.Context(), localcluster.Config{Binary: testbinary.Build(t), Memory: "1GiB"})
 	p.check(err)
 	t.Cleanup(p.cluster.Close)
-	p.from = database{t, p.postgres.DSN(localcluster.PostgresPrimary) + "&password=" + sourcePassword}
 	p.to = database{t, p.cluster.In(localcluster.PostgresPrimary)[0].DSN()}
-	p.connection = " CONNECTION '" + p.from.dsn + "' "
 	return p
 }
 

@@ -130,12 +130,14 @@ type published struct {
 	Filter      string // a condition, or empty for all rows
 }
 
-// publishedQuery reads attnames and rowfilter through JSON, since servers before version 15 lack them.
+// publishedQuery reads attnames and rowfilter through JSON, since servers before version 15 lack them. Before
+// version 18 no generated column is sent, even if attnames has it.
 const publishedQuery = `
 	SELECT DISTINCT t.schemaname AS schema, t.tablename AS name, c.oid::int8, c.relkind = 'p' AS partitioned,
 		to_jsonb(t) ->> 'rowfilter' AS filter,
 		ARRAY(SELECT attname FROM pg_attribute
-			WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+			WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+				AND (attgenerated = '' OR current_setting('server_version_num')::int >= 180000)
 				AND coalesce(to_jsonb(t) -> 'attnames' ? attname, true)
 			ORDER BY attnum) AS columns
 	FROM pg_publication_tables t

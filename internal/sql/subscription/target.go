@@ -46,8 +46,10 @@ func errReplaced(name tableName) error {
 func localColumns(table *catalog.Table, name tableName, names []string) (columns []*catalog.Column, _ error) {
 	for _, column := range names {
 		i := table.Named(column)
-		if i < 0 || table.Columns[i].Generated != "" {
+		if i < 0 {
 			return nil, notNow("logical replication target relation %q is missing replicated column: %q", name, column)
+		} else if table.Columns[i].Generated != "" {
+			return nil, notNow("logical replication target relation %q has incompatible generated column: %q", name, column)
 		}
 		columns = append(columns, table.Columns[i])
 	}
