@@ -130,6 +130,7 @@ type subscriber struct {
 	byRequest map[*Request]*subscription.Statement
 	finish    func(kv.Txn) error
 	stop      context.CancelFunc
+	rows      int // that its statements have returned
 	err       error
 }
 
@@ -208,6 +209,7 @@ func (c *subscriber) runStep(st *step) error {
 		}
 	}
 	s.yieldTurn(table.OwnerID(), c.stop)
+	rows := c.rows
 	var unique []exec.DeferredCheck // which run nobody's code, and so may wait for the commit
 	err := changer{s}.As(table.OwnerID(), func() error {
 		err := s.confirmStep(st)
@@ -217,6 +219,9 @@ func (c *subscriber) runStep(st *step) error {
 		return err
 	})
 	s.txn.deferred = append(s.txn.deferred, unique...)
+	if err == nil && c.rows > rows {
+		return statement.IfAnyRow
+	}
 	return err
 }
 
@@ -245,6 +250,9 @@ func (c *subscriber) beforeCommit() error {
 }
 
 func (c *subscriber) Error(err *sqlerr.Error) { c.err = err }
+func (c *subscriber) DataRow([][]byte)        { c.rows++ }
+func (c *subscriber) Buffered() int           { return c.rows }
+func (c *subscriber) Truncate(rows int)       { c.rows = rows }
 
 func (c *subscriber) CopyIn(bool, int) (io.Reader, error) {
 	return bytes.NewReader(c.work[0].Data), nil

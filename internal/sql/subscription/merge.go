@@ -51,15 +51,14 @@ func (m *merger) add(commit lsn, changes []change) error {
 			continue
 		}
 		t, err := m.tableFor(commit, c.relation)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case t == nil:
-		case c.old != nil && t.key == nil:
-			return t.errNoKey()
-		default:
-			m.merge(t, c)
+		} else if t == nil {
+			continue
+		} else if err := t.check(c); err != nil {
+			return err
 		}
+		m.merge(t, c)
 	}
 	return nil
 }
@@ -254,6 +253,9 @@ func (m *merger) flush(t *mergedTable) {
 	for _, shape := range append(order, shapeInsert) {
 		for rows := byShape[shape]; len(rows) > 0; {
 			n := statementRows(rows)
+			if s := t.expectFound(rows[:n]); s.SQL != "" {
+				m.statements = append(m.statements, s)
+			}
 			if s := t.write(shape, rows[:n], m.careful); s.SQL != "" {
 				m.statements = append(m.statements, s)
 			}

@@ -81,6 +81,10 @@ func (w *worker) follow(ctx context.Context, at position) error {
 		return err
 	}
 	defer from.close()
+	roots, err := from.roots(ctx)
+	if err != nil {
+		return err
+	}
 	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{
 		"proto_version '1'", "publication_names " + literal(list(w.def.Publications, catalog.QuoteAlways)),
 	}}
@@ -98,7 +102,9 @@ func (w *worker) follow(ctx context.Context, at position) error {
 
 	q := &queue{waiting: make(chan *transaction, queueLength)}
 	q.committed.Store(uint64(at.LSN))
-	r := &receiver{worker: w, from: from, queue: q, queued: at.LSN, relations: map[uint32]*relation{}, heard: time.Now()}
+	r := &receiver{
+		worker: w, from: from, queue: q, queued: at.LSN, roots: roots, relations: map[uint32]*relation{}, heard: time.Now(),
+	}
 	a := &applier{worker: w, session: session, queue: q, at: at}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{r.run, a.run} {
@@ -128,6 +134,7 @@ type transaction struct {
 type change struct {
 	relation *relation
 	old, new tuple // an insert has no old one, and a delete no new one. Only the identity of the old one counts.
+	lacksOld bool  // it is an update whose new row stands in for the old one
 
 	truncated []*relation
 	restart   bool // RESTART IDENTITY
@@ -140,6 +147,7 @@ type receiver struct {
 	*worker
 	from      source
 	queue     *queue
+	roots     map[uint32]*root
 	relations map[uint32]*relation
 	open      *transaction
 	queued    lsn // the end of the last transaction
@@ -245,7 +253,7 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 	case *pglogrepl.CommitMessage:
 		return r.commit(ctx, m.TransactionEndLSN)
 	case *pglogrepl.RelationMessage:
-		r.relations[m.RelationID] = &relation{RelationMessage: m}
+		r.relations[m.RelationID] = &relation{RelationMessage: m, root: r.roots[m.RelationID]}
 		return nil
 	case *pglogrepl.InsertMessage:
 		c = change{relation: r.relations[m.RelationID], new: m.Tuple.Columns}
@@ -291,15 +299,15 @@ func (r *receiver) add(ctx context.Context, c change) error {
 }
 
 // updateOf completes an update. The source sends the old row only if it must, and leaves large values that have not
-// changed out of the new one. Those of the identity are then in the old one.
+// changed out of the new one. The old one may have them: see identity.go.
 func updateOf(r *relation, m *pglogrepl.UpdateMessage) change {
-	c := change{relation: r, old: m.NewTuple.Columns, new: m.NewTuple.Columns}
-	if m.OldTuple == nil || r == nil {
+	c := change{relation: r, old: m.NewTuple.Columns, new: m.NewTuple.Columns, lacksOld: m.OldTuple == nil}
+	if c.lacksOld {
 		return c
 	}
 	c.old = m.OldTuple.Columns
 	for i, value := range c.new {
-		if value.DataType == pglogrepl.TupleDataTypeToast && r.identifies(i) {
+		if isUnchanged(value) && c.old[i].DataType == pglogrepl.TupleDataTypeText {
 			c.new[i] = c.old[i]
 		}
 	}

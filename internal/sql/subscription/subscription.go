@@ -65,6 +65,8 @@ type Statement struct {
 	Table catalog.ID
 	// Check, if not nil, comes just before it in its transaction. It is given the table and any partitions.
 	Check func(kv.Txn, []*catalog.Table) error
+	// IfAnyRow, if not nil, is the error with which it fails if it returns a row.
+	IfAnyRow error
 	// IgnoresReferences lets TRUNCATE empty a table that foreign keys refer to.
 	IgnoresReferences bool
 }

@@ -12,7 +12,10 @@ import (
 // This file matches the source's tables and columns with ours, by name.
 
 // relation is a table as the source has last described it.
-type relation struct{ *pglogrepl.RelationMessage }
+type relation struct {
+	*pglogrepl.RelationMessage
+	root *root // nil unless it is partitioned there
+}
 
 func (r *relation) name() tableName { return tableName{r.Namespace, r.RelationName} }
 
@@ -65,20 +68,15 @@ func newTarget(scope catalog.Scope, table *catalog.Table, r *relation) (_ *targe
 	if t.columns, err = localColumns(table, r.name(), names); err != nil {
 		return nil, err
 	}
-	index := table.IdentifyingIndex()
-	if index == nil && table.HasPrimaryKey() {
-		index = table.Primary
-	}
+	key := keyColumns(scope, table)
 	var indexed, whole []int
 	for i, c := range t.columns {
 		whole = append(whole, i)
-		if index != nil && r.identifies(i) && slices.ContainsFunc(index.Keys, func(k catalog.IndexKey) bool {
-			return k.Column == c.ID
-		}) {
+		if r.identifies(i) && slices.Contains(key, c.Name) {
 			indexed = append(indexed, i)
 		}
 	}
-	if index != nil && len(indexed) == len(index.Keys) {
+	if key != nil && len(indexed) == len(key) {
 		t.key, t.unique = indexed, true
 	} else if r.ReplicaIdentity == catalog.IdentityFull {
 		t.key = whole

@@ -39,6 +39,31 @@ func (t *target) write(shape string, rows []*netChange, careful bool) Statement 
 	return Statement{SQL: sql, Params: b.params, Table: t.table.ID}
 }
 
+// expectFound returns a statement that fails unless the old rows that are in doubt are there. It has no SQL if none is.
+func (t *target) expectFound(rows []*netChange) Statement {
+	b := &builder{target: t}
+	for _, row := range rows {
+		if t.doubts(row.old) {
+			b.rows = append(b.rows, row)
+		}
+	}
+	var sql string
+	switch {
+	case b.rows == nil:
+		return Statement{}
+	case t.unique:
+		match := b.matchKey()
+		sql = fmt.Sprintf("SELECT 1 FROM %s t, %s WHERE %s HAVING count(*) < %d",
+			t.name().quoted(), b.from(), match, len(b.rows))
+	default:
+		present, sought := b.images()
+		sql = fmt.Sprintf(`WITH changes AS (SELECT DISTINCT %[1]s AS image FROM %[2]s)
+			SELECT 1 FROM %[3]s t WHERE %[4]s IN (SELECT image FROM changes)
+			HAVING count(DISTINCT %[4]s) < (SELECT count(*) FROM changes)`, sought, b.from(), t.name().quoted(), present)
+	}
+	return Statement{SQL: sql, Params: b.params, Table: t.table.ID, IfAnyRow: t.errNotFound()}
+}
+
 // param makes a parameter of one value from each row, and returns its name in v.
 func (b *builder) param(valueOf func(*netChange) *pglogrepl.TupleDataColumn) string {
 	array := []byte{'{'}
@@ -168,12 +193,17 @@ func (b *builder) rewriteByKey(set []int) string {
 		b.name().quoted(), b.from(), match, values, b.insertInto(b.stored()))
 }
 
+// images returns the text of a row t, and that of an old row, for a table with no key.
+func (b *builder) images() (present, sought string) {
+	present = "ROW(" + list(b.columns, func(c *catalog.Column) string { return "t." + quotedName(c) }) + ")::text"
+	return present, "ROW(" + list(b.key, b.oldValue) + ")::text"
+}
+
 // rewriteByValue updates or deletes in a table with no key, in one scan. Rows are compared as text, since not every type
 // has an equality. A change applies to just one of several equal rows, and nothing tells those apart. So all of them
 // are deleted, numbered and paired with the changes, and those that are to stay are inserted again.
 func (b *builder) rewriteByValue(deletes bool) string {
-	present := "ROW(" + list(b.columns, func(c *catalog.Column) string { return "t." + quotedName(c) }) + ")::text"
-	sought := "ROW(" + list(b.key, b.oldValue) + ")::text"
+	present, sought := b.images()
 	returned := list(b.stored(), func(c *catalog.Column) string { return fmt.Sprintf("t.%s AS c%d", quotedName(c), c.ID) })
 	values := list(b.stored(), func(c *catalog.Column) string {
 		if i := slices.Index(b.columns, c); i >= 0 && !deletes {
