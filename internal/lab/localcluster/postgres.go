@@ -147,6 +147,9 @@ func (p *Postgres) DSN(from wan.Region) string {
 
 func (p *Postgres) dataDir(region wan.Region) string { return filepath.Join(p.dir, region.String()) }
 
+// PrimaryDir returns the primary's data folder.
+func (p *Postgres) PrimaryDir() string { return p.dataDir(PostgresPrimary) }
+
 func (p *Postgres) startPrimary(ctx context.Context) error {
 	data := p.dataDir(PostgresPrimary)
 	if err := p.run(ctx, "initdb", "-D", data, "-U", "admin", "--auth=trust", "--locale=C", "-E", "UTF8"); err != nil {

@@ -145,6 +145,9 @@ func (a *applier) reach(committed position) {
 }
 
 func (p position) after(t *transaction) position {
+	if t.end > p.LSN && t.commit != 0 {
+		p.Last = mark{Commit: t.commit, End: t.end, Time: t.committed.UnixMicro()}
+	}
 	if t.end > p.LSN {
 		p.LSN, p.At = t.end, t.sent.UnixMicro()
 	} else if t.end == 0 && t.commit >= p.LSN {

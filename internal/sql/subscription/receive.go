@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionfast/internal/base/sleep"
-	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -29,54 +28,9 @@ const (
 	queueLength = 1 << 16
 )
 
-// connectToSlot makes sure that the slot can go on from a position. It takes a slot that is new to it as it stands.
-func (w *worker) connectToSlot(ctx context.Context, at *position) (_ source, err error) {
-	from, err := connect(ctx, w.def.Connection, w.meta.Name, true)
-	if err != nil {
-		return from, err
-	}
-	defer func() {
-		if err != nil {
-			from.close()
-		}
-	}()
-	system, err := pglogrepl.IdentifySystem(ctx, from.PgConn)
-	if err != nil {
-		return from, sourceError(ctx, "could not identify the publisher", err)
-	}
-	slots, err := ask[struct{ Confirmed uint64 }](ctx, from,
-		"SELECT confirmed_flush_lsn - '0/0' AS confirmed FROM pg_replication_slots WHERE slot_name = "+literal(w.def.Slot))
-	if err != nil {
-		return from, err
-	} else if len(slots) == 0 {
-		return from, notNow("replication slot %q does not exist on the publisher", w.def.Slot)
-	}
-	switch confirmed := lsn(slots[0].Confirmed); {
-	case at.Slot != w.def.Slot:
-		if at.System != system.SystemID || at.LSN < confirmed {
-			*at = position{System: system.SystemID, LSN: confirmed}
-		}
-		at.Slot = w.def.Slot
-		return from, w.update(ctx, func(txn kv.Txn) error {
-			put(txn, w.keys.position(), at)
-			return nil
-		})
-	case at.System != system.SystemID:
-		return from, notNow("the publisher is system %s, and the subscription has followed system %s",
-			system.SystemID, at.System)
-	case confirmed > at.LSN:
-		return from, notNow("replication slot %q has moved on to %s, so the changes since %s are lost to the subscription",
-			w.def.Slot, confirmed, at.LSN)
-	case system.XLogPos < at.LSN:
-		return from, notNow("the publisher has gone back to %s, and the subscription has applied up to %s",
-			system.XLogPos, at.LSN)
-	}
-	return from, nil
-}
-
 // follow applies the source's changes, until something fails.
 func (w *worker) follow(ctx context.Context, at position) error {
-	from, err := w.connectToSlot(ctx, &at)
+	from, confirmed, err := w.connectToSlot(ctx, &at)
 	if err != nil {
 		return err
 	}
@@ -88,7 +42,8 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{
 		"proto_version '1'", "publication_names " + literal(list(w.def.Publications, catalog.QuoteAlways)),
 	}}
-	err = pglogrepl.StartReplication(ctx, from.PgConn, catalog.QuoteAlways(w.def.Slot), at.LSN, options)
+	again := overlapOf(at, confirmed)
+	err = pglogrepl.StartReplication(ctx, from.PgConn, catalog.QuoteAlways(w.def.Slot), again.start, options)
 	if err != nil {
 		return sourceError(ctx, "could not start WAL streaming", err)
 	}
@@ -103,7 +58,8 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	q := &queue{waiting: make(chan *transaction, queueLength)}
 	q.committed.Store(uint64(at.LSN))
 	r := &receiver{
-		worker: w, from: from, queue: q, queued: at.LSN, roots: roots, relations: map[uint32]*relation{}, heard: time.Now(),
+		worker: w, from: from, queue: q, queued: at.LSN, overlap: again,
+		roots: roots, relations: map[uint32]*relation{}, heard: time.Now(),
 	}
 	a := &applier{worker: w, session: session, queue: q, at: at}
 	group, ctx := errgroup.WithContext(ctx)
@@ -122,12 +78,13 @@ type queue struct {
 
 // transaction is one of the source's, or a part of a large one. One with no commit only moves the position.
 type transaction struct {
-	commit  lsn
-	end     lsn // zero if another part follows
-	earlier int // how many changes its earlier parts have
-	changes []change
-	weight  int
-	sent    time.Time
+	commit    lsn
+	end       lsn // zero if another part follows
+	earlier   int // how many changes its earlier parts have
+	changes   []change
+	weight    int
+	sent      time.Time
+	committed time.Time
 }
 
 // change is one row's, or a TRUNCATE.
@@ -147,6 +104,7 @@ type receiver struct {
 	*worker
 	from      source
 	queue     *queue
+	overlap   *overlap
 	roots     map[uint32]*root
 	relations map[uint32]*relation
 	open      *transaction
@@ -193,8 +151,9 @@ func (r *receiver) confirm(ctx context.Context) error {
 	}
 	r.confirmed = now
 	r.show(func(c *claim) { c.Received, c.Sent, c.Heard = r.queued, r.sent, r.heard })
-	status := pglogrepl.StandbyStatusUpdate{
-		WALWritePosition: lsn(r.queue.committed.Load()), ReplyRequested: now.Sub(r.heard) > sourceTimeout/6,
+	status := pglogrepl.StandbyStatusUpdate{ReplyRequested: !r.overlap.passed || now.Sub(r.heard) > sourceTimeout/6}
+	if r.overlap.passed { // or else the slot might move past a fork
+		status.WALWritePosition = lsn(r.queue.committed.Load())
 	}
 	socket := r.from.Conn()
 	err := errors.Join(socket.SetWriteDeadline(now.Add(sourceTimeout)), socket.SetReadDeadline(now.Add(confirmEvery)))
@@ -231,10 +190,11 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 	if data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
 		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
 		r.sent = keepalive.ServerTime
-		if r.open == nil {
-			r.reached = keepalive.ServerWALEnd
+		if err != nil || r.open != nil {
+			return err
 		}
-		return err
+		r.reached = keepalive.ServerWALEnd
+		return r.overlap.reach(r.reached)
 	}
 	record, err := pglogrepl.ParseXLogData(data[1:])
 	if err != nil {
@@ -248,8 +208,8 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 	var c change
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
-		r.open = &transaction{commit: m.FinalLSN}
-		return nil
+		r.open = &transaction{commit: m.FinalLSN, committed: m.CommitTime}
+		return r.overlap.begin(m)
 	case *pglogrepl.CommitMessage:
 		return r.commit(ctx, m.TransactionEndLSN)
 	case *pglogrepl.RelationMessage:
@@ -294,7 +254,7 @@ func (r *receiver) add(ctx context.Context, c change) error {
 	if t.weight < batchWeight {
 		return nil
 	}
-	r.open = &transaction{commit: t.commit, earlier: t.earlier + len(t.changes)}
+	r.open = &transaction{commit: t.commit, committed: t.committed, earlier: t.earlier + len(t.changes)}
 	return r.enqueue(ctx, t)
 }
 

@@ -98,6 +98,11 @@ type position struct {
 	Partial lsn   `json:",omitempty"`
 	Changes int   `json:",omitempty"`
 	At      int64 // when the source sent LSN, in microseconds by its own clock
+
+	// These tell whether the source still has all that: see history.go.
+	Timeline int32 `json:",omitempty"`
+	Last     mark  `json:",omitzero"`  // the last transaction that the source has sent
+	WentBack bool  `json:",omitempty"` // it has been seen not to, and that may never show again
 }
 
 // claim says which node runs the worker. That node writes it every renewEvery. No safety rests on it.

@@ -181,7 +181,7 @@ func (c command) addWithSlot(from source, name string, d *definition) error {
 	if err != nil {
 		return err
 	}
-	err = c.add(name, d, position{System: system.SystemID, Slot: d.Slot, LSN: start})
+	err = c.add(name, d, startOf(system, d.Slot, start))
 	if err == nil {
 		err = c.Commit()
 	}
@@ -386,7 +386,12 @@ func (c command) edit(name string, change func(*definition, position) error) err
 				return nil, err
 			}
 		}
+		followed := d.Publications
 		err = change(d, at)
+		if !slices.Equal(followed, d.Publications) { // so the stream would not be the same again
+			at.Last = mark{End: at.LSN}
+			put(txn, k.position(), at)
+		}
 		put(txn, k.definition(), d)
 		return c.Scope().Snapshot, err
 	})

@@ -295,7 +295,7 @@ func (w *worker) try(ctx context.Context) error {
 		return err
 	}
 	// The source is checked before the copy too, so that no table comes from another server.
-	from, err := w.connectToSlot(ctx, &at)
+	from, _, err := w.connectToSlot(ctx, &at)
 	if err != nil {
 		return err
 	}

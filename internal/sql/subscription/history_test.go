@@ -1,0 +1,57 @@
+package subscription_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"regionfast/internal/lab/localcluster"
+)
+
+// whileStopped crashes the source, runs a script in which $1 is its folder, and starts it again.
+func (p *pair) whileStopped(script string) {
+	p.Helper()
+	p.postgres.Stop(localcluster.PostgresPrimary)
+	if output, err := exec.Command("sh", "-ec", script, "sh", p.postgres.PrimaryDir()).CombinedOutput(); err != nil {
+		p.Fatalf("%v: %s", err, output)
+	}
+	p.check(p.postgres.RestartPrimary(p.Context()))
+}
+
+// The subscription is disabled until the new log is longer than the old, so it never sees one that is too short.
+func TestASubscriptionStopsIfItsSourceHasLostCommits(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY)")
+	p.from.must("CREATE PUBLICATION p FOR TABLE t; CREATE TABLE other (id int)")
+	for _, test := range []struct {
+		lost     string
+		promotes bool
+	}{{"other", true}, {"t", true}, {"t", false}} {
+		p.Logf("%+v", test)
+		p.subscribe()
+		p.from.must("INSERT INTO t VALUES (0)")
+		p.whileStopped(`cp -a "$1" "$1.copy"`)
+		p.from.must("INSERT INTO " + test.lost + " SELECT generate_series(1, 1000)")
+		p.compare("t")
+		p.to.must("ALTER SUBSCRIPTION s DISABLE")
+		const putBack = `rm -r "$1"; mv "$1.copy" "$1"`
+		if test.promotes {
+			p.whileStopped(putBack + `; touch "$1/standby.signal"`)
+			p.from.expect("SELECT pg_promote()", "t")
+		} else {
+			p.whileStopped(putBack)
+		}
+		p.from.must("INSERT INTO t VALUES (-1)")
+		p.from.must("INSERT INTO other SELECT generate_series(1, 50000)")
+		p.to.must("ALTER SUBSCRIPTION s ENABLE")
+		if test.lost == "t" {
+			p.awaitError("has gone back")
+			p.to.must("ALTER SUBSCRIPTION s ENABLE")
+			p.awaitError("has gone back")
+		} else {
+			p.compare("t")
+		}
+		p.to.must("DROP SUBSCRIPTION s")
+		p.both("TRUNCATE t")
+	}
+}
