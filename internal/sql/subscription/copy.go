@@ -21,6 +21,10 @@ import (
 // The next worker goes on where those have stopped, if the snapshot is still alive (snapshot.go). Otherwise it keeps the
 // tables that are finished, empties the others, and copies those from a new one. So each table remembers from which
 // position on it needs the changes.
+//
+// Only a connection that is reading a table has a lock on it at the source. One that held a lock while it waited for
+// another would deadlock with a TRUNCATE, unseen by the source. So a table may be rewritten before its lanes begin. Each
+// lane checks for that, and such a table is copied again from a newer snapshot.
 
 const (
 	// Each node has two lanes, within these bounds. A lane has a connection, and waits for a commit much of the time.
@@ -33,6 +37,7 @@ const (
 type copyPlan struct {
 	Query, Load               string // for all its rows at the source, and the COPY that loads them
 	Pieces, PiecePages, Lanes int64
+	Since                     lsn `json:",omitempty"` // that of the snapshot
 }
 
 // queryOf returns the query for a piece. The last has no end.
@@ -80,11 +85,25 @@ func (w *worker) copyTables(ctx context.Context) error {
 			err = w.resumeCopy(ctx, kept[i])
 		}
 	}
-	if tables := w.unfinishedTables(); tables != nil && err == nil {
-		err = w.copyAfresh(ctx, session, tables)
+	if err == nil {
+		err = w.copyRest(ctx, session)
 	}
 	w.show(func(c *claim) { c.Copying, c.Snapshot = err != nil, exported{} })
 	return err
+}
+
+// copyRest takes new snapshots until every table is copied.
+func (w *worker) copyRest(ctx context.Context, session Session) error {
+	for tables := w.unfinishedTables(); tables != nil; tables = w.unfinishedTables() {
+		err := w.copyAfresh(ctx, session, tables)
+		if err == nil && len(w.unfinishedTables()) == len(tables) {
+			err = w.copyAlone(ctx, session, tables[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // resumeCopy finishes the tables that can go on from a snapshot. There are none if that has ended.
@@ -118,8 +137,8 @@ func (c *copier) mayResume(ctx context.Context, t *tableCopy) (bool, error) {
 		return false, nil
 	}
 	now, err := c.survey(ctx, t)
-	if sqlerr.CodeOf(err) == sqlerr.ObjectNotInPrerequisiteState { // which a new snapshot may mend
-		return false, nil
+	if sqlerr.CodeOf(err) == sqlerr.ObjectNotInPrerequisiteState || errors.Is(err, errRewritten) {
+		return false, nil // a new snapshot may mend that
 	} else if err != nil {
 		return false, err
 	}
@@ -145,20 +164,63 @@ func (w *worker) copyAfresh(ctx context.Context, session Session, tables []*tabl
 	}
 	defer from.close()
 	c, err := w.newCopier(ctx, from, snapshot)
-	for i := 0; i < len(tables) && err == nil; i++ {
-		tables[i].plan, err = c.survey(ctx, tables[i])
-	}
 	if err != nil {
 		return err
 	}
-	err = c.setState(ctx, stateCopying, tables, func(txn kv.Txn, t *tableCopy) error {
-		put(txn, w.keys.copyOf(t.id).plan(), t.plan)
-		return nil
+	var intact []*tableCopy
+	for _, t := range tables {
+		if t.plan, err = c.survey(ctx, t); err == nil {
+			intact = append(intact, t)
+		} else if !errors.Is(err, errRewritten) {
+			return err
+		}
+	}
+	if err := c.storePlans(ctx, intact...); err != nil {
+		return err
+	}
+	return c.run(ctx, intact)
+}
+
+// copyAlone is for a table that the source keeps rewriting. One connection locks it at once, and reads all of it.
+func (w *worker) copyAlone(ctx context.Context, session Session, t *tableCopy) error {
+	if err := w.undoCopy(ctx, session, t); err != nil {
+		return err
+	}
+	from, snapshot, err := w.joinNew(ctx)
+	if err != nil {
+		return err
+	}
+	defer from.close()
+	if _, err := from.lock(ctx, t.tableName); err != nil {
+		return fmt.Errorf("copying table %q: %w", t.tableName, err)
+	}
+	c, err := w.newCopier(ctx, from, snapshot)
+	if err != nil {
+		return err
+	}
+	c.nodes = c.nodes[:1]
+	if t.plan, err = c.survey(ctx, t); err != nil {
+		return err
+	} else if err := c.storePlans(ctx, t); err != nil {
+		return err
+	}
+	only := &lane{ctx: ctx, worker: w, Lane: c.laneOf(t, 0), plan: t.plan}
+	if err := only.copyPieces(from); err != nil {
+		return fmt.Errorf("copying table %q: %w", t.tableName, err)
+	}
+	return c.finish(ctx, t)
+}
+
+func (c *copier) storePlans(ctx context.Context, tables ...*tableCopy) error {
+	return c.setState(ctx, stateCopying, tables, func(txn kv.Txn, t *tableCopy) error {
+		keys := c.keys.copyOf(t.id)
+		put(txn, keys.plan(), t.plan)
+		rows, err := copiedRows(ctx, txn, keys.lanes())
+		if rows > 0 {
+			return sqlerr.New(sqlerr.ConnectionFailure, "an earlier copy of table %q has only just stopped", t.tableName)
+		}
+		return err
 	})
-	if err != nil {
-		return err
-	}
-	return c.run(ctx, tables)
 }
 
 // setState also calls a function for each of the tables, in the same transaction.
@@ -192,7 +254,7 @@ func (w *worker) localTable(t *tableCopy) (*catalog.Table, error) {
 // copier copies some tables from one snapshot.
 type copier struct {
 	*worker
-	from      source // in a transaction that exports the snapshot, and locks the tables
+	from      source // in a transaction that exports the snapshot
 	snapshot  exported
 	published map[tableName]published
 	nodes     []base.NodeID // one for each lane that may run at once
@@ -204,20 +266,14 @@ func (w *worker) newCopier(ctx context.Context, from source, snapshot exported) 
 	nodes := append([]base.NodeID{w.ID}, w.Others()...)
 	lanes := min(max(lanesPerNode*len(nodes), fewestLanes), mostLanes)
 	c := &copier{worker: w, from: from, snapshot: snapshot, nodes: slices.Repeat(nodes, fewestLanes)[:lanes]}
-	var err error
-	c.published, err = from.tables(ctx, w.def.Publications)
+	err := from.thenUnlock(ctx, func() (err error) {
+		c.published, err = from.tables(ctx, w.def.Publications)
+		return err
+	})
 	return c, err
 }
 
-// sizeQuery finds the pages of a table, or of its largest partition. A table that has been rewritten since the snapshot
-// may look empty. That shows as a file other than the one that the snapshot's catalog names.
-const sizeQuery = `
-	SELECT max(pg_relation_size(oid)) / current_setting('block_size')::int AS pages,
-		bool_or(relfilenode <> pg_relation_filenode(oid)) AS rewritten,
-		current_setting('server_version_num')::int >= 140000 AS scanspages
-	FROM pg_class WHERE oid = %[1]d OR oid IN (SELECT relid FROM pg_partition_tree(%[1]d))`
-
-// survey asks what to copy of a table, and locks it, so that its rows stay on their pages.
+// survey asks what to copy of a table. It leaves no lock behind.
 func (c *copier) survey(ctx context.Context, t *tableCopy) (plan copyPlan, _ error) {
 	p, ok := c.published[t.tableName]
 	if !ok {
@@ -229,21 +285,14 @@ func (c *copier) survey(ctx context.Context, t *tableCopy) (plan copyPlan, _ err
 	} else if _, err := localColumns(table, t.tableName, p.Columns); err != nil {
 		return plan, err
 	}
-	if _, err := c.from.query(ctx, "LOCK TABLE "+t.quoted()+" IN ACCESS SHARE MODE"); err != nil {
-		return plan, sourceError(ctx, fmt.Sprintf("could not start initial contents copy for table %q", t.tableName), err)
-	}
-	sizes, err := ask[struct {
-		Pages                 int64
-		Rewritten, ScansPages bool
-	}](ctx, c.from, fmt.Sprintf(sizeQuery, p.OID))
-	if err != nil {
-		return plan, err
-	} else if sizes[0].Rewritten {
-		return plan, notNow("table %q was rewritten on the publisher as its copy began", t.tableName)
-	} else if !sizes[0].ScansPages {
-		sizes[0].Pages = 0
-	}
-	return p.planCopy(sizes[0].Pages, int64(len(c.nodes))), nil
+	var pages int64
+	err = c.from.thenUnlock(ctx, func() (err error) {
+		pages, err = c.from.lock(ctx, t.tableName)
+		return err
+	})
+	plan = p.planCopy(pages, int64(len(c.nodes)))
+	plan.Since = c.snapshot.Since
+	return plan, err
 }
 
 func (p published) planCopy(pages, lanes int64) (plan copyPlan) {
@@ -285,18 +334,28 @@ func (c *copier) run(ctx context.Context, tables []*tableCopy) error {
 	return group.Wait()
 }
 
+func (c *copier) laneOf(t *tableCopy, number int64) Lane {
+	return Lane{Subscription: c.meta, Epoch: c.epoch, Snapshot: c.snapshot, Table: t.id, Number: number}
+}
+
 // runLane runs a lane here if another node has failed at it, or if its table is too small to be worth sending.
 func (c *copier) runLane(ctx context.Context, node base.NodeID, t *tableCopy, number int64) error {
-	lane := Lane{Subscription: c.meta, Epoch: c.epoch, Snapshot: c.snapshot, Table: t.id, Number: number}
+	lane := c.laneOf(t, number)
 	isDone := node != c.ID && t.plan.Lanes > 1 && c.Send(ctx, node, lane) == nil
 	if !isDone {
-		if err := c.RunLane(ctx, lane); err != nil {
+		if err := c.RunLane(ctx, lane); errors.Is(err, errRewritten) {
+			return nil // the table stays unfinished
+		} else if err != nil {
 			return fmt.Errorf("copying table %q: %w", t.tableName, err)
 		}
 	}
 	if left := t.lanes.Add(-1); left > 0 {
 		return nil
 	}
+	return c.finish(ctx, t)
+}
+
+func (c *copier) finish(ctx context.Context, t *tableCopy) error {
 	c.finishing.Lock()
 	defer c.finishing.Unlock()
 	c.log.Info("a table is copied", "table", t.tableName)

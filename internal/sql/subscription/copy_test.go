@@ -1,6 +1,7 @@
 package subscription_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -21,4 +22,51 @@ func TestTheCopyTakesAGeneratedColumnIfTheStreamHasIt(t *testing.T) {
 			t.Errorf("with %s the copy takes %q, and not %q (%v)", path, got, want, err)
 		}
 	}
+}
+
+// gated has the first copy fail at some rows of a table, in a way that it tries again, until the table gate is emptied.
+func (p *pair) gated(table, rows string) {
+	p.Helper()
+	p.to.must(`CREATE TABLE IF NOT EXISTS gate (); INSERT INTO gate DEFAULT VALUES;
+		CREATE OR REPLACE FUNCTION passes(gated bool) RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+			IF NOT gated THEN RETURN true; END IF;
+			IF EXISTS (TABLE public.gate) THEN RAISE insufficient_resources; END IF;
+			RETURN true; END$$;
+		ALTER TABLE ` + table + " ADD CHECK (passes(" + rows + "))")
+}
+
+func TestTheCopyKeepsNobodyFromATableThatItIsNotReading(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both(`CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
+		DO $$BEGIN FOR i IN 1..12 LOOP
+			EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%s)', i, i);
+		END LOOP; END$$`)
+	p.from.must("INSERT INTO t SELECT generate_series(1, 12); CREATE PUBLICATION p FOR ALL TABLES")
+	p.gated("t", "id > 0")
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
+	p.from.await("SELECT count(*) >= 8 FROM pg_stat_activity WHERE query LIKE 'COPY%'")
+	// There are at most ten lanes, so two tables are waiting. The old snapshot finds a rewritten one empty too.
+	changes := []string{"TRUNCATE #", "ALTER TABLE # SET UNLOGGED; ALTER TABLE # SET LOGGED"}
+	for i := 1; i <= 12 && len(changes) > 0; i++ {
+		if _, err := p.from.try(strings.ReplaceAll("LOCK # NOWAIT; "+changes[0], "#", fmt.Sprint("t", i))); err == nil {
+			changes = changes[1:]
+		}
+	}
+	if len(changes) > 0 {
+		t.Fatal("the copy has locked tables that it is not reading")
+	}
+	p.to.must("DELETE FROM gate")
+	p.compare("t")
+}
+
+func TestATableThatIsTruncatedAgainAndAgainIsCopied(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE queue (id int)")
+	p.from.must("CREATE PUBLICATION p FOR ALL TABLES")
+	stop := p.writeAtRandom(100, "BEGIN; TRUNCATE queue; INSERT INTO queue VALUES (#); COMMIT; SELECT pg_sleep(0.1)")
+	p.subscribe()
+	stop()
+	p.compare("queue")
 }

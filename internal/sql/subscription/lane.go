@@ -77,6 +77,13 @@ func (l *lane) run() error {
 		return err
 	}
 	defer from.close()
+	if _, err := from.lock(l.ctx, l.def.Tables[l.Table].Source); err != nil {
+		return err
+	}
+	return l.copyPieces(from)
+}
+
+func (l *lane) copyPieces(from source) (err error) {
 	if l.session, err = l.openSession(l.ctx); err != nil {
 		return err
 	}
@@ -116,6 +123,17 @@ func (l *lane) Write(line []byte) (int, error) {
 	return len(line), l.err
 }
 
+// checkPlan fences a lane whose table is being copied from a newer snapshot, as may happen within one epoch.
+func (l *lane) checkPlan(txn kv.Txn) error {
+	var now copyPlan
+	if err := read(l.ctx, txn, slot{l.keys.copyOf(l.Table).plan(), &now}); err != nil {
+		return err
+	} else if now != l.plan || l.def.Tables[l.Table].Since != l.Snapshot.Since {
+		return errFenced
+	}
+	return nil
+}
+
 // load commits some lines, in halves if they do not fit in the node's memory.
 func (l *lane) load(lines []byte) error {
 	rows := int64(bytes.Count(lines, []byte{'\n'}))
@@ -126,6 +144,9 @@ func (l *lane) load(lines []byte) error {
 	next := laneProgress{Rows: l.done.Rows + rows, Piece: l.piece, Into: l.loadedOfPiece() + rows}
 	work := []Statement{{SQL: l.plan.Load, Data: lines, Table: l.Table}}
 	err := advance(l.ctx, l.worker, l.session, work, table.lane(l.Number), l.done, next, func(txn kv.Txn) error {
+		if err := l.checkPlan(txn); err != nil {
+			return err
+		}
 		return addStamps(l.ctx, txn, table.stamps(l.Number), rows)
 	})
 	if err == nil {

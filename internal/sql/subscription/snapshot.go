@@ -28,6 +28,9 @@ type exported struct {
 const inPageOrder = `SET LOCAL synchronize_seqscans = off; SET LOCAL max_parallel_workers_per_gather = 0;
 	SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL enable_bitmapscan = off`
 
+// withoutTimeout turns off a setting that only version 17 and later have.
+const withoutTimeout = "SELECT set_config(name, '0', true) FROM pg_settings WHERE name = 'transaction_timeout'"
+
 var errSnapshotEnded = sqlerr.New(sqlerr.ConnectionFailure, "the publisher has refused the snapshot of the copy")
 
 // join returns a connection that is in a transaction at a snapshot, and the name under which that exports it.
@@ -36,16 +39,21 @@ func (w *worker) join(ctx context.Context, snapshot exported) (source, exported,
 	if err != nil {
 		return from, snapshot, err
 	}
-	rows, err := from.query(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+
-		literal(snapshot.Name)+"; "+inPageOrder+"; SELECT pg_catalog.pg_export_snapshot()")
+	return from.enter(ctx, snapshot)
+}
+
+// enter is join for a connection that is open. It closes that if it fails.
+func (s source) enter(ctx context.Context, snapshot exported) (source, exported, error) {
+	rows, err := s.query(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+
+		literal(snapshot.Name)+"; "+inPageOrder+"; "+withoutTimeout+"; SELECT pg_catalog.pg_export_snapshot()")
 	if err != nil {
-		from.close()
+		s.close()
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.SeverityUnlocalized == "ERROR" {
-			return from, snapshot, fmt.Errorf("%w: %v", errSnapshotEnded, err)
+			return s, snapshot, fmt.Errorf("%w: %v", errSnapshotEnded, err)
 		}
-		return from, snapshot, sourceError(ctx, "could not import the snapshot", err)
+		return s, snapshot, sourceError(ctx, "could not import the snapshot", err)
 	}
-	return from, exported{string(rows[0][0]), snapshot.Since}, nil
+	return s, exported{string(rows[0][0]), snapshot.Since}, nil
 }
 
 // joinNew is join for a snapshot of the present, which a temporary slot exports.
@@ -55,11 +63,16 @@ func (w *worker) joinNew(ctx context.Context) (_ source, snapshot exported, _ er
 		return source{}, snapshot, err
 	}
 	defer exporter.close()
-	name := fmt.Sprintf("pg_%d_sync_%d", w.meta.ID, rand.Uint64())
-	if snapshot.Since, snapshot.Name, err = exporter.createSlot(ctx, name, true); err != nil {
+	from, err := connect(ctx, w.def.Connection, w.meta.Name, false) // first, so that it can lock a table the sooner
+	if err != nil {
 		return source{}, snapshot, err
 	}
-	return w.join(ctx, snapshot)
+	name := fmt.Sprintf("pg_%d_sync_%d", w.meta.ID, rand.Uint64())
+	if snapshot.Since, snapshot.Name, err = exporter.createSlot(ctx, name, true); err != nil {
+		from.close()
+		return source{}, snapshot, err
+	}
+	return from.enter(ctx, snapshot)
 }
 
 // keptSnapshots returns what the keepers have last said, the newest first. Some may be gone.
