@@ -165,6 +165,11 @@ func (s *Session) streamChanges(c *feed.Command) error {
 			return mayReplicate(catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.loginRole))
 		},
 	}
+	if to := s.settings.current.Encoding; to != 0 {
+		request.Convert = func(t *types.Type, data []byte, binary bool) ([]byte, error) {
+			return convertValue(to.Encode, t, data, binary)
+		}
+	}
 	s.rollback() // or online schema changes would wait for this session's transaction
 	s.publish(nil)
 	err := s.engine.feeds().Stream(s.ctx, request, conn)

@@ -21,7 +21,7 @@ type plugin interface {
 	// start takes the options of START_REPLICATION, and says what is to be sent.
 	start(request *Request) (selection, error)
 	// encode calls send with each message of a transaction, and that message's LSN.
-	encode(t *transaction, committed time.Time, send func(lsn base.Timestamp, message []byte))
+	encode(t *transaction, committed time.Time, send func(lsn base.Timestamp, message []byte)) error
 }
 
 var plugins = map[string]func() plugin{
@@ -38,13 +38,16 @@ type pgoutput struct {
 	env       *types.Env
 	binary    bool
 	described map[catalog.ID]*catalog.Table // the definitions that the consumer has been told
+	convert   Converter
 	buf       []byte
+	err       error // of the first text that could not be converted
 }
 
 var wire = binary.BigEndian
 
 func (p *pgoutput) start(request *Request) (_ selection, err error) {
 	p.env = request.Env
+	p.convert = request.Convert
 	var names []string
 	for name, value := range request.Options {
 		switch name {
@@ -139,9 +142,34 @@ func selectTables(
 func (p *pgoutput) begin(kind byte) { p.buf = append(p.buf[:0], kind) }
 func (p *pgoutput) int32(n uint32)  { p.buf = wire.AppendUint32(p.buf, n) }
 func (p *pgoutput) int64(n int64)   { p.buf = wire.AppendUint64(p.buf, uint64(n)) }
-func (p *pgoutput) name(s string)   { p.buf = append(append(p.buf, s...), 0) }
 
-func (p *pgoutput) encode(t *transaction, committed time.Time, send func(base.Timestamp, []byte)) {
+func (p *pgoutput) name(s string) {
+	start := len(p.buf)
+	p.buf = append(p.buf, s...)
+	p.convertFrom(start, types.Name, false)
+	p.buf = append(p.buf, 0)
+}
+
+// convertFrom puts the value at the end of the message into the consumer's encoding.
+func (p *pgoutput) convertFrom(start int, t *types.Type, binary bool) {
+	if p.convert == nil {
+		return
+	}
+	converted, err := p.convert(t, p.buf[start:], binary)
+	p.buf = append(p.buf[:start], converted...)
+	p.err = cmp.Or(p.err, err)
+}
+
+func (p *pgoutput) encode(t *transaction, committed time.Time, send func(base.Timestamp, []byte)) error {
+	p.eachMessage(t, committed, func(lsn base.Timestamp, message []byte) {
+		if p.err == nil {
+			send(lsn, message)
+		}
+	})
+	return p.err
+}
+
+func (p *pgoutput) eachMessage(t *transaction, committed time.Time, send func(base.Timestamp, []byte)) {
 	if !t.begun {
 		p.begin('B')
 		p.int64(int64(t.commitLSN()))
@@ -300,6 +328,7 @@ func (p *pgoutput) tuple(kind byte, t *catalog.Table, values []types.Value) {
 		} else {
 			p.buf = c.Type.AppendStored(p.env, append(p.buf, 't', 0, 0, 0, 0), values[i])
 		}
+		p.convertFrom(start, c.Type, p.binary)
 		wire.PutUint32(p.buf[start-4:], uint32(len(p.buf)-start))
 	}
 }

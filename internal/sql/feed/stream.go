@@ -51,12 +51,16 @@ type Request struct {
 	Database catalog.ID
 	Catalog  *catalog.Snapshot // the present one
 	Env      *types.Env        // for the text of values
+	Convert  Converter         // nil if the consumer's encoding is UTF-8
 	// Permitted is asked now and then, and its error ends the stream.
 	Permitted func() error
 
 	publications []string // that the options name
 	slot         *Slot
 }
+
+// Converter puts a value, as it is on the wire, into a consumer's encoding.
+type Converter func(t *types.Type, data []byte, binary bool) ([]byte, error)
 
 // Conn is a connection on which both sides send CopyData messages.
 type Conn interface {
@@ -262,10 +266,10 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 		if !t.begun {
 			st.numbering.number(t)
 		}
-		if t.end > st.start {
-			st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData)
-		} else {
+		if t.end <= st.start {
 			st.flushKeepalive()
+		} else if err := st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData); err != nil {
+			return errors.Join(err, st.conn.Flush()) // the consumer still gets the earlier transactions
 		}
 		if t.later == 0 {
 			st.sent.Store(int64(t.end))

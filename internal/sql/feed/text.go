@@ -15,7 +15,7 @@ import (
 const textPlugin = "test_decoding"
 
 // textOutput is the format of PostgreSQL's test_decoding, which is for people to read and is pg_recvlogical's default.
-// It has every table of the database.
+// It has every table of the database. As in PostgreSQL, it is in the database's encoding, whatever the client's is.
 type textOutput struct {
 	env              *types.Env
 	xids, timestamps bool
@@ -45,7 +45,7 @@ var operationNames = map[catalog.Operations]string{
 	catalog.Insert: "INSERT", catalog.Update: "UPDATE", catalog.Delete: "DELETE", catalog.Truncate: "TRUNCATE",
 }
 
-func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.Timestamp, []byte)) {
+func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.Timestamp, []byte)) error {
 	var suffix string
 	if o.xids {
 		suffix = fmt.Sprint(" ", t.xid())
@@ -72,12 +72,13 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 		send(t.lsnOf(i), line)
 	}
 	if t.later > 0 {
-		return
+		return nil
 	}
 	if o.timestamps {
 		suffix += " (at " + types.Timestamptz.Format(o.env, types.NewTimestamptz(committed)) + ")"
 	}
 	send(t.end, []byte("COMMIT"+suffix))
+	return nil
 }
 
 func (o *textOutput) appendRow(line []byte, t *catalog.Table, values []types.Value, onlyIdentity bool) []byte {
