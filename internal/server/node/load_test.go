@@ -61,14 +61,9 @@ func summary(line string) string {
 
 func TestTheFeedHasTheRowsOfALoadAtItsCommit(t *testing.T) {
 	t.Parallel()
-	n := newTestNode(t, "east").start().awaitReady()
-	n.run("CREATE TABLE t (id int, v text); CREATE PUBLICATION p FOR ALL TABLES",
-		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
-	conn := n.loadingConn()
-	var want []string
-	for _, step := range [][2]string{
+	expectFeedOfLoads(t, [][2]string{
 		{"BEGIN; COPY t; ROLLBACK", ""},
-		{"BEGIN; COPY t; DELETE FROM t WHERE id = 1; COMMIT", "19999 I t"},
+		{"BEGIN; COPY t; DELETE FROM t WHERE id = 1; COMMIT", "20000 I t, 1 D t"},
 		{"ALTER TABLE t ADD PRIMARY KEY (id)", ""},
 		{"BEGIN; ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id); DELETE FROM t WHERE id = 2; COMMIT", "1 D t"},
 		{"BEGIN; TRUNCATE t; COPY t; COMMIT", "1 T t, 20000 I t"},
@@ -76,7 +71,32 @@ func TestTheFeedHasTheRowsOfALoadAtItsCommit(t *testing.T) {
 		{"ALTER PUBLICATION p SET (publish = 'insert, delete'); ALTER TABLE t ALTER id TYPE bigint USING -id",
 			"20000 D t, 20000 I t"},
 		{"INSERT INTO t VALUES (0)", "1 I t"},
-	} {
+	})
+}
+
+func TestTheFeedHasALoadWhateverItsTransactionGoesOnToDo(t *testing.T) {
+	t.Parallel()
+	expectFeedOfLoads(t, [][2]string{
+		{"BEGIN; COPY t; TRUNCATE t; COMMIT", "20000 I t, 1 T t"},
+		{"BEGIN; COPY t; ALTER TABLE t RENAME TO u; COMMIT", "20000 I t"},
+		{"ALTER PUBLICATION p SET (publish = 'insert, update, delete')", ""},
+		{"BEGIN; TRUNCATE u; COPY u; COMMIT", "20000 I u"},
+		{"ALTER PUBLICATION p SET (publish = 'insert')", ""},
+		{"BEGIN; CREATE TABLE t (id int, v text); COPY t; ALTER TABLE t ADD PRIMARY KEY (id); DROP TABLE t; COMMIT",
+			"20000 I t"},
+		{"CREATE TABLE narrow AS SELECT id, 1 AS n FROM generate_series(1, 20000) id", "20000 I narrow"},
+		{"BEGIN; ALTER TABLE narrow ADD PRIMARY KEY (id); ALTER TABLE narrow ALTER n TYPE numeric; COMMIT", ""},
+	})
+}
+
+// expectFeedOfLoads runs some transactions on a new node with a published table t, and compares the summary of each.
+func expectFeedOfLoads(t *testing.T, steps [][2]string) {
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (id int, v text); CREATE PUBLICATION p FOR ALL TABLES",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+	conn := n.loadingConn()
+	var want []string
+	for _, step := range steps {
 		conn.run(strings.Split(step[0], "; ")...)
 		if step[1] != "" {
 			want = append(want, step[1])

@@ -20,6 +20,7 @@ type edit struct {
 	from, to     kv.Step
 	difference   difference
 	replacesRows bool // of some table
+	loaded       []ID
 }
 
 // EditStart is a transaction just before a statement that may change the catalog.
@@ -52,10 +53,16 @@ func (p *Pin) EndEdit(txn kv.Txn, start *EditStart) {
 		return
 	}
 	e.difference = differenceBetween(before.Unnoted(), after)
-	e.replacesRows = slices.ContainsFunc(e.difference.changed, func(object Object) bool {
+	for _, object := range e.difference.changed {
 		t, ok := object.(*Table)
-		return ok && t.Kind == Stored && t.Primary != nil && replacesRows(before.Unnoted(), t)
-	})
+		if !ok || t.Kind != Stored || t.Primary == nil || !replacesRows(before.Unnoted(), t) {
+			continue
+		}
+		e.replacesRows = true
+		if t.LoadedSince(Get[*Table](before.Unnoted(), t.ID)) != nil {
+			e.loaded = append(e.loaded, t.ID)
+		}
+	}
 	after.lastEdit = e
 }
 
@@ -87,29 +94,35 @@ func (n FeedNote) CatalogsOfEdits(before *Replayed) (catalogs []*Replayed, err e
 }
 
 // noteEdits returns the transaction's edits if it needs trails, and then sets p.traced. It does if it has overwritten a
-// row, or has written one that a truncation or a rewrite may have taken away.
+// row, or has written one that a truncation or a rewrite may have taken away, or has a load that is not all that it does.
 func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 	edits := p.edits()
 	var beforeReplacement kv.Savepoint
+	loaded := map[ID]bool{}
 	for _, e := range edits {
 		if e.replacesRows {
 			beforeReplacement = e.writes
 		}
+		for _, id := range e.loaded {
+			loaded[id] = true
+		}
 	}
-	if !txn.Overwrites() && beforeReplacement == 0 {
+	if !txn.Overwrites() && beforeReplacement == 0 && len(loaded) == 0 {
 		return nil
 	}
-	isRead := keysOf(p.definitionsReadByFeeds(edits, allTables))
+	tables := p.definitionsReadByFeeds(edits, allTables)
+	isRead := keysOf(tables)
 	if isRead == nil {
 		return nil
 	}
-	needed := false
+	loads := slices.ContainsFunc(tables, func(t *Table) bool { return loaded[t.ID] })
+	needed := loads && len(edits) > 1
 	written := map[base.Key]bool{}
 	for at, key := range txn.Writes() {
 		if !isRead(key) {
 			continue
 		}
-		needed = at < beforeReplacement || written[key]
+		needed = loads || at < beforeReplacement || written[key]
 		if needed {
 			break
 		}

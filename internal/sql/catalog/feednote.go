@@ -149,10 +149,12 @@ func (t turn) endsPublication() bool {
 	return false
 }
 
-// replacesRows reports whether a table has been truncated or rewritten since some catalog, which needs no write.
+// replacesRows reports whether a table has been truncated, loaded or rewritten since some catalog, which needs no write.
 func replacesRows(earlier *Snapshot, t *Table) bool {
 	was := Get[*Table](earlier, t.ID)
-	return was != nil && (was.Truncations != t.Truncations || was.Primary.Prefix() != t.Primary.Prefix())
+	return t.LoadedSince(was) != nil ||
+		was != nil && (was.Truncations != t.Truncations || was.Primary.Number != t.Primary.Number ||
+			was.Primary.Prefix() != t.Primary.Prefix())
 }
 
 // stretch is the part of a transaction between two turns.

@@ -37,7 +37,8 @@ type Load struct {
 // Loaded tells change feeds that a table's rows were written before the commit that gave it its Space.
 type Loaded struct {
 	Space, Number uint32 // the table's and its primary index's, at the time
-	// SameRows says that they are the rows that the table had, with the same values. NewRows says that some may be new.
+	// SameRows says that they are the rows that the table had before the statement, with the same values. NewRows says
+	// that some may be new.
 	SameRows, NewRows bool `json:",omitempty"`
 	// Ended is a time by which the load had written all its rows. It is only a hint.
 	Ended base.Timestamp `json:",omitempty"`
@@ -49,7 +50,9 @@ func (t *Table) LoadedSince(was *Table) *Loaded {
 	switch {
 	case t.Loaded == nil || t.Loaded.Space != t.Space || was != nil && was.Space == t.Space:
 		return nil
-	case t.Loaded.Number != t.Primary.Number || was == nil: // it has had other keys since
+	case t.Loaded.Number != t.Primary.Number: // it has had other keys since, and the commit has written all their rows
+		return nil
+	case was == nil:
 		return &Loaded{NewRows: true}
 	}
 	return t.Loaded

@@ -100,15 +100,13 @@ func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node
 		!exec.Loadable(must(plan.RewriteGiven(d.Scope(), old, t, using))) {
 		return false, nil
 	}
-	theirs := catalog.Get[*catalog.Table](d.Committed(), old.ID)
-	before := old.LoadedSince(theirs)
+	was := catalog.Get[*catalog.Table](d.before.Snapshot, old.ID)
+	before := old.LoadedSince(was)
 	if before == nil {
-		asCommitted := theirs != nil && theirs.Primary.Number == old.Primary.Number
-		before = &catalog.Loaded{SameRows: asCommitted, NewRows: !asCommitted}
+		before = &catalog.Loaded{SameRows: was != nil && was.Primary.Number == old.Primary.Number}
 	}
-	how := catalog.Loaded{NewRows: before.NewRows || d.holds(old)}
-	how.SameRows = before.SameRows && !how.NewRows && len(using) == 0 &&
-		slices.EqualFunc(theirs.Columns, t.Columns, sameColumn)
+	how := catalog.Loaded{NewRows: before.NewRows}
+	how.SameRows = before.SameRows && len(using) == 0 && slices.EqualFunc(was.Columns, t.Columns, sameColumn)
 	if !how.SameRows && d.MayBeFed(old) && !must(d.Huge(old)) { // a feed sends only the differences of one commit
 		return false, nil
 	}

@@ -22,8 +22,6 @@ type transaction struct {
 	restored []published
 	// refilled are truncated together, and then sent as those are: see withReferrers.
 	refilled []published
-	// emptied are earlier definitions, all of whose rows are deleted before that: see loaded.go.
-	emptied []published
 	// Such a transaction is sent in parts. Only the first has a beginning, and only the last a commit.
 	begun bool
 	later int // the events of the later parts
@@ -37,10 +35,13 @@ type event struct {
 	key       base.Key          // of the row that has been written, if there is one
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
 	rewritten bool              // no statement made it: it says how a rewrite has changed the rows
-	replaces  bool              // it is a truncation that stands for a rewrite: see replaceAllRows
+	replaces  bool              // it is a truncation that stands for a rewrite: see removeAllRows
 	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
 	deferred  *kv.Change        // if not nil, old and new are left out, and are to be made from this: see withRows
+	all       *allRows          // if not nil, it stands for such a change of each of them
 }
+
+func (e event) isOfAllRows() bool { return e.all != nil }
 
 // withRows returns the event with its old and new rows.
 func (e event) withRows() event {
@@ -203,8 +204,8 @@ func (d *decoder) decode(
 			d.joined = &joined{after: d.position, catalog: before}
 		}
 		t.end = end
-		if len(t.restored) > 0 || len(t.refilled) > 0 {
-			err = d.emitRestored(ctx, t, emit)
+		if len(t.restored) > 0 || len(t.refilled) > 0 || slices.ContainsFunc(t.events, event.isOfAllRows) {
+			err = d.emitInParts(ctx, t, emit)
 		} else if len(t.events) > 0 {
 			err = emit(t)
 		}
@@ -286,9 +287,7 @@ func firstCommit(changes []kv.Change) []kv.Change {
 func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transaction, error) {
 	t := new(transaction)
 	start := d.catalog
-	loaded := map[catalog.ID]bool{}
 	for len(tick) > 0 {
-		before := d.catalog
 		commit := firstCommit(tick)
 		tick = tick[len(commit):]
 		events, err := d.decodeCommit(ctx, commit)
@@ -297,18 +296,10 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 			return nil, err
 		}
 		t.events = append(t.events, events...)
-		if d.catalog != before {
-			d.noteLoaded(before.Snapshot, loaded)
-		}
 	}
 	if d.catalog != start {
 		t.restored = d.restoredSince(start.Snapshot)
-		truncated, err := d.planLoaded(ctx, t, start.Snapshot, loaded)
-		if err != nil {
-			d.adopt(start)
-			return nil, err
-		}
-		t.refilled = d.withReferrers(t.events, truncated)
+		t.refilled = d.withReferrers(t.events)
 	}
 	for _, table := range slices.Concat(t.restored, t.refilled) {
 		if table.missing != "" {
@@ -354,7 +345,13 @@ func (d *decoder) decodeSchemaChange(
 	ctx context.Context, changes []kv.Change, tables []published, at base.Timestamp,
 ) ([]event, error) {
 	d.follow(tables)
-	was := func(t published) *catalog.Table { return catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID) }
+	was := func(t published) *catalog.Table {
+		before := catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID)
+		if t.LoadedSince(before) != nil { // the changes have come after that
+			return t.Table
+		}
+		return before
+	}
 	events, err := d.decodeRows(changes, was)
 	if err != nil {
 		return nil, err

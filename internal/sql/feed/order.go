@@ -70,7 +70,13 @@ func (d *decoder) inOrder(events []event, commit []kv.Change) []event {
 	if from := d.handovers(commit); from != nil {
 		events = d.giversFirst(events, from)
 	}
-	rank := func(e event) int { return slices.Index(operationOrder, e.operation) }
+	rank := func(e event) int {
+		place := slices.Index(operationOrder, e.operation)
+		if e.isOfAllRows() || e.operation == catalog.Truncate { // a load comes before the changes of its rows
+			return place - len(operationOrder)
+		}
+		return place
+	}
 	slices.SortStableFunc(events, func(a, b event) int { return rank(a) - rank(b) })
 	return events
 }

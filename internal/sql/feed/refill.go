@@ -31,6 +31,7 @@ func planRefill(tables []published, events []event) *refill {
 			r.checkKeys(e.table)
 		case e.rewritten, e.operation == catalog.Truncate:
 			r.empty()
+		case e.isOfAllRows(): // a load's rows are among those that were not written
 		default:
 			r.addWrite(e)
 		}

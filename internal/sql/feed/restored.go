@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
 )
@@ -25,62 +26,77 @@ func (d *decoder) restoredSince(before *catalog.Snapshot) (tables []published) {
 	return tables
 }
 
-// emitRestored emits a transaction, and at its end the rows of its restored and refilled tables that the consumer lacks.
-func (d *decoder) emitRestored(ctx context.Context, t *transaction, emit func(*transaction) error) error {
-	t.events = slices.DeleteFunc(t.events, func(e event) bool { return hasTable(t.restored, e.table.ID) })
-	r := planRefill(t.refilled, t.events)
-	tables := slices.Clone(t.restored)
-	for _, table := range t.refilled {
-		if !hasTable(tables, table.ID) {
-			tables = append(tables, table)
+// withLacking returns a transaction's events, and at their end the rows of its restored and refilled tables that the
+// consumer lacks.
+func (t *transaction) withLacking() []event {
+	r := planRefill(t.refilled, slices.DeleteFunc(t.events, func(e event) bool { return hasTable(t.restored, e.table.ID) }))
+	tables := slices.Concat(t.restored, t.refilled)
+	for i, table := range tables {
+		if !hasTable(tables[:i], table.ID) {
+			e := table.event(catalog.Insert, nil, nil)
+			e.all = &allRows{moment{at: t.end}, r.sent}
+			r.events = append(r.events, e)
 		}
 	}
-	eachLacking := func(visit func(event) error) error {
-		for _, was := range t.emptied {
-			err := d.eachRow(ctx, was.Table, d.position, func(_ base.Key, old []types.Value) error {
-				return visit(was.event(catalog.Delete, old, nil))
-			})
-			if err != nil {
-				return fmt.Errorf("cannot delete the old rows of table %q: %v", was.Name, err) // not wrapped, as below
-			}
-		}
-		for _, table := range tables {
-			err := d.eachRow(ctx, table.Table, t.end, func(key base.Key, values []types.Value) error {
-				if r.sent[key] {
-					return nil
-				}
-				return visit(table.event(catalog.Insert, nil, values))
-			})
-			if err != nil {
-				// The error is not wrapped, so that it is not taken for one that passes: only a new stream can begin again.
-				return fmt.Errorf("cannot send the rows of table %q: %v", table.Name, err)
-			}
-		}
-		return nil
-	}
+	return r.events
+}
 
-	part := transaction{end: t.end, events: r.events}
-	err := eachLacking(func(event) error { // the LSNs count back from the commit
+// allRows is those that a table has at some moment.
+type allRows struct {
+	moment
+	except map[base.Key]bool
+}
+
+// emitInParts emits a transaction that has all the rows of some tables.
+func (d *decoder) emitInParts(ctx context.Context, t *transaction, emit func(*transaction) error) error {
+	events := t.withLacking()
+	part := transaction{end: t.end}
+	err := d.eachPart(ctx, events, func(some []event) error { // the LSNs count back from the commit
 		d.working()
-		part.later++
+		part.later += len(some)
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = d.eachPart(ctx, events, func(some []event) error {
+			part.events = some
+			part.later -= len(some)
+			err := emit(&part)
+			part.begun = true
+			return err
+		})
 	}
-	if len(part.events) > 0 {
-		if err := emit(&part); err != nil {
-			return fmt.Errorf("cannot send a transaction: %v", err) // not wrapped, as above
+	if kv.Passing(err) { // it is not wrapped, since only a new stream can begin again
+		return fmt.Errorf("cannot send all the rows of a table: %v", err)
+	}
+	return err
+}
+
+// eachPart visits some events a few at a time, with an event for each row in place of one that isOfAllRows.
+func (d *decoder) eachPart(ctx context.Context, events []event, visit func([]event) error) (err error) {
+	var one [1]event
+	for len(events) > 0 && err == nil {
+		n := slices.IndexFunc(events, event.isOfAllRows)
+		if n < 0 {
+			return visit(events)
+		} else if n > 0 {
+			err = visit(events[:n])
+			events = events[n:]
+			continue
 		}
-		part.begun = true
+		e := events[0]
+		events = events[1:]
+		err = d.eachRow(ctx, e.table, e.all.moment, func(key base.Key, values []types.Value) error {
+			if e.all.except[key] {
+				return nil
+			}
+			one[0] = e.withOnly(e.operation, nil, values)
+			if e.operation == catalog.Delete {
+				one[0] = e.withOnly(e.operation, values, nil)
+			}
+			return visit(one[:])
+		})
 	}
-	return eachLacking(func(e event) error {
-		part.events = append(part.events[:0], e)
-		part.later--
-		err := emit(&part)
-		part.begun = true
-		return err
-	})
+	return err
 }
 
 func hasTable(tables []published, id catalog.ID) bool {

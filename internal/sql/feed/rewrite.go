@@ -21,11 +21,20 @@ func (d *decoder) explainSchemaChange(
 	ctx context.Context, events []event, tables []published, at base.Timestamp,
 ) (_ []event, err error) {
 	for _, t := range tables {
-		switch was := catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID); {
-		case was == nil:
-		case was.Truncations != t.Truncations:
+		was := catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID)
+		truncated := was != nil && was.Truncations != t.Truncations
+		if truncated {
 			events = append(events, t.event(catalog.Truncate, nil, nil))
-		case !sameKeys(was.Primary, t.Primary) && t.LoadedSince(was) == nil:
+		}
+		switch load := t.LoadedSince(was); {
+		case load != nil && !load.SameRows:
+			loaded, err := d.explainLoad(ctx, was, t, at)
+			if err != nil {
+				return nil, err
+			}
+			events = append(events, loaded...)
+		case was == nil || truncated:
+		case !sameKeys(was.Primary, t.Primary) && load == nil:
 			if events, err = d.compareWithOldRows(ctx, events, was, t, at); err != nil {
 				return nil, err
 			}
@@ -138,7 +147,7 @@ func (d *decoder) compareWithOldRows(
 		return image
 	}
 	var deletions []event
-	err := d.eachRow(ctx, was, at-1, func(_ base.Key, old []types.Value) error {
+	err := d.eachRow(ctx, was, d.before(at), func(_ base.Key, old []types.Value) error {
 		name := textOf(was, old, identity)
 		if len(inserted[name]) == 0 {
 			deletions = append(deletions, t.event(catalog.Delete, oldImage(old), nil))
@@ -160,68 +169,79 @@ func (d *decoder) compareWithOldRows(
 	})
 	const replace = catalog.Delete | catalog.Insert
 	if err == nil && misnamed && t.operations&replace == replace {
-		return d.replaceAllRows(ctx, events, was, t, at)
+		return d.replaceAllRows(events, was, t, at), nil
 	}
 	return append(events, deletions...), err
 }
 
-// replaceAllRows sends a rewritten table anew. A truncation suits a consumer whether or not it has made the same change
-// of schema. If the feed is to have none, each old row is deleted as it was.
-func (d *decoder) replaceAllRows(
-	ctx context.Context, events []event, was *catalog.Table, t published, at base.Timestamp,
-) ([]event, error) {
+// replaceAllRows sends a rewritten table anew.
+func (d *decoder) replaceAllRows(events []event, was *catalog.Table, t published, at base.Timestamp) []event {
 	for i := range events {
 		if e := &events[i]; e.table == t.Table && e.new != nil {
 			e.operation = catalog.Insert
 			e.old = nil
 		}
 	}
+	return append(events, d.removeAllRows(was, t, at))
+}
+
+// removeAllRows comes before a table is sent anew. A truncation suits a consumer whether or not it has made the same
+// change of schema. If the feed is to have none, each old row is deleted as it was.
+func (d *decoder) removeAllRows(was *catalog.Table, t published, at base.Timestamp) (e event) {
 	if t.operations&catalog.Truncate != 0 {
-		truncation := t.event(catalog.Truncate, nil, nil)
-		truncation.replaces = true
-		return append(events, truncation), nil
+		e = t.event(catalog.Truncate, nil, nil)
+		e.replaces = true
+	} else {
+		e = d.oldDeletion(was, nil)
+		e.all = &allRows{moment: d.before(at)}
 	}
-	err := d.eachRow(ctx, was, at-1, func(_ base.Key, old []types.Value) error {
-		events = append(events, d.oldDeletion(was, old))
-		return nil
-	})
-	return events, err
+	e.rewritten = true
+	return e
 }
 
 // withReferrers returns the tables that are sent anew by a transaction's events, and all that refer to them, if there
-// are any of the latter. PostgreSQL's subscriber truncates no table without those. If some tables that have been
-// loaded are to be truncated, it returns those too, with all others that the transaction truncates.
-func (d *decoder) withReferrers(events []event, loaded []catalog.ID) (tables []published) {
+// are any of the latter. PostgreSQL's subscriber truncates no table without those.
+func (d *decoder) withReferrers(events []event) (tables []published) {
 	add := func(id catalog.ID) {
-		const needed = catalog.Truncate | catalog.Insert
-		if t := d.byID[id]; !hasTable(tables, id) && t.operations&needed == needed {
-			tables = append(tables, t)
+		if !hasTable(tables, id) && d.mayRefill(id) {
+			tables = append(tables, d.byID[id])
 		}
 	}
-	for _, id := range loaded {
-		add(id)
-	}
 	for _, e := range events {
-		if e.replaces || e.operation == catalog.Truncate && loaded != nil {
+		if e.replaces {
 			add(e.table.ID)
 		}
 	}
-	replaced := len(tables)
+	referred := false
 	for i := 0; i < len(tables); i++ {
 		for _, ref := range d.catalog.ReferencesToRows(tables[i].Table) {
 			add(ref.Child.ID)
+			referred = referred || ref.Child.ID != tables[i].ID && d.mayRefill(ref.Child.ID)
 		}
 	}
-	if len(tables) == replaced && loaded == nil {
+	if !referred {
 		return nil
 	}
 	return tables
 }
 
-// eachRow visits a table's rows as of a timestamp, and as the earlierSteps have then left them. The slot's hold keeps
-// them from being discarded.
+func (d *decoder) mayRefill(table catalog.ID) bool {
+	const needed = catalog.Truncate | catalog.Insert
+	return d.byID[table].operations&needed == needed
+}
+
+// moment is a timestamp, and the first steps of a commit that follows it.
+type moment struct {
+	at    base.Timestamp
+	steps []kv.StepChanges
+}
+
+// before returns the moment before the edit that is being decoded, given the timestamp of its commit.
+func (d *decoder) before(commit base.Timestamp) moment { return moment{commit - 1, d.earlierSteps} }
+
+// eachRow visits the rows that a table has at some moment. The slot's hold keeps them from being discarded.
 func (d *decoder) eachRow(
-	ctx context.Context, t *catalog.Table, at base.Timestamp, visit func(base.Key, []types.Value) error,
+	ctx context.Context, t *catalog.Table, then moment, visit func(base.Key, []types.Value) error,
 ) error {
 	visitRow := func(key base.Key, row []byte) error {
 		values, err := t.Values(key, row)
@@ -231,7 +251,7 @@ func (d *decoder) eachRow(
 		return visit(key, values)
 	}
 	written := map[base.Key]bool{}
-	for _, change := range netChanges(d.earlierSteps) {
+	for _, change := range netChanges(then.steps) {
 		if !t.Primary.Span().Contains(change.Key) || !t.Primary.Member().Holds(change.Key) {
 			continue
 		}
@@ -242,7 +262,7 @@ func (d *decoder) eachRow(
 			}
 		}
 	}
-	txn := d.source.DB.Begin(kv.Options{At: at})
+	txn := d.source.DB.Begin(kv.Options{At: then.at})
 	defer txn.Rollback()
 	for span := t.Primary.Span(); !span.Empty(); {
 		rows, rest, err := t.Primary.Scan(ctx, txn, span, 0)
