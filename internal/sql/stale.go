@@ -55,7 +55,9 @@ func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt
 			e.config.Log.Error(failure, append(details, "error", err)...)
 		}
 	}
-	tables := catalog.All[*catalog.Table](current)
+	tables := slices.DeleteFunc(catalog.All[*catalog.Table](current), func(t *catalog.Table) bool {
+		return t.Withholding != nil // its work comes with the catalog that releases it
+	})
 	for _, t := range tables {
 		if t.Kind == catalog.Sequence && t.HasDoubts() {
 			try(t.ID, func() error { return e.advance(ctx, t.ID) },
@@ -117,7 +119,7 @@ func staleIndexes(s *catalog.Snapshot) (urgent, others []staleIndex) {
 	for _, table := range catalog.All[*catalog.Table](s) {
 		for _, index := range table.Indexes {
 			switch {
-			case !needsRebuilding(index) || table.IsAnyOutdated(index.Uses):
+			case !needsRebuilding(index) || table.IsAnyOutdated(index.Uses) || table.Withholding != nil:
 			case index.Unique || index.Deferrable:
 				urgent = append(urgent, staleIndex{table, index})
 			default:

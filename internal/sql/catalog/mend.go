@@ -117,7 +117,11 @@ func (s *Snapshot) mended(leap uint32) *Snapshot {
 		if t.Kind != Stored || IsSystem(t) {
 			continue
 		}
+		was := t
 		t = t.Clone()
+		if t.Withholding != nil {
+			t.Withholding.Since = was.WithheldSince()
+		}
 		t.LastIndex += leap
 		t.StrayFields = true
 		for _, index := range t.Indexes {

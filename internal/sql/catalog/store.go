@@ -407,6 +407,9 @@ func write(
 			return ClaimedError{table}
 		}
 	}
+	if err := checkWithheld(before, after); err != nil {
+		return err
+	}
 	changes := max(before.counters.Changes, after.counters.Changes) + 1
 	for id, object := range after.all() {
 		if IsSystem(object) || before.Has(object) && !before.Untouched() {
@@ -414,9 +417,6 @@ func write(
 		}
 		o := storedOf(object)
 		was := Get[*Table](before, id)
-		if was != nil && was.Kind == Stored && was.Withholding != nil && o.Table.Withholding != nil {
-			return ErrWithheld(was)
-		}
 		if was != nil && gently(was, o.Table) {
 			o.Revision = was.revision
 		} else if o.Table != nil {

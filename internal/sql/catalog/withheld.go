@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"regionfast/internal/base"
@@ -9,11 +10,27 @@ import (
 )
 
 // Withholding marks a table or a sequence to which a subscription is applying one transaction in many commits. Only that
-// subscription's worker may use it, and its definition stands still. So its Written is the moment to which its rows go
-// back if the transaction is undone.
+// subscription's worker may use it, and its definition stands still, unless the catalog is mended.
 type Withholding struct {
 	Subscription ID
 	Whole        base.Timestamp // a moment just before the transaction's first commit
+	Since        base.Timestamp `json:",omitempty"` // the table's Written, once mending has changed that
+}
+
+// WithheldSince returns the moment to which a withheld table's rows go back if the transaction is undone.
+func (t *Table) WithheldSince() base.Timestamp { return cmp.Or(t.Withholding.Since, t.Written) }
+
+// checkWithheld fails if a transaction's catalog has another definition of a table that stays withheld.
+func checkWithheld(before, after *Snapshot) error {
+	if after.counters.Changes >= before.counters.Changes+counterLeap { // no worker can release a table until it is mended
+		return nil
+	}
+	for _, was := range before.Withheld() {
+		if now := Get[*Table](after, was.ID); was.Kind == Stored && now != nil && now.Withholding != nil && !before.Has(now) {
+			return ErrWithheld(was)
+		}
+	}
+	return nil
 }
 
 // Withheld returns the tables and sequences that have a Withholding.

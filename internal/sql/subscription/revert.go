@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"context"
+	"errors"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
@@ -32,10 +33,8 @@ func (w *worker) revert(ctx context.Context) error {
 	}
 	w.log.Warn("a large transaction was interrupted, and its parts are being undone", "finished_at", at.Partial)
 	for _, t := range tables {
-		for _, index := range indexesOf(t) {
-			if err := w.revertIndex(ctx, index, t.Written, current.ReadAt); err != nil {
-				return err
-			}
+		if err := w.revertTable(ctx, t, current.ReadAt); err != nil {
+			return err
 		}
 	}
 	w.large = largeTries{commit: at.Partial, tooLarge: triesAtWhole}
@@ -49,6 +48,21 @@ func (w *worker) revert(ctx context.Context) error {
 		return err
 	}
 	return sleep.For(ctx, retryAfter) // for those who have waited, and may want to mend a row
+}
+
+// revertTable leaves a table as it is if an unsafe recovery has come between, and its history is gone. The recovery has
+// stopped the subscription for good, and has the table's indexes rebuilt.
+func (w *worker) revertTable(ctx context.Context, t *catalog.Table, now base.Timestamp) error {
+	for _, index := range indexesOf(t) {
+		err := w.revertIndex(ctx, index, t.WithheldSince(), now)
+		if errors.Is(err, kv.ErrTooOld) && t.Withholding.Since != 0 {
+			w.log.Error("after an unsafe recovery, a table keeps a part of a large transaction", "table", t.Name)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *worker) revertIndex(ctx context.Context, index *catalog.Index, to, now base.Timestamp) error {
