@@ -24,7 +24,11 @@ func TestTheGuideToMigratingWorks(t *testing.T) {
 		CREATE TABLE entries (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, account int REFERENCES accounts,
 			at timestamptz DEFAULT now());
 		CREATE INDEX ON entries (account);
-		INSERT INTO accounts (balance) SELECT 0 FROM generate_series(1, 1000)`)
+		INSERT INTO accounts (balance) SELECT 0 FROM generate_series(1, 1000);
+		CREATE UNLOGGED TABLE "Odd 'carts" (account int REFERENCES accounts, r text); INSERT INTO "Odd 'carts" VALUES (1, 'é');
+		CREATE SEQUENCE "it's"; SELECT setval('"it''s"', 101, false);
+		CREATE MATERIALIZED VIEW inner_view AS SELECT count(*) FROM accounts;
+		CREATE MATERIALIZED VIEW a_view_of_it AS TABLE inner_view`)
 	guide, err := os.ReadFile("../../../docs/migrating.md")
 	p.check(err)
 	script := writers
@@ -37,6 +41,7 @@ func TestTheGuideToMigratingWorks(t *testing.T) {
 	if output, err := shell.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+	p.to.expect(`SELECT r, nextval('"it''s"'), count FROM "Odd 'carts", a_view_of_it`, "é\n101\n1000")
 	entries := p.to.must("SELECT count(*) FROM entries")
 	p.to.expect("SELECT sum(balance)::int FROM accounts", entries)
 	p.from.await("SELECT count(*) = " + entries + " AND count(*) = (SELECT sum(balance) FROM accounts) FROM entries")
