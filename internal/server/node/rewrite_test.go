@@ -22,3 +22,15 @@ func TestARewriteNeverNamesTheWrongRow(t *testing.T) {
 		[2]string{"ALTER TABLE keyed ALTER id TYPE int USING 3", "D keyed[t ], I keyed[3 5.0]"},
 	)
 }
+
+func TestARewriteRepeatsNoRowInAFeedWithoutDeletions(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run(`CREATE TABLE log (n int); INSERT INTO log VALUES (1);
+		CREATE TABLE keyed (id int PRIMARY KEY); INSERT INTO keyed VALUES (1);
+		CREATE PUBLICATION p FOR ALL TABLES WITH (publish = 'insert, update')`)
+	n.expectFeed(
+		[2]string{"ALTER TABLE keyed ALTER id TYPE numeric(5, 1)", ""},
+		[2]string{"ALTER TABLE log ALTER n TYPE numeric(5, 1); INSERT INTO log VALUES (2)", "I log[2.0]"},
+	)
+}

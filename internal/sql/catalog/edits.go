@@ -21,6 +21,8 @@ type edit struct {
 	difference   difference
 	replacesRows bool // of some table
 	loaded       []ID
+	rewritten    []*Table
+	end          kv.Savepoint
 }
 
 // EditStart is a transaction just before a statement that may change the catalog.
@@ -59,10 +61,13 @@ func (p *Pin) EndEdit(txn kv.Txn, start *EditStart) {
 			continue
 		}
 		e.replacesRows = true
-		if t.LoadedSince(Get[*Table](before.Unnoted(), t.ID)) != nil {
+		if was := Get[*Table](before.Unnoted(), t.ID); t.LoadedSince(was) != nil {
 			e.loaded = append(e.loaded, t.ID)
+		} else if was.Truncations == t.Truncations {
+			e.rewritten = append(e.rewritten, t)
 		}
 	}
+	e.end = txn.Savepoint()
 	after.lastEdit = e
 }
 
@@ -93,13 +98,24 @@ func (n FeedNote) CatalogsOfEdits(before *Replayed) (catalogs []*Replayed, err e
 	return catalogs, nil
 }
 
+// rewrite is the new keys of the tables that a statement has rewritten, and the end of its writes.
+type rewrite struct {
+	holds func(base.Key) bool
+	end   kv.Savepoint
+}
+
 // noteEdits returns the transaction's edits if it needs trails, and then sets p.traced. It does if it has overwritten a
-// row, or has written one that a truncation or a rewrite may have taken away, or has a load that is not all that it does.
+// row, or has written one that a truncation or a rewrite may have taken away. It also does if a feed could not
+// otherwise tell the rows of a load or a rewrite from what follows.
 func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 	edits := p.edits()
 	var beforeReplacement kv.Savepoint
 	loaded := map[ID]bool{}
+	var rewrites []rewrite
 	for _, e := range edits {
+		if e.rewritten != nil {
+			rewrites = append(rewrites, rewrite{keysOf(e.rewritten), e.end})
+		}
 		if e.replacesRows {
 			beforeReplacement = e.writes
 		}
@@ -107,7 +123,7 @@ func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 			loaded[id] = true
 		}
 	}
-	if !txn.Overwrites() && beforeReplacement == 0 && len(loaded) == 0 {
+	if !txn.Overwrites() && beforeReplacement == 0 && len(loaded) == 0 && rewrites == nil {
 		return nil
 	}
 	tables := p.definitionsReadByFeeds(edits, allTables)
@@ -122,7 +138,8 @@ func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 		if !isRead(key) {
 			continue
 		}
-		needed = loads || at < beforeReplacement || written[key]
+		needed = loads || at < beforeReplacement || written[key] ||
+			slices.ContainsFunc(rewrites, func(r rewrite) bool { return at >= r.end && r.holds(key) })
 		if needed {
 			break
 		}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -171,7 +172,22 @@ func (d *decoder) compareWithOldRows(
 	if err == nil && misnamed && t.operations&replace == replace {
 		return d.replaceAllRows(events, was, t, at), nil
 	}
+	if t.operations&catalog.Delete == 0 {
+		dropRenamed(inserted, len(deletions))
+	}
 	return append(events, deletions...), err
+}
+
+// dropRenamed is for a consumer that keeps the old rows for which a rewrite has no match. It must not get them again
+// with their new text. Only a commit of 5e2a1ea6 or earlier can have its own insertions among those, and so more of them.
+func dropRenamed(unmatched map[string][]*event, oldRows int) {
+	insertions := slices.Concat(slices.Collect(maps.Values(unmatched))...)
+	if len(insertions) > oldRows {
+		return
+	}
+	for _, e := range insertions {
+		e.operation = 0
+	}
 }
 
 // replaceAllRows sends a rewritten table anew.
