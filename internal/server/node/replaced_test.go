@@ -37,3 +37,16 @@ func TestARewriteSendsNoOldRowThatNeverWas(t *testing.T) {
 		ALTER TABLE t REPLICA IDENTITY FULL; CREATE PUBLICATION p FOR ALL TABLES`)
 	n.expectFeed([2]string{"ALTER TABLE t ALTER v TYPE int USING length(v)", "T t[], I t[1 2]"})
 }
+
+func TestATableIsNotTruncatedIfOneThatRefersToItCannotBe(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run(`CREATE TABLE a (id numeric PRIMARY KEY); CREATE TABLE b (id numeric PRIMARY KEY);
+		CREATE TABLE unpublished (a numeric REFERENCES a);
+		CREATE TABLE parted (b numeric REFERENCES b) PARTITION BY LIST (b); CREATE TABLE part PARTITION OF parted DEFAULT;
+		INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); CREATE PUBLICATION p FOR TABLE a, b, parted`)
+	n.expectFeed(
+		[2]string{"ALTER TABLE a ALTER id TYPE numeric(5, 1)", "D a[1], I a[1.0]"},
+		[2]string{"ALTER TABLE b ALTER id TYPE numeric(5, 1)", "D b[1], I b[1.0]"},
+	)
+}

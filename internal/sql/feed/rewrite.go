@@ -202,9 +202,9 @@ func (d *decoder) replaceAllRows(events []event, was *catalog.Table, t published
 }
 
 // removeAllRows comes before a table is sent anew. A truncation suits a consumer whether or not it has made the same
-// change of schema. If the feed is to have none, each old row is deleted as it was.
+// change of schema. If the feed is to have none, or a subscriber would refuse it, each old row is deleted as it was.
 func (d *decoder) removeAllRows(was *catalog.Table, t published, at base.Timestamp) (e event) {
-	if t.operations&catalog.Truncate != 0 {
+	if t.operations&catalog.Truncate != 0 && (t.operations&catalog.Delete == 0 || d.mayRefillReferrers(was)) {
 		e = t.event(catalog.Truncate, nil, nil)
 		e.replaces = true
 	} else {
@@ -239,6 +239,22 @@ func (d *decoder) withReferrers(events []event) (tables []published) {
 		return nil
 	}
 	return tables
+}
+
+// mayRefillReferrers reports whether all the tables whose foreign keys lead to one can be truncated with it. One that is
+// partitioned, or is not published, cannot.
+func (d *decoder) mayRefillReferrers(t *catalog.Table) bool {
+	tables := []*catalog.Table{t}
+	for i := 0; i < len(tables); i++ {
+		for _, ref := range d.catalog.ReferencesToRows(tables[i]) {
+			if !d.mayRefill(ref.Child.ID) {
+				return false
+			} else if !slices.Contains(tables, ref.Child) {
+				tables = append(tables, ref.Child)
+			}
+		}
+	}
+	return true
 }
 
 func (d *decoder) mayRefill(table catalog.ID) bool {
