@@ -70,3 +70,17 @@ func TestATableThatIsTruncatedAgainAndAgainIsCopied(t *testing.T) {
 	stop()
 	p.compare("queue")
 }
+
+func TestACopyDoesNotGoOnAfterTheBriefestDisabling(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY)")
+	p.from.must("INSERT INTO t SELECT generate_series(1, 40000); CREATE PUBLICATION p FOR ALL TABLES")
+	p.gated("t", "id = 40000")
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
+	p.to.await("SELECT EXISTS (SELECT FROM t WHERE id = 1)")
+	p.from.await("SELECT count(*) > 0 FROM pg_stat_activity WHERE query = 'SELECT'") // a node keeps the snapshot
+	p.to.must("ALTER SUBSCRIPTION s DISABLE; DELETE FROM gate; DELETE FROM t WHERE id = 1; ALTER SUBSCRIPTION s ENABLE")
+	p.to.await("SELECT srsubstate = 'r' OR NOT subenabled FROM pg_subscription_rel, pg_subscription")
+	p.to.expect("SELECT last_error LIKE '%others have written%' FROM regionfast.subscriptions", "t")
+}

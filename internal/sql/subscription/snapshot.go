@@ -159,3 +159,13 @@ func (w *worker) needs(snapshot exported) bool {
 		return w.def.Tables[t.id].Since == snapshot.Since
 	})
 }
+
+// forgetSnapshots keeps unfinished copies from going on, even if some keeper has yet to see the subscription disabled.
+func (d *definition) forgetSnapshots() {
+	for id, m := range d.Tables {
+		if m.State != stateCopied {
+			m.Since = 0
+			d.Tables[id] = m
+		}
+	}
+}

@@ -381,7 +381,9 @@ func (c command) edit(name string, change func(*definition, position) error) err
 		} else if d == nil {
 			return nil, errRestored(name)
 		}
-		if !d.Enabled { // the node that enables it runs its worker
+		if !d.Enabled {
+			d.forgetSnapshots()
+			// The node that enables it runs its worker.
 			if err := k.putClaim(c.ctx, txn, claim{Node: c.node.ID}); err != nil {
 				return nil, err
 			}
