@@ -132,6 +132,10 @@ func (r *receiver) run(ctx context.Context) error {
 			}
 		case *pgproto3.ErrorResponse:
 			err = pgconn.ErrorResponseToPgError(m)
+		case *pgproto3.NoticeResponse:
+			if m.Routine == "LoadPublications" { // PostgreSQL 18 only warns of a missing one, and leaves its changes out
+				return sqlerr.New(sqlerr.UndefinedObject, "the publisher would leave changes out: %s", m.Message)
+			}
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
 			err = errors.New("the publisher has ended the stream")
 		}
