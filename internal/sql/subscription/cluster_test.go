@@ -148,11 +148,16 @@ func (p *pair) compare(tables ...string) {
 	p.Helper()
 	end := p.from.must("SELECT pg_logical_emit_message(true, 'test', '')")
 	p.to.await("SELECT latest_end_lsn >= '" + end + "' FROM pg_stat_subscription")
+	p.expectSame(p.to, p.from, tables...)
+}
+
+func (p *pair) expectSame(copied, source database, tables ...string) {
+	p.Helper()
 	for _, table := range tables {
 		rows := func(d database) []string {
 			return slices.Sorted(strings.SplitSeq(d.must("SELECT r::text FROM "+table+" r"), "\n"))
 		}
-		got, want := rows(p.to), rows(p.from)
+		got, want := rows(copied), rows(source)
 		for len(got) > 0 && len(want) > 0 && got[0] == want[0] {
 			got, want = got[1:], want[1:]
 		}
