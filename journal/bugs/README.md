@@ -100,6 +100,19 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [N1, N8, N3. The nodes built indexes without their makers' settings or rights](5e2a1ea6/n1-rebuilds-ignore-settings.md)
 - [N2. An upgrade overwrote generated values that no release had changed](5e2a1ea6/n2-upgrade-overwrites-generated-values.md)
 - [N7, N4. The changelog's steps for owners did harm, or were missing](5e2a1ea6/n7-wrong-steps-for-owners.md)
+- [C1. The feed sent UTF-8 to a consumer with another encoding](5e2a1ea6/c1-feed-ignores-the-encoding.md)
+- [C2. A skipped transaction still truncated its tables](5e2a1ea6/c2-skip-still-truncates.md)
+- [C3. Changes were lost if a root's replica identity was not its partitions'](5e2a1ea6/c3-root-with-another-identity.md)
+- [C4. The first copy from PostgreSQL 18 left a published generated column NULL](5e2a1ea6/c4-generated-columns-of-18.md)
+- [C5. A TRUNCATE stopped a subscription if a partitioned table referred to its table](5e2a1ea6/c5-truncate-checks-foreign-keys.md)
+- [C6. A TRUNCATE during the first copy hung the copy, and that table of the source](5e2a1ea6/c6-copy-deadlocks-the-source.md)
+- [C7. A subscription went on past commits that it never got, after its source had failed over](5e2a1ea6/c7-source-that-went-back.md)
+- [C8. The guide to migrating left data behind, and its comparison passed](5e2a1ea6/c8-guide-leaves-data-behind.md)
+- [C9, C10. A rewrite stopped a feed's subscriber, or doubled its rows](5e2a1ea6/c9-rewrite-stops-a-subscriber.md)
+- [LD2. A subscription dropped the changes of rows whose keys it had rounded](5e2a1ea6/ld2-rounded-key.md)
+- [BL2, BL3, LD8. The feed went by what a load's transaction had left](5e2a1ea6/bl2-feed-drops-a-load.md)
+- [A copy went on after a brief DISABLE, although others had written its table](5e2a1ea6/new-disabled-copy-goes-on.md)
+- [N6. An unsafe recovery during a subscription's large transaction left the cluster unusable](5e2a1ea6/n6-recover-beside-withheld-tables.md)
 
 ## The faults of 85308f66
 
