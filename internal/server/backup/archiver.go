@@ -81,12 +81,12 @@ type Archiver struct {
 	Log       *slog.Logger
 
 	hold    string
-	cluster string                  // see historyName
-	nodes   []string                // the addresses of the nodes that were live at the start
-	receipt atomic.Pointer[Receipt] // of the last segment, or of the start; set before durable
-	durable atomic.Int64            // the timestamp up to which the place has every change
-	density int64                   // of the last segment: see kv.ChangePage.Density
-	turn    turn                    // of the last segment
+	cluster string                   // see historyName
+	nodes   atomic.Pointer[[]string] // the addresses of all the nodes that it has heard of
+	receipt atomic.Pointer[Receipt]  // of the last segment, or of the start; set before durable
+	durable atomic.Int64             // the timestamp up to which the place has every change
+	density int64                    // of the last segment: see kv.ChangePage.Density
+	turn    turn                     // of the last segment
 
 	// These have no monotonic reading, which would leave out a sleep of the machine.
 	storedAt, checkedAt time.Time
@@ -117,14 +117,18 @@ func (r *Archiver) Run(ctx context.Context) error {
 }
 
 func (r *Archiver) begin(ctx context.Context) (began message, err error) {
-	cluster, err := r.Node.ask(ctx, message{op: opDescribe})
+	nodes := newRotation(r.Node, r.Fallbacks, nil)
+	defer nodes.close()
+	warn := r.warnings("the archive cannot begin, and will try again")
+	ask := func(ctx context.Context, q message) (message, error) { return nodes.ask(ctx, q, warn) }
+	cluster, err := ask(ctx, message{op: opDescribe})
 	if err != nil {
 		return began, err
 	}
-	if err := r.Archive.checkTakes(ctx, r.Node.ask, cluster.text); err != nil {
+	if err := r.Archive.checkTakes(ctx, ask, cluster.text); err != nil {
 		return began, err
 	}
-	if err := r.Archive.checkSecret(ctx, r.Node.ask, r.Backup); err != nil {
+	if err := r.Archive.checkSecret(ctx, ask, r.Backup); err != nil {
 		return began, err
 	}
 	if err := r.Archive.store.checkExclusive(ctx); err != nil {
@@ -145,13 +149,13 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 		r.hold, err = r.Archive.holdName(ctx)
 	}
 	if err == nil {
-		began, err = r.Node.ask(ctx, message{op: opBeginArchive, text: r.hold})
+		began, err = ask(ctx, message{op: opBeginArchive, text: r.hold})
 	}
 	if err == nil && !isNew && began.yes {
 		r.Log.Warn("the archive had been stopped, or had fallen behind by more than regionfast.change_retention; " +
 			"it begins anew, and the time in between cannot be restored")
 	}
-	r.nodes = cluster.nodes
+	r.nodes.Store(new(nodes.addresses))
 	r.cluster = cluster.text
 	return began, err
 }
@@ -201,7 +205,7 @@ func isFinal(err error) bool { return errors.Is(err, errTaken) || errors.Is(err,
 
 // ensureBackup keeps trying, through any node, until a backup leads into what this run copies.
 func (r *Archiver) ensureBackup(ctx context.Context, began message) error {
-	nodes := newRotation(r.Node, r.Fallbacks, r.nodes)
+	nodes := newRotation(r.Node, r.Fallbacks, *r.nodes.Load())
 	defer nodes.close()
 	for pause := firstBackupPause; ; pause = min(2*pause, lastBackupPause) {
 		// The files of the last backup may be what an incremental one has failed on.
@@ -251,7 +255,7 @@ func (r *Archiver) backUpIfNeeded(ctx context.Context, nodes *rotation, began me
 }
 
 func (r *Archiver) keepCopying(ctx context.Context) error {
-	nodes := newRotation(r.Node, r.Fallbacks, r.nodes)
+	nodes := newRotation(r.Node, r.Fallbacks, *r.nodes.Load())
 	defer nodes.close()
 	for {
 		start := time.Now()
@@ -272,15 +276,20 @@ func (r *Archiver) request(do op) message {
 	return q
 }
 
-// copySegment stores the next segment. It keeps trying while no node, or the place, answers.
-func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp bool, _ error) {
+// warnings returns a function that logs a warning with its cause, unless it has just done so.
+func (r *Archiver) warnings(text string) func(why error) {
 	var warnedAt time.Time
-	warn := func(why error) {
+	return func(why error) {
 		if time.Since(warnedAt) > warnEvery {
 			warnedAt = time.Now()
-			r.Log.Warn("the archive is falling behind, and will try again", "why", why)
+			r.Log.Warn(text, "why", why)
 		}
 	}
+}
+
+// copySegment stores the next segment. It keeps trying while no node, or the place, answers.
+func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp bool, _ error) {
+	warn := r.warnings("the archive is falling behind, and will try again")
 	request := r.request(opArchive)
 	request.bytes = r.density
 	request.yes = r.Archive.refusesSecrets(r.Backup)
@@ -369,7 +378,7 @@ func (r *Archiver) checkPlace(ctx context.Context) error {
 }
 
 func (r *Archiver) keepMovingHold(ctx context.Context) error {
-	nodes := newRotation(r.Node, r.Fallbacks, r.nodes)
+	nodes := newRotation(r.Node, r.Fallbacks, *r.nodes.Load())
 	defer nodes.close()
 	for {
 		if err := sleep.For(ctx, r.Every); err != nil {
@@ -378,6 +387,7 @@ func (r *Archiver) keepMovingHold(ctx context.Context) error {
 		if _, err := nodes.ask(ctx, r.request(opMoveArchive), func(error) {}); err != nil {
 			return err
 		}
+		r.nodes.Store(new(nodes.addresses))
 	}
 }
 

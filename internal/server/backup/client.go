@@ -207,7 +207,9 @@ func (c *Client) try(ctx context.Context, request message) message {
 	defer cancel()
 	reply, err := c.exchange(ctx, codec.Append(nil, &request))
 	if err != nil {
-		return message{problem: fmt.Sprintf("calling %s: %v", c.address, err), passing: true}
+		// Only another binary can talk to an upgraded node, so this one must end and be started anew.
+		passing := transport.ReasonOf(err) != transport.Incompatible
+		return message{problem: fmt.Sprintf("calling %s: %v", c.address, err), passing: passing}
 	}
 	return reply
 }

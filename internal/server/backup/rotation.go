@@ -42,12 +42,14 @@ func (r *rotation) close() {
 }
 
 // prefer puts one address first. The operator's come next, and then those of the live nodes, which are shuffled so
-// that the nodes of one lost region are not tried in a row.
+// that the nodes of one lost region are not tried in a row. Those that it knew before come last: most replies name no
+// nodes, and a node that is cut off names only itself.
 func (r *rotation) prefer(first string, live []string) {
 	live = slices.Clone(live)
 	rand.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
+	known := r.addresses
 	r.addresses = []string{first}
-	for _, address := range slices.Concat(r.given, live) {
+	for _, address := range slices.Concat(r.given, live, known) {
 		if !slices.Contains(r.addresses, address) {
 			r.addresses = append(r.addresses, address)
 		}
