@@ -117,6 +117,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [A copy went on after a brief DISABLE, although others had written its table](5e2a1ea6/new-disabled-copy-goes-on.md)
 - [N6. An unsafe recovery during a subscription's large transaction left the cluster unusable](5e2a1ea6/n6-recover-beside-withheld-tables.md)
 - [MN8, N10, TC2. The archiver stood still while the cluster committed](5e2a1ea6/mn8-the-archiver-stood-still.md)
+- [N5. `restore --table` garbled text, and reported success](5e2a1ea6/n5-restored-text-was-garbled.md)
 
 ## The faults of 85308f66
 

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/copyio"
+	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -53,6 +54,9 @@ func (c *Chain) RestoreTable(
 	if err != nil {
 		return 0, err
 	}
+	if err := resetSettings(ctx, conn); err != nil {
+		return 0, err
+	}
 	// Each run fills a table of its own, and drops those of earlier runs. One of them that is still alive then fails.
 	family := catalog.RestoringPrefix + checksum([]byte(newName))[:16]
 	hidden := catalog.QuoteAlways(family + "_" + strings.ToLower(rand.Text()[:16]))
@@ -89,6 +93,20 @@ func (c *Chain) RestoreTable(
 		return 0, fmt.Errorf("the restore did not finish, and can be run again: %w", err)
 	}
 	return loader.rows, nil
+}
+
+// resetSettings takes from a session all that its database, its role or the environment has set. Any of that could
+// change what the rows' text means. The database's owner may also have set a path that finds its own functions first.
+func resetSettings(ctx context.Context, conn *pgconn.PgConn) error {
+	batch := new(pgconn.Batch)
+	set := func(name, value string) {
+		batch.ExecParams("SELECT pg_catalog.set_config($1, $2, false)", [][]byte{[]byte(name), []byte(value)}, nil, nil, nil)
+	}
+	for name, value := range settings.BuiltIn {
+		set(name, value)
+	}
+	set("search_path", "pg_catalog")
+	return conn.ExecBatch(ctx, batch).Close()
 }
 
 // dropAll returns statements that drop the tables of a schema whose names have a prefix.

@@ -104,3 +104,18 @@ func TestASchemasOwnerCannotSwapATableThatIsBeingRestored(t *testing.T) {
 	fails(t, swapped, "reserved")
 	n.expect("SELECT tableowner FROM pg_tables WHERE tablename = 't_before'", "admin")
 }
+
+func TestATableIsRestoredAlikeUnderAnyDefaults(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run(`CREATE TABLE t AS SELECT 'Zoë' AS name, interval '-1 day +2 hours' AS lag, date '2026-03-04' AS day`)
+	chain := n.backedUp()
+	for _, setting := range []string{
+		"client_encoding = 'LATIN1'", "TimeZone = 'Asia/Tokyo'",
+		"default_transaction_read_only = on",
+	} {
+		n.run("ALTER DATABASE regionfast SET " + setting)
+	}
+	ok(t, n.restoreTable(t.Context(), chain, "t", backup.Options{}))
+	n.expect("SELECT count(*) FROM (TABLE t INTERSECT TABLE t_before) same", "1")
+}

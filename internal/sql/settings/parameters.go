@@ -66,6 +66,15 @@ func logMinDuration(v *Values, name, text string) (string, error) {
 	return duration(func(v *Values) *time.Duration { return &v.LogMinDuration })(v, name, text)
 }
 
+// BuiltIn yields each parameter that a session may set, with the value that it has if nobody does.
+func BuiltIn(yield func(name, value string) bool) {
+	for _, p := range parameters {
+		if p.apply != nil && !yield(p.name, p.initial) {
+			return
+		}
+	}
+}
+
 var parameters = []parameter{
 	{AsOf, "", false, asOf},
 	{MaxStaleness, "0", false, duration(func(v *Values) *time.Duration { return &v.MaxStaleness })},
