@@ -83,6 +83,7 @@ func (g *register) admit(a Applicant) base.NodeID {
 	m.Bucket = -1
 	m.Status = Active
 	m.Token = a.Token
+	m.Unaccepted = g.needsAcceptance(m)
 	taken := make([]bool, len(g.members)+1)
 	for i := range g.members {
 		switch other := &g.members[i]; {
@@ -100,7 +101,6 @@ func (g *register) admit(a Applicant) base.NodeID {
 	if m.Bucket < 0 {
 		m.Bucket = slices.Index(taken, false)
 	}
-	m.Unaccepted = g.needsAcceptance(m.Region)
 	g.members = append(g.members, m)
 	return m.ID
 }
@@ -108,14 +108,15 @@ func (g *register) admit(a Applicant) base.NodeID {
 // enoughRegions is one for each copy of a range. With fewer, any new region is a gain, whatever its name.
 const enoughRegions = 5
 
-func (g *register) needsAcceptance(region string) bool {
+// needsAcceptance counts the region of a member that the applicant replaces only if that is the applicant's own.
+func (g *register) needsAcceptance(applicant Member) bool {
 	regions := map[string]bool{}
 	for _, m := range g.members {
-		if m.StoresData() {
+		if m.StoresData() && (m.Address != applicant.Address || m.Region == applicant.Region) {
 			regions[m.Region] = true
 		}
 	}
-	return len(regions) >= enoughRegions && !regions[region]
+	return len(regions) >= enoughRegions && !regions[applicant.Region]
 }
 
 // AcceptRegion lets a region's members store data, in one transaction, and returns the whole table for the caller to

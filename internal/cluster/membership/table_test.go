@@ -195,3 +195,19 @@ func TestThousandApplicantsThroughFiveSeeds(t *testing.T) {
 		t.Fatalf("%d ids and %d seats", len(ids), len(seats))
 	}
 }
+
+func TestTheSuccessorOfASixthRegionsOnlyNodeNeedsNoAcceptance(t *testing.T) {
+	ctx, db, known := t.Context(), memkv.New(), NewView(founder)
+	for i, name := range []string{"b", "c", "d", "e", "f"} {
+		if _, _, err := Admit(ctx, db, known, nil, apply(uint64(i+1), name, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := AcceptRegion(ctx, db, known, "f"); err != nil {
+		t.Fatal(err)
+	}
+	admitted, _, err := Admit(ctx, db, known, nil, apply(7, "c", "c"), apply(8, "misspelt", "d"))
+	if err != nil || admitted[0].Unaccepted || !admitted[1].Unaccepted {
+		t.Errorf("got %+v, %v", admitted, err)
+	}
+}
