@@ -76,6 +76,10 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "A slot or an archive is over 15 minutes behind. regionfast.history_holds names it."}
+      - alert: RegionfastHistoryLost
+        expr: max(regionfast_slots_lapsed) > 0 or max(regionfast_archives_lapsed) > 0
+        labels: {severity: page}
+        annotations: {summary: "A slot or an archive has fallen too far behind, and has lost changes. regionfast.history_holds names it."}
       - alert: RegionfastDiskFilling
         expr: regionfast_disk_free_bytes / regionfast_disk_size_bytes < 0.15
         for: 10m

@@ -119,6 +119,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [MN8, N10, TC2. The archiver stood still while the cluster committed](5e2a1ea6/mn8-the-archiver-stood-still.md)
 - [N5. `restore --table` garbled text, and reported success](5e2a1ea6/n5-restored-text-was-garbled.md)
 - [MN7. In six regions, a node that had lost its disk never joined again](5e2a1ea6/mn7-a-sixth-regions-node-never-rejoined.md)
+- [MN5. No alert fired for an archive or a slot that had been lost](5e2a1ea6/mn5-no-alert-for-lost-history.md)
 
 ## The faults of 85308f66
 
