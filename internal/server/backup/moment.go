@@ -280,7 +280,7 @@ func (a *Archive) roughTimeline(ctx context.Context, names []segmentName, cluste
 			continue
 		}
 		s, err := a.getSegment(ctx, name, cluster)
-		if unusable(err) {
+		if unusable(err) || errors.Is(err, errCold) { // whoever needs that segment finds out then
 			problem = err
 			continue
 		} else if err != nil {
