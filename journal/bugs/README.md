@@ -82,8 +82,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md) (open)
 - [TB6. A pipeline goes on in its old encoding after `SET client_encoding`](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md) (open)
 - [TB5. An addition whose RETURNING cannot be encoded commits, and says `40003`](5e2a1ea6/tb5-unprintable-returning-commits.md) (open)
-- [TC1. One old segment in cold storage stops a restore to any time](5e2a1ea6/tc1-cold-segment-stops-every-time.md) (open). An LSN still works.
-- [TC2. An archiver that starts while its node is cut off never tries `--fallback`](5e2a1ea6/tc2-archiver-starts-at-a-cut-off-node.md) (open).
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
 
 ## Fixed since 5e2a1ea6
@@ -120,6 +118,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [N5. `restore --table` garbled text, and reported success](5e2a1ea6/n5-restored-text-was-garbled.md)
 - [MN7. In six regions, a node that had lost its disk never joined again](5e2a1ea6/mn7-a-sixth-regions-node-never-rejoined.md)
 - [MN5. No alert fired for an archive or a slot that had been lost](5e2a1ea6/mn5-no-alert-for-lost-history.md)
+- [TC1. One old segment in cold storage stopped a restore to any time](5e2a1ea6/tc1-cold-segment-stops-every-time.md)
+- [TC2. An archiver that started while its node was cut off never tried `--fallback`](5e2a1ea6/tc2-archiver-starts-at-a-cut-off-node.md)
 
 ## The faults of 85308f66
 

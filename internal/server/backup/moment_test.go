@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -74,33 +73,5 @@ func TestASegmentIsNotBelievedUnderAnotherTime(t *testing.T) {
 	ok(t, os.Rename(file, strings.Replace(file, "000.changes", "999.changes", 1)))
 	if _, err := countChanges(t, a, Moment{}); err == nil {
 		t.Error("the segment was read")
-	}
-}
-
-// storeWithColdFile cannot read one file.
-type storeWithColdFile struct {
-	store
-	path string
-}
-
-func (s storeWithColdFile) read(ctx context.Context, name string) ([]byte, error) {
-	if strings.HasSuffix(s.path, name) {
-		return nil, errCold
-	}
-	return s.store.read(ctx, name)
-}
-
-func TestAColdSegmentStopsOnlyTheMomentsThatNeedIt(t *testing.T) {
-	a := newPlace(t)
-	backedUp(t, a, 1, 0, 10)
-	backedUp(t, a, 2, 0, 14)
-	first := stored(t, a, 10, 14)
-	stored(t, a, 14, 18)
-	a.store = storeWithColdFile{a.store, first}
-	if n, err := countChanges(t, a, Moment{Wall: noon.Add(17 * time.Second)}); n != 3 || err != nil {
-		t.Errorf("it replays %d changes: %v", n, err)
-	}
-	if n, err := countChanges(t, a, Moment{Wall: noon.Add(12 * time.Second)}); err == nil {
-		t.Errorf("it replays %d changes of a cold segment", n)
 	}
 }

@@ -94,17 +94,3 @@ func TestTheArchiverWaitsWhileItsPlaceIsAway(t *testing.T) {
 	ok(t, errors.Join(os.RemoveAll(folder), os.Rename(folder+".away", folder)))
 	ok(t, awaitChain(t, a, n.moment()).Verify(t.Context(), backup.Options{}))
 }
-
-func TestTheArchiverBeginsAtAFallbackIfItsNodeDoesNotAnswer(t *testing.T) {
-	t.Parallel()
-	first, fallback := newTestNode(t, "east").start(), newTestNode(t, "east").start()
-	archiver := backup.Archiver{Node: first.awaitReady().backups(), Fallbacks: []string{fallback.awaitReady().Listen},
-		Archive: openArchive(t, t.TempDir()), Every: 200 * time.Millisecond, Log: fallback.Log}
-	first.stop()
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	running.Go(func() { _ = archiver.Run(ctx) })
-	fallback.awaitLog("the backup has finished")
-}

@@ -1,6 +1,6 @@
 # TC1. One old segment in cold storage stops a restore to any time
 
-Status: open. Found by an independent test of the operator's tools.
+Status: fixed. Found by an independent test of the operator's tools.
 
 **How it shows.** The manual lets files move to cold storage by their age, and says that this stops only the commands that
 need them. Use a mock of S3 that can answer a GET with `403 InvalidObjectState`.
@@ -16,6 +16,8 @@ the moments after it, although their files are cold. A rule that leaves small fi
 **Cause (read).** `startingPoints` in `server/backup/moment.go` begins with the oldest backup whose manifest it can read.
 `roughTimeline` always reads the first segment after that, and passes over a missing or damaged one, but not a cold one.
 
-**Meanwhile.** Give `--at latest` or an LSN. A segment's name has its last timestamp in hexadecimal, and then the wall clock's reading.
+**Fix.** It passes over a cold one too. A moment that needs that segment still fails. What `backup list` offers is unchanged.
 
-**Test.** `TestAnOldSegmentInColdStorageStopsNoLaterTime` in `server/backup` is expected to fail.
+**Test.** `TestAnOldSegmentInColdStorageStopsNoLaterTime` in `server/backup` fails without the fix.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # TC2. An archiver that starts while its node is cut off never tries `--fallback`
 
-Status: open. Found by an independent test of the operator's tools.
+Status: fixed. Found by an independent test of the operator's tools.
 
 **How it shows.**
 
@@ -15,6 +15,8 @@ transactions". A restart makes the same choice, so the archive stands still for 
 **Cause (read).** `archiveCommand` in `cmd/regionfast/recovery.go` keeps the first address that takes a connection, and
 `Archiver.begin` sends all its requests there. Only the loops that follow it turn to other nodes.
 
-**Meanwhile.** Start it with another `--host`.
+**Fix.** Those requests go round the nodes [like all others](mn8-the-archiver-stood-still.md).
 
-**Test.** `TestAnArchiverStartsAtAFallbackIfItsNodeIsCutOff` in `server/backup` is expected to fail.
+**Test.** `TestAnArchiverStartsAtAFallbackIfItsNodeIsCutOff` in `server/backup` fails without the fix.
+
+**Cost.** None.

@@ -3,15 +3,12 @@ package backup
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"regionfast/internal/base/codec"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/network/transport"
 )
 
@@ -38,11 +35,12 @@ func TestAnOldSegmentInColdStorageStopsNoLaterTime(t *testing.T) {
 	_, err = countChanges(t, a, Moment{LSN: second(50)})
 	ok(t, err)
 
-	_, err = countChanges(t, a, Moment{Wall: noon.Add(50 * time.Second)})
-	if !errors.Is(err, errCold) {
-		ok(t, err)
+	if n, err := countChanges(t, a, Moment{Wall: noon.Add(50 * time.Second)}); n != 10 || err != nil {
+		t.Errorf("it replays %d changes: %v", n, err)
 	}
-	knownbug.Expect(t, "TC1", err)
+	if n, err := countChanges(t, a, Moment{Wall: noon.Add(11 * time.Second)}); err == nil {
+		t.Errorf("it replays %d changes of a cold segment", n)
+	}
 }
 
 // The node that is cut off ends the tries itself, so that the test need not wait for retryFor.
@@ -68,8 +66,5 @@ func TestAnArchiverStartsAtAFallbackIfItsNodeIsCutOff(t *testing.T) {
 	defer archiver.Node.Close()
 
 	_, err = archiver.begin(t.Context())
-	if err != nil && !strings.Contains(err.Error(), askedAgain) {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "TC2", err)
+	ok(t, err)
 }
