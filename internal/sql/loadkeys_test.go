@@ -125,8 +125,8 @@ func TestALargeInsertStaysHiddenWhenAnotherTableJoinsItsOwn(t *testing.T) {
 			other.expect("SELECT count(*) FROM t", "0; SELECT 1")
 			c.must(end)
 			other.expect("SELECT count(*) FROM t", rows+"; SELECT 1")
+			checkNothingIsLeft(other, db) // first, as it waits for the undone rows to leave the group's area
 			checkIndexes(other, db, "t")
-			checkNothingIsLeft(other, db)
 			if table, _ := other.Scope().FindRelation("", "t"); len(other.Scope().Group(table.Area())) != 2 {
 				t.Error("the tables are not in one group")
 			}
