@@ -371,8 +371,7 @@ func (in *copyInput) planForNewSpace(p *exec.Plan, planIn func(catalog.Scope) (*
 // load was chosen, even if the transaction moves to a newer one meanwhile. ddl.FinishLoad sees to the difference.
 func (s *Session) beginLoadOf(tables []*catalog.Table) (*catalog.Snapshot, error) {
 	in := s.pin.Snapshot().Unnoted()
-	// A wait for the turn outside the transaction could be part of a deadlock that nobody sees.
-	if s.pin.HasReadAll() || !s.mayAwaitMigration() {
+	if s.pin.HasReadAll() || s.pin.MayHaveTurn() { // a reservation aside would outdate it, or wait for it
 		if err := s.takeTurn(); err != nil {
 			return nil, err
 		}

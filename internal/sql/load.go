@@ -73,12 +73,16 @@ func (c changer) MayBeFed(t *catalog.Table) bool {
 }
 
 func (c changer) BeginLoad(tables ...*catalog.Table) (space uint32, _ error) {
-	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) { return c.pin.NewLoad(ctx, tables) })
+	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) {
+		return c.pin.NewLoad(ctx, tables, c.turnAside)
+	})
 	return load.Space, err
 }
 
 func (c changer) BeginIndexLoad(t *catalog.Table) (number uint32, _ error) {
-	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) { return c.pin.NewIndexLoad(ctx, t) })
+	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) {
+		return c.pin.NewIndexLoad(ctx, t, c.turnAside)
+	})
 	return load.IndexNumber(), err
 }
 

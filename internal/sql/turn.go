@@ -79,6 +79,30 @@ func (s *Session) takeTurn() error {
 	if s.pin.Locked() {
 		return nil
 	}
+	return s.queueForTurn(func() error { return s.pin.Lock(s.env.Context, s.Txn(), kv.Wait) })
+}
+
+// turnAside is a catalog.TurnAside, for a transaction that has not asked for the turn itself.
+func (s *Session) turnAside(guard kv.Guard, work func(kv.Txn) error) error {
+	defer s.returnTurn()
+	return s.queueForTurn(func() error {
+		txn := s.beginSibling(guard)
+		defer txn.Rollback()
+		return work(txn)
+	})
+}
+
+// beginSibling begins another transaction whose waits count as the session's own, for lock_timeout and for deadlocks.
+func (s *Session) beginSibling(guard kv.Guard) kv.Txn {
+	txn := s.engine.config.DB.Begin(kv.Options{Guard: guard, Locking: lockPolicy{s}, Session: s.id})
+	if timeout := (lockPolicy{s}).LockTimeout(); timeout > 0 {
+		return ordering.WithLockTimeout(txn, timeout)
+	}
+	return txn
+}
+
+// queueForTurn runs a function that waits for the catalog's lock. Every such wait for a client goes through it.
+func (s *Session) queueForTurn(lock func() error) error {
 	ctx := s.env.Context
 	s.setWantsTurn(true)
 	defer s.setWantsTurn(false)
@@ -87,7 +111,7 @@ func (s *Session) takeTurn() error {
 	defer stop()
 	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !borrows && !s.internal)
 	if !borrows {
-		return s.pin.Lock(ctx, s.Txn(), kv.Wait)
+		return lock()
 	}
 	if !s.txn.borrowedTurn {
 		select { // no check for deadlocks sees this wait, so it is bounded
@@ -100,7 +124,7 @@ func (s *Session) takeTurn() error {
 		}
 	}
 	s.txn.awaitsTurn = true
-	err := s.pin.Lock(ctx, s.Txn(), kv.Wait)
+	err := lock()
 	s.txn.awaitsTurn = false
 	if s.loan().since.IsZero() { // it may have the lock even after an error
 		s.setLoan(loan{since: time.Now(), migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())})

@@ -104,8 +104,8 @@ func (s *Snapshot) withNextSpace(space uint32) *Snapshot {
 
 // NewLoad reserves a space for each of some tables, which are defined as they will be but for that. Unless the pin is
 // Locked, it may wait for the turn to change the catalog, and gives that back. Begin must follow.
-func (p *Pin) NewLoad(ctx context.Context, tables []*Table) (*Load, error) {
-	first, err := p.reserveSpaces(ctx, uint32(len(tables)))
+func (p *Pin) NewLoad(ctx context.Context, tables []*Table, aside TurnAside) (*Load, error) {
+	first, err := p.reserveSpaces(ctx, uint32(len(tables)), aside)
 	l := &Load{Space: first, Spaces: uint32(len(tables))}
 	var areas []Area
 	for i, t := range tables {
@@ -125,8 +125,8 @@ func (p *Pin) NewLoad(ctx context.Context, tables []*Table) (*Load, error) {
 }
 
 // NewIndexLoad is NewLoad for a new index of a table that stays where it is.
-func (p *Pin) NewIndexLoad(ctx context.Context, t *Table) (*Load, error) {
-	space, err := p.reserveSpaces(ctx, 1)
+func (p *Pin) NewIndexLoad(ctx context.Context, t *Table, aside TurnAside) (*Load, error) {
+	space, err := p.reserveSpaces(ctx, 1, aside)
 	return &Load{Space: space, Host: t.Space}, err
 }
 
@@ -156,6 +156,9 @@ func (p *Pin) WithoutLoads() *Snapshot {
 
 // HasReadAll reports whether any change of the catalog would outdate the transaction.
 func (p *Pin) HasReadAll() bool { return p.reads.footprint.All }
+
+// MayHaveTurn reports whether Lock has been called. The transaction may have the lock even if that has failed.
+func (p *Pin) MayHaveTurn() bool { return p.queued }
 
 // KeepNumbers keeps a table's present index numbers from being used again, even if the running statement is undone.
 func (p *Pin) KeepNumbers(t *Table) { p.numbered = append(p.numbered, t) }

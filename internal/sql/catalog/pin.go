@@ -58,6 +58,7 @@ type Pin struct {
 	tried    []*Table  // those of cached that have the transaction's pending elements
 	numbered []*Table  // see KeepNumbers
 	reserved []Area    // see reserveAreas
+	queued   bool      // see MayHaveTurn
 	online   bool
 	gentle   map[ID]bool // see NoteStatement
 	yields   bool        // see Yield
@@ -537,6 +538,7 @@ func (p *Pin) Lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) error {
 	if p.private != nil {
 		return nil
 	}
+	p.queued = true
 	next, err := p.store.lock(ctx, txn, wait)
 	if err != nil {
 		return err

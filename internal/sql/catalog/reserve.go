@@ -21,7 +21,7 @@ const (
 
 // spareSpaces are those that a node has reserved, and not yet used.
 type spareSpaces struct {
-	reserving chan struct{} // admits one reservation at a time
+	reserving chan struct{} // has the next holder of the turn wait until the last one's spare spaces are noted
 
 	mu          sync.Mutex
 	next, count uint32
@@ -40,40 +40,43 @@ func (s *spareSpaces) take(count uint32) (first uint32, ok bool) {
 	return s.next - count, true
 }
 
+// TurnAside runs work that takes the turn to change the catalog, in a transaction of its own, which has a guard. It waits
+// as the session's own transaction would.
+type TurnAside func(guard kv.Guard, work func(kv.Txn) error) error
+
 // reserveSpaces returns the first of so many that nobody else will use. It commits apart from the pin's transaction.
 // Unless the pin is Locked, it may wait for the turn to change the catalog, and gives that back.
-func (p *Pin) reserveSpaces(ctx context.Context, count uint32) (first uint32, _ error) {
-	spare := &p.store.spare
-	if first, ok := spare.take(count); ok {
+func (p *Pin) reserveSpaces(ctx context.Context, count uint32, aside TurnAside) (first uint32, _ error) {
+	if first, ok := p.store.spare.take(count); ok {
 		return first, nil
 	} else if p.private != nil {
 		first = p.private.counters.NextSpace
 		return first, p.Announce(ctx, p.cached.withNextSpace(first+count))
 	}
-	select {
-	case spare.reserving <- struct{}{}:
-		defer func() { <-spare.reserving }()
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
-	if first, ok := spare.take(count); ok {
-		return first, nil
-	}
-	err := retry.WhileRefused(ctx, func() (err error) {
-		first, err = p.store.reserveWithSpares(ctx, count)
-		return err
+	err := retry.WhileRefused(ctx, func() error {
+		writes := new(kv.Footprint)
+		writes.Add(entry(changeEntry, 0, ""))
+		return aside(p.store.lease.Define(writes), func(txn kv.Txn) (err error) {
+			first, err = p.store.reserveWithSpares(ctx, txn, count)
+			return err
+		})
 	})
 	return first, err
 }
 
-func (s *Store) reserveWithSpares(ctx context.Context, count uint32) (first uint32, _ error) {
-	writes := new(kv.Footprint)
-	writes.Add(entry(changeEntry, 0, ""))
-	txn := s.db.Begin(kv.Options{Guard: s.lease.Define(writes)})
-	defer txn.Rollback()
+func (s *Store) reserveWithSpares(ctx context.Context, txn kv.Txn, count uint32) (first uint32, _ error) {
 	current, err := s.lock(ctx, txn, kv.Wait)
 	if err != nil {
 		return 0, err
+	}
+	select {
+	case s.spare.reserving <- struct{}{}:
+		defer func() { <-s.spare.reserving }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if first, ok := s.spare.take(count); ok {
+		return first, nil
 	}
 	var more uint32
 	if s.spare.lastAt != 0 && current.ReadAt.Sub(s.spare.lastAt) < spareFor {
