@@ -18,6 +18,9 @@ import (
 const tablesAtRest = `CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p SELECT generate_series(1, %[1]d);
 	CREATE TABLE t (id int, v int); INSERT INTO t SELECT i, i FROM generate_series(1, %[1]d) i`
 
+// restedFor is how long ago the tables were written. A change of those that have not come to rest is made in steps.
+var restedFor = []time.Duration{restsAfter + time.Second, 0}
+
 // Each change has a query for the rows that break it.
 var changesAhead = map[string]string{
 	"CREATE INDEX ON t (v)":                          "SELECT WHERE false",
@@ -37,8 +40,12 @@ func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
 			t.Parallel()
 			for _, meddle := range meddles {
 				for _, rows := range []int{3, 12} {
-					for step, reached := 1, true; reached; step++ {
-						faketime.Test(t, func(t *testing.T) { reached = meddleAhead(t, rows, change, broken, meddle, step) })
+					for _, rested := range restedFor {
+						for step, reached := 1, true; reached; step++ {
+							faketime.Test(t, func(t *testing.T) {
+								reached = meddleAhead(t, rows, rested, change, broken, meddle, step)
+							})
+						}
 					}
 				}
 			}
@@ -46,10 +53,10 @@ func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
 	}
 }
 
-func meddleAhead(t *testing.T, rows int, change, broken, meddle string, step int) (reached bool) {
+func meddleAhead(t *testing.T, rows int, rested time.Duration, change, broken, meddle string, step int) (reached bool) {
 	other, db := open(t, fmt.Sprintf(tablesAtRest, rows), "SET statement_timeout = 20")
 	plain, _ := open(t, fmt.Sprintf(tablesAtRest, rows))
-	db.Advance(restsAfter + time.Second)
+	db.Advance(rested)
 	if meddle == "COMMIT" {
 		other.must("BEGIN", "INSERT INTO t VALUES (0, -1)")
 		plain.must("BEGIN", "INSERT INTO t VALUES (0, -1)")

@@ -25,10 +25,12 @@ func TestWorkAheadOnPartitionsIsRightWhateverHappensAtAnyStep(t *testing.T) {
 		for _, meddle := range test.meddles {
 			t.Run(test.change+" and "+meddle, func(t *testing.T) {
 				t.Parallel()
-				for step, reached := 1, true; reached && !t.Failed(); step++ {
-					faketime.Test(t, func(t *testing.T) {
-						reached = meddleInPartitions(t, test.change, test.broken, meddle, step)
-					})
+				for _, rested := range restedFor {
+					for step, reached := 1, true; reached && !t.Failed(); step++ {
+						faketime.Test(t, func(t *testing.T) {
+							reached = meddleInPartitions(t, rested, test.change, test.broken, meddle, step)
+						})
+					}
 				}
 			})
 		}
@@ -36,14 +38,14 @@ func TestWorkAheadOnPartitionsIsRightWhateverHappensAtAnyStep(t *testing.T) {
 }
 
 // meddleInPartitions sends a meddle at a step of a change. Of one that opens a block, only the commit comes then.
-func meddleInPartitions(t *testing.T, change, broken, meddle string, step int) (reached bool) {
+func meddleInPartitions(t *testing.T, rested time.Duration, change, broken, meddle string, step int) (reached bool) {
 	other, db := open(t, `CREATE TABLE p (id int PRIMARY KEY, u int UNIQUE);
 		INSERT INTO p SELECT i, i FROM generate_series(1, 12) i;
 		CREATE TABLE t (id int, v int) PARTITION BY LIST (v);
 		CREATE TABLE empty PARTITION OF t FOR VALUES IN (-1); CREATE TABLE rest PARTITION OF t DEFAULT;
 		INSERT INTO t SELECT 0, id FROM p;
 		CREATE TABLE loose (id int, v int); INSERT INTO loose VALUES (0, 0), (0, 0)`, "SET statement_timeout = 20")
-	db.Advance(restsAfter + time.Second)
+	db.Advance(rested)
 	if strings.HasPrefix(meddle, "BEGIN") {
 		other.must(meddle)
 		meddle = "COMMIT"

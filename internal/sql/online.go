@@ -109,6 +109,9 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 			scope := s.Scope()
 			scope.Snapshot = obeyed
 			err = s.backfill(scope, table, index)
+			if errors.Is(err, ddl.ErrGone) { // the next try finds out whether the index has only moved
+				err = ddl.ErrRewritten
+			}
 		}
 	default:
 		err = retry.ThroughFailover(ctx, func() error {

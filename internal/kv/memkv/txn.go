@@ -644,6 +644,11 @@ func (t *txn) prepare(ctx context.Context) error {
 		}
 		spans = append(spans, base.Point(w.key))
 	}
+	for _, b := range t.blocks {
+		if b.rows.Len() > 0 {
+			spans = append(spans, b.rows.Span())
+		}
+	}
 	for checked := -1; checked != len(t.db.barriers); {
 		checked = len(t.db.barriers)
 		for _, span := range spans {

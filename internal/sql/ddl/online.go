@@ -146,7 +146,7 @@ func (d *change) subject(job Job) (t *catalog.Table, name string) {
 type Checked []uint32
 
 // ErrRewritten means that a table was rewritten after Check. A rewrite does not obey a constraint that is not yet
-// valid, so the new rows must be checked.
+// valid, so the new rows must be checked. An index whose table was rewritten during its backfill is filled again too.
 var ErrRewritten = sqlerr.New(sqlerr.SerializationFailure, "other statements kept rewriting the table being checked")
 
 // rowsOf returns the rows on which a job's constraint depends.
