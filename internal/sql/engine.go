@@ -235,13 +235,13 @@ func (e *Engine) persist(tries int, work func(context.Context) error) error {
 
 // schemaChanged does what follows the commit of a schema change. Nothing here is needed for
 // correctness, and nothing may make the client think that the change failed.
-func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
+func (e *Engine) schemaChanged(before *catalog.Snapshot, garbage []base.Span) {
 	heard := retention.HeardOf(e.config.Cluster)
 	e.reloadCatalog()
 	if len(before.Tried()) > 0 { // writers may be waiting
 		go e.notifyPeers(e.background, CatalogNews{Version: e.catalog.Current().Version()})
 	}
-	if _, garbage := catalog.Difference(before, after); len(garbage) > 0 {
+	if len(garbage) > 0 { // its notes would have that done too, but later
 		go func() {
 			for _, span := range garbage {
 				e.persist(100, func(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sql/catalog"
 )
@@ -169,4 +170,50 @@ func TestALoadIsRefusedKeysThatAreNotItsOwn(t *testing.T) {
 			t.Errorf("the key %q gave %v", pair.Key, err)
 		}
 	}
+}
+
+const twoPartitions = `CREATE TABLE t (id int PRIMARY KEY, a int, v int) PARTITION BY RANGE (id); CREATE INDEX by_v ON t (v);
+	CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100); CREATE TABLE high PARTITION OF t DEFAULT`
+
+func TestALoadThatIsOnlyPartlyKeptLeavesNothingBehind(t *testing.T) {
+	for _, after := range []string{"COPY t FROM STDIN", "DROP TABLE high", "ALTER TABLE t DETACH PARTITION low; DROP TABLE t"} {
+		faketime.Test(t, func(t *testing.T) {
+			db := memkv.New()
+			c, _ := loader(t, db)
+			c.must(twoPartitions, "BEGIN")
+			c.mustLoad(1, 200)
+			c.out.copyIn = lines(201, 400)
+			c.must(after, "COMMIT")
+			checkNothingIsLeft(c, db)
+		})
+	}
+}
+
+func TestWhatACommitDropsGoesThoughItsGatewayDies(t *testing.T) {
+	for _, change := range []string{
+		"DROP TABLE t", "DROP INDEX by_v", "ALTER TABLE t ALTER a TYPE text", "REINDEX TABLE t", "COPY t FROM STDIN",
+		"REFRESH MATERIALIZED VIEW m", "DISCARD TEMP",
+	} {
+		faketime.Test(t, func(t *testing.T) {
+			other, db := open(t, twoPartitions, "INSERT INTO t VALUES (0, 0, 0), (1000, 0, 0)",
+				"CREATE MATERIALIZED VIEW m AS SELECT 1")
+			c, _ := loader(t, db)
+			c.must("CREATE TEMP TABLE scratch AS SELECT 1")
+			c.engine.config.Cluster = neverDiscarding{db}
+			c.out.copyIn = lines(1, 200)
+			c.must(change)
+			time.Sleep(time.Second)
+			if err := retention.DiscardDue(t.Context(), db, db); err != nil {
+				t.Fatal(err)
+			}
+			checkNothingIsLeft(other, db)
+		})
+	}
+}
+
+// neverDiscarding is the cluster to a node that dies before it has discarded anything.
+type neverDiscarding struct{ kv.Cluster }
+
+func (neverDiscarding) Discard(context.Context, base.Span, base.Timestamp) error {
+	return context.Canceled
 }

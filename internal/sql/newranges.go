@@ -2,10 +2,12 @@ package sql
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -41,6 +43,20 @@ func (r *tableRun) boundsAhead(end base.Key, in *catalog.Snapshot) (bounds []bas
 	bounds = in.NextBounds(spacesAhead)
 	r.upTo = bounds[len(bounds)-1]
 	return bounds
+}
+
+// noteGarbage comes before the commit of a schema change. It returns the spans which that leaves with no owner, and has it
+// store a note of each. So they are discarded even if this node never hears of the commit.
+func (s *Session) noteGarbage() []base.Span {
+	var loads []*catalog.Load
+	for _, l := range slices.Concat(s.txn.loads, s.txn.othersLoads) {
+		loads = append(loads, l.Load)
+	}
+	garbage := s.pin.Garbage(loads)
+	for _, span := range garbage {
+		retention.Note(s.txn.kv, span)
+	}
+	return garbage
 }
 
 // commitSchemaChange gives the new tables their ranges while it commits. If the commit fails, the next tables get those.

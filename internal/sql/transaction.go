@@ -386,6 +386,10 @@ func (s *Session) commit() error {
 	if err == nil && t.kv != nil {
 		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.wideSlots.mayExist())
 	}
+	var garbage []base.Span
+	if err == nil && s.pin.Locked() {
+		garbage = s.noteGarbage()
+	}
 	if err == nil {
 		err = s.guardTokens()
 	}
@@ -421,10 +425,7 @@ func (s *Session) commit() error {
 	}
 	if before, after := s.pin.Committed(), s.pin.Snapshot(); !before.Same(after) {
 		t.tried = false
-		if t.loads != nil {
-			before = s.pin.WithoutLoads()
-		}
-		s.engine.schemaChanged(before, after)
+		s.engine.schemaChanged(before, garbage)
 		for _, key := range t.stranded {
 			go s.engine.deleteStranded(key)
 		}

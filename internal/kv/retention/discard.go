@@ -26,11 +26,28 @@ func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) 
 	if err != nil {
 		return err
 	}
-	if len(holds) == 0 {
-		return cluster.Discard(ctx, span, droppedBy)
+	if len(holds) > 0 {
+		return kv.Update(ctx, db, func(txn kv.Txn) error {
+			Note(txn, span)
+			return nil
+		})
+	}
+	return discardNoted(ctx, db, cluster, span, droppedBy)
+}
+
+// Note has DiscardDue discard a span if a transaction commits, whatever becomes of its node. Nothing may use the span
+// after that commit.
+func Note(txn kv.Txn, span base.Span) { txn.Put(noteKey(span), []byte(span.End)) }
+
+func noteKey(span base.Span) base.Key { return notePrefix + span.Start + "\x00" + span.End }
+
+// discardNoted discards a span, and then removes its note, if it has one.
+func discardNoted(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span, lastUsed base.Timestamp) error {
+	if err := cluster.Discard(ctx, span, lastUsed); err != nil {
+		return err
 	}
 	return kv.Update(ctx, db, func(txn kv.Txn) error {
-		txn.Put(notePrefix+span.Start+"\x00"+span.End, []byte(span.End))
+		txn.Put(noteKey(span), nil)
 		return nil
 	})
 }
@@ -49,16 +66,11 @@ func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster) error {
 	if _, err := Recoveries(ctx, txn, cluster); err != nil {
 		return err
 	}
-	oldest, _, err := Oldest(ctx, txn)
+	oldest, held, err := Oldest(ctx, txn)
 	for _, note := range notes {
-		if err != nil || note.Written > oldest || HeardOf(cluster) != heard {
-			continue
-		}
-		if err = cluster.Discard(ctx, spanOf(note), note.Written); err == nil {
-			err = kv.Update(ctx, db, func(txn kv.Txn) error {
-				txn.Put(note.Key, nil)
-				return nil
-			})
+		isHeld := held && note.Written >= oldest // a feed may be in the middle of the very commit that wrote the note
+		if err == nil && !isHeld && HeardOf(cluster) == heard {
+			err = discardNoted(ctx, db, cluster, spanOf(note), note.Written)
 		}
 	}
 	return err

@@ -141,7 +141,7 @@ func (l *Load) Begin(ctx context.Context, db kv.DB) error {
 // Locked. The transaction may have made tables or indexes below those, and dropped them again.
 func (p *Pin) WithoutLoads() *Snapshot {
 	s := p.cached.withNextSpace(p.asFound.counters.NextSpace)
-	if p.reserved == nil {
+	if s.counters.Changes == p.asFound.counters.Changes { // it has announced nothing
 		return s
 	}
 	for _, was := range All[*Table](p.asFound) {
@@ -152,6 +152,35 @@ func (p *Pin) WithoutLoads() *Snapshot {
 		}
 	}
 	return s
+}
+
+// Garbage returns the spans that have no owner once the pin's transaction has committed, which has begun some loads. Those
+// that it does not use at all are left to Abandon.
+func (p *Pin) Garbage(loads []*Load) []base.Span {
+	if p.private.Same(p.cached.Snapshot) {
+		return nil
+	}
+	_, garbage := Difference(p.WithoutLoads(), p.private)
+	for _, l := range loads {
+		if l.UsedBy(p.private) {
+			garbage = append(garbage, l.vacated(p.private)...)
+		}
+	}
+	return garbage
+}
+
+// vacated returns those of the load's spaces whose tables have gone, or moved on.
+func (l *Load) vacated(s *Snapshot) (spans []base.Span) {
+	var held []uint32
+	for _, t := range All[*Table](s) {
+		if l.Holds(t) {
+			held = append(held, t.Space)
+		}
+	}
+	for first, last := range unused(l.Space, l.Space+l.Spaces, held) {
+		spans = append(spans, (&Load{Space: first, Spaces: last + 1 - first}).Span())
+	}
+	return withoutAreas(spans, areasInUse(s))
 }
 
 // HasReadAll reports whether any change of the catalog would outdate the transaction.
