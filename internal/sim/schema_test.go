@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -49,6 +50,39 @@ func TestRetiringACatalogWaitsForItsWritesAndHoldsUpNobody(t *testing.T) {
 }
 
 // The check of the history holds each result to the place of its transaction.
+// This is what stops an index build from writing entries into keys that have been discarded.
+func TestABlockIsRefusedUnderARetiredCatalog(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n, done := c.nodes[0], false
+		n.process.Go(func() {
+			span := base.Span{Start: "x", End: "y"}
+			at, _ := kv.Now(t.Context(), n.DB())
+			var entry sorted.Builder
+			entry.Add("x1", c.newRow(1), 0)
+			txn := n.DB().Begin(kv.Options{At: at, Optimistic: true, Catalog: retiredCatalog(at - 1)})
+			err := errors.Join(n.Cluster().RaiseBarrier(t.Context(), span, at), n.Cluster().Discard(t.Context(), span, at),
+				txn.Ingest(entry.Sort().Block, kv.UnwrittenKeys))
+			if err == nil {
+				err = txn.Commit(t.Context())
+			}
+			if !errors.Is(err, errRetired) {
+				c.fail("the block gave %v", err)
+			}
+			done = true
+		})
+		c.within(recovery, "the commit has ended", func() bool { return done })
+	})
+}
+
+var errRetired = errors.New("the index is gone")
+
+// retiredCatalog is a kv.Catalog that no later one can stand in for.
+type retiredCatalog base.Timestamp
+
+func (c retiredCatalog) ReadAt() base.Timestamp { return base.Timestamp(c) }
+
+func (retiredCatalog) Refresh(context.Context, base.Timestamp) error { return errRetired }
+
 func TestAChangeLearnsWhatItMadeOfAHotRow(t *testing.T) {
 	returning := func(c *cluster, o *order) {
 		for range 2 {
