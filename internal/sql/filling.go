@@ -116,7 +116,6 @@ func (f *filling) borrow() *encoder {
 		return e
 	}
 	e := &encoder{f.s.twin(f.s.env.Context), f.forTwins, f.sink.Copy()}
-	e.env.TxnTime = f.s.env.TxnTime
 	e.run.Sink = e.sink
 	f.all = append(f.all, e)
 	return e

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -80,6 +81,9 @@ func (s *Session) twin(ctx context.Context) *Session {
 	t.env.StatementTime = s.env.StatementTime
 	t.env.Work = s.engine.config.Scheduler.NewWork(t.bulkLine)
 	t.open()
+	t.txn.readOnly = s.txn.readOnly
+	t.env.TxnTime = s.env.TxnTime
+	t.txn.keyOfTwin = cmp.Or(s.txn.key, s.txn.keyOfTwin)
 	t.pin.Follow(&s.pin)
 	return t
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -30,7 +31,7 @@ func (s *sessionSettings) outlastRoutines(isSet func(name string) bool) {
 func (s *Session) Setting(name string) (string, bool) {
 	switch settings.Fold(name) {
 	case settings.IdempotencyKey:
-		return s.txn.key, true
+		return cmp.Or(s.txn.key, s.txn.keyOfTwin), true
 	case settings.ReadOnly:
 		return settings.OnOff(s.txn.readOnly), true
 	}

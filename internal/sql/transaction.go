@@ -37,6 +37,7 @@ type transaction struct {
 	// It completes the loads of the sessions that it changes the schema for, and lets the next group go: see together.go.
 	othersLoads []*ownLoad
 	afterCommit func()
+	keyOfTwin   string         // what a twin shows for the idempotency key, which only its session writes
 	nextRowID   int64          // of a twin that has had some reserved, or zero
 	stamp       sequence.Stamp // if it is to be an exact commit
 	exported    bool           // others may read at its snapshot, which therefore stays
