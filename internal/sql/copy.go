@@ -159,6 +159,9 @@ func (in *copyInput) showBatch(lines int, rows int64) {
 
 func (in *copyInput) insertBatch(p *exec.Plan) (int64, error) {
 	s := in.s
+	if in.progress.Rows > 0 { // the first batch has made the statement's entries in the audit log
+		p = p.Unaudited()
+	}
 	s.run.InputRow = 0
 	count, err := s.runPlan(p, nil, in.values, nil)
 	if row := s.run.InputRow; err != nil && row > 0 {

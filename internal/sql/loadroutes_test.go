@@ -17,3 +17,23 @@ func TestALoadSeesTheSettingsOfItsTransaction(t *testing.T) {
 		"ALTER TABLE t ALTER v TYPE text USING "+settings, "COMMIT")
 	c.expect("SELECT batch, v, count(*) FROM t GROUP BY 1, 2", "file-17 off|file-17 off|200; SELECT 1")
 }
+
+func TestAStatementHasOneAuditEntryAtAnySize(t *testing.T) {
+	c, _ := open(t, "ALTER SYSTEM SET regionfast.audit_log = on", "CREATE TABLE t (id int, a int, v int) WITH (audit = on)",
+		"CREATE MATERIALIZED VIEW m WITH (audit = on) AS SELECT * FROM t WHERE id < 1000")
+	entries := func(statement string, rows int) string {
+		c.out.copyIn = lines(1, rows)
+		c.must("DELETE FROM regionfast.audit_log", statement)
+		return c.ask("SELECT count(*) FROM regionfast.audit_log WHERE kind = 'write'")
+	}
+	statements := []string{"COPY t FROM STDIN", "BEGIN; COPY t FROM STDIN; COMMIT", "REFRESH MATERIALIZED VIEW m"}
+	var small []string
+	for _, statement := range statements {
+		small = append(small, entries(statement, 1))
+	}
+	for i, statement := range statements {
+		if large := entries(statement, copyRows+1); large != small[i] {
+			t.Errorf("%s has the entries %s if it is large, and %s if it is small", statement, large, small[i])
+		}
+	}
+}

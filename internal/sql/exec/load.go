@@ -77,6 +77,16 @@ func (p *Plan) WithoutTables() *Plan {
 	return &bare
 }
 
+// Unaudited returns the plan for its further runs within one statement.
+func (p *Plan) Unaudited() *Plan {
+	if p.Audited == nil {
+		return p
+	}
+	again := *p
+	again.Audited = nil
+	return &again
+}
+
 func (t *Target) needsOwnRows() bool {
 	unusual := func(x *Index) bool {
 		return x.Def.Deferrable && !t.Builds || x.Def.Building || x.Def.Clearing || x.Def.Enforceable() != nil
