@@ -50,7 +50,17 @@ func (s *Session) newDiversion(p *exec.Plan, run *exec.Context) *diversion {
 	return &diversion{s: s, p: p, run: run}
 }
 
-// afterRow follows each row from loadSizes.divertFrom on.
+// mayDivert reports whether a statement has made so many rows, or such wide ones, that it should have a diversion.
+func (sizes *loadSizes) mayDivert(rows int64, run *exec.Context) bool {
+	return rows >= int64(sizes.divertFrom) || rows > 1 && run.Staged > sizes.mostStaged()
+}
+
+// mostStaged bounds the bytes of a statement's first rows, which stay in its memory and in its commit even after a load.
+func (sizes *loadSizes) mostStaged() int {
+	return min(sizes.oneStatement/2, sizes.oneCommit/perByte) / 2
+}
+
+// afterRow follows each row once mayDivert holds.
 func (d *diversion) afterRow(rows int64) error {
 	d.rows = rows
 	sizes := &d.s.engine.loadSizes
@@ -88,7 +98,9 @@ func (d *diversion) useSink() {
 func (d *diversion) isLarge() bool {
 	sizes := &d.s.engine.loadSizes
 	if d.sink != nil {
-		return d.sink.To.Bytes() > min(sizes.oneStatement/2, sizes.oneCommit/perByte)
+		return d.run.Staged+d.sink.To.Bytes() > min(sizes.oneStatement/2, sizes.oneCommit/perByte)
+	} else if d.run.Staged > sizes.mostStaged() {
+		return true
 	} else if d.isNew {
 		return d.rows > int64(sizes.largeRows)
 	}
@@ -188,7 +200,8 @@ func (d *diversion) close() {
 // divertRow is afterRow for the statement that the session is running.
 func (s *Session) divertRow() error {
 	e := &s.execution
-	if e.rows == int64(s.engine.loadSizes.divertFrom) && e.plan.Command == "INSERT" {
+	if !e.triedDiversion && e.plan.Command == "INSERT" {
+		e.triedDiversion = true
 		e.diversion = s.newDiversion(e.plan, &s.run)
 		readsTarget := func(scan *exec.Scan) bool { return slices.Contains(e.plan.Targets, scan.Table) }
 		if e.diversion != nil && s.runner.isLone() && !s.runner.foundKeysInUse() {
@@ -211,7 +224,7 @@ func (c changer) Fill(p *exec.Plan, produce func(insert func(input []types.Value
 	}
 	count := func() error {
 		rows++
-		if d == nil || rows < int64(c.engine.loadSizes.divertFrom) {
+		if d == nil || !c.engine.loadSizes.mayDivert(rows, run) {
 			return nil
 		}
 		return d.afterRow(rows)

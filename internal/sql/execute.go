@@ -160,13 +160,14 @@ func (f sinkFunc) take(_ *Session, row []types.Value) (int, error) { return f(ro
 
 // execution is the plan that a session is running. It lives in the session, so that running one allocates nothing.
 type execution struct {
-	plan      *exec.Plan
-	input     []types.Value
-	to        sink
-	rows      int64
-	runs      int
-	defers    bool       // it has been told that it CanDeferReturning
-	diversion *diversion // of a large INSERT
+	plan           *exec.Plan
+	input          []types.Value
+	to             sink
+	rows           int64
+	runs           int
+	defers         bool       // it has been told that it CanDeferReturning
+	diversion      *diversion // of a large INSERT
+	triedDiversion bool
 	statementStart
 }
 
@@ -252,7 +253,9 @@ func (s *Session) runOnce() error {
 		e.rows = 0
 		e.diversion.close()
 		e.diversion = nil
+		e.triedDiversion = false
 	}
+	s.run.Staged = 0
 	s.placer.Forget()
 	return s.run.Run(e.plan, e.input, s.bound.emit)
 }
@@ -260,7 +263,7 @@ func (s *Session) runOnce() error {
 func (s *Session) emit() error {
 	e := &s.execution
 	e.rows++
-	if !e.plan.ReturnsRows && e.rows >= int64(s.engine.loadSizes.divertFrom) {
+	if !e.plan.ReturnsRows && s.engine.loadSizes.mayDivert(e.rows, &s.run) {
 		return s.divertRow()
 	} else if e.to == nil || !e.plan.ReturnsRows {
 		return nil

@@ -37,3 +37,25 @@ func TestAStatementHasOneAuditEntryAtAnySize(t *testing.T) {
 		}
 	}
 }
+
+// smallNode returns a node with the thresholds of its memory, of which its statements have 16 MiB.
+func smallNode(t *testing.T) *Engine {
+	db := memkv.New()
+	e := NewEngine(Config{DB: db, Cluster: db, Node: 1, Memory: 16 << 20})
+	if err := e.lease.Renew(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	e.surveyWideSlots(t.Context())
+	return e
+}
+
+func TestAFewWideRowsMayTakeMoreThanTheNodesMemory(t *testing.T) {
+	const query = " SELECT i, repeat('x', 10000) FROM generate_series(1, 2000) i"
+	for _, statement := range []string{
+		"CREATE TABLE u AS", "CREATE MATERIALIZED VIEW u AS", "BEGIN; CREATE TABLE u (id int, note text); INSERT INTO u",
+	} {
+		c := connect(t, smallNode(t))
+		c.must(statement + query)
+		c.expect("SELECT count(*) FROM u", "2000; SELECT 1")
+	}
+}

@@ -208,6 +208,8 @@ type Context struct {
 	ReadAhead *ReadAhead
 	// InputRow is the row of the input that is being written, from 1. After an error it is the one at fault, or zero.
 	InputRow int
+	// Staged counts the bytes of the writes that are for the transaction itself. Only the caller resets it.
+	Staged int
 	// Sink, if not nil, takes the rows that are inserted. Given is the rows for a Given: see load.go.
 	Sink  Sink
 	Given []kv.Pair

@@ -98,6 +98,7 @@ func (w *writeSet) touched(key base.Key) bool {
 func (w *write) exists() bool { return w.value != nil || w.state == changed }
 
 func (c *Context) stage(key base.Key, value []byte, state writeState) error {
+	c.Staged += len(key) + len(value)
 	w := &c.writes
 	if earlier := w.pending(key); earlier != nil {
 		earlier.value = value
