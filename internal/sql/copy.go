@@ -85,6 +85,7 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		return 0, errCopyRestarted
 	}
 	in := &copyInput{s: s, table: n.Relation.Relname, fields: fields, data: at.copied}
+	defer in.demand(0, 0)
 	in.reader = copyio.NewReader(in.data, options, names)
 	in.progress = monitor.Progress{Command: monitor.CopyFrom, Table: p.Named[0].ID}
 	s.showProgress(new(in.progress))
@@ -110,6 +111,7 @@ type copyInput struct {
 	data     *copyData
 	reader   *copyio.Reader
 	progress monitor.Progress
+	demanded copyDemand
 
 	// These are the batch that is being written.
 	values []types.Value

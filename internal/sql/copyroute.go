@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -34,9 +35,8 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	s := in.s
 	sizes := s.engine.loadSizes
 	data := in.data
-	hasBytes := func(bytes int) bool { return data.readAhead(func() bool { return data.bytes >= bytes }) }
 	alone := s.runner.isLone()
-	if !hasBytes(sizes.blocksFrom) || !s.suitsBulk(p) {
+	if !data.readAhead(func() bool { return data.bytes >= sizes.blocksFrom }) || !s.suitsBulk(p) {
 		return asInserts, nil
 	}
 	tables := loadedTables(p)
@@ -52,8 +52,17 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	if !alone { // and so cannot go in blocks
 		spaceFrom = sizes.spaceInBlockFrom
 	}
-	if costsLittle && hasBytes(min(spaceFrom, sizes.oneStatement)) {
+	isWorthIt := func() bool { return in.isCrowded(tables) || data.bytes >= min(spaceFrom, sizes.oneStatement) }
+	if costsLittle && data.readAhead(isWorthIt) {
 		if empty, err := s.haveFewRows(tables, 0); empty && !s.isBackingUp() || err != nil {
+			return intoNewSpace, err
+		}
+	}
+
+	// What would fit by itself does not beside the node's other COPYs. An empty table need not depend on that.
+	data.readAhead(func() bool { return in.isCrowded(tables) || in.demanded.exceeds(&sizes) })
+	if in.isCrowded(tables) {
+		if empty, err := s.haveFewRows(tables, 0); empty || err != nil {
 			return intoNewSpace, err
 		}
 	}
@@ -76,6 +85,32 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 		return intoNewSpace, err
 	}
 	return asInserts, err // the sizes are only estimates
+}
+
+// copyDemand is the memory that some COPYs need, unless they become loads.
+type copyDemand struct{ ofStatements, ofCommits atomic.Int64 }
+
+func (d *copyDemand) exceeds(sizes *loadSizes) bool {
+	return d.ofStatements.Load() > int64(sizes.oneStatement) || d.ofCommits.Load() > int64(sizes.oneCommit)
+}
+
+// isCrowded counts the data so far, and reports whether that would fit but for the node's other COPYs.
+func (in *copyInput) isCrowded(tables []*catalog.Table) bool {
+	e := in.s.engine
+	perKey := perInsert
+	if in.s.runner.isLone() {
+		perKey = perBlockRow
+	}
+	in.demand(in.data.bytes, in.data.memory(tables, perKey))
+	return in.data.bytes >= e.loadSizes.spaceInBlockFrom && e.copyDemand.exceeds(&e.loadSizes) &&
+		!in.demanded.exceeds(&e.loadSizes)
+}
+
+// demand sets the COPY's part of the node's copyDemand.
+func (in *copyInput) demand(ofStatements, ofCommits int) {
+	all, own := &in.s.engine.copyDemand, &in.demanded
+	all.ofStatements.Add(int64(ofStatements) - own.ofStatements.Swap(int64(ofStatements)))
+	all.ofCommits.Add(int64(ofCommits) - own.ofCommits.Swap(int64(ofCommits)))
 }
 
 // mayMove reports whether a load can be expected to take along the rows that some tables have.
@@ -255,6 +290,7 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	if s.Optimistic() { // there may be no second run
 		return 0, kv.ErrWrongAssumption
 	}
+	in.demand(in.data.bytes, 0)
 	unchecked, err := s.hasTooManyParents(loadedTables(p))
 	if err != nil {
 		return 0, err
@@ -345,10 +381,13 @@ func (s *Session) hasTooManyParents(tables []*catalog.Table) (tooMany bool, _ er
 // letsDataGo reports whether the data has become too much to keep, and then makes this run the last.
 func (in *copyInput) letsDataGo() bool {
 	e := in.s.engine
-	if in.s.runner.isOneShot() && in.data.bytes <= e.loadSizes.oneStatement && e.budget.Used() <= e.budget.Limit/4*3 {
+	in.demand(in.data.bytes, 0)
+	allFit := e.copyDemand.ofStatements.Load() <= int64(e.loadSizes.oneStatement)
+	if in.s.runner.isOneShot() && allFit && e.budget.Used() <= e.budget.Limit/4*3 {
 		return false
 	}
 	in.s.runner.letAnswersStand()
+	in.demand(0, 0)
 	return true
 }
 

@@ -94,6 +94,7 @@ type Engine struct {
 	together        together
 	drainedCatalog  atomic.Int64 // the last version for which Hear has waited in full
 	loadPace        priority.Pacer
+	copyDemand      copyDemand // of all that are running
 	loadSizes       loadSizes
 	maxCatalogBytes int64 // as it is stored: see checkCatalogSize
 

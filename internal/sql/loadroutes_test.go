@@ -1,6 +1,9 @@
 package sql
 
 import (
+	"fmt"
+	"io"
+	"strings"
 	"testing"
 
 	"regionfast/internal/kv/memkv"
@@ -38,7 +41,7 @@ func TestAStatementHasOneAuditEntryAtAnySize(t *testing.T) {
 	}
 }
 
-// smallNode returns a node with the thresholds of its memory, of which its statements have 16 MiB.
+// smallNode returns a node with the thresholds of its memory, of which its statements have 8 MiB.
 func smallNode(t *testing.T) *Engine {
 	db := memkv.New()
 	e := NewEngine(Config{DB: db, Cluster: db, Node: 1, Memory: 16 << 20})
@@ -58,4 +61,40 @@ func TestAFewWideRowsMayTakeMoreThanTheNodesMemory(t *testing.T) {
 		c.must(statement + query)
 		c.expect("SELECT count(*) FROM u", "2000; SELECT 1")
 	}
+}
+
+// Each COPY would fit by itself, and begins while the one before it holds all its data.
+func TestCopiesIntoEmptyTablesLeaveEachOtherRoom(t *testing.T) {
+	e := smallNode(t)
+	data := strings.ReplaceAll(lines(1, 3000), "\n", "\t"+strings.Repeat("x", 1000)+"\n")
+	var copyInto func(table int)
+	copyInto = func(table int) {
+		if table == 4 {
+			return
+		}
+		c := connect(t, e)
+		c.must(fmt.Sprintf("CREATE TABLE t%d (id int PRIMARY KEY, a int, v int, note text)", table), "BEGIN")
+		c.client = slowToEnd{c.out, func() { copyInto(table + 1) }}
+		if got := c.copyIn(fmt.Sprintf("COPY t%d FROM STDIN", table), data); got != "COPY 3000" {
+			t.Errorf("COPY number %d gave %s", table, got)
+		}
+		c.must("COMMIT")
+	}
+	copyInto(1)
+}
+
+// slowToEnd is a client that does something else before it ends the data of a COPY.
+type slowToEnd struct {
+	*recorder
+	meanwhile func()
+}
+
+func (c slowToEnd) CopyIn(binary bool, columns int) (io.Reader, error) {
+	data, err := c.recorder.CopyIn(binary, columns)
+	return io.MultiReader(data, c), err
+}
+
+func (c slowToEnd) Read([]byte) (int, error) {
+	c.meanwhile()
+	return 0, io.EOF
 }
