@@ -191,12 +191,16 @@ func isAmongRows(t *catalog.Table, key base.Key) bool {
 func (s *Session) haveFewRows(tables []*catalog.Table, most int) (bool, error) {
 	for _, t := range tables {
 		rows := most
-		if s.pin.Locked() && s.Txn().Holds(t.Primary.Span()) { // they may be those that a TRUNCATE has deleted
+		written := s.txn.kv != nil && s.txn.kv.Holds(t.Primary.Span())
+		if s.pin.Locked() && written { // they may be those that a TRUNCATE has deleted
 			rows = s.engine.loadSizes.largeRows
 		} else if (changer{s}).MayBeFed(t) {
 			rows = 0
 		}
 		many, err := s.engine.source(t.Primary).Exceeds(s.env.Context, rows, s.engine.loadSizes.largeBytes)
+		if !many && err == nil && written && (changer{s}).MayBeFed(t) {
+			many, err = t.Primary.HasKeys(s.env.Context, s.Txn()) // the transaction's own count too
+		}
 		if many || err != nil {
 			return false, err
 		}

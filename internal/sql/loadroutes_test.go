@@ -98,3 +98,18 @@ func (c slowToEnd) Read([]byte) (int, error) {
 	c.meanwhile()
 	return 0, io.EOF
 }
+
+func TestACopyIntoAPublishedTableNeverConflictsWithItself(t *testing.T) {
+	const plain = "CREATE TABLE t (id int PRIMARY KEY, a int, v int)"
+	for _, test := range []struct{ tables, before, want string }{
+		{plain, "BEGIN; TRUNCATE t; INSERT INTO t VALUES (0)", "COPY 200"},
+		{plain, "BEGIN; INSERT INTO t VALUES (0)", "COPY 200"},
+		{twoPartitions, "INSERT INTO t VALUES (0)", "ERROR 54000"},
+	} {
+		c, _ := loader(t, memkv.New())
+		c.must(test.tables, "CREATE PUBLICATION p FOR TABLE t", test.before)
+		if got := c.copyIn("COPY t FROM STDIN", lines(1, 200)); got != test.want {
+			t.Errorf("after %s, the COPY gave %s", test.before, got)
+		}
+	}
+}

@@ -123,6 +123,18 @@ func (x *Index) Scan(ctx context.Context, txn kv.Txn, span base.Span, limit int)
 	return kv.ScanMember(ctx, txn, span, x.member, limit)
 }
 
+// HasKeys reports whether a transaction sees any key of the index.
+func (x *Index) HasKeys(ctx context.Context, txn kv.Txn) (bool, error) {
+	for rest := x.Span(); !rest.Empty(); {
+		rows, after, err := x.Scan(ctx, txn, rest, 1)
+		if len(rows) > 0 || err != nil {
+			return err == nil, err
+		}
+		rest = after
+	}
+	return false, nil
+}
+
 // areasInUse returns the areas that hold some table's rows.
 func areasInUse(s *Snapshot) map[Area]bool {
 	areas := map[Area]bool{}

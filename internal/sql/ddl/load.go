@@ -262,7 +262,7 @@ func (d *change) finishLoad(old, t *catalog.Table, unchecked bool) {
 	}
 	if hadRows && d.hasRows(old) {
 		if d.MayBeFed(old) { // a feed would send them again
-			check(ErrWrittenDuringLoad)
+			check(errFedRows(old))
 		}
 		check(d.loadRows(old, d.table(t.ID), nil, large))
 	}
@@ -283,15 +283,17 @@ func (d *change) checkCommittedParents(t *catalog.Table, key *catalog.ForeignKey
 var ErrWrittenDuringLoad = fmt.Errorf("%w: others wrote the table during a large load; smaller ones can run beside them",
 	kv.ErrConflict)
 
+// errFedRows is for a load into a table that has rows, and that a feed may send. That is a conflict only if the table was
+// chosen for being empty. A partition need not have been, so a retry would end in the same way.
+func errFedRows(t *catalog.Table) error {
+	if t.PartitionOf == 0 {
+		return ErrWrittenDuringLoad
+	}
+	return fmt.Errorf("%w: partition %q is published and has rows, so it takes no more than one commit holds",
+		kv.ErrTooLarge, t.Name)
+}
+
 // hasRows reports whether the transaction sees any row under some definition of a table.
 func (d *change) hasRows(t *catalog.Table) bool {
-	for rest := t.Primary.Span(); !rest.Empty(); {
-		rows, after, err := t.Primary.Scan(d.Env().Context, d.Txn(), rest, 1)
-		check(err)
-		if len(rows) > 0 {
-			return true
-		}
-		rest = after
-	}
-	return false
+	return must(t.Primary.HasKeys(d.Env().Context, d.Txn()))
 }
