@@ -82,6 +82,7 @@ type activity struct {
 	opened, began, queried time.Time // the session, the transaction (if any), and the statement's batch
 	terminate              func()
 	loan                   loan
+	claim                  heldClaim
 	progress               *monitor.Progress // never changed, only replaced
 	catalog                base.Timestamp    // the version that its open transaction uses, unless that is changing it
 	wantsTurn              bool              // it is waiting for the turn to change the catalog

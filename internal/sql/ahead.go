@@ -57,7 +57,7 @@ func (s *Session) truncatesNothing(n *pg.Node) (bool, error) {
 	table := ddl.NeedlessTruncation(changer{s}, n.GetTruncateStmt())
 	if table == nil || s.pin.Snapshot().Switched(catalog.AuditSwitch) {
 		return false, nil
-	} else if err := catalog.Claim(s.env.Context, s.Txn(), table.ID); err != nil {
+	} else if err := s.claim(table.ID); err != nil {
 		return false, err
 	} else if err := s.freshCatalog(); err != nil || !s.pin.Committed().Has(table) {
 		return false, err
@@ -76,9 +76,54 @@ func (s *Session) truncatesNothing(n *pg.Node) (bool, error) {
 
 func (c changer) ReliesOnEmpty(t *catalog.Table) bool { return c.txn.foundEmpty == t }
 
+// heldClaim is a catalog.Claim. It has a transaction of its own, so that an ordinary role's can be taken away.
+type heldClaim struct {
+	txn  kv.Txn
+	loan loan // zero for a superuser's
+}
+
+// claim gives the transaction a claim on a table, in place of any that it has.
+func (s *Session) claim(table catalog.ID) error {
+	s.endClaim()
+	held := heldClaim{txn: s.beginSibling(nil)}
+	if err := catalog.Claim(s.env.Context, held.txn, table); err != nil {
+		held.txn.Rollback()
+		return err
+	}
+	if s.clientIsOrdinary() {
+		held.loan = s.newLoan()
+	}
+	s.txn.claimed = true
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.claim = held
+	return nil
+}
+
+func (s *Session) endClaim() {
+	if s.txn.claimed {
+		s.txn.claimed = false
+		s.endClaimIf(func(*loan) bool { return true })
+	}
+}
+
+// endClaimIf may be called by any goroutine. It calls isOver with s.mu held.
+func (s *Session) endClaimIf(isOver func(*loan) bool) {
+	var ended heldClaim
+	s.mu.Lock()
+	if held := &s.activity.claim; held.txn != nil && isOver(&held.loan) {
+		ended, *held = *held, heldClaim{}
+	}
+	s.mu.Unlock()
+	if ended.txn != nil {
+		ended.txn.Rollback()
+	}
+}
+
 // awaitClaim follows a schema change that has given way to a claim. It returns the error that has that run again.
 func (s *Session) awaitClaim(claimed catalog.ClaimedError) error {
-	txn := s.engine.config.DB.Begin(kv.Options{Locking: lockPolicy{s}, Session: s.id})
+	defer s.startAskingForTurn()()
+	txn := s.beginSibling(nil)
 	defer txn.Rollback()
 	if err := catalog.Claim(s.env.Context, txn, claimed.Table); err != nil {
 		return err

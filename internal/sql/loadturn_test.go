@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/kv/memkv"
 )
 
 // These tests are about how loads wait for the turn to change the catalog, and how others wait for them.
@@ -45,4 +46,19 @@ func TestALargeInsertHoldsUpNoSchemaChangeBeforeItsEnd(t *testing.T) {
 			t.Error("the INSERT was no load")
 		}
 	})
+}
+
+func TestAnIdleTruncationOfAnEmptyTableHoldsUpChangesOnlyForAWhile(t *testing.T) {
+	for _, waiter := range []string{"admin", "owner"} {
+		faketime.Test(t, func(t *testing.T) {
+			admin, _ := loader(t, memkv.New())
+			admin.must(`CREATE USER app; CREATE USER owner; CREATE TABLE accounts (id int PRIMARY KEY);
+				CREATE TABLE staged (account int REFERENCES accounts); GRANT TRUNCATE ON staged TO app;
+				ALTER TABLE accounts OWNER TO owner`)
+			connectAs(t, admin.engine, "app").must("BEGIN", "TRUNCATE staged")
+			c := connectAs(t, admin.engine, waiter)
+			c.must("SET statement_timeout = '30s'")
+			c.expect("ALTER TABLE accounts ADD note text", "ALTER TABLE")
+		})
+	}
 }

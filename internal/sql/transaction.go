@@ -68,6 +68,7 @@ type transaction struct {
 	borrowedTurn bool           // it has asked for the catalog's lock, and its client is no superuser: see turn.go
 	truncated    []catalog.ID   // see lockPolicy.Preempts
 	foundEmpty   *catalog.Table // see truncatesNothing
+	claimed      bool           // it may have a heldClaim
 
 	positions map[base.Key]ownPosition // by the keys of their sequences
 
@@ -470,6 +471,7 @@ func (s *Session) release() {
 		s.readsFrom.Store(0)
 	}
 	s.locks.EndTxn()
+	s.endClaim()
 	if t.tried {
 		s.engine.endPendingElements()
 	}

@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ import (
 //   - in any case, once a superuser has waited for maxBorrowedTurn.
 //
 // A node's own work may run an ordinary owner's code while it has the turn. Only the last rule applies to that.
+//
+// An ordinary role's claim on a table (see catalog.Claim) holds up changes too. It ends by the same rules, but the
+// connection stays, and an owner's load that is at work may take any time.
 
 const (
 	// maxBorrowedTurn is enough for a commit that meets a failover.
@@ -106,11 +110,8 @@ func (s *Session) queueForTurn(lock func() error) error {
 	ctx := s.env.Context
 	s.setWantsTurn(true)
 	defer s.setWantsTurn(false)
-	borrows := s.clientIsOrdinary()
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !borrows && !s.internal)
-	if !borrows {
+	defer s.startAskingForTurn()()
+	if !s.clientIsOrdinary() {
 		return lock()
 	}
 	if !s.txn.borrowedTurn {
@@ -127,9 +128,20 @@ func (s *Session) queueForTurn(lock func() error) error {
 	err := lock()
 	s.txn.awaitsTurn = false
 	if s.loan().since.IsZero() { // it may have the lock even after an error
-		s.setLoan(loan{since: time.Now(), migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())})
+		s.setLoan(s.newLoan())
 	}
 	return err
+}
+
+func (s *Session) newLoan() loan {
+	return loan{since: time.Now(), migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())}
+}
+
+// startAskingForTurn has askForTurn run for the session.
+func (s *Session) startAskingForTurn() (stop context.CancelFunc) {
+	waiting, stop := context.WithCancel(s.env.Context)
+	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !s.clientIsOrdinary() && !s.internal)
+	return stop
 }
 
 func (s *Session) setWantsTurn(wants bool) {
@@ -196,6 +208,7 @@ func (e *Engine) recallTurn(overdue bool) {
 				"user", s.user, "pid", s.id)
 			terminate()
 		}
+		s.endClaimIf(func(l *loan) bool { return s.isUp(l, overdue, math.MaxInt64) })
 	}
 	if !overdue {
 		return
@@ -210,9 +223,16 @@ func (e *Engine) recallTurn(overdue bool) {
 func (s *Session) recallable(overdue bool) (terminate func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l := &s.activity.loan
-	if l.since.IsZero() {
+	if !s.isUp(&s.activity.loan, overdue, turnsOfMigration*s.engine.maxBorrowedTurn) {
 		return nil
+	}
+	return s.activity.terminate
+}
+
+// isUp reports whether a loan must end, given how long a migration that is at work may keep it. The caller holds s.mu.
+func (s *Session) isUp(l *loan, overdue bool, forMigration time.Duration) bool {
+	if l.since.IsZero() {
+		return false
 	}
 	if s.running || l.idleSince.IsZero() || !l.idleAfter.Equal(s.activity.queried) {
 		l.idleSince = time.Now()
@@ -223,10 +243,7 @@ func (s *Session) recallable(overdue bool) (terminate func()) {
 	if overdue {
 		limit = turn / asksInTurn // a short change that has only just got the turn is let finish
 	} else if l.migrates {
-		limit = turnsOfMigration * turn
+		limit = forMigration
 	}
-	if time.Since(l.since) < limit && time.Since(l.idleSince) < turn {
-		return nil
-	}
-	return s.activity.terminate
+	return time.Since(l.since) >= limit || time.Since(l.idleSince) >= turn
 }
