@@ -89,7 +89,7 @@ func (s *Session) confirmLoads(ctx context.Context) error {
 		}
 	}
 	if err == catalog.ErrLoadAbandoned { // only a conflict takes back the rows that came before it
-		return fmt.Errorf("%w: %v", kv.ErrConflict, err)
+		return fmt.Errorf("%w: %s", kv.ErrConflict, catalog.ErrLoadAbandoned.Message)
 	}
 	return err
 }
