@@ -100,9 +100,13 @@ func (s *Session) drawNext(table *catalog.Table) (n int64, err error) {
 	began := time.Now()
 	defer func() { s.runner.queueing.NoteSilence(time.Since(began)) }()
 	key := table.SequenceKey()
+	era, err := s.eraOf(table, key)
+	if err != nil {
+		return 0, err
+	}
 	if table.Sequence.Cache <= 1 && !s.allTemporary(table) { // no other session draws from a temporary one
-		n, err = s.drawInOrder(table)
-	} else if earlier, ok := s.drawn.Redraw(key); ok {
+		n, err = s.drawInOrder(table, era)
+	} else if earlier, ok := s.drawn.Redraw(key, era); ok {
 		n = earlier
 	} else {
 		var last sequence.Position
@@ -110,16 +114,24 @@ func (s *Session) drawNext(table *catalog.Table) (n int64, err error) {
 		n, err = s.engine.sequences.Next(s.env.Context, &s.pin, table, last)
 	}
 	if err == nil && s.runner.isOneShot() {
-		s.drawn.Keep(key, n)
+		s.drawn.Keep(key, era, n)
 	}
 	return n, err
 }
 
+// eraOf returns a sequence's era. An outdated one does no harm, unless it lets an earlier run's values be used.
+func (s *Session) eraOf(table *catalog.Table, key base.Key) (sequence.Era, error) {
+	if s.drawn.HasSpare(key) {
+		return s.engine.sequences.ConfirmedEra(s.env.Context, &s.pin, table)
+	}
+	return s.engine.sequences.Era(table), nil
+}
+
 // drawInOrder is drawNext under CACHE 1. A run cannot simply have the values of an earlier one, which may have lost to
 // a transaction with higher ones.
-func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
-	if spare := s.drawn.TakeSpare(table.SequenceKey()); len(spare) > 0 {
-		s.engine.sequences.GiveBack(table, spare)
+func (s *Session) drawInOrder(table *catalog.Table, era sequence.Era) (_ int64, err error) {
+	if spare := s.drawn.TakeSpare(table.SequenceKey(), era); len(spare) > 0 {
+		s.engine.sequences.GiveBack(table, era, spare)
 	}
 	if err := s.locks.PassGatesOfPartitions(); err != nil {
 		return 0, err

@@ -169,6 +169,20 @@ func (o *ordered) invalidate() {
 	o.schedule.known = grants{}
 }
 
+// Era returns a sequence's present one, as far as the node has heard.
+func (q *Allocators) Era(table *catalog.Table) Era {
+	o := &q.allocatorOf(table).ordered
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return Era{o.epoch, table.Written}
+}
+
+// ConfirmedEra is Era once the node has heard of every setval that has committed.
+func (q *Allocators) ConfirmedEra(ctx context.Context, pin *catalog.Pin, table *catalog.Table) (Era, error) {
+	err := confirmPosition(ctx, pin, table)
+	return q.Era(table), err
+}
+
 // NextInOrder is Next for CACHE 1.
 func (q *Allocators) NextInOrder(ctx context.Context, c Call) (Value, error) {
 	d := c.Drawing
@@ -440,11 +454,11 @@ func (r *reservation) finish(err error) {
 
 // GiveBack takes back the values that a discarded run has drawn under CACHE 1, as far as they are the node's latest.
 // The next reservation hands them out again, unless another node has drawn since.
-func (q *Allocators) GiveBack(table *catalog.Table, values []int64) {
+func (q *Allocators) GiveBack(table *catalog.Table, era Era, values []int64) {
 	o := &q.allocatorOf(table).ordered
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.mayGiveBack || !o.handed.Called || o.def != *table.Sequence {
+	if !o.mayGiveBack || !o.handed.Called || o.def != *table.Sequence || era.epoch != o.epoch {
 		return
 	}
 	latest := o.handed.Last
