@@ -21,7 +21,7 @@ func (c changer) Committed() *catalog.Snapshot { return c.pin.Committed() }
 func (c changer) Announce(next *catalog.Snapshot) error {
 	var tables []catalog.ID
 	for _, t := range next.Tried() {
-		if !c.pin.Committed().Has(t) {
+		if !c.pin.Committed().Has(t) && t.Kind != catalog.Sequence {
 			tables = append(tables, t.ID)
 		}
 	}

@@ -76,7 +76,7 @@ func (s *Session) lastValue(args []types.Value) (types.Value, error) {
 }
 
 func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err error) {
-	if table.Sequence.Doubted {
+	if table.Sequence.Doubted || table.Closed() {
 		return 0, catalog.ErrClosed
 	}
 	if committed := s.alteredSequence(table); committed != nil {
@@ -238,6 +238,16 @@ func (s *Session) dropOwnPositions() {
 	})
 }
 
+// undoOwnPositions follows a return to a savepoint, at which the transaction had the given ones. A position that began
+// later stays only if its definition does.
+func (s *Session) undoOwnPositions(earlier map[base.Key]ownPosition) {
+	s.dropOwnPositions()
+	maps.DeleteFunc(s.txn.positions, func(key base.Key, own ownPosition) bool {
+		_, wasOwn := earlier[key]
+		return !wasOwn && *catalog.Get[*catalog.Table](s.pin.Snapshot(), own.table.ID).Sequence != *own.table.Sequence
+	})
+}
+
 // writeOwnPositions comes just before the commit.
 func (s *Session) writeOwnPositions() {
 	if len(s.txn.positions) == 0 {
@@ -258,6 +268,9 @@ func (s *Session) currval(table *catalog.Table, _ []types.Value) (int64, error) 
 }
 
 func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error) {
+	if table.Closed() {
+		return 0, catalog.ErrClosed
+	}
 	to := sequence.Position{Last: args[0].Int(), Called: len(args) == 1 || args[1].Bool()}
 	if def := table.Sequence; to.Last < def.Min || to.Last > def.Max {
 		return 0, sqlerr.New(sqlerr.NumericValueOutOfRange,

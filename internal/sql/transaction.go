@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -90,6 +91,7 @@ type savepoint struct {
 	advisory      int // how many advisory locks the transaction held
 	notified      int // the length of the outbox
 	listens       []notify.Change
+	positions     map[base.Key]ownPosition
 	bytes         int // that it and the savepoints before it keep in memory
 }
 
@@ -583,7 +585,7 @@ func (s *Session) savepoint(name string) savepoint {
 	t := &s.txn
 	point := savepoint{name: name, catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
 		settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing,
-		advisory: s.locks.Mark(), notified: t.outbox.Len(), listens: t.listens}
+		advisory: s.locks.Mark(), notified: t.outbox.Len(), listens: t.listens, positions: maps.Clone(t.positions)}
 	if t.kv != nil { // or else zero, which is before any write
 		point.writes = t.kv.Savepoint()
 	}
@@ -597,7 +599,7 @@ func (s *Session) returnTo(point savepoint) error {
 	}
 	s.locks.KeepAdvisory(point.advisory)
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
-	s.dropOwnPositions()
+	s.undoOwnPositions(point.positions)
 	t.deferred = point.deferred
 	t.timing = point.timing
 	t.outbox.Truncate(point.notified)

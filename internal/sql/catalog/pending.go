@@ -33,7 +33,7 @@ var (
 )
 
 // Closed reports whether a migration keeps other writers out of the table. Out of a materialized view a refresh
-// keeps the readers.
+// keeps the readers, and out of a sequence all that would move it.
 func (t *Table) Closed() bool {
 	return slices.ContainsFunc(t.PendingElements, func(trial *PendingElement) bool { return trial.Closed })
 }
@@ -82,8 +82,8 @@ func unlessAmbiguous(err error) error {
 // from the pin's transaction, which must be Locked.
 func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
 	// A barrier waits only for a table's writers, and those whom a materialized view is closed to only read it. So the
-	// catalog's lease must end their commits.
-	gently := func(was, _ *Table) bool { return !was.IsMaterialized() }
+	// catalog's lease must end their commits. It alone stops the draws from a sequence, too.
+	gently := func(was, _ *Table) bool { return !was.IsMaterialized() && was.Kind != Sequence }
 	txn := p.store.db.Begin(kv.Options{Guard: p.store.lease.Define(writesBetween(p.cached.Snapshot, next, gently))})
 	defer txn.Rollback()
 	err := write(ctx, txn, p.cached.Snapshot, next, gently)

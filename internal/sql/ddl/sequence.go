@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -98,6 +99,9 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 	old := d.table(id)
 	d.edit(id, func(table *catalog.Table) {
 		setNumbers(table.Sequence, given, t)
+		if !d.Alone() && startsAfresh(old.Sequence, table.Sequence) {
+			d.closeSequences(old)
+		}
 		d.checkPosition(old, table.Sequence)
 		if cycle := given["cycle"]; cycle != nil {
 			table.Sequence.Cycle = cycle.Arg.GetBoolean().GetBoolval()
@@ -122,12 +126,46 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 	})
 }
 
+// startsAfresh reports whether a sequence's new definition can lead it through values that the old one has yet to give.
+func startsAfresh(was, now *catalog.SequenceDef) bool {
+	return was.Generation != now.Generation || (was.Increment > 0) != (now.Increment > 0)
+}
+
+// closeSequences has others' calls of nextval and setval wait until the migration ends, as they do in PostgreSQL.
+func (d *change) closeSequences(sequences ...*catalog.Table) {
+	next := d.Committed()
+	for _, t := range sequences {
+		if theirs := catalog.Get[*catalog.Table](next, t.ID); theirs != nil && !theirs.Closed() && !d.temporary(t) {
+			next = next.WithPendingElement(t.ID, catalog.PendingElement{Closed: true})
+		}
+	}
+	if next != d.Committed() {
+		check(d.Announce(next))
+	}
+}
+
+// restartSequencesOf is TRUNCATE's RESTART IDENTITY.
+func (d *change) restartSequencesOf(tables []catalog.ID) {
+	var owned []*catalog.Table
+	for _, t := range d.tables() {
+		if t.Kind == catalog.Sequence && slices.Contains(tables, t.Sequence.OwnerTable) {
+			d.mustOwn(t)
+			d.edit(t.ID, func(t *catalog.Table) { t.Sequence.Restart(t.Sequence.Start) })
+			owned = append(owned, t)
+		}
+	}
+	if !d.Alone() {
+		d.closeSequences(owned...)
+	}
+}
+
 // checkPosition fails if new limits leave out the value that a sequence has reached, and it does not restart.
 func (d *change) checkPosition(old *catalog.Table, def *catalog.SequenceDef) {
 	was := old.Sequence
 	if was.Increment == 0 || def.Generation != was.Generation || def.Min <= was.Min && def.Max >= was.Max {
 		return
 	}
+	d.closeSequences(old)
 	last, _, err := d.SequenceState(old)
 	check(err)
 	if last < def.Min || last > def.Max {

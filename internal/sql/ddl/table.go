@@ -450,11 +450,8 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	for _, id := range tables {
 		d.noteTruncation(catalog.Get[*catalog.Table](before, id))
 	}
-	for _, t := range d.tables() {
-		if s.RestartSeqs && t.Kind == catalog.Sequence && slices.Contains(tables, t.Sequence.OwnerTable) {
-			d.mustOwn(t)
-			d.edit(t.ID, func(t *catalog.Table) { t.Sequence.Restart(t.Sequence.Start) })
-		}
+	if s.RestartSeqs {
+		d.restartSequencesOf(tables)
 	}
 	d.SplitEdit()
 	fire(false)

@@ -1,0 +1,65 @@
+package sql
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// At each step in turn, a job sets the sequence back to the highest id, draws, and has the transaction run again.
+func TestARunDoesNotKeepValuesFromBeforeASetval(t *testing.T) {
+	for _, cache := range []int{1, 20} {
+		reruns := 0
+		for step, reached := 1, true; reached; step++ {
+			_, db := open(t, fmt.Sprintf(`CREATE TABLE entries (id bigint GENERATED ALWAYS AS IDENTITY (CACHE %d));
+				CREATE TABLE accounts (id int PRIMARY KEY)`, cache))
+			c, hook := meddled(t, db)
+			job := connect(t, c.engine)
+			job.must("INSERT INTO entries DEFAULT VALUES")
+			calls := 0
+			hook.before = func() {
+				if reserving() {
+					return
+				} else if calls++; calls == step {
+					job.ask(`SET statement_timeout = 1000; SELECT setval('entries_id_seq', 1);
+						INSERT INTO entries DEFAULT VALUES; INSERT INTO accounts VALUES (1)`)
+				}
+			}
+			answer := c.ask("SELECT count(*) FROM accounts; INSERT INTO entries DEFAULT VALUES")
+			reached = calls >= step
+			calls = step
+			if strings.HasPrefix(answer, "1;") {
+				reruns++
+			}
+			c.expect("SELECT count(*) - count(DISTINCT id) FROM entries", "0; SELECT 1")
+		}
+		if reruns == 0 {
+			t.Error("the job never came in time")
+		}
+	}
+}
+
+func TestNobodyDrawsWhileAMigrationMovesASequence(t *testing.T) {
+	for change, next := range map[string]string{
+		"ALTER SEQUENCE entries_id_seq RESTART WITH 2":              "2",
+		"ALTER SEQUENCE entries_id_seq MAXVALUE 2":                  "2",
+		"ALTER SEQUENCE entries_id_seq INCREMENT -1 MINVALUE -1000": "0",
+		"ALTER TABLE entries ALTER id RESTART WITH 7":               "7",
+		"TRUNCATE entries RESTART IDENTITY":                         "1",
+	} {
+		for end, want := range map[string]string{"COMMIT": next, "ROLLBACK": "2", "ROLLBACK TO s; COMMIT": "2"} {
+			migration, db := open(t, "CREATE TABLE entries (id bigint GENERATED ALWAYS AS IDENTITY)",
+				"INSERT INTO entries DEFAULT VALUES")
+			other := connect(t, migration.engine)
+			migration.must("BEGIN", "SAVEPOINT s", change)
+			for _, c := range []conn{other, connect(t, newEngine(t, db, db))} {
+				c.must("SET lock_timeout = 1")
+				c.expectError("SELECT nextval('entries_id_seq')", "55P03")
+				c.expectError("SELECT setval('entries_id_seq', 1)", "55P03")
+				c.must("RESET lock_timeout")
+			}
+			migration.must(end)
+			other.expect("SELECT nextval('entries_id_seq')", want+"; SELECT 1")
+		}
+	}
+}
