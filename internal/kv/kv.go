@@ -229,6 +229,9 @@ type Txn interface {
 	// ReadClock comes just before the transaction reads a wall clock. It is HoldRows and Drew, for a sequence whose order
 	// is that in which clocks are read.
 	ReadClock(ctx context.Context) error
+	// NoteLock follows a lock that another transaction has taken for this one's client. As after its own locks, later
+	// statements see all that had committed by then, or else the transaction fails with ErrConflict.
+	NoteLock()
 	// WillLock has a Lock that the statement puts off count for Drew from now on.
 	WillLock(key base.Key)
 	// Share locks rows that have been read, as FOR SHARE does: against Lock, but not against Share or a change that

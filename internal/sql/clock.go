@@ -22,10 +22,8 @@ func (s *Session) settleStatementTime() error {
 
 // readClock is clock_timestamp(). A ledger may tell an account's latest entry by that, as it may by a serial.
 func (s *Session) readClock() (time.Time, error) {
-	if s.txn.kv != nil {
-		if err := s.txn.kv.ReadClock(s.env.Context); err != nil {
-			return time.Time{}, err
-		}
+	if err := s.orderByLocks(); err != nil {
+		return time.Time{}, err
 	}
 	now := s.engine.config.WallClock()
 	if s.txn.timeIsOpen {
@@ -33,4 +31,13 @@ func (s *Session) readClock() (time.Time, error) {
 		s.txn.timeIsOpen = false
 	}
 	return now, nil
+}
+
+// orderByLocks goes with the use of anything that moves outside transactions, as the clock and a sequence's position do.
+// The locks that the transaction has by now order that use among those of their other holders.
+func (s *Session) orderByLocks() error {
+	if s.txn.kv == nil {
+		return nil
+	}
+	return s.txn.kv.ReadClock(s.env.Context)
 }

@@ -283,6 +283,9 @@ func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error
 		}
 		return to.Last, nil
 	}
+	if err := s.orderByLocks(); err != nil {
+		return 0, err
+	}
 	return to.Last, s.engine.sequences.Set(s.env.Context, &s.pin, table, to, func() error {
 		if err := s.cannotRunAgain(); err != nil {
 			return err
@@ -305,6 +308,8 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 	}
 	if s.txn.stamp.IsSet() { // its later values might lie behind what it is shown
 		return 0, false, kv.ErrInexact
+	} else if err := s.orderByLocks(); err != nil {
+		return 0, false, err
 	}
 	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table, &s.drawing)
 	s.drawing.End() // the rest of its block may lie behind that

@@ -528,6 +528,8 @@ func (t *txn) ReadClock(context.Context) error { return nil }
 
 func (t *txn) WillLock(base.Key) {}
 
+func (t *txn) NoteLock() {}
+
 // Share takes no lock: only tests of the real transactions have sharers meet others.
 func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy) (map[base.Key]bool, error) {
 	return nil, nil

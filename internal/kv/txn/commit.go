@@ -34,6 +34,7 @@ type attempts struct {
 // Commit ends the transaction.
 func (t *Txn) Commit(ctx context.Context) error {
 	defer t.Rollback()
+	t.isOver = true
 	if t.ended {
 		return errors.New("the transaction has already ended")
 	} else if t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
@@ -45,10 +46,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	} else if err := t.awaitDraws(ctx); err != nil {
 		return err
 	} else if t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
-		if err := t.outwaitDraws(ctx); err != nil {
-			return err
-		}
-		return t.Validate(ctx)
+		return t.commitWithoutWrites(ctx)
 	}
 	if err := t.markSharedPlaces(ctx); err != nil {
 		return err

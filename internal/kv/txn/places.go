@@ -204,9 +204,9 @@ func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
 	}
 }
 
-// takePlaces comes before the commit, and deletes the place keys. Nobody can tell when one that writes nothing commits.
+// takePlaces comes before the commit, and deletes the place keys. For one that needs no prepare, see afterlock.go.
 func (t *Txn) takePlaces() error {
-	if len(t.claims.draws) == 0 || !t.buf.HasWrites() {
+	if len(t.claims.draws) == 0 || t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
 		return nil
 	}
 	t.claims.needLocks = t.claims.needLocks || t.mode.peeks() && !t.isLikeExact()

@@ -26,6 +26,8 @@ type view struct {
 	vouchers *vouchers      // of this snapshot or an earlier one, or nil: see vouch.go
 
 	foresight *foresight // of the running statement, or nil
+	renewal   renewal    // see afterlock.go
+	renewals  int
 
 	unchecked bool // it relies on the clock's having been right then
 	stale     bool // the snapshot is old enough for a follower to answer
@@ -46,7 +48,7 @@ func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timest
 		t.view.snapshot = max(t.view.snapshot, t.options.NotBefore)
 	}
 	t.view.seen.from = max(t.view.seen.from, atLeast) // so Validate checks again what was locked before then
-	if t.view.snapshot < max(atLeast, t.view.newest) {
+	if t.view.snapshot < max(atLeast, t.view.newest) || t.needsRenewal() {
 		if err := t.advance(ctx); err != nil {
 			return 0, err
 		}
@@ -79,6 +81,7 @@ func (t *Txn) advance(ctx context.Context) error {
 	}
 	t.view.snapshot = max(t.view.snapshot, at)
 	t.view.stale = false
+	t.view.renewal = renewal{}
 	return nil
 }
 

@@ -33,6 +33,7 @@ type Txn struct {
 	mode        mode
 	inStatement bool
 	ended       bool
+	isOver      bool // its latest statement has failed, or it has begun to commit
 	sentErrand  bool // whose task may outlast it
 
 	buf      buffer.Set
@@ -55,6 +56,7 @@ var errRestart = fmt.Errorf("%w: the statement must start again", kv.ErrConflict
 
 // Statement runs a statement, again if need be.
 func (t *Txn) Statement(ctx context.Context, run func() error) error {
+	t.view.renewal.due = t.view.renewal.locked
 	if t.inStatement {
 		return run()
 	}
@@ -78,6 +80,7 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	} else if err == nil {
 		err = t.account()
 	}
+	t.isOver = err != nil
 	if err != nil {
 		t.RollbackTo(start)
 		t.claims.keepFirst(claimed)
@@ -175,6 +178,10 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 	if t.ended {
 		return
 	}
+	var places []base.Key
+	if t.mayBePoller() {
+		places = t.placesToLeave()
+	}
 	t.learnHabits()
 	if t.memory.reserved != 0 {
 		t.c.memory.Add(-t.memory.reserved)
@@ -198,7 +205,11 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 		}
 		return true
 	})
-	t.c.cfg.Router.Post(request)
+	if places == nil {
+		t.c.cfg.Router.Post(request)
+	} else {
+		t.c.releaseAfterLeaving(places, request)
+	}
 }
 
 // returnBuffer passes the buffer's memory on to later transactions. One that has ended may still be called, so it

@@ -76,6 +76,9 @@ func (l *Locks) LockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 			}
 			return false, err
 		}
+		if own := l.env.Begun(); own != nil {
+			own.NoteLock()
+		}
 		l.mu.Lock()
 		if l.advisory == nil {
 			l.advisory = map[base.Key]*advisoryLock{}

@@ -1,0 +1,103 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv/rpc"
+)
+
+// In PostgreSQL a lock puts its holders in order, even those that write nothing. A poller relies on that: it takes the
+// writers' lock, and then expects every id up to its mark to be visible or gone for good. A transaction that writes is
+// in order here too, since its commit checks its reads and writes its place keys. This file is for one that does not.
+//
+// It must see all that earlier holders have committed, though they may have left no version of the locked row. So a
+// snapshot from before a lock moves up when a later statement reads.
+//
+// And no speculative run that has drawn below its mark may commit after it. So if it has drawn under its locks, or read
+// the clock or a sequence's position, a transaction apart writes the rows' place keys before those locks are released.
+
+// maxRenewals bounds the moves of a snapshot for the sake of locks, as each checks all the reads so far. The commit
+// makes up for any others.
+const maxRenewals = 16
+
+// renewal says whether a snapshot is older than some of its transaction's locks.
+type renewal struct {
+	locked  bool // it is
+	due     bool // and a statement has begun since
+	skipped bool // and has read at it
+}
+
+// NoteLock is as in kv.Txn.
+func (t *Txn) NoteLock() {
+	t.view.renewal.locked = t.view.snapshot != 0 && t.options.At == 0 && !t.view.stale
+}
+
+// needsRenewal comes before a read at the snapshot, and reports whether that must first move up.
+func (t *Txn) needsRenewal() bool {
+	v := &t.view
+	if !v.renewal.due || v.fixed || t.mode.peeks() {
+		return false
+	} else if t.buf.HasWrites() || v.renewals == maxRenewals {
+		v.renewal.skipped = true
+		return false
+	}
+	v.renewals++
+	return true
+}
+
+// commitWithoutWrites ends a transaction that needs no prepare.
+func (t *Txn) commitWithoutWrites(ctx context.Context) error {
+	if err := t.outwaitDraws(ctx); err != nil {
+		return err
+	}
+	if t.view.renewal.skipped && !t.view.fixed {
+		if err := t.advance(ctx); err != nil {
+			return err
+		}
+	}
+	if err := t.Validate(ctx); err != nil {
+		return err
+	}
+	return t.c.leavePlaces(ctx, t.placesToLeave())
+}
+
+// placesToLeave returns the place keys of the rows under whose real locks the transaction has drawn.
+func (t *Txn) placesToLeave() (keys []base.Key) {
+	for _, row := range slices.Concat(t.claims.rows[:t.claims.drawnUnder()], t.shares.drawnUnder) {
+		if row != nil && (row.LockedAt != 0 || row.Shared) {
+			keys = append(keys, placeKey(row.Key))
+		}
+	}
+	return keys
+}
+
+// leavePlaces returns once some place keys have been written, after it was called.
+func (c *Coordinator) leavePlaces(ctx context.Context, keys []base.Key) error {
+	for some := range slices.Chunk(keys, maxMarks) {
+		now, err := c.now(ctx)
+		if err == nil {
+			err = c.markPlaces(ctx, some, now.Latest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayBePoller reports whether a client that rolls back may still act on what it has read. Many drivers end a
+// transaction that way if it has written nothing.
+func (t *Txn) mayBePoller() bool {
+	queueing := t.options.Queueing
+	return !t.isOver && !t.buf.HasWrites() && queueing != nil && !queueing.OneShot
+}
+
+// releaseAfterLeaving is leavePlaces and then a Release, for a caller that must not wait.
+func (c *Coordinator) releaseAfterLeaving(places []base.Key, release rpc.Request) {
+	c.cfg.Host.Go(func() {
+		_ = c.leavePlaces(c.life, places) // only a commit promises anything
+		c.cfg.Router.Post(release)
+	})
+}
