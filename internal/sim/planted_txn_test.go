@@ -109,7 +109,7 @@ var _ = plant([]plantedBug{
 	{"a blind write drops conditions", "ABlindWrite", "kv/txn/buffer/footprint.go", "e.Exists && !e.Known() {\n\t\t\t\tit.Delta", "false {\n\t\t\t\tit.Delta"},
 	{"a get beside a change", "AGetBeside", "kv/txn/buffer/entry.go", "return e.Known() || e.Delta != nil", "return e.Known()"},
 	{"a failed lock leaves a mixed state", "AFailedLock", "kv/txn/lock.go", "if t.behind() { //", "if false { //"},
-	{"a read-only commit is not validated", "AWholeReadOnly", "kv/txn/commit.go", "return t.Validate(ctx)", "return nil"},
+	{"a read-only commit is not validated", "AWholeReadOnly", "kv/txn/commit.go", "return t.commitWithoutWrites(ctx)", "return nil"},
 	{"reads are not validated", "AnErrorFitsEarlierReads", "kv/txn/validate.go", "reads = t.readsToRecheck()", "_ = reads"},
 	{"locked rows are not validated", "ALostLockShows", "kv/txn/validate.go", "if lockExpired || reportExpired {", "if lockExpired && false || reportExpired {"},
 	{"a read after a lost lock is not validated", "ALostLockShows", "kv/txn/validate.go", "t.view.seen.from = max(t.view.seen.from, got.Written)", ""},

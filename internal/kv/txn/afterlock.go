@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -24,27 +25,38 @@ const maxRenewals = 16
 
 // renewal says whether a snapshot is older than some of its transaction's locks.
 type renewal struct {
-	locked  bool // it is
-	due     bool // and a statement has begun since
-	skipped bool // and has read at it
+	locked    bool // it is
+	exclusive bool // and not all of those are shared
+	due       bool // and a statement has begun since
+	skipped   bool // and has read at it
 }
 
 // NoteLock is as in kv.Txn.
-func (t *Txn) NoteLock() {
-	t.view.renewal.locked = t.view.snapshot != 0 && t.options.At == 0 && !t.view.stale
+func (t *Txn) NoteLock() { t.noteLock(true) }
+
+func (t *Txn) noteLock(exclusive bool) {
+	if v := &t.view; v.snapshot != 0 && t.options.At == 0 && !v.stale {
+		v.renewal.locked = true
+		v.renewal.exclusive = v.renewal.exclusive || exclusive
+	}
 }
 
-// needsRenewal comes before a read at the snapshot, and reports whether that must first move up.
-func (t *Txn) needsRenewal() bool {
+// renewSnapshot comes before a read at the snapshot, and moves that up if it is due.
+func (t *Txn) renewSnapshot(ctx context.Context) error {
 	v := &t.view
 	if !v.renewal.due || v.fixed || t.mode.peeks() {
-		return false
+		return nil
 	} else if t.buf.HasWrites() || v.renewals == maxRenewals {
-		v.renewal.skipped = true
-		return false
+		v.renewal.skipped = v.renewal.exclusive
+		return nil
 	}
 	v.renewals++
-	return true
+	err := t.advance(ctx)
+	if err == kv.ErrConflict && !v.renewal.exclusive { // additions pass a sharer, which must not fail for them
+		v.renewals = maxRenewals
+		return nil
+	}
+	return err
 }
 
 // commitWithoutWrites ends a transaction that needs no prepare.

@@ -438,7 +438,7 @@ func (t *Txn) hold(
 			}
 		}
 	}
-	t.NoteLock()
+	t.noteLock(len(changes) < len(request.Items))
 	t.useEarlyRecheck(ctx)
 	// Statements must not see a mixed state, so what is newer than the snapshot pulls it up.
 	switch {

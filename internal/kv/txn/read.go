@@ -48,10 +48,12 @@ func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timest
 		t.view.snapshot = max(t.view.snapshot, t.options.NotBefore)
 	}
 	t.view.seen.from = max(t.view.seen.from, atLeast) // so Validate checks again what was locked before then
-	if t.view.snapshot < max(atLeast, t.view.newest) || t.needsRenewal() {
+	if t.view.snapshot < max(atLeast, t.view.newest) {
 		if err := t.advance(ctx); err != nil {
 			return 0, err
 		}
+	} else if err := t.renewSnapshot(ctx); err != nil {
+		return 0, err
 	}
 	return t.view.snapshot, nil
 }
