@@ -120,6 +120,10 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [MN5. No alert fired for an archive or a slot that had been lost](5e2a1ea6/mn5-no-alert-for-lost-history.md)
 - [TC1. One old segment in cold storage stopped a restore to any time](5e2a1ea6/tc1-cold-segment-stops-every-time.md)
 - [TC2. An archiver that started while its node was cut off never tried `--fallback`](5e2a1ea6/tc2-archiver-starts-at-a-cut-off-node.md)
+- [L1. After `setval`, `nextval` gave one id to two committed transactions](5e2a1ea6/l1-id-twice-after-setval.md)
+- [PG6. `nextval` went on under an open ALTER SEQUENCE](5e2a1ea6/pg6-draws-under-an-open-alter.md)
+- [L2. A poller that had waited for the writers' lock skipped their rows](5e2a1ea6/l2-poller-keeps-an-old-snapshot.md)
+- [L3. A row committed below a mark that was taken under its writer's lock](5e2a1ea6/l3-mark-under-a-lock.md)
 
 ## The faults of 85308f66
 

@@ -17,3 +17,5 @@ makes the check instead.
 
 **Cost.** A transaction that reads, locks and reads again before its first write makes one more trip, to check the earlier reads.
 If one of those no longer holds it gets `40001`, even if it would never have written. That was already so for `LOCK TABLE`.
+After `FOR SHARE` alone it keeps its snapshot instead, since additions pass a sharer. The first version failed it too, which
+`TestForShareKeepsItsSnapshotIfItCannotMoveUp` caught.
