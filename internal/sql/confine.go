@@ -13,8 +13,6 @@ import (
 // confinement is what limits the code that a session runs for a schema change.
 type confinement struct {
 	restricted bool // it is inside changer.As
-	// unvetted says that it runs plans which come from definitions, and whose needs nobody has checked.
-	unvetted bool
 	// mending says that it only computes again what was stored before an upgrade or a recovery.
 	mending bool
 }
@@ -47,11 +45,4 @@ func (s *Session) unlessRestricted(action string) error {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot %s within security-restricted operation", action)
 	}
 	return nil
-}
-
-// unvetted runs a plan whose calls permitCall is to check.
-func (s *Session) unvetted(run func() error) error {
-	defer func(was bool) { s.confinement.unvetted = was }(s.confinement.unvetted)
-	s.confinement.unvetted = true
-	return run()
 }

@@ -230,7 +230,7 @@ func (c changer) Fill(p *exec.Plan, produce func(insert func(input []types.Value
 		return d.afterRow(rows)
 	}
 	err := produce(func(input []types.Value) error {
-		return c.unvetted(func() error { return run.Run(p, input, count) })
+		return run.Run(p, input, count)
 	})
 	if err != nil || d == nil {
 		return rows, err

@@ -146,7 +146,7 @@ func (f *filling) runOnFew(p *exec.Plan, rows []kv.Pair) error {
 	if !f.suitsTwins() {
 		run := f.s.newContext()
 		run.Sink, run.Given = f.sink, rows
-		return cmp.Or(f.s.unvetted(func() error { return run.Run(p, nil, emitNothing) }), f.flush())
+		return cmp.Or(run.Run(p, nil, emitNothing), f.flush())
 	}
 	e := f.borrow()
 	e.run.Given = rows

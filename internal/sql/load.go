@@ -231,7 +231,7 @@ func (s *Session) findParents(in catalog.Scope, t *catalog.Table, share *rowShar
 func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {
 	run := c.newContext()
 	run.Given = rows
-	return c.unvetted(func() error { return run.Run(p, nil, emitNothing) })
+	return run.Run(p, nil, emitNothing)
 }
 
 // bulkConfig covers the memory of a bulk.Writer. Its runs are shorter if others hold much of the node's memory.

@@ -75,7 +75,7 @@ func (s *Session) twin(ctx context.Context) *Session {
 	t.user = s.user
 	t.loginRole = s.loginRole
 	t.definer = s.definer
-	t.confinement = confinement{restricted: true, unvetted: true, mending: s.confinement.mending}
+	t.confinement = confinement{restricted: true, mending: s.confinement.mending}
 	t.origin = s.origin
 	t.tempSchema = s.tempSchema
 	t.env.StatementTime = s.env.StatementTime

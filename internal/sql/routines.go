@@ -238,7 +238,7 @@ func (c innerChanger) Run(p *exec.Plan, emit func([]types.Value) error) error {
 	if err != nil {
 		return err
 	}
-	return c.unvetted(func() error { return runRows(run, p, emit) })
+	return runRows(run, p, emit)
 }
 
 // Fill makes no load, as no INSERT of a routine does.
@@ -252,7 +252,7 @@ func (c innerChanger) Fill(p *exec.Plan, produce func(func([]types.Value) error)
 		if err != nil {
 			return err
 		}
-		return c.unvetted(func() error { return run.Run(p, input, count) })
+		return run.Run(p, input, count)
 	})
 	return rows, err
 }

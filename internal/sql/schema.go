@@ -40,7 +40,7 @@ func (c changer) Permit(p *exec.Plan) error { return c.permitPlan(p) }
 func (c changer) Role() *catalog.Role { return c.role() }
 
 func (c changer) Run(p *exec.Plan, emit func([]types.Value) error) error {
-	return c.unvetted(func() error { return runRows(c.newContext(), p, emit) })
+	return runRows(c.newContext(), p, emit)
 }
 
 func runRows(run *exec.Context, p *exec.Plan, emit func([]types.Value) error) error {

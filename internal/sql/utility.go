@@ -216,8 +216,7 @@ func (s *Session) checkDomains(declared []types.OID, values []types.Value) error
 		if err != nil {
 			return err
 		}
-		run := func() error { return runRows(s.newContext(), check, func([]types.Value) error { return nil }) }
-		if err := s.unvetted(run); err != nil {
+		if err := runRows(s.newContext(), check, func([]types.Value) error { return nil }); err != nil {
 			return err
 		}
 	}

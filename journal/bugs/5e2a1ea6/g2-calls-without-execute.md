@@ -27,6 +27,8 @@ the table's owner may make it, or if the routine is not SECURITY DEFINER, and so
 
 **Cost.** A role that relied on a missing check gets `42501`. One case is stricter than PostgreSQL: a DELETE or UPDATE fails if an
 index calls a SECURITY DEFINER routine that neither the writer nor the table's owner may call.
+`BenchmarkTransfer` and `BenchmarkFunction` allocate as before. Their times were taken on a crowded machine, and settle nothing: of 100
+short runs, the best went from 15.4 to 15.0 µs and from 23.9 to 29.7 µs, and the medians from 20.2 to 22.9 µs and from 52.7 to 46.0 µs.
 
 **The same mistake elsewhere.** The script tries a child's CHECK, domain, index and generated column, SET NULL and ON UPDATE, a
 partial index, MERGE, a partition key, a final function and a window. CREATE INDEX and ALTER DOMAIN still accept a call that no row
