@@ -1,0 +1,32 @@
+package retention
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/check/knownbug"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
+)
+
+func TestAnOutageAgesNothing(t *testing.T) {
+	db := memkv.New()
+	var now time.Duration
+	watch := Stopwatch{Monotonic: func() time.Duration { return now }}
+	for _, now = range []time.Duration{0, time.Minute, 66 * time.Minute} { // a node that leads no range takes no laps
+		if err := watch.Lap(t.Context(), db); err != nil {
+			t.Fatal(err)
+		}
+	}
+	old, err := kv.View(db, func(txn kv.Txn) (base.Timestamp, error) { return OlderThan(t.Context(), txn, time.Hour) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if old != 0 {
+		symptom = errors.New("a timestamp is an hour old after a minute of service and an outage")
+	}
+	knownbug.Expect(t, "TA1", symptom)
+}
