@@ -90,3 +90,18 @@ func (g *Guard) keepBallast(size int64) {
 		f.Close()
 	}
 }
+
+// Punch gives back the blocks between two offsets of a file's contents, which have a size. Whatever more the file has is
+// a header of its encryption.
+func Punch(path string, from, to, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || from >= to {
+		return err
+	}
+	return deallocate(f, info.Size()-size+from, to-from)
+}

@@ -182,7 +182,18 @@ func (l *Log) Collect() error {
 }
 
 // SetShortOfRoom has Collect delete the spare files and keep no more, or ends that.
+// Segments are small meanwhile, since the head is never freed.
 func (l *Log) SetShortOfRoom(short bool) { l.shortOfRoom.Store(short) }
+
+// smallSegment is an eighth of the room that a node keeps to the last.
+const smallSegment = 1 << 20
+
+func (l *Log) segmentBytes() int64 {
+	if l.shortOfRoom.Load() {
+		return min(l.opts.SegmentBytes, smallSegment)
+	}
+	return l.opts.SegmentBytes
+}
 
 // unpinnedBytes returns what a checkpoint would free.
 func (l *Log) unpinnedBytes() int64 {

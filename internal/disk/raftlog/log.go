@@ -59,6 +59,10 @@ type Log struct {
 	checkpoints checkpointer
 	shortOfRoom atomic.Bool // see SetShortOfRoom
 
+	// These two are for Shrink.
+	reliedTo place                      // the end of the last seal or checkpoint that was replayed
+	onRead   func(at place, size int64) // or nil
+
 	groupsMu sync.RWMutex
 	groups   map[base.RangeID]*Group
 	all      []*Group // in order of creation; only ever appended to
@@ -213,7 +217,7 @@ func (l *Log) write(r *record) place {
 // add buffers a record and returns where it will be. The caller holds l.mu.
 func (l *Log) add(r *record) place {
 	head := l.head()
-	if head.size >= l.opts.SegmentBytes {
+	if head.size >= l.segmentBytes() {
 		head = l.startSegment(head.number+1, head.size)
 	}
 	if n := len(l.chunks); n == l.taken || l.chunks[n-1].segment != head {
@@ -296,7 +300,7 @@ func (l *Log) persist(chunks []chunk, stepped func()) error {
 				return err
 			}
 		}
-		s.reserve(c.offset+int64(len(c.data)), l.opts.SegmentBytes)
+		s.reserve(c.offset+int64(len(c.data)), l.segmentBytes())
 		for from := 0; from < len(c.data); from += stepBytes {
 			if from > 0 {
 				if err := l.syncSegment(s); err != nil {
@@ -349,6 +353,9 @@ func (l *Log) read(at place) (*record, error) {
 	r := new(record)
 	if body := checkFrame(frame, s.seed(at.offset())); body == nil || codec.Decode(body, r) != nil {
 		return nil, corruptAt(at)
+	}
+	if l.onRead != nil {
+		l.onRead(at, frameSize(frame))
 	}
 	return r, nil
 }

@@ -20,6 +20,19 @@ import (
 // is how the stamp page knows. Other damage is ErrCorrupt: here if it is in the part that is replayed,
 // and otherwise when the entry is read. The caller sees to it that only one process uses the folder.
 func Open(opts Options) (*Log, error) {
+	l, err := load(opts)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.beginRun(); err != nil {
+		_ = l.Close()
+		return nil, fmt.Errorf("opening the Raft log in %s: %w", opts.Dir, err)
+	}
+	return l, nil
+}
+
+// load recovers a log, which then has no segment to write to.
+func load(opts Options) (*Log, error) {
 	opts.FS = cmp.Or(opts.FS, vfs.Default)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	opts.SegmentBytes = min(max(cmp.Or(opts.SegmentBytes, 64<<20), 2*headerBytes), 1<<30)
@@ -59,8 +72,6 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
-	next := uint32(1)
-	previousSize := int64(0)
 	if len(l.segments) > 0 {
 		if err := l.replay(); err != nil {
 			return err
@@ -68,18 +79,26 @@ func (l *Log) recover() error {
 		if l.segments[0].number > l.extent.keepFrom {
 			return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, l.segments[0].number-1)
 		}
-		next = l.head().number + 1
-		previousSize = l.head().size
 	}
 	for _, path := range litter {
 		if err := l.opts.FS.Remove(path); err != nil {
 			return err
 		}
 	}
-	// Each run starts a segment, whose header says where the last one ends. Writing over a torn
-	// tail instead could join new records to pieces of it that did reach the disk.
 	l.run = l.sealed.run
 	l.syncs = l.sealed.syncs
+	return nil
+}
+
+// beginRun starts a segment, whose header says where the last one ends. Writing over a torn
+// tail instead could join new records to pieces of it that did reach the disk.
+func (l *Log) beginRun() error {
+	next := uint32(1)
+	previousSize := int64(0)
+	if len(l.segments) > 0 {
+		next = l.head().number + 1
+		previousSize = l.head().size
+	}
 	head := l.startSegment(next, previousSize)
 	l.durableTo = placeOf(next, head.size)
 	return l.createFile(head)
@@ -160,6 +179,9 @@ func (l *Log) replaySegment(s *segment, data []byte) (int64, error) {
 		}
 		l.apply(at, &r)
 		offset += frameSize(data[offset:])
+		if r.kind == sealRecord || r.kind == checkpointRecord {
+			l.reliedTo = placeOf(s.number, offset)
+		}
 	}
 	return offset, nil
 }
