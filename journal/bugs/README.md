@@ -92,6 +92,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [DK1. A full disk was spent on a copy of the log](5e2a1ea6/dk1-full-disk-copies-its-log.md)
+- [DK2. DELETE on a nearly full disk filled the rest](5e2a1ea6/dk2-delete-spends-the-reserve.md)
 - [G1. A routine in SQL skipped row security in the transaction that made it](5e2a1ea6/g1-new-routine-skips-row-security.md)
 - [G2, G3, G4. A role called routines on which it had no EXECUTE](5e2a1ea6/g2-calls-without-execute.md)
 - [G12, G13. Moving a table's rows ran its owner's code as the caller](5e2a1ea6/g12-moved-rows-run-code-as-the-caller.md)

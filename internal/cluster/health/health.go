@@ -42,12 +42,15 @@ const (
 	Overloaded
 	// CannotCatchUp: its Bulk connection to some peer is broken. That is no sickness either, as the Live one stands in.
 	CannotCatchUp
+	// ReserveSpent: beside DiskFull, it has used half of the room that it kept for deleting.
+	ReserveSpent
 
 	kinds = iota
 )
 
 var kindNames = [kinds]string{
 	"cannot replicate", "disk full", "slow disk", "slow network", "short of CPU", "overloaded", "cannot catch up",
+	"reserve spent",
 }
 
 func (k Kind) String() string {

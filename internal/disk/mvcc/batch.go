@@ -141,6 +141,9 @@ func (b *Batch) Commit() error {
 		defer b.store.putting.RUnlock()
 		defer lowerTo(&b.store.oldestPut, b.oldestPut) // after the commit, which Collect may have begun too early to see
 		b.puts = false
+		if b.store.room.Short() {
+			b.dropKnownVersions()
+		}
 	}
 	err := cmp.Or(b.err, b.store.corrupt())
 	if err == nil && b.count > 0 {

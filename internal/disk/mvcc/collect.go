@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"regionfast/internal/base"
+	"regionfast/internal/disk/room"
 )
 
 // Most of a ledger is rows that are written once, and a pass that read them all in search of old
@@ -105,6 +106,7 @@ const largeVersion = 256
 
 // Collect removes versions that no read at or above the GC threshold can see, and deletions below the GC threshold.
 // It stops after about maxKeys versions and returns the rest of the span, which is empty at the end.
+// With ErrNoRoom it has removed nothing.
 //
 // It is safe beside writes, provided that each row's come in order. Some may be below the GC threshold, from a replica
 // that is far behind. If any of those come meanwhile, the deletions are left for another time.
@@ -124,6 +126,9 @@ func (s *Store) collectWith(
 ) (base.Span, error) {
 	s.oldestPut.Store(int64(base.MaxTimestamp))
 	b, rest := s.findGarbage(span, threshold, maxKeys, skipBlocks, true)
+	if b.Len() > 0 && !s.room.Claim(room.Collecting, int64(b.Len())) {
+		return span, ErrNoRoom
+	}
 	meanwhile()
 
 	// A replica may have written a version that was not seen, and then again the deletion that hides it.

@@ -225,7 +225,7 @@ func (s *Store) flush(oldest *arena) {
 // ingestPatiently outlasts a full disk, and compactions that are far behind. It fails on damage, and at Close.
 func (s *Store) ingestPatiently(l layer) error {
 	for {
-		if len(s.view.Load().files.spaces) < maxRuns {
+		if len(s.view.Load().files.spaces) < maxRuns || s.room.Short() { // merges may be waiting for the room that it frees
 			err := s.ingestLayer(l)
 			if err == nil {
 				return nil

@@ -220,11 +220,18 @@ func (f *stagedFiles) addTombstones(set *fileSet, space keyspace, cleared cleare
 	return true
 }
 
-func (s *Store) removeStagedFiles() error {
-	names, err := s.fs.List(s.dir)
+func isStaged(name string) bool { return strings.HasSuffix(name, stagedSuffix) }
+
+// Shrink removes the files that a store does not need while it is closed. Pebble writes its OPTIONS anew at each Open.
+func Shrink(fs vfs.FS, dir string) error {
+	return removeFiles(fs, dir, func(name string) bool { return isStaged(name) || strings.HasPrefix(name, "OPTIONS-") })
+}
+
+func removeFiles(fs vfs.FS, dir string, unwanted func(name string) bool) error {
+	names, err := fs.List(dir)
 	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, stagedSuffix) {
-			err = s.fs.Remove(s.fs.PathJoin(s.dir, name))
+		if err == nil && unwanted(name) {
+			err = fs.Remove(fs.PathJoin(dir, name))
 		}
 	}
 	return err

@@ -27,6 +27,8 @@ type merge struct {
 	runs   []*sortedRun // the newest first
 	output *sortedRun   // nil for the bottom
 	keys   keyRange     // what is left to do
+	frees  bool         // it is for the sake of room
+	begun  bool
 
 	// everyRun has each step take whatever runs there are, and all that the bottom has of its keys. No other step may be
 	// under way meanwhile.

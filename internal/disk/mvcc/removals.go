@@ -77,7 +77,7 @@ func (s *Store) noteRemovals(b *Batch, goesOn bool) {
 func (s *Store) mergeEmptied(ranges []emptiedRange) {
 	for _, r := range ranges {
 		if r.keys >= leastEmptiedKeys && s.sizeOf(r.keyRange) <= emptiedShare*r.bytes {
-			s.takeSteps(&merge{keys: r.keyRange, everyRun: true})
+			s.takeSteps(&merge{keys: r.keyRange, everyRun: true, frees: true})
 		}
 	}
 }

@@ -161,7 +161,8 @@ func (s *Store) isEmpty(space keyspace) bool {
 func (s *Store) pickMerge() *merge {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	m := &merge{runs: s.dueForTheBottom(), keys: allKeys}
+	m := &merge{keys: allKeys}
+	m.runs, m.frees = s.dueForTheBottom()
 	if m.runs == nil {
 		m.runs = s.dueForARun()
 		if m.runs == nil {
@@ -176,8 +177,8 @@ func (s *Store) pickMerge() *merge {
 	return m
 }
 
-// dueForTheBottom returns the oldest runs, if it is time for them to go there.
-func (s *Store) dueForTheBottom() []*sortedRun {
+// dueForTheBottom returns the oldest runs, if it is time for them to go there, and whether that will free much.
+func (s *Store) dueForTheBottom() (_ []*sortedRun, emptied bool) {
 	var bytes, frees int64
 	first := len(s.runs)
 	for ; first > 0 && !s.runs[first-1].merging; first-- {
@@ -185,11 +186,11 @@ func (s *Store) dueForTheBottom() []*sortedRun {
 		frees += s.runs[first-1].frees
 	}
 	grown := bytes >= max(min(s.bottomBytes, doublingBytes), s.bottomBytes/bottomShare) && len(s.runs) >= mergeWidth
-	emptied := frees >= max((s.bottomBytes+bytes)/bottomShare, smallStore)
+	emptied = frees >= max((s.bottomBytes+bytes)/bottomShare, smallStore)
 	if first == len(s.runs) || !grown && !emptied {
-		return nil
+		return nil, false
 	}
-	return slices.Clone(s.runs[first:])
+	return slices.Clone(s.runs[first:]), emptied
 }
 
 // dueForARun returns the most of the newest runs that are worth merging, because none of them is much of their sum.
@@ -234,6 +235,8 @@ func (s *Store) takeSteps(m *merge) (finished bool) {
 		}
 		took, err := s.stepInBackground(m)
 		switch {
+		case errors.Is(err, ErrNoRoom):
+			pause = mergeRetryPause
 		case err != nil:
 			s.backgroundError(err)
 			pause = mergeRetryPause
@@ -288,7 +291,7 @@ func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
 			s.background()
 			defer s.backgroundDone()
 		}
-		done <- s.step(m)
+		done <- s.stepIfItFits(m)
 	}()
 	err = <-done
 	return time.Since(began), err
@@ -329,16 +332,17 @@ func (s *Store) exportsHoldTooMuch() bool {
 	return false
 }
 
-// Compact moves a span into the bottom, which gives back the space of what has been collected there.
+// Compact moves a span into the bottom, which gives back the space of what has been collected there. An error that
+// is not one of damage only leaves some of that undone.
 func (s *Store) Compact(ctx context.Context, span base.Span) error {
 	return s.compact(ctx, rangeOf(bounds(span)))
 }
 
 func (s *Store) compact(ctx context.Context, keys keyRange) error {
 	err := s.flushArenas()
-	for m := (&merge{keys: keys, everyRun: true}); err == nil && !m.keys.empty(); {
+	for m := (&merge{keys: keys, everyRun: true, frees: true}); err == nil && !m.keys.empty(); {
 		endStep := s.beginStep(m)
-		err = errors.Join(s.step(m), ctx.Err())
+		err = errors.Join(s.stepIfItFits(m), ctx.Err())
 		endStep()
 	}
 	return err

@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/disk/room"
 )
 
 // maxOpenFiles bounds the files that the store keeps open. It closes the least used beyond that.
@@ -50,6 +51,8 @@ type Options struct {
 	// outside Go's heap.
 	Memory int64
 	Log    *slog.Logger
+	// Room, if not nil, is asked before a merge or Collect writes anything.
+	Room *room.Ledger
 	// Corrupt, if not nil, is told of damage first, before the call that met it fails.
 	Corrupt func(error)
 	// Repeatable is for the simulator: files are compacted within Flush and never in the background, so
@@ -73,6 +76,7 @@ type Store struct {
 	fs             vfs.FS
 	uncheckedFS    vfs.FS // for merges, which read many blocks at once and check them
 	dir            string
+	room           *room.Ledger
 	fileOptions    sstable.WriterOptions
 	fileBytes      int           // see tableBytes
 	stagedFiles    atomic.Uint64 // how many have been named
@@ -143,7 +147,7 @@ func newStore(opts Options) *Store {
 	memory := cmp.Or(opts.Memory, 256<<20)
 	s := &Store{
 		log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), dir: opts.Dir, repeatable: opts.Repeatable,
-		watcher: opts.Watcher, onCorruption: opts.Corrupt,
+		watcher: opts.Watcher, onCorruption: opts.Corrupt, room: opts.Room,
 		background: opts.Background, backgroundDone: opts.BackgroundDone,
 		cacheBytes: memory * 3 / 8, arenaBytes: int(min(max(memory/32, 1<<20), 128<<20)),
 		partial: map[base.Key]struct{}{},
@@ -172,7 +176,7 @@ func (s *Store) open(options *pebble.Options) (err error) {
 	}
 	s.fileOptions = options.MakeWriterOptions(0, s.db.TableFormat())
 	s.flushedTo.Store(s.position())
-	err = errors.Join(s.removeStagedFiles(), s.findRuns())
+	err = errors.Join(removeFiles(s.fs, s.dir, isStaged), s.findRuns())
 	s.showFiles(nil)
 	s.changing.Unlock()
 	if err != nil {

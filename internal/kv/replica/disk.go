@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/storage"
@@ -165,6 +166,9 @@ func (s *shard) checkpoint() {
 
 func (r *replica) afterCheckpoint() {
 	r.keepLogFrom(r.stored.keep)
+	if r.shard.store.storage.Full.Load() && !r.gone {
+		r.log.Compact(r.trimmable())
+	}
 	r.noteGarbage()
 	if r.lead != nil {
 		r.lead.shape.Measure()
@@ -206,13 +210,22 @@ func (st *Store) trimLog() {
 	}
 	for _, id := range st.cfg.Log.Oldest(budget) {
 		s := st.shard(id)
-		s.loop.Post(func() {
-			log := st.cfg.Log.Group(id)
-			if r := s.replicas[id]; r != nil {
-				log.Compact(r.trimmable())
-			}
-			log.Relocate()
-		})
+		s.loop.Post(func() { s.unpinLog(id) })
+	}
+}
+
+// unpinLog has a range let go of the oldest segments. What it cannot drop it copies to the head of the log, if there is
+// room, and unless that is much and the checkpoint which has just begun will drop it.
+func (s *shard) unpinLog(id base.RangeID) {
+	log := s.cfg.Log.Group(id)
+	if r := s.replicas[id]; r != nil {
+		log.Compact(r.trimmable())
+		if r.stall == nil && r.state.Applied > r.stored.durable && log.Bytes() > room.FewBytes {
+			return
+		}
+	}
+	if s.cfg.Room.Claim(room.Copying, log.Bytes()) {
+		log.Relocate()
 	}
 }
 

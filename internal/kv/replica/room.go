@@ -6,13 +6,15 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/health"
+	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/replica/transfer"
 )
 
 // A node whose disk is full must keep what room it has left, or it could not even store the DROP that would cure it.
 //
-//   - A range takes new rows only while a majority of its voters are up and have room.
-//   - It holds back a follower that has none from the first such row on, as if that were away.
+//   - A range takes new rows only while a majority of its voters are up and have room. For deletions, half of
+//     the reserve is room enough, and a few are taken until the leaseholder's own disk is at its last bytes.
+//   - It holds back a follower that has none from the first row or deletion on, as if that were away.
 //   - Now and then it offers that follower a snapshot, which is refused. But the offer says how large the range is, and
 //     a follower whose own copy is far larger drops that. So a DROP or a DELETE gives it room too.
 //
@@ -44,21 +46,42 @@ func (s *shard) diskFull(node base.NodeID) bool {
 	return s.peers.SomeAreFull && s.peers.View.Peers[node].Gossip.Health.Has(health.DiskFull)
 }
 
-// outOfRoom reports whether the range must refuse new rows.
-func (l *leader) outOfRoom() bool {
+// unclaimedBytes is the most that one record takes of a disk that has refused it, for the sake of the others' majority.
+const unclaimedBytes = 4 << 20
+
+// claimDisk reports whether the range may take a record.
+func (l *leader) claimDisk(use room.Use, bytes int64) bool {
 	s := l.shard
 	ownIsFull := s.store.storage.Full.Load()
-	if !ownIsFull && !s.peers.SomeAreFull {
-		return false
+	if ownIsFull || s.peers.SomeAreFull {
+		switch {
+		case use == room.Adding && (ownIsFull && !s.store.sick.Load() || l.dependsOn(s.diskFull)):
+			return false
+		case use == room.Deleting && bytes > room.FewBytes && l.dependsOn(s.reserveSpent):
+			return false
+		}
 	}
-	if ownIsFull && !s.store.sick.Load() {
+	if s.cfg.Room.Claim(use, bytes) {
 		return true
 	}
+	// Clients do not retry a refusal, and the lease is about to move to a node that has room.
+	short := func(node base.NodeID) bool { return node == s.cfg.Self.Node || s.diskFull(node) }
+	return bytes <= unclaimedBytes && !l.dependsOn(short)
+}
+
+// dependsOn reports whether the range has a majority that is up, but none without the nodes of some kind.
+func (l *leader) dependsOn(kind func(base.NodeID) bool) bool {
 	d := l.state.Descriptor
-	up := func(id directory.ReplicaID) bool { return s.peers.Live(id.Node()) }
-	return d.HasMajority(up) && !d.HasMajority(func(id directory.ReplicaID) bool {
-		return up(id) && !s.diskFull(id.Node())
-	})
+	up := func(id directory.ReplicaID) bool { return l.shard.peers.Live(id.Node()) }
+	return d.HasMajority(up) && !d.HasMajority(func(id directory.ReplicaID) bool { return up(id) && !kind(id.Node()) })
+}
+
+// reserveSpent reports whether a node says that it has less than half of its reserve left.
+func (s *shard) reserveSpent(node base.NodeID) bool {
+	if node == s.cfg.Self.Node {
+		return s.store.storage.ReserveSpent.Load()
+	}
+	return s.peers.View.Peers[node].Gossip.Health.Has(health.ReserveSpent)
 }
 
 // spared reports whether a follower is sent no rows, for lack of room.

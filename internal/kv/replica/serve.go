@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/participant/rowcache"
@@ -117,13 +118,16 @@ func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).m
 func (o *participantRange) NextClosed() base.Timestamp { return o.shard.closing.nextClosed }
 
 func (o *participantRange) Propose(command state.Command) {
-	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare && participant.Fills(command.Prepared.Footprint) {
+	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare &&
+		participant.UseOf(command.Prepared.Footprint) <= room.Deleting {
 		(*leader)(o).spareFullDisks()
 	}
 	(*leader)(o).propose(&command)
 }
 
-func (o *participantRange) DiskFull() bool { return (*leader)(o).outOfRoom() }
+func (o *participantRange) ClaimDisk(use room.Use, bytes int64) bool {
+	return (*leader)(o).claimDisk(use, bytes)
+}
 
 func (o *participantRange) ProposeSoon(command state.Command) { (*leader)(o).proposeSoon(&command) }
 

@@ -25,6 +25,7 @@ import (
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
+	diskroom "regionfast/internal/disk/room"
 	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
@@ -68,16 +69,17 @@ type Config struct {
 	// Scheduler, if not nil, is told of the node's load, and needs CPU for that.
 	Scheduler *priority.Scheduler
 
-	TxnMemory         int64          // for all the open transactions of this gateway; zero: txn.UsualMemory
-	CatchUpRate       int64          // see replica.Config
-	Limits            replica.Limits // zero: replica.DefaultLimits
-	ExactCheckpoints  bool           // otherwise each node adds up to a quarter to Limits.Checkpoints
-	DeadAfter         time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
-	SupportPeriod     time.Duration  // zero: liveness.Period
-	BalanceEvery      time.Duration  // zero: placement.BalanceEvery
-	OrphanedAfter     time.Duration  // see txn.Config; zero: a minute
-	AlwaysUsesProxies bool           // see route.Config
-	AlwaysRelays      bool           // the directory and gossip go through a relay even in a small region
+	TxnMemory         int64            // for all the open transactions of this gateway; zero: txn.UsualMemory
+	Room              *diskroom.Ledger // see replica.Config
+	CatchUpRate       int64            // see replica.Config
+	Limits            replica.Limits   // zero: replica.DefaultLimits
+	ExactCheckpoints  bool             // otherwise each node adds up to a quarter to Limits.Checkpoints
+	DeadAfter         time.Duration    // before a dead node's replicas are rebuilt; zero: five minutes
+	SupportPeriod     time.Duration    // zero: liveness.Period
+	BalanceEvery      time.Duration    // zero: placement.BalanceEvery
+	OrphanedAfter     time.Duration    // see txn.Config; zero: a minute
+	AlwaysUsesProxies bool             // see route.Config
+	AlwaysRelays      bool             // the directory and gossip go through a relay even in a small region
 
 	Spend  func(replica.Work)                    // see replica.Config
 	Sealed func(group base.TxnID, runs []kv.Txn) // see txn.Config
@@ -227,6 +229,7 @@ func New(cfg Config) (*Core, error) {
 	c.replicas, err = replica.Open(replica.Config{
 		SupportPeriod: cmp.Or(cfg.SupportPeriod, liveness.Period),
 		Self:          cfg.Self, Founder: cfg.Founder, Recovering: cfg.Recovering, Limits: cfg.Limits, CatchUpRate: cfg.CatchUpRate,
+		Room: cfg.Room,
 		Host: cfg.Host, Network: c.detours.ToGateways(), Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
 		Scheduler:     cfg.Scheduler,

@@ -64,7 +64,14 @@ func (c *Core) SetDiskFull(full bool) {
 }
 
 // SetRoom says how much of the disk is free, and how much should stay so.
-func (c *Core) SetRoom(free, reserve int64) { c.replicas.SetRoom(free, reserve) }
+func (c *Core) SetRoom(free, reserve int64) {
+	c.replicas.SetRoom(free, reserve)
+	spent := ""
+	if free < reserve/2 {
+		spent = "its disk has too little room for large deletions"
+	}
+	c.health.Set(health.ReserveSpent, spent)
+}
 
 // ClientsShouldLeave reports whether this node is too sick to be a gateway, and another in its region is well. Its
 // disk does not matter, as no commit waits for the gateway's.

@@ -87,11 +87,10 @@ func (h *taskHost) Go(task func()) { h.running.Go(task) }
 // serve runs the member until ctx ends. fresh says that this run gave the folder its identity.
 func (n *node) serve(ctx context.Context, fresh bool) error {
 	guard := n.dir.Guard(n.cfg.Memory)
-	space, err := n.dir.Space()
+	space, err := n.makeRoomToOpen(guard)
 	if err != nil {
-		return fmt.Errorf("cannot measure the data folder's disk: %w", err)
+		return err
 	}
-	guard.Check(space) // on a full disk, opening needs the ballast's room
 	m, err := n.open(fresh)
 	if err != nil {
 		return err
@@ -106,7 +105,8 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	m.core.Start(life)
 	n.member.Store(m)
 	n.server.Attach(m.network)
-	m.tasks.Go(func() { n.watch(life, m, guard) })
+	m.tasks.Go(func() { n.watch(life, m) })
+	m.tasks.Go(func() { n.watchRoom(life, m, guard) })
 	for _, seed := range n.otherSeeds() {
 		m.tasks.Go(func() { n.askSeed(life, m, seed) })
 	}
@@ -166,6 +166,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if err := n.checkRows(m.raftLog, rows); err != nil {
 		return nil, err
 	}
+	rows.Room = &n.room
 	rows.MaxOpenFiles = ownFileLimits().store
 	m.background = newBackground()
 	m.background.govern(&rows)
@@ -227,7 +228,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,
-		Tempo: &tempo{Network: m.network},
+		Tempo: &tempo{Network: m.network}, Room: &n.room,
 	})
 	if err != nil {
 		m.network.Close()
@@ -335,8 +336,8 @@ func (n *node) sqlURL() string {
 	return "postgres://admin@" + n.self.SQLAddress + "/regionfast"
 }
 
-// watch acts on the disk's free space, and on the node's own standing.
-func (n *node) watch(ctx context.Context, m *member, guard *datadir.Guard) {
+// watch acts on the node's own standing.
+func (n *node) watch(ctx context.Context, m *member) {
 	retire := sync.OnceFunc(func() {
 		m.log.Info("this node is being decommissioned")
 		m.tasks.Go(func() {
@@ -354,18 +355,6 @@ func (n *node) watch(ctx context.Context, m *member, guard *datadir.Guard) {
 		noteBuilding(before, stats)
 		if m.serving.Load() {
 			m.clearing.observe(time.Now(), stats.ReplicasInDoubt)
-		}
-		if space, err := n.dir.Space(); err == nil {
-			m.space.Store(&space)
-			m.core.SetRoom(space.Free, guard.Reserve(space))
-			if full := guard.Check(space); full != m.diskFull.Swap(full) {
-				m.core.SetDiskFull(full)
-				if full {
-					m.log.Error("the disk is nearly full, so this node refuses new writes", "free_bytes", space.Free)
-				} else {
-					m.log.Info("the disk has room again", "free_bytes", space.Free)
-				}
-			}
 		}
 		n.steerClients(m)
 		view := m.core.Membership().View()

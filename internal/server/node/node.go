@@ -26,6 +26,7 @@ import (
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/disk/room"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/sql/audit"
@@ -51,6 +52,7 @@ type node struct {
 	cfg      Config
 	log      *slog.Logger
 	dir      *datadir.Dir
+	room     room.Ledger    // of the folder's disk
 	commands recentCalls    // of operators
 	refusals audit.Refusals // of commands, so that those cannot fill the node's own log
 	files    vfs.FS         // through which the log and the rows are read and written

@@ -16,6 +16,7 @@ import (
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/state"
@@ -38,6 +39,7 @@ type Config struct {
 	Clock     base.SharedClock
 	Log       *raftlog.Log
 	Rows      *mvcc.Store
+	Room      *room.Ledger // or nil, for a disk without a size
 	Liveness  *liveness.Tracker
 	Directory *directory.Directory
 	Grantor   *admission.Grantor  // or nil, to grant no credits

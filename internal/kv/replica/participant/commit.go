@@ -7,7 +7,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/probe"
-	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -218,8 +217,6 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 		return rpc.Late
 	case q.Time != 0 && record.Time > q.Time: // see kv/txn/exact.go
 		return rpc.Late
-	case p.leader.DiskFull() && Fills(q.Footprint):
-		return rpc.DiskFull
 	case node.Unsynced() > maxUnsynced:
 		return rpc.Overloaded
 	case q.preloadedBytes > 0 && p.tooLarge(q):
@@ -239,6 +236,9 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	} else if q.Time != 0 && p.table.WritesShared(record.Items) {
 		status = rpc.Busy // as the lock that it stands for would be
 	}
+	if status == rpc.OK && !p.leader.ClaimDisk(UseOf(q.Footprint), diskBytes(q.Footprint)) {
+		status = rpc.DiskFull
+	}
 	if status == rpc.OK && !p.leader.MakeRoom(q.Txn, p.table.Weight(record)) {
 		status = rpc.OutOfMemory
 	}
@@ -246,14 +246,6 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 		p.table.Abandon(record)
 	}
 	return status
-}
-
-// Fills reports whether some item adds to a table. A full disk still takes deletions and changes of the catalog and
-// of the membership, as those are how room is made.
-func Fills(part rpc.Footprint) bool {
-	return part.Ingests() || slices.ContainsFunc(part.Items, func(it rpc.Item) bool {
-		return it.Writes() && (it.Mode != rpc.Write || it.Row != nil) && it.Key >= kv.FirstTableKey
-	})
 }
 
 // resolve takes an outcome. A commit is acknowledged only once it is applied, because on that word the

@@ -23,6 +23,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/base/probe"
+	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
@@ -63,8 +64,8 @@ type Log interface {
 	AcksDirectly(gateway base.NodeID) bool
 	// Replicated is told, for a sample of the prepares, when one that has just been applied was proposed.
 	Replicated(proposedAt time.Duration)
-	// DiskFull reports whether the range's disks have too little room for new rows.
-	DiskFull() bool
+	// ClaimDisk reports whether the range's disks have room for so many more bytes, and if so takes it.
+	ClaimDisk(use room.Use, bytes int64) bool
 	// MakeRoom reports whether the node has the memory for an attempt's record, which it counts until that is resolved.
 	MakeRoom(txn base.TxnID, bytes int) bool
 	// Recovered reports whether an operator has forced the range to go on without its quorum, which may lose entries.

@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
@@ -257,22 +258,22 @@ func (s *script) Now() time.Duration                  { return s.now }
 func (s *script) Route(q *Request)                    { s.participant.Serve(q) }
 
 // The scripts do not vary the rest.
-func (*script) ScanAside(*Request) bool       { return false }
-func (*script) Paused() bool                  { return false }
-func (*script) NextClosed() base.Timestamp    { return 0 }
-func (*script) ProposeDeferred()              {}
-func (*script) AcksDirectly(base.NodeID) bool { return false }
-func (*script) Replicated(time.Duration)      {}
-func (*script) Recovered() bool               { return false }
-func (*script) Reshape(*Request)              {}
-func (*script) TickIn(time.Duration)          {}
-func (*script) Earliest() base.Timestamp      { return 0 }
-func (*script) LockMemory() *locks.Memory     { return nil }
-func (*script) Sizes() rpc.SizeLimits         { return 0 }
-func (*script) MakeRoom(base.TxnID, int) bool { return true }
-func (*script) DiskFull() bool                { return false }
-func (*script) Unsynced() int64               { return 0 }
-func (*script) HurrySync()                    {}
+func (*script) ScanAside(*Request) bool        { return false }
+func (*script) Paused() bool                   { return false }
+func (*script) NextClosed() base.Timestamp     { return 0 }
+func (*script) ProposeDeferred()               {}
+func (*script) AcksDirectly(base.NodeID) bool  { return false }
+func (*script) Replicated(time.Duration)       {}
+func (*script) Recovered() bool                { return false }
+func (*script) Reshape(*Request)               {}
+func (*script) TickIn(time.Duration)           {}
+func (*script) Earliest() base.Timestamp       { return 0 }
+func (*script) LockMemory() *locks.Memory      { return nil }
+func (*script) Sizes() rpc.SizeLimits          { return 0 }
+func (*script) MakeRoom(base.TxnID, int) bool  { return true }
+func (*script) ClaimDisk(room.Use, int64) bool { return true }
+func (*script) Unsynced() int64                { return 0 }
+func (*script) HurrySync()                     {}
 
 // versions is the stored rows: each key's versions, oldest first. The scripts scan only forwards.
 type versions map[base.Key][]version

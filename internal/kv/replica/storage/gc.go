@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/priority"
+	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/state"
 )
@@ -213,15 +215,30 @@ func (c *Collector) collectIfPaid(ctx context.Context, span base.Span, credit *g
 		credit.size = size
 		return false
 	}
-	*credit = gcCredit{}
+	uncompacted := span.Start
 	for rest := span; !rest.Empty() && ctx.Err() == nil; {
 		start := h.Now()
-		rest, err = c.cfg.Rows.Collect(rest, threshold, 10_000)
+		keys := 10_000
+		if c.cfg.Room.Short() {
+			keys = 1000
+		}
+		rest, err = c.cfg.Rows.Collect(rest, threshold, keys)
+		if errors.Is(err, mvcc.ErrNoRoom) {
+			// The removals so far give room back once they are merged. If there are none, the range keeps its credit.
+			done := base.Span{Start: uncompacted, End: rest.Start}
+			if done.Empty() || !c.compact(ctx, done) {
+				return false
+			}
+			uncompacted = rest.Start
+			host.Sleep(ctx, h, time.Second) // until the disk has been measured again
+			continue
+		}
 		assert.NoError(err, "collecting old versions")
 		took := h.Now() - start
 		c.cfg.Scheduler.Pay(ctx, priority.Line{Kind: priority.Collection}, took)
 		host.Sleep(ctx, h, took) // at most half a core
 	}
+	*credit = gcCredit{}
 	if size > state.MergeableBytes {
 		c.compactIfEmptied(ctx, span)
 	}
@@ -235,9 +252,15 @@ func (c *Collector) compactIfEmptied(ctx context.Context, span base.Span) {
 	_, all, err := export.Next(state.MaxMergePayload)
 	export.Close()
 	if err == nil && all {
-		err = c.cfg.Rows.Compact(ctx, span)
+		c.compact(ctx, span)
 	}
-	if ctx.Err() == nil {
-		assert.NoError(err, "compacting a range")
+}
+
+// compact reports whether it has. If not, the store's own merges come to the span in time.
+func (c *Collector) compact(ctx context.Context, span base.Span) bool {
+	err := c.cfg.Rows.Compact(ctx, span)
+	if err != nil && ctx.Err() == nil {
+		c.cfg.Logger.Warn("cannot yet free the space of deleted rows", "error", err)
 	}
+	return err == nil
 }
