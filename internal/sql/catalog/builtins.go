@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"hash/fnv"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -16,29 +15,15 @@ type Procedure struct {
 	ID        ID
 	Name      string
 	Arguments string        // their types, as regprocedure prints them
-	Func      *builtin.Func // nil for one of Procedures
+	Func      *builtin.Func // nil for one of typeFunctions
 }
 
-// Procedures are functions that cannot be called, and have PostgreSQL's OIDs. Drivers tell arrays from other types by
-// them.
-var Procedures = map[string]Procedure{
-	"array_in":                {ID: 750, Arguments: "cstring,oid,integer"},
-	"array_out":               {ID: 751, Arguments: "anyarray"},
-	"array_recv":              {ID: 2400, Arguments: "internal,oid,integer"},
-	"array_send":              {ID: 2401, Arguments: "anyarray"},
-	"array_subscript_handler": {ID: 6179, Arguments: "internal"},
-}
-
-// The other functions get OIDs that PostgreSQL 15 does not use, from a hash of their signatures.
+// The functions that can be called get OIDs that PostgreSQL 15 does not use, from a hash of their signatures.
 const firstBuiltInID, builtInIDs = 6400, 3600
 
 // BuiltIns returns all the functions of pg_catalog, so that a migration can ask whether there is one.
 var BuiltIns = sync.OnceValue(func() (all []Procedure) {
-	for _, name := range slices.Sorted(maps.Keys(Procedures)) {
-		p := Procedures[name]
-		p.Name = name
-		all = append(all, p)
-	}
+	all = typeProcedures()
 	taken := map[ID]bool{}
 	for _, name := range builtin.FunctionNames() {
 		for _, f := range builtin.Overloads(name) {

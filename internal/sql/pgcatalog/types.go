@@ -57,6 +57,7 @@ func pgType(s scope, add func(fields)) {
 			text := s.domainDefault(t)
 			maps.Copy(f, fields{"typtype": "d", "typbasetype": c.DeclaredType(), "typtypmod": declaredMod(c), "typnotnull": c.NotNull, "typdefault": text, "typdefaultbin": text})
 			f["typcollation"] = collationOIDs[c.Collated()]
+			f.setFunctions(catalog.FunctionsOf(c.Type, true))
 		} else {
 			maps.Copy(f, fields{"typtype": "c", "typcategory": "C", "typrelid": t.ID})
 		}
@@ -95,13 +96,14 @@ func typeRow(t *types.Type, definer *catalog.Meta) fields {
 		f["typelem"] = t.Elem.OID
 	}
 	if t.Elem != nil && t.Elem.Array() == t {
-		f["typinput"] = catalog.Procedures["array_in"].ID
-		f["typoutput"] = catalog.Procedures["array_out"].ID
-		f["typreceive"] = catalog.Procedures["array_recv"].ID
-		f["typsend"] = catalog.Procedures["array_send"].ID
-		f["typsubscript"] = catalog.Procedures["array_subscript_handler"].ID
+		f["typsubscript"] = catalog.ID(catalog.ArraySubscripts)
 	}
+	f.setFunctions(catalog.FunctionsOf(t, false))
 	return f
+}
+
+func (f fields) setFunctions(ids [4]catalog.ID) {
+	f["typinput"], f["typoutput"], f["typreceive"], f["typsend"] = ids[0], ids[1], ids[2], ids[3]
 }
 
 func pgEnum(s scope, add func(fields)) {
