@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
@@ -14,8 +15,22 @@ import (
 	"regionfast/internal/sql/types"
 )
 
+// standsForOutput reports whether an argument is a parameter of the type void, which JDBC sends for each output of a call.
+func (s site) standsForOutput(arg *pg.Node) bool {
+	number := int(arg.GetParamRef().GetNumber())
+	return 0 < number && number <= len(s.Params) && s.Params[number-1] == types.Void
+}
+
 // function binds a call. One in a FROM clause may itself return a set.
 func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
+	if slices.ContainsFunc(n.Args, s.standsForOutput) {
+		inputs := proto.CloneOf(n)
+		inputs.Args = slices.DeleteFunc(inputs.Args, s.standsForOutput)
+		if s.defined == n {
+			s.defined = inputs
+		}
+		n = inputs
+	}
 	schema, name := s.split(Strings(n.Funcname), n.Location)
 	s.checkArgumentNames(n)
 	routines := s.Scope.FindRoutines(schema, name)

@@ -284,7 +284,13 @@ func (b *builder) callStatement(n *pg.FuncCall, outer *scope) *query {
 	s := b.site(outer.inner(), "CALL arguments")
 	schema, name := b.split(Strings(n.Funcname), n.Location)
 	b.checkArgumentNames(n)
-	call := s.routineCall(n, b.Scope.FindRoutines(schema, name), nil, s.exprs(unnamed(n.Args)), true)
+	args := s.exprs(unnamed(n.Args))
+	for i, arg := range unnamed(n.Args) {
+		if s.standsForOutput(arg) {
+			args[i] = constant(types.Unknown, types.Null)
+		}
+	}
+	call := s.routineCall(n, b.Scope.FindRoutines(schema, name), nil, args, true)
 	if call == nil {
 		b.fail(n.Location, sqlerr.UndefinedFunction, "procedure %s does not exist, or not for such arguments", name)
 	}
