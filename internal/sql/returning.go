@@ -34,8 +34,9 @@ func (s *Session) CanDeferReturning() bool {
 // errNeedsRows ends a run whose statement would do something lasting between an addition and the gap for its row.
 var errNeedsRows = fmt.Errorf("%w: the statement cannot put off its results", kv.ErrWrongAssumption)
 
+// mayLeaveGaps needs a client in UTF-8, since a gap is filled after the commit, when its row must not fail to convert.
 func (r *runner) mayLeaveGaps() bool {
-	return r.holdsBack() && r.attempt.mayAssume && !r.attempt.policy.Impatient
+	return r.holdsBack() && r.attempt.mayAssume && !r.attempt.policy.Impatient && r.s.settings.current.Encoding == 0
 }
 
 // gaps returns how many rows are yet to be filled in, and keepGaps forgets all but so many.
