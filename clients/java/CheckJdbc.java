@@ -1,4 +1,4 @@
-// JDBC: batches, generated keys, binary transfer, fetch sizes, savepoints, timeouts and metadata.
+// JDBC: batches, generated keys, binary transfer, fetch sizes, savepoints, timeouts, metadata, calls and migrations.
 import java.math.BigDecimal;
 import java.sql.*;
 import java.time.OffsetDateTime;
@@ -15,8 +15,36 @@ public class CheckJdbc {
     return String.join(" ", values);
   }
 
+  static void checkCalls(Connection db) throws SQLException {
+    db.createStatement().execute("CREATE FUNCTION split(n bigint, OUT half bigint, OUT rest bigint) LANGUAGE sql AS 'SELECT n / 2, n % 2';"
+        + "CREATE PROCEDURE twice(n bigint, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN result := 2 * n; END'");
+    CallableStatement upper = db.prepareCall("{? = call upper(?)}");
+    upper.registerOutParameter(1, Types.VARCHAR);
+    upper.setString(2, "a");
+    upper.execute();
+    expect(upper.getString(1), "A");
+    for (var entry : Map.of("{call split(?, ?, ?)}", List.of(3L, 1L), "CALL twice(?, ?)", List.of(14L)).entrySet()) {
+      CallableStatement call = db.prepareCall(entry.getKey());
+      call.setLong(1, 7);
+      for (int i = 0; i < entry.getValue().size(); i++) call.registerOutParameter(i + 2, Types.BIGINT);
+      call.execute();
+      for (int i = 0; i < entry.getValue().size(); i++) expect(call.getLong(i + 2), entry.getValue().get(i));
+    }
+  }
+
+  static void checkMigration(Connection db) throws SQLException {
+    db.createStatement().execute("CREATE TABLE growing AS SELECT 1 AS a");
+    PreparedStatement all = db.prepareStatement("SELECT * FROM growing");
+    for (int i = 0; i < 8; i++) all.executeQuery().close();
+    db.createStatement().execute("ALTER TABLE growing ADD b int DEFAULT 2");
+    expect(column(all.executeQuery(), "b"), "2");
+  }
+
   public static void main(String[] args) throws Exception {
     try (Connection db = DriverManager.getConnection(args[0])) {
+      checkCalls(db);
+      checkMigration(db);
+      db.createStatement().execute("DROP TABLE growing");
       Statement plain = db.createStatement();
       plain.execute("CREATE TYPE mood AS ENUM ('sad', 'glad');"
           + "CREATE TABLE t (id bigserial PRIMARY KEY, n numeric(8,2), at timestamptz, name varchar(9), ints int[], m mood DEFAULT 'sad');"

@@ -6,6 +6,14 @@ import "time"
 // its transaction had their locks. Here an addition takes its lock only if the transaction reads the clock. So the time
 // of a later message is its first reading. That is before it runs, if its plan is seen to ask for the time.
 
+// beginTransactionTime gives a transaction that begins at a later message of a batch a time of its own.
+func (s *Session) beginTransactionTime(at *step) {
+	if !s.txn.open && s.timedRequest != nil && s.timedRequest != at.request {
+		s.timedRequest = at.request
+		s.env.StatementTime = s.engine.config.WallClock()
+	}
+}
+
 // beginStatementTime leaves the time open for a statement that is a message of its own, and that follows others.
 func (s *Session) beginStatementTime(at *step) {
 	s.txn.timeIsOpen = s.txn.kv != nil && (at.kind != stepSimple || at.alone)

@@ -1,7 +1,9 @@
 package sql
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"regionfast/internal/sql/charset"
@@ -12,6 +14,38 @@ import (
 
 // This file converts statements and values for a client whose client_encoding is not UTF-8. Package pgwire converts
 // messages and the names of columns, and package copyio the lines of a file.
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
+}
+
+var maySetEncoding = regexp.MustCompile(`(?i)client_encoding|\bset\s+(\w+\s+)?names\b|\b(reset|discard)\s+all\b`)
+
+// inOneEncoding returns how many requests can be read before any of them runs. That ends at a statement which is not
+// ASCII, and comes after one that looks as if it set the encoding. checkEncoding sees to what does not look so.
+func inOneEncoding(requests []Request) int {
+	searched := 0
+	for i := 1; i < len(requests); i++ {
+		if isASCII(requests[i].SQL) {
+			continue
+		} else if slices.ContainsFunc(requests[searched:i], func(r Request) bool { return maySetEncoding.MatchString(r.SQL) }) {
+			return i
+		}
+		searched = i
+	}
+	return len(requests)
+}
+
+// checkEncoding fails a message whose text was read in an encoding that has ended since.
+func (s *Session) checkEncoding(at *step) error {
+	isNext := s.checkedRequest != at.request
+	s.checkedRequest = at.request
+	if isNext && s.timedRequest != nil && s.batchEncoding != s.settings.current.Encoding && !isASCII(at.request.SQL) {
+		return sqlerr.Unsupported("a statement that is not ASCII, after a change of client_encoding in its pipeline,").
+			WithHint("Send a Sync after the change.")
+	}
+	return nil
+}
 
 // decodeStatement converts the text of a request.
 func (s *Session) decodeStatement(r *Request) {

@@ -220,7 +220,9 @@ func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
 	if !p.simple && !slices.EqualFunc(plan.Columns, p.columns, func(a, b exec.Output) bool {
 		return a.Name == b.Name && a.Type.Declared() == b.Type.Declared() && a.Type.Mod == b.Type.Mod
 	}) {
-		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+		err := sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+		err.Routine = "RevalidateCachedQuery" // which tells a driver to prepare the statement again
+		return nil, err
 	}
 	p.columns = plan.Columns
 	p.returnsRows = plan.ReturnsRows

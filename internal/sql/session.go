@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/notify"
@@ -89,6 +90,10 @@ type Session struct {
 	current          *portal // of the running statement, or of one that has just failed
 	audited          audited
 	placer           placing.Placer
+	timedRequest     *Request         // for which the wall clock was last read, while a client's batch runs
+	batchEncoding    charset.Encoding // in which that batch's statements were read
+	checkedRequest   *Request         // see checkEncoding
+	onTransactionEnd func()
 	calledUnderKey   bool           // the innermost running routine began under an idempotency key
 	enclosures       int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
 	loops            []func() error // see host.BeforeEnd
@@ -274,6 +279,19 @@ const (
 // flushes afterwards. An error from Run ends the connection: a *sqlerr.Error is to be sent as FATAL.
 // Cancelling ctx stops the running statement, as when the client has gone.
 func (s *Session) Run(ctx context.Context, requests []Request) error {
+	for {
+		n := inOneEncoding(requests)
+		if err := s.runBatch(ctx, requests[:n]); err != nil || n == len(requests) {
+			return err
+		}
+		requests = requests[n:]
+	}
+}
+
+// OnTransactionEnd has the session call a function whenever all that it has answered so far is of ended transactions.
+func (s *Session) OnTransactionEnd(call func()) { s.onTransactionEnd = call }
+
+func (s *Session) runBatch(ctx context.Context, requests []Request) error {
 	s.setRunning(ctx, true)
 	defer s.setRunning(ctx, false)
 	arrived := time.Now()
@@ -285,6 +303,9 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	defer s.endDrawing()
 	s.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
 	steps := s.divide(requests)
+	if len(steps) > 0 {
+		s.timedRequest = steps[0].request
+	}
 	for len(steps) > 0 && s.lost == nil {
 		n := 1
 		if st := &steps[0]; st.kind == stepReady {
@@ -301,7 +322,11 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 			}
 		}
 		steps = steps[n:]
+		if s.onTransactionEnd != nil && s.lost == nil && (!s.txn.open || s.txn.statements == 0) {
+			s.onTransactionEnd()
+		}
 	}
+	s.timedRequest, s.checkedRequest = nil, nil
 	for _, st := range s.steps {
 		if st.copied != nil {
 			st.copied.share.Release(&s.account)
@@ -329,6 +354,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 
 func (s *Session) divide(requests []Request) []step {
 	s.steps = slices.Grow(s.steps[:0], len(requests)+2) // a Sync is two steps
+	s.batchEncoding = s.settings.current.Encoding
 	for i := range requests {
 		r := &requests[i]
 		if s.settings.current.Encoding != 0 {
@@ -429,6 +455,10 @@ func (s *Session) runStep(st *step) error {
 			return err
 		}
 	}
+	if err := s.checkEncoding(st); err != nil {
+		return err
+	}
+	s.beginTransactionTime(st)
 	s.open()
 	s.inQueryBlock = st.kind == stepSimple && !st.alone
 	s.deadline = time.Time{}

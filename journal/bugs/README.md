@@ -80,8 +80,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TB2. An update of a UNIQUE DEFERRABLE column stops a subscription for good](5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md) (open)
 - [TB3. A subscription writes a row before the one that its CHECK looks for](5e2a1ea6/tb3-subscription-reorders-tables.md) (open)
 - [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md) (open)
-- [TB6. A pipeline goes on in its old encoding after `SET client_encoding`](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md) (open)
-- [TB5. An addition whose RETURNING cannot be encoded commits, and says `40003`](5e2a1ea6/tb5-unprintable-returning-commits.md) (open)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
 - [TA1. An outage counts towards `key_retention`, so a retry after it pays twice](5e2a1ea6/ta1-outage-expires-keys.md) (open)
 - [TA2. A decommission counts a long-dead node as a copy](5e2a1ea6/ta2-decommission-counts-a-dead-node.md) (open)
@@ -130,6 +128,10 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [PG6. `nextval` went on under an open ALTER SEQUENCE](5e2a1ea6/pg6-draws-under-an-open-alter.md)
 - [L2. A poller that had waited for the writers' lock skipped their rows](5e2a1ea6/l2-poller-keeps-an-old-snapshot.md)
 - [L3. A row committed below a mark that was taken under its writer's lock](5e2a1ea6/l3-mark-under-a-lock.md)
+- [J1, J4, J6. Drivers relied on details of PostgreSQL that a node lacked](5e2a1ea6/j1-drivers-expect-postgresqls-details.md)
+- [J2, J5, RV2, J9. A pipelined batch was treated as one moment](5e2a1ea6/j2-a-batch-was-one-moment.md)
+- [TB5. An addition whose RETURNING could not be encoded committed](5e2a1ea6/tb5-unprintable-returning-commits.md)
+- [TB6. A pipeline went on in its old encoding](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md)
 
 ## The faults of 85308f66
 

@@ -21,7 +21,9 @@ func TestAnAdditionWhoseRowCannotBeEncodedIsRolledBack(t *testing.T) {
 		}
 		got = refusal.Code + " " + n.value("SELECT balance FROM t")
 	}
-	expectWrongAnswer(t, "TB5", got, "22P05 100", "40003 90")
+	if got != "22P05 100" {
+		t.Errorf("the code and the balance are %s", got)
+	}
 }
 
 func TestAPipelineFollowsAChangeOfEncoding(t *testing.T) {
@@ -34,5 +36,11 @@ func TestAPipelineFollowsAChangeOfEncoding(t *testing.T) {
 	batch.ExecParams("SET client_encoding = 'UTF8'", nil, nil, nil, nil)
 	batch.ExecParams("INSERT INTO holders VALUES ('Müller')", nil, nil, nil, nil)
 	ok(t, conn.ExecBatch(t.Context(), &batch).Close())
-	expectWrongAnswer(t, "TB6", n.value("TABLE holders"), "Müller", "MÃ¼ller")
+	n.expect("TABLE holders", "Müller")
+
+	n.run(`CREATE FUNCTION to_latin() RETURNS text RETURN set_config('client_encoding', 'LATIN1', false)`)
+	batch = pgconn.Batch{}
+	batch.ExecParams("SELECT to_latin()", nil, nil, nil, nil)
+	batch.ExecParams("INSERT INTO holders VALUES ('\xc3\xbc')", nil, nil, nil, nil)
+	fails(t, conn.ExecBatch(t.Context(), &batch).Close(), "0A000")
 }

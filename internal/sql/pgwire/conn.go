@@ -121,7 +121,7 @@ func (c *conn) sayWhy(err error) {
 	case !errors.As(err, &reason):
 		return
 	}
-	c.Truncate(0) // these may be the answers of a transaction that never committed
+	c.Truncate(min(c.final, c.Buffered())) // the rest may be the answers of a transaction that never committed
 	c.report("FATAL", reason)
 	c.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
 	c.Flush()
@@ -135,6 +135,7 @@ func (c *conn) converse() error {
 	c.in.mayGrow = c.countInput
 	c.session.OnListen(c.startListening)
 	c.session.OnWake(c.warm)
+	c.session.OnTransactionEnd(func() { c.final = c.Buffered() })
 	c.batch = *spareBatches.Get().(*batch)
 	defer func() {
 		c.batch.reset()
@@ -163,29 +164,36 @@ func (c *conn) converse() error {
 func (c *conn) gatherInTime() (last bool, err error) {
 	limit := c.session.IdleTimeout()
 	if limit == 0 {
-		return c.gather()
-	}
-	c.socket.SetReadDeadline(time.Now().Add(limit))
-	if err = c.ctx.Err(); err != nil { // that may have undone an interruption
-		return false, err
+		return c.gather(0)
 	}
 	defer c.socket.SetReadDeadline(time.Time{})
-	if last, err = c.gather(); errors.Is(err, os.ErrDeadlineExceeded) {
+	if last, err = c.gather(limit); errors.Is(err, os.ErrDeadlineExceeded) {
 		err = sqlerr.New(sqlerr.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
 	}
 	return last, err
 }
 
+// awaitMessage returns the kind of the next message, for which the client has so long, unless that is zero.
+func (c *conn) awaitMessage(limit time.Duration) (kind byte, err error) {
+	if limit != 0 {
+		c.socket.SetReadDeadline(time.Now().Add(limit))
+		if err := c.ctx.Err(); err != nil { // that may have undone an interruption
+			return 0, err
+		}
+	}
+	return c.in.peek()
+}
+
 // gather reads messages into the batch until the client wants answers, or says that they are its last.
-func (c *conn) gather() (last bool, err error) {
-	if _, err := c.in.peek(); err != nil {
+func (c *conn) gather(idleLimit time.Duration) (last bool, err error) {
+	if _, err := c.awaitMessage(idleLimit); err != nil {
 		return false, err
 	}
 	c.warm()
 	prefetch.FreeStack()
 	c.session.Warm()
 	for !c.batch.full() {
-		kind, err := c.in.peek()
+		kind, err := c.awaitMessage(idleLimit)
 		if err != nil {
 			return false, err
 		}

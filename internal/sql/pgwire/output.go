@@ -17,9 +17,10 @@ const keptOutput = 8 << 10
 
 // output buffers messages to the client. Its exported methods are those of sql.Client.
 type output struct {
-	to  io.Writer
-	buf []byte
-	err error // once set, nothing more is sent
+	to    io.Writer
+	buf   []byte
+	final int   // so many bytes of it answer transactions that have ended
+	err   error // once set, nothing more is sent
 
 	encoding charset.Encoding // that the client has last been told of
 }
@@ -60,6 +61,7 @@ func (o *output) Flush() error {
 		_, o.err = o.to.Write(o.buf)
 	}
 	o.buf = o.buf[:0]
+	o.final = 0
 	return o.err
 }
 
@@ -153,7 +155,7 @@ func errorResponse(severity string, err *sqlerr.Error) *pgproto3.ErrorResponse {
 		Severity: severity, SeverityUnlocalized: severity, Code: string(err.Code),
 		Message: printable(err.Message), Detail: printable(err.Detail), Hint: printable(err.Hint),
 		Position: int32(err.Position), ConstraintName: err.Constraint, TableName: err.Table, ColumnName: err.Column,
-		SchemaName: err.Schema, Where: printable(err.Context),
+		SchemaName: err.Schema, Where: printable(err.Context), Routine: err.Routine,
 	}
 }
 

@@ -21,6 +21,7 @@ type Error struct {
 	Position                  int    // in characters of the query, from 1; 0 if there is none
 	Constraint, Table, Column string
 	Schema                    string
+	Routine                   string // PostgreSQL's function that raises it, where drivers go by that
 	Reveals                   uint32 // the OID of the table whose values Detail shows, if any
 	Raised                    bool   // by a routine's RAISE
 	cause                     error
