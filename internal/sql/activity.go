@@ -210,6 +210,8 @@ type Signal struct {
 	Role      catalog.ID // who asks
 	Superuser bool
 	Key       *CancelKey // of a cancel request, which has no role
+	// Token, if not nil, stops nothing. It asks whether the session holds that token: see ordering.Node.Reclaim.
+	Token []byte `json:",omitempty"`
 }
 
 // mayStop reports whether the asker may stop a session of some role, which has that key or none.
@@ -235,6 +237,11 @@ const (
 
 // Signal stops a session of this node.
 func (e *Engine) Signal(signal Signal) Signalled {
+	if signal.Token != nil && e.ordering.Reclaim(signal.Token) {
+		return Delivered
+	} else if signal.Token != nil {
+		return NoSuchSession
+	}
 	target := e.sessionList.find(signal.PID)
 	if target == nil {
 		return NoSuchSession
@@ -251,11 +258,11 @@ func (e *Engine) Signal(signal Signal) Signalled {
 	return Delivered
 }
 
-// signal stops a session of any node.
-func (s *Session) signal(signal Signal) (Signalled, error) {
-	outcome := s.engine.Signal(signal)
-	if peers := s.engine.config.Peers; outcome == NoSuchSession && peers != nil {
-		return peers.Signal(s.env.Context, signal)
+// signalAnywhere is Signal for a session of any node.
+func (e *Engine) signalAnywhere(ctx context.Context, signal Signal) (Signalled, error) {
+	outcome := e.Signal(signal)
+	if peers := e.config.Peers; outcome == NoSuchSession && peers != nil {
+		return peers.Signal(ctx, signal)
 	}
 	return outcome, nil
 }
@@ -273,7 +280,7 @@ func signalFunction(name string, terminate bool) builtin.Func {
 		}
 		role := catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.roleID())
 		signal := Signal{PID: uint32(args[0].Int()), Terminate: terminate, Role: s.roleID(), Superuser: role != nil && role.Superuser}
-		outcome, err := s.signal(signal)
+		outcome, err := s.engine.signalAnywhere(s.env.Context, signal)
 		if outcome == Delivered {
 			s.auditAside(audit.Operator, name, strconv.Itoa(int(signal.PID)))
 		} else if outcome == NotPermitted {

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"context"
+
 	"regionfast/internal/base"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
@@ -58,4 +60,19 @@ func (s *Session) unlockAdvisory(args []types.Value) (types.Value, error) {
 		s.warn(sqlerr.Warning, "you don't own a lock of type ExclusiveLock")
 	}
 	return types.NewBool(held), err
+}
+
+func (e lockEnv) Writes() bool { return e.s.txn.outbox.Len() > 0 || e.s.txn.hasWrites() }
+
+// lockHolders implements ordering.Sessions.
+type lockHolders struct{ e *Engine }
+
+func (h lockHolders) Reclaim(ctx context.Context, session uint32, token []byte) (bool, error) {
+	outcome, err := h.e.signalAnywhere(ctx, Signal{PID: session, Token: token})
+	return outcome == Delivered, err
+}
+
+func (h lockHolders) Terminate(session uint32) {
+	h.e.config.Log.Warn("ending a session that may have lost an advisory lock", "pid", session)
+	h.e.Signal(Signal{PID: session, Terminate: true, Superuser: true})
 }

@@ -93,7 +93,7 @@ func (s *Session) terminateAll(users []monitor.Activity) error {
 		}
 	}
 	for _, user := range users {
-		_, _ = s.signal(Signal{PID: user.PID, Terminate: true, Role: user.Role})
+		_, _ = s.engine.signalAnywhere(s.env.Context, Signal{PID: user.PID, Terminate: true, Role: user.Role})
 	}
 	return nil
 }

@@ -133,7 +133,7 @@ func NewEngine(config Config) *Engine {
 	e.catalog = catalog.NewStore(config.DB, e.lease)
 	e.catalog.WatchRecoveries(config.Cluster)
 	life := func() context.Context { return e.background }
-	e.ordering = ordering.NewNode(life, config.DB, config.Cluster, e.lease, e.catalog)
+	e.ordering = ordering.NewNode(life, config.DB, config.Cluster, e.lease, e.catalog, lockHolders{e})
 	e.lease.Attach(catalogCache{e})
 	e.sequences = sequence.NewAllocators(life, sequence.Config{
 		DB: config.DB, Lease: e.lease, AwaitPast: config.Cluster.AwaitPast,
@@ -189,6 +189,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.watchPendingElements(ctx)
 		go e.watchStranded(ctx)
 		go e.holdSnapshots(ctx)
+		go e.ordering.WatchTokens(ctx)
 		go e.watchRecoveries(ctx)
 		go e.subscriptions().Watch(ctx)
 		go e.auditQueue.Run(ctx, e.stamp)

@@ -18,7 +18,7 @@ import (
 type advisoryLock struct {
 	holder kv.Txn // nil if it is the session's transaction
 	count  int    // of session-level acquisitions; zero if it is held for the transaction
-	token  []byte // nil unless it is held for the session
+	token  []byte // nil unless it is held for the session, or passToToken has been called
 	// table and modes, if LOCK TABLE took it, are what that named. They too change only with the mu of its Locks held.
 	table catalog.ID
 	modes []int32
@@ -58,7 +58,7 @@ func (l *Locks) LockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 			txn = impatient{lock.holder, l.env.LockTimeout()}
 		}
 		var err error
-		if _, numbers := catalog.ParseAdvisoryKey(key); numbers == nil { // no session can hold a LOCK TABLE
+		if catalog.Gates.Contains(key) { // it has no token, since the table's other lock comes first
 			err = txn.Do(l.env.Context(), []kv.Op{op})
 		} else if forTxn {
 			err = l.lockForTransaction(txn, op)
@@ -99,17 +99,24 @@ func (l *Locks) LockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 // write also moves the next holder's snapshot past this commit. It is not made when the lock is taken, because a
 // savepoint or a statement that starts again would undo it.
 func (l *Locks) GuardAdvisory() error {
+	writes := len(l.forTxn) > 0 && l.env.Writes()
 	for _, key := range l.forTxn {
 		if catalog.Gates.Contains(key) { // its row must stay, and the table's other lock is written
 			continue
 		}
-		holder := l.advisory[key].holder
-		if holder == nil {
+		lock := l.advisory[key]
+		if lock.holder == nil {
 			l.env.Txn().Put(key, nil)
 			continue
 		}
-		holder.Put(key, nil)
-		if err := holder.Commit(l.env.Context()); err != nil {
+		lock.holder.Put(key, nil)
+		var err error
+		if writes {
+			err = l.passToToken(key, lock)
+		} else {
+			err = lock.holder.Commit(l.env.Context())
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -202,11 +209,11 @@ func (l *Locks) endAdvisory(key base.Key) {
 			delete(l.passages.locked, key)
 			l.passages.drawnFor = 0 // its later draws must come through that gate
 		}
+		if lock.token != nil { // first, or the next holder would be told that it is still held
+			l.node.endToken(key, lock.token)
+		}
 		if lock.holder != nil {
 			lock.holder.Rollback()
-		}
-		if lock.token != nil {
-			go l.node.deleteToken(key, lock.token)
 		}
 	}
 }

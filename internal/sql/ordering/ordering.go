@@ -33,13 +33,17 @@ type Node struct {
 	lease   kv.CatalogLease
 	catalog *catalog.Store
 	gates   gates
+
+	sessions Sessions
+	tokens   heldTokens
 }
 
 // NewNode returns a Node that knows of no gate yet.
 func NewNode(
 	life func() context.Context, db kv.DB, cluster kv.Cluster, lease kv.CatalogLease, store *catalog.Store,
+	sessions Sessions,
 ) *Node {
-	return &Node{life: life, db: db, cluster: cluster, lease: lease, catalog: store}
+	return &Node{life: life, db: db, cluster: cluster, lease: lease, catalog: store, sessions: sessions}
 }
 
 // Env is what the locks need of their session.
@@ -61,6 +65,8 @@ type Env interface {
 	// ReadOnly reports whether the transaction cannot write, and SnapshotIsFixed whether its snapshot must not move.
 	ReadOnly() bool
 	SnapshotIsFixed() bool
+	// Writes reports whether its commit has rows to write, or notifications to send.
+	Writes() bool
 	// EndDrawing comes before a wait for another transaction: see sequence.Drawing.
 	EndDrawing()
 
