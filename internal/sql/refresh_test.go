@@ -4,8 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 const countedPayments = `CREATE TABLE pay (saw bigint); CREATE TABLE log (line text);
@@ -84,16 +82,19 @@ func TestAReaderOfAViewIsSerializedWithItsRefresh(t *testing.T) {
 	}
 }
 
-func TestThoseWhoDoNotWaitForARefreshAreSerializedWithIt(t *testing.T) {
-	symptom := missedPayment(t, "REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay SELECT n FROM total")
-	knownbug.Expect(t, "new-refresh-is-two-transactions", symptom)
+func TestAConcurrentRefreshIsSerializable(t *testing.T) {
+	for _, pay := range []string{"INSERT INTO pay SELECT n FROM total", "INSERT INTO pay VALUES (1)"} {
+		if err := missedPayment(t, "REFRESH MATERIALIZED VIEW CONCURRENTLY total", pay); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestARefreshKeepsOutNobodyElse(t *testing.T) {
 	for _, c := range []struct{ refresh, other string }{
-		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "SELECT n FROM total"},
+		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "SELECT count(*) FROM pay"},
 		{"REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)"},
-		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay SELECT n FROM total"},
+		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay VALUES (1)"},
 	} {
 		atEachStep(t, c.refresh, func(other conn) (meddle, check func()) {
 			var answer string

@@ -16,8 +16,7 @@ import (
 // TRUNCATE does, and fills those.
 //
 // A refresh that is sent by itself reads at a snapshot, and commits later. A transaction that read the old rows in
-// between would come both before and after it. So the view is closed meanwhile, as in PostgreSQL, unless the refresh is
-// CONCURRENTLY, which asks that nobody wait.
+// between would come both before and after it. So the view is closed meanwhile, even under CONCURRENTLY.
 
 // fillBatch is how many rows a refresh holds before it writes them.
 const fillBatch = 256
@@ -66,7 +65,7 @@ func (d *change) refresh(s *pg.RefreshMatViewStmt) {
 	t := d.edit(old.ID, func(t *catalog.Table) { t.View.Unpopulated = s.SkipData })
 	switch {
 	case s.SkipData:
-	case s.Concurrent || old.View.Unpopulated:
+	case old.View.Unpopulated:
 		d.fillView(t, nil)
 	default:
 		d.fillView(t, old)
