@@ -13,9 +13,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   After a shorter stop, a transaction there can be ordered before an earlier commit with which it has no conflict.
   A cluster of two nodes is not covered, nor are three machines that stop at once.
   [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) have the limits.
-- [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open for `CONCURRENTLY`).
-  `REFRESH MATERIALIZED VIEW CONCURRENTLY` stores the tables as of its start, as in PostgreSQL. Others can see a table's
-  new row beside the old view, and then a new view that lacks the row.
 - [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
   sometimes not told. Drop the slots when you put folders back.
@@ -92,6 +89,9 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 
 - [DK1. A full disk was spent on a copy of the log](5e2a1ea6/dk1-full-disk-copies-its-log.md)
 - [DK2. DELETE on a nearly full disk filled the rest](5e2a1ea6/dk2-delete-spends-the-reserve.md)
+- [KB20. A session lost its advisory lock, and was not told](5e2a1ea6/kb20-two-holders-of-a-lock.md)
+- [LD4. An advisory lock ended just before its transaction committed](5e2a1ea6/ld4-lock-ends-before-its-commit.md)
+- [KB12. A refresh with CONCURRENTLY was two transactions](5e2a1ea6/kb12-concurrent-refresh.md)
 - [G1. A routine in SQL skipped row security in the transaction that made it](5e2a1ea6/g1-new-routine-skips-row-security.md)
 - [G2, G3, G4. A role called routines on which it had no EXECUTE](5e2a1ea6/g2-calls-without-execute.md)
 - [G12, G13. Moving a table's rows ran its owner's code as the caller](5e2a1ea6/g12-moved-rows-run-code-as-the-caller.md)

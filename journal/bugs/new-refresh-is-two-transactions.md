@@ -1,6 +1,6 @@
 # To those who do not wait for it, a lone refresh is two transactions
 
-Status: fixed, but for `CONCURRENTLY`.
+Status: fixed. `CONCURRENTLY` was [fixed later](5e2a1ea6/kb12-concurrent-refresh.md) than this page was written.
 
 **How it showed.** This is what [V16](v16-lone-refresh-was-not-serializable.md) left. During a refresh a row is inserted, and a reader sees it
 beside the old view. The new view lacks the row. So the refresh came before the insert, the insert before the reader, and the reader before the
@@ -21,8 +21,8 @@ closes the view to all its readers. That is what PostgreSQL does, a default shou
 It is not enough that only readers of both the view and a table wait. One that reads only the view, after the insert was acknowledged, breaks
 the order in real time. In PostgreSQL a refresh with `CONCURRENTLY` has the same anomaly, unless every party is SERIALIZABLE.
 
-**Test.** `TestAReaderOfAViewIsSerializedWithItsRefresh` in `sql`. `TestThoseWhoDoNotWaitForARefreshAreSerializedWithIt` has `CONCURRENTLY`, and is
+**Test.** `TestAReaderOfAViewIsSerializedWithItsRefresh` in `sql`. A test of `CONCURRENTLY` was
 expected to fail. `TestARefreshKeepsOutNobodyElse` used to demand that a reader pass a plain refresh, and now demands that of `CONCURRENTLY`.
 
-**Known issue.** A refresh with `CONCURRENTLY` that is sent by itself counts as two transactions, each strictly serializable. The view is always the
+**What that left.** A refresh with `CONCURRENTLY` that is sent by itself counts as two transactions, each strictly serializable. The view is always the
 query's result at one moment after the refresh began.
