@@ -5,8 +5,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"regionfast/internal/check/faketime"
 )
 
 // A transaction whose snapshot must stay, or that is read-only at the time, has another hold its locks.
@@ -85,7 +86,7 @@ func TestASessionKeepsItsLockWhenTheLeaseholderFails(t *testing.T) {
 }
 
 func TestAnIdleSessionIsEndedOnceItsLockIsTaken(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		holder, db := open(t, "SELECT pg_advisory_lock(1), pg_advisory_lock(2), pg_advisory_unlock(2)")
 		var ended atomic.Bool
 		holder.OnTerminate(func() { ended.Store(true) })
