@@ -132,6 +132,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [J2, J5, RV2, J9. A pipelined batch was treated as one moment](5e2a1ea6/j2-a-batch-was-one-moment.md)
 - [TB5. An addition whose RETURNING could not be encoded committed](5e2a1ea6/tb5-unprintable-returning-commits.md)
 - [TB6. A pipeline went on in its old encoding](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md)
+- [PG1. `alias.*` of a function that returns a scalar was a row](5e2a1ea6/pg1-star-of-a-scalar.md)
 
 ## The faults of 85308f66
 

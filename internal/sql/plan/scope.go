@@ -338,15 +338,15 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		s.fail(ref.Location, sqlerr.UndefinedColumn, "column %q does not exist", name)
 	}
 	s.spellRowName(ref, r)
-	if r.scalar {
-		return r.columns[0].ref()
-	}
 	return s.rowOf(r)
 }
 
 // rowOf binds a relation's whole row. That of a table follows its columns, and that of a join must keep those it has.
+// That of a function which returns a scalar is the scalar.
 func (s site) rowOf(r *relation) *expr {
-	if r.rowOf == 0 {
+	if r.scalar {
+		return r.columns[0].ref()
+	} else if r.rowOf == 0 {
 		s.noteColumns(r.columns...)
 		s.noteCounted(r.joined...)
 	}
