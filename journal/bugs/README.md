@@ -133,6 +133,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TB5. An addition whose RETURNING could not be encoded committed](5e2a1ea6/tb5-unprintable-returning-commits.md)
 - [TB6. A pipeline went on in its old encoding](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md)
 - [PG1. `alias.*` of a function that returns a scalar was a row](5e2a1ea6/pg1-star-of-a-scalar.md)
+- [PG4. A record that shared a column with a wider one failed `IS NOT NULL`](5e2a1ea6/pg4-null-test-of-a-shorter-record.md)
 
 ## The faults of 85308f66
 

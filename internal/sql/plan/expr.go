@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -233,6 +234,24 @@ func (s site) caseExpr(n *pg.CaseExpr) *expr {
 	return s.reuse(s.known(s.expr(n.Arg)), build)
 }
 
+// fieldTests are IS NULL and IS NOT NULL for records of which only each value knows how many fields it has.
+var fieldTests = map[pg.NullTestType]*builtin.Func{
+	pg.NullTestType_IS_NULL:     fieldTest("all_fields_null", true),
+	pg.NullTestType_IS_NOT_NULL: fieldTest("no_field_null", false),
+}
+
+func fieldTest(name string, null bool) *builtin.Func {
+	f := &builtin.Func{Name: name, Result: types.Bool, CalledOnNull: true}
+	f.Eval = func(_ *types.Env, args []types.Value) (types.Value, error) {
+		if args[0].IsNull() {
+			return types.NewBool(null), nil
+		}
+		differs := func(field types.Value) bool { return field.IsNull() != null }
+		return types.NewBool(!slices.ContainsFunc(args[0].List(), differs)), nil
+	}
+	return f
+}
+
 func (s site) nullTest(n *pg.NullTest) *expr {
 	test := func(e *expr) *expr {
 		if n.Nulltesttype == pg.NullTestType_IS_NOT_NULL {
@@ -244,7 +263,10 @@ func (s site) nullTest(n *pg.NullTest) *expr {
 	if arg.Op == exec.List && arg.Type.Elem == nil && len(arg.Args) == 0 { // all its fields are NULL, and none is
 		return constant(types.Bool, types.NewBool(true))
 	}
-	if len(arg.Type.Fields) == 0 {
+	isNamed := arg.Type.RowOf != 0 || arg.Type.Composite != 0
+	if arg.Type.Is(types.Record) && arg.Op != exec.List && (!isNamed || len(arg.Type.Fields) == 0) {
+		return &expr{Op: exec.Call, Type: types.Bool, Func: fieldTests[n.Nulltesttype], Args: []*expr{arg}}
+	} else if len(arg.Type.Fields) == 0 {
 		return test(arg)
 	}
 	return s.reuse(arg, func(record *expr) *expr {
