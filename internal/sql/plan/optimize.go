@@ -163,7 +163,7 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 	case *exec.Distinct:
 		below, above := d.pass(n, only(n, setOf(n.Keys...)))
 		n.Input, _ = b.optimize(n.Input, below.anyOrder())
-		if n.Keys != nil && (d.wanted == nil || d.order != nil) {
+		if len(n.Keys) > 0 && (d.wanted == nil || d.order != nil) {
 			n.Grouped = &exec.Aggregate{Input: n.Input, Carry: makes(n.Input).within(below.need).list()}
 			for _, key := range n.Keys {
 				n.Grouped.Keys = append(n.Grouped.Keys, slotExpr(key, types.Unknown))
