@@ -135,6 +135,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [PG1. `alias.*` of a function that returns a scalar was a row](5e2a1ea6/pg1-star-of-a-scalar.md)
 - [PG4. A record that shared a column with a wider one failed `IS NOT NULL`](5e2a1ea6/pg4-null-test-of-a-shorter-record.md)
 - [E2. INTERSECT and EXCEPT of no columns made a row out of none](5e2a1ea6/e2-a-row-out-of-none.md)
+- [E3. A join with two long lists panicked in a worker](5e2a1ea6/e3-two-long-lists-panicked.md)
 
 ## The faults of 85308f66
 

@@ -14,8 +14,7 @@ import (
 
 // namesTooMany reports whether a range has several lists, with over maxSpans combinations.
 func (s *Scan) namesTooMany(c *Context, r *KeyRange) bool {
-	first := slices.IndexFunc(r.Equal, isList)
-	if first < 0 || s.Table == nil || !slices.ContainsFunc(r.Equal[first+1:], isList) {
+	if s.Table == nil || !r.hasSeveralLists() {
 		return false
 	}
 	product := 1.0
@@ -30,6 +29,11 @@ func (s *Scan) namesTooMany(c *Context, r *KeyRange) bool {
 		product *= float64(len(list.List()))
 	}
 	return product > maxSpans
+}
+
+func (r KeyRange) hasSeveralLists() bool {
+	first := slices.IndexFunc(r.Equal, isList)
+	return first >= 0 && slices.ContainsFunc(r.Equal[first+1:], isList)
 }
 
 func isList(term KeyTerm) bool { return term.Many }

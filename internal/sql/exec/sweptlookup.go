@@ -20,6 +20,8 @@ func (j *Join) pointLookUp() *Scan {
 		return nil
 	} else if !scan.Point || scan.Lock || scan.Stored != 0 || scan.Search != nil {
 		return nil
+	} else if slices.ContainsFunc(scan.Ranges, KeyRange.hasSeveralLists) { // see expandPresent, which needs the session
+		return nil
 	}
 	return scan
 }
