@@ -136,6 +136,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [PG4. A record that shared a column with a wider one failed `IS NOT NULL`](5e2a1ea6/pg4-null-test-of-a-shorter-record.md)
 - [E2. INTERSECT and EXCEPT of no columns made a row out of none](5e2a1ea6/e2-a-row-out-of-none.md)
 - [E3. A join with two long lists panicked in a worker](5e2a1ea6/e3-two-long-lists-panicked.md)
+- [E1. A correlated subquery failed on rows that its first condition ruled out](5e2a1ea6/e1-a-subquery-lost-its-guard.md)
 
 ## The faults of 85308f66
 

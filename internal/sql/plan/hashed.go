@@ -31,6 +31,8 @@ func (b *builder) hashed(n node, d demand) node {
 	d.need = d.need.union(reads(correlated...))
 	h := &exec.Hashed{Keys: keys, Probes: probes, Ways: ways}
 	if !b.looksUp(n, d, outer) {
+		correlated, local = withGuarded(d.filters, correlated)
+		d.need = d.need.union(reads(correlated...))
 		h.Cache = b.newCache()
 	} else {
 		n = b.lookUpFirst(h, n, d, local)
@@ -41,6 +43,19 @@ func (b *builder) hashed(n node, d demand) node {
 	h.Input, _ = b.optimize(n, demand{filters: local, need: d.need})
 	h.Carry = makes(h.Input).within(d.need).list()
 	return filtered(h, correlated)
+}
+
+// withGuarded divides conditions into those that must run above a hash table, and the rest. One that can fail stays
+// above if it comes after one that is there, since that may be its guard.
+func withGuarded(all, correlated []*expr) (above, below []*expr) {
+	for _, e := range all {
+		if slices.Contains(correlated, e) || above != nil && e.Contains(mayLeak) {
+			above = append(above, e)
+		} else {
+			below = append(below, e)
+		}
+	}
+	return above, below
 }
 
 // lookUpFirst gives a Hashed its LookUp, if there may be so many runs that reading the table once is cheaper. It then
