@@ -266,6 +266,9 @@ func (h host) Replaced(r *catalog.Routine) bool {
 	return r.ID != 0 && !h.pin.Snapshot().Has(r) && !h.pin.Committed().Has(r) // a DO block has no ID
 }
 
+// LocksCatalog implements routine.Session.
+func (h host) LocksCatalog() bool { return h.pin.Locked() }
+
 // Enclose implements routine.Session.
 func (h host) Enclose(by int) { h.enclosures += by }
 

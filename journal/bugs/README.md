@@ -137,6 +137,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [E2. INTERSECT and EXCEPT of no columns made a row out of none](5e2a1ea6/e2-a-row-out-of-none.md)
 - [E3. A join with two long lists panicked in a worker](5e2a1ea6/e3-two-long-lists-panicked.md)
 - [E1. A correlated subquery failed on rows that its first condition ruled out](5e2a1ea6/e1-a-subquery-lost-its-guard.md)
+- [PG5. A new function that dropped or commented on itself got a false `40001`](5e2a1ea6/pg5-a-new-function-changed-itself.md)
 
 ## The faults of 85308f66
 

@@ -41,6 +41,8 @@ type frame struct {
 	laps        int
 	cursorLoops int // that are running
 	runner      runner
+
+	beganInMigration bool // its transaction had locked the catalog already
 }
 
 // declared is what a variable's values must be.

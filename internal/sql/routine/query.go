@@ -300,7 +300,8 @@ func (r *runner) forgetRows() {
 // runPlan makes one attempt at the statement.
 func (r *runner) runPlan() error {
 	f := r.frame
-	if f.session.Replaced(f.routine) { // no range would refuse it, since its tables are planned afresh
+	changesAreOwn := f.beganInMigration && f.session.LocksCatalog()
+	if !changesAreOwn && f.session.Replaced(f.routine) { // no range would refuse it, since its tables are planned afresh
 		return catalog.ErrReplan
 	}
 	r.forgetRows()

@@ -56,6 +56,8 @@ type Session interface {
 	UnlessStale(error) error
 	// Replaced reports whether the transaction has since moved to a catalog in which another has changed the routine.
 	Replaced(*catalog.Routine) bool
+	// LocksCatalog reports whether no other transaction can change the catalog now.
+	LocksCatalog() bool
 	// Mark begins a block. It returns functions that roll the block back or else end it, and the memory that they keep.
 	Mark() (undo func() error, release func(), bytes int)
 	// Censored leaves out of an error what the role may not read.
@@ -284,6 +286,7 @@ func start(s Session, caller *exec.Context, r *catalog.Routine, fill func(*frame
 	defer f.inner.Release()
 	defer func() { caller.Grow(-f.bytes) }()
 	f.session = s
+	f.beganInMigration = s.LocksCatalog()
 	f.caller = caller
 	if err := f.hold(variableBytes * body.Variables); err != nil {
 		return nil, err
