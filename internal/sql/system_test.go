@@ -26,8 +26,9 @@ func TestOnlyKeysOlderThanTheRetentionExpire(t *testing.T) {
 	lapAt(0)
 	c.engine.config.WallClock = func() time.Time { return time.Unix(0, 0) } // must not make a key old
 	use("young")
-	lapAt(2 * time.Minute)
-	lapAt(61 * time.Minute)
+	for minute := range time.Duration(61) {
+		lapAt((1 + minute) * time.Minute)
+	}
 	if err := c.engine.ExpireKeys(t.Context(), base.Everything, time.Hour); err != nil {
 		t.Fatal(err)
 	}

@@ -78,7 +78,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TB3. A subscription writes a row before the one that its CHECK looks for](5e2a1ea6/tb3-subscription-reorders-tables.md) (open)
 - [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md) (open)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
-- [TA1. An outage counts towards `key_retention`, so a retry after it pays twice](5e2a1ea6/ta1-outage-expires-keys.md) (open)
 - [TA2. A decommission counts a long-dead node as a copy](5e2a1ea6/ta2-decommission-counts-a-dead-node.md) (open)
 - [TA4. Draining the executor of hot rows fails the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md) (open)
 - [TA3. A decommission leaves the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md) (open)
@@ -138,6 +137,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [E3. A join with two long lists panicked in a worker](5e2a1ea6/e3-two-long-lists-panicked.md)
 - [E1. A correlated subquery failed on rows that its first condition ruled out](5e2a1ea6/e1-a-subquery-lost-its-guard.md)
 - [PG5. A new function that dropped or commented on itself got a false `40001`](5e2a1ea6/pg5-a-new-function-changed-itself.md)
+- [TA1. An outage counts towards `key_retention`, so a retry after it pays twice](5e2a1ea6/ta1-outage-expires-keys.md)
 
 ## The faults of 85308f66
 

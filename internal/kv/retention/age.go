@@ -25,6 +25,11 @@ const (
 	ageMargin = 1000
 	// ageSpacing thins the list: neighbours may be a sixteenth of their age apart. Ten years then take under 500.
 	ageSpacing = 16
+
+	// LapEvery is how often a Stopwatch is run while the cluster serves.
+	LapEvery = time.Minute
+	// longestLap leaves some room for a slow node. A longer wait may have been an outage, in which no client could retry.
+	longestLap = LapEvery + LapEvery/2
 )
 
 // age says that a timestamp has been past for at least so long.
@@ -74,7 +79,8 @@ type Stopwatch struct {
 	wroteBy time.Duration
 }
 
-// Lap adds the time since the last Lap to every age, unless somebody else has written them since.
+// Lap adds the time since the last Lap to every age, unless somebody else has written them since, or a lap
+// has been missed.
 func (s *Stopwatch) Lap(ctx context.Context, db kv.DB) error {
 	elapsed := s.Monotonic() - s.wroteBy
 	var now base.Timestamp
@@ -86,7 +92,7 @@ func (s *Stopwatch) Lap(ctx context.Context, db kv.DB) error {
 		if now, err = txn.Snapshot(ctx, 0); err != nil {
 			return err
 		}
-		if len(list) == 0 || list[len(list)-1].of != s.wrote {
+		if len(list) == 0 || list[len(list)-1].of != s.wrote || elapsed > longestLap {
 			elapsed = 0
 		}
 		list = list.after(elapsed, now)

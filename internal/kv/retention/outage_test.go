@@ -1,12 +1,10 @@
 package retention
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 )
@@ -24,9 +22,7 @@ func TestAnOutageAgesNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var symptom error
 	if old != 0 {
-		symptom = errors.New("a timestamp is an hour old after a minute of service and an outage")
+		t.Error("a timestamp is an hour old after a minute of service and an outage")
 	}
-	knownbug.Expect(t, "TA1", symptom)
 }

@@ -81,7 +81,7 @@ func (m *member) keepHouse(ctx context.Context) {
 func (m *member) expireKeys(ctx context.Context) {
 	var last time.Time
 	stopwatch := retention.Stopwatch{Monotonic: clock.Monotonic}
-	for sleep(ctx, time.Minute) {
+	for sleep(ctx, retention.LapEvery) {
 		if m.core.LeadsFirstRange() {
 			_ = stopwatch.Lap(ctx, m.core.DB()) // a failure only makes keys last longer
 		}

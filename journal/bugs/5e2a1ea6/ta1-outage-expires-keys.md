@@ -1,6 +1,6 @@
 # TA1. An outage counts towards `key_retention`, so a retry after it pays twice
 
-Status: open. An independent test of the core found it.
+Status: fixed. An independent test of the core found it.
 
 **How it showed.** The manual says that a key's age leaves outages out. Under a retention of an hour, a payment was made
 a minute before an outage of 65 minutes. Six minutes after the outage its key was deleted, and a retry paid again.
@@ -22,4 +22,9 @@ the survivor was restarted too.
 written the ages since. Laps that fail, or that `expireKeys` skips for want of the lease, do not reset it. So an outage is left out only if
 the measuring node restarts or changes.
 
-**Test.** `TestAnOutageAgesNothing` in `kv/retention` is expected to fail.
+**Test.** `TestAnOutageAgesNothing` in `kv/retention` fails without the fix.
+
+**Fix.** A lap that comes over 90 s after the last one adds nothing. Laps are a minute apart, and each is a commit.
+
+**Cost.** Keys last longer by each lap that is missed. Only an outage of the first range is seen, so one of other ranges
+alone still counts.
