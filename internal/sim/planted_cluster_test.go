@@ -24,7 +24,7 @@ var _ = plant([]plantedBug{
 		"m.breaks(peer.ID) != l.breaks", "false"},
 	{"broken links do not count", "NodesThatCannotTakePart", "cluster/liveness/liveness.go",
 		"caveats.Unreached = t.unreached", ""},
-	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
+	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m)", ""},
 	{"a higher boot is ignored", "AFolderOnItsFormerMachineStarts", "cluster/clock/boots.go", "!m.confirmed && m.boots.of(m.self.Node).after(m.boot)", "false"},
 	{"two old disks vouch for each other", "CopiesOfTheFirstTwo", "cluster/clock/cold.go", "len(present) >= majority &&", "len(present) >= majority-1 &&"},
 	{"two of three need no seeds", "TwoFormerMachinesOfASmall", "cluster/clock/cold.go", "unheard >= len(addresses)", "true"},
