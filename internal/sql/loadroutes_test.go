@@ -113,3 +113,16 @@ func TestACopyIntoAPublishedTableNeverConflictsWithItself(t *testing.T) {
 		}
 	}
 }
+
+func TestAMigrationTakesAPublishedTableOfAnySizeThatItHasWritten(t *testing.T) {
+	for _, change := range []string{"ALTER TABLE t ALTER v TYPE numeric", "CREATE INDEX ON t (note, v)"} {
+		c := connect(t, smallNode(t))
+		c.must("CREATE TABLE t (id int PRIMARY KEY, v int, note text)",
+			"INSERT INTO t SELECT i, i, repeat('x', 1000) FROM generate_series(1, 10000) i", "CREATE PUBLICATION p FOR TABLE t",
+			"BEGIN", "UPDATE t SET v = 0 WHERE id = 1", change)
+		if len(c.txn.loads) != 1 {
+			t.Errorf("%s has made %d loads", change, len(c.txn.loads))
+		}
+		c.expect("COMMIT; SELECT count(*), min(v) FROM t WHERE note > 'x'", "COMMIT; 10000|0; SELECT 1")
+	}
+}

@@ -89,6 +89,16 @@ func TestTheFeedHasALoadWhateverItsTransactionGoesOnToDo(t *testing.T) {
 	})
 }
 
+func TestAPublishedTableOfAnySizeIsRewrittenAfterItsMigrationHasWrittenIt(t *testing.T) {
+	t.Parallel()
+	expectFeedOfLoads(t, [][2]string{
+		{"ALTER TABLE t ADD PRIMARY KEY (id); COPY t", "20000 I t"},
+		{"BEGIN; DELETE FROM t WHERE id = 1; ALTER TABLE t ALTER id TYPE bigint USING -id; DELETE FROM t WHERE id = -2; COMMIT",
+			"1 D t, 1 T t, 19999 I t, 1 D t"},
+		{"BEGIN; DELETE FROM t WHERE id = -3; CREATE INDEX ON t (v); INSERT INTO t VALUES (0); COMMIT", "1 D t, 1 I t"},
+	})
+}
+
 // expectFeedOfLoads runs some transactions on a new node with a published table t, and compares the summary of each.
 func expectFeedOfLoads(t *testing.T, steps [][2]string) {
 	n := newTestNode(t, "east").start().awaitReady()

@@ -95,9 +95,7 @@ func (d *change) pagesOf(t *catalog.Table, large bool) Pages {
 // rewriteByLoad copies the rows of a table that has been renumbered, and reports false if it leaves that to the caller.
 func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node) (done bool, _ error) {
 	t := d.table(old.ID)
-	// A feed could not tell the transaction's own writes from the rows that were there.
-	if d.holds(old) && d.MayBeFed(old) || !d.isLarge(old) ||
-		!exec.Loadable(must(plan.RewriteGiven(d.Scope(), old, t, using))) {
+	if !d.isLarge(old) || !exec.Loadable(must(plan.RewriteGiven(d.Scope(), old, t, using))) {
 		return false, nil
 	}
 	was := catalog.Get[*catalog.Table](d.before.Snapshot, old.ID)
@@ -107,7 +105,8 @@ func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node
 	}
 	how := catalog.Loaded{NewRows: before.NewRows}
 	how.SameRows = before.SameRows && len(using) == 0 && slices.EqualFunc(was.Columns, t.Columns, sameColumn)
-	if !how.SameRows && d.MayBeFed(old) && !must(d.Huge(old)) { // a feed sends only the differences of one commit
+	// A feed sends only the differences of one commit.
+	if (!how.SameRows || d.holds(old)) && d.MayBeFed(old) && !must(d.Huge(old)) {
 		return false, nil
 	}
 	move := func(space uint32) *catalog.Table {
@@ -190,7 +189,7 @@ func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
 	case d.ahead != nil && d.isLarge(t):
 		d.fillIndexAhead(t, index)
 	case d.ahead != nil && d.ahead.rehearsing:
-	case d.ahead == nil && exec.Loadable(p) && !d.MayBeFed(t) && must(d.Huge(t)): // a new space hides so many entries
+	case d.ahead == nil && exec.Loadable(p) && must(d.Huge(t)): // a new space hides so many entries
 		d.rewrite(t, nil)
 		check(d.CopyPlacement(t, d.table(t.ID)))
 	default:
