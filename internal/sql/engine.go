@@ -68,6 +68,8 @@ type Config struct {
 	Scheduler *priority.Scheduler
 	// Spilling says where large sorts, joins and groupings put their rows.
 	Spilling exec.Spilling
+	// LeastLoads is for tests. It has a few rows take the routes of millions, which is slow but must change no answer.
+	LeastLoads bool
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
@@ -146,6 +148,9 @@ func NewEngine(config Config) *Engine {
 	e.budget.Limit = cmp.Or(config.StatementMemory, config.Memory/2)
 	e.largePage.Bytes = int(config.Memory / 16)
 	e.loadSizes = loadSizesFor(e.budget.Limit, config.TransactionMemory)
+	if config.LeastLoads || alwaysLeastLoads {
+		e.loadSizes = leastLoadSizes
+	}
 	e.maxCatalogBytes = max(config.Memory/32, 16<<20)
 	e.routines.Limit = int(max(config.Memory/32, 32<<20))
 	e.statements.pool = &e.budget

@@ -51,6 +51,12 @@ func loadSizesFor(statementMemory, transactionMemory int64) loadSizes {
 	}
 }
 
+// leastLoadSizes send two rows in blocks, and a few more into a load.
+var leastLoadSizes = loadSizes{
+	largeRows: 1, largeBytes: 1 << 20, blocksFrom: 1, spaceFrom: 16, spaceInBlockFrom: 1, oneCommit: 2000, oneStatement: 400,
+	runBytes: 64 << 10, divertFrom: 1, shareBytes: 1 << 30, triesAhead: 3,
+}
+
 func (e *Engine) source(x *catalog.Index) bulk.Source {
 	return bulk.Source{DB: e.config.DB, Cluster: e.config.Cluster, Rows: x, Span: x.Span()}
 }

@@ -51,6 +51,7 @@ type Stats struct {
 	SweptGets int // keys that such goroutines have looked up
 	Locks     int // exclusive locks taken before commit
 	Barriers  int // spans that commits have fenced
+	Blocks    int // that commits have ingested
 	Waits     int // times that a transaction began to wait for a lock
 }
 

@@ -619,6 +619,7 @@ func (t *txn) commit(ctx context.Context) error {
 		}
 	}
 	for _, b := range t.blocks {
+		db.stats.Blocks++
 		for key, value := range b.rows.All() {
 			db.write(key, value)
 		}

@@ -26,7 +26,11 @@ func StartServer(store *memkv.DB) (*Server, error) { return StartSpillingServer(
 
 // StartSpillingServer is StartServer for one whose operators spill beyond so many bytes, unless that is 0.
 func StartSpillingServer(store *memkv.DB, workMemory int) (*Server, error) {
-	config := sql.Config{DB: store, Cluster: store, WallClock: time.Now, Node: 1, Memory: 512 << 20}
+	return startServer(store, workMemory, false)
+}
+
+func startServer(store *memkv.DB, workMemory int, leastLoads bool) (*Server, error) {
+	config := sql.Config{DB: store, Cluster: store, WallClock: time.Now, Node: 1, Memory: 512 << 20, LeastLoads: leastLoads}
 	if workMemory > 0 {
 		folder := &spill.Folder{Path: os.TempDir(), Room: func() int64 { return 256 << 20 }}
 		config.Spilling = exec.Spilling{Folder: folder, WorkMemory: workMemory}
