@@ -87,6 +87,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Blocks of rows, and less upkeep for each range](row-blocks-and-upkeep.md)
 - [Bulk loads: sorted blocks in ordinary commits, and a new space for any size](bulk-loads.md)
 - [Loads and schema changes that run side by side](parallel-loads.md)
+- [Keeping a load's rows where nobody else can read them](load-keys.md)
 - [Reports: vouchers, and sweeps of the region's own replicas](reports.md)
 - [Reports: the cost of a row, and the steps that ran on one core](report-speed.md)
 - [The first steps of the new data path, measured together](first-steps-of-the-new-data-path.md)

@@ -91,6 +91,20 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [KB20. A session lost its advisory lock, and was not told](5e2a1ea6/kb20-two-holders-of-a-lock.md)
 - [LD4. An advisory lock ended just before its transaction committed](5e2a1ea6/ld4-lock-ends-before-its-commit.md)
 - [KB12. A refresh with CONCURRENTLY was two transactions](5e2a1ea6/kb12-concurrent-refresh.md)
+- [LD6, LD7. A COPY that was rolled back showed in the next table or index](5e2a1ea6/ld7-undone-load-shows-later.md)
+- [BL13. The rows of a large INSERT showed before its commit, and outlasted its rollback](5e2a1ea6/bl13-failed-insert-leaves-rows.md)
+- [LD1. After a long pause, a transaction found its own table empty and committed](5e2a1ea6/ld1-discarded-load-reads-as-empty.md)
+- [F6, F7. A statement counted as all of its transaction, and was not](5e2a1ea6/f7-statement-counts-as-lone.md)
+- [F5. A COPY committed after its session had lost its advisory lock](5e2a1ea6/f5-copy-without-its-lock.md)
+- [BL1, LD9. A large COPY, or a change of another object, fired deferred checks early](5e2a1ea6/bl1-deferred-checks-run-early.md)
+- [LD3. A large COPY stored an empty value for a default that reads the idempotency key](5e2a1ea6/ld3-large-copy-has-no-key.md)
+- [BL4. A large load checked its table's old rows again](5e2a1ea6/bl4-load-checks-old-rows.md)
+- [BL5. A load into a published table conflicted with its own transaction](5e2a1ea6/bl5-load-conflicts-with-itself.md)
+- [BL6, BL7, BL12. Loads ignored the rules of the catalog's lock](5e2a1ea6/bl6-loads-and-the-catalogs-lock.md)
+- [RV1, BL9. Dropped rows stayed on the disk and in every backup](5e2a1ea6/rv1-dropped-rows-stay.md)
+- [KB52, AU1. A test was kept off a path on which it found keys left behind](5e2a1ea6/kb52-keys-left-in-a-test.md)
+- [G10. One COPY had an audit entry for each 16,384 rows](5e2a1ea6/g10-copy-is-audited-many-times.md)
+- [BL10, BL11, BL14. Some loads and rewrites were limited to one commit](5e2a1ea6/bl10-loads-of-any-size.md)
 - [G1. A routine in SQL skipped row security in the transaction that made it](5e2a1ea6/g1-new-routine-skips-row-security.md)
 - [G2, G3, G4. A role called routines on which it had no EXECUTE](5e2a1ea6/g2-calls-without-execute.md)
 - [G12, G13. Moving a table's rows ran its owner's code as the caller](5e2a1ea6/g12-moved-rows-run-code-as-the-caller.md)

@@ -31,5 +31,6 @@ That cannot help where some transaction always takes 1.5 s, as on the hot rows o
 **Test.** `TestARebuildWaitsOnceForATransactionAndNeverForThoseBehindIt` took 3 s of fake time without the fix, and takes under 1.5 with it.
 What is left has no test that is expected to fail, since it has shown only on five real nodes under the whole workload. The seed has repeated it in two runs of two.
 
-**Seen on the way, and not explained.** Before `TestWorkAheadIsRightWhateverHappensAtAnyStep` let its tables rest, it took the
+**Seen on the way.** Before `TestWorkAheadIsRightWhateverHappensAtAnyStep` let its tables rest, it took the
 stepwise CREATE INDEX, and once reported a key that was left behind. A backfill that races a rewrite's discard would leak space so.
+It turned out to be [a fault of the store in memory](5e2a1ea6/kb52-keys-left-in-a-test.md).
