@@ -142,7 +142,8 @@ func (s *Session) isBackingUp() bool {
 	return len(holds) > 0 || err != nil
 }
 
-// suitsBulk reports whether nothing needs to see the rows before the statement has ended.
+// suitsBulk reports whether nothing needs to see the rows before the statement has ended, or needs the tables to keep
+// their keys. It is the one test of whether COPY and INSERT may take another route. The others ask whether that pays.
 func (s *Session) suitsBulk(p *exec.Plan) bool {
 	if !exec.Loadable(p) || p.Closed || refersToItself(s.Scope(), p.Targets) || s.txn.exported || s.txn.imported != 0 {
 		return false
@@ -151,7 +152,7 @@ func (s *Session) suitsBulk(p *exec.Plan) bool {
 	tables := loadedTables(p)
 	return len(tables) > 0 && !slices.ContainsFunc(tables, func(t *catalog.Table) bool {
 		return t.EmptyOnCommit || t.DropOnCommit || catalog.IsSystem(t) || t.PendingElements != nil ||
-			slices.ContainsFunc(t.ForeignKeys, mayWait)
+			slices.ContainsFunc(t.ForeignKeys, mayWait) || s.hasCursorOnRowsOf(t)
 	})
 }
 

@@ -119,7 +119,7 @@ func (d *diversion) mayLoad(tables []*catalog.Table) (bool, error) {
 		return false, nil
 	case d.isNew:
 		return true, nil
-	case !s.mayCloseTables() || len(s.txn.portals) > 0 || len(s.txn.deferred) > 0 || s.isBackingUp():
+	case !s.mayCloseTables() || s.isBackingUp():
 		return false, nil
 	}
 	return s.mayMove(tables)

@@ -126,3 +126,11 @@ func TestAMigrationTakesAPublishedTableOfAnySizeThatItHasWritten(t *testing.T) {
 		c.expect("COMMIT; SELECT count(*), min(v) FROM t WHERE note > 'x'", "COMMIT; 10000|0; SELECT 1")
 	}
 }
+
+func TestALockingCursorSkipsARowThatIsDeletedAfterALargeCopy(t *testing.T) {
+	c, _ := loader(t, memkv.New())
+	c.out.copyIn = lines(3, 200)
+	c.must("CREATE TABLE t (id int PRIMARY KEY, a int, v int); INSERT INTO t VALUES (1), (2)", "BEGIN",
+		"DECLARE c CURSOR FOR SELECT id FROM t FOR UPDATE", "COPY t FROM STDIN", "DELETE FROM t WHERE id = 1")
+	c.expect("FETCH ALL c", "2; FETCH 1")
+}

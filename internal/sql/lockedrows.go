@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
 )
@@ -40,6 +41,19 @@ func (c *cursor) watchLockedRows(s *Session, plan *exec.Plan) {
 		c.rows[i] = row[:len(plan.Columns)]
 		c.locked.keys = append(c.locked.keys, row[len(plan.Columns):])
 	}
+}
+
+// hasCursorOnRowsOf reports whether such a cursor keeps keys of a table, which a load would change.
+func (s *Session) hasCursorOnRowsOf(t *catalog.Table) bool {
+	span := t.Primary.Span()
+	isOfTable := func(key types.Value) bool { return !key.IsNull() && span.Contains(base.Key(key.Str())) }
+	hasAny := func(keys []types.Value) bool { return slices.ContainsFunc(keys, isOfTable) }
+	for _, p := range s.txn.portals {
+		if p.cursor != nil && p.cursor.locked != nil && slices.ContainsFunc(p.cursor.locked.keys, hasAny) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *lockedRows) changed(key types.Value) bool {

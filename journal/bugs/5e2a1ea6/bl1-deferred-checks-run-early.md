@@ -15,3 +15,5 @@ or REINDEX, DISCARD TEMP, a change of a publication or `place_with` (LD9).
 
 **The same mistake elsewhere.** `ALTER ROLE ... SET`, `ALTER DATABASE ... SET`, `REASSIGN OWNED`, `DROP OWNED` and `CREATE SCHEMA` with contents are in the test.
 A build of an index fails if the table has a deferred duplicate in it at that moment.
+A cursor `FOR UPDATE` holds keys too. After a large COPY it returned a row that its transaction had deleted, as `TestALockingCursorSkipsARowThatIsDeletedAfterALargeCopy`
+showed. Such a COPY now goes row by row.
