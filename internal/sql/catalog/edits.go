@@ -22,6 +22,7 @@ type edit struct {
 	replacesRows bool // of some table
 	loaded       []ID
 	rewritten    []*Table
+	renamed      []*Table // as they were before it changed their names or columns
 	end          kv.Savepoint
 }
 
@@ -67,8 +68,30 @@ func (p *Pin) EndEdit(txn kv.Txn, start *EditStart) {
 			e.rewritten = append(e.rewritten, t)
 		}
 	}
+	e.renamed = renamedBy(e.difference, before.Unnoted())
 	e.end = txn.Savepoint()
 	after.lastEdit = e
+}
+
+// renamedBy returns the tables that a feed describes in another way after a change of a catalog.
+func renamedBy(change difference, before *Snapshot) (tables []*Table) {
+	alike := func(a, b *Column) bool { return a.ID == b.ID && a.Name == b.Name && a.Generated == b.Generated }
+	for _, object := range change.changed {
+		switch now := object.(type) {
+		case *Table:
+			was := Get[*Table](before, now.ID)
+			if was != nil && (was.Name != now.Name || was.Parent != now.Parent ||
+				!slices.EqualFunc(was.Columns, now.Columns, alike)) {
+				tables = append(tables, was)
+			}
+		case *Schema:
+			if was := Get[*Schema](before, now.ID); was != nil && was.Name != now.Name {
+				isOutside := func(t *Table) bool { return t.Parent != now.ID }
+				tables = append(tables, slices.DeleteFunc(All[*Table](before), isOutside)...)
+			}
+		}
+	}
+	return slices.DeleteFunc(tables, func(t *Table) bool { return t.Kind != Stored || t.Primary == nil })
 }
 
 // edits returns those of the transaction, in order.
@@ -98,23 +121,26 @@ func (n FeedNote) CatalogsOfEdits(before *Replayed) (catalogs []*Replayed, err e
 	return catalogs, nil
 }
 
-// rewrite is the new keys of the tables that a statement has rewritten, and the end of its writes.
-type rewrite struct {
-	holds func(base.Key) bool
-	end   kv.Savepoint
+// window is a part of a transaction in which any write of some keys calls for trails.
+type window struct {
+	holds    func(base.Key) bool
+	from, to kv.Savepoint
 }
 
 // noteEdits returns the transaction's edits if it needs trails, and then sets p.traced. It does if it has overwritten a
 // row, or has written one that a truncation or a rewrite may have taken away. It also does if a feed could not
-// otherwise tell the rows of a load or a rewrite from what follows.
+// otherwise tell the rows of a load or a rewrite from what follows, or would send a row under later names.
 func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 	edits := p.edits()
 	var beforeReplacement kv.Savepoint
 	loaded := map[ID]bool{}
-	var rewrites []rewrite
+	var windows []window
 	for _, e := range edits {
 		if e.rewritten != nil {
-			rewrites = append(rewrites, rewrite{keysOf(e.rewritten), e.end})
+			windows = append(windows, window{keysOf(e.rewritten), e.end, txn.Savepoint()})
+		}
+		if len(e.renamed) > 0 {
+			windows = append(windows, window{keysOf(e.renamed), 0, e.writes})
 		}
 		if e.replacesRows {
 			beforeReplacement = e.writes
@@ -123,7 +149,7 @@ func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 			loaded[id] = true
 		}
 	}
-	if !txn.Overwrites() && beforeReplacement == 0 && len(loaded) == 0 && rewrites == nil {
+	if !txn.Overwrites() && beforeReplacement == 0 && len(loaded) == 0 && windows == nil {
 		return nil
 	}
 	tables := p.definitionsReadByFeeds(edits, allTables)
@@ -139,7 +165,7 @@ func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 			continue
 		}
 		needed = loads || at < beforeReplacement || written[key] ||
-			slices.ContainsFunc(rewrites, func(r rewrite) bool { return at >= r.end && r.holds(key) })
+			slices.ContainsFunc(windows, func(w window) bool { return at >= w.from && at < w.to && w.holds(key) })
 		if needed {
 			break
 		}

@@ -274,7 +274,7 @@ func (d *decoder) tablesDuring(commit []kv.Change, before, next *catalog.Replaye
 	catalogs, err := note.CatalogsOfEdits(before)
 	var tables []published
 	for _, then := range append(catalogs, before) {
-		tables = append(tables, definedIn(then.Snapshot, sent)...)
+		tables = append(tables, d.definedIn(then.Snapshot, sent)...)
 	}
 	return tables, err
 }

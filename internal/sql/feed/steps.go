@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -55,7 +56,7 @@ func (d *decoder) decodeEdits(
 		return all[first:done]
 	}
 	defer func() { d.earlierSteps = nil }()
-	d.follow(definedIn(d.catalog.Snapshot, tables))
+	d.follow(d.definedIn(d.catalog.Snapshot, tables))
 	for i, edit := range note.Edits {
 		some, err := d.decodeSteps(takeBelow(edit.From))
 		if err != nil {
@@ -79,7 +80,7 @@ func (d *decoder) decodeEdits(
 func (d *decoder) decodeEdit(
 	ctx context.Context, steps []kv.StepChanges, next *catalog.Replayed, tables []published, at base.Timestamp,
 ) ([]event, error) {
-	tables = definedIn(next.Snapshot, tables)
+	tables = d.definedIn(next.Snapshot, tables)
 	d.follow(tables)
 	rowsOf := func(redefined bool) (kept []kv.StepChanges) { // with all the entries of indexes
 		isOther := func(c kv.Change) bool {
@@ -100,15 +101,16 @@ func (d *decoder) decodeEdit(
 	return append(events, others...), err
 }
 
-// definedIn returns those of some tables that a catalog has, with its definitions. They keep their names, since a table
-// may have had another before it was published.
-func definedIn(s *catalog.Snapshot, tables []published) (defined []published) {
+// definedIn returns those of some tables that a catalog has, with its definitions. A table that is not yet published
+// there keeps the name under which it will be.
+func (d *decoder) definedIn(s *catalog.Snapshot, tables []published) (defined []published) {
+	selected := sync.OnceValue(func() []published { return d.selects(s) })
 	for _, t := range tables {
 		then := catalog.Get[*catalog.Table](s, t.ID)
 		if then == nil {
 			continue
 		}
-		if then.Name == t.Name && then.Parent == t.Parent {
+		if then.Name == t.Name && then.Parent == t.Parent || hasTable(selected(), t.ID) {
 			t.Table = then
 			t.catalog = s
 		} else {
