@@ -165,6 +165,12 @@ func (s *Session) streamChanges(c *feed.Command) error {
 			return mayReplicate(catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.loginRole))
 		},
 	}
+	scope := s.Scope()
+	request.NamesIn = func(then *catalog.Snapshot) types.Names {
+		scope.Snapshot = then
+		return scope
+	}
+	defer func() { s.env.Names = names{s} }()
 	if to := s.settings.current.Encoding; to != 0 {
 		request.Convert = func(t *types.Type, data []byte, binary bool) ([]byte, error) {
 			return convertValue(to.Encode, t, data, binary)

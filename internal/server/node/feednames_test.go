@@ -13,3 +13,13 @@ func TestAChangeIsSentUnderTheNamesOfItsOwnMoment(t *testing.T) {
 		[2]string{"DELETE FROM a WHERE id = 1; ALTER TABLE a RENAME TO b; DELETE FROM b", "D a[1  ], D b[2  ]"},
 	)
 }
+
+func TestTheFeedNamesARelationAsItWasCalledAtTheWrite(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE audit (rel regclass); CREATE TABLE entries (); CREATE PUBLICATION p FOR TABLE audit")
+	n.expectFeed(
+		[2]string{"INSERT INTO audit VALUES ('entries')", "I audit[entries]"},
+		[2]string{"ALTER TABLE entries RENAME TO former; INSERT INTO audit VALUES ('former')", "I audit[former]"},
+	)
+}

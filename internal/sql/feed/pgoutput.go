@@ -35,7 +35,8 @@ func (t *transaction) xid() uint32 { return max(uint32(t.end/kv.ChangeTick), 3) 
 // pgoutput is the format of PostgreSQL's own logical replication: see "Logical Replication Message Formats" in its
 // manual. Versions 2 and 3 only add what a server may choose not to send.
 type pgoutput struct {
-	env       *types.Env
+	envOf     func(*event) *types.Env
+	env       *types.Env // of the event that is being sent
 	binary    bool
 	described map[catalog.ID]*catalog.Table // the definitions that the consumer has been told
 	convert   Converter
@@ -46,7 +47,7 @@ type pgoutput struct {
 var wire = binary.BigEndian
 
 func (p *pgoutput) start(request *Request) (_ selection, err error) {
-	p.env = request.Env
+	p.envOf = request.printer()
 	p.convert = request.Convert
 	var names []string
 	for name, value := range request.Options {
@@ -286,6 +287,7 @@ func (p *pgoutput) truncation(events []event) {
 var changeKinds = map[catalog.Operations]byte{catalog.Insert: 'I', catalog.Update: 'U', catalog.Delete: 'D'}
 
 func (p *pgoutput) change(e *event) {
+	p.env = p.envOf(e)
 	p.begin(changeKinds[e.operation])
 	p.int32(e.table.ID)
 	switch kind, _ := e.table.ReplicaIdentity(); {

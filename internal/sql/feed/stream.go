@@ -52,11 +52,25 @@ type Request struct {
 	Catalog  *catalog.Snapshot // the present one
 	Env      *types.Env        // for the text of values
 	Convert  Converter         // nil if the consumer's encoding is UTF-8
+	// NamesIn gives the Env.Names for a value that was written under some catalog.
+	NamesIn func(*catalog.Snapshot) types.Names
 	// Permitted is asked now and then, and its error ends the stream.
 	Permitted func() error
 
 	publications []string // that the options name
 	slot         *Slot
+}
+
+// printer returns a function that gives the Env for the values of an event.
+func (r *Request) printer() func(*event) *types.Env {
+	var under *catalog.Snapshot
+	return func(e *event) *types.Env {
+		if e.catalog != under {
+			under = e.catalog
+			r.Env.Names = r.NamesIn(under)
+		}
+		return r.Env
+	}
 }
 
 // Converter puts a value, as it is on the wire, into a consumer's encoding.

@@ -17,12 +17,13 @@ const textPlugin = "test_decoding"
 // textOutput is the format of PostgreSQL's test_decoding, which is for people to read and is pg_recvlogical's default.
 // It has every table of the database. As in PostgreSQL, it is in the database's encoding, whatever the client's is.
 type textOutput struct {
-	env              *types.Env
+	envOf            func(*event) *types.Env
+	env              *types.Env // of the event that is being sent
 	xids, timestamps bool
 }
 
 func (o *textOutput) start(request *Request) (_ selection, err error) {
-	o.env = request.Env
+	o.envOf = request.printer()
 	o.xids = true
 	for name, value := range request.Options {
 		switch name {
@@ -55,6 +56,7 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 	}
 	for i, e := range t.events {
 		e = e.withRows()
+		o.env = o.envOf(&t.events[i])
 		schema := catalog.Get[*catalog.Schema](e.catalog, e.table.Parent)
 		line := fmt.Appendf(nil, "table %s.%s: %s:",
 			catalog.Quote(schema.Name), catalog.Quote(e.table.Name), operationNames[e.operation])
