@@ -2,6 +2,7 @@ package exec
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -318,7 +319,7 @@ func (t *Target) write(c *Context, old oldRow) error {
 		err = c.stage(key, stored, put)
 	} else if err = checkKeySize(key, t.Primary); err == nil {
 		if err = t.claim(c, t.Primary, key, stored, key, stored); err == nil && old.key != "" {
-			err = c.stage(old.key, nil, put)
+			err = cmp.Or(c.stage(old.key, nil, put), c.noteMove(t.Table, old.key, key))
 		}
 	}
 	for i := 0; i < len(t.Indexes) && err == nil; i++ {

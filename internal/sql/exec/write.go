@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -36,6 +38,12 @@ type write struct {
 	reinserts bool
 }
 
+// move is a change of a row's key, of which change feeds must be told: see catalog.MoveNote.
+type move struct {
+	from, to base.Key
+	handed   int // writeSet.handed at the time
+}
+
 // question says what an op's answer must be, and for which row.
 type question struct {
 	isLoaded bool // its row has gone to a Sink
@@ -52,7 +60,8 @@ type question struct {
 
 type writeSet struct {
 	list      []write
-	handed    int              // so many of list have been given to the transaction early: see nested.go
+	handed    int // so many of list have been given to the transaction early: see nested.go
+	moves     []move
 	positions map[base.Key]int // nil while list is short enough to search
 
 	ops       []kv.Op
@@ -202,6 +211,7 @@ func (c *Context) applyWrites() error {
 	c.putStaged()
 	c.writes.list = emptied(c.writes.list)
 	c.writes.positions = nil
+	c.writes.moves = nil
 	c.writes.handed = 0
 	return nil
 }
@@ -210,6 +220,9 @@ func (c *Context) applyWrites() error {
 func (c *Context) putStaged() {
 	txn := c.Session.Txn()
 	staged := c.writes.list[c.writes.handed:]
+	if c.writes.moves != nil {
+		c.putMoveNotes()
+	}
 	if slices.ContainsFunc(staged, func(w write) bool { return w.reinserts }) { // or a feed would send updates
 		for _, w := range staged {
 			if w.reinserts {
@@ -224,6 +237,27 @@ func (c *Context) putStaged() {
 		}
 	}
 	txn.NextStep()
+}
+
+func (c *Context) putMoveNotes() {
+	txn := c.Session.Txn()
+	for _, m := range slices.Backward(c.writes.moves) {
+		if m.handed < c.writes.handed {
+			break
+		}
+		assert.That(c.writes.find(m.to).state == put, "no row would replace the note of a move")
+		txn.Put(m.to, catalog.MoveNote(m.from))
+	}
+	txn.NextStep()
+}
+
+// noteMove follows the staging of a row under a new key.
+func (c *Context) noteMove(table *catalog.Table, from, to base.Key) error {
+	if !catalog.ViewerOf(c.Env).Scope().NeedsMoveNotes(table) {
+		return nil
+	}
+	c.writes.moves = append(c.writes.moves, move{from, to, c.writes.handed})
+	return c.Grow(2 * len(from))
 }
 
 func (w *writeSet) reset() {

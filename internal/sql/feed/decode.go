@@ -33,6 +33,7 @@ type event struct {
 	table     *catalog.Table
 	catalog   *catalog.Snapshot // that has the table
 	key       base.Key          // of the row that has been written, if there is one
+	movedFrom base.Key          // of an update that has changed key: see moved.go
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
 	rewritten bool              // no statement made it: it says how a rewrite has changed the rows
 	replaces  bool              // it is a truncation that stands for a rewrite: see removeAllRows

@@ -67,7 +67,7 @@ func (d *decoder) handovers(commit []kv.Change) (from map[base.Key][]base.Key) {
 // inOrder sorts the events of a commit.
 func (d *decoder) inOrder(events []event, commit []kv.Change) []event {
 	events = d.splitUntraced(events)
-	if from := d.handovers(commit); from != nil {
+	if from := withMoves(d.handovers(commit), events); from != nil {
 		events = d.giversFirst(events, from)
 	}
 	rank := func(e event) int {

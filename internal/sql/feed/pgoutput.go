@@ -305,7 +305,7 @@ func (p *pgoutput) change(e *event) {
 // sendsOldKey reports whether the consumer could not find the old row by the new one.
 func (e *event) sendsOldKey() bool {
 	kind, columns := e.table.ReplicaIdentity()
-	if e.new == nil || kind == catalog.IdentityFull {
+	if e.new == nil || e.movedFrom != "" || kind == catalog.IdentityFull {
 		return true
 	}
 	// A column that is read from the row's key cannot change. Others of the primary key can, as from 1.0 to 1.00.

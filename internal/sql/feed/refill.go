@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+
 	"regionfast/internal/base"
 	"regionfast/internal/sql/catalog"
 )
@@ -63,7 +65,7 @@ func (r *refill) checkKeys(t *catalog.Table) {
 
 func (r *refill) addWrite(e event) {
 	r.checkKeys(e.table)
-	if e.operation != catalog.Insert && !r.sent[e.key] {
+	if e.operation != catalog.Insert && !r.sent[cmp.Or(e.movedFrom, e.key)] {
 		r.events = append(r.events, e.withOnly(catalog.Insert, nil, e.withRows().old))
 	}
 	r.events = append(r.events, e)

@@ -16,11 +16,16 @@ import (
 
 // decodeSteps returns the events of some steps, during which the catalog is the decoder's.
 func (d *decoder) decodeSteps(steps []kv.StepChanges) (events []event, _ error) {
+	var moved moves
 	for _, step := range steps {
+		if len(steps) > 1 {
+			step.Changes = moved.withoutNotes(step.Changes, d.isMoveNote)
+		}
 		some, err := d.decodeRows(step.Changes, func(t published) *catalog.Table { return t.Table })
 		if err != nil {
 			return nil, err
 		}
+		moved.join(some, d.byID)
 		if some, err = d.finish(some, step.Changes); err != nil {
 			return nil, err
 		}

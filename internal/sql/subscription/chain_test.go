@@ -29,6 +29,7 @@ func TestACopyThroughRegionfastEqualsOneThatPostgreSQLKeeps(t *testing.T) {
 	for i, kind := range [][2]string{
 		{plain + key, byLeaf}, {plain + full, byLeaf}, {plain + key + full, byLeaf}, {plain + index, byLeaf},
 		{plain + full, "publish = 'insert'"}, {plain + full, "publish = 'insert, update, delete'"},
+		{plain + key, "publish = 'update, delete, truncate'"},
 		{parted + key, byLeaf}, {parted + key, byRoot}, {parted + key + full, byRoot}, {parted + key + parts(full), byRoot},
 		{parted + full + parts(key), byRoot}, {parted + full + parts(index), byRoot}, {parted + full + parts(full), byRoot},
 	} {
