@@ -81,8 +81,13 @@ func renamedBy(change difference, before *Snapshot) (tables []*Table) {
 		case *Table:
 			was := Get[*Table](before, now.ID)
 			if was != nil && (was.Name != now.Name || was.Parent != now.Parent ||
+				was.Identity != now.Identity || was.IdentityIndex != now.IdentityIndex ||
 				!slices.EqualFunc(was.Columns, now.Columns, alike)) {
 				tables = append(tables, was)
+			}
+		case *Enum: // whose labels may be anywhere inside a value
+			if before.byID(now.ID) != nil {
+				tables = append(tables, All[*Table](before)...)
 			}
 		case *Schema:
 			if was := Get[*Schema](before, now.ID); was != nil && was.Name != now.Name {
