@@ -209,6 +209,7 @@ func (c *subscriber) runStep(st *step) error {
 		}
 	}
 	s.yieldTurn(table.OwnerID(), c.stop)
+	s.txn.timing = deferringUniqueKeys(in.Tree(table))
 	rows := c.rows
 	var unique []exec.DeferredCheck // which run nobody's code, and so may wait for the commit
 	err := changer{s}.As(table.OwnerID(), func() error {
@@ -223,6 +224,19 @@ func (c *subscriber) runStep(st *step) error {
 		return statement.IfAnyRow
 	}
 	return err
+}
+
+// deferringUniqueKeys has the deferrable keys of some tables checked at the commit, since one statement of a source may be
+// several here.
+func deferringUniqueKeys(tables []*catalog.Table) (said []timing) {
+	for _, t := range tables {
+		for _, index := range t.Indexes {
+			if index.Deferrable {
+				said = append(said, timing{names: []constraintID{{t.ID, index.ID}}, deferred: true})
+			}
+		}
+	}
+	return said
 }
 
 // IsCrowded implements subscription.Session.

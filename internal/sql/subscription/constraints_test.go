@@ -33,7 +33,7 @@ func TestASubscriptionChecksADeferrableConstraintAfterAllRows(t *testing.T) {
 	p.both("CREATE TABLE t (id int PRIMARY KEY, pos int UNIQUE DEFERRABLE, doc text)")
 	p.from.must(`INSERT INTO t VALUES (2, 2, 'x'),
 		(1, 1, (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 400) g))`)
-	knownbug.Expect(t, "TB2", p.violationAfter("UPDATE t SET pos = 3 - pos", "EXISTS (SELECT FROM t WHERE id <> pos)", "t_pos_key"))
+	p.check(p.violationAfter("UPDATE t SET pos = 3 - pos", "EXISTS (SELECT FROM t WHERE id <> pos)", "t_pos_key"))
 }
 
 func TestASubscriptionKeepsTheOrderThatACheckNeeds(t *testing.T) {
