@@ -117,14 +117,17 @@ func (d *change) asRewriter(t *catalog.Table, run func() error) error {
 	return run()
 }
 
+// ExprCallsRoutines reports whether an expression of a table's definition, which may be empty, may run a user's code.
+func ExprCallsRoutines(in catalog.Scope, t *catalog.Table, text string) bool {
+	if text == "" {
+		return false
+	}
+	defined, err := plan.Define(in, t, parseExpr(text), "a definition", nil)
+	return err != nil || len(defined.Routines) > 0
+}
+
 // CallsRoutines reports whether an index may run a user's code.
 func CallsRoutines(in catalog.Scope, t *catalog.Table, index *catalog.Index) bool {
-	calls := func(text string) bool {
-		if text == "" {
-			return false
-		}
-		defined, err := plan.Define(in, t, parseExpr(text), "a definition", nil)
-		return err != nil || len(defined.Routines) > 0
-	}
+	calls := func(text string) bool { return ExprCallsRoutines(in, t, text) }
 	return calls(index.Where) || slices.ContainsFunc(index.Keys, func(k catalog.IndexKey) bool { return calls(k.Expr) })
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/sqlerr"
 )
 
 // This file commits the source's transactions. Whatever has arrived during one commit goes into the next, so the rate
@@ -95,7 +94,7 @@ func failedAt(t *transaction, err error) error {
 
 func (a *applier) commit(ctx context.Context, batch []*transaction) error {
 	err := a.commitMerged(ctx, batch, false)
-	if sqlerr.CodeOf(err) == sqlerr.UniqueViolation { // which merging may have caused
+	if mayComeOfMerging(err) {
 		err = a.commitMerged(ctx, batch, true)
 	}
 	return err

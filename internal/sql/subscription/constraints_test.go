@@ -4,8 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 // violationAfter subscribes, runs a transaction at the source, and waits until a condition holds here. If a given
@@ -46,5 +44,10 @@ func TestASubscriptionKeepsTheOrderThatACheckNeeds(t *testing.T) {
 	p.from.must("INSERT INTO currencies VALUES ('USD')")
 	const transaction = `INSERT INTO payments VALUES (1, 'USD');
 		INSERT INTO currencies VALUES ('EUR'); INSERT INTO payments VALUES (2, 'EUR')`
-	knownbug.Expect(t, "TB3", p.violationAfter(transaction, "EXISTS (TABLE payments)", "payments_currency_check"))
+	p.check(p.violationAfter(transaction, "EXISTS (TABLE payments)", "payments_currency_check"))
+
+	p.both(`ALTER TABLE payments DROP CONSTRAINT payments_currency_check; ALTER FUNCTION known IMMUTABLE;
+		ALTER TABLE payments ADD was_known bool GENERATED ALWAYS AS (known(currency)) STORED`)
+	p.from.must("INSERT INTO payments VALUES (3, 'CHF'); INSERT INTO currencies VALUES ('CHF'); INSERT INTO payments VALUES (4, 'CHF')")
+	p.compare("payments")
 }

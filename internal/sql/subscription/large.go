@@ -81,7 +81,7 @@ func (a *applier) hold(ctx context.Context, part *transaction) error {
 	switch {
 	case err == nil || errors.Is(err, errFenced):
 		return err
-	case sqlerr.CodeOf(err) == sqlerr.UniqueViolation && !tries.careful:
+	case mayComeOfMerging(err) && !tries.careful:
 		tries.careful = true
 		return errReadAgain
 	case tooLarge(err):

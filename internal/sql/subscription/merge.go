@@ -8,11 +8,13 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // This file reduces the changes of one commit to each row's net change, so that a table needs a few statements however
 // many changes it has had. Nobody sees the states in between. No trigger fires and no foreign key is checked, so the
-// order among tables does not matter.
+// order among tables matters only to a routine that reads another: see merger.keepsOrder.
 
 // merger turns changes into statements.
 type merger struct {
@@ -23,6 +25,7 @@ type merger struct {
 	careful    bool
 	byRelation map[*relation]*mergedTable
 	tables     []*mergedTable
+	last       *mergedTable // of the last change
 	statements []Statement
 }
 
@@ -39,6 +42,7 @@ type mergedTable struct {
 	live    map[string][]*netChange // by their present keys
 	origins map[string]bool
 	shape   string // of the last change, if the merger is careful
+	ordered bool   // its changes keep their places among those of other tables
 }
 
 // add takes the changes of a transaction, but for those that the copy of their table has.
@@ -58,6 +62,10 @@ func (m *merger) add(commit lsn, changes []change) error {
 		} else if err := t.check(c); err != nil {
 			return err
 		}
+		if m.last != nil && m.last != t && (t.ordered || m.last.ordered) {
+			m.flushAll()
+		}
+		m.last = t
 		m.merge(t, c)
 	}
 	return nil
@@ -84,9 +92,34 @@ func (m *merger) tableFor(commit lsn, r *relation) (*mergedTable, error) {
 		m.byRelation = map[*relation]*mergedTable{}
 	}
 	t := &mergedTable{target: to, live: map[string][]*netChange{}, origins: map[string]bool{}}
+	t.ordered = m.keepsOrder(to)
 	m.byRelation[r] = t
 	m.tables = append(m.tables, t)
 	return t, nil
+}
+
+// keepsOrder reports whether a routine computes some value of a table. One that only checks a value counts once a
+// commit has failed, since to keep the order may take a statement for each row.
+func (m *merger) keepsOrder(to *target) bool {
+	checks := func(t *catalog.Table) bool {
+		return m.careful && slices.ContainsFunc(t.Checks, func(c *catalog.Check) bool {
+			return ddl.ExprCallsRoutines(m.scope, t, c.Expr)
+		})
+	}
+	computes := func(c *catalog.Column) bool {
+		text := c.Generated
+		if text == "" && !slices.Contains(to.columns, c) {
+			text = c.Default
+		}
+		return ddl.ExprCallsRoutines(m.scope, to.table, text) || c.Domain != 0 && checks(m.scope.Domain(c.Domain))
+	}
+	return slices.ContainsFunc(to.table.Columns, computes) || slices.ContainsFunc(m.scope.Tree(to.table), checks)
+}
+
+// mayComeOfMerging reports whether a careful merger might avoid an error.
+func mayComeOfMerging(err error) bool {
+	code := sqlerr.CodeOf(err)
+	return code == sqlerr.UniqueViolation || code == sqlerr.CheckViolation || code == sqlerr.RaiseException
 }
 
 func (m *merger) overlap(a, b *catalog.Table) bool {
@@ -277,11 +310,17 @@ func statementRows(rows []*netChange) (n int) {
 	return n
 }
 
+func (m *merger) flushAll() {
+	for _, t := range m.tables {
+		if t.rows != nil {
+			m.flush(t)
+		}
+	}
+}
+
 // finish returns the statements for all the changes so far.
 func (m *merger) finish() []Statement {
-	for _, t := range m.tables {
-		m.flush(t)
-	}
+	m.flushAll()
 	m.tables, m.byRelation = nil, nil
 	return m.statements
 }
