@@ -77,6 +77,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TB2. An update of a UNIQUE DEFERRABLE column stops a subscription for good](5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md) (open)
 - [TB3. A subscription writes a row before the one that its CHECK looks for](5e2a1ea6/tb3-subscription-reorders-tables.md) (open)
 - [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md) (open)
+- [TB6. A pipeline goes on in its old encoding after `SET client_encoding`](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md) (open)
+- [TB5. An addition whose RETURNING cannot be encoded commits, and says `40003`](5e2a1ea6/tb5-unprintable-returning-commits.md) (open)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
 - [TA2. A decommission counts a long-dead node as a copy](5e2a1ea6/ta2-decommission-counts-a-dead-node.md) (open)
 - [TA4. Draining the executor of hot rows fails the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md) (open)
@@ -152,6 +154,12 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [E1. A correlated subquery failed on rows that its first condition ruled out](5e2a1ea6/e1-a-subquery-lost-its-guard.md)
 - [PG5. A new function that dropped or commented on itself got a false `40001`](5e2a1ea6/pg5-a-new-function-changed-itself.md)
 - [TA1. An outage counts towards `key_retention`, so a retry after it pays twice](5e2a1ea6/ta1-outage-expires-keys.md)
+- [TB7. The feed sends a write by the columns that its table got afterwards](5e2a1ea6/tb7-feed-sends-later-columns.md)
+- [TB1. A publication of some operations gets half of an update of a primary key](5e2a1ea6/tb1-update-of-a-key-is-half-sent.md)
+- [TB8. A table that is written on both sides of a rename is sent under its later name](5e2a1ea6/tb8-feed-sends-a-later-name.md)
+- [TB2. An update of a UNIQUE DEFERRABLE column stops a subscription for good](5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md)
+- [TB3. A subscription writes a row before the one that its CHECK looks for](5e2a1ea6/tb3-subscription-reorders-tables.md)
+- [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md)
 
 ## The faults of 85308f66
 

@@ -15,7 +15,7 @@
 - A change that lacks a value which it needs stops the subscription. That covers an insert that a row filter has made of an update, which stored an empty text.
 
 **Tests.** `TestARootsReplicaIdentityNeedNotBeItsPartitions` and `TestAChangeThatSaysTooLittleStopsTheSubscription` were seen to fail without the fix.
-`TestACopyThroughRegionfastEqualsOneThatPostgreSQLKeeps` compares thirteen kinds of table with PostgreSQL's subscriber.
+`TestACopyThroughRegionfastEqualsOneThatPostgreSQLKeeps` compares fourteen kinds of table with PostgreSQL's subscriber.
 
 **Cost.** One more query for each batch with such doubtful rows, which is a scan if the table has no key. If such a row is truly missing, the subscription stops where it did nothing.
 A partition that gets another identity while a stream is open is known only from the next stream, unless its old rows have NULL in the key.

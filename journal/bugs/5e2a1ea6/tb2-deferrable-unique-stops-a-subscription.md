@@ -1,6 +1,6 @@
 # TB2. An update of a UNIQUE DEFERRABLE column stops a subscription for good
 
-Status: open. Found by an independent test of the connectors, on one node and with no fault.
+Status: fixed. Found by an independent test of the connectors, on one node and with no fault.
 
 **How it showed.** Both sides have `t (id int PRIMARY KEY, pos int UNIQUE DEFERRABLE, doc text)`. These run on PostgreSQL 15:
 
@@ -23,4 +23,8 @@ that is not INITIALLY DEFERRED is checked after each of those, which is in the m
 - Updating a table of 1,001 columns that has no key, which gives `54011`.
 - Updating a table that is partitioned only here, if only its partitions have keys, or if a foreign key refers to it and the row moves.
 
-**Test.** `TestASubscriptionChecksADeferrableConstraintAfterAllRows` in `sql/subscription` is expected to fail.
+**Fix.** The worker's session checks every deferrable key at its commit. The leads are untried, but a table whose partitions have the keys is [now found by those](c3-root-with-another-identity.md).
+
+**Cost.** The checks take memory until then. A transaction that is too large for one commit is still checked after each of its parts.
+
+**Test.** `TestASubscriptionChecksADeferrableConstraintAfterAllRows` in `sql/subscription` was seen to fail without the fix.

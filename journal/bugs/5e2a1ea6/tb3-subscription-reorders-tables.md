@@ -1,6 +1,6 @@
 # TB3. A subscription writes a row before the one that its CHECK looks for
 
-Status: open. Found by an independent test of the connectors, on one node and with no fault.
+Status: fixed. Found by an independent test of the connectors, on one node and with no fault.
 
 **How it showed.** Both sides have this schema, and PostgreSQL 15 has the currency `USD`:
 
@@ -20,4 +20,8 @@ not matter since no trigger fires. But checks and generated columns still run, a
 
 **Same mistake.** A generated column whose function looks up another table was stored as NULL, with no error. That was seen once.
 
-**Test.** `TestASubscriptionKeepsTheOrderThatACheckNeeds` in `sql/subscription` is expected to fail.
+**Fix.** A table with a generated column or a default that calls a routine keeps its place among the changes of others. One whose CHECK calls a routine does so once a commit has failed: see `merger.keepsOrder`.
+
+**Cost.** Changes that alternate between such a table and another take a statement each.
+
+**Test.** `TestASubscriptionKeepsTheOrderThatACheckNeeds` in `sql/subscription` was seen to fail without the fix.

@@ -1,6 +1,6 @@
 # TB4. The feed prints `regclass` values by the catalog from when its stream began
 
-Status: open. Found by an independent test of the connectors, on one node and with no fault.
+Status: fixed. Found by an independent test of the connectors, on one node and with no fault.
 
 **How it showed.** Both sides have `audit (id int PRIMARY KEY, rel regclass)` and a table `entries`. PostgreSQL 15 subscribes to
 `audit`. Once the stream runs, both sides rename `entries` to `old_entries`, and make a new `entries`. Then this runs here:
@@ -17,4 +17,8 @@ come from the session's catalog. That does not move while the stream lasts. Each
 
 **Same mistake.** A `regtype` value of a newer type came as its OID too. By the code, so does such a column's type in `test_decoding`.
 
-**Test.** `TestTheFeedNamesATableAsOfTheCommit` in `server/node` is expected to fail.
+**Fix.** Both plugins print each change with the names of its own catalog.
+
+**Cost.** None.
+
+**Test.** `TestTheFeedNamesATableAsOfTheCommit` in `server/node` was seen to fail without the fix.

@@ -1,6 +1,6 @@
 # TB7. The feed sends a write by the columns that its table got afterwards
 
-Status: open. Found by an independent test of the connectors, on one node and with no fault.
+Status: fixed. Found by an independent test of the connectors, on one node and with no fault.
 
 **How it showed.** PostgreSQL 15 subscribes to `accounts (id int PRIMARY KEY, balance int, cents bigint)`, which has the row
 `(1, 5, NULL)`. A migration runs here, in one transaction:
@@ -26,4 +26,8 @@ columns as a reason to note the earlier definition.
 - An UPDATE that is followed by `REPLICA IDENTITY USING INDEX` has the later identity, which stopped the subscriber of a
   publication of inserts and updates.
 
-**Test.** `TestAWriteIsSentByTheColumnsOfItsOwnMoment` in `server/node` is expected to fail.
+**Fix.** A transaction notes its steps if it writes a table that a feed may send, and then changes its columns, its identity, its name, its schema's name or any enum: see `renamedBy` in `sql/catalog/edits.go`.
+
+**Cost.** Such a commit has trails.
+
+**Test.** `TestAWriteIsSentByTheColumnsOfItsOwnMoment` in `server/node` was seen to fail without the fix.

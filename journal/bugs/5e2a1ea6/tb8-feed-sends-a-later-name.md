@@ -1,6 +1,6 @@
 # TB8. A table that is written on both sides of a rename is sent under its later name
 
-Status: open. Found by an independent test of the connectors, on one node and with no fault.
+Status: fixed. Found by an independent test of the connectors, on one node and with no fault.
 
 **How it showed.** PostgreSQL 15 subscribes to two empty tables, `live` and `spare`, each with `id int PRIMARY KEY`. One
 transaction runs here:
@@ -19,4 +19,8 @@ of a table's changes. A rename between two writes is not among the forms that fa
 
 **Same mistake.** By the code, a commit with trails has it too, since `definedIn` in `sql/feed/steps.go` gives every step one name.
 
-**Test.** `TestAWriteIsSentByTheNameOfItsOwnMoment` in `server/node` is expected to fail.
+**Fix.** Such a transaction notes its steps, as for [TB7](tb7-feed-sends-later-columns.md), and each step has the name of its own moment, unless the table was not yet published.
+
+**Cost.** Such a commit has trails.
+
+**Test.** `TestAWriteIsSentByTheNameOfItsOwnMoment` in `server/node` was seen to fail without the fix.
