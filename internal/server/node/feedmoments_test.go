@@ -1,11 +1,8 @@
 package node
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 // feedOf returns the feed of a new slot for some transactions, a line for each.
@@ -16,18 +13,6 @@ func (n *testNode) feedOf(transactions ...string) string {
 	lines, _, err := n.readFeed("admin", "s", 0)
 	ok(n.t, err)
 	return strings.Join(lines, "\n")
-}
-
-// expectWrongAnswer takes an answer, the right one, and the one that an open bug gives.
-func expectWrongAnswer(t *testing.T, bug, got, want, wrong string) {
-	t.Helper()
-	var symptom error
-	if got == wrong {
-		symptom = fmt.Errorf("got %q, and not %q", got, want)
-	} else if got != want {
-		t.Fatalf("got %q, which is neither %q nor the known %q", got, want, wrong)
-	}
-	knownbug.Expect(t, bug, symptom)
 }
 
 func expectLines(t *testing.T, got, want string) {
