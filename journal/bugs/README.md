@@ -71,12 +71,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (open), if its `--join` names none of the others.
-- [TB7. The feed sends a write by the columns that its table got afterwards](5e2a1ea6/tb7-feed-sends-later-columns.md) (open)
-- [TB1. A publication of some operations gets half of an update of a primary key](5e2a1ea6/tb1-update-of-a-key-is-half-sent.md) (open)
-- [TB8. A table that is written on both sides of a rename is sent under its later name](5e2a1ea6/tb8-feed-sends-a-later-name.md) (open)
-- [TB2. An update of a UNIQUE DEFERRABLE column stops a subscription for good](5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md) (open)
-- [TB3. A subscription writes a row before the one that its CHECK looks for](5e2a1ea6/tb3-subscription-reorders-tables.md) (open)
-- [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md) (open)
 - [TB6. A pipeline goes on in its old encoding after `SET client_encoding`](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md) (open)
 - [TB5. An addition whose RETURNING cannot be encoded commits, and says `40003`](5e2a1ea6/tb5-unprintable-returning-commits.md) (open)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
