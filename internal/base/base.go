@@ -4,6 +4,7 @@ package base
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"time"
@@ -53,10 +54,26 @@ type SharedClock interface {
 	NotePast(past Timestamp)
 }
 
-// MaxPause is the longest that a machine may stand still together with its clock, as in a live migration, without a
-// read being stale. It is QEMU's default limit on the downtime of a migration. Leases and bounds on staleness leave
-// this much room.
-const MaxPause = 300 * time.Millisecond
+// Moment is a place in the order of one process's events. It is no time, so a clock that stops cannot confuse it.
+type Moment uint64
+
+// LongAgo is a Moment that has always been witnessed.
+const LongAgo Moment = 1
+
+// WitnessedClock is a Clock that can be relied on although its machine may have been stopped with all its clocks.
+type WitnessedClock interface {
+	Clock
+	// Moment returns the present one. It is cheap.
+	Moment() Moment
+	// Witness returns once Latest is above all that was past, on any node, at a moment. Unless that is known already,
+	// it takes a round trip to the two nearest other machines, which all its callers share.
+	Witness(ctx context.Context, moment Moment) error
+	// Witnessed reports whether Witness would return at once. It is cheap.
+	Witnessed(moment Moment) bool
+	// SteadySince returns a timestamp from which the cluster's time has kept pace with true time, up to the last
+	// moment that has been witnessed. What is older may be older than its timestamp says.
+	SteadySince() Timestamp
+}
 
 // TxnID names a transaction, or one attempt to commit it. Time is the gateway's Latest when it
 // made the id, raised if need be to make the id unique.

@@ -87,14 +87,18 @@ func (f *Footprint) Exceeds(other *Footprint) bool {
 	return f.All || slices.ContainsFunc(f.entries, func(entry uint64) bool { return !other.Lists(entry) })
 }
 
-// CatalogLease tells a node, without a trip, that its cached catalog is still the catalog. Package cataloglease
+// CatalogLease tells a node, without a trip to a range, that its cached catalog is still the catalog. Package cataloglease
 // implements it and explains it. It is safe for concurrent use. Every wait is bounded, and ends in ErrUnavailable.
 type CatalogLease interface {
 	// Attach names the cache that the lease is for. It is called once, before any of the methods that use the cache.
 	Attach(CatalogCache)
 	// Renew takes or extends the lease now. The lease also renews itself in the background.
 	Renew(ctx context.Context) error
-	// Now returns a timestamp that is above that of every commit which has been acknowledged.
+	// Moment and Witness are as in base.WitnessedClock.
+	Moment() base.Moment
+	Witness(ctx context.Context, moment base.Moment) error
+	// Now returns a timestamp that is above that of every commit which has been acknowledged. If this machine has been
+	// stopped with its clock, that holds only up to the last moment that has been witnessed.
 	Now(ctx context.Context) (base.Timestamp, error)
 	// Confirm returns once the cache has loaded every change to reads that commits at or below a timestamp.
 	// The cache may still lack changes to the entries in unsure, which is nil if there are none.

@@ -70,6 +70,9 @@ type Options struct {
 	MaxStaleness time.Duration
 	// At, if not zero, is the transaction's snapshot: one that another has had.
 	At base.Timestamp
+	// Began is a moment after the transaction's client asked for it, from CatalogLease.Moment. The transaction is ordered
+	// after all that was acknowledged by then. Zero stands for the call of Begin. An earlier one may spare it a trip.
+	Began base.Moment
 	// Session is a number by which Cluster.Lockers names the transaction's client.
 	Session uint32
 	// Retry is the ID of an earlier try at the same work that has ended, whose place in the queues for locks this one takes.
@@ -194,10 +197,6 @@ type Txn interface {
 	// passes the version of a table's definition, so that it never reads a table as it was before that.
 	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
 
-	// ConfirmSnapshot comes before the Snapshot whose timestamp others will read at. A transaction's own reads find out if
-	// this node's clock has been paused, but those at Options.At cannot. It may take a trip to the nearest time server.
-	ConfirmSnapshot(ctx context.Context) error
-
 	// FixSnapshot keeps the snapshot, which must have been taken, where it is. Whatever would move it up fails with
 	// ErrConflict instead.
 	FixSnapshot()
@@ -267,6 +266,8 @@ type Txn interface {
 	// read. If show fails, which it does with ErrConflict, so must the statement.
 	Hide(since Savepoint) (show func() error)
 
+	// WillPrepare reports whether Commit has anything to do, and so will take a timestamp and ask the Guard.
+	WillPrepare() bool
 	// Commit ends the transaction. Every error but ErrAmbiguous means that it did not commit. That
 	// holds for ctx's error too: a cancelled Commit finds out what happened, or says ErrAmbiguous.
 	Commit(ctx context.Context) error

@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"regionfast/internal/base"
 )
@@ -34,20 +35,23 @@ func Update(ctx context.Context, db DB, work func(Txn) error) (err error) {
 // Now returns a timestamp that is above that of every commit which has been acknowledged, unless this node's clock
 // has just been paused. It makes no trip.
 func Now(ctx context.Context, db DB) (base.Timestamp, error) {
-	return View(db, func(txn Txn) (base.Timestamp, error) { return txn.Snapshot(ctx, 0) })
+	txn := db.Begin(Options{Began: base.LongAgo})
+	defer txn.Rollback()
+	return txn.Snapshot(ctx, 0)
+}
+
+// Witness is base.WitnessedClock.Witness, with this package's errors.
+func Witness(ctx context.Context, clock base.WitnessedClock, moment base.Moment) error {
+	err := clock.Witness(ctx, moment)
+	if err == nil || errors.Is(err, ctx.Err()) {
+		return err
+	}
+	return fmt.Errorf("%w: %v; it may be cut off", ErrUnavailable, err)
 }
 
 // ConfirmedNow is Now for a timestamp that a client will rely on, so it makes sure of the clock.
 func ConfirmedNow(ctx context.Context, db DB) (base.Timestamp, error) {
-	return View(db, func(txn Txn) (base.Timestamp, error) { return ConfirmedSnapshot(ctx, txn, 0) })
-}
-
-// ConfirmedSnapshot is Txn.Snapshot for a timestamp at which other transactions will read.
-func ConfirmedSnapshot(ctx context.Context, txn Txn, atLeast base.Timestamp) (base.Timestamp, error) {
-	if err := txn.ConfirmSnapshot(ctx); err != nil {
-		return 0, err
-	}
-	return txn.Snapshot(ctx, atLeast)
+	return View(db, func(txn Txn) (base.Timestamp, error) { return txn.Snapshot(ctx, 0) })
 }
 
 // ScanAll returns every row of a span, which must be small.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -67,9 +68,12 @@ type viewPin struct {
 }
 
 // pinView returns a view as it is at present.
-func (v *viewCache) pinView(ctx context.Context, view base.Key) (*viewPin, error) {
+func (v *viewCache) pinView(ctx context.Context, began base.Moment, view base.Key) (*viewPin, error) {
 	p := &viewPin{cache: v, view: slices.Index(views, view), reads: footprintOf(view)}
-	var err error
+	err := v.lease.Witness(ctx, began)
+	if err != nil {
+		return nil, err
+	}
 	if p.at, err = v.lease.Now(ctx); err != nil {
 		return nil, err
 	}
@@ -131,7 +135,8 @@ func (s *session) guardViews(o *order, options *kv.Options) (err error) {
 	if o.replacesView != "" {
 		options.Guard = unlabelled{s.views.lease.Define(footprintOf(o.replacesView)), s.c}
 	} else if o.usesView != "" {
-		if s.pin, err = s.views.pinView(s.ctx, o.usesView); err != nil {
+		options.Began = cmp.Or(options.Began, s.views.lease.Moment())
+		if s.pin, err = s.views.pinView(s.ctx, options.Began, o.usesView); err != nil {
 			return err
 		}
 		options.Guard = s.pin

@@ -64,7 +64,7 @@ func TestViewsHoldUnderFaults(t *testing.T) {
 }
 
 func TestAViewIsReplacedInAFewTripsAndStopsOnlyItsReaders(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
 		east, _, far := c.leaseEverywhere()
 		for range 5 {
 			c.mustEnd(400*ms, "a change commits", east, replacing("v0"))
@@ -93,7 +93,7 @@ func TestAViewIsReadWhileOneChangeFollowsAnother(t *testing.T) {
 }
 
 func TestViewsChangeInARowWithoutTheFarthestNode(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
 		east, _, far := c.leaseEverywhere()
 		inARow := func(changes int, limit time.Duration) {
 			for range changes {
@@ -331,7 +331,7 @@ func TestAViewChangesAtOnceAfterAGentleRestart(t *testing.T) {
 
 // The catalog's range takes 10 s to fail over, which is the most that is promised.
 func TestAViewIsUsedWithoutATripWhileTheCatalogFailsOver(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
 		east, west, _ := c.leaseEverywhere()
 		c.pass(c.upTo(second))
 		c.kill(east)
@@ -356,7 +356,7 @@ func TestAViewIsUsedWithoutATripWhileTheCatalogFailsOver(t *testing.T) {
 
 // A migration is under way when its other range stops committing. Until that ends, no node can load the catalog.
 func TestAViewIsUsedWhileAnotherViewsChangeIsUndecided(t *testing.T) {
-	runScenario(t, threeIdle, func(c *cluster) {
+	runScenario(t, withoutWitnesses(threeIdle), func(c *cluster) {
 		east, stop := c.strand()
 		for _, n := range c.nodes {
 			c.mustEnd(recovery, "a node takes a lease", n, using("v0"))

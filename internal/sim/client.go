@@ -138,6 +138,7 @@ func (s *session) runUntilSettled(o *order) error {
 	if o.limited {
 		s.queueing = &kv.Queueing{CanShip: func() bool { return ships && !policy.Shipped }, OneShot: o.whole}
 	}
+	s.begin()
 	var next kvrun.Decision
 	for {
 		s.exactness = policy.Exactness()
@@ -156,6 +157,23 @@ func (s *session) runUntilSettled(o *order) error {
 			return failure.Err
 		}
 	}
+}
+
+// begin notes that an order has arrived. As in package sql, all its runs go by the witnesses of that moment.
+func (s *session) begin() {
+	s.beganAt = s.c.Now()
+	if n := s.c.node(s.process.ID().Node); n != nil { // or else it has been removed
+		s.began = n.Clock().Moment()
+	}
+}
+
+// start returns from when a run must see all that was acknowledged. It need only see what came before its order, but
+// is held to more unless its node has stood still since.
+func (s *session) start() time.Duration {
+	if n := s.c.node(s.process.ID().Node); n != nil && s.beganAt != 0 && n.frozen.from >= s.beganAt {
+		return s.beganAt
+	}
+	return s.c.Now()
 }
 
 // runIn makes the run that a policy has decided on. The failure has no error if it has committed.
@@ -211,6 +229,8 @@ type session struct {
 	cached  *catalog
 	views   *viewCache
 
+	began      base.Moment     // for all the runs of an order, or zero
+	beganAt    time.Duration   // the true time of that
 	ticket     kv.Ticket       // or nil
 	queueing   *kv.Queueing    // or nil
 	exactness  kv.Exactness    // for the next run
@@ -242,12 +262,11 @@ func (s *session) run(o *order, guess bool) error {
 	c := s.c
 	t := &history.Txn{
 		Name:  fmt.Sprintf("#%d on n%d", len(c.txns), s.process.ID().Node),
-		Start: c.Now(), End: history.Never, Staleness: o.staleness, Guessed: guess || s.offer != nil, Key: o.key,
+		Start: s.start(), End: history.Never, Staleness: o.staleness, Guessed: guess || s.offer != nil, Key: o.key,
 	}
-	gateway := c.node(s.process.ID().Node)
-	c.excuse(t, gateway)
 	c.txns = append(c.txns, t)
 	options := kv.Options{Optimistic: guess, MaxStaleness: o.staleness, Retry: s.retry, Ticket: s.ticket}
+	options.Began = s.began
 	options.Exactness = s.exactness
 	options.Speculation = s.offer
 	options.Queueing = s.queueing
@@ -275,13 +294,11 @@ func (s *session) run(o *order, guess bool) error {
 	}
 	if err == nil {
 		t.Outcome = history.Unknown
-		noteOwnLeases(t, gateway)
 		c.SetLabel(t)
 		err = s.txn.Commit(s.ctx)
 		c.SetLabel(nil)
 	}
 	s.txn.Rollback()
-	noteOwnLeases(t, gateway)
 	t.End = c.Now()
 	t.Err = err
 	switch {
@@ -430,6 +447,9 @@ func (s *session) plan() error {
 	}
 	s.uses = s.cached.row
 	s.note(history.Step{Kind: history.Plan, Key: schemaKey, Row: s.uses})
+	if s.ticket != nil && s.record.Guessed {
+		return nil // package sql takes no snapshot for such a run, and under load the wait for one would show
+	}
 	_, err := s.txn.Snapshot(s.ctx, s.cached.written)
 	return err
 }

@@ -62,6 +62,7 @@ type node struct {
 	unmounted     bool // its machine runs without its disk, so it cannot be started
 	stalledUntil  time.Duration
 	frozen        frozen        // see migrations.go
+	timelessAt    time.Duration // when it was last seen to have no time
 	slowSyncs     time.Duration // added to each sync
 	supportPeriod time.Duration // of its next run; zero: a server's
 
@@ -164,9 +165,11 @@ func (c *cluster) start(n *node) {
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
 		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler, BalanceEvery: c.balanceEvery,
 		AlwaysUsesProxies: c.alwaysUsesProxies, AlwaysRelays: c.alwaysRelays, Observer: n.witness,
+		Machine: c.machineOf(n), ClocksNeverStop: c.clocksNeverStop,
 		Tempo: c.tempoOf(p),
 	})
 	assert.NoError(err, "starting a node")
+	n.timelessAt = c.Now()
 	n.attachViews()
 	c.serveShipments(n)
 	c.logEvent("%v starts in %v, in doubt: %t", n, n.region, inDoubt)

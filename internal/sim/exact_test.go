@@ -179,13 +179,13 @@ func TestExactCommitsAmongOtherTransactions(t *testing.T) { runSomeSeeds(t, runW
 
 // A leaseholder cannot tell a record that was slow on its way from one whose gateway's clock has stood still.
 func TestAnExactCommitOfAWokenGatewayComesAfterWhatWasCommittedMeanwhile(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east := c.pin(world.USEast)
 		gateway := c.in(world.USCentral)[0]
 		c.mustCommit(setting(5, "f0"))
 		c.pass(4 * second)
 		c.After(second, c.drop(func(m world.Message) bool { return m.To == gateway.ID && pings(m) }))
-		c.freeze(gateway, base.MaxPause)
+		c.freeze(gateway, downtime)
 		c.pass(150 * ms)
 		c.commitNow(east, writing(1000, "a0"))
 		c.wakeTo(gateway, &order{whole: true, statements: []statement{crediting("f0"), choosingTimestamp}})

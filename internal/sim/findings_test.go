@@ -113,7 +113,7 @@ func TestFinding06RecoveryNeedsARecordOfEveryKeyAfterASplit(t *testing.T) {
 }
 
 func TestFinding07TwoAddsAtOneTimestampBothCount(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
 		c.splitAt(c.nodes[0], "c", "e")
 		near, far := c.pin(world.EUCentral), c.in(world.USWest)[0]
 		addAnd := func(other base.Key) *call {
@@ -264,7 +264,7 @@ func TestFinding23ASetDoesNotRidePastAGuard(t *testing.T) {
 }
 
 func TestFinding24AWholeTransactionTakesOneTrip(t *testing.T) {
-	runScenario(t, func(p *plan) { p.clients = 0 }, func(c *cluster) {
+	runScenario(t, withoutWitnesses(func(p *plan) { p.clients = 0 }), func(c *cluster) {
 		c.pin(world.EUCentral)
 		k := c.send(c.in(world.USWest)[0], &order{whole: true, statements: []statement{overwriting("a0", "f2")}})
 		c.pass(second)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -35,6 +36,7 @@ func (p *Paths) Add(other Paths) {
 // shipment is an order on its way through the executor. Only its number crosses the network.
 type shipment struct {
 	order    *order
+	at       time.Duration // when it was sent
 	started  bool
 	written  bool  // a run of it may have committed
 	forsworn bool  // its gateway has been told that it has not committed
@@ -46,7 +48,7 @@ type shipment struct {
 // ship reports whether an order has come to its end at the executor, and with what error.
 func (s *session) ship(o *order) (done bool, err error) {
 	c := s.c
-	sent := &shipment{order: o}
+	sent := &shipment{order: o, at: c.Now()}
 	c.shipments = append(c.shipments, sent)
 	_, err = s.groups.Ship(s.ctx, binary.AppendUvarint(nil, uint64(len(c.shipments)-1)))
 	if err == nil {
@@ -69,7 +71,7 @@ func (c *cluster) serveShipments(n *node) {
 			c.fail("a shipped transaction runs again, or after its gateway was told that it had not")
 		}
 		sent.started = true
-		s := &session{c: c, ctx: ctx, process: process, db: db, cached: cached, views: views}
+		s := &session{c: c, ctx: ctx, process: process, db: db, cached: cached, views: views, began: base.LongAgo, beganAt: sent.at}
 		sent.err = s.runAsMember(sent, member)
 		sent.contended = member.Contended()
 		return nil

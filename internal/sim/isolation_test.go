@@ -52,7 +52,7 @@ func TestGroupsOnOtherRowsAreNotDelayed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, idle, func(c *cluster) {
+			runScenario(t, withoutWitnesses(idle), func(c *cluster) {
 				c.pinSpan(base.Span{Start: "a", End: "b"}, world.USCentral)
 				executor := c.pinSpan(base.Span{Start: "b", End: "c"}, world.USEast)
 				end := c.Now() + length

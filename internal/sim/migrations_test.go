@@ -45,13 +45,14 @@ func readingKey(key base.Key) *order {
 
 // The gateway also keeps time, and gives support to the leaseholder.
 func TestAFrozenGatewayReadsWhatWasCommittedMeanwhile(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east := c.pin(world.USEast)
 		for _, o := range []*order{
 			readingKey("a0"),
 			{readOnly: true, whole: true, speculative: true, statements: []statement{getting("a0")}},
 			{readOnly: true, statements: []statement{scanning(base.Span{Start: "a", End: "b"}, 0, false)}},
 			{readOnly: true, statements: []statement{getting("b0"), getting("a0")}},
+			{whole: true, speculative: true, statements: []statement{getting("a0")}},
 			{abandon: true, statements: []statement{taking(false, "a0", 500)}},
 			{statements: []statement{taking(true, "a0", 500)}},
 			{statements: []statement{updating("a0", kv.Get, kv.Wait)}},
@@ -59,7 +60,7 @@ func TestAFrozenGatewayReadsWhatWasCommittedMeanwhile(t *testing.T) {
 			c.commitNow(east, writing(0, "a0"))
 			c.pass(4 * second)
 			gateway := oneOf(c.rand, without(c.nodes, east)...)
-			c.freeze(gateway, oneOf(c.rand, base.MaxPause, second)) // of a gateway alone, any length is safe
+			c.freeze(gateway, oneOf(c.rand, downtime, second)) // of a gateway alone, any length is safe
 			c.pass(120 * ms)
 			c.commitNow(east, writing(1000, "a0"))
 			if k := c.wakeTo(gateway, o)[0]; k.err != nil && !o.abandon {
@@ -76,7 +77,7 @@ func TestAFrozenGatewayDoesNotTrustThePollOfItsLastInstant(t *testing.T) {
 		idle(p)
 		p.nodes = append(p.nodes, world.USEast)
 	}
-	runScenario(t, twoInTheEast, func(c *cluster) {
+	runScenario(t, stoppable(twoInTheEast), func(c *cluster) {
 		east := c.pin(world.USEast)
 		if len(east.Inspector().Leases(nil)) == 0 {
 			east = c.in(world.USEast)[1]
@@ -93,7 +94,7 @@ func TestAFrozenGatewayDoesNotTrustThePollOfItsLastInstant(t *testing.T) {
 				return deaf && m.To == gateway.ID && pings(m)
 			})
 			c.RunUntil(second, func() bool { return sent[c.Now()] >= 4 })
-			c.freeze(gateway, base.MaxPause)
+			c.freeze(gateway, downtime)
 			c.pass(200 * ms)
 			deaf = true
 			c.commitNow(east, writing(1000+round, "a0"))
@@ -105,13 +106,13 @@ func TestAFrozenGatewayDoesNotTrustThePollOfItsLastInstant(t *testing.T) {
 
 // A backup, an exported snapshot and pg_current_wal_lsn() read nothing that could be overtaken before they name a time.
 func TestAFrozenGatewayNamesATimeAfterWhatWasCommittedMeanwhile(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east := c.pin(world.USEast)
 		gateway := oneOf(c.rand, without(c.nodes, east)...)
 		c.pass(4 * second)
 		lift := c.drop(func(m world.Message) bool { return m.To == gateway.ID && pings(m) })
 		c.After(second, lift)
-		c.freeze(gateway, base.MaxPause)
+		c.freeze(gateway, downtime)
 		c.pass(200 * ms)
 		c.commitNow(east, writing(1000, "a0"))
 		write := c.txns[len(c.txns)-1]
@@ -130,12 +131,12 @@ func TestAFrozenGatewayNamesATimeAfterWhatWasCommittedMeanwhile(t *testing.T) {
 
 // Another transaction holds a debit, so the leaseholder judges the gateway's by the row at the gateway's timestamp.
 func TestAFrozenGatewayIsNotDeclinedByAnOldRow(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east := c.pin(world.USEast)
 		gateway := c.in(world.USCentral)[0]
 		c.commitNow(east, writing(0, "a0"))
 		c.pass(4 * second)
-		c.freeze(gateway, base.MaxPause)
+		c.freeze(gateway, downtime)
 		c.pass(120 * ms)
 		c.commitNow(east, writing(1000, "a0"))
 		idling := func(s *session) error { return host.Sleep(s.ctx, s.process, second) }
@@ -146,11 +147,11 @@ func TestAFrozenGatewayIsNotDeclinedByAnOldRow(t *testing.T) {
 
 // The two writes share no key and no range, so only their timestamps order them.
 func TestAFrozenGatewayWritesAfterWhatWasCommittedMeanwhile(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		gateway := c.twoRanges()
 		for _, speculative := range []bool{false, true} {
 			c.pass(4*second + c.upTo(second))
-			c.freeze(gateway, base.MaxPause)
+			c.freeze(gateway, downtime)
 			c.pass(200 * ms)
 			c.commitNow(c.in(world.USEast)[0], writing(1000, "a0"))
 			first := c.txns[len(c.txns)-1]
@@ -170,11 +171,11 @@ func TestAFrozenGatewayWritesAfterWhatWasCommittedMeanwhile(t *testing.T) {
 
 // The leaseholder has the commit's record, but has not heard its outcome when the read comes.
 func TestAFrozenGatewayDoesNotPassOverARecord(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		c.pin(world.USEast)
 		gateway := c.in(world.USWest)[0]
 		c.pass(4 * second)
-		c.freeze(gateway, base.MaxPause)
+		c.freeze(gateway, downtime)
 		lift := c.drop(func(m world.Message) bool {
 			q, ok := requestIn(m)
 			return ok && q.Kind == rpc.Resolve
@@ -188,7 +189,7 @@ func TestAFrozenGatewayDoesNotPassOverARecord(t *testing.T) {
 
 // The node is cut off, and freezes just before its lease ends. So it wakes with a lease that has gone to another.
 func TestAFrozenLeaseholderDoesNotReadAtTheEndOfItsLease(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		old := c.pin(world.USEast)
 		c.pass(4 * second)
 		c.sever(allButTime, old)
@@ -209,13 +210,13 @@ func TestAFrozenLeaseholderDoesNotReadAtTheEndOfItsLease(t *testing.T) {
 // The leaseholder has served reads up to the moment at which it hands over to a node that has just been frozen, and
 // that hears nothing else from which it could tell.
 func TestAFrozenSuccessorWritesAboveWhatWasServed(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east := c.pin(world.USEast)
 		next := c.in(world.USCentral)[0]
 		c.pass(4 * second)
 		lift := c.drop(func(m world.Message) bool { return m.To == next.ID && (onlyTime(m) || pings(m)) })
-		c.freeze(next, base.MaxPause)
-		c.pass(base.MaxPause)
+		c.freeze(next, downtime)
+		c.pass(downtime)
 		east.process.Go(func() { _ = east.Cluster().SetHome(context.Background(), base.Everything, next.Region) })
 		for end := c.Now() + second; c.Now() < end && len(next.Inspector().Leases(nil)) == 0; c.pass(10 * ms) {
 			c.send(east, readingKey("a0"))
@@ -228,14 +229,14 @@ func TestAFrozenSuccessorWritesAboveWhatWasServed(t *testing.T) {
 }
 
 func TestAFrozenGatewayKeepsTheBoundOnStaleness(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east := c.pin(world.USEast)
 		gateway := c.in(world.EUWest)[0]
 		c.pass(4 * second)
 		for _, bound := range []time.Duration{200 * ms, second, 5 * second} {
 			// The commit is acknowledged just over the bound before the gateway wakes.
 			wakes := c.Now() + second + bound
-			c.After(wakes-base.MaxPause-c.Now(), func() { c.freeze(gateway, base.MaxPause) })
+			c.After(wakes-downtime-c.Now(), func() { c.freeze(gateway, downtime) })
 			c.pass(second - 100*ms)
 			c.commitNow(east, writing(int64(bound), "a0"))
 			c.pass(wakes - ms - c.Now())
@@ -249,14 +250,14 @@ func TestAFrozenGatewayKeepsTheBoundOnStaleness(t *testing.T) {
 
 // The node is cut off, and freezes just before its lease on the catalog ends.
 func TestAFrozenNodeDoesNotReadAViewBeyondItsLease(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east, _, far := c.leaseEverywhere()
 		c.sever(allButTime, far)
 		change := c.send(east, replacing("v0"))
 		for c.viewIsCovered(far, 20*ms) {
 			c.pass(5 * ms)
 		}
-		c.freeze(far, base.MaxPause)
+		c.freeze(far, downtime)
 		c.After(2*second, func() { c.filters = nil })
 		c.wakeTo(far, using("v0"))
 		c.within(recovery, "the change ends", change.ended)
@@ -265,7 +266,7 @@ func TestAFrozenNodeDoesNotReadAViewBeyondItsLease(t *testing.T) {
 
 // A transaction may have seen a timestamp that lies ahead. After the freeze, the node's Latest is still below that.
 func TestAFrozenNodeSeesAChangeAboveWhatItHasVouchedFor(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		east, _, far := c.leaseEverywhere()
 		if !c.viewIsCovered(far, 200*ms) {
 			c.fail("%v has no lease on the catalog", far)
@@ -277,9 +278,9 @@ func TestAFrozenNodeSeesAChangeAboveWhatItHasVouchedFor(t *testing.T) {
 		})
 		change := c.send(east, replacing("v0"))
 		c.RunUntil(second, func() bool { return acknowledged })
-		c.freeze(far, base.MaxPause)
+		c.freeze(far, downtime)
 		c.After(400*ms, lift)
-		if !c.RunUntil(base.MaxPause-ms, change.ended) {
+		if !c.RunUntil(downtime-ms, change.ended) {
 			c.fail("the change has outlasted the freeze")
 		}
 		c.wakeTo(far, using("v0"))
@@ -299,7 +300,7 @@ func (c *cluster) viewIsCovered(n *node, ahead time.Duration) (covered bool) {
 
 // However long the pause, the node finds out from the first ping, and has no time until it has asked anew.
 func TestAFrozenNodeNoticesAndAsksForTheTimeAnew(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		n := oneOf(c.rand, c.nodes...)
 		c.pass(4 * second)
 		c.freeze(n, oneOf(c.rand, second, 5*second, 40*second))
@@ -327,7 +328,7 @@ func TestAFrozenNodeFarFromTheOthersPutsItsTimeRight(t *testing.T) {
 		idle(p)
 		p.nodes = []world.Region{world.EUWest, world.EUCentral, world.USWest}
 	}
-	runScenario(t, farOne, func(c *cluster) {
+	runScenario(t, stoppable(farOne), func(c *cluster) {
 		c.pass(4*second + c.upTo(second))
 		c.freeze(c.in(world.USWest)[0], 100*ms)
 		c.pass(2 * noticeWithin) // after which its Latest is checked with no allowance
@@ -340,7 +341,7 @@ func TestAFrozenNodeNoticesTheShortestPauseThatItMust(t *testing.T) {
 		idle(p)
 		p.nodes = []world.Region{world.EUWest, world.USWest} // the first has three seats, so its Earliest does not lag
 	}
-	runScenario(t, farOne, func(c *cluster) {
+	runScenario(t, stoppable(farOne), func(c *cluster) {
 		far := c.in(world.USWest)[0]
 		for range 4 {
 			c.pass(4*second + c.upTo(second))
@@ -357,7 +358,7 @@ func TestAFrozenTimeServerIsNotTakenToBeFurtherThanItIs(t *testing.T) {
 		idle(p)
 		p.nodes = []world.Region{world.USCentral, world.USWest, world.EUCentral}
 	}
-	runScenario(t, farOne, func(c *cluster) {
+	runScenario(t, stoppable(farOne), func(c *cluster) {
 		c.pass(4*second + c.upTo(second))
 		restarted := c.in(world.USWest)[0]
 		c.kill(restarted)
@@ -369,5 +370,5 @@ func TestAFrozenTimeServerIsNotTakenToBeFurtherThanItIs(t *testing.T) {
 }
 
 func TestMachinesMigrateUnderLoad(t *testing.T) {
-	runScenario(t, busy(transfer, read, staleRead, rewrite, checkedTransfer, useView, replaceView), migrations)
+	runScenario(t, stoppable(busy(transfer, read, staleRead, rewrite, checkedTransfer, useView, replaceView)), migrations)
 }

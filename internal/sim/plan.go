@@ -45,6 +45,8 @@ type plan struct {
 	followsChanges    bool // a reader follows all changes, as a change feed does
 	alwaysUsesProxies bool // see route.Config
 	alwaysRelays      bool // see core.Config
+	clocksNeverStop   bool // see core.Config
+	machinePerRegion  bool // the nodes of a region stop together; otherwise each has a machine of its own
 
 	// beat is the period of the nodes' beats, which start and stop now and then. Zero means none.
 	beat time.Duration
@@ -77,6 +79,7 @@ const smallRange = 6 << 10
 func randomPlan(seed uint64) *plan {
 	p := newPlan(seed)
 	p.followsChanges = seed%3 == 0
+	p.clocksNeverStop = seed/2%3 == 0 // so its races are those of a region with many nodes, whose witnesses are near
 	last := &p.episodes[len(p.episodes)-1]
 	switch seed % 32 {
 	case 5, 13, 21:
@@ -85,6 +88,7 @@ func randomPlan(seed uint64) *plan {
 		*last = standIns
 	case 3, 17, 27:
 		*last = migrations
+		p.clocksNeverStop = false
 	}
 	if seed%4 == 2 {
 		p.episodes = append([]episode{duels}, p.episodes...)
@@ -95,6 +99,7 @@ func randomPlan(seed uint64) *plan {
 	p.limits.Elections = []int{0, 1, 1}[seed/7%3]
 	p.limits.GeneralEvery = []int{0, 0, 0, 0, 1, 3, 10}[seed%7]
 	p.alwaysRelays = seed/3%2 == 0
+	p.machinePerRegion = seed/32%4 == 0
 	p.echoes = seed%3 != 1
 	p.limits.Cores = int(seed % 3)
 	p.beat = []time.Duration{0, 0, 0, 0, 4 * ms, 8 * ms}[seed/11%6]

@@ -123,7 +123,7 @@ var _ = plant([]plantedBug{
 	{"a member that has drawn ignores others", "ARunThatHasDrawn", "kv/group/executor.go", "x.overtaken(e)", "false"},
 	{"a run that has drawn takes no place", "IdsThatAreDrawn", "kv/txn/places.go", "t.Put(e.Key, nil)", ""},
 	{"an exact record goes below a version", "OnASchedule|ScheduledIds", "kv/replica/participant/commit.go",
-		"max(p.timestampFor(record), q.Time)", "max(p.timestampFor(record)*(1-min(q.Time, 1)), q.Time)"},
+		"max(p.timestampFor(record), q.Time,", "max(p.timestampFor(record)*(1-min(q.Time, 1)), q.Time,"},
 	{"exact commits pass many additions", "ExactCommitsDoNotPass", "kv/replica/participant/locks/admit.go",
 		"rpc.Delta && it.ReadAt != 0", "rpc.Delta && false"},
 	{"a lost lock keeps its place", "IdsStayInOrder", "kv/txn/places.go", "e.LockedAt = buffer.Earliest(e.LockedAt, d.behind)", ""},

@@ -281,6 +281,7 @@ func (s *session) runWhole(o *order) (err error) {
 		return o.fingerprint
 	})
 	defer func() { s.ticket.End(err) }()
+	s.begin()
 	if o.whole {
 		if err := s.ticket.Enter(s.ctx); err != nil {
 			return err

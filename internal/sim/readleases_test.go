@@ -74,7 +74,7 @@ func (c *cluster) leaseRates() *node {
 }
 
 func TestASeldomWrittenRangeIsReadWithNoTrip(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
 		far := c.leaseRates()
 		began := c.Now()
 		promptly := func(*session) error {

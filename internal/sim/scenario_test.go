@@ -33,6 +33,7 @@ func runScenarioUnder(t *testing.T, from, count uint64, change func(*plan), scri
 		p.programs, p.limits.MergeAfter, p.orphanedAfter = []program{transfer, adjust, read, rewrite}, 0, 8*second
 		p.limits.RangeBytes = 1 << 40
 		p.ships = false
+		p.clocksNeverStop = seed%2 == 0 // a script may need a transaction to start at once, as it does with near witnesses
 		p.episodes = []episode{func(c *cluster) {
 			c.settle()
 			script(c)
@@ -63,6 +64,23 @@ func busy(programs ...program) func(*plan) {
 
 // idle has no clients, and one range.
 func idle(p *plan) { p.clients, p.splits = 0, 0 }
+
+// stoppable is for a scenario in which clocks stop.
+func stoppable(change func(*plan)) func(*plan) {
+	return func(p *plan) {
+		change(p)
+		p.clocksNeverStop = false
+	}
+}
+
+// withoutWitnesses is for a scenario that counts a transaction's trips to the ranges, or times its steps by them.
+// With one node in a region, the trip to the clock's witnesses would hide those.
+func withoutWitnesses(change func(*plan)) func(*plan) {
+	return func(p *plan) {
+		change(p)
+		p.clocksNeverStop = true
+	}
+}
 
 func striking(faults ...fault) episode {
 	return func(c *cluster) {

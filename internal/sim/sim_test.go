@@ -61,6 +61,7 @@ func runAimed(seed uint64) Result {
 		}
 	}
 	if *only != "" {
+		p.clocksNeverStop = p.clocksNeverStop && *only != "migrations"
 		for i := range p.episodes {
 			p.episodes[i] = episodesByName[*only]
 		}

@@ -8,14 +8,12 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/sim/history"
 	"regionfast/internal/sim/world"
 )
 
-// These are the hardest scenarios for a machine that stops with its clock. journal/stopped-clocks.md says why some of
-// them are expected to fail.
+// These are the hardest scenarios for a machine that stops with its clock.
 
 func mustNotShow(t *testing.T, symptom error) {
 	t.Helper()
@@ -43,7 +41,7 @@ func (c *cluster) readOnWaking(writer, woken *node) error {
 }
 
 func TestALeaseholderReadsWhatWasCommittedDuringALongStop(t *testing.T) {
-	knownbug.Expect(t, "Y10", symptomOf(t, idle, func(c *cluster) error {
+	mustNotShow(t, symptomOf(t, stoppable(idle), func(c *cluster) error {
 		old := c.pin(world.USEast)
 		c.pass(4 * second)
 		c.sever(func(world.Message) bool { return true }, old) // so no ping is waiting for it
@@ -54,12 +52,12 @@ func TestALeaseholderReadsWhatWasCommittedDuringALongStop(t *testing.T) {
 }
 
 func TestAWriteOnAWokenNodesOwnLeaseComesAfterWhatWasCommittedMeanwhile(t *testing.T) {
-	knownbug.Expect(t, "Y10", symptomOf(t, idle, func(c *cluster) error {
+	mustNotShow(t, symptomOf(t, stoppable(idle), func(c *cluster) error {
 		c.twoRanges()
 		west := c.in(world.USWest)[0]
 		c.pass(4 * second)
 		c.After(400*ms, c.drop(func(m world.Message) bool { return m.To == west.ID && pings(m) }))
-		c.freeze(west, base.MaxPause)
+		c.freeze(west, downtime)
 		c.pass(150 * ms)
 		c.commitNow(c.in(world.USEast)[0], writing(1000, "a0"))
 		first := c.lastTxn()
@@ -74,7 +72,7 @@ func TestAWriteOnAWokenNodesOwnLeaseComesAfterWhatWasCommittedMeanwhile(t *testi
 
 // The nearest time server has lost as much as the gateway, and vouches for it. The others' news is lost.
 func TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile(t *testing.T) {
-	mustNotShow(t, searchFor(t, 64, idle, func(c *cluster) error {
+	mustNotShow(t, searchFor(t, 64, stoppable(idle), func(c *cluster) error {
 		east := c.pin(world.USEast)
 		gateway, nearest := c.in(world.EUWest)[0], c.in(world.EUCentral)[0]
 		stops := func(id base.NodeID) bool { return id == gateway.ID || id == nearest.ID }
@@ -83,8 +81,8 @@ func TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile
 			return stops(m.To) && !stops(m.From.Node) && (pings(m) || onlyTime(m))
 		}))
 		c.pass(100 * ms)
-		c.freeze(gateway, base.MaxPause)
-		c.freeze(nearest, base.MaxPause)
+		c.freeze(gateway, downtime)
+		c.freeze(nearest, downtime)
 		c.pass(150 * ms)
 		return c.readOnWaking(east, gateway)
 	}))
@@ -92,7 +90,7 @@ func TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile
 
 // Every reply to a poll takes longer than the stop, so none is above the gateway's bounds.
 func TestAGatewayWithCongestedPollsReadsWhatWasCommittedMeanwhile(t *testing.T) {
-	mustNotShow(t, symptomOf(t, idle, func(c *cluster) error {
+	mustNotShow(t, symptomOf(t, stoppable(idle), func(c *cluster) error {
 		east := c.pin(world.USEast)
 		gateway := c.in(world.EUWest)[0]
 		c.pass(4 * second)
@@ -100,7 +98,7 @@ func TestAGatewayWithCongestedPollsReadsWhatWasCommittedMeanwhile(t *testing.T) 
 			return world.Fate{Delay: 400 * ms}, m.To == gateway.ID && (pings(m) || onlyTime(m))
 		}))
 		c.pass(1500 * ms)
-		c.freeze(gateway, base.MaxPause)
+		c.freeze(gateway, downtime)
 		c.pass(150 * ms)
 		return c.readOnWaking(east, gateway)
 	}))
@@ -112,7 +110,7 @@ func TestANodeNoticesAStopInItsFirstHalfSecond(t *testing.T) {
 		idle(p)
 		p.nodes = []world.Region{world.EUWest, world.EUCentral, world.USWest}
 	}
-	mustNotShow(t, searchFor(t, 160, farOne, func(c *cluster) error {
+	mustNotShow(t, searchFor(t, 160, stoppable(farOne), func(c *cluster) error {
 		far := c.in(world.USWest)[0]
 		c.pass(4 * second)
 		c.kill(far)
@@ -132,7 +130,7 @@ func TestANodeNoticesAStopInItsFirstHalfSecond(t *testing.T) {
 
 // The polls are held up on their way out, which to the gateway looks just like a stop. It gives up its tight bounds.
 func TestAGatewayWhosePollsAreHeldUpReadsWhatWasCommittedMeanwhile(t *testing.T) {
-	mustNotShow(t, symptomOf(t, idle, func(c *cluster) error {
+	mustNotShow(t, symptomOf(t, stoppable(idle), func(c *cluster) error {
 		east := c.pin(world.USEast)
 		gateway := c.in(world.EUWest)[0]
 		c.pass(4 * second)
@@ -141,24 +139,26 @@ func TestAGatewayWhosePollsAreHeldUpReadsWhatWasCommittedMeanwhile(t *testing.T)
 			return world.Fate{Delay: 350 * ms}, slow
 		}))
 		c.pass(500*ms + c.upTo(3*second))
-		c.freeze(gateway, base.MaxPause)
-		gateway.frozen.unnoticed = base.MaxPause // slow trips stretch the two seconds within which it notices
+		c.freeze(gateway, downtime)
+		gateway.frozen.unnoticed = downtime // slow trips stretch the two seconds within which it notices
 		c.pass(150 * ms)
 		return c.readOnWaking(east, gateway)
 	}))
 }
 
-// The nearest time servers are the usual witnesses. Farther ones must do as well, or reads would start again.
-func TestTheLossOfARegionPutsNoMomentInDoubt(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+// The nearest time servers are the usual witnesses. Farther ones must take over at once.
+func TestTheLossOfARegionLeavesEveryNodeWitnesses(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		c.pass(4 * second)
 		lost := oneOf(c.rand, c.nodes...)
 		c.kill(lost)
 		for range 30 {
 			for _, n := range without(c.nodes, lost) {
 				n.process.Go(func() {
-					if right, err := n.Clock().Check(context.Background(), n.Clock().Moment(), 500*ms); !right {
-						c.fail("%v doubts its clock: %v", n, err)
+					ctx, cancel := n.process.WithTimeout(context.Background(), 500*ms)
+					defer cancel()
+					if err := n.Clock().Witness(ctx, n.Clock().Moment()); err != nil {
+						c.fail("%v has no witnesses: %v", n, err)
 					}
 				})
 			}
@@ -174,15 +174,19 @@ func TestTheTimeKeeperOfTwoNodesWakesAboveWhatIsPast(t *testing.T) {
 		idle(p)
 		p.nodes = []world.Region{world.USEast, world.USCentral}
 	}
-	knownbug.Expect(t, "Y10", symptomOf(t, two, func(c *cluster) error {
+	mustNotShow(t, symptomOf(t, stoppable(two), func(c *cluster) error {
 		keeper := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.seats() > clock.Seats/2 })]
 		other := without(c.nodes, keeper)[0]
 		c.pass(4 * second)
-		c.freeze(keeper, base.MaxPause)
-		keeper.frozen.setBack = base.MaxPause // the guarantees leave out a cluster of two
+		c.freeze(keeper, downtime)
 		c.wakeTo(keeper)
-		own, _ := keeper.Clock().Now()
 		others, _ := other.Clock().Now()
+		var own base.Interval
+		naming := func(s *session) (err error) {
+			own.Latest, err = s.txn.Snapshot(s.ctx, 0)
+			return err
+		}
+		c.commitNow(keeper, &order{readOnly: true, statements: []statement{naming}})
 		if own.Latest < others.Earliest {
 			return fmt.Errorf("%v woke %v behind what was past", keeper, others.Earliest.Sub(own.Latest))
 		}
@@ -199,10 +203,7 @@ func (c *cluster) readAfterNoticing(woken *node, key base.Key) {
 		c.fail("%v woke before the end of %v", woken, write)
 	}
 	noticing := func(s *session) error {
-		at, err := s.txn.Snapshot(s.ctx, 0)
-		if err == nil && at >= write.Version.Time {
-			c.fail("%v has noticed before the transaction began", woken)
-		}
+		_, err := s.txn.Snapshot(s.ctx, 0)
 		for err == nil && woken.Clock().Pauses() == 0 {
 			err = host.Sleep(s.ctx, s.process, ms)
 		}
@@ -216,7 +217,7 @@ func (c *cluster) readAfterNoticing(woken *node, key base.Key) {
 }
 
 func TestANodeThatHasNoticedAStopUsesNoOldReadLease(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		far := c.leaseRates()
 		c.After(4*second, c.drop(func(m world.Message) bool { return m.To == far.ID }))
 		c.freeze(far, 4*second)
@@ -228,7 +229,7 @@ func TestANodeThatHasNoticedAStopUsesNoOldReadLease(t *testing.T) {
 
 // The node hears only the time, so it does not learn that it has a successor.
 func TestANodeThatHasNoticedAStopUsesNoOldLease(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
 		old := c.pin(world.USEast)
 		c.pass(4 * second)
 		c.sever(allButTime, old)
@@ -241,7 +242,22 @@ func TestANodeThatHasNoticedAStopUsesNoOldLease(t *testing.T) {
 	})
 }
 
-// In this seed the lesser of two nodes stops for 28 ms while the other is cut off from some traffic.
+// A poll that spans a first stop seems quick, so that no reply looks shifted after the second. The cut keeps replies
+// away until it would be too late to count from the first of them.
 func TestOneOfTwoNodesNoticesAShortStopDuringACut(t *testing.T) {
-	knownbug.Expect(t, "Y10", runAimed(800028699).Err)
+	runScenario(t, stoppable(idleOn(world.EUCentral, world.EUWest)), func(c *cluster) {
+		keeper, lesser := c.byTimeSeats()[0], c.byTimeSeats()[1]
+		c.kill(lesser)
+		c.start(lesser)
+		c.pass(5 * ms)
+		c.freeze(lesser, 100*ms)
+		c.settle()
+		lift := c.sever(onlyTime, keeper)
+		c.pass(700 * ms)
+		c.freeze(lesser, 28*ms)
+		c.pass(650 * ms)
+		lift()
+		c.pass(2 * noticeWithin)
+	})
+	mustNotShow(t, runAimed(800028699).Err) // which first showed it
 }

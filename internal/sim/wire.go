@@ -184,6 +184,7 @@ func (c *cluster) onReplies(m world.Message) {
 // lowestLatest reads every node's time, and checks that none is below what another has seen as past.
 func (c *cluster) lowestLatest() base.Timestamp {
 	lowest := base.MaxTimestamp
+	var laggard *node
 	skew := c.skew()
 	for _, n := range c.nodes {
 		c.past = max(c.past, n.Clock().Past())
@@ -191,12 +192,17 @@ func (c *cluster) lowestLatest() base.Timestamp {
 			continue
 		}
 		if now, ok := n.Clock().Now(); ok {
-			lowest = min(lowest, now.Latest.Add(c.lostTime(n)+skew))
+			if latest := now.Latest.Add(c.lostTime(n) + skew); latest < lowest {
+				lowest = latest
+				laggard = n
+			}
 			c.past = max(c.past, now.Earliest)
+		} else {
+			n.timelessAt = c.Now()
 		}
 	}
 	if lowest < c.past {
-		c.fail("a node's Latest is %v below a timestamp that is past", c.past.Sub(lowest))
+		c.fail("%v's Latest is %v below a timestamp that is past", laggard, c.past.Sub(lowest))
 	}
 	return lowest
 }

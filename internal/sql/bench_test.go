@@ -39,6 +39,7 @@ func (*agreeable) Do(_ context.Context, ops []kv.Op) error {
 
 func (*agreeable) Statement(_ context.Context, run func() error) error              { return run() }
 func (*agreeable) Snapshot(context.Context, base.Timestamp) (base.Timestamp, error) { return 1, nil }
+func (*agreeable) WillPrepare() bool                                                { return true }
 func (*agreeable) Observed() (snapshot, latest base.Timestamp)                      { return 0, 0 }
 func (*agreeable) UseKey(context.Context, base.Key, []byte) error                   { return nil }
 func (*agreeable) Commit(context.Context) error                                     { return nil }

@@ -21,7 +21,6 @@ func (e lockEnv) Txn() kv.Txn                { return e.s.Txn() }
 func (e lockEnv) Begun() kv.Txn              { return e.s.txn.kv }
 func (e lockEnv) ReadOnly() bool             { return e.s.txn.readOnly }
 func (e lockEnv) SnapshotIsFixed() bool      { return e.s.txn.stale || e.s.txn.exported || e.s.asOf() != 0 }
-func (e lockEnv) EndDrawing()                { e.s.endDrawing() }
 func (e lockEnv) Provisional() bool          { return e.s.runner.provisional() }
 func (e lockEnv) ForgoSpeculation() error    { return e.s.runner.forgoSpeculation() }
 func (e lockEnv) CannotRepeat() error        { return e.s.cannotRepeat() }
@@ -59,4 +58,9 @@ func (s *Session) guardTokens() error {
 	}
 	s.Txn()
 	return s.locks.GuardTokens(s.txn.kv, s.runner.speculates())
+}
+
+func (e lockEnv) EndDrawing() {
+	e.s.endDrawing()
+	e.s.runner.askAnew()
 }

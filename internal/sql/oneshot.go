@@ -29,6 +29,7 @@ var errTooMuchToHold = errors.New("the answers are too large to hold back")
 // runSome runs steps from the first on, and returns how many it has dealt with. They hold no stepReady.
 func (r *runner) runSome(steps []step) (int, error) {
 	s := r.s
+	r.asked = s.engine.lease.Moment() // now, so that a wait for admission counts towards that for witnesses
 	found := r.survey(steps)
 	if !found.oneShot {
 		runAll := s.runSteps

@@ -274,7 +274,7 @@ func (s *Session) exportSnapshot([]types.Value) (types.Value, error) {
 	if err := s.pin.Freshen(s.env.Context); err != nil {
 		return types.Null, err
 	}
-	at, err := kv.ConfirmedSnapshot(s.env.Context, s.Txn(), s.pin.MinReadTime())
+	at, err := s.Txn().Snapshot(s.env.Context, s.pin.MinReadTime())
 	if err != nil {
 		return types.Null, err
 	}

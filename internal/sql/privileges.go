@@ -20,8 +20,8 @@ import (
 
 // This file is where a session asks package access what it may do.
 
-// Credentials returns what a user's password is checked against at present. That makes no trip. A node that cannot
-// be sure of the password, as when it is cut off, fails with 57P03.
+// Credentials returns what a user's password is checked against at present. A node that cannot be sure of the
+// password, as when it is cut off, fails with 57P03.
 func (e *Engine) Credentials(ctx context.Context, user string) (scram.StoredCredentials, error) {
 	var pin catalog.Pin
 	pin.Reset(e.catalog)

@@ -24,6 +24,7 @@ type runner struct {
 	attempt attempt
 	names   []binding // for survey
 
+	asked    base.Moment // or zero: see asked.go
 	ticket   kv.Ticket
 	queueing kv.Queueing // of the client's transaction, through all its runs
 	// lastEnded is the latest transaction once it has ended, and otherwise zero.
@@ -59,6 +60,7 @@ type attempt struct {
 
 func (r *runner) init(s *Session) {
 	r.s = s
+	s.pin.Client = r
 	r.boundStart = r.startSpeculating
 	r.queueing.CanShip = r.canShip
 	r.ticket = s.engine.config.DB.NewTicket(r.fingerprint)
@@ -112,6 +114,7 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.Txn {
 	options.Speculation = r.speculationOffer()
 	options.Exactness = a.policy.Exactness()
 	options.MayWrite = writable && (!a.oneShot || a.mayAssume)
+	options.Began = r.Asked()
 	options.Ticket = r.ticket
 	options.Warm = r.s.bound.warm
 	options.Queueing = &r.queueing
@@ -151,6 +154,7 @@ func (r *runner) recycle() {
 // noteTxnEnd follows a commit or a rollback.
 func (r *runner) noteTxnEnd() {
 	if r.s.member == nil && !r.holdsBack() { // or else it may run again
+		r.askAnew()
 		r.queueing.Spent = 0
 		r.attempt.job.toLock = nil // a procedure may go on to other transactions
 	}

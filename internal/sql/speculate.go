@@ -175,6 +175,9 @@ func (r *runner) validateSpeculativeError(err error) (genuine bool, _ error) {
 		ctx, cancel = context.WithDeadline(ctx, s.deadline)
 		defer cancel()
 	}
+	if outdated := s.pin.ConfirmWithoutCommit(ctx, s.txn.kv); outdated != nil {
+		return false, outdated
+	}
 	if invalid := s.txn.kv.Validate(ctx); invalid != nil {
 		return false, invalid
 	}

@@ -374,6 +374,9 @@ func (s *Session) commit() error {
 	if err == nil {
 		err = s.runner.stopClock()
 	}
+	if err == nil && (t.kv == nil || !t.kv.WillPrepare()) {
+		err = s.pin.ConfirmWithoutCommit(s.env.Context, t.kv)
+	}
 	if err == nil {
 		err = s.locks.ProbeGateLocks() // or else its client would believe that no writer has got in
 	}

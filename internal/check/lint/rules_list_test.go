@@ -565,8 +565,24 @@ var rules = []rule{
 
 	// Paused clocks.
 	{
-		"A poll does not check its own instant", "cluster/clock.TheInstantOfTheLastGoodPoll",
-		"cluster/clock/pauses.go", "s.from <= moment", "s.from < moment",
+		"Witnesses are on other machines", "cluster/clock.WitnessesAreOnThreeMachines",
+		"cluster/clock/witnesses.go", "t.machine != p.machine && ", "",
+	},
+	{
+		"A witness has time", "cluster/clock.AWitnessWithoutTime",
+		"cluster/clock/witnesses.go", "answers[i].hasTime && ", "",
+	},
+	{
+		"A time keeper asks the live nodes", "cluster/clock.ATimeKeeperAsksEveryLive",
+		"cluster/clock/witnesses.go", "len(answers) >= len(p.live)", "true",
+	},
+	{
+		"Each request of an open transaction has a moment of its own", "sql.NothingThatRestsOnTheCatalog",
+		"sql/oneshot.go", "r.asked = s.engine.lease.Moment()", "",
+	},
+	{
+		"A run that does not commit asks the witnesses itself", "sql.NothingThatRestsOnTheCatalog",
+		"sql/catalog/witness.go", "p.unwitnessed = true", "",
 	},
 
 	// Speculation.

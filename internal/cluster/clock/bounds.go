@@ -30,15 +30,19 @@ func (b bounds) advance(now time.Duration) bounds {
 	return bounds{now, b.low.Add(d - driftOver(d)), b.high.Add(d + driftOver(d))}
 }
 
+// isTooWide reports whether the bounds span more than slow replies can explain. Some counters have then stood still and
+// others have not. Latest never falls, so a node that went by those for a moment would be ahead for as long as the stop.
+func (b bounds) isTooWide() bool { return b.high.Sub(b.low) > 2*expiry }
+
 // A view is the newest reply from a seat's holder.
 type view struct {
-	reply    message
-	run      uint32 // the holder's
-	speaking bool
-	bounds   bounds        // the tightest from all replies since the time server began to speak
-	since    time.Duration // when the first of those replies arrived
-	quickest time.Duration // the shortest of their round trips
-	vouched  time.Duration // when the latest of them that vouched was asked for: see witnesses.go
+	reply     message
+	run       uint32 // the holder's
+	speaking  bool
+	bounds    bounds        // the tightest from all replies since the time server began to speak
+	since     time.Duration // when the first of those replies arrived
+	quickest  time.Duration // the shortest of their round trips
+	confirmed time.Duration // when the latest of them that confirmed the upper bound was asked for
 }
 
 // heard reports whether the view still counts. The zero view does not.
@@ -141,8 +145,9 @@ func (vs *views) median(now time.Duration) (base.Timestamp, bool) {
 // A reading answers Now until the next reply, with no lock and no sorting: all lower bounds rise at
 // one rate and all upper bounds at another, so their order changes only when a reply expires.
 type reading struct {
-	spans [Seats - majority + 1]span // by five seats, four and three
-	exact bool                       // three of the counters are this node's own, and do not drift from its clock
+	spans  [Seats - majority + 1]span // by five seats, four and three
+	exact  bool                       // three of the counters are this node's own, and do not drift from its clock
+	former formerCourse
 }
 
 func (vs *views) reading(now time.Duration, of seatSet) (r reading) {
@@ -161,7 +166,7 @@ func (r *reading) at(now time.Duration) (base.Interval, bool) {
 			if r.exact {
 				b.low, b.high = s.low.Add(now-s.at), s.high.Add(now-s.at)
 			}
-			return base.Interval{Earliest: b.low, Latest: b.high}, b.high <= s.ceiling
+			return base.Interval{Earliest: b.low, Latest: max(b.high, r.former.latest(now))}, b.high <= s.ceiling && !b.isTooWide()
 		}
 	}
 	return base.Interval{}, false

@@ -14,7 +14,7 @@
 // Any two sets of three seats share one, so: if one node has seen Earliest > t, every node's Latest
 // is above t from then on. The only assumption is that each machine's monotonic clock runs within
 // 200 parts per million of true time, also while the process is paused. A hypervisor can break that, so
-// the node also finds out afterwards whether its clock had stopped.
+// a transaction relies on Latest only once two other machines have given theirs.
 //
 // The rest of the package keeps that promise while time servers come and go. It rests on one fact: a
 // reply is good for two seconds from when it was asked for, so whatever three seats have stored is
@@ -26,8 +26,9 @@
 //   - moves.go and plan.go move seats: away from dead nodes, and apart into regions.
 //   - cold.go opens a new clock epoch, above the ceiling, when fewer than three time servers are left running.
 //   - boots.go has the seats store when each node last started in recovery, so that an older folder is found out.
-//   - pauses.go notices that this machine's clock has stood still, and says which moments are in doubt.
-//   - witnesses.go says which moments the time servers have vouched for.
+//   - witnesses.go and rounds.go ask those two machines.
+//   - pauses.go notices that this machine's clock has stood still, and gets the time anew.
+//   - setbacks.go keeps Latest up when the time servers' clocks have.
 //   - machine.go ties those into a state machine with no I/O, which service.go drives.
 //
 // Nothing here depends on a range, as ranges need time to elect a leader. The wall clock (wall.go)

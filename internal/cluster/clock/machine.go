@@ -24,6 +24,7 @@ const (
 // from stored, the caller is to store it and then call saved.
 type machine struct {
 	self base.Process
+	host uint64 // see Config.Machine
 	durable
 	stored   durable
 	views    views
@@ -31,6 +32,8 @@ type machine struct {
 	reading  reading
 	scouted  int
 	checks   checks // see pauses.go
+	setbacks setbacks
+	loans    loans
 
 	confirmed bool     // see boots.go
 	bid       boot     // see outbid
@@ -118,7 +121,7 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 // newPoll returns a poll, which the caller must send.
 func (m *machine) newPoll(now time.Duration) message {
 	poll := message{run: m.self.Incarnation, asked: now, servers: m.stored.serverTable, fit: m.fit(now),
-		boot: m.stored.boot, bootsDigest: m.stored.boots.digest()}
+		boot: m.stored.boot, bootsDigest: m.stored.boots.digest(), machine: m.host}
 	m.checks.polledAt = now
 	if m.bid.after(poll.boot) {
 		poll.boot = m.bid
@@ -170,6 +173,9 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 	case !msg.isReply:
 		c.noteFit(now, msg.fit)
 		reply := m.answer(now, from, msg.run, msg.asked)
+		if msg.fit && reply.speaking != 0 { // one that hears no reply would go on asking for ever
+			m.loans.note(loan{from.Node, msg.machine, reply.counter.Add(outlastExpiry)}, m.host)
+		}
 		if msg.bootsDigest != m.stored.boots.digest() {
 			reply.boots = m.stored.boots
 		}
@@ -239,7 +245,7 @@ func (m *machine) answer(now time.Duration, poller base.Process, run uint32, ask
 		run: run, asked: asked, servers: m.stored.serverTable, memory: m.stored.memory, isReply: true,
 		speaking: m.speaking(), running: m.running(now), leaving: m.leaving,
 		boot: m.stored.boot, pollerBoot: m.stored.boots.of(poller.Node), holderBoots: m.stored.holderBoots(),
-		confirmed: m.confirmed, waiting: m.waiting(),
+		confirmed: m.confirmed, waiting: m.waiting(), machine: m.host,
 	}
 	if reply.speaking != 0 {
 		reply.counter, reply.invited = m.counter.at(now), m.invitations(poller)
@@ -275,6 +281,7 @@ func (m *machine) combine(now time.Duration, v, next *view, from base.NodeID) {
 	b := boundsOf(next.reply.counter, next.reply.asked, now)
 	next.bounds = b
 	next.since = now
+	next.confirmed = next.reply.asked
 	next.quickest = b.high.Sub(b.low)
 	if v.quickest != 0 { // by a congested trip alone, each quicker reply would look like a shift
 		next.quickest = min(next.quickest, v.quickest)
@@ -288,16 +295,24 @@ func (m *machine) combine(now time.Duration, v, next *view, from base.NodeID) {
 		m.noticePause(now, ahead)
 	case ahead < 0:
 		m.note("the clock of node %d, which keeps time, has lost at least %v", from, -ahead)
+		m.setbacks.suspected = true
 	case v.hasShifted(b):
 		m.note("node %d's time is well ahead of what this node expected, so it asks for the time anew", from)
 		m.suspectPause(now)
 	default:
 		next.bounds = both
 		next.since = v.since
-		next.vouched = v.vouched
 		next.quickest = v.quickestWith(b)
 		if v.hasFallenBack(b) {
 			next.bounds.low = b.low
+			m.setbacks.suspected = true
+		}
+		if v.confirms(b, m.contacts[from].quickest) {
+			break
+		} else if next.reply.asked > v.confirmed+confirmWithin {
+			next.bounds.high = b.high
+		} else {
+			next.confirmed = v.confirmed
 		}
 	}
 }
@@ -327,7 +342,7 @@ func (m *machine) advance(now time.Duration) {
 		m.reading = m.views.reading(now, m.usable(now))
 	}
 	m.settleSuspicion(now)
-	m.check(now)
+	m.watchForSetback(now)
 	m.out.newReading = true
 
 	c := m.contacts[m.self.Node]

@@ -7,6 +7,46 @@ import (
 	"regionfast/internal/base/codec"
 )
 
+// A tag comes first in all that is sent, and says what follows.
+type tag uint8
+
+const (
+	messageTag tag = iota
+	questionTag
+	answerTag
+)
+
+// A timeQuestion asks a witness for its time.
+type timeQuestion struct {
+	run   uint32
+	round base.Moment
+}
+
+func (q *timeQuestion) Code(c *codec.Coder) {
+	codec.Uint(c, &q.run)
+	codec.Uint(c, &q.round)
+}
+
+// A timeAnswer is a witness's time, read after the question arrived.
+type timeAnswer struct {
+	timeQuestion
+	machine uint64
+	hasTime bool // if not, latest is the highest that the witness has had
+
+	past, latest, steadySince base.Timestamp
+	loans                     loans
+}
+
+func (a *timeAnswer) Code(c *codec.Coder) {
+	a.timeQuestion.Code(c)
+	codec.Uint(c, &a.machine)
+	c.Bool(&a.hasTime)
+	codec.Uint(c, &a.past)
+	codec.Uint(c, &a.latest)
+	codec.Uint(c, &a.steadySince)
+	a.loans.Code(c)
+}
+
 // A message is a poll or its reply. Every node answers polls, if only to say who the holders are.
 type message struct {
 	// The poller's run and its clock when it asked. The reply echoes both.
@@ -16,6 +56,7 @@ type message struct {
 	servers serverTable // as the sender has stored it
 	fit     bool        // the sender has time and a working disk, and would take a seat
 	boot    boot        // the sender's, as it has stored it
+	machine uint64      // the sender's: see Config.Machine
 
 	bootsDigest uint64 // in a poll: of the boots that the sender has stored
 
@@ -42,6 +83,7 @@ func (m *message) Code(c *codec.Coder) {
 	m.servers.Code(c)
 	c.Bool(&m.fit)
 	m.boot.Code(c)
+	codec.Uint(c, &m.machine)
 	if !c.Bool(&m.isReply) {
 		codec.Uint(c, &m.bootsDigest)
 		return

@@ -105,14 +105,24 @@ func (m *machine) leaveSeat(i int) {
 func (m *machine) keep(now time.Duration) {
 	own := m.counter.at(now)
 	speaking := m.views.speaking(now)
-	top := own
+	top, foremost := own, own
 	for i := range m.views {
 		if speaking.has(i) {
-			top = max(top, m.views[i].bounds.advance(now).high)
+			b := m.views[i].bounds.advance(now)
+			top = max(top, b.high)
+			foremost = max(foremost, b.low)
 		}
 	}
 	m.ceiling = max(m.ceiling, ceilingFor(top))
 
+	// Whoever hears both counters has an interval that spans them, and commits wait that out. So after a long pause this
+	// one starts again even if time ends without it. A cold start then takes seconds, and goes on from the higher.
+	const farBehind = 500 * time.Millisecond
+	// If it woke cut off, it may have noticed nothing, and knows only that no time can be had with its counter.
+	if own < foremost.Add(-farBehind) && (m.checks.pausedLately(now) || m.reading.spans[0].isTooWide()) {
+		m.startAgain(own.Sub(foremost))
+		return
+	}
 	if speaking.size() < majority || now < m.steadyUntil {
 		return
 	}
@@ -124,13 +134,19 @@ func (m *machine) keep(now time.Duration) {
 	s := m.views.span(now, speaking)
 	strayed := speaking.size() == Seats && (own < s.low.Add(-astray) || own > s.high.Add(astray))
 	// A counter that a pause has set back must not stay so, or the next pause elsewhere could set back a majority.
-	setBack := m.checks.pausedLately(now) && own < median.Add(-astray) && (speaking&^m.speaking()).size() >= majority
+	behind := own < max(median.Add(-astray), s.low)
+	setBack := m.checks.pausedLately(now) && behind && (speaking&^m.speaking()).size() >= majority
 	if strayed || setBack {
-		m.note("this node's time keeper is %v from the others, and starts again", own.Sub(median))
-		for i := range m.seats {
-			if m.holders[i].node == m.self.Node {
-				m.leaveSeat(i)
-			}
+		m.startAgain(own.Sub(median))
+	}
+}
+
+// startAgain silences this node's time servers, whose counter is so far from the others.
+func (m *machine) startAgain(by time.Duration) {
+	m.note("this node's time keeper is %v from the others, and starts again", by)
+	for i := range m.seats {
+		if m.holders[i].node == m.self.Node {
+			m.leaveSeat(i)
 		}
 	}
 }

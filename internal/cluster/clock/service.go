@@ -27,8 +27,16 @@ type Config struct {
 	Self    base.Process
 	Host    host.Host
 	Network host.Network
+	// AnyWay is the network for witnesses, which may go round a broken link. If it is nil, they use Network.
+	AnyWay host.Network
 	// Monotonic is the clock that safety rests on: on a server, the function Monotonic.
 	Monotonic func() time.Duration
+	// Machine is the same for nodes that would be stopped together, and so are no witnesses for each other.
+	Machine uint64
+	// NeverStops says that no machine of the cluster is ever stopped with its clock, so that this node need not ask
+	// witnesses. That saves each transaction a trip to the second-nearest other machine. It is off by default, since a
+	// stop then gives stale reads. See journal/stopped-clocks.md.
+	NeverStops bool
 	// Members lists the nodes by id. It must be cheap, and may be stale. It must not need time, and is
 	// called with no lock held.
 	Members func() []Member
@@ -60,22 +68,20 @@ type Record struct{ Servers, Boots []byte }
 
 // Service keeps and tells the time on one node. It is safe for concurrent use.
 type Service struct {
-	cfg              Config
-	reading          atomic.Pointer[reading]
-	earliest, latest atomic.Int64 // the highest that Now has returned
-	doubtedUpTo      atomic.Int64 // see DoubtsSince
-	pollNow, saveNow host.Signal
-	checkNow         host.Signal
+	cfg                  Config
+	reading              atomic.Pointer[reading]
+	earliest, latest     atomic.Int64 // the highest that Now has returned
+	steadySince          atomic.Int64
+	nextRound, witnessed atomic.Uint64 // moments: see rounds.go
+	pollNow, saveNow     host.Signal
+	tendNow              host.Signal
 
 	mu                sync.Mutex
 	m                 *machine
 	recoveringUnsaved bool
 	toldConfirmed     bool
 	coder             codec.Coder
-	checkers          []host.Signal   // wait in Check; notified, and forgotten, when more has been checked
-	checkUntil        time.Duration   // extra polls are wanted until then
-	polling           bool            // a task is sending them
-	life              context.Context // of that task; nil until Start
+	rounds            rounds
 }
 
 const (
@@ -88,6 +94,9 @@ func New(cfg Config) *Service {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	if cfg.AnyWay == nil {
+		cfg.AnyWay = cfg.Network
+	}
 	var stored durable
 	if len(cfg.Saved.Servers) > 0 {
 		assert.NoError(codec.Decode(cfg.Saved.Servers, &stored), "reading the time keeper's record")
@@ -96,8 +105,12 @@ func New(cfg Config) *Service {
 		assert.NoError(codec.Decode(cfg.Saved.Boots, &stored.bootRecord), "reading the nodes' boots")
 	}
 	s := &Service{cfg: cfg, pollNow: cfg.Host.NewSignal(), saveNow: cfg.Host.NewSignal()}
-	s.checkNow = cfg.Host.NewSignal()
+	s.tendNow = cfg.Host.NewSignal()
+	s.witnessed.Store(uint64(base.LongAgo))
+	s.nextRound.Store(uint64(base.LongAgo) + 1)
+	s.rounds.panel.machine = cfg.Machine
 	s.m = newMachine(cfg.Self, stored)
+	s.m.host = cfg.Machine
 	if cfg.Recovering {
 		s.recoveringUnsaved = true
 		s.m.doubtDisk()
@@ -111,15 +124,14 @@ func New(cfg Config) *Service {
 
 // Start starts the service's tasks, which end when ctx is done.
 func (s *Service) Start(ctx context.Context) {
-	s.mu.Lock()
-	s.life = ctx
-	s.mu.Unlock()
+	s.cfg.Host.Go(func() { s.tendRounds(ctx) })
 	s.cfg.Host.Go(func() {
 		for ctx.Err() == nil {
 			var period time.Duration
 			members := s.cfg.Members()
 			unreached := s.unreached()
 			s.step(func(now time.Duration) {
+				s.rounds.panel.circle = circleOf(s.cfg.Self.Node, members)
 				s.m.noteUnreached(now, members, unreached)
 				period = s.m.tick(now, members)
 			})
@@ -165,16 +177,8 @@ func (s *Service) save() error {
 // step gives the machine one input and carries out the effects.
 func (s *Service) step(input func(now time.Duration)) {
 	s.mu.Lock()
-	checked := s.m.checks.checked
-	now := s.cfg.Monotonic()
-	input(now)
-	if doubted := s.m.checks.doubted; len(doubted) > 0 {
-		s.doubtedUpTo.Store(int64(doubted[len(doubted)-1].to))
-	}
-	if s.m.checks.awaitsVouching() {
-		s.checkUntil = max(s.checkUntil, now+2*checkPeriod)
-		s.startPolling()
-	}
+	input(s.cfg.Monotonic())
+	raise(&s.steadySince, s.m.setbacks.steadySince)
 	out := s.m.out
 	if out.outdated && s.cfg.Outdated != nil {
 		s.cfg.Outdated()
@@ -188,25 +192,16 @@ func (s *Service) step(input func(now time.Duration)) {
 		s.reading.Store(&r)
 	}
 	for i := range out.sends {
-		s.coder.Reset()
-		out.sends[i].message.Code(&s.coder)
-		s.cfg.Network.Send(out.sends[i].to, host.Control, host.ClockPort, s.coder.Written())
+		out.sends[i].message.Code(s.beginMessage(messageTag))
+		s.sendMessage(s.cfg.Network, out.sends[i].to)
 	}
 	s.m.out = effects{sends: out.sends[:0]}
 	unsaved := s.m.durable != s.m.stored
-	var checkers []host.Signal
-	if s.m.checks.checked > checked {
-		checkers, s.checkers = s.checkers, nil
-	}
 	s.mu.Unlock()
 
-	for _, checker := range checkers {
-		checker.Notify()
-	}
 	if out.lostTime != 0 {
 		s.cfg.Log.Error("this machine's clock has lost time, as when a virtual machine is paused; "+
-			"the node stops serving until it has the time anew",
-			"at_least", out.lostTime, "reads_are_fresh_up_to", base.MaxPause)
+			"the node stops serving until it has the time anew", "at_least", out.lostTime)
 	}
 	if out.pollNow {
 		s.pollNow.Notify()
@@ -219,15 +214,52 @@ func (s *Service) step(input func(now time.Duration)) {
 	}
 }
 
+// beginMessage returns the coder for what follows a tag. The caller holds s.mu.
+func (s *Service) beginMessage(t tag) *codec.Coder {
+	s.coder.Reset()
+	codec.Uint(&s.coder, &t)
+	return &s.coder
+}
+
+// sendMessage sends what has been coded since beginMessage.
+func (s *Service) sendMessage(by host.Network, to base.NodeID) {
+	by.Send(to, host.Control, host.ClockPort, s.coder.Written())
+}
+
 // Receive takes a message for host.ClockPort. It does not wait.
 func (s *Service) Receive(from base.Process, data []byte) {
-	var msg message
-	if err := codec.Decode(data, &msg); err != nil {
+	if err := s.receive(from, data); err != nil {
 		s.cfg.Log.Warn("dropped a message about time", "from", from.Node, "error", err)
-		return
 	}
-	s.step(func(now time.Duration) { s.m.receive(now, from, &msg) })
 }
+
+func (s *Service) receive(from base.Process, data []byte) (err error) {
+	if len(data) == 0 {
+		return errUnknownTag
+	}
+	switch tag(data[0]) {
+	case messageTag:
+		var msg message
+		if err = codec.Decode(data[1:], &msg); err == nil {
+			s.step(func(now time.Duration) { s.m.receive(now, from, &msg) })
+		}
+	case questionTag:
+		var question timeQuestion
+		if err = codec.Decode(data[1:], &question); err == nil {
+			s.testify(from.Node, question)
+		}
+	case answerTag:
+		var answer timeAnswer
+		if err = codec.Decode(data[1:], &answer); err == nil {
+			s.takeTestimony(from.Node, answer)
+		}
+	default:
+		err = errUnknownTag
+	}
+	return err
+}
+
+var errUnknownTag = errors.New("it is of no known kind")
 
 // Now returns the cluster's time, or false while this node has none. Neither end of the interval
 // ever moves back. It takes no lock.
@@ -269,11 +301,11 @@ func (s *Service) WaitSaved(ctx context.Context) error {
 	return s.await(ctx, func(time.Duration) bool { return !s.recoveringUnsaved })
 }
 
-// Errors of Check, Force and GiveUpSeats.
+// Errors of Witness, Force and GiveUpSeats.
 var (
-	ErrUnchecked = errors.New("this node reaches too few of those that order transactions")
-	ErrTimeRuns  = errors.New("the cluster's time is running, so there is nothing to force")
-	ErrLastNode  = errors.New("no other node can take over keeping the cluster's time")
+	ErrUnwitnessed = errors.New("this node reaches too few of those that order transactions")
+	ErrTimeRuns    = errors.New("the cluster's time is running, so there is nothing to force")
+	ErrLastNode    = errors.New("no other node can take over keeping the cluster's time")
 )
 
 // Force restarts time from the nodes that this one can reach, taking the seats of the others. It

@@ -78,7 +78,9 @@ func TestWallOffsetFollowsItsFile(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add(codec.Append(nil, &message{isReply: true, speaking: 0xff, invited: 0xff, servers: serverTable{epoch: clockEpoch{round: 9}}}))
+	reply := &message{isReply: true, speaking: 0xff, invited: 0xff, servers: serverTable{epoch: clockEpoch{round: 9}}}
+	f.Add(codec.Append([]byte{byte(messageTag)}, reply))
+	f.Add(codec.Append([]byte{byte(answerTag)}, &timeAnswer{hasTime: true, latest: base.MaxTimestamp}))
 	f.Add([]byte{0x80})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCluster(t, 1)

@@ -1,167 +1,186 @@
 package clock
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"regionfast/internal/base"
 )
 
-// A reply that contradicts nothing proves nothing, since a slow way back hides a pause of the same length. But a counter
-// that was read after a poll was sent, and is no higher than Latest was when it was sent, shows that Latest was not
-// behind that counter, however late the reply is. Such a reply vouches for the moments before its poll.
+// A machine that has been stopped together with its clock wakes with a Latest that is too low, and nothing on it says
+// so. But of three machines of which at most two have stopped, one is right. So a node asks two others for their Latest,
+// and raises its own to theirs. It is then above all that was past when the node asked, whatever the length of the stop.
 //
-// A time server may have been paused together with this node, so a moment is checked only once two have vouched for it.
+// This file says whose answers are enough. rounds.go does the asking, and journal/stopped-clocks.md has the argument.
 
 const (
-	// vouchWithin is how long the time servers may answer without vouching, before the node raises its Latest to them. It
-	// cannot tell a pause from polls that have all become slower. With two trips, this is still less than expiry.
-	vouchWithin = 1500 * time.Millisecond
-	// maxWayOut bounds what is taken off a counter for the poll's way, in case no trip has been quick yet. It is half
-	// of the longest round trip between two regions.
-	maxWayOut = 75 * time.Millisecond
+	// witnessesNeeded is also how many machines may stop at once.
+	witnessesNeeded = 2
+	// A witness whose own polls are slow has a Latest that is far ahead, and commits would have to wait that out. So an
+	// answer that is over maxRaise ahead counts only after raiseAfter, by when other witnesses can have answered.
+	maxRaise, raiseAfter = 5 * time.Millisecond, 200 * time.Millisecond
+	// neighboursAsked is how many nodes of its region a node tries when it looks for witnesses.
+	neighboursAsked = 4
 )
 
-// A lead is by how much Latest was at least ahead of the local clock, up to some moment.
-type lead struct {
-	by    base.Timestamp
-	until time.Duration // zero for the present one
+// A testimony is one witness's answer in one round.
+type testimony struct {
+	timeAnswer
+	from      base.NodeID
+	arrivedAt time.Duration
 }
 
-// noteLead records the lead of a new reading. It keeps only those that are the lowest from some unchecked moment on.
-func (c *checks) noteLead(now time.Duration, by base.Timestamp) {
-	if last := len(c.leads) - 1; last >= 0 {
-		c.leads[last].until = now
-	}
-	c.leads = slices.DeleteFunc(c.leads, func(l lead) bool { return l.by >= by || l.until < c.checked })
-	c.leads = append(c.leads, lead{by: by})
+// A panel is who must answer a node at present.
+type panel struct {
+	machine  uint64        // the node's own
+	holders  []base.NodeID // the other nodes whose time servers it hears
+	machines []uint64      // the other machines that those are on
+	borrower base.NodeID   // the last whose loan has held the node up, or zero
+	circle
 }
 
-// check moves checks.checked up to the latest poll for which enough time servers have vouched.
-func (m *machine) check(now time.Duration) {
-	c := &m.checks
-	if m.reading.exact { // this node's clock is the cluster's time
-		c.checked = now
-		c.leads = nil
-		return
-	}
-	if m.usable(now).size() < majority {
-		if len(c.leads) > 0 { // it has just lost its time
-			m.askAnew(now)
-		}
-		c.doubtUpTo(now)
-		return
-	}
-	c.noteLead(now, m.reading.spans[0].high.Add(-now))
-	witnesses := m.witnesses(now)
-	for i := range m.views {
-		if v := &m.views[i]; witnesses.has(i) && m.vouches(i) {
-			v.vouched = v.reply.asked
-		}
-	}
-	c.checked = max(c.checked, m.reachedByEnough(witnesses, func(v *view) time.Duration { return v.vouched }))
-	answered := m.reachedByEnough(witnesses, func(v *view) time.Duration { return v.reply.asked })
-	switch {
-	case answered <= c.checked:
-		c.unvouchedAt = 0
-	case c.unvouchedAt <= c.checked:
-		c.unvouchedAt = answered
-	case answered > c.unvouchedAt+vouchWithin:
-		m.note("the time servers have been ahead of what this node expected for %v, so it goes by them", vouchWithin)
-		m.loosen(now)
-	}
+// A circle is what a node knows of the other members.
+type circle struct {
+	others     int           // that have not been removed
+	live       []base.NodeID // a few of those
+	neighbours []base.NodeID // all that are live in its region
 }
 
-// loosen gives up the upper bounds of all but the last replies, and doubts all that has not been checked. The node keeps
-// its time, since the usual cause is an overload, which the loss of its leases would only make worse.
-func (m *machine) loosen(now time.Duration) {
-	for i := range m.views {
-		v := &m.views[i]
-		v.bounds.high = boundsOf(v.reply.counter, v.reply.asked, v.bounds.at).high
+func circleOf(self base.NodeID, members []Member) (c circle) {
+	var region string
+	if i := slices.IndexFunc(members, func(m Member) bool { return m.ID == self }); i >= 0 {
+		region = members[i].Region
 	}
-	m.reading = m.views.reading(now, m.usable(now))
-	m.checks.doubtUpTo(now)
-	m.checks.leads = nil
-	m.checks.noteLead(now, m.reading.spans[0].high.Add(-now))
-}
-
-// awaitsVouching reports whether the latest replies were too late or too high to vouch. More polls may find a quicker way.
-func (c *checks) awaitsVouching() bool { return c.unvouchedAt > c.checked }
-
-// witnesses returns the usable seats of other nodes.
-func (m *machine) witnesses(now time.Duration) seatSet { return m.usable(now) &^ m.heldBy(m.self.Node) }
-
-// vouches reports whether a seat's last reply vouches for the unchecked moments before its poll.
-func (m *machine) vouches(seat int) bool {
-	reply := &m.views[seat].reply
-	wayOut := min(m.contacts[m.holders[seat].node].quickest/2, maxWayOut)
-	return reply.counter.Add(-wayOut) <= m.checks.leads[0].by.Add(reply.asked+shiftMargin)
-}
-
-// enough reports whether some witnesses are on two nodes, or make a majority with this node's own seats.
-func (m *machine) enough(witnesses seatSet) bool {
-	for i, t := range m.holders {
-		if witnesses.has(i) {
-			return witnesses&^m.heldBy(t.node) != 0 || (witnesses|m.speaking()).size() >= majority
-		}
-	}
-	return false
-}
-
-// reachedByEnough returns the latest moment that enough witnesses have reached, or zero.
-func (m *machine) reachedByEnough(witnesses seatSet, momentOf func(*view) time.Duration) (latest time.Duration) {
-	for i := range m.views {
-		moment := momentOf(&m.views[i])
-		var reached seatSet
-		for j := range m.views {
-			if momentOf(&m.views[j]) >= moment {
-				reached.add(j)
-			}
-		}
-		if moment > latest && m.enough(reached&witnesses) {
-			latest = moment
-		}
-	}
-	return latest
-}
-
-// pollWitnesses sends an extra poll to the quickest time servers that are enough for a check, or else to all. It reports
-// whether there are such servers, and so near that a check can just as well ask when it needs to.
-func (m *machine) pollWitnesses(now time.Duration) (near bool) {
-	var chosen seatSet
-	var nodes []base.NodeID
-	for _, seat := range m.promptWitnesses(now) {
-		if chosen.has(seat) {
+	for _, m := range members {
+		if m.ID == self || m.Removed {
 			continue
 		}
-		node := m.holders[seat].node
-		nodes = append(nodes, node)
-		chosen |= m.heldBy(node) & m.witnesses(now)
-		if m.enough(chosen) {
-			poll := m.newPoll(now)
-			for _, node := range nodes {
-				m.out.sends = append(m.out.sends, envelope{node, poll})
+		c.others++
+		if m.Live && len(c.live) < witnessesNeeded {
+			c.live = append(c.live, m.ID)
+		}
+		if m.Live && m.Region == region {
+			c.neighbours = append(c.neighbours, m.ID)
+		}
+	}
+	return c
+}
+
+// seat fills in the time servers that a machine hears.
+func (p *panel) seat(now time.Duration, m *machine) {
+	p.holders = p.holders[:0]
+	p.machines = p.machines[:0]
+	for i, t := range m.holders {
+		if v := &m.views[i]; t.node != m.self.Node && v.speaks(now) {
+			p.addHolder(t.node, v.reply.machine)
+		}
+	}
+}
+
+func (p *panel) addHolder(node base.NodeID, machine uint64) {
+	p.holders = appendNew(p.holders, node)
+	if machine != p.machine {
+		p.machines = appendNew(p.machines, machine)
+	}
+}
+
+func appendNew[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}
+
+// choose reports whether some answers are enough, and moves the n that are needed to the front.
+func (p *panel) choose(answers []testimony) (n int, enough bool) {
+	take := func(fits func(t *testimony) bool) {
+		for i := n; i < len(answers) && n < witnessesNeeded; i++ {
+			if answers[i].hasTime && fits(&answers[i]) {
+				answers[n], answers[i] = answers[i], answers[n]
+				n++
 			}
-			return m.views[seat].trip() < checkPeriod/2
 		}
 	}
-	m.poll(now, nil, true)
-	return false
-}
-
-// promptWitnesses returns the seats whose last reply vouched, and which are not late with the next, the quickest first.
-func (m *machine) promptWitnesses(now time.Duration) (seats []int) {
-	witnesses := m.witnesses(now)
-	for i := range m.views {
-		v := &m.views[i]
-		if witnesses.has(i) && v.vouched == v.reply.asked && m.checks.polledAt-v.bounds.at < 2*m.periodAhead(now) {
-			seats = append(seats, i)
+	take(func(t *testimony) bool {
+		sameMachine := func(other testimony) bool { return other.machine == t.machine }
+		return t.machine != p.machine && !slices.ContainsFunc(answers[:n], sameMachine)
+	})
+	// Nodes on one machine stop together. They stand in for machines only where the cluster has no other.
+	if len(p.machines) == 0 {
+		take(func(*testimony) bool { return true })
+	}
+	if n == witnessesNeeded {
+		return n, true
+	}
+	// Otherwise the node must hear from every time server that it has its time from, as if it had just started.
+	for _, holder := range p.holders {
+		if !slices.ContainsFunc(answers, func(t testimony) bool { return t.from == holder }) {
+			return 0, false
 		}
 	}
-	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(m.views[a].trip(), m.views[b].trip()) })
-	return seats
+	return len(answers), len(answers) >= len(p.live)
 }
 
-// trip returns how long the view's last reply took from its poll.
-func (v *view) trip() time.Duration { return v.bounds.at - v.reply.asked }
+// awaitsLoan reports whether a node that none of the chosen speaks for may be beyond this one's Latest: see loans.go.
+func (p *panel) awaitsLoan(own testimony, chosen []testimony) bool {
+	var nodeRoom [Seats + 1]base.NodeID
+	var machineRoom [Seats + 1]uint64
+	nodes, machines := append(nodeRoom[:0], own.from), append(machineRoom[:0], own.machine)
+	allHaveTime := true
+	for i := range chosen {
+		nodes = append(nodes, chosen[i].from)
+		machines = appendNew(machines, chosen[i].machine)
+		allHaveTime = allHaveTime && chosen[i].hasTime
+	}
+	fewNodes := len(nodes) <= witnessesNeeded || !allHaveTime
+	fewMachines := len(machines) <= witnessesNeeded
+	isOpen := func(l loan, spokenFor bool) bool {
+		if spokenFor || l.until <= own.latest {
+			return false
+		}
+		p.borrower = l.node
+		return true
+	}
+	hasOpenLoan := func(t testimony) bool {
+		toNode := func(l loan) bool { return isOpen(l, slices.Contains(nodes, l.node)) }
+		toMachine := func(l loan) bool { return isOpen(l, slices.Contains(machines, l.machine)) }
+		return fewNodes && slices.ContainsFunc(t.loans.byNode[:], toNode) ||
+			fewMachines && slices.ContainsFunc(t.loans.byMachine[:], toMachine)
+	}
+	return hasOpenLoan(own) || slices.ContainsFunc(chosen, hasOpenLoan)
+}
+
+// steadySince returns from when the cluster's time has lost nothing, by the word of some witnesses that are enough. If
+// too few of them have time, nobody vouches for anything before the present.
+func (p *panel) steadySince(chosen []testimony, present base.Timestamp) (since base.Timestamp) {
+	timed := 0
+	for _, t := range chosen {
+		since = max(since, t.steadySince)
+		if t.hasTime {
+			timed++
+		}
+	}
+	if timed < min(p.others, witnessesNeeded) {
+		return present
+	}
+	return since
+}
+
+// candidates adds those to a list whom a node asks when it looks for witnesses. Each turn has other neighbours.
+func (p *panel) candidates(list []base.NodeID, turn int) []base.NodeID {
+	for _, holder := range p.holders {
+		list = appendNew(list, holder)
+	}
+	if p.borrower != 0 {
+		list = appendNew(list, p.borrower)
+	}
+	for i := range min(neighboursAsked, len(p.neighbours)) {
+		list = appendNew(list, p.neighbours[(turn*neighboursAsked+i)%len(p.neighbours)])
+	}
+	if len(p.holders) < witnessesNeeded {
+		for _, node := range p.live {
+			list = appendNew(list, node)
+		}
+	}
+	return list
+}

@@ -222,6 +222,9 @@ func (t *Ticket) CountWait(wait time.Duration) {
 	}
 }
 
+// Waited returns how long this try has waited so far, for credits and as CountWait was told.
+func (t *Ticket) Waited() time.Duration { return t.waited }
+
 // InUse returns how many credits the gateway had in use at a node when this call took its own, or zero.
 func (t *Ticket) InUse(node base.NodeID) int {
 	for _, need := range t.needs {

@@ -237,8 +237,6 @@ func (l *Lease) extend() {
 		return
 	}
 	end := min(s.rowReadAt.Add(Term), s.panels.last().majorityUntil(s.grants, 0))
-	// A change may commit from there on, and this node's Latest may be too low if its clock has just been paused.
-	end = end.Add(-base.MaxPause)
 	if end > l.end {
 		l.end = end
 		l.wakeWaiters()

@@ -54,7 +54,7 @@ type Config struct {
 	Self    base.Process
 	Host    host.Host
 	Network host.Network
-	Clock   base.Clock
+	Clock   base.WitnessedClock
 	DB      kv.DB
 	// Running reports whether a process answers. A wrong answer costs only time.
 	Running func(base.Process) bool
@@ -277,6 +277,14 @@ func (l *Lease) Resign(ctx context.Context) error {
 func (l *Lease) Now(ctx context.Context) (base.Timestamp, error) {
 	now, err := l.now(ctx)
 	return now.Latest, err
+}
+
+// Moment implements kv.CatalogLease.
+func (l *Lease) Moment() base.Moment { return l.cfg.Clock.Moment() }
+
+// Witness implements kv.CatalogLease.
+func (l *Lease) Witness(ctx context.Context, moment base.Moment) error {
+	return kv.Witness(ctx, l.cfg.Clock, moment)
 }
 
 // now waits a while for the node to have time.

@@ -30,7 +30,7 @@ import (
 // Config is what an Executor needs.
 type Config struct {
 	Host      host.Host
-	Clock     base.Clock
+	Clock     base.WitnessedClock
 	Committer *commit.Committer
 	Sizes     rpc.SizeLimits
 	// NewLocker begins a recall's transaction, under an id unless that is zero. That calls moved whenever one of its

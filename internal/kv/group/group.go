@@ -188,7 +188,7 @@ func (x *Executor) commit(g *group) error {
 	})
 	terms := commit.Terms{
 		Owner: &g.owner, Catalog: &g.catalog, After: g.after, Before: g.before, Extender: g,
-		Bytes: g.buf.Bytes, HearsAll: true,
+		Bytes: g.buf.Bytes, HearsAll: true, Began: base.LongAgo, // see NewMember
 	}
 	result, err := x.cfg.Committer.Commit(x.life, prepare, terms)
 	g.committedAt = result.Version.Time

@@ -80,7 +80,11 @@ type Member struct {
 }
 
 // NewMember admits a shipped transaction, or fails with kv.ErrOverloaded or kv.ErrNoExecutor. The caller calls End.
-func (x *Executor) NewMember() (*Member, error) {
+// It waits for the clock's witnesses here, so that neither its turns nor its group need to.
+func (x *Executor) NewMember(ctx context.Context) (*Member, error) {
+	if _, ok := x.cfg.Clock.Now(); !ok || x.cfg.Clock.Witness(ctx, x.cfg.Clock.Moment()) != nil {
+		return nil, kv.ErrNoExecutor
+	}
 	if err := x.enter(); err != nil {
 		return nil, err
 	}

@@ -36,6 +36,12 @@ func (n node) Send(to base.NodeID, _ host.Class, _ host.Port, message []byte) {
 	lease.Receive(n.self, message)
 }
 
+// Its clock is the store's own, and needs no witness.
+func (node) Moment() base.Moment                        { return base.LongAgo }
+func (node) Witness(context.Context, base.Moment) error { return nil }
+func (node) Witnessed(base.Moment) bool                 { return true }
+func (node) SteadySince() base.Timestamp                { return 0 }
+
 func (n node) Now() (base.Interval, bool) {
 	now := base.Timestamp(n.db.clock.Load())
 	return base.Interval{Earliest: now, Latest: now}, true

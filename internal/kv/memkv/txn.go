@@ -178,7 +178,7 @@ func (t *txn) Statement(_ context.Context, run func() error) error {
 
 func (t *txn) KeepReads() { t.statementReads = len(t.reads) }
 
-func (t *txn) ConfirmSnapshot(context.Context) error { return nil }
+func (t *txn) WillPrepare() bool { return t.Savepoint() > 0 }
 
 func (t *txn) FixSnapshot() { t.fixed = true }
 

@@ -81,7 +81,7 @@ func Overloaded(err error) error {
 
 func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) error {
 	if !ticket.Admitted() && (c.Kind == rpc.Get || c.Kind == rpc.Scan) {
-		c.refusableAt = r.cfg.Host.Now() + admission.AnswerWithin
+		c.refusableAt = r.cfg.Host.Now() + admission.AnswerWithin - min(ticket.Waited(), admission.MaxWait)
 	}
 	var room [2 * fewSubRequests]base.NodeID
 	nodes, served := r.locate(c, room[:0])

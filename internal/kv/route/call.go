@@ -52,7 +52,9 @@ type Call struct {
 	rangesNews  uint64 // the directory's, as of ranges
 	moves       int    // how often an unanswered request has been sent on to a new leaseholder
 	leftProxy   bool   // a request has been sent again while a copy of it was with a proxy
-	wentAsBulk  bool   // a request was too large for the Live connection
+	holding     bool   // its sub-requests are cut, but not yet sent: see Handlers.BeforeLast
+	resent      bool
+	wentAsBulk  bool // a request was too large for the Live connection
 
 	movedFrom base.NodeID // the last leaseholder that a request has had to leave
 

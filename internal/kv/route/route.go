@@ -8,6 +8,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -105,16 +106,50 @@ type Handlers struct {
 	Each func(share rpc.Footprint, reply *rpc.Reply) error
 	// Check, if not nil, is asked whenever the task wakes. An error ends the call.
 	Check func() error
+	// BeforeLast, if not nil, is called when all shares have been sent but that of the nearest leaseholder. It may wait,
+	// and change the request for the copies that are yet to be sent. An error ends the call, with that share unsent.
+	BeforeLast func() error
 }
 
 // Do sends the call, and returns once every range has answered.
 func (r *Router) Do(ctx context.Context, c *Call, h Handlers) error {
 	defer r.endCall(c)
 	defer r.abandon(c)
+	c.holding = h.BeforeLast != nil
 	if err := r.start(ctx, c); err != nil {
 		return err
 	}
+	if c.holding {
+		if err := r.sendNearestLast(c, h.BeforeLast); err != nil {
+			return err
+		}
+	}
 	return r.await(c, h, r.park(c))
+}
+
+// sendNearestLast sends the sub-requests of a call that was holding them all. The nearest has the most time to spare.
+func (r *Router) sendNearestLast(c *Call, beforeLast func() error) error {
+	c.holding = false
+	if len(c.subRequests) == 0 {
+		return beforeLast()
+	}
+	distance := func(l *subRequest) time.Duration {
+		if l.entry == nil {
+			return host.Forever
+		}
+		return r.cfg.RoundTrip(l.entry.Publisher.Node)
+	}
+	last := slices.MinFunc(c.subRequests, func(a, b *subRequest) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, l := range c.subRequests {
+		if l != last {
+			r.launch(l, true, c.startedAt)
+		}
+	}
+	if err := beforeLast(); err != nil {
+		return err
+	}
+	r.launch(last, true, r.cfg.Host.Now())
+	return nil
 }
 
 // start sends the call to the ranges that have a leaseholder.
@@ -388,26 +423,34 @@ func (r *Router) dispatch(c *Call, whole *subRequest, expected []*directory.Entr
 		l.footprint, rest = rest.Cut(end)
 		l.entry = entry
 		l.due = now + l.pause
-		if entry == nil {
-			continue
+		if !c.holding {
+			r.launch(l, whole.first, now)
 		}
-		var to base.NodeID
-		if l.nearby && (c.Flags&rpc.Stale != 0 || l.voucher() != nil) {
-			to = r.cfg.Nearby(entry.Descriptor)
+	}
+}
+
+// launch sends a sub-request, if it has somewhere to go. first says that no copy of its share has been sent before.
+func (r *Router) launch(l *subRequest, first bool, now time.Duration) {
+	c, entry := l.call, l.entry
+	if entry == nil {
+		return
+	}
+	var to base.NodeID
+	if l.nearby && (c.Flags&rpc.Stale != 0 || l.voucher() != nil) {
+		to = r.cfg.Nearby(entry.Descriptor)
+	}
+	l.nearby = to != 0
+	if to == 0 && entry.Leased && r.cfg.Running(entry.Publisher) {
+		to = entry.Publisher.Node
+		if first && c.Flags&rpc.ByProxy != 0 {
+			l.via = r.proxyFor(entry)
 		}
-		l.nearby = to != 0
-		if to == 0 && entry.Leased && r.cfg.Running(entry.Publisher) {
-			to = entry.Publisher.Node
-			if whole.first && c.Flags&rpc.ByProxy != 0 {
-				l.via = r.proxyFor(entry)
-			}
-		}
-		if to != 0 {
-			l.due = now + l.silence()
-			r.send(l, to, now)
-		} else if !r.cfg.Running(entry.Publisher) {
-			r.cfg.Wanted(entry.Descriptor)
-		}
+	}
+	if to != 0 {
+		l.due = now + l.silence()
+		r.send(l, to, now)
+	} else if !r.cfg.Running(entry.Publisher) {
+		r.cfg.Wanted(entry.Descriptor)
 	}
 }
 
@@ -481,6 +524,7 @@ func (r *Router) transmit(l *subRequest, to base.NodeID) {
 	}
 	if q.Kind == rpc.Prepare && l.maybe {
 		q.Flags |= rpc.Resent
+		c.resent = true
 	}
 	if !l.entry.Span.Contains(q.Anchor) {
 		q.AllKeys = nil
@@ -532,6 +576,9 @@ func (c *Call) Undelivered() bool {
 	}
 	return false
 }
+
+// Resent reports whether a prepare has been sent again, of which an earlier copy may have been acted on.
+func (c *Call) Resent() bool { return c.resent }
 
 // timedOut is the error for a call that has gone unanswered for too long.
 func (r *Router) timedOut(c *Call, now time.Duration) error {

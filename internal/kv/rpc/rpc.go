@@ -120,15 +120,16 @@ type Request struct {
 	// Term and Generation, for a Lock, are those of the directory's entry by which this copy was sent.
 	Term, Generation uint64
 
-	Party    base.Party     // Lock
-	Anchor   base.Key       // Prepare: a key of the range that gets AllKeys
-	Before   base.Timestamp // Prepare: unless it is zero, the record's timestamp must be below this
-	AllKeys  Packed         // Prepare, at the anchor: an outline of all parts
-	Limit    int            // Scan: rows; with tallies, zero asks for a small reply. Lock: if not zero, see kv.Choice
-	Pushdown *row.Pushdown  // Scan
-	Voucher  *Voucher       // Get, Scan, Recheck: if it is Vouched
-	Exempt   []base.TxnID   // Fence: those whom it is to let finish
-	Home     string
+	Party     base.Party     // Lock
+	Anchor    base.Key       // Prepare: a key of the range that gets AllKeys
+	NotBefore base.Timestamp // Prepare: the record's timestamp must be no lower than this
+	Before    base.Timestamp // Prepare: unless it is zero, the record's timestamp must be below this
+	AllKeys   Packed         // Prepare, at the anchor: an outline of all parts
+	Limit     int            // Scan: rows; with tallies, zero asks for a small reply. Lock: if not zero, see kv.Choice
+	Pushdown  *row.Pushdown  // Scan
+	Voucher   *Voucher       // Get, Scan, Recheck: if it is Vouched
+	Exempt    []base.TxnID   // Fence: those whom it is to let finish
+	Home      string
 }
 
 // Code is the request's binary form.
@@ -175,6 +176,7 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Slice(c, &r.Exempt, func(id *base.TxnID, c *codec.Coder) { c.Txn(id) })
 	case Prepare:
 		codec.String(c, &r.Anchor)
+		codec.Uint(c, &r.NotBefore)
 		codec.Uint(c, &r.Before)
 		r.AllKeys.Code(c)
 		fallthrough
@@ -240,7 +242,6 @@ type Reply struct {
 	Examined  int          // Scan: how many rows the range has looked at
 	Voucher   *Voucher     // Vouch, LeaseReads: nil if the leaseholder declines
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
-	Overtaken bool         // Get, Scan, Recheck, Lock: a commit above the request's Time may have changed the answer
 	AllKeys   Packed       // QueryTxn, from the anchor
 	Holders   []base.TxnID // Waiting; and for a Lock with NoWait, one for each exclusive lock that was refused
 	Shared    bool         // Waiting: the Holders only change the row, and have not seen it
@@ -332,9 +333,9 @@ func (r *Reply) codeVoters(c *codec.Coder) {
 	}
 }
 
-// codeFlags codes Committed, Overtaken, and whether Examined, Voucher and Holders follow, in one byte. Few have any.
+// codeFlags codes Committed, and whether Examined, Voucher and Holders follow, in one byte. Few have any.
 func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
-	const committed, holders, overtaken, examined, voucher = 1, 2, 4, 8, 16
+	const committed, holders, examined, voucher = 1, 2, 4, 8
 	var flags uint8
 	if r.Voucher != nil {
 		flags |= voucher
@@ -345,16 +346,12 @@ func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
 	if r.Committed {
 		flags |= committed
 	}
-	if r.Overtaken {
-		flags |= overtaken
-	}
 	if len(r.Holders) > 0 {
 		flags |= holders
 	}
 	codec.Uint(c, &flags)
 	if c.Reading() {
 		r.Committed = flags&committed != 0
-		r.Overtaken = flags&overtaken != 0
 	}
 	if flags&examined != 0 {
 		codec.Uint(c, &r.Examined)

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"time"
 
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
@@ -64,6 +65,13 @@ func (t *Txn) admit(ctx context.Context, call *route.Call) error {
 		t.c.overloaded.Add(1)
 	}
 	return err
+}
+
+// countWaitSince follows a wait that has used up some of the client's patience before admission.
+func (t *Txn) countWaitSince(began time.Duration) {
+	if given, ok := t.options.Ticket.(ticket); ok {
+		given.CountWait(t.c.cfg.Host.Now() - began)
+	}
 }
 
 // returnCredits gives back those of prepares that were never sent.

@@ -72,10 +72,9 @@ func (t *Txn) insertAboveCeilings(ctx context.Context, ops []*kv.Op) (bool, erro
 		return false, nil
 	}
 	found := t.locks.ceilings[i]
-	ok, err := found.awaitFresh(ctx, t)
 	mayBeTaken := func(op *kv.Op) bool { return !found.vacant.Contains(op.Key) }
-	if !ok || found.since > found.at || slices.ContainsFunc(ops, mayBeTaken) {
-		return false, err
+	if !found.await(ctx) || found.since > found.at || slices.ContainsFunc(ops, mayBeTaken) {
+		return false, ctx.Err()
 	}
 	probe.Hit("an insert lies above its index's ceiling")
 	for _, op := range ops {

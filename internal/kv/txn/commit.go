@@ -31,6 +31,9 @@ type attempts struct {
 	shunsLeases bool         // one has been too late for them
 }
 
+// WillPrepare is as in kv.Txn.
+func (t *Txn) WillPrepare() bool { return !t.buf.NeedsNoPrepare(t.mode.isOptimistic()) }
+
 // Commit ends the transaction.
 func (t *Txn) Commit(ctx context.Context) error {
 	defer t.Rollback()
@@ -45,7 +48,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return t.CommitInGroup(ctx)
 	} else if err := t.awaitDraws(ctx); err != nil {
 		return err
-	} else if t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
+	} else if !t.WillPrepare() {
 		return t.commitWithoutWrites(ctx)
 	}
 	if err := t.markSharedPlaces(ctx); err != nil {
@@ -187,7 +190,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		call.Flags |= rpc.ShowFailed
 	}
 	terms := commit.Terms{
-		Owner: &t.owner, Catalog: t.options.Catalog,
+		Owner: &t.owner, Catalog: t.options.Catalog, Began: t.options.Began,
 		After: max(t.attempts.window.After, t.claims.behind), Exact: t.claims.exact,
 		Before: t.withinLeases(t.attempts.window.Before), Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),

@@ -37,7 +37,7 @@ type Config struct {
 	Self    base.Process
 	Host    host.Host
 	Network host.Network
-	Clock   Clock
+	Clock   base.WitnessedClock
 	Router  *route.Router
 	Limiter *admission.Limiter
 	// Working reports whether a gateway answers, and is able to finish its transactions.
@@ -70,7 +70,7 @@ type Coordinator struct {
 
 	commits, retries, wrongAssumptions, deadlocks, overloaded, keyLookUps atomic.Int64
 	speculations, lostSpeculations, contendedSpeculations                 atomic.Int64
-	clockRestarts, exactCommits, missedCommits, leasedCommits             atomic.Int64
+	exactCommits, missedCommits, leasedCommits                            atomic.Int64
 }
 
 // Stats are counts since the node started.
@@ -83,7 +83,6 @@ type Stats struct {
 	Recoveries       int64 `counter:"" help:"Transactions of other gateways that this node has settled."`
 	Overloaded       int64 `counter:"" help:"Transactions turned away with 53000 before they began."`
 	KeyLookUps       int64 `counter:"" help:"Idempotency keys that were read ahead of the commit, as repeats were common."`
-	ClockRestarts    int64 `counter:"" help:"Statements run again because this node's clock may have been behind."`
 	ExactCommits     int64 `counter:"" help:"Additions with serial ids that committed at the time of those ids, with no lock."`
 	MissedCommits    int64 `counter:"" help:"Runs that tried to, and were late or found a row in use."`
 	LeasedCommits    int64 `counter:"" help:"Commits that checked their reads of seldom-written tables in this region."`
@@ -129,7 +128,6 @@ func (c *Coordinator) Stats() Stats {
 		Recoveries:       c.committer.Recoveries(),
 		Overloaded:       c.overloaded.Load(),
 		KeyLookUps:       c.keyLookUps.Load(),
-		ClockRestarts:    c.clockRestarts.Load(),
 		ExactCommits:     c.exactCommits.Load(),
 		MissedCommits:    c.missedCommits.Load(),
 		LeasedCommits:    c.leasedCommits.Load(),
@@ -165,6 +163,11 @@ func (t *Txn) begin(c *Coordinator, options kv.Options) {
 	*t = Txn{c: c, options: options, owner: options.Retry, mode: firstMode(&options)}
 	t.view = view{snapshot: options.At, stale: options.At != 0 && options.MaxStaleness > 0}
 	t.predicted.offer = options.Speculation
+	if t.mode.isMember() {
+		t.options.Began = base.LongAgo // see group.Executor.NewMember
+	} else if options.Began == 0 {
+		t.options.Began = c.cfg.Clock.Moment()
+	}
 }
 
 // now waits a while for the node to have time.

@@ -22,7 +22,7 @@ type errand struct {
 	done  host.Signal
 	ended atomic.Bool
 
-	failed, overtaken bool // set before ended
+	failed bool // set before ended
 }
 
 // start sends a request in the background. take gets each answer that is no refusal, on another task.
@@ -51,7 +51,6 @@ func (e *errand) start(t *Txn, request rpc.Request, take func(rpc.Footprint, *rp
 		if bytes > maxErrandBytes {
 			err = kv.ErrTooLarge
 		} else if err == nil {
-			e.overtaken = e.overtaken || reply.Overtaken
 			take(share, reply)
 		}
 		return err
@@ -70,14 +69,4 @@ func (e *errand) await(ctx context.Context) bool {
 		e.done.Wait(ctx, commit.Grace)
 	}
 	return e.ended.Load() && !e.failed
-}
-
-// awaitFresh is await for an errand whose answers are to be new reads.
-func (e *errand) awaitFresh(ctx context.Context, t *Txn) (ok bool, err error) {
-	if !e.await(ctx) {
-		return false, ctx.Err()
-	} else if e.overtaken {
-		err = t.checkClock(ctx)
-	}
-	return err == nil, err
 }

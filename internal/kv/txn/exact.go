@@ -97,7 +97,7 @@ func (t *Txn) ExactFrom(ctx context.Context) (base.Timestamp, error) {
 			return 0, err
 		}
 	}
-	now, err := t.c.now(ctx)
+	now, err := t.now(ctx)
 	if err != nil {
 		return 0, err
 	}

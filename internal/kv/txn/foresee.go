@@ -128,9 +128,8 @@ func (t *Txn) foreseen(ctx context.Context, request *rpc.Request) (rows []rpc.Ro
 	if slices.ContainsFunc(request.Items, isOther) {
 		return nil, 0, nil
 	}
-	ok, err := f.awaitFresh(ctx, t)
-	if !ok || f.locks && !f.rows[0].Granted {
-		return nil, 0, err
+	if !f.await(ctx) || f.locks && !f.rows[0].Granted {
+		return nil, 0, ctx.Err()
 	}
 	probe.Hit("a row has shared its index's trip")
 	if f.locks {

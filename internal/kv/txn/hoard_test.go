@@ -27,7 +27,7 @@ func (h *holder) Reclaim(bytes, limit int64, used func() int64) bool {
 func TestAHolderMayMakeRoomForItsTransaction(t *testing.T) {
 	c := New(t.Context(), Config{Memory: 32 << 20})
 	write := func(h *holder, bytes int) *Txn {
-		txn := c.Begin(kv.Options{Holder: h}).(*Txn)
+		txn := c.Begin(kv.Options{Holder: h, Began: base.LongAgo}).(*Txn)
 		txn.Put("key", make([]byte, bytes))
 		if err := txn.account(); err != nil {
 			t.Fatalf("a write of %d MiB got %v", bytes>>20, err)

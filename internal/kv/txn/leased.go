@@ -29,19 +29,9 @@ type leasedReads struct {
 	until     base.Timestamp  // and from then up to this
 }
 
-// readLeases returns those that the transaction may read by. If the node has noticed a stop of its clock, a lease that
-// covers the transaction's timestamps may have run out before it began. The leaseholder is then asked, which knows.
-func (t *Txn) readLeases() readlease.Held {
-	held := t.c.leases.Held()
-	if len(held) > 0 && t.view.unchecked && t.c.cfg.Clock.DoubtsSince(t.view.began) {
-		return nil
-	}
-	return held
-}
-
 // useReadLeases has a read try the replicas near by, wherever the node has a lease.
 func (t *Txn) useReadLeases(call *route.Call) {
-	if held := t.readLeases(); len(held) > 0 && call.Flags&rpc.Stale == 0 {
+	if held := t.c.leases.Held(); len(held) > 0 && call.Flags&rpc.Stale == 0 {
 		call.Vouchers = readlease.At{Held: held, Time: call.Time}
 	}
 }
@@ -55,7 +45,7 @@ func isLeased(call *route.Call) bool {
 // findLeasedParents reads the rows that some operations only need to exist, if that takes no trip. It returns the other
 // operations.
 func (t *Txn) findLeasedParents(ctx context.Context, ops []*kv.Op) ([]*kv.Op, error) {
-	held := t.readLeases()
+	held := t.c.leases.Held()
 	if len(held) == 0 || t.mode != locking || t.job != nil {
 		return ops, nil
 	}

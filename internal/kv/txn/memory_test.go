@@ -12,7 +12,7 @@ import (
 func TestTransactionsShareANodesMemory(t *testing.T) {
 	c, row := New(t.Context(), Config{}), make([]byte, 1<<20)
 	fill := func() (kv.Txn, error) {
-		txn := c.Begin(kv.Options{})
+		txn := c.Begin(kv.Options{Began: base.LongAgo})
 		return txn, txn.Statement(t.Context(), func() error {
 			for i := range 150 {
 				txn.Put(base.Key(fmt.Sprint(i)), row)
@@ -36,7 +36,7 @@ func TestTransactionsShareANodesMemory(t *testing.T) {
 }
 
 func TestASmallNodeHasLessForItsTransactions(t *testing.T) {
-	txn := New(t.Context(), Config{Memory: 300 << 20}).Begin(kv.Options{})
+	txn := New(t.Context(), Config{Memory: 300 << 20}).Begin(kv.Options{Began: base.LongAgo})
 	row := make([]byte, 1<<20)
 	err := txn.Statement(t.Context(), func() error {
 		for i := range 150 {

@@ -22,30 +22,40 @@ type view struct {
 	snapshot base.Timestamp
 	newest   base.Timestamp // of the rows read under locks
 	seen     validity       // of all that it has been told: see validate.go
-	began    time.Duration  // the moment before it first read the clock, or zero: see pauses.go
 	vouchers *vouchers      // of this snapshot or an earlier one, or nil: see vouch.go
 
 	foresight *foresight // of the running statement, or nil
 	renewal   renewal    // see afterlock.go
 	renewals  int
 
-	unchecked bool // it relies on the clock's having been right then
-	stale     bool // the snapshot is old enough for a follower to answer
-	fixed     bool // the snapshot must not move
+	guessed bool // the snapshot was taken without witnesses, and nothing has been read at it: see speculates
+	stale   bool // the snapshot is old enough for a follower to answer
+	fixed   bool // the snapshot must not move
+}
+
+// now returns a time whose Latest is above all that was acknowledged before the transaction began, even if this machine
+// has been stopped with its clock. Every read and lock takes its first timestamp from here.
+func (t *Txn) now(ctx context.Context) (base.Interval, error) {
+	if !t.c.cfg.Clock.Witnessed(t.options.Began) {
+		defer t.countWaitSince(t.c.cfg.Host.Now())
+	}
+	return t.c.committer.WitnessedNow(ctx, t.options.Began)
 }
 
 // Snapshot returns the timestamp of reads.
 func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	if t.view.snapshot == 0 {
+	if t.view.snapshot == 0 || t.view.guessed {
 		now, err := t.now(ctx)
 		if err != nil {
 			return 0, err
 		}
-		// The cluster's time may run a little slow, and Latest is ahead of it. This node's clock may have been paused.
-		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest) - base.MaxPause
-		t.view.snapshot, t.view.stale = now.Latest.Add(-max(age, 0)), age > 0
-		t.view.unchecked = t.view.unchecked && !t.view.stale
+		// The cluster's time may run a little slow, and Latest is ahead of it.
+		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest)
+		age = min(age, now.Latest.Sub(t.c.cfg.Clock.SteadySince()))
+		t.view.snapshot = now.Latest.Add(-max(age, 0))
 		t.view.snapshot = max(t.view.snapshot, t.options.NotBefore)
+		t.view.stale = age > 0
+		t.view.guessed = false
 	}
 	t.view.seen.from = max(t.view.seen.from, atLeast) // so Validate checks again what was locked before then
 	if t.view.snapshot < max(atLeast, t.view.newest) {
@@ -73,7 +83,7 @@ func (t *Txn) advance(ctx context.Context) error {
 	if t.view.fixed {
 		return errSnapshotFixed
 	}
-	now, err := t.c.now(ctx)
+	now, err := t.now(ctx)
 	if err != nil {
 		return err
 	}

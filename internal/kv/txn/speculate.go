@@ -44,11 +44,22 @@ func (t *Txn) speculates(ctx context.Context) (bool, error) {
 		return false, t.forgoSpeculation()
 	}
 	// A transaction that only reads is validated at its snapshot, so the caller must confirm its catalog there.
-	snapshot, err := t.Snapshot(ctx, 0)
+	snapshot, err := t.snapshotForPeeks(ctx)
 	t.buf.Peeks = &buffer.Peeks{NotBefore: max(snapshot.Add(-maxPeekLag), offer.NotBefore)}
 	t.mode = t.mode.peeking()
 	t.c.speculations.Add(1)
 	return true, err
+}
+
+// snapshotForPeeks is Snapshot. But a run that expects to write waits for no witness, since its commit will.
+func (t *Txn) snapshotForPeeks(ctx context.Context) (base.Timestamp, error) {
+	if t.view.snapshot != 0 || !t.mode.assumes() || t.c.cfg.Clock.Witnessed(t.options.Began) {
+		return t.Snapshot(ctx, 0)
+	}
+	now, err := t.c.now(ctx)
+	t.view.snapshot = now.Latest
+	t.view.guessed = true
+	return now.Latest, err
 }
 
 // forgoSpeculation comes before something that cannot be done speculatively.
@@ -253,7 +264,14 @@ func (t *Txn) validatePeeks(ctx context.Context) error {
 		}
 		return true
 	})
-	err := t.recheck(ctx, t.view.snapshot, part, guessed)
+	snapshot := t.view.snapshot
+	var err error
+	if t.view.guessed {
+		snapshot, err = t.Snapshot(ctx, 0)
+	}
+	if err == nil {
+		err = t.recheck(ctx, snapshot, part, guessed)
+	}
 	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
 		return t.lose(refused.Conflicts, &t.c.heat.ReadContention)
 	}

@@ -126,11 +126,6 @@ func (t *Txn) checkedCall(
 			if reply.Status >= rpc.Busy {
 				return refusal.Of(reply)
 			}
-			if reply.Overtaken {
-				if err := t.checkClock(ctx); err != nil {
-					return err
-				}
-			}
 			if call.Flags&rpc.Peek != 0 {
 				t.notePeekedVersions(reply.Rows)
 			}

@@ -283,7 +283,7 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 		return err
 	}
 	reply.text = historyName(s.ClusterID, recoveries)
-	if reply.at, err = kv.ConfirmedSnapshot(ctx, txn, 0); err != nil {
+	if reply.at, err = txn.Snapshot(ctx, 0); err != nil {
 		return err
 	}
 	if schema, err := catalog.ReadForReplay(ctx, txn); err != nil {

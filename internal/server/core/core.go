@@ -52,6 +52,7 @@ type Config struct {
 	Host      host.Host
 	Network   host.Network
 	Monotonic func() time.Duration
+	Machine   uint64     // see clock.Config
 	CPU       health.CPU // or nil
 	Log       *raftlog.Log
 	Store     *mvcc.Store
@@ -80,6 +81,7 @@ type Config struct {
 	OrphanedAfter     time.Duration    // see txn.Config; zero: a minute
 	AlwaysUsesProxies bool             // see route.Config
 	AlwaysRelays      bool             // the directory and gossip go through a relay even in a small region
+	ClocksNeverStop   bool             // see clock.Config.NeverStops
 
 	Spend  func(replica.Work)                    // see replica.Config
 	Sealed func(group base.TxnID, runs []kv.Txn) // see txn.Config
@@ -176,6 +178,7 @@ func New(cfg Config) (*Core, error) {
 	c.clock = clock.New(clock.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Monotonic: cfg.Monotonic, Members: c.timeServers, Log: cfg.Logger,
 		Unreached: c.unreachedSeeds, Outdated: c.outdated, Confirmed: func() { c.forks.Serve() },
+		Machine: cfg.Machine, NeverStops: cfg.ClocksNeverStop, AnyWay: anyWay{c},
 		Saved:      clock.Record{Servers: cfg.Log.Note(clockNote), Boots: cfg.Log.Note(bootsNote)},
 		Recovering: len(cfg.Log.Note(clockRecoveryNote)) > 0, Founder: cfg.Founder && cfg.Log.Note(clockNote) == nil,
 		Save: func(saved clock.Record) error {
@@ -257,6 +260,13 @@ func New(cfg Config) (*Core, error) {
 	c.forks = c.newForkGuard()
 	c.survey()
 	return c, nil
+}
+
+// anyWay is the network with detours, for the clock, which is made before that.
+type anyWay struct{ c *Core }
+
+func (w anyWay) Send(to base.NodeID, class host.Class, port host.Port, message []byte) {
+	w.c.detours.Send(to, class, port, message)
 }
 
 // saveClock gives the log the clock's record. A kill may leave only the first of these notes, and then the next start

@@ -17,7 +17,7 @@ type groups struct{ c *Core }
 
 func (g groups) Serve(run func(context.Context, []byte, kv.Member) []byte) {
 	g.c.shipping.Serve(func(ctx context.Context, request []byte) ([]byte, error) {
-		member, err := g.c.txns.Executor().NewMember()
+		member, err := g.c.txns.Executor().NewMember(ctx)
 		if err != nil {
 			return nil, err
 		}

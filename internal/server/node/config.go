@@ -26,16 +26,17 @@ const minMemory = 64 << 20
 
 // Config is the flags of "regionfast start". Errors name them as flags.
 type Config struct {
-	Data        string
-	Region      string // if empty, the folder's, or DefaultRegion
-	Listen      string
-	Advertise   string // if empty, Listen
-	SQL, HTTP   string
-	Join        []string // if empty, an empty folder becomes a new cluster
-	Memory      int64
-	CatchUpRate int64 // the most bytes a second that this node takes to catch up, or zero
-	Certs       string
-	Insecure    bool
+	Data            string
+	Region          string // if empty, the folder's, or DefaultRegion
+	Listen          string
+	Advertise       string // if empty, Listen
+	SQL, HTTP       string
+	Join            []string // if empty, an empty folder becomes a new cluster
+	Memory          int64
+	CatchUpRate     int64 // the most bytes a second that this node takes to catch up, or zero
+	ClocksNeverStop bool  // see clock.Config.NeverStops
+	Certs           string
+	Insecure        bool
 	// EncryptionKey names the key file of an encrypted data folder.
 	EncryptionKey string
 

@@ -225,6 +225,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: n.otherSeeds(),
 		Starts: id.Starts, Beats: m.syncStamp.Beats,
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
+		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop,
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,

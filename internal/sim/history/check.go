@@ -56,13 +56,8 @@ func (o *Order) checkRealTime(txns []*Txn) error {
 				known = append(known, milestone{ended.End, places[ended], ended})
 			}
 		}
-		start := t.Start - max(t.Staleness, t.leeway())
+		start := t.Start - t.Staleness
 		from := known[sort.Search(len(known), func(i int) bool { return known[i].at >= start })-1]
-		if t.leeway() != 0 {
-			if seen := o.lastWriteSeenBy(t); seen.place > from.place {
-				from = seen
-			}
-		}
 		if t.Version.Time != 0 {
 			if places[t] <= from.place {
 				return fmt.Errorf("place %d is taken by %v\nwhich began after place %d was known to %v", places[t], t, from.place, from.by)

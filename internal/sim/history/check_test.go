@@ -41,13 +41,6 @@ func (t *Txn) staleBy(d time.Duration) *Txn {
 	return t
 }
 
-// woken gives the transaction a gateway that has lost time, and has the lease of one key.
-func (t *Txn) woken(leased base.Key) *Txn {
-	t.LostTime = 3
-	t.OwnLeases = []base.Span{base.Point(leased)}
-	return t
-}
-
 // Each history follows a transaction that wrote a = b = 10, from 0 to 1.
 func TestCheck(t *testing.T) {
 	write := func() *Txn { return txn(2, 3, 2, put("a", 20), put("b", 20)) }
@@ -64,9 +57,6 @@ func TestCheck(t *testing.T) {
 		"a read sees half":                   {[]*Txn{write(), txn(2, 5, 0, get("a", 20), get("b", 10))}, false},
 		"a scan misses a row":                {[]*Txn{txn(2, 3, 0, onlyA)}, false},
 		"timestamps against real time":       {[]*Txn{txn(2, 3, 3, put("a", 1)), txn(4, 5, 2, put("b", 1))}, false},
-		"a woken node uses its own lease":    {[]*Txn{txn(2, 3, 3, put("a", 1)), txn(5, 6, 2, put("b", 1)).woken("b")}, true},
-		"a woken node uses another's lease":  {[]*Txn{txn(2, 3, 3, put("a", 1)), txn(5, 6, 2, put("b", 1)).woken("c")}, false},
-		"a woken node misses a commit":       {[]*Txn{write(), txn(5, 6, 0, get("a", 10)).woken("a")}, false},
 		"write skew":                         {[]*Txn{txn(2, 5, 2, get("a", 10), put("b", 0)), txn(2, 5, 3, get("b", 10), put("a", 0))}, false},
 		"an acknowledged write is lost":      {[]*Txn{txn(2, 3, 0, put("a", 20))}, false},
 		"a failed write is committed":        {[]*Txn{write().ending(Failed, kv.ErrConflict)}, false},

@@ -40,9 +40,6 @@ type Txn struct {
 	Name       string
 	Start, End time.Duration // in true time
 	Staleness  time.Duration // that it asked for
-	LostTime   time.Duration // by its gateway's clock, in a recent pause
-	OwnLeases  []base.Span   // that its gateway had meanwhile, if it had lost time
-	Skew       time.Duration // between the nodes' times, after a recent pause of a time server
 	Guessed    bool          // its results mean nothing unless it committed
 	Steps      []Step
 	Withheld   int // the client would have had the results of the last so many Steps only with the commit

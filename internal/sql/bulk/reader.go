@@ -43,7 +43,7 @@ type Page struct {
 func (s Source) Read(ctx context.Context, readers int, visit func(context.Context, Page) error) error {
 	var began base.Timestamp
 	err := retry.ThroughFailover(ctx, func() (err error) {
-		began, err = kv.View(s.DB, func(txn kv.Txn) (base.Timestamp, error) { return kv.ConfirmedSnapshot(ctx, txn, 0) })
+		began, err = kv.ConfirmedNow(ctx, s.DB)
 		return err
 	})
 	if err != nil {

@@ -26,6 +26,9 @@ var ErrOutdated = fmt.Errorf("%w: a part of the schema that this transaction has
 // BeginAttempt before a commit. The pin moves to a newer catalog only if every earlier statement's reads are
 // unchanged in it, and the transaction's snapshot then moves up with it.
 type Pin struct {
+	// Client, which may be nil, outlasts Reset. It can only spare the pin trips: see witness.go.
+	Client Client
+
 	store  *Store
 	cached *Cached
 	view   *Snapshot // cached, noting what is read in reads
@@ -51,6 +54,7 @@ type Pin struct {
 	at          base.Timestamp // the transaction's timestamp so far; zero until it is first needed
 	sure        bool           // the lease has vouched for the catalog at that timestamp, but for unsure
 	unsure      *kv.Footprint
+	unwitnessed bool           // it has relied on this node's clock alone: see witness.go
 	minReadTime base.Timestamp // the transaction must not read rows at a timestamp below this
 	raised      bool           // floor has risen since the transaction's snapshot was last compared with it
 
@@ -81,7 +85,7 @@ func (p *Pin) Reset(store *Store) {
 		reads = Reads{}
 	}
 	reads.rewind(readsMark{})
-	*p = Pin{store: store, view: p.view, reads: reads, used: p.used[:0], lastSchema: p.lastSchema}
+	*p = Pin{Client: p.Client, store: store, view: p.view, reads: reads, used: p.used[:0], lastSchema: p.lastSchema}
 	p.moveTo(store.Current())
 	p.raised = false
 }
@@ -106,7 +110,7 @@ func (p *Pin) StartOver(from StatementStart) bool {
 	}
 	p.reads.rewind(from.reads)
 	*p = Pin{
-		store: p.store, cached: p.cached, view: p.view, reads: p.reads, used: p.used[:from.used],
+		Client: p.Client, store: p.store, cached: p.cached, view: p.view, reads: p.reads, used: p.used[:from.used],
 		queries: p.queries[:from.queries], userSchema: p.userSchema, minReadTime: p.minReadTime,
 	}
 	p.Keep()
@@ -207,7 +211,7 @@ func (p *Pin) Restart() {
 // unconfirmed, unless the lease vouches for that before ctx ends. It returns Excused.
 func (p *Pin) ExcuseUnlessCurrent(ctx context.Context) bool {
 	if !p.excused {
-		_, err := p.store.confirmed(ctx, &kv.Footprint{All: true})
+		_, err := p.store.confirmed(ctx, p.asked(), &kv.Footprint{All: true})
 		p.excused = err != nil
 	}
 	return p.excused
@@ -294,8 +298,8 @@ func (p *Pin) watched() *kv.Footprint {
 	return &p.everything
 }
 
-// Confirm makes sure that all that the transaction has read of the catalog holds at its timestamp. That makes no
-// trip, and waits only while a change to those very reads is committing. If they do not hold, it fails with
+// Confirm makes sure that all that the transaction has read of the catalog holds at its timestamp. That waits only
+// for the clock's witnesses, and while a change to those very reads is committing. If they do not hold, it fails with
 // ErrReplan or another kv.ErrConflict. txn is nil if the transaction has not begun one.
 func (p *Pin) Confirm(ctx context.Context, txn kv.Txn) error {
 	if p.mustReplan {
@@ -393,6 +397,9 @@ func (p *Pin) moveToPresent(ctx context.Context) error {
 	if err := p.store.Mend(ctx); err != nil {
 		return err
 	}
+	if err := p.store.lease.Witness(ctx, p.momentToWitness()); err != nil {
+		return err
+	}
 	now, err := p.store.lease.Now(ctx)
 	if err == nil && now > p.at {
 		p.at = now
@@ -404,7 +411,7 @@ func (p *Pin) moveToPresent(ctx context.Context) error {
 // ConfirmNow makes sure that what the transaction has read of the catalog still holds at the present, for an effect
 // that takes place at once and not at the transaction's timestamp. It fails as Confirm does.
 func (p *Pin) ConfirmNow(ctx context.Context) error {
-	current, err := p.store.confirmed(ctx, p.watched())
+	current, err := p.store.confirmed(ctx, p.asked(), p.watched())
 	if err == nil && p.changedIn(current) {
 		err = p.adopt(current)
 	}
@@ -413,7 +420,7 @@ func (p *Pin) ConfirmNow(ctx context.Context) error {
 
 // Present returns a catalog that is the present one in all that the transaction has read. The pin stays where it is.
 func (p *Pin) Present(ctx context.Context) (*Snapshot, error) {
-	current, err := p.store.confirmed(ctx, p.watched())
+	current, err := p.store.confirmed(ctx, p.momentToWitness(), p.watched())
 	return current.Snapshot, err
 }
 
@@ -422,7 +429,7 @@ func (p *Pin) Present(ctx context.Context) (*Snapshot, error) {
 func (p *Pin) ConfirmSequence(ctx context.Context, sequence *Table) error {
 	reads := Position(sequence.ID)
 	reads.Add(entry(objectEntry, sequence.ID, ""))
-	current, err := p.store.confirmed(ctx, reads)
+	current, err := p.store.confirmed(ctx, p.asked(), reads)
 	if err != nil || current.Has(sequence) {
 		return err
 	}
@@ -436,12 +443,12 @@ func (p *Pin) UsePosition(sequence ID) { p.reads.note(positionEntry, sequence, "
 func (p *Pin) UseGate(table ID) { p.reads.note(gateEntry, table, "") }
 
 // Freshen moves the pin to the present catalog if the earlier statements allow that. Otherwise the transaction stays
-// at its timestamp. Like Confirm it makes no trip, and it fails with ErrReplan if the running statement is affected.
+// at its timestamp. It waits as Confirm does, and it fails with ErrReplan if the running statement is affected.
 func (p *Pin) Freshen(ctx context.Context) error {
 	if p.private != nil {
 		return nil
 	}
-	current, err := p.store.confirmed(ctx, &kv.Footprint{All: true})
+	current, err := p.store.confirmed(ctx, p.asked(), &kv.Footprint{All: true})
 	if err != nil || !p.canAdopt(current) {
 		return err
 	}

@@ -75,8 +75,11 @@ func NewStore(db kv.DB, lease kv.CatalogLease) *Store {
 // Current makes no trip.
 func (s *Store) Current() *Cached { return s.current.Load() }
 
-// confirmed returns a catalog that is the present one, as far as some reads are concerned.
-func (s *Store) confirmed(ctx context.Context, reads *kv.Footprint) (*Cached, error) {
+// confirmed returns a catalog that is no older than a moment, as far as some reads are concerned.
+func (s *Store) confirmed(ctx context.Context, moment base.Moment, reads *kv.Footprint) (*Cached, error) {
+	if err := s.lease.Witness(ctx, moment); err != nil {
+		return s.Current(), err
+	}
 	now, err := s.lease.Now(ctx)
 	if err == nil {
 		_, err = s.lease.Confirm(ctx, now, reads)
@@ -376,7 +379,7 @@ func (s *Store) lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) (*Cach
 // present is Reload, mostly without its trip. Only the removal of pending elements has no notice.
 func (s *Store) present(ctx context.Context) (*Cached, error) {
 	if len(s.Current().Tried()) == 0 {
-		current, err := s.confirmed(ctx, &kv.Footprint{All: true})
+		current, err := s.confirmed(ctx, s.lease.Moment(), &kv.Footprint{All: true})
 		if err != nil || len(current.Tried()) == 0 {
 			return current, err
 		}

@@ -214,7 +214,7 @@ func (r *rowLocker) missed(ops []kv.Op) bool {
 func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
 	var at base.Timestamp
 	if l.Shares {
-		if at, err = kv.ConfirmedSnapshot(c.ctx(), c.Session.Txn(), 0); err != nil {
+		if at, err = c.Session.Txn().Snapshot(c.ctx(), 0); err != nil {
 			return nil, err
 		}
 	}

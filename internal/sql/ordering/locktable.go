@@ -238,6 +238,10 @@ func (l *Locks) readFromPresent() error {
 	if l.env.SnapshotIsFixed() {
 		return nil
 	}
+	// This machine may have been stopped during the wait.
+	if err := l.node.lease.Witness(l.env.Context(), l.node.lease.Moment()); err != nil {
+		return err
+	}
 	now, err := l.node.lease.Now(l.env.Context())
 	if err == nil {
 		_, err = l.env.Txn().Snapshot(l.env.Context(), now)

@@ -17,7 +17,7 @@ import (
 
 const (
 	rightLength = 1200 * time.Millisecond // as long as a node's support
-	// tendEvery leaves time for three of the longest trips, before the right is within base.MaxPause of its end.
+	// tendEvery leaves time for five of the longest trips before the right ends.
 	tendEvery = 350 * time.Millisecond
 	// leastStock is how many values a holder keeps in hand. A crash skips them, as it does 32 in PostgreSQL.
 	leastStock = 32
@@ -37,7 +37,7 @@ type right struct {
 
 // use returns the Behind of a value that is drawn at a time, if the right covers that.
 func (r *right) use(at base.Timestamp) (behind base.Timestamp, ok bool) {
-	if at.Add(base.MaxPause) >= r.until {
+	if at >= r.until {
 		return 0, false
 	}
 	r.behind = max(r.behind, at)

@@ -11,7 +11,7 @@ func (p *Participant) findCeiling(q *Request) {
 	if len(q.SpanItems) == 1 && !p.table.Ingesting(q.Footprint, base.MaxTimestamp) {
 		vacant = p.table.VacantEnd(q.SpanItems[0].Span, q.Time)
 	}
-	if vacant.Empty() || p.leaseEndsSoon(q) {
+	if vacant.Empty() {
 		p.answer(q, rpc.Reply{})
 		return
 	}
@@ -19,6 +19,5 @@ func (p *Participant) findCeiling(q *Request) {
 	if observer := p.server.Observer; observer != nil {
 		observer.Reads(read, q.Time)
 	}
-	q.overtaken = !p.table.Readable(read, base.MaxTimestamp)
 	p.answer(q, rpc.Reply{Rest: vacant, Time: p.server.node.GCThreshold()}) // a deletion from before then may be gone
 }

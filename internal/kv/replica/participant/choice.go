@@ -45,7 +45,6 @@ func (p *Participant) choose(q *Request) {
 		}
 		room -= len(rows[i].Row)
 	}
-	q.overtaken = p.leaseEndsSoon(q)
 	p.history.noteAnswer(q)
 	p.answer(q, rpc.Reply{Rows: rows})
 }

@@ -127,7 +127,7 @@ func (p *Participant) prepare(q *Request) {
 		Txn: q.Txn, Owner: q.Owner, Urgent: q.Flags&rpc.Urgent != 0,
 		Footprint: q.Footprint, Anchor: q.Anchor, AllKeys: q.AllKeys,
 	}
-	record.Time = max(p.timestampFor(record), q.Time)
+	record.Time = max(p.timestampFor(record), q.Time, q.NotBefore)
 	isBackdated := q.Time != 0 && p.isBackdated(q)
 	if isBackdated {
 		probe.Hit("a record is backdated")

@@ -28,7 +28,6 @@ func (p *Participant) lock(q *Request) {
 		return
 	}
 	room := p.server.node.Sizes().Page()
-	declined := false
 	for i := range q.Items {
 		if room <= 0 {
 			rows = rows[:i]
@@ -79,12 +78,9 @@ func (p *Participant) lock(q *Request) {
 			holders, _ := p.table.Holders(it, q.Owner)
 			refusedBy = append(refusedBy, holders[:min(len(holders), 1)]...)
 		}
-		declined = declined || answer == locks.Declined
 		rows[i] = rpc.Row{Row: row, Written: written, Granted: answer == locks.Granted}
 		room -= len(row)
 	}
-	// A lock that is granted goes by the newest row, whatever the timestamp.
-	q.overtaken = p.leaseEndsSoon(q) || declined && p.overtaken(q)
 	p.history.noteAnswer(q)
 	p.answer(q, rpc.Reply{Rows: rows, Holders: refusedBy, Time: p.serveTogether(q, rows)})
 }

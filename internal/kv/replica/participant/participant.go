@@ -93,7 +93,7 @@ type Participant struct {
 
 	history      lockHistory    // see latecopy.go
 	newestMark   base.Timestamp // the highest that the range has put in the server's readMarks
-	newestCommit base.Timestamp // no decided write to the range is above this: see overtaken.go
+	newestCommit base.Timestamp // no decided write to the range is above this
 	readLeases   readLeases
 
 	// committedBarrier is the commit timestamp of the last schema change whose outcome is known here. The replicated

@@ -19,7 +19,7 @@ import (
 // Nothing is recalled or replicated. A read lease counts as served, so the next leaseholder begins above it.
 
 const (
-	// readLeaseLength outlasts base.MaxPause and two renewals over the longest link. No writer waits for longer.
+	// readLeaseLength outlasts a commit and two renewals over the longest link. No writer waits for longer.
 	readLeaseLength = 900 * time.Millisecond
 	// Each writer that has had to wait doubles the time for which the range must be unwritten, between these bounds.
 	// That is forgotten once read leases have lasted for maxBackOff. So at most about one write a minute waits.

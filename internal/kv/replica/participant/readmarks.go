@@ -95,7 +95,7 @@ func (p *Participant) serveReadOf(q *Request) {
 
 // timestampFor returns the lowest timestamp at which a record may be prepared.
 func (p *Participant) timestampFor(record *state.PreparedTxn) base.Timestamp {
-	lowest := max(p.startOf(record.Txn), p.leader.NextClosed()+1)
+	lowest := max(record.Txn.Time, p.leader.NextClosed()+1)
 	aboveAll := max(lowest, p.lease.MaxUsed()+1)
 	if aboveAll == lowest || len(record.Items) > fewItems || len(record.SpanItems) > 0 {
 		return aboveAll

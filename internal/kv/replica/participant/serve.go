@@ -117,7 +117,6 @@ func (p *Participant) isReadable(q *Request) bool {
 	}
 	readable, blocker := p.table.ReadableFrom(&q.decided, q.Footprint, q.Time)
 	if readable || q.skipsDeletions() && p.table.ReadableButForDeletions(q.Footprint, q.Time) {
-		q.overtaken = q.overtaken || p.overtaken(q)
 		q.readableIn = p.table
 		return true
 	}

@@ -20,8 +20,6 @@ type Request struct {
 	From    base.Process  // the gateway
 	Arrived time.Duration // the time of its arrival, or of the last reply that told its gateway to go on waiting
 
-	overtaken bool // see overtaken.go
-
 	reusable, answered bool // see spares.go
 
 	// The lock table under which it was last noted as a read, and the timestamp: see readmarks.go.
@@ -141,7 +139,6 @@ func (s *Server) Answer(q *Request, reply rpc.Reply) {
 	reply.ID = q.ID
 	to := q.From.Node
 	if reply.Status == rpc.OK {
-		reply.Overtaken = q.overtaken
 		to = reply.Address(to, q.Via)
 	}
 	s.node.Reply(to, reply)

@@ -18,7 +18,6 @@ const vouchWithin = 700 * time.Millisecond
 // timestamp. The caller has seen to it that no more such records can come.
 func (p *Participant) vouch(q *Request) {
 	if !p.awaitsOutcome(q, q.Time) {
-		q.overtaken = p.overtaken(q)
 		p.server.Vouch(q, p.state)
 	} else if q.Flags&rpc.NoWait != 0 || p.server.node.Now()-q.Arrived > vouchWithin {
 		probe.Hit("a leaseholder declines to vouch")

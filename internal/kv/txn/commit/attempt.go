@@ -34,6 +34,8 @@ type Terms struct {
 	Owner *base.TxnID
 	// Catalog is nil for a footprint that relies on no cached catalog.
 	Catalog kv.Catalog
+	// Began is a moment after the transaction began. It commits above all that was acknowledged by then.
+	Began base.Moment
 
 	// The commit's timestamp is above After, and below Before unless that is zero. Extender is then asked for a later
 	// end when the attempt is late.
@@ -69,6 +71,8 @@ type answers struct {
 // Commit makes one attempt. The call is an rpc.Prepare with a footprint, a signal and the flags of its transaction, and
 // may have been admitted. Any error but kv.ErrAmbiguous means that this attempt never will commit.
 func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (result Result, err error) {
+	assert.That(terms.Began != 0, "an attempt does not say when its transaction began")
+	witnessed := c.cfg.Clock.Witnessed(terms.Began) // before the clock is read
 	now, err := c.Now(ctx)
 	if err == nil && terms.Exact != 0 && (terms.Exact <= terms.After || terms.Exact <= now.Latest && !terms.Reserved) {
 		err = refusal.ErrLate
@@ -110,6 +114,14 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		Each:  func(_ rpc.Footprint, reply *rpc.Reply) error { return heard.note(reply, terms.HearsAll) },
 		Check: func() error { return watch.check(call) },
 	}
+	if !witnessed {
+		// The highest record gives the timestamp, so only one need wait for the witnesses. The others travel meanwhile.
+		handlers.BeforeLast = func() error {
+			present, err := c.WitnessedNow(ctx, terms.Began)
+			call.NotBefore = present.Latest
+			return err
+		}
+	}
 
 	result.Slow, err = c.sendPrepares(call, handlers, terms.Bytes, terms.WasSlow)
 	result.Conflicts = heard.conflicts
@@ -117,7 +129,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	refused := heard.firstRefusal != nil
 	failed := refused || err != nil && call.Undelivered()
 	if refused {
-		if forgotten := c.checkRemembered(a.id); forgotten != nil {
+		if forgotten := c.checkRemembered(call); forgotten != nil {
 			failed = false
 			err = forgotten
 		}

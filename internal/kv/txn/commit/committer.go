@@ -35,7 +35,7 @@ import (
 type Config struct {
 	Self   base.Process
 	Host   host.Host
-	Clock  base.Clock
+	Clock  base.WitnessedClock
 	Router *route.Router
 	// Working reports whether a gateway answers, and is able to finish its transactions.
 	Working func(base.Process) bool
@@ -97,6 +97,14 @@ func (c *Committer) Now(ctx context.Context) (base.Interval, error) {
 	}
 	return base.Interval{}, fmt.Errorf("%w: this node reaches too few of those that order transactions",
 		kv.ErrUnavailable)
+}
+
+// WitnessedNow is Now, with a Latest that is above all that was acknowledged before a moment.
+func (c *Committer) WitnessedNow(ctx context.Context, moment base.Moment) (base.Interval, error) {
+	if err := kv.Witness(ctx, c.cfg.Clock, moment); err != nil {
+		return base.Interval{}, err
+	}
+	return c.Now(ctx)
 }
 
 // WaitPast returns once every node's Latest is above a timestamp. For a commit that is nearly always so

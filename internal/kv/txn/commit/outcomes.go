@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -80,9 +81,14 @@ var errForgotten = errors.New("the ranges may no longer remember it")
 
 // checkRemembered is for an attempt that has just been refused. If it is old enough to have been swept, it may
 // have been committed by recovery and forgotten, and the refusal proves nothing.
-func (c *Committer) checkRemembered(id base.TxnID) error {
-	now, err := c.Now(c.life)
-	if err == nil && now.Latest.Sub(id.Time) >= c.cfg.OrphanedAfter {
+func (c *Committer) checkRemembered(prepare *route.Call) error {
+	// Only a range that has had an earlier copy can have forgotten one. This machine may have been stopped in between.
+	refusedAt := base.LongAgo
+	if prepare.Resent() {
+		refusedAt = c.cfg.Clock.Moment()
+	}
+	now, err := c.WitnessedNow(c.life, refusedAt)
+	if err == nil && now.Latest.Sub(prepare.Txn.Time) >= c.cfg.OrphanedAfter {
 		return errForgotten
 	}
 	return err

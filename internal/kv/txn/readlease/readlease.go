@@ -48,10 +48,12 @@ type Lease struct {
 	Until base.Timestamp
 }
 
-// Serves reports whether a read may rely on the lease. The timestamp may be too low by base.MaxPause, if this node's
-// clock has been stopped, and the answer must be the same for the true one.
+// commitRoom is how much of a lease must be left, so that a commit which relies on it is not refused as late.
+const commitRoom = 300 * time.Millisecond
+
+// Serves reports whether a read may rely on the lease.
 func (l *Lease) Serves(at base.Timestamp) bool {
-	return l.Written <= at && at.Add(base.MaxPause) < l.Until
+	return l.Written <= at && at.Add(commitRoom) < l.Until
 }
 
 // Held is the leases that a node has had at some moment. They are in order and apart, and never change.

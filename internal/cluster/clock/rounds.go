@@ -1,0 +1,310 @@
+package clock
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+)
+
+// A node asks its witnesses in numbered rounds, and a base.Moment is the number of the next round to leave. So it needs
+// no clock to say what came after what. All who wait share a round, and one that ends stands for all before it.
+//
+// A search is a round that goes to many nodes. Those that end it, and the next to answer, get the rounds that follow.
+// With that spare one, the loss of a witness holds nobody up.
+
+const (
+	// A round leaves once the last has ended, or else a little after that left: roundsPerTrip in a trip, and no more
+	// often than roundGap. That bounds the wait for a round, and sends fewer as an overload makes the trips longer.
+	roundGap, roundsPerTrip = 4 * time.Millisecond, 8
+	// A node that is asking searches every searchEvery, in case a nearer witness has come.
+	searchEvery = time.Second
+	// It also searches when a round is late. These gaps hold each time server to 2,000 searches a second.
+	searchGap, searchGapPerNode = 50 * time.Millisecond, 500 * time.Microsecond
+	// witnessTimeout is the same as for a range that does not answer.
+	witnessTimeout = 10 * time.Second
+	// keptWaiters bounds the waiters whose memory is used again. It is 10,000 a second over a trip of 100 ms.
+	keptWaiters = 1024
+)
+
+// rounds is a node's state as one that asks. Service.mu guards it.
+type rounds struct {
+	panel     panel
+	open      []round // the oldest first
+	witnesses []base.NodeID
+	sought    base.Moment   // the search that found them, until it has found the spare one too
+	trip      time.Duration // that the last round took
+
+	askedAt, searchedAt time.Duration
+	searches            int
+
+	waiters, unused []*waiter
+	wanted          base.Moment   // the latest that any has waited for
+	tendAt          time.Duration // when the task next looks, or zero if it waits to be told
+	stopped         bool
+}
+
+type round struct {
+	number   base.Moment
+	askedAt  time.Duration
+	searches bool
+	answers  []testimony
+}
+
+// A waiter is a call of Witness. It has no timer of its own.
+type waiter struct {
+	moment   base.Moment
+	giveUpAt time.Duration
+	signal   host.Signal
+	released atomic.Bool
+}
+
+// Moment implements base.WitnessedClock.
+func (s *Service) Moment() base.Moment { return base.Moment(s.nextRound.Load()) }
+
+// Witnessed implements base.WitnessedClock.
+func (s *Service) Witnessed(moment base.Moment) bool {
+	return s.cfg.NeverStops || moment <= base.Moment(s.witnessed.Load())
+}
+
+// SteadySince implements base.WitnessedClock.
+func (s *Service) SteadySince() base.Timestamp { return base.Timestamp(s.steadySince.Load()) }
+
+// Witness implements base.WitnessedClock. It fails with ctx's error or ErrUnwitnessed.
+func (s *Service) Witness(ctx context.Context, moment base.Moment) error {
+	if s.Witnessed(moment) {
+		return nil
+	}
+	w := s.addWaiter(moment)
+	for !w.released.Load() && ctx.Err() == nil {
+		w.signal.Wait(ctx, host.Forever)
+	}
+	s.removeWaiter(w)
+	if s.Witnessed(moment) {
+		return nil
+	} else if err := ctx.Err(); err != nil {
+		return err
+	}
+	return ErrUnwitnessed
+}
+
+func (s *Service) addWaiter(moment base.Moment) (w *waiter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.rounds
+	if last := len(r.unused) - 1; last >= 0 {
+		w = r.unused[last]
+		r.unused = r.unused[:last]
+	} else {
+		w = &waiter{signal: s.cfg.Host.NewSignal()}
+	}
+	now := s.cfg.Monotonic()
+	*w = waiter{moment: moment, giveUpAt: now + witnessTimeout, signal: w.signal}
+	if r.stopped || s.Witnessed(moment) {
+		w.released.Store(true)
+		return w
+	}
+	r.waiters = append(r.waiters, w)
+	r.wanted = max(r.wanted, moment)
+	s.askIfDue(now)
+	return w
+}
+
+func (s *Service) removeWaiter(w *waiter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.rounds
+	if !w.released.Load() {
+		r.waiters = slices.DeleteFunc(r.waiters, func(other *waiter) bool { return other == w })
+	}
+	if len(r.unused) < keptWaiters {
+		r.unused = append(r.unused, w)
+	}
+}
+
+// release ends the wait of those that are picked.
+func (r *rounds) release(pick func(*waiter) bool) {
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		if pick(w) {
+			w.released.Store(true)
+			w.signal.Notify()
+		}
+		return w.released.Load()
+	})
+}
+
+// askIfDue sends a round if one is due, and sees to it that the task looks when the next is.
+func (s *Service) askIfDue(now time.Duration) {
+	r := &s.rounds
+	if len(r.waiters) > 0 && now >= s.nextRoundAt() {
+		s.ask(now)
+	}
+	if len(r.waiters) > 0 {
+		s.tendBy(s.nextRoundAt())
+	}
+}
+
+// nextRoundAt returns when a round is due, given that somebody waits.
+func (s *Service) nextRoundAt() time.Duration {
+	r := &s.rounds
+	switch {
+	case len(r.open) == 0:
+		return 0
+	case r.wanted >= s.Moment():
+		return min(r.askedAt+max(roundGap, r.trip/roundsPerTrip), r.lateAt())
+	}
+	return r.lateAt()
+}
+
+// lateAt returns from when the oldest open round calls for a search.
+func (r *rounds) lateAt() time.Duration {
+	gap := max(searchGap, time.Duration(r.panel.others)*searchGapPerNode)
+	return max(r.open[0].askedAt+r.trip*5/4+2*roundGap, r.searchedAt+gap)
+}
+
+func (s *Service) ask(now time.Duration) {
+	r := &s.rounds
+	searches := len(r.witnesses) == 0 || now >= r.searchedAt+searchEvery || len(r.open) > 0 && now >= r.lateAt()
+	number := base.Moment(s.nextRound.Add(1) - 1)
+	r.askedAt = now
+	r.open = append(r.open, round{number: number, askedAt: now, searches: searches})
+	if s.tryToEnd(now, len(r.open)-1) { // a node that is alone needs no answer
+		return
+	}
+	asked := r.witnesses
+	if searches {
+		r.searchedAt = now
+		r.searches++
+		asked = r.panel.candidates(slices.Clone(asked), int(s.cfg.Self.Node)+r.searches)
+	}
+	question := timeQuestion{run: s.cfg.Self.Incarnation, round: number}
+	question.Code(s.beginMessage(questionTag))
+	for _, node := range asked {
+		s.sendMessage(s.cfg.AnyWay, node)
+	}
+}
+
+// tryToEnd ends an open round, and all before it, if its answers are enough.
+func (s *Service) tryToEnd(now time.Duration, i int) bool {
+	r := &s.rounds
+	r.panel.seat(now, s.m)
+	own, hasTime := s.Now()
+	if !hasTime {
+		return false
+	}
+	var room [8]testimony
+	counting := room[:0]
+	for _, t := range r.open[i].answers {
+		if wait := min(t.latest.Sub(own.Latest)-maxRaise, t.arrivedAt+raiseAfter-now); wait > 0 {
+			s.tendBy(now + max(wait, roundGap))
+		} else {
+			counting = append(counting, t)
+		}
+	}
+	needed, enough := r.panel.choose(counting)
+	self := timeAnswer{machine: s.cfg.Machine, latest: own.Latest, loans: s.m.loans}
+	if !enough || r.panel.awaitsLoan(testimony{timeAnswer: self, from: s.cfg.Self.Node}, counting[:needed]) {
+		return false
+	}
+	ended := r.open[i]
+	if ended.searches {
+		r.witnesses = r.witnesses[:0]
+		r.sought = ended.number
+	}
+	for _, t := range counting[:needed] {
+		r.witnesses = appendNew(r.witnesses, t.from)
+		own.Latest = raise(&s.latest, t.latest)
+	}
+	raise(&s.steadySince, r.panel.steadySince(counting[:needed], own.Latest))
+	s.witnessed.Store(uint64(ended.number))
+	r.trip = now - ended.askedAt
+	r.open = slices.Delete(r.open, 0, i+1)
+	r.release(func(w *waiter) bool { return w.moment <= ended.number })
+	return true
+}
+
+// testify answers another node's question.
+func (s *Service) testify(to base.NodeID, question timeQuestion) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answer := timeAnswer{timeQuestion: question, machine: s.cfg.Machine}
+	_, answer.hasTime = s.Now()
+	answer.past = s.Past()
+	answer.latest = max(base.Timestamp(s.latest.Load()), answer.past)
+	answer.steadySince = s.m.setbacks.steadySince
+	answer.loans = s.m.loans
+	answer.Code(s.beginMessage(answerTag))
+	s.sendMessage(s.cfg.AnyWay, to)
+}
+
+// takeTestimony takes the answer to one of this node's questions.
+func (s *Service) takeTestimony(from base.NodeID, answer timeAnswer) {
+	s.NotePast(answer.past)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.rounds
+	i := slices.IndexFunc(r.open, func(open round) bool { return open.number == answer.round })
+	// A far one would only burden a time server, with the rounds of every region that has just three nodes.
+	if answer.round == r.sought && s.cfg.Monotonic() < r.searchedAt+3*r.trip+roundGap {
+		r.witnesses = appendNew(r.witnesses, from)
+		r.sought = 0
+	}
+	if i < 0 || answer.run != s.cfg.Self.Incarnation {
+		return
+	}
+	now := s.cfg.Monotonic()
+	r.open[i].answers = append(r.open[i].answers, testimony{answer, from, now})
+	if s.tryToEnd(now, i) {
+		s.askIfDue(now)
+	}
+}
+
+// tendBy has the task look at the rounds no later than at some time.
+func (s *Service) tendBy(at time.Duration) {
+	if r := &s.rounds; r.tendAt == 0 || at < r.tendAt {
+		r.tendAt = at
+		s.tendNow.Notify()
+	}
+}
+
+// tendRounds is the task that does what no message or caller brings about, until ctx is done.
+func (s *Service) tendRounds(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.tendNow.Wait(ctx, s.tendIfDue())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rounds.stopped = true
+	s.rounds.release(func(*waiter) bool { return true })
+}
+
+// tendIfDue returns how long the task may wait.
+func (s *Service) tendIfDue() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.rounds
+	now := s.cfg.Monotonic()
+	if r.tendAt != 0 && now >= r.tendAt {
+		r.tendAt = 0
+		s.tend(now)
+	}
+	if r.tendAt == 0 {
+		return host.Forever
+	}
+	return r.tendAt - now
+}
+
+func (s *Service) tend(now time.Duration) {
+	r := &s.rounds
+	for i := len(r.open) - 1; i >= 0; i-- {
+		if s.tryToEnd(now, i) {
+			break
+		}
+	}
+	r.release(func(w *waiter) bool { return now >= w.giveUpAt })
+	r.open = slices.DeleteFunc(r.open, func(open round) bool { return now >= open.askedAt+expiry })
+	s.askIfDue(now)
+}

@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"context"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// The lease vouches for the catalog at a timestamp. If this machine has been stopped with its clock, its timestamps are
+// old ones. So a pin reads the clock only after the moment of its client's request has been witnessed.
+//
+// One kind of run need not wait for that: one whose answers count only if it commits. Its commit has a witnessed
+// timestamp, and BeginAttempt holds the catalog up to there.
+
+// Client is the session that a pin works for.
+type Client interface {
+	// Asked returns a moment after the client asked for the running statement.
+	Asked() base.Moment
+	// CountsOnCommit reports whether the client gets none of the run's answers until an attempt to commit has
+	// succeeded, or ConfirmWithoutCommit has.
+	CountsOnCommit() bool
+}
+
+func (p *Pin) asked() base.Moment {
+	if p.Client == nil {
+		return p.store.lease.Moment()
+	}
+	return p.Client.Asked()
+}
+
+// momentToWitness is asked, for a check that a commit makes again.
+func (p *Pin) momentToWitness() base.Moment {
+	if p.Client != nil && p.Client.CountsOnCommit() {
+		p.unwitnessed = true
+		return base.LongAgo
+	}
+	return p.asked()
+}
+
+// ConfirmWithoutCommit makes the checks that a run has left to a commit which it will not make. It fails as Confirm does.
+func (p *Pin) ConfirmWithoutCommit(ctx context.Context, txn kv.Txn) error {
+	if !p.unwitnessed {
+		return nil
+	}
+	if err := p.store.lease.Witness(ctx, p.asked()); err != nil {
+		return err
+	}
+	if snapshot, _ := observed(txn); snapshot != 0 { // a speculative run's may have been a guess
+		if _, err := txn.Snapshot(ctx, 0); err != nil {
+			return err
+		}
+	}
+	if err := p.moveToPresent(ctx); err != nil {
+		return err
+	}
+	return p.Confirm(ctx, txn)
+}
