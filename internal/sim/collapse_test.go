@@ -20,7 +20,8 @@ var (
 	lossSlower = flag.Float64("loss-slower", 1, "how many times slower its cores are, which makes it that much quicker")
 )
 
-// groupedPeak is the transfers a second that five nodes hold when an account's tables share ranges.
+// groupedPeak is the transfers a second that five nodes hold when an account's tables share ranges, and no
+// transaction waits for witnesses in other regions.
 const groupedPeak = 2500
 
 // loss loses the region, starts the sweep, and judges what follows.
@@ -30,7 +31,7 @@ type loss func(l *loadTest, cut bool, sweep func() []*payment)
 // clients use TLS, and the sweep is as many transfers as the peak has in 1.7 s. Odd seeds cut the region off.
 func loseARegionAsInTheBenchmark(t *testing.T, seeds uint64, nodesPerRegion int, slower float64, lose loss) {
 	peak := groupedPeak * float64(nodesPerRegion) / slower
-	layout := ledgerLayout{rangesPerRegion: 20, together: true}
+	layout := ledgerLayout{rangesPerRegion: 20, together: true, clocksNeverStop: nodesPerRegion < 3}
 	underLoadWithPeak(t, seeds, nodesPerRegion, peak, layout, func(l *loadTest, seed uint64) {
 		for _, n := range l.nodes {
 			n.process.SlowDown(slower)
@@ -69,6 +70,21 @@ func TestLosingARegionUnderLoadEndsInNoCollapse(t *testing.T) {
 		lost := l.Now()
 		takeover := l.loseUSEast(cut, 20*second, sweep)
 		l.requireNormal(lost, takeover+10*second)
+	})
+}
+
+// The same with witnesses in other regions, at the half of the peak that the README allows.
+func TestLosingARegionOfWitnessesUnderLoadStopsNoRangeFor10s(t *testing.T) {
+	t.Parallel()
+	const slower = 8
+	const peak = groupedPeak / slower
+	underLoadWithPeak(t, 1, 1, peak, ledgerLayout{rangesPerRegion: 20, together: true}, func(l *loadTest, seed uint64) {
+		for _, n := range l.nodes {
+			n.process.SlowDown(slower)
+		}
+		l.warmUp(peak / 2)
+		l.secure = true
+		l.loseUSEast(seed%2 == 1, 12*second, func() []*payment { return l.burst(peak * 17 / 10) })
 	})
 }
 
@@ -124,7 +140,8 @@ func TestSurvivorsOfALossAtThePeakOutlastLoginsThatAreGivenUp(t *testing.T) {
 func loseARegionAtThePeak(t *testing.T, socketCost time.Duration, atEnd func(*loadTest)) {
 	const slower = 16
 	const peak = groupedPeak * 14 / 10 / slower // with full cores, which hold no p99
-	underLoadWithPeak(t, 1, 1, peak, ledgerLayout{rangesPerRegion: 8, together: true}, func(l *loadTest, _ uint64) {
+	layout := ledgerLayout{rangesPerRegion: 8, together: true, clocksNeverStop: true}
+	underLoadWithPeak(t, 1, 1, peak, layout, func(l *loadTest, _ uint64) {
 		l.socketCost = socketCost
 		for _, n := range l.nodes {
 			n.process.SlowDown(slower)
