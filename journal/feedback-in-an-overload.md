@@ -25,7 +25,7 @@ logins cost as much as 7,000 more. So the backlog cannot end before 22,000 / (7,
 | Refusals and late reads came after the client's second. | Up to 1,000 a second. | Both allow for the node's queues. |
 | Plain logins were held to a share, timed out, and came again. Those that were pushed out made the pool drop all its connections. | A login that is given up costs about 70% of a whole one. On 25 machines, 10.7 million ended in EOF. | No share for them, room for 8,192 to wait, and `53300` for one that is pushed out. |
 | Key exchanges got a quarter of the node's cores, even if it had a fifth of them. | By reading. The simulator had scaled that by itself. | A share of what the node obtains, which falls to 4% while queues are long. |
-| Congested polls made a node give up its time, and its leases. | [29 times in one run](stopped-clocks.md#witnesses-that-vouch). | It keeps its time. |
+| Congested polls made a node give up its time, and its leases. | [29 times in one run](stopped-clocks-by-margins.md#witnesses-that-vouch). | It keeps its time. |
 
 ## Each by itself
 

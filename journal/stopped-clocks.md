@@ -2,180 +2,116 @@
 
 Status: in use.
 
-**Problem.** A node advances the time servers' last replies by its own monotonic clock. A hypervisor can stop that clock
-with the machine, as QEMU does for a live migration. The node wakes with a `Latest` that is too low by the length of the
-stop, P. It then reads below commits that were acknowledged meanwhile:
-[100 ms were enough](bugs/y10-paused-machine-gave-stale-reads.md).
+**Problem.** A node advances the time servers' last replies by its own monotonic clock. A hypervisor can stop that clock with the machine.
+The node wakes with a `Latest` that is too low by the length of the stop. [Margins](stopped-clocks-by-margins.md) covered 300 ms, and
+not the order of commits. A review showed [seven kinds of wrong answer](bugs/5e2a1ea6/kb1-woken-machine-answered-by-an-old-time.md) beyond them.
 
-## What can show a stop
+## The rule
 
-| Witness | Verdict |
-| --- | --- |
-| The wall clock, `CLOCK_BOOTTIME`, Go's monotonic clock | They all come from the one counter that has stopped. A guest that is told of a suspend is already handled. Comparing them would have passed the reproduction, which stops only the raw clock, and would have mended nothing. |
-| A gap between two ticks of a watchdog | By the stopped clock there is none. |
-| A peer's `Earliest`, on any message | Proof, if it is above this node's `Latest`. But its absence proves nothing, since the message may be older than the stop. |
-| The reply to a poll that was sent after the moment in question | Proof of a stop if its lower bound is above `Latest`. Proof that `Latest` was high enough if its upper bound is not. |
+After a request has been read, its node asks two nodes on two other machines for their `Latest`, and raises its own to the highest.
+Only then may the request take a timestamp. [The architecture](../docs/architecture/time.md#when-a-clock-stops) says where each path waits.
 
-So until it has made a round trip, a woken node is in exactly the state of one that never stopped. Whatever it does
-without a round trip is safe only for a P that a margin covers.
+**Proof.** Call a node *right* while its `Latest` is above all that any node has seen as past. Assume that one of the three is right when it
+reads its clock. Whatever was acknowledged before the request was past by then, because of commit wait. So it is below that reading, and below the
+request's timestamp. Leases, read leases, the catalog's lease and a sequence's schedule are all compared with timestamps, and need no more.
+The length of the stop and the speed of the network do not enter, so a stop that is too short to notice is covered too.
 
-## Each role
+**Which nodes are right.** A stop only lowers the stopped node's `Earliest`, which is safe. A node that has not stopped is right by the
+usual argument, that any two sets of three seats share one, unless a counter falls back. Others may then go by its old replies for two
+seconds, so the node keeps its `Latest` on the former course for that long (`setbacks.go`). Two things are left inside the assumption.
 
-A stop makes `Earliest` too low, which is always safe. Only the uses of `Latest` need thought.
+- A node that takes its time anew in those seconds has no former course. With one stopped server it is out by no more than the others' skew.
+- A fall that is smaller than a link's jitter is not seen. It can put a node out by no more than itself.
 
-| Role | What a low `Latest` does | Rule | Safe for |
-| --- | --- | --- | --- |
-| Commit wait; a follower's support; closed timestamps | Nothing. They use `Earliest`. | | any P |
-| A restart that waits out its promises | Nothing. Its polls were all sent after the last run had ended. | | any P |
-| A new leaseholder | It writes below what the old one served, which breaks even serializability. | Votes, releases and handovers carry the sender's `Earliest`. | any P |
-| A gateway that reads | It misses commits. | The leaseholder marks the reply if a later write exists, and the gateway then checks its clock. | any P |
-| A gateway that names a time for others | A backup, an exported snapshot or an LSN misses commits. | It [checks its clock first](bugs/new-woken-node-named-an-old-time.md). | any P |
-| A gateway that writes | It is ordered before an acknowledged commit. | A conflict orders it anyway. Besides, the leaseholder stamps no lower than its own `Earliest`. | any P, if the leaseholder is another node |
-| A gateway with its own lease | The lease may have gone to another. | A reply is marked, too, if the lease ends within `MaxPause`. | `MaxPause`, and any P [once it has noticed](bugs/new-old-leases-after-a-noticed-stop.md) |
-| A gateway with a read lease | The lease may have run out. | It stops `MaxPause` before the end. | the same |
-| The catalog's lease | The same. | A holder stops `MaxPause` before a changer may take its lease for ended. | `MaxPause` |
-| Bounded staleness | The read is P older. | The snapshot is `MaxPause` younger. | `MaxPause` |
-| A time server | Others advance its last reply too far. `Earliest` can rise only to the next honest lower bound, so the promise is missed by at most the skew between two counters: up to 61 µs in the simulator, in clusters of three nodes in one region. | A node drops a lower bound that a reply makes unlikely. A server that has been set back starts again at once, so that lagging counters do not add up to a majority. | one machine at a time |
+**Small clusters.** Three nodes must answer with one dead, so there a node may have to do with one witness. It then hears from every time server
+that it has its time from. Any other node with time has a recent reply from one of those seats, so the servers name their borrowers, and the node
+waits until those have lost their time (`loans.go`). A poll counts as a loan only if its sender has time, or a node that can speak but not hear would
+hold the others up for ever. Questions take detours, so that one cut link holds nobody up either.
+
+**The model.** `clock.TestWitnessesAreOnThreeMachinesInEverySmallCluster` goes through every way to put up to six nodes on machines and give
+them seats, every set that a node with time can hear, and every set that can answer: 1,059,910 cases. Whoever has time finds witnesses, and they are
+on three machines unless two hold most seats. That model has no time in it. The simulator found [what it missed](bugs/5e2a1ea6/kb9-small-cluster-lost-time.md).
 
 ## What cannot be done
 
-**No margin covers every P.** Let a node be gateway and leaseholder, and stop until its lease has gone and a write has
-been acknowledged. It answers the next read with no trip, as it would have without the stop.
+**No answer is safe without a trip,** and that includes a stale one. Until it has heard from another machine, in an exchange that began after the request,
+a woken node is in the state of one that never stopped. So a node that is cut off must refuse a stale read too. A region that is cut off as a whole still
+has its own witnesses, and serves stale reads until its time ends. A cluster of one machine cannot know that it has stopped at all.
 
-**Two transactions without a conflict cannot be kept in order for free.** Let T1 begin and end during the stop, on other
-nodes. T2 begins on the woken node, on a range that it leads. Its timestamp is fixed before any message is sent. To be
-above T1's it must be P ahead of `Latest`, and then every commit waits P longer. A read through the node's own lease has
-the same limit: it is right in its own rows, but does not push later writers of those rows above T1.
+**One witness does not cover two stops,** since it may be the second. **Two do not cover three.** If a node and all who have answered it stopped together,
+they are in the state of three that did not. In a cluster of five those three must answer, since the other two may be dead.
 
-**A small loss cannot be told from a slow link.** A node suspects a stop if a reply, given half of the quickest round
-trip for its way back, is 5 ms above its upper bound. A smaller loss leaves `Latest` near the true time or above it. Every
-`Earliest` is behind the true time by the way from its third-nearest server, so in five regions that is harmless.
-
-## What is left of a short stop
-
-Each of these has a counterexample in `sim/stoppedclocks_test.go`, which is expected to fail. The prices are worked out from
-the round trips. None of these remedies was built.
-
-| Case | Counterexample | What would close it, and its price |
-| --- | --- | --- |
-| The node's own lease | us-east acknowledges a write. us-west wakes 77 ms later and writes another range, 151 ms below it. The test drops its pings, as a client can be read before them. | The timestamp is fixed before any message, so it must be 300 ms ahead, or be open to a veto. A veto needs a poll in every commit. It also needs a second round: once every record exists, recovery may commit the transaction without its gateway. Followers could instead each raise the timestamp, but then two majorities give two timestamps, and choosing one is that second round. |
-| Two nodes | The node with three seats wakes 284 ms behind the other's `Earliest`. | It would have to hear from the other to have time. Its interval would grow from nothing to a round trip, which commits wait out, and time would end with either node. |
-
-## Witnesses that vouch
-
-The first check took a moment for good once one quick reply had not contradicted the bounds. That left three stale reads.
-
-| Case | Counterexample |
-| --- | --- |
-| Two stops at once | eu-west checked its clock against eu-central, which had lost as much, while the others' news was lost. |
-| Congested polls | Replies and pings came 400 ms late, so none showed a loss of 300 ms. |
-| The first half second | A poll spanned a stop of 100 ms, and seemed to take 30 ms in place of 130. `Latest` stayed below what was past. |
-
-All three looked at a reply's lower bound, which a slow way back lowers. Its upper bound does not depend on the way back:
-the counter was read after the poll left. So a reply now *vouches* if its counter, less half of the quickest trip, is at most
-5 ms above the lowest `Latest` of the unchecked moments. Two time servers must vouch, or one if that makes three seats with the
-node's own. If they answer for 1.5 s without vouching, the node gives up its bounds.
-
-| Option | Verdict |
-| --- | --- |
-| Refuse slow replies as witnesses | Overtaken reads would wait for as long as the congestion lasts. |
-| Move an overtaken read up whenever one poll does not vouch | One late packet would fail a report with `40001`. Any later poll can vouch as well, since a loss stays. |
-| The leaseholder as the witness | It may be the node that has stopped. |
-| All four other time servers | Covers any number of stops, but every check waits for the farthest region, and for a dead one. |
-| **Two that vouch** | Built. |
-
-The price, in simulated time, from 24 seeds of 12 s. Both builds ran the same seeds.
-
-| Committed transactions | Before: count, median, p99 | After |
-| --- | --- | --- |
-| 6 clients: read-only | 3,134; 65.5 ms; 0.85 s | 3,090; 65.8 ms; 1.04 s |
-| 6 clients: transfers | 1,697; 98.1 ms; 1.45 s | 1,620; 98.2 ms; 1.41 s |
-| 16 clients on two hot rows: read-only | 5,306; 70.8 ms; 1.22 s | 5,144; 70.9 ms; 1.05 s |
-| The same: transfers | 2,010; 205 ms; 2.01 s | 1,892; 234 ms; 2.22 s |
-| The same with two nodes in each region: read-only | 5,142; 71.1 ms; 1.05 s | 4,857; 71.2 ms; 1.06 s |
-| The same: transfers | 1,967; 239 ms; 2.06 s | 1,812; 239 ms; 2.38 s |
-
-So clients that read rows which others are writing got 1 to 8% less done. A transfer that reads nothing pays nothing.
-
-**A wrong guess.** At first a node that gave up its bounds had no time until three seats had answered anew. In an overload
-after a region's loss, that happened twice. Each time the node then took a congested trip for the quickest, so that quicker replies
-looked like stops: 27 false alarms followed, and leases lapsed. It now keeps the quickest trip, and only raises its upper bounds
-to those of the last replies. A transaction that starts again therefore checks its new timestamp too.
-
-Polling two servers every 10 ms made 6,400 messages a second on 20 nodes. Polls ahead now go three times in a round trip.
-
-## What the simulator excuses
-
-It first excused every transaction of a node for 2.5 s after a stop, and any stop of up to 80 ms for ever, through restarts.
-Now a node's `Latest` is excused until it counts a pause or restarts, and for two seconds at most. Only a stop that is shorter
-than the way from its nearest other time server, plus 5 ms, is excused for longer. A transaction is excused only if it
-touches a key whose lease its gateway had at its start, its commit or its end.
-
-One of the first 500 seeds of `-episode migrations` then failed: 7310163, for
-[a lower bound that outlived a time server's stop](bugs/new-stopped-time-server-kept-its-lower-bound.md).
-So did one of the next 800: 7320763, for [a stop just above the stated limit](bugs/new-short-stop-went-unnoticed.md).
+**A commit cannot have its timestamp fixed beside the check,** as commits are. Once all its records exist, recovery commits it at their highest timestamp,
+whatever its gateway has learned since. So one record must wait.
 
 ## The options
 
-| Option | Cost | |
-| --- | --- | --- |
-| Add P to every `Latest` | 300 ms on a commit of 70 to 150 ms. The only one that keeps every order. | not built |
-| Read at `Latest` + P | The read high-water mark then costs the writers the same. | not built |
-| Every node announces its `Latest`, and a commit waits for all of them or for P | The same guarantee. But all-to-all messages every few milliseconds, and one slow node delays every commit. | not built |
-| An uncertainty interval of P, with a restart on any write inside it | Each read of two hot rows makes a second trip, and read-only transactions fail with `40001` on healthy clocks. | not built |
-| The leaseholder compares the read's timestamp with its own `Earliest` | It sees nothing if it is the node that stopped, and takes every queue for a stop. | not built |
-| Check the clock before every strong read | A trip to the nearest other time server: 30 to 40 ms with one node in a region. | not built |
-| **Check it only if the leaseholder knows of a later write, and poll ahead while that is common** | See below. | built |
+| Option | Verdict |
+| --- | --- |
+| Ask before every request | Right, and simplest. A transfer from us-west to eu-central would take 218 ms in place of 153. |
+| **The same, but a commit that has read nothing holds back only its nearest prepare** | Built. The far prepares travel meanwhile. |
+| Read at once, and hold the answer until witnesses have vouched for the old `Latest` | It would hide the trip behind a far read. But a witness reads its clock later, so vouching needs a margin and a guess at the way there. That leaves short stops open, and makes statements start again on healthy clocks. |
+| An empty record in ranges that two other machines lead | Worked out, not built. A local transfer would take 68 to 95 ms, where holding a prepare takes 80 to 180. But a transfer has 2.2 records and would have nearly four, and each would depend on two other regions' leaseholders. |
+| A veto by the gateway or the followers | Not built. It alone would make a commit free. Recovery must then tell whether a dead gateway had answered, so replicas must keep when each record arrived, and recoveries must agree through the anchor's log. That changes the stored format and the rule of atomic commit. It is the next thing to try for regions of one node. |
+| Commit low, and refuse snapshots between the low timestamp and the true one | It would not stop a commit under a revoked right, and the change feed would have the wrong order. |
 
-The mark needs no look at storage. A commit is past by the time that it is decided, so on healthy clocks a range's newest
-commit is rarely above a fresh snapshot. When it is, the snapshot is old enough to have been checked. Undecided writes are
-in the lock table, and are compared by key.
-
-`MaxPause` is 300 ms, which is QEMU's default limit on a migration's downtime. A longer one would keep a read that may
-be two seconds old from using a follower.
+A witness whose own polls are slow has a `Latest` that is far ahead. So an answer that is over 5 ms ahead counts only after 200 ms, and others are asked meanwhile.
+A node asks one spare witness too. Without it, the loss of us-east held every other region up until a search had ended.
 
 ## What it costs
 
-These are simulated times, from 24 seeds of 20 s with five regions, in which clients read and transfer among a few rows. Both
-builds ran the same seeds.
+These are of real processes in five regions, on a quiet machine of 32 cores. The two builds took turns. A cell has the median of three runs, and the worst in brackets.
 
-| | Before: median, p99 | After |
+```sh
+regionfast bench ledger --nodes-per-region N --accounts 20000 --duration 7s --warm-up 2s --memory 1GiB --rate 2000
+```
+
+| ms | 1 node in a region: 5e2a1ea6 | With witnesses | 3 nodes: 5e2a1ea6 | With witnesses |
+| --- | --- | --- | --- | --- |
+| A transfer, p50 | 73.9 (74.1) | 142.8 (142.8) | 74.6 (74.8) | 74.9 (75.3) |
+| A transfer, p99 | 158.2 (158.5) | 198.9 (199.2) | 158.7 (159.0) | 158.5 (158.5) |
+| A transfer across regions, p50 | 101.9 (102.0) | 144.1 (144.4) | 102.7 (103.0) | 102.7 (102.8) |
+| A local read of a quiet row, p50 | 0.6 (0.6) | 72.4 (72.6) | 1.1 (1.1) | 1.8 (1.8) |
+| CPU for a transfer and its read | 1.68 (1.70) | 1.67 (1.80) | 3.59 (3.74) | 4.25 (4.30) |
+| An ORM's transfer, p50, with `--schema orm --rate 100` | 249 (253) | 688 (760) | 2,683 (2,814) | 2,396 (2,609) |
+| The same, p99 | 1,890 (2,245) | 4,571 (6,865) | 8,110 (12,567) | 7,029 (8,086) |
+
+With three nodes each had 270 requests a second, so nearly every request had a round of its own. Busier nodes share more. The ORM's rows are of a cluster's first
+nine seconds, in which neither build held the rate. Its steady state and the peak were not measured.
+
+**A region's loss, with one node in a region.** These are simulated, on slow cores, under six seeds. The survivors' witnesses are then up to 130 ms away, so their p99 is about 300 ms, where it was 190.
+
+| Until the last range took a write | 5e2a1ea6 | With witnesses |
 | --- | --- | --- |
-| 6 clients: read-only transactions | 70.7 ms, 1.09 s | 71.2 ms, 1.17 s |
-| 6 clients: transfers | 97.7 ms, 1.33 s | 97.6 ms, 1.47 s |
-| 16 clients on two hot rows: read-only transactions | 91.4 ms, 1.23 s | 91.2 ms, 1.19 s |
-| The same: transfers | 131.5 ms, 1.67 s | 131.4 ms, 1.54 s |
-| From the loss of a region until every range takes a write, 159 losses | 1.7 s, 4.4 s | 1.6 s, 2.3 s |
+| At 70% of the old peak | 6.7 to 8.6 s | 8.3 to 10.2 s |
+| At half of it, which is the README's limit | not run | 5.6 to 7.3 s |
+| With CPU to spare, in random runs: median, p99 | 1.6 s, 2.3 s | 1.7 s, 2.4 s |
 
-The last row's p99 is of two runs. With other seeds the new build took 4.4 s as well.
+So such a cluster needs more headroom. Two tests that are sized by the old peak and its p99 now run without witnesses, at their old limits:
+`TestLosingARegionUnderLoadEndsInNoCollapse` and `TestSurvivorsOfALossAtThePeakGoOnCommitting`, with its twin that is expected to fail. With witnesses they missed a limit
+under two seeds and one seed of six. `TestLosingARegionOfWitnessesUnderLoadStopsNoRangeFor10s` is the second row.
 
-- A prepare reads the clock once more at its leaseholder, and a transaction that reads does so twice more at its gateway.
-- The first overtaken read after a quiet second waits for a trip to the second-nearest other time server.
-- While reads are overtaken a node sends 100 polls a second to each of [two time servers](the-beat.md), in place of 4. In a large cluster it sends
-  fewer, so that a server gets at most 10,000 a second.
+`--clocks-never-stop` leaves the witnesses out, for machines that cannot be stopped. It has no margins either.
 
 ## What failed, and wrong guesses
 
-- The first version took only contradicting bounds for a stop. In 5 of 200 seeds a node 130 ms from the nearest other time
-  server lost 100 ms, and kept a `Latest` that was 20 ms below what was past.
-- The second looked for a rise of both bounds, and the third for a reply that beat the quickest trip. Both missed most of
-  those seeds. A poll that is under way during the stop seems to take 30 ms in place of 130, and that one reply raised the
-  lower bound and spoiled the quickest trip. Letting each trip take a sixteenth off still failed 2 of 1,500 seeds,
-  as a dozen extra polls span one stop. Now it falls by a sixteenth in each period, from a view's first half second on.
-  Two seconds there let a node that had just restarted miss a stop.
-- The catalog's margin was first the changer's to wait. A change beside a half cut-off holder then took over 10 s in 9 of 48
-  seeds, where it had in 1. The holder's lease is renewed seconds ahead, so there the margin is free.
-- A time server that lagged by less than the interval's width did not start again. With three nodes, the next stop
-  elsewhere then set back three seats of five.
-- Replies carry the mark, and not the leaseholder's time. A reply's time misses any stop that is shorter than its way
-  back, which is 75 ms from the farthest region.
-- A veto was considered: a gateway that notices during a commit would abort it. It closes the last gap only if every
-  commit waits for a poll, and it would add an exception to "committed once every record exists".
+- **The first build collapsed in a flood.** The wait for witnesses did not count towards the 700 ms within which an overloaded node refuses a read. Clients
+  timed out and connected again, and no transfer was answered. It counts now, and a request takes its moment before it queues for admission.
+- **Fewer rounds did not help a region's loss.** The guess was that their CPU slowed it. With three rounds in a trip in place of eight, it got worse.
+  The longer waits do it, by way of more connections and more timeouts.
+- **A witness without time first answered with its counter.** After a stop of 152 s that put a keeper's `Latest` 152 s ahead of its own time, and no range had a lease.
+- **Restarting a time server whose node's `Latest` had run ahead** mended that, but left a single node ahead. An interval of over 4 s is now no time at all.
+- **Three stops of 4 ms in a row** left three counters behind, each by less than the 5 ms at which a server started again. It now does so as soon as it is provably behind.
+- Nine of the first 500 seeds with long stops failed. One was a wrong order, which the loans mend, and one was the keeper above. In the other seven the simulator
+  asked too much. It held a rerun to what was acknowledged after its order had arrived, and it bounded the bare `Latest` of nodes that the assumption counts as stopped.
 
-## A short stop that one of two nodes did not notice
+## What the simulator allows
 
-Seed 800028699 fails at dc9547d4. In a cluster of two, the node with two seats stops for 28 ms while the other is cut off from
-some traffic. The way between them is 15 ms, so the simulator demands that the stop be noticed within 2 s. When those end,
-a node's `Latest` is still 9.3 ms below a timestamp that is past. The run stops at that check, so it shows no wrong answer and
-rules none out. A guess, not tested: the node's uncertainty grew during the cut and hid the stop. The check is unchanged, and
-`TestOneOfTwoNodesNoticesAShortStopDuringACut` replays the seed as an expected failure.
+The check of the history allows nothing. One or two machines stop, for 1 ms to 3 minutes, in clusters of any size, and a third of them wake cut off.
+In a quarter of the seeds all the nodes of a region are one machine.
+
+The check of each node's bare `Latest` still makes allowances (`sim/migrations.go`), since a stopped node is wrong by nature. They are the assumption in numbers:
+a stopped node gets its time back within 2 s, or 4 s if two have stopped, and the others are right to within 1 ms.
+
+Scripted scenarios run half of their seeds without witnesses, and random runs a third of those without stops. With one node in a region the trip would
+otherwise move every race that they were written for. Eight scenarios that count trips always run without.

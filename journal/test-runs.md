@@ -641,4 +641,4 @@ exec regionfast "$@"
 ## 100,000 seeds on dc9547d4
 
 Of the 100,000 seeds from 800,000,000, all passed but 800028699, in which [a short stop of a clock went
-unnoticed](stopped-clocks.md#a-short-stop-that-one-of-two-nodes-did-not-notice). They took under an hour on the spare time of 32 cores.
+unnoticed](stopped-clocks-by-margins.md#a-short-stop-that-one-of-two-nodes-did-not-notice). They took under an hour on the spare time of 32 cores.

@@ -60,7 +60,7 @@ groups:
       - alert: RegionfastClockPaused
         expr: increase(regionfast_clock_pauses_total[15m]) > 0
         labels: {severity: ticket}
-        annotations: {summary: "The clock of {{ $labels.instance }} has stood still, as in a live migration. Beyond 300 ms that can give stale reads."}
+        annotations: {summary: "The clock of {{ $labels.instance }} has stood still, as in a live migration. That is safe for two machines at a time."}
       - alert: RegionfastCommitsFailing
         expr: sum(rate(regionfast_commit_failures_total{reason=~"ambiguous|unavailable|overloaded"}[5m])) > 1
         for: 5m

@@ -8,11 +8,8 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
-- [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed).
-  A machine that is stopped together with its clock for over 300 ms can give a stale read in the moment before it notices.
-  After a shorter stop, a transaction there can be ordered before an earlier commit with which it has no conflict.
-  A cluster of two nodes is not covered, nor are three machines that stop at once.
-  [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) have the limits.
+- [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
+  No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
   sometimes not told. Drop the slots when you put folders back.
@@ -101,6 +98,10 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [KB52, AU1. A test was kept off a path on which it found keys left behind](5e2a1ea6/kb52-keys-left-in-a-test.md)
 - [G10. One COPY had an audit entry for each 16,384 rows](5e2a1ea6/g10-copy-is-audited-many-times.md)
 - [BL10, BL11, BL14. Some loads and rewrites were limited to one commit](5e2a1ea6/bl10-loads-of-any-size.md)
+- [KB1 to KB5, KB7, KB8, KB11. A machine that had stopped with its clock gave stale reads and a wrong order](5e2a1ea6/kb1-woken-machine-answered-by-an-old-time.md),
+  which was the rest of [Y10](y10-paused-machine-gave-stale-reads.md)
+- [KB6. A woken gateway reported a commit as failed](5e2a1ea6/kb6-woken-gateway-believed-a-refusal.md)
+- [KB9. In a small cluster, a stop set back the cluster's time](5e2a1ea6/kb9-small-cluster-lost-time.md)
 - [G1. A routine in SQL skipped row security in the transaction that made it](5e2a1ea6/g1-new-routine-skips-row-security.md)
 - [G2, G3, G4. A role called routines on which it had no EXECUTE](5e2a1ea6/g2-calls-without-execute.md)
 - [G12, G13. Moving a table's rows ran its owner's code as the caller](5e2a1ea6/g12-moved-rows-run-code-as-the-caller.md)

@@ -20,7 +20,7 @@ three planted bugs.
 
 **What is left.** What such a transaction has read, or been given a voucher for, before the notice stands. So does its view of the
 catalog. The three expected failures of Y10 all come before any notice is possible, and need
-[a longer wait in every commit](../stopped-clocks.md#what-cannot-be-done).
+[a longer wait in every commit](../stopped-clocks-by-margins.md#what-cannot-be-done).
 
 **Not chosen.** Starting every doubted transaction again would be simpler. But a node also doubts its clock in an overload, and
 long reports would then fail with `40001` for rows that nobody had written in the doubted moment.
