@@ -81,6 +81,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
 - [TA2. A decommission counts a long-dead node as a copy](5e2a1ea6/ta2-decommission-counts-a-dead-node.md) (open)
 - [TA4. Draining the executor of hot rows fails the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md) (open)
+- [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md) (open).
+  It comes from [a test of the fixes of loads and rights](5e2a1ea6/attack-on-loads-and-rights.md).
 - [TA3. A decommission leaves the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md) (open)
 
 ## Fixed since 5e2a1ea6
