@@ -57,7 +57,7 @@ func TestARebuildOfAnOlderIndexHasTheDefaultsOfItsWriters(t *testing.T) {
 			c, db := open(t, "CREATE ROLE writer LOGIN; CREATE ROLE reader LOGIN; ALTER ROLE reader SET TimeZone = 'UTC'")
 			c.setOddly(prefix)
 			c.setOddly("SET")
-			c.must(append(ofTheSettings, indexOfDay, checkOfDay, "GRANT INSERT ON fees TO writer")...)
+			c.must(append(ofTheSettings, indexOfDay, checkOfDay, "ALTER TABLE fees OWNER TO writer")...)
 			c.must(prefix + " default_transaction_read_only = on") // which is not for the nodes
 			c = upgraded(t, db, unnumbered, withoutOrigins...)
 			c.settle()

@@ -10,8 +10,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
-- [TE1. A rebuild runs a writer's function as the table's owner](5e2a1ea6/te1-rebuild-runs-a-writers-code.md) (open)
-- [TE3. A rebuild takes the time zone of a role that has never written the table](5e2a1ea6/te3-rebuild-takes-another-roles-zone.md) (open)
 - [TE2. A cursor's calls are checked for whoever fetches from it](5e2a1ea6/te2-definers-cursor-is-refused.md) (open)
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed).
   A machine that is stopped together with its clock for over 300 ms can give a stale read in the moment before it notices.
@@ -84,6 +82,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md) (open).
   It comes from [a test of the fixes of loads and rights](5e2a1ea6/attack-on-loads-and-rights.md).
 - [TA3. A decommission leaves the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md) (open)
+- [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
 
 ## Fixed since 5e2a1ea6
 
@@ -165,6 +164,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TB2. An update of a UNIQUE DEFERRABLE column stops a subscription for good](5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md)
 - [TB3. A subscription writes a row before the one that its CHECK looks for](5e2a1ea6/tb3-subscription-reorders-tables.md)
 - [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md)
+- [TE1. A rebuild runs a writer's function as the table's owner](5e2a1ea6/te1-rebuild-runs-a-writers-code.md)
+- [TE3. A rebuild takes the time zone of a role that has never written the table](5e2a1ea6/te3-rebuild-takes-another-roles-zone.md)
 
 ## The faults of 85308f66
 

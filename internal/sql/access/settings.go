@@ -33,7 +33,8 @@ func Settings(s *catalog.Snapshot, role, database catalog.ID) (all []catalog.Set
 }
 
 // WritersSettings returns the defaults that shape results for the sessions which write a table, by their names in lower
-// case. Superusers count only if no other role can log in and write it. If the writers differ, it returns those of the
+// case. Only roles that may alter the table count: each role sets its own defaults, and the work runs as the owner.
+// Superusers count only if no other such role can log in. If the writers differ, it returns those of the
 // owner if that is one of them, and otherwise the database's.
 func WritersSettings(s *catalog.Snapshot, table *catalog.Table) map[string]string {
 	database := catalog.Get[*catalog.Schema](s, table.Parent).Parent
@@ -48,10 +49,9 @@ func WritersSettings(s *catalog.Snapshot, table *catalog.Table) map[string]strin
 	}
 	var writers, superusers []catalog.ID
 	for _, role := range catalog.All[*catalog.Role](s) {
-		writes := func(t *catalog.Table) bool { return Held(s, role, t)&(Insert|Update) != 0 }
 		if role.Login && role.Superuser {
 			superusers = append(superusers, role.ID)
-		} else if role.Login && slices.ContainsFunc(append(s.Ancestors(table), table), writes) {
+		} else if role.Login && CheckOwner(s, role, table) == nil {
 			writers = append(writers, role.ID)
 		}
 	}
