@@ -362,6 +362,7 @@ func (s *Session) finishRow(
 		}
 	}
 	run.Params = params
+	run.OfCursor = finish
 	c.running = true
 	defer func() { c.running = false }()
 	err = run.Run(finish, input, func() error {
@@ -456,6 +457,7 @@ var errCursorClosed = errors.New("the cursor was closed")
 func (s *Session) lazily(plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
 	run := s.newContext()
 	run.Params = slices.Clone(params)
+	run.OfCursor = plan
 	return func(yield func([]types.Value, error) bool) {
 		err := run.Run(plan, nil, func() error {
 			row := make([]types.Value, len(plan.Columns))

@@ -275,7 +275,7 @@ func (s *Session) checkPlan(plan *exec.Plan) error {
 func (s *Session) permitCall(c *exec.Context, call *exec.Expr) error {
 	r := cmp.Or(call.Routine.Generic, call.Routine)
 	need := access.Need{Object: r, Privileges: access.Execute, ViewOwner: call.CalledFor}
-	if r.ID == 0 || c.Runs(s.permitted) && slices.Contains(s.permitted.Needs, need) { // a DO block has no ID
+	if r.ID == 0 || c.Covers(s.permitted, need) { // a DO block has no ID
 		return nil
 	}
 	if s.confinement.mending && r.Volatility != catalog.Volatile {

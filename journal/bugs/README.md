@@ -10,7 +10,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
-- [TE2. A cursor's calls are checked for whoever fetches from it](5e2a1ea6/te2-definers-cursor-is-refused.md) (open)
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed).
   A machine that is stopped together with its clock for over 300 ms can give a stale read in the moment before it notices.
   After a shorter stop, a transaction there can be ordered before an earlier commit with which it has no conflict.
@@ -166,6 +165,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TB4. The feed prints `regclass` values by the catalog from when its stream began](5e2a1ea6/tb4-feed-prints-old-names.md)
 - [TE1. A rebuild runs a writer's function as the table's owner](5e2a1ea6/te1-rebuild-runs-a-writers-code.md)
 - [TE3. A rebuild takes the time zone of a role that has never written the table](5e2a1ea6/te3-rebuild-takes-another-roles-zone.md)
+- [TE2. A cursor's calls are checked for whoever fetches from it](5e2a1ea6/te2-definers-cursor-is-refused.md)
 
 ## The faults of 85308f66
 

@@ -197,6 +197,9 @@ type Session interface {
 
 // Context is the state of one running statement. It can be used for one statement after another.
 type Context struct {
+	// OfCursor is a plan that was permitted when its cursor was opened, whoever fetches from it now.
+	OfCursor *Plan
+
 	Env     *types.Env
 	Session Session
 	Params  []types.Value

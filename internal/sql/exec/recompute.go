@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
 )
@@ -13,8 +14,10 @@ import (
 // the new ones that stay the same, and its domains' checks round a trigger. PostgreSQL calls no routine for those, so a
 // writer there needs no EXECUTE for them. This file lets the session tell such calls from the others.
 
-// Runs reports whether the Context is running a plan, which may be nil.
-func (c *Context) Runs(p *Plan) bool { return p != nil && c.plan == p }
+// Covers reports whether the running plan lists a need, and has been permitted: as a cursor's, or as a given one.
+func (c *Context) Covers(permitted *Plan, need access.Need) bool {
+	return c.plan != nil && (c.plan == permitted || c.plan == c.OfCursor) && slices.Contains(c.plan.Needs, need)
+}
 
 // Recomputing returns the table for whose stored values an expression is being evaluated again, or nil.
 func (c *Context) Recomputing() *catalog.Table { return c.recomputing }
