@@ -212,6 +212,7 @@ func (n *node) listen() (closeAll func(), err error) {
 		n.sqlListener.shut()
 		httpServer.Close()
 		n.server.Close()
+		web.Close() // the HTTP server closes it only once its goroutine has begun
 	}, nil
 }
 
