@@ -167,7 +167,7 @@ func (s *shard) checkpoint() {
 func (r *replica) afterCheckpoint() {
 	r.keepLogFrom(r.stored.keep)
 	if r.shard.store.storage.Full.Load() && !r.gone {
-		r.log.Compact(r.trimmable())
+		r.log.Compact(r.stored.durable)
 	}
 	r.noteGarbage()
 	if r.lead != nil {
