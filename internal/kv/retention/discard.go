@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -15,7 +16,7 @@ const notePrefix base.Key = "\x02discard"
 // BackupPrefix begins the name of the hold of a backup that is under way.
 const BackupPrefix = "backup/"
 
-// Discard is kv.Cluster.Discard for a span whose last changes a feed may have yet to read. If there is any hold, it
+// Discard is kv.Cluster.Discard for a span whose last changes a feed may have yet to read. If a hold may need it, it
 // only leaves a note for DiscardDue.
 func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) error {
 	droppedBy, err := kv.Now(ctx, db)
@@ -26,7 +27,7 @@ func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) 
 	if err != nil {
 		return err
 	}
-	if len(holds) > 0 {
+	if slices.ContainsFunc(holds, (*Hold).keepsDropped) {
 		return kv.Update(ctx, db, func(txn kv.Txn) error {
 			Note(txn, span)
 			return nil
@@ -34,6 +35,9 @@ func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) 
 	}
 	return discardNoted(ctx, db, cluster, span, droppedBy)
 }
+
+// keepsDropped is false for the hold of a node's transactions. The barrier of a DROP keeps those from the table anyway.
+func (h *Hold) keepsDropped() bool { return !strings.HasPrefix(h.Name, SnapshotPrefix) }
 
 // Note has DiscardDue discard a span if a transaction commits, whatever becomes of its node. Nothing may use the span
 // after that commit.
@@ -66,7 +70,7 @@ func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster) error {
 	if _, err := Recoveries(ctx, txn, cluster); err != nil {
 		return err
 	}
-	oldest, held, err := Oldest(ctx, txn)
+	oldest, held, err := oldestOf(ctx, txn, (*Hold).keepsDropped)
 	for _, note := range notes {
 		isHeld := held && note.Written >= oldest // a feed may be in the middle of the very commit that wrote the note
 		if err == nil && !isHeld && HeardOf(cluster) == heard {

@@ -2,7 +2,7 @@
 // long transactions.
 //
 // A hold is a row that names a timestamp. Every node reads the holds every few seconds, and collects no version that a
-// read at the oldest of them would need. The rows of a dropped table are kept in the same way (discard.go).
+// read at the oldest of them would need. The rows of a dropped table are kept too, but not for transactions (discard.go).
 //
 // Every hold is bounded. It lapses if it is not renewed within its Life, or if its timestamp falls further behind than
 // the cluster allows. That is written down, so that a higher limit does not bring back a hold whose history has gone.
@@ -137,6 +137,10 @@ func decode(row kv.Pair) (*Hold, error) {
 // Oldest returns the lowest timestamp that any hold keeps. If there is none, it returns the transaction's snapshot, and
 // held is false.
 func Oldest(ctx context.Context, txn kv.Txn) (oldest base.Timestamp, held bool, _ error) {
+	return oldestOf(ctx, txn, func(*Hold) bool { return true })
+}
+
+func oldestOf(ctx context.Context, txn kv.Txn, counts func(*Hold) bool) (oldest base.Timestamp, held bool, _ error) {
 	holds, err := List(ctx, txn, "")
 	if err != nil {
 		return 0, false, err
@@ -144,7 +148,7 @@ func Oldest(ctx context.Context, txn kv.Txn) (oldest base.Timestamp, held bool, 
 	now, err := txn.Snapshot(ctx, 0)
 	oldest = now
 	for _, h := range holds {
-		if !h.Lapsed(now) {
+		if !h.Lapsed(now) && counts(h) {
 			oldest = min(oldest, h.At)
 			held = true
 		}
