@@ -100,8 +100,12 @@ func Punch(path string, from, to, size int64) error {
 	}
 	defer f.Close()
 	info, err := f.Stat()
-	if err != nil || from >= to {
+	if err != nil {
 		return err
 	}
-	return deallocate(f, info.Size()-size+from, to-from)
+	header := info.Size() - size
+	if to == size { // this also frees the blocks that were allocated beyond the end
+		return f.Truncate(header + from)
+	}
+	return deallocate(f, header+from, to-from)
 }
