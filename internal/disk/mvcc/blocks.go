@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/bits"
 	"strings"
 
@@ -39,11 +41,13 @@ type checkedTable struct {
 
 func (t checkedTable) ReadAt(block []byte, offset int64) (int, error) {
 	n, err := t.File.ReadAt(block, offset)
-	if n < len(block) {
+	if n < len(block) && !errors.Is(err, io.EOF) {
 		return n, err
 	}
 	damage := "fails its checksum"
-	if n < largeBlock || passesChecksum(block) {
+	if n < len(block) {
+		damage = "has been cut short"
+	} else if n < largeBlock || passesChecksum(block) {
 		damaged, readErr := endsWithDamagedFooter(t.File, block, offset+int64(n))
 		if readErr != nil {
 			return 0, readErr

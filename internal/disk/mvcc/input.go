@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -94,9 +97,19 @@ func (in *input) openTable(table pebble.SSTableInfo) bool {
 	if err == nil {
 		in.table = &tableReader{file: file}
 		err = in.table.describe()
+	} else if errors.Is(err, os.ErrNotExist) && s.stillHas(table) {
+		err = fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 	}
 	in.fail(err)
 	return err == nil
+}
+
+// stillHas reports whether Pebble uses a table's file, and has not compacted it away since it was listed.
+func (s *Store) stillHas(table pebble.SSTableInfo) bool {
+	levels, _ := s.db.SSTables()
+	return slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool {
+		return t.BackingSSTNum == table.BackingSSTNum
+	})
 }
 
 func (in *input) closeTable() {
@@ -109,7 +122,7 @@ func (in *input) closeTable() {
 
 // fail takes the error of reading a table, or nil.
 func (in *input) fail(err error) {
-	if errors.Is(err, pebble.ErrCorruption) {
+	if errors.Is(err, pebble.ErrCorruption) || errors.Is(err, io.EOF) {
 		in.store.foundCorruption(pebble.DataCorruptionInfo{Path: in.path, Details: err})
 	}
 	in.err = cmp.Or(in.err, err)

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -74,11 +76,17 @@ func inspect(opts Options) (Condition, error) {
 		defer s.Close()
 		newest, err = s.describe(&c)
 	}
-	if err != nil && !errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return c, err
-	}
 	if found, err := pebble.Peek(opts.Dir, fs); err == nil && found.Exists {
 		c.Manifest = found.ManifestFilename
+	}
+	switch {
+	case err == nil || errors.Is(err, pebble.ErrDBDoesNotExist):
+	case s.db == nil && hasBadRecord(fs, c.Manifest): // Pebble went by those before it, whose files may rightly be gone
+		return c, fmt.Errorf("%s is damaged, and its readable part does not fit the files: %w", c.Manifest, err)
+	case s.db == nil:
+		return c, fmt.Errorf("%s, or a file that it lists, is damaged: %w", c.Manifest, err)
+	default:
+		return c, err
 	}
 	for _, name := range names {
 		digits, isTable := strings.CutSuffix(name, ".sst")
@@ -87,6 +95,21 @@ func inspect(opts Options) (Condition, error) {
 		}
 	}
 	return c, nil
+}
+
+func hasBadRecord(fs vfs.FS, manifest string) bool {
+	file, err := fs.Open(manifest)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	for records := record.NewReader(file, 0); err == nil; {
+		var next io.Reader
+		if next, err = records.Next(); err == nil {
+			_, err = io.Copy(io.Discard, next)
+		}
+	}
+	return record.IsInvalidRecord(err)
 }
 
 // describe fills in what the MANIFEST leads to, and returns the number of its newest file of rows.

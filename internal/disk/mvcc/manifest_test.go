@@ -1,7 +1,10 @@
 package mvcc
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,5 +34,25 @@ func TestAStoreOpensWhicheverOfItsNewNamesALossOfPowerKeeps(t *testing.T) {
 			t.Errorf("%d rows are left", n)
 		}
 		must(t, s.Close())
+	}
+}
+
+func TestAManifestThatIsDamagedBeforeAMergeIsNamed(t *testing.T) {
+	const manifest = "rows/MANIFEST-000001"
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	fill(t, s, 0, 10, 1)
+	must(t, s.Flush())
+	before, err := fs.Stat(manifest)
+	must(t, err)
+	offset := before.Size() + 12
+	compact(t, s)
+	must(t, s.Close())
+	file, err := fs.OpenReadWrite(manifest, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = file.WriteAt([]byte("damage"), offset)
+	must(t, errors.Join(err, file.Close()))
+	if _, err := Inspect(Options{FS: fs, Dir: "rows"}); !strings.Contains(fmt.Sprint(err), manifest+" is damaged") {
+		t.Errorf("Inspect gives %v", err)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionfast/internal/base"
 )
 
 // flakyFS has one fault, at a chosen use of a table.
@@ -91,5 +93,16 @@ func TestNoFaultOfATableDuringAMergeLosesRows(t *testing.T) {
 			}
 			must(t, s.Close())
 		}
+	}
+}
+
+func TestAMergeReportsATableThatHasGone(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openRepeatable(t, fs)
+	fill(t, s, 0, 10, 1)
+	must(t, s.Flush())
+	must(t, removeFiles(fs, "rows", func(name string) bool { return strings.HasSuffix(name, ".sst") }))
+	if err := s.Compact(t.Context(), base.Everything); !strings.Contains(fmt.Sprint(s.corrupt()), ".sst") {
+		t.Errorf("the merge would try again after %v", err)
 	}
 }

@@ -53,7 +53,7 @@ type Options struct {
 	Log    *slog.Logger
 	// Room, if not nil, is asked before a merge or Collect writes anything.
 	Room *room.Ledger
-	// Corrupt, if not nil, is told of damage first, before the call that met it fails.
+	// Corrupt, if not nil, is told first of damage, or of an error that Pebble cannot outlive. It should end the process.
 	Corrupt func(error)
 	// Repeatable is for the simulator: files are compacted within Flush and never in the background, so
 	// that even Size depends only on the calls that were made.
@@ -209,11 +209,11 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	}
 	checked := &checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption}
 	o := &pebble.Options{
-		FS:                      &stagingFS{&guardedFS{&manifestFS{checked}, &s.cuts}},
+		FS:                      &stagingFS{&guardedFS{&manifestFS{checked, s}, &s.cuts}},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		DisableWAL:              true,
-		Logger:                  pebbleLog{s.log},
+		Logger:                  pebbleLog{s},
 		EventListener:           events,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newGarbageCollector, newTimeCollector},
 
@@ -336,11 +336,16 @@ func (s *Store) backgroundError(err error) {
 	}
 }
 
-type pebbleLog struct{ log *slog.Logger }
+type pebbleLog struct{ *Store }
 
 func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
 func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
 func (l pebbleLog) Fatalf(format string, args ...any) {
+	for _, arg := range args {
+		if err, isError := arg.(error); isError && l.onCorruption != nil {
+			l.onCorruption(fmt.Errorf("the rows in %s cannot be changed: %w", l.dir, err))
+		}
+	}
 	panic("the store cannot go on: " + fmt.Sprintf(format, args...))
 }
 

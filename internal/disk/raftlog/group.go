@@ -204,7 +204,7 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	w := gathering{next: lo, room: maxBytes, entries: make([]raftpb.Entry, 0, min(hi-lo, 64))}
 	if released := min(hi, g.firstCached()); lo < released {
 		if err := g.gatherForest(&w, s.held.trees, released); err != nil {
-			return nil, fmt.Errorf("entry %d of range %d: %w", w.next, g.id, err)
+			return nil, g.log.report(fmt.Errorf("entry %d of range %d: %w", w.next, g.id, err))
 		}
 	}
 	w.take(s.held.cache, hi)

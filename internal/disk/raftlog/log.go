@@ -40,6 +40,8 @@ type Options struct {
 	Dir          string
 	SegmentBytes int64 // 0 means 64 MiB; a segment ends with the first record that passes this
 	Log          *slog.Logger
+	// Broken, if not nil, is told first if an entry cannot be read or a sync has failed. It should end the process.
+	Broken func(error)
 }
 
 var (
@@ -329,7 +331,16 @@ func (l *Log) syncSegment(s *segment) error {
 }
 
 // fail breaks the log for good.
-func (l *Log) fail(err error) error {
+func (l *Log) fail(err error) error { return l.end(l.report(err)) }
+
+func (l *Log) report(err error) error {
+	if l.opts.Broken != nil {
+		l.opts.Broken(fmt.Errorf("the log in %s cannot be used: %w", l.opts.Dir, err))
+	}
+	return err
+}
+
+func (l *Log) end(err error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.broken == nil {
@@ -342,7 +353,7 @@ func (l *Log) fail(err error) error {
 func (l *Log) read(at place) (*record, error) {
 	s, frame := l.locate(at)
 	if s == nil {
-		return nil, fmt.Errorf("%w: segment %d is gone", ErrCorrupt, at.segment())
+		return nil, fmt.Errorf("%w: %s is gone", ErrCorrupt, l.segmentPath(at.segment()))
 	}
 	if frame == nil {
 		var err error
@@ -352,7 +363,7 @@ func (l *Log) read(at place) (*record, error) {
 	}
 	r := new(record)
 	if body := checkFrame(frame, s.seed(at.offset())); body == nil || codec.Decode(body, r) != nil {
-		return nil, corruptAt(at)
+		return nil, l.corruptAt(at)
 	}
 	if l.onRead != nil {
 		l.onRead(at, frameSize(frame))
@@ -377,13 +388,13 @@ func (l *Log) locate(at place) (*segment, []byte) {
 	return s, nil
 }
 
-func corruptAt(at place) error {
-	return fmt.Errorf("%w: bad record in segment %d at offset %d", ErrCorrupt, at.segment(), at.offset())
+func (l *Log) corruptAt(at place) error {
+	return fmt.Errorf("%w: %s has a bad record at offset %d", ErrCorrupt, l.segmentPath(at.segment()), at.offset())
 }
 
 // Close releases the files. It does not sync, and nothing else may be in progress.
 func (l *Log) Close() error {
-	_ = l.fail(errors.New("it is closed"))
+	_ = l.end(errors.New("it is closed"))
 	var errs []error
 	for _, s := range l.segments {
 		if s.file != nil {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -366,5 +367,19 @@ func TestACopyMadeBetweenAttemptsHasAnOlderStamp(t *testing.T) {
 	mustSync(t, l)
 	if _, syncs := l.Stamp(); syncs <= copied {
 		t.Errorf("the copy's count is %d, the original's %d", copied, syncs)
+	}
+}
+
+func TestAnEntryThatIsDamagedLaterIsReportedWithItsFile(t *testing.T) {
+	fs := vfs.NewMem()
+	var reported error
+	l, err := Open(Options{FS: fs, Dir: testDir, Broken: func(err error) { reported = err }})
+	must(t, err)
+	appendNext(l.Group(1))
+	mustSync(t, l)
+	_, err = l.head().file.WriteAt([]byte("damage"), headerBytes+frameBytes)
+	must(t, err)
+	if readBack(t, l.Group(1), 1) == nil || !strings.Contains(fmt.Sprint(reported), testDir+"/0000000001.log") {
+		t.Errorf("what is reported is %v", reported)
 	}
 }

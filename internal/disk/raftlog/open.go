@@ -77,7 +77,7 @@ func (l *Log) recover() error {
 			return err
 		}
 		if l.segments[0].number > l.extent.keepFrom {
-			return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, l.segments[0].number-1)
+			return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.segmentPath(l.segments[0].number-1))
 		}
 	}
 	for _, path := range litter {
@@ -157,7 +157,7 @@ func (l *Log) replay() error {
 		case s == l.head():
 			return l.settleTail(s, buf, end)
 		case end != s.size:
-			return corruptAt(placeOf(s.number, end))
+			return l.corruptAt(placeOf(s.number, end))
 		}
 	}
 	return nil
@@ -175,7 +175,7 @@ func (l *Log) replaySegment(s *segment, data []byte) (int64, error) {
 		}
 		r = (record{})
 		if codec.Decode(body, &r) != nil {
-			return 0, corruptAt(at)
+			return 0, l.corruptAt(at)
 		}
 		l.apply(at, &r)
 		offset += frameSize(data[offset:])
@@ -235,7 +235,7 @@ func (l *Log) settleTail(s *segment, data []byte, end int64) error {
 			continue
 		}
 		if r.seal.durableTo > placeOf(s.number, end) {
-			return corruptAt(placeOf(s.number, end))
+			return l.corruptAt(placeOf(s.number, end))
 		}
 		probe.Hit("a seal lies beyond the log's torn tail")
 		l.opts.Log.Warn("dropping the torn tail of the Raft log", "segment", s.number, "offset", end)

@@ -68,6 +68,8 @@ func (l *Log) path(number uint32, suffix string) string {
 	return l.opts.FS.PathJoin(l.opts.Dir, fmt.Sprintf("%010d%s", number, suffix))
 }
 
+func (l *Log) segmentPath(number uint32) string { return l.path(number, segmentSuffix) }
+
 func parseName(name, suffix string) (uint32, bool) {
 	digits, ok := strings.CutSuffix(name, suffix)
 	number, err := strconv.ParseUint(digits, 10, 32)
@@ -136,7 +138,7 @@ func (l *Log) openSegment(number uint32) (*segment, error) {
 	s := &segment{file: file}
 	block, err := s.readUpTo(make([]byte, headerBytes), 0)
 	if err == nil && (codec.Decode(checkFrame(block, 0), &s.header) != nil || s.number != number) {
-		err = fmt.Errorf("%w: segment %d has a bad header", ErrCorrupt, number)
+		err = fmt.Errorf("%w: %s has a bad header", ErrCorrupt, l.segmentPath(number))
 	}
 	if err != nil {
 		_ = file.Close()

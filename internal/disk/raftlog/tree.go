@@ -134,7 +134,7 @@ func (g *Group) gatherTree(w *gathering, at place, hi uint64) error {
 		return err
 	}
 	if r.group != g.id || len(r.entries) == 0 {
-		return corruptAt(at)
+		return g.log.corruptAt(at)
 	}
 	if n := r.node; n.height > 0 {
 		below := min(hi, r.entries[0].Index)
@@ -147,7 +147,7 @@ func (g *Group) gatherTree(w *gathering, at place, hi uint64) error {
 	}
 	w.take(r.entries, hi)
 	if w.wants(hi) {
-		return corruptAt(at)
+		return g.log.corruptAt(at)
 	}
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"regionfast/internal/server/admin"
 )
 
@@ -45,6 +47,8 @@ type Config struct {
 
 	SyncStampDir string // see package syncstamp
 	Log          *slog.Logger
+
+	disk vfs.FS // nil but in tests, whose disk has a size: see node.space
 }
 
 var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"syscall"
 
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/disk/fault"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica"
@@ -17,22 +21,36 @@ import (
 func (n *node) checkRows(log *raftlog.Log, rows mvcc.Options) error {
 	found, err := mvcc.Inspect(rows)
 	if err != nil {
-		return fmt.Errorf("%w; %s", err, n.remedyForDamage())
+		return fmt.Errorf("%w; %s", err, n.cfg.remedyForDamage())
 	}
 	switch {
 	case !replica.RowsAreBehind(log, found):
 		return nil
 	case found.Strays > 0:
 		return fmt.Errorf("%s is damaged, and has lost track of %d files of rows; nothing was deleted; %s",
-			found.Manifest, found.Strays, n.remedyForDamage())
+			found.Manifest, found.Strays, n.cfg.remedyForDamage())
 	case core.CountMembers(log, n.dir.Identity.Members) <= placement.Copies/2:
 		return fmt.Errorf("%s is damaged, or older than the log beside it; nothing was deleted; %s",
-			found.Manifest, n.remedyForDamage())
+			found.Manifest, n.cfg.remedyForDamage())
 	}
 	return nil
 }
 
-func (n *node) remedyForDamage() string {
+// abortForDisk does not wait for a clean exit: the task that met the error cannot go on, and others may depend on it.
+func (c Config) abortForDisk(why error) {
+	remedy := c.remedyForDamage()
+	switch {
+	case fault.NoRoom(why):
+		remedy = "nothing is lost; free some space on its disk, and start this node again"
+	case errors.Is(why, os.ErrPermission) || errors.Is(why, syscall.EROFS):
+		remedy = "let this node read and write its folder, and start it again"
+	}
+	if c.Abort != nil {
+		c.Abort(fmt.Errorf("%w; %s", why, remedy))
+	}
+}
+
+func (c Config) remedyForDamage() string {
 	return fmt.Sprintf("empty %s and start this node again to rebuild it from the others, "+
-		"or if there are none, restore a backup", n.cfg.Data)
+		"or if there are none, restore a backup", c.Data)
 }

@@ -5,7 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"regionfast/internal/disk/raftlog"
 )
@@ -81,4 +87,24 @@ func TestDamagedRowsAreRefusedAndNothingIsDeleted(t *testing.T) {
 		}
 	}
 	sound.start().awaitReady().expect("SELECT count(*) FROM t", "1002")
+}
+
+func TestAFileThatCannotBeReadEndsTheNode(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "").start().awaitReady()
+	n.stop()
+	for _, suffix := range []string{".sst", "01.log"} {
+		var said atomic.Pointer[error]
+		n.Abort = func(why error) { said.CompareAndSwap(nil, &why) }
+		n.disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, suffix) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		if err := n.start().exit(); said.Load() == nil {
+			t.Fatalf("it is not aborted, and ends with %v", err)
+		}
+		fails(t, *said.Load(), suffix+": input/output error; empty "+n.Data)
+	}
 }

@@ -96,6 +96,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 		return err
 	}
 	m.space.Store(&space)
+	m.raftLog.SetShortOfRoom(guard.Check(space)) // or its first sync would allocate megabytes
 
 	// The protocol outlives ctx, as draining needs it.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -159,10 +160,13 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if err := n.dir.Prepare(); err != nil {
 		return nil, err
 	}
-	if m.raftLog, err = raftlog.Open(raftlog.Options{FS: n.files, Dir: n.dir.LogDir(), Log: m.log}); err != nil {
+	m.raftLog, err = raftlog.Open(raftlog.Options{FS: n.files, Dir: n.dir.LogDir(), Log: m.log, Broken: n.cfg.abortForDisk})
+	if errors.Is(err, raftlog.ErrCorrupt) {
+		return nil, fmt.Errorf("%w; %s", err, n.cfg.remedyForDamage())
+	} else if err != nil {
 		return nil, err
 	}
-	rows := mvcc.Options{FS: n.files, Dir: n.dir.RowsDir(), Memory: n.cfg.Memory, Log: m.log, Corrupt: n.corrupt}
+	rows := mvcc.Options{FS: n.files, Dir: n.dir.RowsDir(), Memory: n.cfg.Memory, Log: m.log, Corrupt: n.cfg.abortForDisk}
 	if err := n.checkRows(m.raftLog, rows); err != nil {
 		return nil, err
 	}
@@ -218,7 +222,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	limits.Cores = priority.Cores()
 	limits.LockBytes = room.transactions
 	limits.CacheBytes = min(n.cfg.Memory/32, maxRowCacheBytes)
-	if space, err := n.dir.Space(); err == nil {
+	if space, err := n.space(); err == nil {
 		limits.LogBytes = space.Total / 10
 	}
 	m.core, err = core.New(core.Config{
@@ -255,18 +259,11 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 // roomForBacklogs offers half of the disk's free space beyond a tenth. A backlog also takes about an 800th of its size
 // in memory, which bounds it too. The files that statements spill to have a bound of the same size.
 func (n *node) roomForBacklogs() int64 {
-	space, err := n.dir.Space()
+	space, err := n.space()
 	if err != nil {
 		return 0
 	}
 	return min((space.Free-space.Total/10)/2, 16*n.cfg.Memory)
-}
-
-// corrupt does not wait for a clean exit: the task that met the damage cannot go on, and others may depend on it.
-func (n *node) corrupt(damage error) {
-	if n.cfg.Abort != nil {
-		n.cfg.Abort(fmt.Errorf("%w; %s", damage, n.remedyForDamage()))
-	}
 }
 
 // becomeReady opens the SQL port, once the protocol can serve and the catalog is loaded.

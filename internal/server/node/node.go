@@ -10,6 +10,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -25,6 +26,7 @@ import (
 	"regionfast/internal/base/encryption"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
+	"regionfast/internal/disk/fault"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/disk/room"
 	"regionfast/internal/network/certs"
@@ -113,7 +115,7 @@ func Run(ctx context.Context, cfg Config) error {
 	} else if rotated {
 		cfg.Log.Info("the data folder has been rotated to the first key of the key file", "file", cfg.EncryptionKey)
 	}
-	files := raftlog.Padded(vfs.Default)
+	files := raftlog.Padded(fault.Watch(cmp.Or(cfg.disk, vfs.Default), cfg.abortForDisk))
 	if ring != nil {
 		files = ring.FS(files, raftlog.IsSpare)
 	}

@@ -9,9 +9,17 @@ import (
 	"regionfast/internal/disk/raftlog"
 )
 
+func (n *node) space() (datadir.Space, error) {
+	if n.cfg.disk == nil {
+		return n.dir.Space()
+	}
+	usage, err := n.cfg.disk.GetDiskUsage(n.cfg.Data)
+	return datadir.Space{Free: int64(usage.AvailBytes), Total: int64(usage.TotalBytes)}, err
+}
+
 // makeRoomToOpen measures the disk. If that is full, it gives back the ballast, and whatever else is of no more use.
 func (n *node) makeRoomToOpen(guard *datadir.Guard) (datadir.Space, error) {
-	space, err := n.dir.Space()
+	space, err := n.space()
 	if err == nil && guard.Check(space) && space.Free < guard.Reserve(space)/4 && n.dir.Identity.Served {
 		if err := mvcc.Shrink(n.files, n.dir.RowsDir()); err != nil {
 			n.log.Warn("cannot make room among the rows", "error", err)
@@ -19,7 +27,7 @@ func (n *node) makeRoomToOpen(guard *datadir.Guard) (datadir.Space, error) {
 		if err := raftlog.Shrink(raftlog.Options{FS: n.files, Dir: n.dir.LogDir()}, datadir.Punch); err != nil {
 			n.log.Warn("cannot make room in the log", "error", err)
 		}
-		space, err = n.dir.Space()
+		space, err = n.space()
 	}
 	if err != nil {
 		return space, fmt.Errorf("cannot measure the data folder's disk: %w", err)
@@ -33,7 +41,7 @@ func (n *node) watchRoom(ctx context.Context, m *member, guard *datadir.Guard) {
 	for ok := true; ok; ok = sleep(ctx, watchEvery) {
 		// What the log has yet to write will be rows too. It is counted first, so that nothing is missed on its way.
 		owed := 2*m.raftLog.Buffered() + m.store.Unflushed()
-		measured, err := n.dir.Space()
+		measured, err := n.space()
 		if err != nil {
 			continue
 		}
