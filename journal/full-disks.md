@@ -37,6 +37,7 @@ out those that it has. That is done at the commit of a batch and not at its flus
 
 ## What is left
 
-- The catalog's changes are never refused, since a range cannot tell a DROP from a CREATE. Enough of them can take the last 8 MiB.
+- A schema change that alters a table is never refused, since a range cannot tell it from a TRUNCATE. Enough of them can take the last 4 MiB.
+- If another program takes all the room, and more than the ballast is still in memory, nothing can be flushed until some is given back.
 - A file system that cannot punch holes gives nothing back at a start, and nor does a log whose records are all needed.
   Such a node needs some room from its operator.

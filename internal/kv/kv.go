@@ -28,6 +28,9 @@ var Definitions = base.Prefix(FirstSQLKey + "o")
 // PlacePrefix begins the keys by which Txn.Drew keeps its order. They never have rows.
 const PlacePrefix = FirstSQLKey + "p"
 
+// AuditLog holds the rows of the audit log.
+var AuditLog = base.Span{Start: "\xf1\xff\xff\xff\xf0", End: "\xf1\xff\xff\xff\xf1"}
+
 // FirstTransientKey is above all tables. The rows from here on live for about a minute, and no backup has them.
 const FirstTransientKey base.Key = "\xf8"
 

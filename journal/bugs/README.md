@@ -89,6 +89,12 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 
 - [DK1. A full disk was spent on a copy of the log](5e2a1ea6/dk1-full-disk-copies-its-log.md)
 - [DK2. DELETE on a nearly full disk filled the rest](5e2a1ea6/dk2-delete-spends-the-reserve.md)
+- [DK3. With the audit log on, a nearly full disk refused DROP](5e2a1ea6/dk3-audit-log-refuses-drop.md)
+- [DK4. The collector panicked on a full disk](5e2a1ea6/dk4-collector-panics-on-a-full-disk.md)
+- [DK5. A node panicked if its disk filled during a write to the MANIFEST](5e2a1ea6/dk5-manifest-write-panics.md)
+- [DK6. A damaged MANIFEST was reported as missing files of rows](5e2a1ea6/dk6-damaged-manifest-is-not-named.md)
+- [DK7, RV3. A failing disk made a node panic, or try again for ever](5e2a1ea6/dk7-unreadable-file.md)
+- [MN9. Any role's idle transaction kept a dropped table's space](5e2a1ea6/mn9-idle-transaction-keeps-a-dropped-table.md)
 - [KB20. A session lost its advisory lock, and was not told](5e2a1ea6/kb20-two-holders-of-a-lock.md)
 - [LD4. An advisory lock ended just before its transaction committed](5e2a1ea6/ld4-lock-ends-before-its-commit.md)
 - [KB12. A refresh with CONCURRENTLY was two transactions](5e2a1ea6/kb12-concurrent-refresh.md)

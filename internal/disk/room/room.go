@@ -3,8 +3,8 @@
 // Some writes cannot wait: the log's, and the flush of what the log already has. A DROP frees nothing without them.
 // So all other work claims its bytes before it begins, and is refused if they would take the disk below its floor.
 //
-//	free:  0 ------ 1/8 ------------ 3/8 ------- 1/2 ---------------- 3/4 ------ the reserve
-//	                Freeing          Collecting  Deleting, Copying    Adding
+//	free:  0 --- 4 MiB --- 8 MiB --------- 3/8 ------- 1/2 ---------------- 3/4 ------ the reserve
+//	             Defining  Freeing         Collecting  Deleting, Copying    Adding
 //
 // A deletion frees its room in three steps, each of which first takes some: it is written, then collected, then merged.
 // Each step has a lower floor than the one before, so none can leave the next without room.
@@ -24,13 +24,14 @@ const (
 	Deleting              // deletions of rows
 	Collecting            // removals of old versions
 	Freeing               // work that gives back more than it takes
+	Defining              // changes of the catalog that drop nothing
 	Essential             // never refused
 )
 
 const (
 	// lastBytes are enough for the log, the flushes and the MANIFEST while tables are dropped. They are half a ballast.
 	lastBytes = 8 << 20
-	// FewBytes is the most that a claim may be for to have the floor of Freeing, unless it is for new rows.
+	// FewBytes is the most that a claim may be for to have the floor of Freeing in place of one between that and Adding's.
 	FewBytes = 256 << 10
 )
 
@@ -52,6 +53,8 @@ func (l *Ledger) floor(use Use, bytes int64) int64 {
 	switch {
 	case use == Adding:
 		return 6 * eighth
+	case use == Defining:
+		return min(eighth, lastBytes) / 2
 	case use == Freeing || bytes <= FewBytes:
 		return min(eighth, lastBytes)
 	case use == Collecting:

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/disk/room"
+	"regionfast/internal/kv/diskuse"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/participant/rowcache"
@@ -118,8 +119,7 @@ func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).m
 func (o *participantRange) NextClosed() base.Timestamp { return o.shard.closing.nextClosed }
 
 func (o *participantRange) Propose(command state.Command) {
-	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare &&
-		participant.UseOf(command.Prepared.Footprint) <= room.Deleting {
+	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare && diskuse.WritesRows(command.Prepared.Footprint) {
 		(*leader)(o).spareFullDisks()
 	}
 	(*leader)(o).propose(&command)

@@ -100,6 +100,7 @@ const (
 	OutcomeOnly                   // the reply to this QueryTxn need not list the participants
 	ShowRow                       // if this Lock must wait, it is told so at once, and is shown the row that it waits for
 	Vouched                       // this Get or Scan has a Voucher
+	MakesRoom                     // this Prepare's entries of the audit log describe a change that a full disk takes: see package diskuse
 )
 
 // Request is one range's share of a call.

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/diskuse"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
@@ -182,6 +183,9 @@ func (t *Txn) awaitRoomForPrepares(ctx context.Context) error {
 func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	if t.buf.HasBarriers() {
 		call.Flags = rpc.Urgent
+	}
+	if diskuse.AuditsMakingRoom(call.Footprint) {
+		call.Flags |= rpc.MakesRoom
 	}
 	if t.mode.peeks() {
 		call.Flags |= rpc.Speculative

@@ -12,7 +12,7 @@ small one 8 MiB. A node with less than half says `reserve spent`, and a range th
 A full follower that is not needed is sent no deletions, as it is sent no rows.
 
 **The same mistake.** The collector claims its removals. If they are refused, it merges those that it has written, and goes on
-with the room which that gives. Changes of the catalog are counted, but never refused.
+with the room which that gives. New objects of the catalog are refused at the last 4 MiB (`TestNewObjectsDoNotTakeTheRoomThatADropNeeds`).
 
 **Tests.** `TestAFullDiskKeepsRoomForADrop` and `TestAFullFollowerIsSentNoDeletions` in `kv/replica`, and
 `TestCollectLeavesTheLastRoomAlone` in `disk/mvcc`, fail without the fix. A disk on which the build of 5e2a1ea6 had stopped was

@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/probe"
+	"regionfast/internal/kv/diskuse"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -236,7 +237,7 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	} else if q.Time != 0 && p.table.WritesShared(record.Items) {
 		status = rpc.Busy // as the lock that it stands for would be
 	}
-	if status == rpc.OK && !p.leader.ClaimDisk(UseOf(q.Footprint), diskBytes(q.Footprint)) {
+	if status == rpc.OK && !p.leader.ClaimDisk(diskuse.Of(&q.Request)) {
 		status = rpc.DiskFull
 	}
 	if status == rpc.OK && !p.leader.MakeRoom(q.Txn, p.table.Weight(record)) {
