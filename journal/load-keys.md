@@ -21,4 +21,4 @@ COPY, `INSERT ... SELECT` and rewrites still weigh their own sizes. They share `
 Two tests of the feed differed, as a rewrite that is a load sends its table anew. The manual says so, and the second run skips them.
 The subscription's tests had no failure when a limit of eight minutes ended them on a crowded machine, with seven unfinished. So CI repeats only a part of them.
 
-**Leads that were not followed.** A large `CREATE TABLE AS` stores its first rows last, and no order is promised. A COPY that omits a column of a NOT NULL domain was once seen to fail where PostgreSQL 15 takes it.
+**A lead that was not followed.** A COPY that omits a column of a NOT NULL domain was once seen to fail where PostgreSQL 15 takes it.

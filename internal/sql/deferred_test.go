@@ -64,3 +64,13 @@ func TestDeferredChecksFollowTheKeysOfTheirTables(t *testing.T) {
 		}
 	}
 }
+
+func TestADeferredCheckFollowsARowThatHasNoPrimaryKey(t *testing.T) {
+	for mends, want := range map[string]string{"": "ERROR 23503 t_a_fkey", "UPDATE t SET a = 1 WHERE id = 0": "COMMIT"} {
+		c, _ := loader(t, memkv.New())
+		c.must("CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (id int UNIQUE, a int REFERENCES p INITIALLY DEFERRED)",
+			"INSERT INTO p VALUES (1); INSERT INTO t SELECT i, 1 FROM generate_series(1, 200) i",
+			"BEGIN", "INSERT INTO t VALUES (0, 9)", "REINDEX TABLE t", mends)
+		c.expect("COMMIT", want)
+	}
+}

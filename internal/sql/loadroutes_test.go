@@ -134,3 +134,9 @@ func TestALockingCursorSkipsARowThatIsDeletedAfterALargeCopy(t *testing.T) {
 		"DECLARE c CURSOR FOR SELECT id FROM t FOR UPDATE", "COPY t FROM STDIN", "DELETE FROM t WHERE id = 1")
 	c.expect("FETCH ALL c", "2; FETCH 1")
 }
+
+func TestRowsWithNoPrimaryKeyKeepTheirOrderThroughLoads(t *testing.T) {
+	c, _ := loader(t, memkv.New())
+	c.must("CREATE TABLE t AS SELECT i FROM generate_series(1, 200) i ORDER BY i DESC", "ALTER TABLE t ALTER i TYPE text")
+	c.expect("SELECT * FROM t LIMIT 2", "200; 199; SELECT 2")
+}

@@ -114,8 +114,7 @@ func (o DeferredCheck) Recompiled(
 		return o, o.trigger != nil
 	case o.parent != nil:
 		o.parent = parent(o.parent)
-		// A row with no primary key gets a new ID when it moves. It is checked as it was, under its old key.
-		if o.parent != nil && o.parent.Child.HasPrimaryKey() {
+		if o.parent != nil {
 			o.key = was.parent.Child.Primary.MovedKey(o.key, o.parent.Child.Primary)
 		}
 		return o, o.parent != nil

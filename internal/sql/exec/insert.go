@@ -45,6 +45,9 @@ func (on *OnConflict) noteRow(isNew bool) {
 // Parts implements Node.
 func (n *Insert) Parts() Parts {
 	p := Parts{Inputs: []Node{n.Input}, Exprs: n.Columns, Makes: append(slices.Clip(n.Target.Row), n.Target.OID)}
+	if key := n.Target.MovesFrom.Key; key != nil {
+		p.Exprs = append(slices.Clip(p.Exprs), key)
+	}
 	if on := n.Conflict; on != nil {
 		p.Exprs, p.Makes = slices.Concat(p.Exprs, on.Set, []*Expr{on.Where}), slices.Concat(p.Makes, on.Existing, on.Excluded, []Slot{on.Updated})
 	}

@@ -25,14 +25,18 @@ type Sink interface {
 type Given struct {
 	Table *catalog.Table
 	Slots []Slot
+	Key   Slot // for the row's key, if not 0
 }
 
 // Parts implements Node.
-func (g *Given) Parts() Parts { return Parts{Makes: g.Slots} }
+func (g *Given) Parts() Parts { return Parts{Makes: append(slices.Clip(g.Slots), g.Key)} }
 
 // Run implements Node.
 func (g *Given) Run(c *Context, emit func() error) error {
 	for _, r := range c.Given {
+		if g.Key != 0 {
+			c.slots[g.Key] = types.NewString(string(r.Key))
+		}
 		if err := c.tick(); err != nil {
 			return err
 		} else if err := g.Table.Decode(r.Key, r.Row, g.Slots, c.slots); err != nil {
@@ -108,7 +112,7 @@ func (t *Target) load(c *Context) error {
 	if t.Table.HasPrimaryKey() {
 		c.loaded = t.Table.AppendRowKey(c.loaded[:0], values)
 	} else {
-		c.loaded = append(append(c.loaded[:0], t.Table.Primary.Prefix()...), c.Session.NewRowID()...)
+		c.loaded = append(append(c.loaded[:0], t.Table.Primary.Prefix()...), t.rowID(c)...)
 	}
 	keyBytes := len(c.loaded)
 	c.loaded = t.Table.AppendRow(c.loaded, values)

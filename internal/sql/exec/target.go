@@ -24,6 +24,12 @@ type Target struct {
 	Outdated      []OutdatedColumn
 	Checks        []Check // in order of name, as PostgreSQL tries them
 	Given         []Check // those of them, of domains, that a row must pass before a trigger sees it
+	// MovesFrom has each row's old key, in a rewrite of a table that neither had nor has a primary key. The row keeps its
+	// ID, and so its place among the others.
+	MovesFrom struct {
+		Key    *Expr // a slot
+		Prefix base.Key
+	}
 	// Policies, if there are any, has for an insert and for an update what fails unless row security admits the row.
 	Policies map[catalog.Event]*Expr
 	// CheckOptions is like Policies, for the conditions of the views that the row is written through.
@@ -266,9 +272,17 @@ func (t *Target) rowKey(c *Context, oldKey base.Key) base.Key {
 			return base.Key(c.scratch)
 		}
 	case oldKey == "":
-		return t.Table.Primary.Prefix() + base.Key(c.Session.NewRowID())
+		return t.Table.Primary.Prefix() + base.Key(t.rowID(c))
 	}
 	return oldKey
+}
+
+// rowID returns the ID of a row that is inserted into a table with no primary key.
+func (t *Target) rowID(c *Context) string {
+	if from := t.MovesFrom; from.Key != nil {
+		return c.slots[from.Key.Slot].Str()[len(from.Prefix):]
+	}
+	return c.Session.NewRowID()
 }
 
 // claim stages a write to a key that must be free.

@@ -153,8 +153,13 @@ func rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 		scan := b.newScan(old, "")
 		scan.Only = true
 		n := &exec.Insert{Input: scan, Target: b.unlinkedTarget(now, b.newSlots(len(now.Columns)))}
+		if !old.HasPrimaryKey() && !now.HasPrimaryKey() {
+			scan.Key = b.newSlot()
+			n.Target.MovesFrom.Key = slotExpr(scan.Key, types.Bytea)
+			n.Target.MovesFrom.Prefix = old.Primary.Prefix()
+		}
 		if given {
-			n.Input = &exec.Given{Table: old, Slots: scan.Slots}
+			n.Input = &exec.Given{Table: old, Slots: scan.Slots, Key: scan.Key}
 		}
 		n.Target.Builds = true
 		hasPassed := passedChecks(old, n.Target, using)

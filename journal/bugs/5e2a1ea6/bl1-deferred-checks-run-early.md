@@ -17,3 +17,7 @@ or REINDEX, DISCARD TEMP, a change of a publication or `place_with` (LD9).
 A build of an index fails if the table has a deferred duplicate in it at that moment.
 A cursor `FOR UPDATE` holds keys too. After a large COPY it returned a row that its transaction had deleted, as `TestALockingCursorSkipsARowThatIsDeletedAfterALargeCopy`
 showed. Such a COPY now goes row by row.
+
+**TE4, which an independent test of this fix found.** A row with no primary key got a new ID when it moved, so its check still read the old row. After REINDEX of a huge table,
+a row that had been mended gave a false `23503`. Such a row now keeps its ID. So a large `CREATE TABLE AS` no longer stores its first rows last either.
+`TestADeferredCheckFollowsARowThatHasNoPrimaryKey` and `TestRowsWithNoPrimaryKeyKeepTheirOrderThroughLoads` failed without that.
