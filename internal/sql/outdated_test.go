@@ -179,7 +179,7 @@ func TestAPartitionIsNotPrunedByAKeyThatHasChanged(t *testing.T) {
 func TestGeneratedColumnsAreComputedAgainAfterAnUpgrade(t *testing.T) {
 	_, db := open(t, `CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT replace($1, 'old', '')$$;
 		CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$`,
-		`CREATE TABLE t (id int PRIMARY KEY, a text, called text GENERATED ALWAYS AS (f(a)) STORED,
+		`CREATE TABLE t (id int PRIMARY KEY, a text, called text GENERATED ALWAYS AS (f(regexp_replace(a, 'old', '', 'g'))) STORED,
 		g text GENERATED ALWAYS AS (regexp_replace(a, 'old', '', 'g')) STORED CONSTRAINT once UNIQUE CHECK (g <> '7')); CREATE INDEX ON t (g, id)`,
 		"INSERT INTO t SELECT n, 'new' || n FROM generate_series(1, 2500) n",
 		"CREATE TRIGGER fires BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION refuse()",
