@@ -195,6 +195,54 @@ func TestCommitsGoOnSoonAfterMostTimeServersHaveStoodStillForMinutes(t *testing.
 	}
 }
 
+// No majority of counters is left for the lagging ones to start again from.
+func TestTheLastTwoOfThreeNodesCommitSoonAfterOneHasStoodStill(t *testing.T) {
+	runScenario(t, stoppable(idleOn(world.USEast, world.USCentral, world.USWest)), func(c *cluster) {
+		nodes := c.byTimeSeats()
+		c.kill(nodes[2])
+		c.pass(5 * second)
+		cutOff := oneOf(c.rand, 0, 3*second)
+		c.freezeCutOff(oneOf(c.rand, second, 3*second, time.Minute), cutOff, nodes[0])
+		c.wakeTo(nodes[0])
+		c.pass(cutOff + 500*ms)
+		c.mustRecover(nodes[:2])
+	})
+}
+
+// The first stop comes just after a poll has left, whose trip so seems to take no time. By such a quickest trip, a fall
+// of the keeper's counter by less than a round trip would look like a slow reply.
+func TestANodeThatHasStoppedStillSeesATimeServerFallBack(t *testing.T) {
+	runScenario(t, stoppable(idleOn(world.EUWest, world.USCentral)), func(c *cluster) {
+		keeper, lesser := c.byTimeSeats()[0], c.byTimeSeats()[1]
+		for range 4 { // as half of its messages are polls
+			sent := false
+			lift := c.drop(func(m world.Message) bool {
+				sent = sent || m.From.Node == lesser.ID && onlyTime(m)
+				return false
+			})
+			c.RunUntil(second, func() bool { return sent })
+			lift()
+			c.freeze(lesser, 450*ms)
+			c.pass(5*second + c.upTo(second))
+		}
+		c.freeze(keeper, 85*ms)
+		c.pass(3 * noticeWithin)
+	})
+}
+
+// It takes its snapshot without witnesses, and then finds that it has nothing to commit.
+func TestARunThatExpectsToWriteReadsWhatWasCommittedMeanwhile(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
+		east := c.pin(world.USEast)
+		gateway := c.in(world.EUWest)[0]
+		c.pass(4 * second)
+		c.freezeCutOff(downtime, 0, gateway)
+		c.pass(150 * ms)
+		c.commitNow(east, writing(1000, "a0"))
+		c.wakeTo(gateway, &order{whole: true, speculative: true, statements: []statement{getting("a0")}})
+	})
+}
+
 // Others settle the commit and forget it. The gateway then hears their refusal of its next copy before any time.
 func TestASweptCommitOfAWokenGatewayIsNotReportedAsRefused(t *testing.T) {
 	change := func(p *plan) {

@@ -569,6 +569,10 @@ var rules = []rule{
 		"cluster/clock/witnesses.go", "t.machine != p.machine && ", "",
 	},
 	{
+		"Nodes of one machine do not stand in for others", "cluster/clock.WitnessesAreOnThreeMachines",
+		"cluster/clock/witnesses.go", "len(p.machines) == 0", "true",
+	},
+	{
 		"A witness has time", "cluster/clock.AWitnessWithoutTime",
 		"cluster/clock/witnesses.go", "answers[i].hasTime && ", "",
 	},

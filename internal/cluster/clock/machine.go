@@ -267,6 +267,9 @@ func (m *machine) observe(now time.Duration, from base.Process, reply *message) 
 		m.health[i].answered = now
 		if reply.servers.holders[i] == t && reply.speaking.has(i) && reply.servers.epoch == m.epoch && m.mayRelyOn(reply) {
 			m.combine(now, v, &next, from.Node)
+			if v.quickest != 0 && reply.asked < m.checks.noticedAt { // its trip may span the pause, and seem too short
+				next.quickest = v.quickest
+			}
 			next.speaking = true
 			if reply.counter < reply.servers.ceiling {
 				m.health[i].worked = now

@@ -25,5 +25,8 @@ A trace of the seed at 5e2a1ea6 showed two causes.
 A bound is now given up 1.5 s after the last reply that did confirm it. `TestOneOfTwoNodesNoticesAShortStopDuringACut` builds both
 conditions, since the seed is another run now. The check that failed is unchanged for this case.
 
+Seed 44200110 of `-episode migrations` then showed the first cause from the other side. A node with such a quickest trip did not see the keeper's counter fall back by 89 ms,
+and its `Earliest` stayed 29 ms too high. A trip that spans a noticed stop no longer counts as the quickest. The test is `TestANodeThatHasStoppedStillSeesATimeServerFallBack`.
+
 **Cost.** In a cluster of two or three machines, all transactions wait for about 2 s when one is lost, and stale reads go to the leaseholders
 until it is back. If most seats stop for over half a second, time starts cold, which takes a few seconds.
