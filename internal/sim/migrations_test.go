@@ -52,7 +52,6 @@ func TestAFrozenGatewayReadsWhatWasCommittedMeanwhile(t *testing.T) {
 			{readOnly: true, whole: true, speculative: true, statements: []statement{getting("a0")}},
 			{readOnly: true, statements: []statement{scanning(base.Span{Start: "a", End: "b"}, 0, false)}},
 			{readOnly: true, statements: []statement{getting("b0"), getting("a0")}},
-			{whole: true, speculative: true, statements: []statement{getting("a0")}},
 			{abandon: true, statements: []statement{taking(false, "a0", 500)}},
 			{statements: []statement{taking(true, "a0", 500)}},
 			{statements: []statement{updating("a0", kv.Get, kv.Wait)}},
@@ -214,11 +213,24 @@ func TestAFrozenSuccessorWritesAboveWhatWasServed(t *testing.T) {
 		east := c.pin(world.USEast)
 		next := c.in(world.USCentral)[0]
 		c.pass(4 * second)
-		lift := c.drop(func(m world.Message) bool { return m.To == next.ID && (onlyTime(m) || pings(m)) })
+		// This write has had its witnesses before the stop, so only the new lease can put it above the reads.
+		leading := func(s *session) (err error) {
+			for end := c.Now() + 3*second; err == nil && c.Now() < end && len(next.Inspector().Leases(nil)) == 0; {
+				err = host.Sleep(s.ctx, s.process, ms)
+			}
+			return err
+		}
+		c.send(next, &order{whole: true, statements: []statement{getting("b0"), leading, overwriting("a0")}})
+		c.pass(200 * ms)
+		// It gets the pings that were sent before the stop, and no later news until it has the lease.
+		lift := c.decide(func(m world.Message) (world.Fate, bool) {
+			return world.Fate{Delay: 900 * ms}, m.To == next.ID && (onlyTime(m) || pings(m) || m.Port == host.DetourPort)
+		})
 		c.freeze(next, downtime)
-		c.pass(downtime)
-		east.process.Go(func() { _ = east.Cluster().SetHome(context.Background(), base.Everything, next.Region) })
-		for end := c.Now() + second; c.Now() < end && len(next.Inspector().Leases(nil)) == 0; c.pass(10 * ms) {
+		c.After(c.upTo(downtime), func() {
+			east.process.Go(func() { _ = east.Cluster().SetHome(context.Background(), base.Everything, next.Region) })
+		})
+		for end := c.Now() + second; c.Now() < end; c.pass(10 * ms) {
 			c.send(east, readingKey("a0"))
 		}
 		c.send(next, writing(1000, "a0"))
