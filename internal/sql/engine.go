@@ -245,7 +245,7 @@ func (e *Engine) persist(tries int, work func(context.Context) error) error {
 func (e *Engine) schemaChanged(before *catalog.Snapshot, garbage []base.Span) {
 	heard := retention.HeardOf(e.config.Cluster)
 	e.reloadCatalog()
-	if len(before.Tried()) > 0 { // writers may be waiting
+	if before.HasAnnouncements() { // writers may be waiting
 		go e.notifyPeers(e.background, CatalogNews{Version: e.catalog.Current().Version()})
 	}
 	if len(garbage) > 0 { // its notes would have that done too, but later

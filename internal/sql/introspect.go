@@ -59,17 +59,11 @@ func (s *Session) runCatalogQuery(plan *exec.Plan, params []types.Value, to sink
 	if err := s.permitPlan(plan); err != nil { // first, since running the query again would not
 		return 0, err
 	}
-	before := s.pin.Mark()
-	result := newResultHash(plan, to)
-	rows, err := s.runPlan(plan, params, nil, result)
-	if err != nil {
-		return 0, err
-	}
 	params = slices.Clone(params)
 	role := s.roleID()
 	settings := s.settings
-	want := result.hash.Sum64()
-	s.pin.ReplaceReads(before, plan.CatalogReads, func(other *catalog.Snapshot) bool {
+	result := newResultHash(plan, to)
+	hashIn := func(other *catalog.Snapshot) (uint64, error) {
 		twin := s.twin(s.env.Context)
 		defer twin.closeInternal()
 		twin.definer = role
@@ -82,7 +76,24 @@ func (s *Session) runCatalogQuery(plan *exec.Plan, params []types.Value, to sink
 			_, err := again.take(twin, row)
 			return err
 		})
-		return err == nil && again.hash.Sum64() == want
+		return again.hash.Sum64(), err
+	}
+	if future := s.pin.Future(); future != nil { // a driver's look at the types need not wait for a materialized view
+		now, err := hashIn(s.pin.Committed())
+		if then, failure := hashIn(future); err == nil && failure == nil && then == now {
+			s.pin.Disregard(future)
+			defer s.pin.Disregard(nil)
+		}
+	}
+	before := s.pin.Mark()
+	rows, err := s.runPlan(plan, params, nil, result)
+	if err != nil {
+		return 0, err
+	}
+	want := result.hash.Sum64()
+	s.pin.ReplaceReads(before, plan.CatalogReads, func(other *catalog.Snapshot) bool {
+		got, err := hashIn(other)
+		return err == nil && got == want
 	})
 	return rows, nil
 }

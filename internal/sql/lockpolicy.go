@@ -45,3 +45,6 @@ func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 }
 
 func (c changer) Truncating(t *catalog.Table) { c.txn.truncated = append(c.txn.truncated, t.ID) }
+
+// LockTimeout implements catalog.Client.
+func (r *runner) LockTimeout() time.Duration { return r.s.settings.current.LockTimeout }

@@ -36,6 +36,14 @@ func (c changer) Announce(next *catalog.Snapshot) error {
 	return c.catchUp()
 }
 
+func (c changer) AnnounceView(view *catalog.Table) error {
+	c.txn.tried = true
+	if err := c.pin.Announce(c.env.Context, c.pin.Committed().WithForthcoming(view)); err != nil {
+		return err
+	}
+	return c.catchUp()
+}
+
 // catchUp has the transaction see what has been committed apart from it.
 func (s *Session) catchUp() error {
 	now, err := s.engine.config.DB.Begin(kv.Options{}).Snapshot(s.env.Context, 0)
@@ -100,7 +108,7 @@ func (e *Engine) endPendingElements() {
 
 func (e *Engine) watchPendingElements(ctx context.Context) {
 	for sleep.For(ctx, catalogPoll) == nil {
-		if len(e.catalog.Current().Tried()) > 0 {
+		if e.catalog.Current().HasAnnouncements() {
 			e.contained("cleaning up after a migration", e.endPendingElements)
 		}
 	}

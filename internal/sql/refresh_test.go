@@ -107,3 +107,45 @@ func TestARefreshKeepsOutNobodyElse(t *testing.T) {
 		})
 	}
 }
+
+// Whoever has seen a payment, and then no view, puts that payment before the view, which must count it.
+func TestANewViewHasAllThatCameBeforeIt(t *testing.T) {
+	const create = "CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM pay"
+	for _, c := range []struct{ before, fill, look, absent string }{
+		{"", create, "SELECT n FROM total", "ERROR 42P01"},
+		{"", create, "SELECT to_regclass('total')", "NULL; SELECT 1"},
+		{"", create, "SELECT count(*) FROM pg_matviews", "0; SELECT 1"},
+		{"", create, "SELECT count(*) FROM pg_matviews, pay", "0; SELECT 1"},
+		{create + " WITH NO DATA", "REFRESH MATERIALIZED VIEW total", "SELECT n FROM total", "ERROR 55000"},
+		{create + " WITH NO DATA", "REFRESH MATERIALIZED VIEW total", "SELECT ispopulated FROM pg_matviews", "f; SELECT 1"},
+	} {
+		for step, reached := 1, true; reached; step++ {
+			other, db := open(t, "CREATE TABLE pay (amount int)", c.before, "SET lock_timeout = 1")
+			payer := connect(t, other.engine)
+			payer.must("CREATE ROLE app; GRANT ALL ON pay TO app; ALTER TABLE pay ENABLE ROW LEVEL SECURITY",
+				"CREATE POLICY everything ON pay USING (true)", "SET lock_timeout = '5s'; SET ROLE app")
+			maker, hook := meddled(t, db)
+			var saw string
+			hook.meddle = func() {
+				if hook.calls == step {
+					payer.must("INSERT INTO pay VALUES (1)", "SELECT oid FROM pg_class WHERE relname = 'pay'")
+					saw = other.ask("%s", c.look)
+				}
+			}
+			maker.must(c.fill)
+			hook.mu.Lock()
+			reached = hook.calls >= step
+			hook.meddle = nil
+			hook.mu.Unlock()
+			if counted := maker.number("SELECT n FROM total"); saw == c.absent && counted == 0 {
+				t.Errorf("after a payment at step %d, %s gave %q, and yet the view lacks that", step, c.look, saw)
+			}
+		}
+	}
+}
+
+func TestAViewThatFailsToFillKeepsNobodyWaiting(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE pay AS SELECT 0 AS amount", "SET lock_timeout = '1min'")
+	c.expect("CREATE MATERIALIZED VIEW total AS SELECT 1 / amount FROM pay", "ERROR 22012")
+	c.expect("TABLE total", "ERROR 42P01")
+}

@@ -54,7 +54,7 @@ func (s *Snapshot) withoutPendingElements() *Snapshot {
 		t.PendingElements = nil
 		s = s.With(t)
 	}
-	return s
+	return s.withoutForthcoming()
 }
 
 // WithPendingElement returns a snapshot in which a table has another pending element, or has it in place of one for the

@@ -58,6 +58,8 @@ type Pin struct {
 	minReadTime base.Timestamp // the transaction must not read rows at a timestamp below this
 	raised      bool           // floor has risen since the transaction's snapshot was last compared with it
 
+	disregarded *Snapshot // see Disregard
+
 	private  *Snapshot // once the transaction has locked the catalog, what it has made of it
 	tried    []*Table  // those of cached that have the transaction's pending elements
 	numbered []*Table  // see KeepNumbers
@@ -332,7 +334,7 @@ func (p *Pin) Confirm(ctx context.Context, txn kv.Txn) error {
 			p.sure = false
 		}
 		if p.sure && !p.unsure.Overlaps(reads) {
-			return nil
+			return p.awaitForthcoming(ctx, p.cached)
 		}
 		unsure, err := p.store.lease.Confirm(ctx, p.at, reads)
 		if err != nil {
@@ -340,8 +342,10 @@ func (p *Pin) Confirm(ctx context.Context, txn kv.Txn) error {
 		}
 		if then := p.store.asOf(p.at); then.version > p.cached.version {
 			lingers, err := p.adoptOrKeepOld(then)
-			if err != nil || lingers && !p.raised {
+			if err != nil {
 				return err
+			} else if lingers && !p.raised {
+				return p.awaitForthcoming(ctx, then)
 			}
 			if lingers {
 				continue // the pin is never sure while it lingers, as each new read must be compared
@@ -502,7 +506,7 @@ func (p *Pin) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	if err != nil {
 		return kv.Window{}, err
 	}
-	if p.changedIn(p.store.Current()) {
+	if current := p.store.Current(); p.changedIn(current) || p.isAffectedByForthcoming(current) {
 		p.store.lease.Release(reads, true)
 		return kv.Window{}, ErrOutdated
 	}
@@ -523,7 +527,7 @@ func (p *Pin) windowWithoutLease(ctx context.Context) (kv.Window, error) {
 	current, err := p.store.Reload(ctx)
 	if err != nil {
 		return kv.Window{}, err
-	} else if p.changedIn(current) {
+	} else if p.changedIn(current) || p.isAffectedByForthcoming(current) {
 		return kv.Window{}, ErrOutdated
 	}
 	return kv.Window{After: current.ReadAt, Unchanged: base.Point(versionKey), UnchangedSince: current.ReadAt}, nil

@@ -176,7 +176,12 @@ func writesBetween(before, after *Snapshot, gently func(was, now *Table) bool) *
 		return nil
 	}
 	writes := new(kv.Footprint)
-	writes.Add(entry(changeEntry, 0, ""))
+	if !after.isFuture() {
+		writes.Add(entry(changeEntry, 0, ""))
+	}
+	if before.counters.Forthcoming != after.counters.Forthcoming && after.counters.Forthcoming != "" {
+		addObject(writes, after.forthcoming())
+	}
 	for id, was := range before.all() {
 		now := after.byID(id)
 		if now == was {

@@ -26,6 +26,9 @@ type contents struct {
 
 	publishedKeys, publishableKeys tracedKeys
 
+	futureOnce      sync.Once
+	withForthcoming *Cached // see Cached.future
+
 	once     sync.Once              // what follows is derived on first use, since DDL makes many snapshots that nobody asks
 	sorted   [][]Object             // by ID: see runOf
 	names    sharded[name, Object]  // an index's name gives its table
@@ -40,6 +43,8 @@ type counters struct {
 	Changes   uint64 // commits so far
 	// Inherited is how long the clusters had run from which this one was restored. Its own time began anew.
 	Inherited base.Timestamp `json:",omitempty"`
+	// Forthcoming is empty, or a Table as JSON, so that counters can be compared: see forthcoming.go.
+	Forthcoming string `json:",omitempty"`
 }
 
 type name struct {

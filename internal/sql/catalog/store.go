@@ -378,9 +378,9 @@ func (s *Store) lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) (*Cach
 
 // present is Reload, mostly without its trip. Only the removal of pending elements has no notice.
 func (s *Store) present(ctx context.Context) (*Cached, error) {
-	if len(s.Current().Tried()) == 0 {
+	if !s.Current().HasAnnouncements() {
 		current, err := s.confirmed(ctx, s.lease.Moment(), &kv.Footprint{All: true})
-		if err != nil || len(current.Tried()) == 0 {
+		if err != nil || !current.HasAnnouncements() {
 			return current, err
 		}
 	}

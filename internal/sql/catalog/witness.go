@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -15,6 +16,8 @@ import (
 
 // Client is the session that a pin works for.
 type Client interface {
+	// LockTimeout returns how long the transaction waits for another, or zero for no limit.
+	LockTimeout() time.Duration
 	// Asked returns a moment after the client asked for the running statement.
 	Asked() base.Moment
 	// CountsOnCommit reports whether the client gets none of the run's answers until an attempt to commit has

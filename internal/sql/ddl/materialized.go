@@ -74,7 +74,7 @@ func (d *change) refresh(s *pg.RefreshMatViewStmt) {
 
 // fillView runs a materialized view's query into it, as its owner, and returns the number of rows.
 // Where it can, it reads in a transaction of its own: one that both read a busy table and wrote would seldom commit.
-// It then first closes the view's old definition, unless that is nil.
+// It then first closes the view's old definition, or if that is nil announces the new one.
 func (d *change) fillView(t, old *catalog.Table) (rows int64) {
 	owner := t.OwnerID()
 	scope := d.Scope()
@@ -84,6 +84,8 @@ func (d *change) fillView(t, old *catalog.Table) (rows int64) {
 	isApart := d.Alone() && !(query.Calls && query.Volatile) // a volatile routine may write
 	if isApart && old != nil {
 		check(d.Announce(d.Committed().WithPendingElement(old.ID, catalog.PendingElement{Closed: true})))
+	} else if isApart {
+		check(d.AnnounceView(t))
 	}
 	produce := func(insert func([]types.Value) error) error {
 		batch := []types.Value{}

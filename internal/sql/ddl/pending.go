@@ -22,6 +22,8 @@ type Migration interface {
 	Committed() *catalog.Snapshot
 	// Announce makes a snapshot with more pending elements the committed one, and returns once every writer obeys them.
 	Announce(*catalog.Snapshot) error
+	// AnnounceView has other transactions wait if they would be told otherwise once a view has some definition.
+	AnnounceView(*catalog.Table) error
 	// Empty reports whether a table has no committed row, without making the transaction rely on that.
 	Empty(*catalog.Table) (bool, error)
 	// Backfill gives the committed rows their entries in an index that every writer keeps up.
