@@ -30,7 +30,7 @@ func fencing(span base.Span) statement {
 
 func reserving(span base.Span) statement {
 	return func(s *session) error {
-		_, err := s.txn.Reserve(s.ctx, []kv.KeySet{{Span: span}})
+		_, err := s.txn.Reserve(s.ctx, []kv.KeySet{{Span: span}}, false)
 		return err
 	}
 }
@@ -213,5 +213,35 @@ func TestAReservationDoesNotPassACommitUnderWay(t *testing.T) {
 		c.pass(200 * ms)
 		c.Heal()
 		c.within(patience, "both end", func() bool { return reader.ended() && job.ended() })
+	})
+}
+
+// mustReserve fails unless it gets its reservation.
+func mustReserve(span base.Span, yields bool) statement {
+	return func(s *session) error {
+		isReserved, err := s.txn.Reserve(s.ctx, []kv.KeySet{{Span: span}}, yields)
+		if !isReserved {
+			s.c.fail("the reservation was refused: %v", err)
+		}
+		return err
+	}
+}
+
+func TestAReservationOutwaitsAReadLease(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustEndWith(c.sendJob(c.leaseRates(), mustReserve(rates, false), overwriting("r0")), nil)
+	})
+}
+
+func TestAReservationThatYieldsHoldsUpNoReader(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		gateway := c.pin(world.USEast)
+		c.mustEndWith(c.sendJob(gateway, mustReserve(saved, true), pausing(4*second), overwriting("f0")), nil)
+		c.pass(second)
+		job := c.sendJob(gateway, mustReserve(saved, true), pausing(4*second), overwriting("f0"))
+		c.pass(second)
+		read := c.sendJob(gateway, scanning(saved, 0, false))
+		c.within(second, "the read ends", read.ended)
+		c.mustEndWith(job, kv.ErrConflict)
 	})
 }

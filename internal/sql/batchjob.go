@@ -25,7 +25,7 @@ import (
 //	only quiet tables                     readers and writers wait, and nobody else
 //	anything else                         its next run begins as if with LOCK TABLE IN SHARE MODE on the busy table
 //
-// See kv.BatchJobs, and journal/batch-jobs.md.
+// One that has no next run is helped in lastrun.go. See kv.BatchJobs, and journal/batch-jobs.md.
 
 const (
 	// wideRows is how many of a table's rows a run must have looked at, for it to have read that table widely.
@@ -97,8 +97,10 @@ func (s *Session) NoteRead(read exec.Read) error { return s.runner.noteRead(read
 func (r *runner) noteRead(read exec.Read) error {
 	s := r.s
 	a := &r.attempt
-	if !a.oneShot || s.member != nil {
+	if s.member != nil {
 		return nil
+	} else if !r.holdsBack() {
+		return s.considerFence(read)
 	}
 	role := s.roleID()
 	i := slices.IndexFunc(a.job.reads, func(r tableReads) bool { return r.table.ID == read.Table.ID && r.role == role })
@@ -118,7 +120,7 @@ func (r *runner) noteRead(read exec.Read) error {
 	}
 	a.job.reserving = reservingPutOff
 	snapshot, _ := s.Txn().Observed()
-	if !r.mayReserve(s.pin.Snapshot()) || snapshot == 0 {
+	if !r.mayReserve() || snapshot == 0 {
 		return nil
 	}
 	written := s.areWrittenSince(append([]*catalog.Table{read.Table}, a.job.plain.Targets...), snapshot.Add(-busyWithin))
@@ -148,7 +150,7 @@ func (r *runner) fencing(table *catalog.Table, rows int) exec.Fencing {
 	isWanted := slices.Contains(a.job.toFence, table.ID)
 	if rows < fencedRows && !isWanted || !a.oneShot || s.member != nil {
 		return exec.NoFence
-	} else if !a.job.mayLock(tableReads{table: table, role: s.roleID(), caller: s.callerID()}, s.pin.Snapshot()) {
+	} else if !r.mayFence(table) {
 		return exec.NoFence
 	} else if !isWanted {
 		a.job.toFence = append(a.job.toFence, table.ID)
@@ -159,22 +161,30 @@ func (r *runner) fencing(table *catalog.Table, rows int) exec.Fencing {
 	return exec.FenceOnly
 }
 
-// mayReserve reports whether the run's statement could commit at its snapshot, and its role could lock what it writes.
-func (r *runner) mayReserve(in *catalog.Snapshot) bool {
+func (r *runner) mayFence(table *catalog.Table) bool {
+	s := r.s
+	return r.attempt.job.mayLock(tableReads{table: table, role: s.roleID(), caller: s.callerID()}, s.pin.Snapshot())
+}
+
+// hasWritten reports whether a plan of a one-shot run has, even in a transaction that has since ended.
+func (r *runner) hasWritten() bool { return r.attempt.oneShot && r.attempt.job.writes }
+
+// mayReserve reports whether the run's statement could commit at its snapshot.
+func (r *runner) mayReserve() bool {
 	job := &r.attempt.job
 	p := job.plain
 	if p == nil || p.Targets == nil || p.Audited != nil || p.Cascades != nil || r.attempt.keyed || job.reserving == reservingFailed {
 		return false
 	}
-	return !slices.ContainsFunc(p.Targets, func(target *catalog.Table) bool {
-		return !(&tableReads{table: target}).isLockableBy(job.role, in)
-	})
+	return !slices.ContainsFunc(p.Targets, func(t *catalog.Table) bool { return catalog.IsSystem(t) || !isLockable(t) })
 }
 
-// reserveTargets comes before the run's first read.
+// reserveTargets comes before the run's first read. Unless the role could lock those tables, it must hold nobody up.
 func (r *runner) reserveTargets() error {
 	var sets []kv.KeySet
+	yields := false
 	for _, table := range r.attempt.job.plain.Targets {
+		yields = yields || !(&tableReads{table: table}).isLockableBy(r.attempt.job.role, r.s.pin.Snapshot())
 		if len(r.s.pin.Snapshot().Unnoted().Group(table.Area())) == 1 && table.Primary.In == nil {
 			sets = append(sets, kv.KeySet{Span: table.Span()}) // as one, since a block may have rows of several indexes
 			continue
@@ -183,7 +193,7 @@ func (r *runner) reserveTargets() error {
 			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.Member()})
 		}
 	}
-	isReserved, err := r.s.Txn().Reserve(r.s.env.Context, sets)
+	isReserved, err := r.s.Txn().Reserve(r.s.env.Context, sets, yields)
 	if !isReserved {
 		r.attempt.job.reserving = reservingFailed
 	}
@@ -227,16 +237,18 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 		job.reserving = reservingFailed
 	}
 	var suspects []tableReads
-	if job.writes && job.snapshot != 0 && job.reserving != reservingWanted && mayBeOfReads(failure) {
+	if writes := job.writes || r.attempt.keyed; writes && job.snapshot != 0 && job.reserving != reservingWanted && mayBeOfReads(failure) {
 		suspects = job.suspects(r.attempt.policy.Losses())
 	}
-	if suspects != nil && r.mayReserve(planned) {
+	if suspects != nil && r.mayReserve() {
 		if !slices.Contains(r.s.areWrittenSince(job.plain.Targets, job.snapshot), true) {
 			job.reserving = reservingWanted
 			suspects = nil
 		}
 	}
-	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !job.mayLock(read, planned) })
+	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool {
+		return catalog.IsSystem(read.table) || !job.mayLock(read, planned) // a key is written through no gate
+	})
 	var tables []*catalog.Table
 	for _, read := range suspects {
 		tables = append(tables, read.table)
@@ -286,7 +298,7 @@ func (j *batchJob) mayLock(read tableReads, in *catalog.Snapshot) bool {
 func (r *tableReads) isLockableBy(id catalog.ID, in *catalog.Snapshot) bool {
 	role := catalog.Get[*catalog.Role](in, id)
 	table := catalog.Get[*catalog.Table](in, r.table.ID)
-	if role == nil || table == nil || catalog.IsSystem(table) || !isLockable(table) {
+	if role == nil || table == nil || catalog.IsSystem(table) && table != catalog.IdempotencyKeys || !isLockable(table) {
 		return false
 	}
 	return slices.ContainsFunc(append(in.Ancestors(table), table), func(t *catalog.Table) bool {
@@ -337,11 +349,21 @@ func (r *runner) beginJob(p *exec.Plan) error {
 		job.plain = p
 		job.role = r.s.roleID()
 	}
-	if job.reserving != reservingWanted || !r.mayReserve(r.s.pin.Snapshot()) {
+	if job.reserving != reservingWanted || !r.mayReserve() {
 		return nil
 	}
 	return r.reserveTargets()
 }
+
+// beginLoneJob has the next plan count as the run's first. Any before it have only worked out its arguments.
+func (r *runner) beginLoneJob() {
+	job := &r.attempt.job
+	job.hasBegun = false
+	job.lone, job.plain = nil, nil
+}
+
+// noteWrite says that the run's commit writes, and so checks its reads, even if no plan has written.
+func (r *runner) noteWrite() { r.attempt.job.writes = true }
 
 // lockChosenTables comes before each plan runs, since a return to a savepoint gives those locks up.
 func (r *runner) lockChosenTables(p *exec.Plan) error {
@@ -351,6 +373,9 @@ func (r *runner) lockChosenTables(p *exec.Plan) error {
 		if err := r.beginJob(p); err != nil {
 			return err
 		}
+	}
+	if err := r.s.putUpDueFences(p); err != nil {
+		return err
 	}
 	var tables []*catalog.Table
 	for _, lock := range job.toLock {

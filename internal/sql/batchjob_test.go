@@ -155,8 +155,11 @@ func (t *workingTxn) Fence(ctx context.Context, sets []kv.KeySet) (ok bool, err 
 	return t.isSecure, err
 }
 
-func (t *workingTxn) Reserve(context.Context, []kv.KeySet) (bool, error) {
+func (t *workingTxn) Reserve(_ context.Context, _ []kv.KeySet, yields bool) (bool, error) {
 	t.db.note("reserve")
+	if yields {
+		t.db.note("yield")
+	}
 	t.isSecure = !t.db.refuses
 	return t.isSecure, nil
 }
@@ -187,11 +190,19 @@ func TestABatchJobStopsNoMoreThanItMust(t *testing.T) {
 	for _, c := range []struct{ name, role, job, payment, answer, requests string }{
 		{"a copy", "admin", save, payment, "INSERT 0 2100", "reserve"},
 		{"a copy into the reader's own table", "reader", "INSERT INTO own TABLE accounts", payment, "INSERT 0 2100", "reserve"},
-		{"a copy by a role that may only insert", "reader", save, payment, "ERROR 40001", ""},
+		{"a copy by a role that may only insert", "reader", save, payment, "INSERT 0 2100", "reserve yield"},
 		{"a copy that is refused", "admin", save, payment, "INSERT 0 2100", "reserve gate"},
 		{"a copy into a busy table", "admin", save, payment + "; INSERT INTO saved VALUES (0, 0)", "INSERT 0 2100", "gate"},
 		{"a copy with ids", "admin", "INSERT INTO saved SELECT nextval('ids'), v FROM accounts", payment, "INSERT 0 2100", "gate"},
 		{"a copy and more", "admin", save + "; SELECT 1", payment, "SELECT 1", "gate"},
+		{"a prepared copy", "admin; PREPARE job AS " + save, "EXECUTE job", payment, "INSERT 0 2100", "reserve"},
+		{"a copy after a commit", "admin", "DO 'BEGIN COMMIT; " + save + "; END'", payment, "DO", "fence"},
+		{"a copy under a session's lock", "admin", "SELECT pg_advisory_lock(1); " + save, payment, "INSERT 0 2100", "fence"},
+		{"a copy in an open transaction", "admin; BEGIN; TABLE own", save + "; COMMIT", payment, "COMMIT", "fence"},
+		{"a reader's open transaction", "reader; BEGIN; TABLE own", save + "; COMMIT", payment, "ERROR 40001", ""},
+		{"a report that notifies", "admin", "SELECT sum(DISTINCT v) FROM accounts; NOTIFY done", payment, "NOTIFY", "gate"},
+		{"a report under a key", "admin", "SET LOCAL regionfast.idempotency_key = 'k'; SELECT sum(DISTINCT v) FROM accounts",
+			payment, "SELECT 1", "gate"},
 		{"an update", "admin", interest, payment, "UPDATE 2099", "fence"},
 		{"a deletion", "admin", "DELETE FROM accounts WHERE id <> 1", payment, "DELETE 2099", "fence"},
 		{"an update and more", "admin", interest + "; SELECT 1", payment, "SELECT 1", "fence rows"},
@@ -210,4 +221,14 @@ func TestABatchJobStopsNoMoreThanItMust(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOldKeysAreDeletedBesidePayments(t *testing.T) {
+	const pay = "SELECT set_config('regionfast.idempotency_key', gen_random_uuid()::text, true); UPDATE t SET v = v + 1"
+	payer, db := open(t, threeRows)
+	for range fencedRows {
+		payer.must(pay)
+	}
+	cluster := &working{DB: db, pay: func() { payer.must(pay) }}
+	connect(t, newEngine(t, cluster, cluster)).must("DELETE FROM regionfast.idempotency_keys WHERE committed_at < now()")
 }

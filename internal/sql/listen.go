@@ -89,6 +89,7 @@ func (s *Session) prepareNotifications() error {
 	if t.outbox.Len() == 0 {
 		return nil
 	}
+	s.runner.noteWrite()
 	s.Txn()
 	return t.outbox.Write(s.env.Context, s.engine.notifications, t.kv)
 }

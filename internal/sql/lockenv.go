@@ -57,6 +57,9 @@ func (s *Session) guardTokens() error {
 		return nil
 	}
 	s.Txn()
+	if s.runner.isReserved() { // it commits at its snapshot, and may take no lock
+		return s.locks.RelyOnTokens(s.txn.kv)
+	}
 	return s.locks.GuardTokens(s.txn.kv, s.runner.speculates())
 }
 

@@ -105,3 +105,9 @@ func TestAnIdleSessionIsEndedOnceItsLockIsTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestAReportUnderALockKeepsItsSnapshot(t *testing.T) {
+	reader, _ := open(t, threeRows, "BEGIN", "SELECT pg_advisory_xact_lock(1)", "TABLE t")
+	connect(t, reader.engine).must("UPDATE t SET v = 0")
+	reader.expect("COMMIT", "COMMIT")
+}

@@ -301,6 +301,8 @@ func (s *Session) runBatch(ctx context.Context, requests []Request) error {
 	s.locks.BeginBatch()
 	s.copiedIn = false
 	defer s.endDrawing()
+	s.endFencedIdle()
+	defer s.beginFencedIdle()
 	s.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
 	steps := s.divide(requests)
 	if len(steps) > 0 {

@@ -73,6 +73,8 @@ type transaction struct {
 
 	positions map[base.Key]ownPosition // by the keys of their sequences
 
+	lastRun lastRun
+
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
 

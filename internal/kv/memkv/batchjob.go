@@ -1,9 +1,11 @@
 package memkv
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 )
 
@@ -24,5 +26,34 @@ func (t *txn) Fence(_ context.Context, sets []kv.KeySet) (bool, error) {
 	return true, nil
 }
 
+func (t *txn) FenceLifter() func() { return func() {} }
+
+func (t *txn) Restart() error {
+	if !t.inStatement {
+		return nil
+	}
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	t.reads = t.reads[:t.statementReads]
+	return cmp.Or(t.moveUp(), errRestart)
+}
+
+func (t *txn) ReadsHold(context.Context) bool {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	return !t.db.changedSince(t.reads[:t.statementReads], t.snapshot)
+}
+
+func (t *txn) ForgetReads(ctx context.Context) error {
+	if t.speculating {
+		return nil
+	}
+	err := t.Validate(ctx)
+	isLock := func(r read) bool { return r.span == base.Point(r.span.Start) && slices.Contains(t.held, r.span.Start) }
+	t.reads = slices.DeleteFunc(t.reads, func(r read) bool { return !isLock(r) })
+	t.statementReads = 0
+	return err
+}
+
 // Reserve declines.
-func (t *txn) Reserve(context.Context, []kv.KeySet) (bool, error) { return false, nil }
+func (t *txn) Reserve(context.Context, []kv.KeySet, bool) (bool, error) { return false, nil }

@@ -73,7 +73,7 @@ func (t *Txn) Fence(ctx context.Context, sets []kv.KeySet) (bool, error) {
 	if err == refusal.ErrBusy {
 		probe.Hit("a fence is declined")
 		t.job.isDeclined = true
-		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: t.fenced()})
+		t.FenceLifter()()
 	} else if err != nil {
 		return false, err
 	}
@@ -146,8 +146,41 @@ func (t *Txn) fenced() rpc.Footprint {
 	return rpc.Footprint{SpanItems: t.job.spans}
 }
 
+// FenceLifter is as in kv.BatchJobs.
+func (t *Txn) FenceLifter() func() {
+	router := t.c.cfg.Router
+	lift := rpc.Request{Kind: rpc.Unlock, Owner: t.owner}
+	lift.SpanItems = slices.Clone(t.fenced().SpanItems)
+	return func() { router.Post(lift) }
+}
+
+// Restart is as in kv.BatchJobs.
+func (t *Txn) Restart() error {
+	if !t.inStatement {
+		return nil
+	}
+	return errRestart
+}
+
+// ReadsHold is as in kv.BatchJobs.
+func (t *Txn) ReadsHold(ctx context.Context) bool {
+	now, err := t.c.now(ctx)
+	return err == nil && t.recheck(ctx, now.Latest, t.buf.ReadsAt(t.view.snapshot, t.buf.KeptReads()), nil) == nil
+}
+
+// ForgetReads is as in kv.BatchJobs.
+func (t *Txn) ForgetReads(ctx context.Context) error {
+	if t.mode.peeks() || t.mode.isMember() || t.view.renewal.skipped { // only its commit can tell whether they hold
+		return nil
+	} else if err := t.Validate(ctx); err != nil {
+		return err
+	}
+	t.buf.ForgetReads()
+	return nil
+}
+
 // Reserve is as in kv.BatchJobs.
-func (t *Txn) Reserve(ctx context.Context, sets []kv.KeySet) (bool, error) {
+func (t *Txn) Reserve(ctx context.Context, sets []kv.KeySet, yields bool) (bool, error) {
 	spans := t.jobSpans(sets)
 	if spans == nil || t.job != nil || t.mode.isMember() || t.view.fixed || t.buf.Len()+t.buf.Reads() > 0 {
 		return false, nil
@@ -159,7 +192,7 @@ func (t *Txn) Reserve(ctx context.Context, sets []kv.KeySet) (bool, error) {
 		return false, err
 	}
 	t.takeAge(now.Latest)
-	reservation, err := t.c.committer.Reserve(ctx, t.owner, spans)
+	reservation, err := t.askForReservation(ctx, spans, yields)
 	if reservation == nil {
 		return false, err
 	}
@@ -168,6 +201,22 @@ func (t *Txn) Reserve(ctx context.Context, sets []kv.KeySet) (bool, error) {
 	t.view.stale = false
 	t.view.fixed = true
 	return true, nil
+}
+
+// askForReservation returns nil if a range refuses. As a commit does, it waits for read leases and schema changes to end.
+func (t *Txn) askForReservation(ctx context.Context, spans []rpc.SpanItem, yields bool) (*commit.Reservation, error) {
+	const maxTries = 3 // a range that has refused one grants no read lease for some seconds
+	for tries := 1; ; tries++ {
+		reservation, refused, err := t.c.committer.Reserve(ctx, t.owner, spans, yields)
+		if refused != refusal.ErrChanging || tries == maxTries {
+			return reservation, err
+		}
+		await := route.NewCall(rpc.Await)
+		await.Footprint = rpc.Footprint{SpanItems: spans}.Outline()
+		if err := t.call(ctx, await, func(rpc.Footprint, *rpc.Reply) error { return nil }); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // passReservation marks a read as one that the transaction's own reservation is not to hold up.

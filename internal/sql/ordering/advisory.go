@@ -100,6 +100,12 @@ func (l *Locks) LockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 // savepoint or a statement that starts again would undo it.
 func (l *Locks) GuardAdvisory() error {
 	writes := len(l.forTxn) > 0 && l.env.Writes()
+	holdsItself := func(key base.Key) bool { return l.advisory[key].holder == nil }
+	if !writes && slices.ContainsFunc(l.forTxn, holdsItself) { // a report's reads need not hold at its commit
+		if err := l.env.Txn().ForgetReads(l.env.Context()); err != nil {
+			return err
+		}
+	}
 	for _, key := range l.forTxn {
 		if catalog.Gates.Contains(key) { // its row must stay, and the table's other lock is written
 			continue

@@ -62,7 +62,8 @@ func (p *Participant) isOverdue(record *locks.Prepared, earliest base.Timestamp)
 	if !record.Reserves() {
 		return age > abandonedAfter
 	}
-	return age > reservedFor || record.AwaitedSince != 0 && p.server.node.Now()-record.AwaitedSince > awaitedFor
+	isAwaited := record.AwaitedSince != 0
+	return age > reservedFor || isAwaited && (record.Yields || p.server.node.Now()-record.AwaitedSince > awaitedFor)
 }
 
 // AwaitReservations notes that something waits for those at or below a timestamp.

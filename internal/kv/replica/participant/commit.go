@@ -174,6 +174,7 @@ func (p *Participant) prepare(q *Request) {
 		p.reportServed(record.Time)
 	}
 	a.prepared = p.table.Add(record)
+	a.prepared.Yields = q.Flags&rpc.NoWait != 0
 	p.addAttempt(q.Txn, a).wait(q)
 	if timesReplication(q) {
 		a.proposedAt = s.node.Now()

@@ -52,6 +52,12 @@ func (s *Set) UndoReads() {
 	s.reads = s.reads[:s.statement]
 }
 
+// ForgetReads forgets them all.
+func (s *Set) ForgetReads() {
+	s.statement = 0
+	s.UndoReads()
+}
+
 // ReadsAt returns the first so many reads, as conditions that nothing has changed since the snapshot.
 func (s *Set) ReadsAt(snapshot base.Timestamp, count int) rpc.Footprint {
 	part := rpc.Footprint{SpanItems: scanned(s.reads[:count], snapshot)}

@@ -17,13 +17,18 @@ type Reservation struct {
 	whole   rpc.Footprint
 }
 
-// Reserve prepares a reservation of some spans. It returns nil if a range refuses.
-func (c *Committer) Reserve(ctx context.Context, owner base.TxnID, spans []rpc.SpanItem) (*Reservation, error) {
+// Reserve prepares a reservation of some spans. If a range refuses, it returns why in place of that.
+func (c *Committer) Reserve(
+	ctx context.Context, owner base.TxnID, spans []rpc.SpanItem, yields bool,
+) (_ *Reservation, refused, _ error) {
 	now, err := c.Now(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	call := &route.Call{Request: rpc.Request{Kind: rpc.Prepare, Owner: owner}, Signal: c.cfg.Host.NewSignal()}
+	if yields {
+		call.Flags = rpc.NoWait
+	}
 	for _, s := range spans {
 		call.SpanItems = append(call.SpanItems, rpc.SpanItem{Span: s.Span, Only: s.Only, Reserves: true})
 	}
@@ -36,13 +41,13 @@ func (c *Committer) Reserve(ctx context.Context, owner base.TxnID, spans []rpc.S
 	err = c.cfg.Router.Do(c.life, call, route.Handlers{Each: each, Check: ctx.Err})
 	if err == nil {
 		r.At = heard.at
-		return r, nil
+		return r, nil, nil
 	}
 	r.End()
 	if heard.firstRefusal != nil {
-		return nil, nil
+		return nil, heard.firstRefusal, nil
 	}
-	return nil, err
+	return nil, nil, err
 }
 
 // End does not wait. An attempt that is still on its way is refused wherever it arrives later.

@@ -146,6 +146,8 @@ type Prepared struct {
 	decided, folded bool
 	// AwaitedSince is when something first had to wait for it, if it is a reservation.
 	AwaitedSince time.Duration
+	// Yields says that a reservation ends as soon as it is awaited. Only the leader that has admitted it knows that.
+	Yields bool
 
 	// Room for the claims and the results of a small record.
 	fewClaims  [4]claim

@@ -1,0 +1,105 @@
+package sql
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+)
+
+// A batch job usually gets its help in a second run. There is none for a transaction that is sent one statement at a
+// time, or that has done what cannot be repeated, as a procedure's COMMIT. So if such a one writes, and finds that it is
+// scanning the whole of a busy table, only its statement starts again, behind a fence on that table.
+
+// maxFencedIdle is how long in all a transaction keeps those fences while the session waits for its client. It is enough
+// for a few statements from another region. The table's writers never wait longer for a client that has asked for no lock.
+const maxFencedIdle = time.Second
+
+// lastRun is what a transaction that cannot run again keeps for that.
+type lastRun struct {
+	writes  bool               // a plan that writes has begun
+	scanned map[catalog.ID]int // the rows of its whole scans
+	fenced  []catalog.ID
+	due     []*catalog.Table // those of them whose fences have yet to be put up
+
+	idle      time.Duration
+	idleSince time.Time
+	lift      *time.Timer
+}
+
+// considerFence is noteRead for such a transaction.
+func (s *Session) considerFence(read exec.Read) error {
+	l := &s.txn.lastRun
+	id := read.Table.ID
+	writes := l.writes || s.runner.hasWritten() // or its procedure has, before a COMMIT
+	if !read.Whole || !writes || s.internal || slices.Contains(l.fenced, id) {
+		return nil
+	}
+	if l.scanned == nil {
+		l.scanned = map[catalog.ID]int{}
+	}
+	before := l.scanned[id]
+	l.scanned[id] += read.Rows
+	if l.scanned[id] < wideRows || before >= wideRows && bits.Len(uint(before)) == bits.Len(uint(l.scanned[id])) {
+		return nil // a look takes a trip, so the rows must have doubled since the last
+	}
+	if !s.mayFenceNow(read.Table) {
+		return nil
+	}
+	snapshot, err := s.Txn().Snapshot(s.env.Context, 0)
+	if err != nil {
+		return err
+	} else if !s.isWrittenSince(read.Table, max(snapshot.Add(-busyWithin), 1)) {
+		return nil
+	}
+	restart := s.Txn().Restart()
+	if restart != nil {
+		l.fenced = append(l.fenced, id)
+		l.due = append(l.due, read.Table)
+	}
+	return restart
+}
+
+// mayFenceNow reports whether the running statement can start again at a later snapshot, and may lock a table.
+func (s *Session) mayFenceNow(table *catalog.Table) bool {
+	e := &s.execution
+	if e.plan != nil && e.plan.Stored() && !s.canStartOver(&e.statementStart) || (lockEnv{s}).SnapshotIsFixed() {
+		return false
+	} else if s.locks.HasLockedGate(table.ID) || !s.pin.Committed().Has(table) || (lockEnv{s}).IsTemporary(table) {
+		return false // its writers are kept out in another way, or there are none
+	}
+	return s.runner.mayFence(table)
+}
+
+// putUpDueFences comes before each plan runs.
+func (s *Session) putUpDueFences(p *exec.Plan) error {
+	l := &s.txn.lastRun
+	l.writes = l.writes || p.Targets != nil
+	for len(l.due) > 0 {
+		rows := kv.KeySet{Span: l.due[0].Primary.Span(), Only: l.due[0].Primary.Member()}
+		if _, err := s.Txn().Fence(s.env.Context, []kv.KeySet{rows}); err != nil {
+			return err
+		}
+		l.due = l.due[1:]
+	}
+	return nil
+}
+
+// beginFencedIdle and endFencedIdle enclose a wait for the client.
+func (s *Session) beginFencedIdle() {
+	if l := &s.txn.lastRun; l.fenced != nil && s.txn.kv != nil {
+		l.idleSince = time.Now()
+		l.lift = time.AfterFunc(maxFencedIdle-l.idle, s.txn.kv.FenceLifter())
+	}
+}
+
+func (s *Session) endFencedIdle() {
+	if l := &s.txn.lastRun; l.lift != nil {
+		l.lift.Stop()
+		l.lift = nil
+		l.idle += time.Since(l.idleSince)
+	}
+}
