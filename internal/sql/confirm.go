@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -22,6 +23,9 @@ func (s *Session) confirmed(err error) error {
 	}
 	if unconfirmed := s.pin.Confirm(s.env.Context, s.txn.kv); unconfirmed != nil {
 		return unconfirmed
+	}
+	if lost := s.pin.ConfirmOldRows(s.env.Context); lost != nil {
+		return lost
 	}
 	if lost := s.locks.ConfirmGateLocks(); lost != nil {
 		return lost
@@ -84,7 +88,7 @@ func (s *Session) withholdUnchecked(err error) {
 func (s *Session) holdsWithoutWaiting() bool {
 	stopped, cancel := context.WithCancel(s.ctx)
 	cancel()
-	if err := s.pin.Confirm(stopped, s.txn.kv); err != nil || s.confirmLoads(stopped) != nil {
+	if cmp.Or(s.pin.Confirm(stopped, s.txn.kv), s.pin.ConfirmOldRows(stopped), s.confirmLoads(stopped)) != nil {
 		return false
 	}
 	return s.txn.kv == nil || s.txn.kv.Validated()

@@ -26,6 +26,7 @@ const (
 type CatalogNews struct {
 	Version         base.Timestamp
 	DrainOldCatalog bool // answer only once no transaction has an older catalog, or after a while
+	Hold            bool // and then hold the snapshots of those that are left
 }
 
 // Hear takes news from another node. The changer may hold the turn meanwhile, so a drain waits neither for those who
@@ -34,6 +35,14 @@ func (e *Engine) Hear(ctx context.Context, news CatalogNews) error {
 	if _, err := e.catalog.CatchUp(ctx, news.Version); err != nil || !news.DrainOldCatalog {
 		return err
 	}
+	e.drainOldCatalog(ctx, news)
+	if news.Hold {
+		return e.holdSnapshotsBefore(ctx, news.Version)
+	}
+	return nil
+}
+
+func (e *Engine) drainOldCatalog(ctx context.Context, news CatalogNews) {
 	behind := e.sessionList.all()
 	outlasted := base.Timestamp(e.drainedCatalog.Load())
 	for end := time.Now().Add(catalogDrainTime); time.Now().Before(end); {
@@ -42,11 +51,10 @@ func (e *Engine) Hear(ctx context.Context, news CatalogNews) error {
 			return a.catalog == 0 || a.catalog >= news.Version || a.catalog < outlasted || a.wantsTurn
 		})
 		if len(behind) == 0 || sleep.For(ctx, 10*time.Millisecond) != nil {
-			return nil
+			return
 		}
 	}
 	e.drainedCatalog.Store(int64(news.Version))
-	return nil
 }
 
 func (e *Engine) notifyPeers(ctx context.Context, news CatalogNews) {
@@ -65,7 +73,7 @@ func (e *Engine) enforce(ctx context.Context, tables ...catalog.ID) (obeyed *cat
 			return err
 		}
 		obeyed = current.Snapshot
-		e.notifyPeers(ctx, CatalogNews{obeyed.Version(), true})
+		e.notifyPeers(ctx, CatalogNews{Version: obeyed.Version(), DrainOldCatalog: true})
 		for _, id := range tables {
 			t := catalog.Get[*catalog.Table](obeyed, id)
 			if t == nil {

@@ -250,6 +250,9 @@ func (e *Engine) schemaChanged(before *catalog.Snapshot, garbage []base.Span) {
 	}
 	if len(garbage) > 0 { // its notes would have that done too, but later
 		go func() {
+			if after := e.catalog.Current(); len(reprieved(garbage, before, after.Snapshot)) > 0 {
+				e.notifyPeers(e.background, CatalogNews{Version: after.Version(), DrainOldCatalog: true, Hold: true})
+			}
 			for _, span := range garbage {
 				e.persist(100, func(ctx context.Context) error {
 					if retention.HeardOf(e.config.Cluster) != heard { // which may have lost the change

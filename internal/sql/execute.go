@@ -233,6 +233,10 @@ func (s *Session) beginWrite(plan *exec.Plan) error {
 	if s.txn.readOnly && s.allTemporary(plan.Targets...) {
 		return sqlerr.Unsupported("writing to a temporary table in a read-only transaction")
 	}
+	s.txn.locksRows = true
+	if err := s.pin.CatchUp(); err != nil {
+		return err
+	}
 	if err := s.runner.expectWrites(plan); err != nil {
 		return err
 	}

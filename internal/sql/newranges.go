@@ -56,6 +56,7 @@ func (s *Session) noteGarbage() []base.Span {
 	for _, span := range garbage {
 		retention.Note(s.txn.kv, span)
 	}
+	s.reprieve(garbage)
 	return garbage
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,10 @@ const (
 type snapshotHold struct {
 	floor atomic.Int64 // a base.Timestamp below the snapshot of every transaction that begins from now on
 	limit atomic.Int64 // a time.Duration: regionfast.snapshot_retention
+	early atomic.Int64 // a base.Timestamp at or below which a snapshot is held however young it is
+
+	writing  sync.Mutex // guards mayExist, and orders the writes of the hold
+	mayExist bool
 }
 
 // SetSnapshotRetention sets the age beyond which a transaction's snapshot is no longer held.
@@ -56,7 +61,8 @@ func (e *Engine) oldestSnapshot(now base.Timestamp) (oldest base.Timestamp) {
 	limit := time.Duration(e.snapshots.limit.Load())
 	for _, s := range e.sessionList.all() {
 		from := base.Timestamp(s.readsFrom.Load())
-		if age := now.Sub(from); from != 0 && age >= holdSnapshotsAfter && age <= limit {
+		isDue := now.Sub(from) >= holdSnapshotsAfter || int64(from) <= e.snapshots.early.Load()
+		if from != 0 && isDue && now.Sub(from) <= limit {
 			oldest = min(cmp.Or(oldest, from), from)
 		}
 	}
@@ -65,25 +71,48 @@ func (e *Engine) oldestSnapshot(now base.Timestamp) (oldest base.Timestamp) {
 
 // holdSnapshots takes, moves and releases the node's hold. The next round makes up for a failure.
 func (e *Engine) holdSnapshots(ctx context.Context) {
-	hold := retention.Hold{Name: fmt.Sprint(retention.SnapshotPrefix, uint64(e.config.Node)), Life: snapshotHoldLife}
-	mayExist := false
 	for sleep.For(ctx, snapshotsEvery) == nil {
-		now, err := e.raiseSnapshotFloor(ctx)
-		if err != nil {
-			continue
-		}
-		hold.At = e.oldestSnapshot(now)
-		if hold.At == 0 && !mayExist {
-			continue
-		}
-		err = kv.Update(ctx, e.config.DB, func(txn kv.Txn) error {
-			if hold.At == 0 {
-				retention.Release(txn, hold.Name)
-			} else {
-				retention.Put(txn, hold)
-			}
-			return nil
-		})
-		mayExist = hold.At != 0 || err != nil
+		_ = e.renewSnapshotHold(ctx, 0)
 	}
+}
+
+// holdSnapshotsBefore holds at once those of the transactions whose catalogs are older than a version.
+func (e *Engine) holdSnapshotsBefore(ctx context.Context, version base.Timestamp) error {
+	var newest int64
+	for _, s := range e.sessionList.all() {
+		if a, _ := s.look(); a.catalog != 0 && a.catalog < version {
+			newest = max(newest, s.readsFrom.Load())
+		}
+	}
+	if newest == 0 {
+		return nil
+	}
+	return e.renewSnapshotHold(ctx, newest)
+}
+
+// renewSnapshotHold first raises snapshotHold.early.
+func (e *Engine) renewSnapshotHold(ctx context.Context, early int64) error {
+	h := &e.snapshots
+	h.writing.Lock()
+	defer h.writing.Unlock()
+	h.early.Store(max(h.early.Load(), early))
+	now, err := e.raiseSnapshotFloor(ctx)
+	if err != nil {
+		return err
+	}
+	hold := retention.Hold{Name: fmt.Sprint(retention.SnapshotPrefix, uint64(e.config.Node)), Life: snapshotHoldLife}
+	hold.At = e.oldestSnapshot(now)
+	if hold.At == 0 && !h.mayExist {
+		return nil
+	}
+	err = kv.Update(ctx, e.config.DB, func(txn kv.Txn) error {
+		if hold.At == 0 {
+			retention.Release(txn, hold.Name)
+		} else {
+			retention.Put(txn, hold)
+		}
+		return nil
+	})
+	h.mayExist = hold.At != 0 || err != nil
+	return err
 }

@@ -30,6 +30,7 @@ type transaction struct {
 	queried    bool // so it is too late to stop being read-only
 	statements int  // that the client has run in it
 	wrote      bool
+	locksRows  bool       // it has begun a plan that writes or locks
 	usedTables bool       // it has begun a plan that reads or writes one
 	number     int64      // for txid_current, or zero until that is called
 	tried      bool       // it may have announced pending elements

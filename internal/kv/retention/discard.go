@@ -23,11 +23,14 @@ func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) 
 	if err != nil {
 		return err
 	}
-	holds, err := kv.View(db, func(txn kv.Txn) ([]*Hold, error) { return List(ctx, txn, "") })
+	isHeld, err := kv.View(db, func(txn kv.Txn) (bool, error) {
+		holds, err := List(ctx, txn, "")
+		return slices.ContainsFunc(holds, (*Hold).keepsDropped) || len(holds) > 0 && mayBeRead(ctx, txn, span, 0), err
+	})
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(holds, (*Hold).keepsDropped) {
+	if isHeld {
 		return kv.Update(ctx, db, func(txn kv.Txn) error {
 			Note(txn, span)
 			return nil
@@ -36,7 +39,7 @@ func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) 
 	return discardNoted(ctx, db, cluster, span, droppedBy)
 }
 
-// keepsDropped is false for the hold of a node's transactions. The barrier of a DROP keeps those from the table anyway.
+// keepsDropped is false for the hold of a node's transactions. A barrier keeps those from a span with no reprieve.
 func (h *Hold) keepsDropped() bool { return !strings.HasPrefix(h.Name, SnapshotPrefix) }
 
 // Note has DiscardDue discard a span if a transaction commits, whatever becomes of its node. Nothing may use the span
@@ -47,6 +50,9 @@ func noteKey(span base.Span) base.Key { return notePrefix + span.Start + "\x00" 
 
 // discardNoted discards a span, and then removes its note, if it has one.
 func discardNoted(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span, lastUsed base.Timestamp) error {
+	if err := endReprieve(ctx, db, cluster, span); err != nil {
+		return err
+	}
 	if err := cluster.Discard(ctx, span, lastUsed); err != nil {
 		return err
 	}
@@ -73,7 +79,7 @@ func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster) error {
 	oldest, held, err := oldestOf(ctx, txn, (*Hold).keepsDropped)
 	for _, note := range notes {
 		isHeld := held && note.Written >= oldest // a feed may be in the middle of the very commit that wrote the note
-		if err == nil && !isHeld && HeardOf(cluster) == heard {
+		if err == nil && !isHeld && !mayBeRead(ctx, txn, spanOf(note), reprieveGrace) && HeardOf(cluster) == heard {
 			err = discardNoted(ctx, db, cluster, spanOf(note), note.Written)
 		}
 	}

@@ -26,12 +26,13 @@ var ErrOutdated = fmt.Errorf("%w: a part of the schema that this transaction has
 // BeginAttempt before a commit. The pin moves to a newer catalog only if every earlier statement's reads are
 // unchanged in it, and the transaction's snapshot then moves up with it.
 type Pin struct {
-	// Client, which may be nil, outlasts Reset. It can only spare the pin trips: see witness.go.
+	// Client, which may be nil, outlasts Reset. See witness.go.
 	Client Client
 
 	store  *Store
 	cached *Cached
 	view   *Snapshot // cached, noting what is read in reads
+	behind behind
 
 	reads       Reads
 	used        []*Table  // whose rows the transaction reads or writes
@@ -460,7 +461,12 @@ func (p *Pin) Freshen(ctx context.Context) error {
 }
 
 // ReadAt implements kv.Catalog.
-func (p *Pin) ReadAt() base.Timestamp { return p.cached.ReadAt }
+func (p *Pin) ReadAt() base.Timestamp {
+	if p.isBehind() {
+		return p.behind.present.ReadAt
+	}
+	return p.cached.ReadAt
+}
 
 // Refresh implements kv.Catalog.
 func (p *Pin) Refresh(ctx context.Context, fence base.Timestamp) error {
@@ -468,7 +474,7 @@ func (p *Pin) Refresh(ctx context.Context, fence base.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	return p.adopt(next)
+	return p.stayOrAdopt(ctx, next)
 }
 
 // Reload reads the catalog, and so brings in gentle changes too. It reports whether there was any change, and fails
@@ -489,6 +495,8 @@ func (p *Pin) Reload(ctx context.Context) (changed bool, err error) {
 func (p *Pin) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	if p.change != nil { // it validates the catalog's version itself
 		return p.change.BeginAttempt(ctx)
+	} else if p.CatchUp() != nil {
+		return kv.Window{}, ErrOutdated
 	}
 	reads := p.watched()
 	if reads.Empty() {

@@ -23,6 +23,11 @@ type Client interface {
 	// CountsOnCommit reports whether the client gets none of the run's answers until an attempt to commit has
 	// succeeded, or ConfirmWithoutCommit has.
 	CountsOnCommit() bool
+	// KeepsSnapshot reports whether the transaction has only read, at a snapshot, and whether it is better off staying
+	// there even if it could move past a schema change.
+	KeepsSnapshot() (may, prefers bool)
+	// ReadsHold is that of such a transaction's kv.Txn.
+	ReadsHold(context.Context) bool
 }
 
 func (p *Pin) asked() base.Moment {
