@@ -226,6 +226,11 @@ func (s *Session) beginQuery(plan *exec.Plan) error {
 	if s.txn.kv == nil && a.oneShot && a.implicit && a.work == 1 && !a.mayAssume && !plan.Volatile {
 		s.txn.stale = s.settings.current.MaxStaleness > 0
 	}
+	// A stale snapshot is no older than the pin's catalog, which may lack a change to tables that the plan does not use.
+	isStale := (s.txn.stale || s.txn.readOnly) && s.allowedStaleness() > 0
+	if isStale && s.txn.kv == nil && (plan.Stored() || plan.Calls) {
+		return s.pin.Freshen(s.env.Context)
+	}
 	return nil
 }
 
