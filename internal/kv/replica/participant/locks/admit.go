@@ -160,6 +160,12 @@ func (t *Table) admitItem(r *state.PreparedTxn, it *rpc.Item, meet func(*Prepare
 	return rpc.OK
 }
 
+// keepsOut reports whether a lock, the queue for one or a fence is in the way of a writer, who has the given claim or none.
+func (t *Table) keepsOut(s *keyState, own *claim, owner base.TxnID, mode rpc.Mode) bool {
+	return s.lockedAgainst(owner, mode) ||
+		own == nil && (t.queued[s.key]&writeQueued != 0 || t.fenceAgainst(owner, s.key) != nil)
+}
+
 // meetRivals calls meet for the undecided records that cannot be pending beside the item.
 func (t *Table) meetRivals(s *keyState, it *rpc.Item, meet func(*Prepared)) (met bool) {
 	for _, p := range t.spanning {

@@ -148,11 +148,13 @@ func (t *Table) correction(key base.Key) rpc.Conflict {
 
 // inUse reports whether another transaction has, or waits for, a claim on an item's key that is in the item's way.
 func (t *Table) inUse(owner base.TxnID, it *rpc.Item) bool {
-	s, ok := t.keyStates.Get(it.Key)
-	if !ok {
-		return false
+	alone := rpc.Footprint{Items: []rpc.Item{{Key: it.Key}}}
+	if t.ReservedAgainst(owner, alone, base.MaxTimestamp) || t.Ingesting(alone, base.MaxTimestamp) {
+		return true
 	}
-	if (it.ForUpdate || it.Writes()) && (s.lockedAgainst(owner, rpc.Write) || t.queued[s.key]&writeQueued != 0) {
+	s := t.keyState(it.Key)
+	defer t.tidy(s)
+	if (it.ForUpdate || it.Writes()) && t.keepsOut(s, s.heldBy(owner), owner, rpc.Write) {
 		return true
 	}
 	return slices.ContainsFunc(s.undecided, func(c *claim) bool { return conflict(it, c.Item) || conflict(c.Item, it) })
