@@ -52,7 +52,7 @@ func (t *Txn) renewSnapshot(ctx context.Context) error {
 	}
 	v.renewals++
 	err := t.advance(ctx)
-	if err == kv.ErrConflict && !v.renewal.exclusive { // additions pass a sharer, which must not fail for them
+	if err == kv.ErrConflict && !v.renewal.exclusive { // a sharer must not fail for what came before its lock
 		v.renewals = maxRenewals
 		return nil
 	}

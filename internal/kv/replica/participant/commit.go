@@ -235,8 +235,6 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	status = p.table.CheckSize(record, node.Sizes())
 	if p.server.collected(record.Time, q.Footprint) {
 		status = rpc.TooOld
-	} else if q.Time != 0 && p.table.WritesShared(record.Items) {
-		status = rpc.Busy // as the lock that it stands for would be
 	}
 	if status == rpc.OK && !p.leader.ClaimDisk(diskuse.Of(&q.Request)) {
 		status = rpc.DiskFull

@@ -73,13 +73,6 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 	return verdict // if OK, Add follows, and uses the rows that were loaded
 }
 
-// WritesShared reports whether one of some admitted items writes a row that is held FOR SHARE.
-func (t *Table) WritesShared(items []rpc.Item) bool {
-	return t.AnyHeld() && slices.ContainsFunc(items, func(it rpc.Item) bool {
-		return it.Writes() && slices.ContainsFunc(t.keyState(it.Key).held, func(c *claim) bool { return c.sharing })
-	})
-}
-
 // Abandon is for a record that was admitted, but will not be added after all.
 func (t *Table) Abandon(r *state.PreparedTxn) { t.tidyAll(r.Items) }
 
@@ -107,16 +100,14 @@ func (t *Table) admitItem(r *state.PreparedTxn, it *rpc.Item, meet func(*Prepare
 	} else if it.Mode == rpc.Delta && !it.Writes() && own == nil {
 		claimed = rpc.Read // it has only read some columns, and no lock keeps a reader out
 	}
-	switch queued := t.queued[s.key]; claimed {
+	switch claimed {
 	case rpc.Write, rpc.Delta:
 		// This is for fairness. A lock may be lost at any time, so its holder's own prepare checks the row again.
-		if s.lockedAgainst(r.Owner, claimed) || own == nil && queued&writeQueued != 0 {
-			return rpc.Busy
-		} else if len(t.fences) > 0 && own == nil && t.fenceAgainst(r.Owner, it.Key) != nil {
+		if t.keepsOut(s, own, r.Owner, claimed) || it.Writes() && s.sharedAgainst(own) {
 			return rpc.Busy
 		}
 	default:
-		if queued&prepareQueued != 0 && !r.Urgent {
+		if t.queued[s.key]&prepareQueued != 0 && !r.Urgent {
 			return rpc.Busy
 		}
 	}

@@ -41,6 +41,17 @@ func (s *keyState) lockedAgainst(owner base.TxnID, mode rpc.Mode) bool {
 	})
 }
 
+// sharedAgainst reports whether anybody holds the row FOR SHARE, but for the owner of a claim, which may be nil.
+func (s *keyState) sharedAgainst(own *claim) bool {
+	return s.sharers > 1 || s.sharers == 1 && (own == nil || !own.sharing)
+}
+
+// isChangedByOthers reports whether another transaction holds a lock for a change of the row, or is committing one.
+func (s *keyState) isChangedByOthers(owner base.TxnID) bool {
+	return s.blocksRead(base.MaxTimestamp) ||
+		slices.ContainsFunc(s.held, func(c *claim) bool { return c.owner != owner && c.Writes() })
+}
+
 // hasCommittingSharer reports whether a record stands for a shared lock, which itself may have been lost since.
 func (s *keyState) hasCommittingSharer() bool {
 	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.Shares })
@@ -90,6 +101,13 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		}
 		committing := s.beingReplaced() || it.OnlyShares() && s.hasCommittingLocker()
 		if s.lockedAgainst(owner, rpc.Delta) || committing || behindOthers {
+			return Blocked, nil, 0
+		}
+		// Sharers and changes take turns, in order of age.
+		if it.Writes() && s.sharedAgainst(own) || queue && it.OnlyShares() && s.isChangedByOthers(owner) {
+			if queue {
+				t.enqueue(s.key, lockQueued)
+			}
 			return Blocked, nil, 0
 		}
 		return t.holdDelta(s, own, owner, it, at)
@@ -173,6 +191,9 @@ func (t *Table) hold(s *keyState, own *claim, owner base.TxnID, it *rpc.Item) {
 	}
 	c := &claim{Item: it, keyState: s, owner: owner}
 	c.sharing = own != nil && own.sharing || it.OnlyShares()
+	if c.sharing {
+		s.sharers++
+	}
 	if c.Mode == rpc.Read {
 		s.turn = c
 	} else {
@@ -192,6 +213,9 @@ func (t *Table) hold(s *keyState, own *claim, owner base.TxnID, it *rpc.Item) {
 func (t *Table) drop(c *claim) {
 	if c.keyState.turn == c {
 		c.keyState.turn = nil
+	}
+	if c.sharing {
+		c.keyState.sharers--
 	}
 	c.keyState.held = without(c.keyState.held, c)
 	if c.Mode == rpc.Delta {

@@ -113,6 +113,7 @@ type keyState struct {
 
 	turn      *claim // see turn.go
 	held      []*claim
+	sharers   int      // those of them that are sharing
 	undecided []*claim // in order of their records' timestamps
 	decided   []*claim // writers, in order of version; the first `folded` of them are
 	folded    int
