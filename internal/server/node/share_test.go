@@ -40,10 +40,10 @@ func TestForShareWaitsForAWriterAndShowsItsRow(t *testing.T) {
 	n.expect("SELECT note FROM events", "77")
 }
 
-// Additions do not wait for a sharer, and one that only reads must not fail for them.
+// A sharer that only reads must not fail for the changes that came before its lock.
 func TestForShareKeepsItsSnapshotIfItCannotMoveUp(t *testing.T) {
 	n := nodeWithRows(t)
-	sharer := n.openSession("BEGIN", shareRow)
+	sharer := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 1")
 	n.openSession("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
 	sharer.ends("SELECT FROM rows WHERE id = 2 FOR SHARE", "")
 	sharer.ends("COMMIT", "")
@@ -112,7 +112,7 @@ func TestForShareThatDoesNotWaitPassesOnlySharers(t *testing.T) {
 
 // It answers for the rows that it has returned, and not for those that it has skipped.
 func TestASharerDoesNotFailForARowThatItHasSkipped(t *testing.T) {
-	for changed, code := range map[string]string{"1": "", "2": "40001"} {
+	for changed, code := range map[string]string{"1": "", "2": "55P03"} {
 		t.Run(changed, func(t *testing.T) {
 			n := nodeWithRows(t)
 			holder := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
@@ -120,10 +120,13 @@ func TestASharerDoesNotFailForARowThatItHasSkipped(t *testing.T) {
 			if tag, _ := sharer.try("SELECT FROM rows WHERE id <= 3 FOR SHARE SKIP LOCKED"); tag != "SELECT 2" {
 				t.Fatalf("it has ended with %q", tag)
 			}
-			holder.ends("UPDATE rows SET v = v + 1 WHERE id = "+changed, "")
+			if code != "" {
+				holder.ends("SET lock_timeout = '200ms'", "")
+			}
+			holder.ends("UPDATE rows SET v = v + 1 WHERE id = "+changed, code)
 			holder.ends("COMMIT", "")
 			sharer.ends("INSERT INTO rows VALUES (0, 0)", "")
-			sharer.ends("COMMIT", code)
+			sharer.ends("COMMIT", "")
 		})
 	}
 }
