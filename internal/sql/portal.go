@@ -115,6 +115,7 @@ type cursor struct {
 
 	readAhead *exec.ReadAhead // until PostgreSQL would have called the routines that it has
 	fetcher   *exec.Context   // of the routine that is fetching from it, or nil
+	claiming  *exec.Context   // of its query, if that locks rows as they are fetched
 
 	account *budget.Account
 	share   budget.Share // covers bytes
@@ -173,6 +174,13 @@ func (c *cursor) keep(row []types.Value) error {
 	c.rows = append(c.rows, row)
 	c.bytes = c.bytes + size
 	return c.share.Cover(c.account, c.bytes)
+}
+
+// expect says how many rows are about to be fetched, or 0 for all.
+func (c *cursor) expect(rows int) {
+	if c.claiming != nil {
+		c.claiming.Fetching = int64(cmp.Or(rows, math.MaxInt32))
+	}
 }
 
 // reach runs the query until it has given row n or has ended, and returns how many rows it has given.
@@ -251,7 +259,9 @@ func (s *Session) openCursor(p *portal, asked int) error {
 		if first, finish := p.stages(plan); finish != nil {
 			return s.openInStages(p, first, finish)
 		}
-		if plan.Writes != "" || plan.Volatile || plan.Calls {
+		// A claim reads outside the transaction, and so never has to start again.
+		claims := plan.Claims != nil && plan.Targets == nil && asked > 0 && !s.txn.hasWrites()
+		if plan.Writes != "" && !claims || plan.Volatile || plan.Calls {
 			before := s.savepoint("").writes
 			rows, readAhead, err := s.collectAhead(withLockedKeys(plan), p.values)
 			if err != nil {
@@ -270,7 +280,12 @@ func (s *Session) openCursor(p *portal, asked int) error {
 			s.Txn() // which settles the time that it reads, though it may come to its tables only later
 		}
 		c := s.newCursor(p, plan.Command)
-		c.next, c.stop = iter.Pull2(s.lazily(plan, p.values))
+		run := s.newContext()
+		if claims {
+			c.claiming = run
+			c.expect(asked)
+		}
+		c.next, c.stop = iter.Pull2(s.lazily(run, plan, p.values))
 		if err := s.noteReader(c); err != nil {
 			c.close()
 			return err
@@ -454,8 +469,7 @@ func (s *Session) cursorOver(p *portal, command string, rows [][]types.Value) er
 
 var errCursorClosed = errors.New("the cursor was closed")
 
-func (s *Session) lazily(plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
-	run := s.newContext()
+func (s *Session) lazily(run *exec.Context, plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
 	run.Params = slices.Clone(params)
 	run.OfCursor = plan
 	return func(yield func([]types.Value, error) bool) {
@@ -493,6 +507,7 @@ func (p *portal) drain() error {
 
 func (p *portal) runToEnd() (err error) {
 	if p.cursor != nil && p.cursor.next != nil {
+		p.cursor.expect(0)
 		_, err = p.cursor.reach(math.MaxInt64)
 	}
 	return err
@@ -539,6 +554,7 @@ func (s *Session) resume(p *portal, limit int) error {
 	if err := s.noteReader(c); err != nil {
 		return err
 	}
+	c.expect(limit)
 	sent := int64(0)
 	for ; limit == 0 || sent < int64(limit); sent++ {
 		row, ok, err := c.moveTo(c.position + 1)

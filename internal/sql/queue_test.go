@@ -68,6 +68,9 @@ func TestAFarWorkerDoesNotStarveWithAJoinOrAfterAWrite(t *testing.T) {
 		{"SELECT", "jobs j WHERE EXISTS (SELECT FROM kinds k WHERE k.id = j.id % 3)", "UPDATE", 1},
 		{"SELECT", "jobs j JOIN payloads p ON p.job = j.id", "UPDATE", 2},
 		{"INSERT INTO kinds VALUES (7)", "jobs j", "UPDATE", 1},
+		{"SELECT", "jobs j WHERE due < extract(epoch FROM clock_timestamp())", "UPDATE", 1},
+		{"DELETE FROM jobs WHERE id = 2000", "jobs j", "UPDATE", 1},
+		{"INSERT INTO jobs VALUES (9999)", "jobs j", "UPDATE", 1},
 	} {
 		near, db := open(t, jobsTable, "CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds VALUES (0), (1), (2)",
 			"CREATE TABLE payloads (job int PRIMARY KEY); INSERT INTO payloads SELECT id FROM jobs")
@@ -159,4 +162,40 @@ func TestAClaimFromABusyQueueSeesWhatHasChangedSinceTheLast(t *testing.T) {
 			"2; SELECT 1")
 		worker.must("ROLLBACK")
 	}
+}
+
+func TestAClaimLocksOnlyTheRowsThatAreAskedFor(t *testing.T) {
+	const ready, skip = "SELECT id FROM jobs WHERE unindexed > 0 ORDER BY id", " FOR UPDATE SKIP LOCKED"
+	worker, _ := open(t, jobsTable, "CREATE TABLE settings AS SELECT 2 AS batch")
+	other := connect(t, worker.engine)
+	check := func(claim, got, want string, locked int) {
+		t.Helper()
+		if free := int(other.number("SELECT count(*) FROM (" + ready + skip + ") free")); got != want || free != 2000-locked {
+			t.Errorf("%s gave %q, and locked %d rows", claim, got, 2000-free)
+		}
+	}
+	for _, claim := range []string{
+		ready + " LIMIT (SELECT batch FROM settings)" + skip,
+		ready + " LIMIT (SELECT batch FROM settings) FOR UPDATE",
+		ready + " LIMIT 2 + floor(random())" + skip,
+		"SELECT id FROM settings, LATERAL (" + ready + " LIMIT batch" + skip + ") mine",
+		"WITH free AS (" + ready + skip + ") SELECT id FROM free LIMIT 2",
+		"WITH mine AS (" + ready + " LIMIT (TABLE settings)" + skip + ") TABLE mine",
+		"DELETE FROM jobs WHERE id IN (" + ready + " LIMIT (TABLE settings)" + skip + ") RETURNING id",
+	} {
+		worker.must("BEGIN")
+		check(claim, strings.Replace(worker.ask("%s", claim), "DELETE", "SELECT", 1), "1; 2; SELECT 2", 2)
+		worker.must("ROLLBACK")
+	}
+	worker.must("BEGIN")
+	got := worker.send(Request{Kind: Parse, SQL: ready + skip}, Request{Kind: Bind}, Request{Kind: Execute, MaxRows: 2})
+	check("a limit in Execute", got, "1; 2; suspended", 2)
+	check("a second Execute", worker.send(Request{Kind: Execute, MaxRows: 3}), "3; 4; 5; suspended", 5)
+}
+
+func TestAClaimSeesItsTransactionsOwnWrites(t *testing.T) {
+	c, _ := open(t, jobsTable, "BEGIN", "DELETE FROM jobs WHERE id = 2000", "INSERT INTO jobs VALUES (0, -1998, 0)",
+		"UPDATE jobs SET due = -9999 WHERE id = 7", "UPDATE jobs SET unindexed = unindexed + 1 WHERE id = 1999")
+	c.expect("SELECT id, unindexed FROM jobs ORDER BY due, id LIMIT 4 FOR UPDATE SKIP LOCKED",
+		"7|7; 1999|2000; 0|0; 1998|1998; SELECT 4")
 }

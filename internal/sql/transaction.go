@@ -160,13 +160,8 @@ func (s *Session) Txn() kv.Txn {
 }
 
 // Aside implements exec.Session.
-func (s *Session) Aside(at base.Timestamp, tables []base.Span) kv.Txn {
-	unwritten := kv.Savepoint(0)
-	if s.txn.key != "" { // whose row is in no table that could be read aside
-		unwritten = 1
-	}
-	wrote := s.txn.wrote || s.savepoint("").writes > unwritten // a statement that is still running may have written
-	if wrote && (s.pin.Locked() || slices.ContainsFunc(tables, s.Txn().Holds)) {
+func (s *Session) Aside(at base.Timestamp) kv.Txn {
+	if s.pin.Locked() && (s.txn.wrote || s.txn.hasWrites()) { // a statement that is still running may have written
 		return nil
 	}
 	return s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin})

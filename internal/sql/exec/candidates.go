@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -36,6 +37,36 @@ type candidates struct {
 
 func newCandidates(of *rowLocker, txn kv.Txn) *candidates {
 	return &candidates{of: of, txn: txn, spare: int(of.spare.Load())}
+}
+
+// maxShownWrites bounds the writes that each claim goes through, or a loop of claims would take quadratic time.
+const maxShownWrites = 1024
+
+// showOwnWrites has a transaction aside see what the session's has written in the tables of Peeks. It reports whether it
+// could.
+func (l *LockRows) showOwnWrites(c *Context, aside kv.Txn) (bool, error) {
+	own := c.Session.Txn()
+	if own.Savepoint() > maxShownWrites {
+		return !slices.ContainsFunc(l.Peeks, func(s *Scan) bool { return own.Holds(s.Table.Primary.Span()) }), nil
+	}
+	var written []kv.Op
+	for _, key := range own.Writes() {
+		if slices.ContainsFunc(l.Peeks, func(s *Scan) bool { return storesKey(s.Table, key) }) {
+			written = append(written, kv.Op{Kind: kv.Get, Key: key})
+		}
+	}
+	if err := c.do(written); err != nil {
+		return false, err
+	}
+	for _, op := range written {
+		aside.Put(op.Key, op.Row)
+	}
+	return true, nil
+}
+
+func storesKey(t *catalog.Table, key base.Key) bool {
+	holds := func(x *catalog.Index) bool { return x.Span().Contains(key) && x.Member().Holds(key) }
+	return holds(t.Primary) || slices.ContainsFunc(t.Indexes, holds)
 }
 
 // comeFrom reports whether a scan's rows are locked in the order in which it finds them. The receiver may be nil.

@@ -110,6 +110,7 @@ type Plan struct {
 	ReadsInSteps bool           // it has several scans, or one through a secondary index
 	Volatile     bool           // it calls a volatile function
 	Effects      bool           // and one of those does more than give another value each time
+	Claims       *LockRows      // if not nil, it gives the rows, and can lock them as they are fetched
 	CatalogReads *catalog.Reads // what the planner read of the catalog
 	ReadsCatalog bool           // it shows the catalog, and so needs a fresh one
 	Diagnoses    bool           // it lists or stops sessions or locks
@@ -159,9 +160,9 @@ type Output struct {
 // Session is what a running plan needs of its session.
 type Session interface {
 	Txn() kv.Txn
-	// Aside begins a transaction for reads that the session's own need not answer for. It returns nil if that
-	// may have written in some tables, as the other would not see it. Its snapshot is at, or the present if that is zero.
-	Aside(at base.Timestamp, tables []base.Span) kv.Txn
+	// Aside begins a transaction beside the session's, at a timestamp or at the present if that is zero. It never commits.
+	// It returns nil if the session's has changed both the schema and some rows.
+	Aside(at base.Timestamp) kv.Txn
 	// Beside is Aside for another goroutine. Its reads fail if a table has been altered since the catalog was read.
 	Beside(at base.Timestamp) kv.Txn
 	Optimistic() bool // see kv.Options.Optimistic
@@ -209,6 +210,8 @@ type Context struct {
 	Meters *Meters
 	// ReadAhead, if not nil, collects what the volatile routines that the statement calls have read.
 	ReadAhead *ReadAhead
+	// Fetching, above zero, is how many rows the client is asking for: see Plan.Claims.
+	Fetching int64
 	// InputRow is the row of the input that is being written, from 1. After an error it is the one at fault, or zero.
 	InputRow int
 	// Staged counts the bytes of the writes that are for the transaction itself. Only the caller resets it.

@@ -17,6 +17,7 @@ type LockRows struct {
 	Shares bool   // for FOR SHARE
 	Carry  []Slot // includes Keys
 	Wanted *Expr  // if set, no more rows than this are locked
+	Needed Slot   // if not 0, that of a Limit above, which stands in for Wanted
 	// Peeks, for SKIP LOCKED, are the scans of the tables that it locks. They read outside the transaction, which then
 	// relies only on the rows that it has locked, and skips one that has changed meanwhile as well. Otherwise
 	// the workers of a queue would all conflict, over the jobs that each had passed by.
@@ -40,8 +41,13 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 		if v, err := l.Wanted.Eval(c); err == nil && !v.IsNull() {
 			wanted = v.Int()
 		}
+	} else if l.Needed != 0 && !c.slots[l.Needed].IsNull() {
+		wanted = c.slots[l.Needed].Int()
 	}
 	r := &rowLocker{LockRows: l, c: c, emit: emit, wanted: wanted}
+	if c.Fetching > 0 && c.plan.Claims == l {
+		r.followFetches()
+	}
 	if l.Peeks != nil {
 		txn, err := l.beginAside(c)
 		if err != nil {
@@ -75,6 +81,19 @@ type rowLocker struct {
 	rows buffer
 	ops  []kv.Op
 	ends []int // of each row's ops
+}
+
+// followFetches has it lock only as many rows as the client asks for each time.
+func (r *rowLocker) followFetches() {
+	emit := r.emit
+	r.wanted = r.c.Fetching
+	r.emit = func() error {
+		err := emit() // which returns when the next row is asked for
+		if r.wanted <= 0 {
+			r.wanted = r.c.Fetching
+		}
+		return err
+	}
 }
 
 // add takes the row that is in the slots.
@@ -218,11 +237,15 @@ func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
 			return nil, err
 		}
 	}
-	tables := make([]base.Span, len(l.Peeks))
-	for i, scan := range l.Peeks {
-		tables[i] = scan.Table.Primary.Span()
+	txn := c.Session.Aside(at)
+	if txn == nil {
+		return nil, nil
 	}
-	return c.Session.Aside(at, tables), nil
+	if isShown, err := l.showOwnWrites(c, txn); !isShown {
+		txn.Rollback()
+		return nil, err
+	}
+	return txn, nil
 }
 
 // lock runs the ops. If their rows have only been peeked at, the transaction reads those that it gets.

@@ -107,6 +107,7 @@ type Limit struct {
 	Input         Node
 	Count, Offset *Expr
 	Ties          []Slot // for WITH TIES, what the rows are sorted by
+	Needed        Slot   // if not 0, it gets the sum of Count and Offset, for a LockRows below
 }
 
 // Parts implements Node.
@@ -136,6 +137,12 @@ func (l *Limit) Run(c *Context, emit func() error) error {
 	left, err := rowCount(c, l.Count, -1, sqlerr.InvalidRowCountInLimit, "LIMIT")
 	if err != nil || left == 0 {
 		return err
+	}
+	if l.Needed != 0 {
+		c.slots[l.Needed] = types.Null
+		if left > 0 && left+skip > 0 {
+			c.slots[l.Needed] = types.NewInt(left + skip)
+		}
 	}
 	if scan, ok := l.Input.(*Scan); ok && skip == 0 && scan.readsOneRow() { // as in PL/pgSQL's SELECT INTO
 		return c.metered(scan).Run(c, emit)

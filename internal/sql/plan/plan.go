@@ -331,6 +331,7 @@ func (b *builder) finish(q *query) *exec.Plan {
 	for _, sub := range slices.Backward(b.subqueries) {
 		b.optimizeSubquery(sub)
 	}
+	b.paceLocks(p)
 	b.withdrawCommutes()
 	p.Reentrant = b.reentrant()
 	for _, c := range b.ctes { // any other may be lazy too, which shows only in errors, if that can do no harm

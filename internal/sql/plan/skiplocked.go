@@ -75,7 +75,6 @@ func isHarmless(n node) bool {
 		return false
 	}
 	parts := n.Parts()
-	hasEffects := func(e *expr) bool { return e != nil && volatile(e) }
-	return !slices.ContainsFunc(parts.Exprs, hasEffects) &&
+	return !slices.ContainsFunc(parts.Exprs, hasEffect) &&
 		!slices.ContainsFunc(parts.Inputs, func(input node) bool { return !isHarmless(input) })
 }
