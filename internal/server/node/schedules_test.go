@@ -1,0 +1,112 @@
+package node
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Seeded schedules of three sessions are compared with PostgreSQL step by step, for who waits and what each reads. Two
+// have transactions open, and the third sends each statement by itself. Whoever waits gives up, and rolls back.
+//
+// Every statement takes a lock, so PostgreSQL's READ COMMITTED gives what a serializable transaction must. The statements
+// leave out what "Where we differ" in docs/sql.md lists.
+
+var recordSchedules = flag.String("record-schedules", "", "record the schedules' answers from the PostgreSQL at this URL")
+
+const (
+	schedulesFile            = "testdata/schedules.txt"
+	schedules, scheduleSteps = 12, 24
+	waited                   = "55P03"
+)
+
+var lockingStatements = []string{
+	"SELECT v FROM slots WHERE id = %d FOR UPDATE",
+	"SELECT v FROM slots WHERE id = %d FOR SHARE",
+	"SELECT v FROM slots WHERE name = '%d' FOR UPDATE",
+	"UPDATE slots SET v = v + 1 WHERE id = %d RETURNING v",
+	"UPDATE slots SET v = v * 3 %% 101 WHERE id = %d RETURNING v",
+	"SELECT 0 FROM pg_advisory_xact_lock(%d)",
+}
+
+// playSchedule returns a line for each step. Only a step that is expected to wait has a timeout, so that a slow machine
+// changes no answer.
+func playSchedule(t *testing.T, url string, seed uint64, mayWait func(step int) bool) (lines []string) {
+	var sessions [3]*pgx.Conn
+	for i := range sessions {
+		conn, err := pgx.Connect(t.Context(), url)
+		ok(t, err)
+		defer conn.Close(t.Context())
+		sessions[i] = conn
+	}
+	run := func(who int, statement string) { openSession{t, sessions[who]}.ends(statement, "") }
+	run(0, `CREATE TABLE IF NOT EXISTS slots (id int PRIMARY KEY, name text UNIQUE, v int);
+		DELETE FROM slots; INSERT INTO slots SELECT i, i, 1 FROM generate_series(0, 2) i`)
+	run(1, "BEGIN")
+	run(2, "BEGIN")
+	random := rand.New(rand.NewPCG(seed, 0))
+	for step := range scheduleSteps {
+		who := random.IntN(len(sessions))
+		statement := fmt.Sprintf(lockingStatements[random.IntN(len(lockingStatements))], random.IntN(3))
+		end := []string{"", "", "", "", "COMMIT", "ROLLBACK"}[random.IntN(6)]
+		run(who, "SET lock_timeout = 0")
+		if mayWait(step) {
+			run(who, "SET lock_timeout = 100")
+		}
+		var value int
+		err := sessions[who].QueryRow(t.Context(), statement).Scan(&value)
+		answer := fmt.Sprint(value)
+		if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal {
+			answer, end = refusal.Code, "ROLLBACK"
+		} else {
+			ok(t, err)
+		}
+		if who != 0 && end != "" {
+			run(who, end)
+			run(who, "BEGIN")
+			answer += "; " + end
+		}
+		lines = append(lines, fmt.Sprintf("seed %d, session %d: %s => %s", seed, who, statement, answer))
+	}
+	run(1, "COMMIT")
+	run(2, "COMMIT")
+	return lines
+}
+
+func TestSchedulesOfLocksGoAsInPostgreSQL(t *testing.T) {
+	t.Parallel()
+	if *recordSchedules != "" {
+		var lines []string
+		for seed := range uint64(schedules) {
+			lines = append(lines, playSchedule(t, *recordSchedules, seed, func(int) bool { return true })...)
+		}
+		ok(t, os.WriteFile(schedulesFile, []byte(strings.Join(lines, "\n")+"\n"), 0o644))
+	}
+	recorded, err := os.ReadFile(schedulesFile)
+	ok(t, err)
+	for _, way := range []struct{ protocol, groups string }{{"simple_protocol", "on"}, {"cache_statement", "off"}} {
+		t.Run(way.protocol, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNode(t, "east").start().awaitReady()
+			n.run("ALTER SYSTEM SET regionfast.group_commit = " + way.groups)
+			url := "postgres://admin@" + n.SQL + "/regionfast?statement_timeout=40s&default_query_exec_mode=" + way.protocol
+			for seed := range uint64(schedules) {
+				want := strings.Split(string(recorded), "\n")[seed*scheduleSteps:]
+				mayWait := func(step int) bool { return strings.Contains(want[step], waited) }
+				for step, got := range playSchedule(t, url, seed, mayWait) {
+					if got != want[step] {
+						t.Errorf("PostgreSQL has:\n%s\nbut the last is:\n%s", strings.Join(want[:step+1], "\n"), got)
+						break
+					}
+				}
+			}
+		})
+	}
+}
