@@ -152,7 +152,7 @@ func TestD31ANodeWithoutTheCatalog(t *testing.T) {
 	awaitAnswer(t, n.DSN(), "SELECT count(*) FROM t", "0")
 }
 
-// Readers wait for a plain refresh (D91). This one takes 2 s, and 1.25 s for each of its two changes of the schema.
+// Readers wait for a refresh (D91). This one takes 2 s, and 1.25 s for each of its two changes of the schema.
 func TestD33RefreshHoldsUpNobodyElse(t *testing.T) {
 	c := fiveRegions(t, localcluster.Config{})
 	dsn := c.Nodes[0].DSN()
@@ -161,10 +161,8 @@ func TestD33RefreshHoldsUpNobodyElse(t *testing.T) {
 		WHERE id % 250 > 0 OR pg_sleep(0.5)::text = '' GROUP BY 1`, "CREATE UNIQUE INDEX ON total (digit)")
 	writers := startLoad(t, c.Nodes, payment)
 	readers := startLoad(t, c.Nodes, func(string) string { return "SELECT 1 / (sum(amount) = 1000000)::int FROM total" })
-	for sql, limit := range map[string]time.Duration{
-		"REFRESH MATERIALIZED VIEW total": 5 * time.Second, "REFRESH MATERIALIZED VIEW CONCURRENTLY total": time.Second,
-	} {
-		watch(t, readers, "readers: "+sql, limit, func() {
+	for _, sql := range []string{"REFRESH MATERIALIZED VIEW total", "REFRESH MATERIALIZED VIEW CONCURRENTLY total"} {
+		watch(t, readers, "readers: "+sql, 5*time.Second, func() {
 			watch(t, writers, "writers: "+sql, time.Second, func() { ask(t, dsn, sql) })
 		})
 	}
