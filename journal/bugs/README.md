@@ -18,6 +18,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
   sometimes not told. Drop the slots when you put folders back.
+- [KB24. FOR KEY SHARE and LOCK TABLE keep out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md) (partly fixed).
+  `FOR KEY SHARE` blocks nobody. `LOCK TABLE` keeps out no reader and no schema change. Transactions stay serializable.
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   `LOCK TABLE` does not wait for the writers under way, but fails them with `40001`. It can stop a hot account for
   about 4 s, and keeps out no reader and no schema change.
@@ -87,6 +89,13 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [L8, KB42. A SKIP LOCKED claim locked the whole queue, or starved](5e2a1ea6/l8-claims-lock-too-much-or-starve.md)
+- [L11. Payments on a hot row failed beside a large UPDATE](5e2a1ea6/l11-payments-fail-at-a-fence.md)
+- [L5, F8. A lone INSERT ... SELECT locked the busy table that it read](5e2a1ea6/l5-job-locks-what-it-reads.md)
+- [KB41, L4, L6, L7. Some batch jobs on a busy table never committed](5e2a1ea6/kb41-jobs-that-never-commit.md)
+- [L9. A stale read was older than the last schema change](5e2a1ea6/l9-stale-read-before-a-schema-change.md)
+- [E7, F3, BL8. An index, a comment, a refresh or a large COPY failed open reports](5e2a1ea6/e7-schema-changes-fail-reports.md)
+- [F1. A new materialized view lacked a commit that came before it](5e2a1ea6/f1-new-view-misses-a-commit.md)
 - [DK1. A full disk was spent on a copy of the log](5e2a1ea6/dk1-full-disk-copies-its-log.md)
 - [DK2. DELETE on a nearly full disk filled the rest](5e2a1ea6/dk2-delete-spends-the-reserve.md)
 - [DK3. With the audit log on, a nearly full disk refused DROP](5e2a1ea6/dk3-audit-log-refuses-drop.md)
