@@ -53,6 +53,7 @@ type batchJob struct {
 	reads    []tableReads
 	snapshot base.Timestamp // of that run, once it has ended
 	hasBegun bool           // that run has come to its first plan
+	isLast   bool           // the running plan is no statement's argument, and no message that takes long follows
 	writes   bool
 	// lone is the plan of the run's statement, if it has no other. So is plain, if it scans and writes, and calls
 	// nothing that has effects.
@@ -344,7 +345,9 @@ func (r *runner) beginJob(p *exec.Plan) error {
 	if !a.oneShot || !a.implicit || a.work != 1 || a.queries != 1 {
 		return nil
 	}
-	job.lone = p
+	if job.isLast {
+		job.lone = p
+	}
 	if p.Scans != nil && p.Targets != nil && !p.Calls && !p.Effects {
 		job.plain = p
 		job.role = r.s.roleID()
@@ -355,11 +358,14 @@ func (r *runner) beginJob(p *exec.Plan) error {
 	return r.reserveTargets()
 }
 
-// beginLoneJob has the next plan count as the run's first. Any before it have only worked out its arguments.
-func (r *runner) beginLoneJob() {
-	job := &r.attempt.job
-	job.hasBegun = false
-	job.lone, job.plain = nil, nil
+// beginJobStatement follows the decision whether the client's statement is lone.
+func (r *runner) beginJobStatement(p *portal) {
+	a := &r.attempt
+	a.job.isLast = p.statement.node.GetExecuteStmt() == nil && !a.lingers
+	if a.lone { // any plan before it has only worked out its arguments
+		a.job.hasBegun = false
+		a.job.lone, a.job.plain = nil, nil
+	}
 }
 
 // noteWrite says that the run's commit writes, and so checks its reads, even if no plan has written.

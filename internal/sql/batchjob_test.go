@@ -62,6 +62,7 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 		{"a definer's function", "2000", "SET ROLE reader; SELECT saves(1000 + abs(1000))", "SELECT 1"},
 		{"a definer's function in FROM", "2000", "SET ROLE reader; SELECT * FROM saves(2000)", "SELECT 1"},
 		{"more beside a definer's function", "2000", "SET ROLE reader; SELECT saves(2000), pg_sleep(0)", "ERROR 40001"},
+		{"a definer's function as an argument of EXECUTE", "2000", "SET ROLE reader; EXECUTE more(saves(2000))", "ERROR 40001"},
 		{"a few rows", "2000", "INSERT INTO saved SELECT * FROM accounts WHERE id < 9", "ERROR 40001"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -75,7 +76,9 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 					AS 'BEGIN CALL save(n); RETURN n; END'`,
 				"CREATE ROLE reader; GRANT SELECT ON accounts TO reader; GRANT INSERT ON saved TO reader")
 			cluster := &busy{DB: db, pay: func() { payer.must("UPDATE accounts SET v = v + 1 WHERE id = 1") }}
-			got := connect(t, newEngine(t, cluster, cluster)).ask("%s", c.job)
+			job := connect(t, newEngine(t, cluster, cluster))
+			job.must("PREPARE more (int) AS SELECT $1, pg_sleep(0)")
+			got := job.ask("%s", c.job)
 			finishes := !strings.Contains(c.want, "ERROR")
 			if !strings.HasSuffix(got, c.want) || (cluster.stopped > 0) != finishes {
 				t.Fatalf("it gave %q, and stopped payments %d times", got, cluster.stopped)

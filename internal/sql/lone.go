@@ -14,9 +14,7 @@ func (r *runner) isLone() bool { return r.attempt.lone }
 func (r *runner) beginStatement(p *portal) {
 	a := &r.attempt
 	a.lone = r.endsWithStatement() && r.s.hasDoneNothingBut(p)
-	if a.lone {
-		r.beginLoneJob()
-	}
+	r.beginJobStatement(p)
 }
 
 // endsWithStatement reports whether the transaction's end is in hand, so that the client cannot put it off.

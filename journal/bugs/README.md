@@ -89,6 +89,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [F9. A role made a definer's lock last for as long as it liked](5e2a1ea6/f9-execute-prolongs-a-lent-lock.md)
 - [L8, KB42. A SKIP LOCKED claim locked the whole queue, or starved](5e2a1ea6/l8-claims-lock-too-much-or-starve.md)
 - [L11. Payments on a hot row failed beside a large UPDATE](5e2a1ea6/l11-payments-fail-at-a-fence.md)
 - [L5, F8. A lone INSERT ... SELECT locked the busy table that it read](5e2a1ea6/l5-job-locks-what-it-reads.md)
