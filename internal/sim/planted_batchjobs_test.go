@@ -13,5 +13,5 @@ var _ = plant([]plantedBug{
 	{"a reservation is kept while readers wait", "AReservationEndsBefore", "kv/replica/participant/batchjob.go", "	p.AwaitReservations(at)\n", ""},
 	{"a fence lets no earlier holder finish", "AFencedJobWins", "kv/txn/batchjob.go", "call.Exempt = exempt", ""},
 	{"a split loses a fence", "AFencedJobWins", "kv/replica/participant/locks/hold.go", "t.inheritFences(of, span)", "_ = of"},
-	{"a prepare passes a fence", "AFencedJobWins", "kv/replica/participant/locks/admit.go", "len(t.fences) > 0 && own == nil", "false"},
+	{"a prepare passes a fence", "AFencedJobWins", "kv/replica/participant/locks/admit.go", "t.fenceAgainst(owner, s.key) != nil", "false"},
 })
