@@ -140,7 +140,7 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 	var entries []*buffer.Entry
 	changes := map[*buffer.Entry]*pendingDelta{}
 	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
-		if e.Put && e != t.key {
+		if e.Put && (e != t.key || tries > 1) { // a key that stays busy may be behind a fence
 			entries = append(entries, e)
 		} else if e.Exists && !e.Known() && !e.Put {
 			entries, changes[e] = append(entries, e), &pendingDelta{delta: e.Pending()}
