@@ -14,7 +14,7 @@ Each node with an older transaction takes its hold before the discard, and not o
 
 **Test.** `TestAReportKeepsItsSnapshotThroughASchemaChange` in `sql` fails without the fix, and `TestAReportFailsOnceItsOldRowsAreDiscarded` without the check of the reprieve.
 
-**Cost.** Replaced keys go one to three seconds later. If an older transaction is still open they stay until it has ended, and so do tables that are dropped meanwhile.
+**Cost.** Replaced keys go one to three seconds later. If an older transaction is still open they stay until it has ended, so each refresh or large COPY meanwhile keeps a copy of its table.
 A report on such keys makes one more trip each second.
 
 **Not covered.** These give an error, and were read but not tried.
