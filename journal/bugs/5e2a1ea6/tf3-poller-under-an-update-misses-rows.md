@@ -1,0 +1,22 @@
+# TF3. A poller whose lock is an UPDATE skips committed rows
+
+Status: open. Found by an independent test of the fix of [L3](l3-mark-under-a-lock.md), on three nodes and with no fault. 5e2a1ea6 has it too.
+
+**How it showed.** Two writers and a poller each use their own node, and send each transaction whole.
+
+```sql
+-- A writer, with pauses of up to 200 ms:
+BEGIN; UPDATE streams SET n = n + 1 WHERE id = 1; INSERT INTO events DEFAULT VALUES;
+SELECT sum(i) FROM generate_series(1, 300000) i; COMMIT;
+-- The poller, every 50 ms. It takes last_value as its next mark:
+BEGIN; UPDATE streams SET n = n + 1 WHERE id = 1; SELECT last_value FROM events_id_seq;
+SELECT id FROM events WHERE id > :mark; COMMIT;
+```
+
+In 5 runs of 5, a poller never saw one or two of its 36 to 84 committed ids. That came with this UPDATE, with `SET at = now()`, and with `SET name = name`.
+It missed none with `FOR UPDATE` as the lock, on PostgreSQL, or in one run on a single node.
+
+**Cause.** It has not been traced. We do not know whether those rows commit after the poller, or before it and unseen.
+The fix of L3 is for a poller that writes nothing, and this one writes.
+
+**Test.** There is none yet, since it is a race that we could not make certain.
