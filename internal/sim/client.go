@@ -168,9 +168,10 @@ func (s *session) begin() {
 }
 
 // start returns from when a run must see all that was acknowledged. It need only see what came before its order, but
-// is held to more unless its node has stood still since.
+// is held to more unless its node has stood still since, or was then still getting its time back.
 func (s *session) start() time.Duration {
-	if n := s.c.node(s.process.ID().Node); n != nil && s.beganAt != 0 && n.frozen.from >= s.beganAt {
+	n := s.c.node(s.process.ID().Node)
+	if n != nil && s.beganAt != 0 && s.c.frozeWithin(s.c.Now()-s.beganAt+noticeWithin, n) {
 		return s.beganAt
 	}
 	return s.c.Now()
