@@ -18,6 +18,8 @@ var _ = plant([]plantedBug{
 		"t.c.cfg.Clock.SteadySince()", "0"},
 	{"a keeper that is alone vouches for the past", "AStaleReadKeepsItsBoundAfterTheClusters", "cluster/clock/witnesses.go",
 		"return present", "return since"},
+	{"a machine that is alone vouches for the past", "AStaleReadKeepsItsBoundOnAMachine", "cluster/clock/witnesses.go",
+		" || len(machines) < min(p.others, len(p.met))", ""},
 	{"one witness is enough", "ALeaseholderThatStopsWith", "cluster/clock/witnesses.go", "witnessesNeeded = 2", "witnessesNeeded = 1"},
 	{"a loan is not waited out", "TwoNodesThatWakeCutOff", "cluster/clock/witnesses.go", "l.until <= own.latest", "true"},
 	{"an interval of minutes counts as time", "CommitsGoOnSoonAfter", "cluster/clock/bounds.go", " && !b.isTooWide()", ""},

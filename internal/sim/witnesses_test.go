@@ -78,6 +78,21 @@ func TestAStaleReadKeepsItsBoundAfterTheClustersTimeHasStoodStill(t *testing.T) 
 	}
 }
 
+// The machine's three nodes give the other machine up, and are then each other's only witnesses.
+func TestAStaleReadKeepsItsBoundOnAMachineThatGoesOnAlone(t *testing.T) {
+	change := func(p *plan) {
+		idleOn(world.USWest, world.USEast, world.USWest, world.USEast, world.USWest)(p)
+		p.machinePerRegion = true
+	}
+	runScenario(t, stoppable(change), func(c *cluster) {
+		gateway := c.pin(world.USWest)
+		c.pass(6 * second)
+		c.commitNow(gateway, writing(1000, "a0"))
+		c.freezeCutOff(14*second, 5*second, c.in(world.USWest)...)
+		c.wakeTo(gateway, readingStale(5*second))
+	})
+}
+
 // The stop is shorter than the margin within which a node takes a late reply for jitter.
 func TestAStopOfAFewMillisecondsReordersNothing(t *testing.T) {
 	runScenario(t, stoppable(idleOn(slices.Repeat([]world.Region{world.USEast}, 5)...)), func(c *cluster) {

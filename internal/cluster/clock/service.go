@@ -132,6 +132,7 @@ func (s *Service) Start(ctx context.Context) {
 			unreached := s.unreached()
 			s.step(func(now time.Duration) {
 				s.rounds.panel.circle = circleOf(s.cfg.Self.Node, members)
+				s.rounds.panel.seat(now, s.m)
 				s.m.noteUnreached(now, members, unreached)
 				period = s.m.tick(now, members)
 			})

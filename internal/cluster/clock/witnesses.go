@@ -35,6 +35,7 @@ type panel struct {
 	machine  uint64        // the node's own
 	holders  []base.NodeID // the other nodes whose time servers it hears
 	machines []uint64      // the other machines that those are on
+	met      []uint64      // the first few other machines that it has ever heard time from
 	borrower base.NodeID   // the last whose loan has held the node up, or zero
 	circle
 }
@@ -81,6 +82,9 @@ func (p *panel) addHolder(node base.NodeID, machine uint64) {
 	p.holders = appendNew(p.holders, node)
 	if machine != p.machine {
 		p.machines = appendNew(p.machines, machine)
+	}
+	if machine != p.machine && len(p.met) < witnessesNeeded {
+		p.met = appendNew(p.met, machine)
 	}
 }
 
@@ -151,16 +155,20 @@ func (p *panel) awaitsLoan(own testimony, chosen []testimony) bool {
 }
 
 // steadySince returns from when the cluster's time has lost nothing, by the word of some witnesses that are enough. If
-// too few of them have time, nobody vouches for anything before the present.
+// they have too few nodes or machines with time, all may have stopped, and nobody vouches for what is before the present.
 func (p *panel) steadySince(chosen []testimony, present base.Timestamp) (since base.Timestamp) {
-	timed := 0
+	var room [Seats]uint64
+	nodes, machines := 0, room[:0]
 	for _, t := range chosen {
 		since = max(since, t.steadySince)
 		if t.hasTime {
-			timed++
+			nodes++
+		}
+		if t.hasTime && t.machine != p.machine {
+			machines = appendNew(machines, t.machine)
 		}
 	}
-	if timed < min(p.others, witnessesNeeded) {
+	if nodes < min(p.others, witnessesNeeded) || len(machines) < min(p.others, len(p.met)) {
 		return present
 	}
 	return since
