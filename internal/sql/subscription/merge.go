@@ -3,6 +3,7 @@ package subscription
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
@@ -116,10 +117,11 @@ func (m *merger) keepsOrder(to *target) bool {
 	return slices.ContainsFunc(to.table.Columns, computes) || slices.ContainsFunc(m.scope.Tree(to.table), checks)
 }
 
-// mayComeOfMerging reports whether a careful merger might avoid an error.
+// mayComeOfMerging reports whether a careful merger might avoid an error: a constraint's, or any that the code of a
+// CHECK can raise for a row that it does not find.
 func mayComeOfMerging(err error) bool {
-	code := sqlerr.CodeOf(err)
-	return code == sqlerr.UniqueViolation || code == sqlerr.CheckViolation || code == sqlerr.RaiseException
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	return ok && (e.Raised || slices.Contains([]sqlerr.Code{"20", "21", "22", "23", "2F", "P0"}, e.Code[:2]))
 }
 
 func (m *merger) overlap(a, b *catalog.Table) bool {

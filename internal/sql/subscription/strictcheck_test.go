@@ -1,10 +1,6 @@
 package subscription_test
 
-import (
-	"testing"
-
-	"regionfast/internal/check/knownbug"
-)
+import "testing"
 
 func TestASubscriptionKeepsTheOrderWhateverErrorACheckGives(t *testing.T) {
 	t.Parallel()
@@ -14,5 +10,5 @@ func TestASubscriptionKeepsTheOrderWhateverErrorACheckGives(t *testing.T) {
 		CREATE TABLE t (k int PRIMARY KEY CHECK (f(k) > 0))`)
 	p.from.must("INSERT INTO c VALUES (1)")
 	const transaction = "INSERT INTO t VALUES (1); INSERT INTO c VALUES (2); INSERT INTO t VALUES (2)"
-	knownbug.Expect(t, "TF4", p.violationAfter(transaction, "EXISTS (SELECT FROM t)", "P0002"))
+	p.check(p.violationAfter(transaction, "EXISTS (SELECT FROM t)", "P0002"))
 }
