@@ -11,8 +11,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [TF3. A poller whose lock is an UPDATE skips committed rows](5e2a1ea6/tf3-poller-under-an-update-misses-rows.md) (open)
-- [TF1. A rewrite empties the subscriber of a publication without inserts](5e2a1ea6/tf1-rewrite-empties-a-subscriber.md) (open)
-- [TF2. The feed prints a `regclass` by the names at the end of its transaction](5e2a1ea6/tf2-feed-prints-a-later-regclass.md) (open)
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed).
   A machine that is stopped together with its clock for over 300 ms can give a stale read in the moment before it notices.
   After a shorter stop, a transaction there can be ordered before an earlier commit with which it has no conflict.
@@ -186,6 +184,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TE3. A rebuild takes the time zone of a role that has never written the table](5e2a1ea6/te3-rebuild-takes-another-roles-zone.md)
 - [TE2. A cursor's calls are checked for whoever fetches from it](5e2a1ea6/te2-definers-cursor-is-refused.md)
 - [TF4. A subscription still stops at a CHECK that looks up another table](5e2a1ea6/tf4-check-with-another-error-stops.md)
+- [TF2. The feed prints a `regclass` by the names at the end of its transaction](5e2a1ea6/tf2-feed-prints-a-later-regclass.md)
+- [TF1. A rewrite empties the subscriber of a publication without inserts](5e2a1ea6/tf1-rewrite-empties-a-subscriber.md)
 
 ## The faults of 85308f66
 

@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/types"
 )
 
 // The steps of a commit (see kv.Trail) must each be read by the definitions of their own moment. So a schema change that
@@ -96,7 +97,22 @@ func renamedBy(change difference, before *Snapshot) (tables []*Table) {
 			}
 		}
 	}
+	isRenamed := func(now Object) bool {
+		was := before.object(now.Header().ID)
+		return was != nil && (was.Header().Name != now.Header().Name || was.Header().Parent != now.Header().Parent)
+	}
+	if slices.ContainsFunc(change.changed, isRenamed) {
+		printsNoName := func(t *Table) bool { return !printsNames(t.RowType()) }
+		tables = append(tables, slices.DeleteFunc(All[*Table](before), printsNoName)...)
+	}
 	return slices.DeleteFunc(tables, func(t *Table) bool { return t.Kind != Stored || t.Primary == nil })
+}
+
+// printsNames reports whether a type's text can have the name of an object in it.
+func printsNames(t *types.Type) bool {
+	named := []*types.Type{types.RegProc, types.RegProcedure, types.RegClass, types.RegType, types.RegNamespace, types.RegRole}
+	return t != nil && (slices.ContainsFunc(named, t.Is) || printsNames(t.Elem) ||
+		slices.ContainsFunc(t.Fields, func(f types.Field) bool { return printsNames(f.Type) }))
 }
 
 // edits returns those of the transaction, in order.

@@ -174,14 +174,20 @@ func (d *decoder) compareWithOldRows(
 	}
 	if t.operations&catalog.Delete == 0 {
 		dropRenamed(inserted, len(deletions))
+	} else if t.operations&catalog.Insert == 0 && len(deletions) <= len(allOf(inserted)) {
+		deletions = nil // the consumer would not get these rows back under their new text
 	}
 	return append(events, deletions...), err
+}
+
+func allOf(byName map[string][]*event) []*event {
+	return slices.Concat(slices.Collect(maps.Values(byName))...)
 }
 
 // dropRenamed is for a consumer that keeps the old rows for which a rewrite has no match. It must not get them again
 // with their new text. Only a commit of 5e2a1ea6 or earlier can have its own insertions among those, and so more of them.
 func dropRenamed(unmatched map[string][]*event, oldRows int) {
-	insertions := slices.Concat(slices.Collect(maps.Values(unmatched))...)
+	insertions := allOf(unmatched)
 	if len(insertions) > oldRows {
 		return
 	}
