@@ -344,6 +344,10 @@ func (s *Store) compact(ctx context.Context, keys keyRange) error {
 		endStep := s.beginStep(m)
 		err = errors.Join(s.stepIfItFits(m), ctx.Err())
 		endStep()
+		// The room that the steps so far have freed counts once the disk has been measured again.
+		if errors.Is(err, ErrNoRoom) && m.begun && s.rest(mergeRetryPause) {
+			m.begun, err = false, ctx.Err()
+		}
 	}
 	return err
 }
