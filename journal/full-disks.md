@@ -18,6 +18,9 @@ The ledger (`disk/room`) starts from each measurement, less what the log's buffe
 claims twice its size, for the log and for its versions. The floors fall in the order in which a deletion frees its room, so that
 deletions cannot starve the collector, nor the collector the merge that drops its removals.
 
+At first any small deletion was taken down to the last 8 MiB. A client that deleted 200 rows at a time got there. DROP still worked, but the
+collector had no room, and nothing came back in eight minutes. So below half of the reserve a leaseholder now takes only 4 MiB of those.
+
 A leaseholder knows only its own ledger. Of its followers it knows two conditions, `disk full` and `reserve spent`, a moment late.
 
 ## Coming back from no room at all
@@ -38,6 +41,7 @@ out those that it has. That is done at the commit of a batch and not at its flus
 ## What is left
 
 - A schema change that alters a table is never refused, since a range cannot tell it from a TRUNCATE. Enough of them can take the last 4 MiB.
+  New objects are judged by the leaseholder's disk alone.
 - If another program takes all the room, and more than the ballast is still in memory, nothing can be flushed until some is given back.
 - A file system that cannot punch holes gives nothing back at a start, and nor does a log whose records are all needed.
   Such a node needs some room from its operator.

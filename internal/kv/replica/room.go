@@ -13,7 +13,7 @@ import (
 // A node whose disk is full must keep what room it has left, or it could not even store the DROP that would cure it.
 //
 //   - A range takes new rows only while a majority of its voters are up and have room. For deletions, half of
-//     the reserve is room enough, and a few are taken until the leaseholder's own disk is at its last bytes.
+//     the reserve is room enough, and beyond that each leaseholder takes a few small ones.
 //   - It holds back a follower that has none from the first row or deletion on, as if that were away.
 //   - Now and then it offers that follower a snapshot, which is refused. But the offer says how large the range is, and
 //     a follower whose own copy is far larger drops that. So a DROP or a DELETE gives it room too.
@@ -57,9 +57,11 @@ func (l *leader) claimDisk(use room.Use, bytes int64) bool {
 		switch {
 		case use == room.Adding && (ownIsFull && !s.store.sick.Load() || l.dependsOn(s.diskFull)):
 			return false
-		case use == room.Deleting && bytes > room.FewBytes && l.dependsOn(s.reserveSpent):
+		case use == room.Deleting && !l.mayDelete(bytes):
 			return false
 		}
+	} else if s.store.lateDeletions.Load() != 0 {
+		s.store.lateDeletions.Store(0)
 	}
 	if s.cfg.Room.Claim(use, bytes) {
 		return true
@@ -67,6 +69,23 @@ func (l *leader) claimDisk(use room.Use, bytes int64) bool {
 	// Clients do not retry a refusal, and the lease is about to move to a node that has room.
 	short := func(node base.NodeID) bool { return node == s.cfg.Self.Node || s.diskFull(node) }
 	return bytes <= unclaimedBytes && !l.dependsOn(short)
+}
+
+// maxLateDeletions bounds what a node's small deletions claim while reserves are spent. It is some 20,000 narrow rows.
+// More would leave the collector no room to free any of them.
+const maxLateDeletions = 4 << 20
+
+// mayDelete reports whether the range's replicas, of which some are full, can take some deletions.
+func (l *leader) mayDelete(bytes int64) bool {
+	s := l.shard
+	late := &s.store.lateDeletions
+	if l.dependsOn(s.reserveSpent) {
+		return bytes <= room.FewBytes && late.Add(bytes) <= maxLateDeletions
+	}
+	if late.Load() != 0 && !s.peers.SomeAreSpent && !s.reserveSpent(s.cfg.Self.Node) {
+		late.Store(0)
+	}
+	return true
 }
 
 // dependsOn reports whether the range has a majority that is up, but none without the nodes of some kind.

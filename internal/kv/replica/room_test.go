@@ -91,3 +91,19 @@ func TestAFullDiskIsNotSpentOnACopyOfTheNewestLog(t *testing.T) {
 		t.Errorf("a log of %d bytes has grown by %d", before, grown)
 	}
 }
+
+func TestSmallDeletionsCannotFillTheFollowersEither(t *testing.T) {
+	w := newStill(t)
+	l := w.serving()
+	for range 2 {
+		w.leaveFree(20<<20, 1, 3)
+		taken := 0
+		for taken < 20<<20 && l.claimDisk(room.Deleting, 1<<10) {
+			taken += 1 << 10
+		}
+		w.leaveFree(60<<20, 1, 3)
+		if taken != maxLateDeletions || !l.claimDisk(room.Deleting, 1<<10) {
+			t.Fatalf("%d bytes were taken, or none are once there is room", taken)
+		}
+	}
+}

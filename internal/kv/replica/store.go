@@ -60,6 +60,8 @@ type Store struct {
 	mayVote      atomic.Bool
 	sick         atomic.Bool // see SetSick
 	surrendering atomic.Bool // see SetSurrendering
+
+	lateDeletions atomic.Int64 // see maxLateDeletions
 }
 
 // Open loads the replicas that the disk has.

@@ -8,7 +8,7 @@ was free. Then DELETE, DROP and reads all failed, for good.
 **Cause.** Every deletion was let through, however little was free. It takes room in the log and as a version, and frees none for five minutes.
 
 **Fix.** Each prepare claims its bytes from [the ledger](../../full-disks.md). A large deletion must leave half of the reserve, and a
-small one 8 MiB. A node with less than half says `reserve spent`, and a range that needs it for a majority refuses large deletions.
+small one 8 MiB. A node with less than half says `reserve spent`, and a range that needs it for a majority refuses large deletions, and all but 4 MiB of small ones.
 A full follower that is not needed is sent no deletions, as it is sent no rows.
 
 **The same mistake.** The collector claims its removals. If they are refused, it merges those that it has written, and goes on

@@ -25,7 +25,8 @@ type Peers struct {
 	View    *liveness.View
 	Cluster *placement.Cluster
 	// SomeAreFull says that a live node has a full disk, as of the last NoteFullDisks.
-	SomeAreFull bool
+	SomeAreFull  bool
+	SomeAreSpent bool // and has less than half of its reserve left
 
 	cfg       *config.Config
 	loop      *loop.Loop
@@ -47,11 +48,12 @@ func (n *Peers) Live(node base.NodeID) bool {
 // Removed reports whether a node has been taken out of the cluster. Its disk can never be used again.
 func (n *Peers) Removed(node base.NodeID) bool { return n.cfg.Removed != nil && n.cfg.Removed(node) }
 
-// NoteFullDisks brings SomeAreFull up to date with the view.
+// NoteFullDisks brings SomeAreFull and SomeAreSpent up to date with the view.
 func (n *Peers) NoteFullDisks() {
-	n.SomeAreFull = false
+	n.SomeAreFull, n.SomeAreSpent = false, false
 	for _, peer := range n.View.Peers {
 		n.SomeAreFull = n.SomeAreFull || peer.Live && peer.Gossip.Health.Has(health.DiskFull)
+		n.SomeAreSpent = n.SomeAreSpent || peer.Live && peer.Gossip.Health.Has(health.ReserveSpent)
 	}
 }
 
