@@ -16,6 +16,8 @@ Status: fixed. KB41 was a known limit. An independent test of transactions found
 `TestAnIdleJobDoesNotKeepItsFence` in `server/node`. Each fails without its fix. The first used to demand `40001` for the role that may only insert.
 
 **Cost.** Payments wait for such a job, where they used to make it fail. They wait for a second at most while its client is silent. All payments with keys wait for a DELETE of keys that scans.
+With these fixes and those of reports and claims, `BenchmarkTransfer` has the same 17 allocations. Ten alternating runs on a crowded machine took 26 to 39 µs (median 36),
+against 19 to 36 before (median 32). That is too noisy to show or rule out a cost.
 
 **Not covered.** These still get `40001`. A job whose role may lock nothing, if it is not a plain statement by itself, or if its target is in use: it could win only by stopping others.
 And one that cannot run again, if it reads before its first write, or scans only a part of a table, or its client is slow. The manual says to begin those with `LOCK TABLE`.
