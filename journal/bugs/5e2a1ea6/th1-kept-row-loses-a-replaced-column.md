@@ -1,0 +1,22 @@
+# TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable
+
+Status: open. Found by an independent test of the fixes of forks, keys and rows. It came with [the fix of PG3](pg2-rows-kept-their-old-columns.md).
+
+**How it shows.** On one node, with no fault, this commits NULL and reports no error. PostgreSQL 15 and 5e2a1ea6 store the amount.
+
+```sql
+DO $$ DECLARE r fee%ROWTYPE; BEGIN
+  SELECT * INTO r FROM fee;
+  ALTER TABLE fee DROP amount;  -- or RENAME amount TO old
+  ALTER TABLE fee ADD amount bigint;
+  UPDATE fee SET amount = r.amount * 100;
+END $$;
+```
+
+If another column is renamed to `amount`, that one's value is committed. If no column takes the name, `r.amount` fails with `42703`.
+A variable that is declared as `record` is right in all of these.
+
+**Cause.** `frame.follow` in `sql/routine/kept.go` carries a variable that holds a value to the new columns, so `r.amount` names the
+new one. In PostgreSQL, a field's name went by the columns that the variable had when it was assigned.
+
+**Test.** `TestAVariableKeepsTheValueOfAColumnThatIsReplaced` in `sql/sqltest` is expected to fail.
