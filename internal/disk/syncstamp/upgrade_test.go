@@ -1,0 +1,36 @@
+package syncstamp
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"regionfast/internal/check/knownbug"
+)
+
+func TestASnapshotFromBeforeBeatsIsFoundOut(t *testing.T) {
+	start, old, file := machineWithRun(t)
+	old.Close()
+	snapshot, _ := os.ReadFile(file)
+	upgrade := func() (_ *Stamp, vouches bool) {
+		if err := os.WriteFile(file, snapshot[:beatsOffset], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		w := start()
+		return w, w.Vouches(old.Incarnation(), 1)
+	}
+
+	var peer Beats
+	first, _ := upgrade()
+	first.Beats.Beat()
+	peer.Hear(3, first.Beats.Own())
+	first.Close()
+
+	second, vouches := upgrade()
+	defer second.Close()
+	var symptom error
+	if vouches && second.Beats.Check(peer.Heard(3)) {
+		symptom = errors.New("the node may vote, though its peer has heard from it since the snapshot")
+	}
+	knownbug.Expect(t, "TH2", symptom)
+}
