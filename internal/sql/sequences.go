@@ -306,6 +306,11 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 	if table.Sequence.Doubted {
 		return 0, false, catalog.ErrClosed
 	}
+	if then := s.settings.current.AsOf; then != 0 {
+		if at, moved, err := s.engine.sequences.ReadPast(s.env.Context, s.Txn(), then, table); moved || err != nil {
+			return at.Last, at.Called, err
+		}
+	}
 	if s.txn.stamp.IsSet() { // its later values might lie behind what it is shown
 		return 0, false, kv.ErrInexact
 	} else if err := s.orderByLocks(); err != nil {

@@ -189,6 +189,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TF4. A subscription still stops at a CHECK that looks up another table](5e2a1ea6/tf4-check-with-another-error-stops.md)
 - [TF2. The feed prints a `regclass` by the names at the end of its transaction](5e2a1ea6/tf2-feed-prints-a-later-regclass.md)
 - [TF1. A rewrite empties the subscriber of a publication without inserts](5e2a1ea6/tf1-rewrite-empties-a-subscriber.md)
+- [LD5. A read or a dump of the past had today's sequences](5e2a1ea6/ld5-the-past-had-todays-sequences.md)
 
 ## The faults of 85308f66
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // A client may take last_value as a mark, and expect every later value to lie beyond it. But the stored position is the
@@ -36,6 +38,26 @@ func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.
 		return Position{}, err
 	}
 	return at, pin.ConfirmSequence(ctx, table)
+}
+
+// ReadPast returns the position that was stored at a transaction's snapshot, which is at or beyond every value that had
+// been handed out by then. If it has not moved since, Read knows better.
+func (q *Allocators) ReadPast(
+	ctx context.Context, past kv.Txn, at base.Timestamp, table *catalog.Table,
+) (_ Position, moved bool, _ error) {
+	ops := []kv.Op{{Kind: kv.Get, Key: table.SequenceKey()}}
+	if err := past.Do(ctx, ops); err != nil {
+		return Position{}, false, err
+	}
+	if ops[0].Row == nil && table.Sequence.Generation != 0 && table.Written > at { // a RESTART begins another row
+		return Position{}, false, sqlerr.New(sqlerr.SnapshotTooOld,
+			"sequence %q has been altered since the time that is being read", table.Name)
+	}
+	present, err := q.readRow(ctx, table)
+	if err != nil {
+		return Position{}, false, err
+	}
+	return decodePosition(table.Sequence, ops[0].Row), present.Written != ops[0].Written, nil
 }
 
 func (q *Allocators) show(ctx context.Context, a *allocator, table *catalog.Table, d *Drawing) (Position, error) {

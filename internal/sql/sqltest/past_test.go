@@ -75,3 +75,14 @@ func TestARoleCannotTurnBackWhatDecidesItsRights(t *testing.T) {
 		`+before+` => ERROR 25001`)
 	expect(t, admin, before+"\nSELECT reveal() => SELECT 1\nTABLE joined => SELECT 1")
 }
+
+func TestASequenceOfThePastIsBeyondTheRowsOfThatMoment(t *testing.T) {
+	for back, want := range map[string]string{
+		"ALTER SEQUENCE bill_id_seq RESTART": "ERROR 72000", "SELECT setval('bill_id_seq', 1)": "SELECT 1",
+	} {
+		c := connect(t, serve(t, memkv.New()), "admin")
+		expect(t, c, "CREATE TABLE bill (id bigserial, n int); INSERT INTO bill (n) SELECT generate_series(1, 40)")
+		then := present(t, c)
+		expect(t, c, back+"\n"+then+"\nSELECT FROM bill_id_seq WHERE last_value >= 40 AND is_called => "+want)
+	}
+}
