@@ -190,6 +190,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TF2. The feed prints a `regclass` by the names at the end of its transaction](5e2a1ea6/tf2-feed-prints-a-later-regclass.md)
 - [TF1. A rewrite empties the subscriber of a publication without inserts](5e2a1ea6/tf1-rewrite-empties-a-subscriber.md)
 - [LD5. A read or a dump of the past had today's sequences](5e2a1ea6/ld5-the-past-had-todays-sequences.md)
+- [N9. `pg_dump` of a restored cluster did not load if the backup had a subscription](5e2a1ea6/n9-a-restored-subscription-broke-the-dump.md)
 
 ## The faults of 85308f66
 

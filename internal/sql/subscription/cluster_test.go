@@ -327,6 +327,9 @@ func TestASubscriptionStopsAtAConflictAndKeepsItsPassword(t *testing.T) {
 	_, err = restored.Operate(t.Context(), "restore", backups)
 	p.check(err)
 	twin := database{t, restored.Nodes[0].DSN()}
+	if got := twin.must("SELECT subpublications FROM pg_subscription"); got != "{not_in_the_backup}" {
+		t.Errorf("a dump would name the publications %s", got)
+	}
 	twin.expect("SELECT subenabled, subconninfo FROM pg_subscription", "f\n")
 	twin.refuses("ALTER SUBSCRIPTION s ENABLE", "55000")
 	twin.must("DROP SUBSCRIPTION s")

@@ -116,6 +116,9 @@ func (s *status) definitionRows(scope catalog.Scope) [][]types.Value {
 	for _, name := range s.def.Publications {
 		publications = append(publications, types.NewString(name))
 	}
+	if publications == nil { // a backup has only the name, and pg_dump writes no valid statement without a publication
+		publications = append(publications, types.NewString("not_in_the_backup"))
+	}
 	return [][]types.Value{{
 		idValue(s.ID), idValue(s.Parent), types.NewInt(int64(s.def.Skip)), types.NewString(s.Name), idValue(s.OwnerID()),
 		types.NewBool(s.def.Enabled), types.NewBool(false), types.NewBool(false), types.NewString("d"),
