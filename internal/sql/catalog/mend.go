@@ -50,7 +50,12 @@ func (s *Store) Mend(ctx context.Context) error {
 	if heard == *s.mended.Load() {
 		return nil
 	}
-	if err := s.mend(ctx, heard); err != nil {
+	const maxTries = 4 // the clean-up after an earlier schema change may commit meanwhile
+	err := s.mend(ctx, heard)
+	for try := 1; try < maxTries && errors.Is(err, kv.ErrConflict); try++ {
+		err = s.mend(ctx, heard)
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := s.Reload(ctx); err != nil {
