@@ -84,8 +84,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
 - [TA2. A decommission counts a long-dead node as a copy](5e2a1ea6/ta2-decommission-counts-a-dead-node.md) (open)
 - [TA4. Draining the executor of hot rows fails the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md) (open)
-- [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md) (open).
-  It comes from [a test of the fixes of loads and rights](5e2a1ea6/attack-on-loads-and-rights.md).
 - [TA3. A decommission leaves the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md) (open)
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
 
@@ -191,6 +189,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TF1. A rewrite empties the subscriber of a publication without inserts](5e2a1ea6/tf1-rewrite-empties-a-subscriber.md)
 - [LD5. A read or a dump of the past had today's sequences](5e2a1ea6/ld5-the-past-had-todays-sequences.md)
 - [N9. `pg_dump` of a restored cluster did not load if the backup had a subscription](5e2a1ea6/n9-a-restored-subscription-broke-the-dump.md)
+- [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md)
 
 ## The faults of 85308f66
 

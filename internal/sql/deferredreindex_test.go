@@ -1,11 +1,6 @@
 package sql
 
-import (
-	"errors"
-	"testing"
-
-	"regionfast/internal/check/knownbug"
-)
+import "testing"
 
 func TestADeferredCheckFollowsARowWithNoKeyThroughAReindex(t *testing.T) {
 	_, db := open(t, "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1)",
@@ -13,12 +8,5 @@ func TestADeferredCheckFollowsARowWithNoKeyThroughAReindex(t *testing.T) {
 		"INSERT INTO c SELECT 1, g FROM generate_series(1, 500) g")
 	c, _ := loader(t, db)
 	c.must("BEGIN", "INSERT INTO c VALUES (9, 0)", "REINDEX INDEX cn", "UPDATE c SET a = 1 WHERE n = 0")
-	switch got := c.ask("COMMIT"); got {
-	case "COMMIT":
-		knownbug.Expect(t, "TE4", nil)
-	case "ERROR 23503 known":
-		knownbug.Expect(t, "TE4", errors.New("a row that had been mended failed the commit"))
-	default:
-		t.Errorf("COMMIT gave %s", got)
-	}
+	c.expect("COMMIT", "COMMIT")
 }
