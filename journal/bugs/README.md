@@ -12,6 +12,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
+- [TG1. A poller on a woken machine skips a committed row](5e2a1ea6/tg1-woken-poller-skips-a-row.md) (open).
+  It comes from [a test of the clock's witnesses](5e2a1ea6/attack-on-witnesses.md).
 - [TF3. A poller whose lock is an UPDATE skips committed rows](5e2a1ea6/tf3-poller-under-an-update-misses-rows.md) (open)
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed).
   A machine that is stopped together with its clock for over 300 ms can give a stale read in the moment before it notices.
@@ -86,6 +88,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TA4. Draining the executor of hot rows fails the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md) (open)
 - [TA3. A decommission leaves the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md) (open)
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
+- [TG2. A planned restart stalls a cluster of three for two seconds](5e2a1ea6/tg2-planned-restart-stalls-three-nodes.md) (open)
 
 ## Fixed since 5e2a1ea6
 
