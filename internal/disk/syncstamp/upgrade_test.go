@@ -1,11 +1,8 @@
 package syncstamp
 
 import (
-	"errors"
 	"os"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 func TestASnapshotFromBeforeBeatsIsFoundOut(t *testing.T) {
@@ -28,9 +25,7 @@ func TestASnapshotFromBeforeBeatsIsFoundOut(t *testing.T) {
 
 	second, vouches := upgrade()
 	defer second.Close()
-	var symptom error
 	if vouches && second.Beats.Check(peer.Heard(3)) {
-		symptom = errors.New("the node may vote, though its peer has heard from it since the snapshot")
+		t.Error("the node may vote, though its peer has heard from it since the snapshot")
 	}
-	knownbug.Expect(t, "TH2", symptom)
 }
