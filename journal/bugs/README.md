@@ -8,7 +8,6 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
-- [TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable](5e2a1ea6/th1-kept-row-loses-a-replaced-column.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [TG1. A poller on a woken machine skips a committed row](5e2a1ea6/tg1-woken-poller-skips-a-row.md) (open).
@@ -193,6 +192,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [N9. `pg_dump` of a restored cluster did not load if the backup had a subscription](5e2a1ea6/n9-a-restored-subscription-broke-the-dump.md)
 - [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md)
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md)
+- [TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable](5e2a1ea6/th1-kept-row-loses-a-replaced-column.md)
 
 ## The faults of 85308f66
 

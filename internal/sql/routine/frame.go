@@ -159,6 +159,9 @@ func (f *frame) evaluateInto(t plpgsql.Target, q *plpgsql.Query) error {
 }
 
 func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error {
+	if f.returnTo(t) {
+		defer func() { f.typesOf = nil }()
+	}
 	if err := f.readyFor(t.Index, from, t.Field == "" && t.Subscript == nil); err != nil {
 		return err
 	}

@@ -3,7 +3,11 @@ package routine
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -46,6 +50,65 @@ func (f *frame) follow(in *catalog.Snapshot) {
 			f.result = c.Type
 		}
 	}
+}
+
+// showTo is follow for a statement. As in PostgreSQL, the name of a field goes by the columns that its row was read with.
+// So a variable is shown as it was given, if the statement names a field whose column has since lost that name.
+func (f *frame) showTo(in *catalog.Snapshot, q *plpgsql.Query) error {
+	f.follow(in)
+	for v := q.Sees; v != nil && len(f.carried) > 0; v = v.Earlier {
+		was, carried := f.carried[v.Index]
+		if !carried || was.typ.RowOf == 0 || was.value.IsNull() {
+			continue
+		}
+		fields, whole := usesOf(v, q)
+		hasMoved := func(old types.Field) bool {
+			now := f.types[v.Index].PositionOf(old)
+			return slices.Contains(fields, old.Name) && (now < 0 || f.types[v.Index].Fields[now].Name != old.Name)
+		}
+		if !slices.ContainsFunc(was.typ.Fields, hasMoved) {
+			continue
+		} else if whole {
+			return sqlerr.Unsupported("using both a variable's whole row, and a field whose column has been dropped or renamed,")
+		}
+		f.types[v.Index], f.values[v.Index] = in.Present(types.NewRecord(was.typ.Fields)), was.value
+		f.typesOf = nil
+	}
+	return nil
+}
+
+// usesOf returns the fields of a variable that a statement seems to name, and whether it seems to use the whole row.
+func usesOf(v *plpgsql.Variable, q *plpgsql.Query) (fields []string, whole bool) {
+	parse.Each(q.Node, func(ref *pg.ColumnRef) {
+		at := slices.IndexFunc(ref.Fields, func(n *pg.Node) bool { return n.GetString_().GetSval() == v.Name })
+		if at < 0 {
+			return
+		} else if at+1 < len(ref.Fields) && ref.Fields[at+1].GetString_() != nil {
+			fields = append(fields, ref.Fields[at+1].GetString_().Sval)
+		} else {
+			whole = true
+		}
+	})
+	return fields, whole
+}
+
+// returnTo puts a variable back as it was given, if a field of that row is to be assigned, and reports whether it has.
+func (f *frame) returnTo(t plpgsql.Target) bool {
+	was, carried := f.carried[t.Index]
+	isTarget := func(old types.Field) bool { // one whose type has changed must take values of the new type
+		now := f.session.Scope().Present(was.typ)
+		at := now.PositionOf(old)
+		return old.Name == t.Field && (at < 0 || old.Type.IsLaidOutAs(now.Fields[at].Type))
+	}
+	if !carried || was.typ.RowOf == 0 || was.value.IsNull() || !slices.ContainsFunc(was.typ.Fields, isTarget) {
+		return false
+	}
+	in := f.session.Scope().Snapshot
+	f.follow(in)
+	fields := in.Present(types.NewRecord(was.typ.Fields)).Fields
+	f.types[t.Index], f.values[t.Index] = types.NewRow(was.typ.RowOf, fields), was.value
+	delete(f.carried, t.Index)
+	return true
 }
 
 // readyFor gives a variable the type under which it is to be assigned a value of some type, whole or in part.

@@ -95,7 +95,9 @@ func (f *frame) planAnew(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*ex
 
 // planIn returns a query's plan, and the type of its rows.
 func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (_ *exec.Plan, record *types.Type, _ error) {
-	f.follow(in.Snapshot)
+	if err := f.showTo(in.Snapshot, q); err != nil {
+		return nil, nil, err
+	}
 	var known []*planned
 	if list := f.plans[q.Index].Load(); list != nil && (*list)[0].scope.Same(in.Snapshot) {
 		known = *list
@@ -365,7 +367,9 @@ func recordOf(columns []exec.Output) *types.Type {
 // written runs a statement that the body spells out.
 func (f *frame) written(q *plpgsql.Query, keep wanted) (rows, error) {
 	if !isQuery(q.Node) {
-		f.follow(f.session.Scope().Snapshot)
+		if err := f.showTo(f.session.Scope().Snapshot, q); err != nil {
+			return rows{}, err
+		}
 		return f.utility(q.Node, f.options(f.session.Scope(), q), f.values)
 	}
 	p, record, err := f.planIn(f.session.Scope(), q, keep.maxRows())

@@ -1,6 +1,6 @@
 # TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable
 
-Status: open. Found by an independent test of the fixes of forks, keys and rows. It came with [the fix of PG3](pg2-rows-kept-their-old-columns.md).
+Status: fixed. Found by an independent test of the fixes of forks, keys and rows. It came with [the fix of PG3](pg2-rows-kept-their-old-columns.md).
 
 **How it shows.** On one node, with no fault, this commits NULL and reports no error. PostgreSQL 15 and 5e2a1ea6 store the amount.
 
@@ -19,4 +19,9 @@ A variable that is declared as `record` is right in all of these.
 **Cause.** `frame.follow` in `sql/routine/kept.go` carries a variable that holds a value to the new columns, so `r.amount` names the
 new one. In PostgreSQL, a field's name went by the columns that the variable had when it was assigned.
 
-**Test.** `TestAVariableKeepsTheValueOfAColumnThatIsReplaced` in `sql/sqltest` is expected to fail.
+**Test.** `fields_of_replaced_columns.sql` in `sql/sqltest` fails without the fix.
+
+**Fix.** A statement that names a field whose column has lost that name sees the variable as it was given. If it uses the
+whole row too, it fails with `0A000`. Assigning one field no longer drops the others that have no column any more.
+
+**Cost.** None.
