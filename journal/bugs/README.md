@@ -78,6 +78,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (open), if its `--join` names none of the others.
+- [TH4. A pipeline keeps an encoding that its COMMIT or ROLLBACK has ended](5e2a1ea6/th4-pipeline-ignores-a-restored-encoding.md) (open)
+- [TH5. In a pipeline, `COMMIT AND CHAIN` keeps the last transaction's `now()`](5e2a1ea6/th5-chained-transaction-keeps-the-batchs-time.md) (open)
 - [TH3. An addition's RETURNING is printed in an encoding that is set after it](5e2a1ea6/th3-later-encoding-commits-in-doubt.md) (open)
 - [TB6. A pipeline goes on in its old encoding after `SET client_encoding`](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md) (open)
 - [TB5. An addition whose RETURNING cannot be encoded commits, and says `40003`](5e2a1ea6/tb5-unprintable-returning-commits.md) (open)
