@@ -11,7 +11,7 @@ Answers were compared with those of 5e2a1ea6, of PostgreSQL 15, or of both.
 | KB13, J8, L10 | 48 forms with locks, savepoints, cursors, COPY, nested procedures and pipelines, each sent twice. | They held, but see below. |
 | J3, J7 | Four clients of the Python example raced on 1,300 ids in four spellings, through seven kills and pauses. | Every answer agreed with the ledger. |
 | E8 to E11 | 168 statements with a subquery in patterns, rows, lists and searches, under four kinds of source. | They held. |
-| PG2 | 6,660 inserts of casts, functions and operators into 41 or more types. | No right value was refused for its kind. |
+| PG2 | 6,660 inserts of casts, functions and operators into 41 or more types. A row parameter after five changes through another node. | It held. No right value was refused for its kind. |
 | PG3 | Aliased rows, views, deferred triggers, and variables that are read after a change. | It brought [TH1](th1-kept-row-loses-a-replaced-column.md). |
 | MN8, TC2 | An archiver began on one node. The cluster grew to five, and each was paused or killed in turn. Another began at a paused node. | They held. The first caught up within 5 s. |
 | N5 | Seven defaults of the role, with ten types and names outside ASCII. | It held. |
@@ -19,7 +19,7 @@ Answers were compared with those of 5e2a1ea6, of PostgreSQL 15, or of both.
 | J2 | Chained and implicit transactions in a pipeline. | It misses [TH5](th5-chained-transaction-keeps-the-batchs-time.md). |
 | TE2, J1, J5, PG1, PG4, PG5, E1 to E3, MN7 | From one to nine variants of each. | They held. |
 
-**Not reached.** TE1, TE3, J4, J6, J9, N10, TC1, PG2's parameters, and the examples in Go, Java and JavaScript.
+**Not reached.** TE1, TE3, J4, J6, J9, N10, TC1, and the examples in Go, Java and JavaScript.
 
 **Seen, and not recorded as bugs.** With no BEGIN, a key is still used up by `SELECT set_config(...); COMMIT` in one query, and by a
 cursor `WITH HOLD` that sets it. Naming the key again after a CREATE TABLE that was rolled back to a savepoint now fails with `25001`.
