@@ -8,6 +8,9 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
+- [TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable](5e2a1ea6/th1-kept-row-loses-a-replaced-column.md) (open)
+- [TD1. A running machine's snapshot from before a reboot votes at once](5e2a1ea6/td1-snapshot-from-before-a-reboot-votes.md) (open)
+- [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [TG1. A poller on a woken machine skips a committed row](5e2a1ea6/tg1-woken-poller-skips-a-row.md) (open).
@@ -705,6 +708,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [Attacks on the fixes of SQL and founding](ruled-out/attacks-on-the-fixes-of-sql-and-founding.md)
 - [Attacks on the fixes of time and the fast paths](ruled-out/attacks-on-the-fixes-of-time-and-fast-paths.md)
 - [Attacks on the later fixes](ruled-out/attacks-on-the-later-fixes.md)
+- [An attack on the fixes of the cluster, of keys and of rows](5e2a1ea6/attack-on-cluster-keys-and-rows.md)
 - [Attacks on the speed work after 4d8c395d](ruled-out/attacks-on-the-speed-work.md)
 - [Attacks on sorted runs, reused memory, bulletins and stopped clocks](ruled-out/attacks-on-sorted-runs.md)
 - [A second attack on the SQL after 4d8c395d](ruled-out/a-second-attack-on-sql.md)
