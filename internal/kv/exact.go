@@ -11,6 +11,11 @@ type Exactness struct {
 	Allowed bool
 	Misses  int  // earlier runs of the transaction that have failed with ErrMissed
 	Queues  bool // one of them has failed with ErrRowInUse
+	// Returned says that the executor has sent the transaction back with ErrCommutes. What its gateway remembers of hot
+	// rows and long queues then does not count.
+	Returned bool
+	// MayReturn lets a member's run end with that error.
+	MayReturn bool
 }
 
 // Tick says when a value that follows the cluster's time was drawn: see Txn.DrewInTick.
@@ -30,4 +35,6 @@ var (
 	ErrRowInUse = fmt.Errorf("%w, as a row was in use", ErrMissed)
 	// ErrInexact says that the next run must not choose one.
 	ErrInexact = fmt.Errorf("%w: the transaction needs locks to keep its ids in order", ErrWrongAssumption)
+	// ErrUnscheduled is an ErrInexact for want of values that follow the time, which a sequence may soon have.
+	ErrUnscheduled = fmt.Errorf("%w, for now", ErrInexact)
 )

@@ -47,6 +47,8 @@ type Member interface {
 var (
 	// ErrRunAgain ends a member's run that has not committed, and never will.
 	ErrRunAgain = fmt.Errorf("%w: another transaction got there first", ErrWrongAssumption)
+	// ErrCommutes ends a member that had better be an exact commit at its gateway: see Exactness.MayReturn.
+	ErrCommutes = fmt.Errorf("%w: the transaction needs no group", ErrWrongAssumption)
 	// ErrNoExecutor means that a transaction was not shipped.
 	ErrNoExecutor = errors.New("no node can run contended transactions now")
 )

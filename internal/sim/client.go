@@ -141,13 +141,15 @@ func (s *session) runUntilSettled(o *order) error {
 	s.begin()
 	var next kvrun.Decision
 	for {
-		s.exactness = policy.Exactness()
 		if ships && policy.ShouldShip(kvrun.Heat{Most: o.shipsFirst}) {
 			policy.Shipped = true
-			if done, err := s.ship(o); done {
+			if done, err := s.ship(o, policy.Returnable()); done {
 				return err
+			} else if errors.Is(err, kv.ErrCommutes) {
+				policy.Return(kvrun.Speculative)
 			}
 		}
+		s.exactness = policy.Exactness()
 		failure := s.runIn(o, policy.Mode, next)
 		if failure.Err == nil || !failure.Provisional && !errors.Is(failure.Err, kv.ErrLongQueue) {
 			return failure.Err

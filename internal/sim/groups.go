@@ -43,12 +43,13 @@ type shipment struct {
 	err      error // for the client
 
 	contended bool // see kv.Member
+	mayReturn bool // see kv.Exactness
 }
 
 // ship reports whether an order has come to its end at the executor, and with what error.
-func (s *session) ship(o *order) (done bool, err error) {
+func (s *session) ship(o *order, mayReturn bool) (done bool, err error) {
 	c := s.c
-	sent := &shipment{order: o, at: c.Now()}
+	sent := &shipment{order: o, at: c.Now(), mayReturn: mayReturn}
 	c.shipments = append(c.shipments, sent)
 	_, err = s.groups.Ship(s.ctx, binary.AppendUvarint(nil, uint64(len(c.shipments)-1)))
 	if err == nil {
@@ -80,6 +81,7 @@ func (c *cluster) serveShipments(n *node) {
 
 func (s *session) runAsMember(sent *shipment, member kv.Member) error {
 	s.offer = &kv.Speculation{Start: func() bool { return true }, Member: member}
+	s.exactness.MayReturn = sent.mayReturn
 	if sent.order.limited {
 		s.queueing = &kv.Queueing{Spent: sent.order.queuedFor}
 	}

@@ -107,11 +107,14 @@ func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
 	}
 	steps := s.divide(packed.requests)
 	found := s.runner.survey(steps)
-	s.runner.beginAsMember(found)
+	s.runner.beginAsMember(found, packed.mayReturn)
 	return steps[:found.steps], found.oneShot && found.repeatable && found.steps == packed.steps
 }
 
-func (r *runner) beginAsMember(found shape) { r.attempt.shape = found }
+func (r *runner) beginAsMember(found shape, mayReturn bool) {
+	r.attempt.shape = found
+	r.attempt.policy.MayReturn = mayReturn
+}
 
 // runAsMember runs a transaction until it has committed, has an error that a serial order gives, or cannot go on here.
 func (r *runner) runAsMember(steps []step) (got receipt) {
@@ -154,6 +157,8 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	case got.fate == ended:
 	case errors.Is(err, context.Canceled) && !errors.Is(err, kv.ErrAmbiguous):
 		return receipt{fate: withdrawn}
+	case errors.Is(err, kv.ErrCommutes):
+		return receipt{fate: returned}
 	case errors.Is(err, catalog.ErrClosed), errors.Is(err, catalog.ErrUnfinished):
 		return receipt{fate: sentBack} // its gateway waits for the migration, without taking up room here
 	case run.Settled(err) && !run.MayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):

@@ -22,7 +22,7 @@ import (
 // A one-shot transaction that comes to a contended row is shipped to the executor of hot rows (see kv.Groups). This
 // file is the gateway's side, and member.go the executor's. The client's own requests travel, with its session's
 // role, settings and prepared statements. The executor opens a session like it, and sends back that session's answers.
-// It may also send the transaction back without having committed it, and that then runs with locks.
+// It may also send the transaction back without having committed it, and that then runs with locks, or commutes.
 
 const (
 	// maxShippedBytes bounds a shipment, and maxShippedSteps the messages in it.
@@ -114,6 +114,9 @@ func (r *runner) mayShip() bool {
 	return suitable && e.config.Groups != nil && !e.groupCommitOff.Load()
 }
 
+// wasReturned is kv.Exactness.Returned.
+func (r *runner) wasReturned() bool { return r.attempt.policy.Exactness().Returned }
+
 // canShip is kv.Queueing.CanShip.
 func (r *runner) canShip() bool { return r.attempt.portable && !r.attempt.final && r.mayShip() }
 
@@ -145,6 +148,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 		a.noteContention(false)
 		return false, nil
 	}
+	packed.mayReturn = a.policy.Returnable()
 	request := codec.Append(nil, packed)
 	if len(request) > maxShippedBytes {
 		return false, nil
@@ -175,12 +179,15 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	if err != nil {
 		return !errors.Is(err, kv.ErrNoExecutor), err
 	}
-	if got.fate == sentBack {
+	if got.fate == sentBack || got.fate == returned {
 		a.noteContention(false)
 	} else if committed := got.fate == ended && got.err == nil; !hasLost && (got.contended || committed) {
 		a.noteContention(got.contended)
 	}
 	switch got.fate {
+	case returned:
+		a.policy.Return(a.firstMode())
+		return false, nil
 	case sentBack:
 		return false, nil
 	case withdrawn:

@@ -28,6 +28,7 @@ type shipment struct {
 	requests       []Request
 	steps          int           // how many of the requests' steps it is
 	spent          time.Duration // see kv.Queueing
+	mayReturn      bool          // see kv.Exactness
 }
 
 // shippedStatement is a prepared statement.
@@ -63,6 +64,7 @@ const (
 	sentBack  fate = iota // it has not committed, and its gateway is to run it
 	withdrawn             // it has not committed, because its gateway cancelled it
 	ended                 // the answers and the error are the client's
+	returned              // it has not committed, and its gateway is to try an exact commit
 )
 
 func (p *prepared) signature() string {
@@ -112,6 +114,7 @@ func (m *shipment) Code(c *codec.Coder) {
 	codec.Slice(c, &m.requests, (*Request).code)
 	codec.Uint(c, &m.steps)
 	codec.Uint(c, &m.spent)
+	c.Bool(&m.mayReturn)
 }
 
 func (m *shipment) beganAt() time.Time { return time.Unix(0, m.began) }

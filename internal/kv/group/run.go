@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -103,6 +104,15 @@ func (r *Run) Overlay(stored []kv.Pair, spans []base.Span, only row.Member) []kv
 	x := r.member.x
 	r.buf.Peeks.Joins = x.joins.Load()
 	return x.overlay(stored, spans, only)
+}
+
+// MeetsLockers reports whether members that cannot commute are contending for any of some rows.
+func (r *Run) MeetsLockers(rows []*buffer.Entry) bool {
+	x := r.member.x
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	now := x.cfg.Host.Now()
+	return slices.ContainsFunc(rows, func(e *buffer.Entry) bool { return x.hot.IsViewed(e.Key, now) })
 }
 
 // MayJoin reports whether the run is of a kind and a size that a group can take. A schema change commits alone.

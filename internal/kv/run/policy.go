@@ -19,14 +19,18 @@ const (
 	pausePerTry = 5 * time.Millisecond
 	// An exact commit that keeps missing has met a lock, which is held for a trip or more.
 	pausePerMiss, maxMissPauses = 50 * time.Millisecond, 4
+	// After maxReturns a transaction stays at the executor, since it may be too slow ever to commit exactly.
+	maxReturns = 3
 )
 
 // Policy chooses the runs of one transaction, from those that it has had. It starts with only its Mode set.
 type Policy struct {
 	// Mode is that of the run under way, or of the next.
 	Mode Mode
-	// Shipped says that it has been offered to the executor of hot rows, which happens once. The caller sets it.
+	// Shipped says that it has been offered to the executor of hot rows. The caller sets it.
 	Shipped bool
+	// MayReturn is for a Member, and is what Returnable has said at its gateway.
+	MayReturn bool
 	// Misguessed says that one of its assumptions was wrong. Some ledgers assume wrongly in every run, as when they
 	// insert an account and catch the unique violation. It stays false under an idempotency key, where the likely cause
 	// is a repeat, which ends before it takes any lock.
@@ -35,6 +39,8 @@ type Policy struct {
 	Impatient bool
 
 	inexact   bool
+	unfit     bool // for an exact commit, by what it does
+	returns   int
 	queues    bool
 	misses    int
 	lost      int // the runs that count towards MaxTries
@@ -69,6 +75,7 @@ func (p *Policy) Next(f Failure) Decision {
 	case !d.Again, f.Cause == Migration, f.Cause == Gates:
 	case errors.Is(f.Err, kv.ErrInexact):
 		p.inexact = true
+		p.unfit = !errors.Is(f.Err, kv.ErrUnscheduled)
 	case errors.Is(f.Err, kv.ErrMissed):
 		d.MaxPause = time.Duration(min(p.misses, maxMissPauses)) * pausePerMiss
 		p.queues = p.queues || errors.Is(f.Err, kv.ErrRowInUse)
@@ -93,7 +100,21 @@ func (p *Policy) Losses() int { return p.lost }
 
 // Exactness returns the next run's kv.Options.Exactness.
 func (p *Policy) Exactness() kv.Exactness {
-	return kv.Exactness{Allowed: !p.inexact, Misses: p.misses, Queues: p.queues}
+	return kv.Exactness{
+		Allowed: !p.inexact, Misses: p.misses, Queues: p.queues,
+		Returned: p.returns > 0 && !p.inexact, MayReturn: p.MayReturn,
+	}
+}
+
+// Returnable reports whether the executor may send the transaction back with kv.ErrCommutes.
+func (p *Policy) Returnable() bool { return !p.unfit && !p.Misguessed && p.returns < maxReturns }
+
+// Return follows that. The next run is like a first, but is not shipped before it has tried to commit exactly.
+func (p *Policy) Return(first Mode) {
+	p.Restart(first)
+	p.lastErr = kv.ErrCommutes
+	p.inexact = false
+	p.returns++
 }
 
 func (p *Policy) runsAgain(f *Failure) bool {

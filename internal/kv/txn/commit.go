@@ -45,6 +45,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return kv.ErrTooLarge
 	} else if err := t.takePlaces(); err != nil {
 		return err
+	} else if t.mode.isMember() && t.shouldReturn() {
+		return kv.ErrCommutes
 	} else if t.mode.isMember() {
 		return t.CommitInGroup(ctx)
 	} else if err := t.awaitDraws(ctx); err != nil {

@@ -23,6 +23,10 @@ import (
 // late with a low id. Whoever else would do so has relied on the row's version, and the exact commit has written one.
 // A range refuses the prepare if that time is past, or it has served a later read. The transaction then runs again, with
 // new ids. If it has met a lock, it first queues for the lock that additions share, which keeps no exact commit out.
+//
+// A group relies on its rows' values, so exact commits refuse it, and its recalls then refuse them. If those were
+// shipped in their turn, that would never end. So the executor sends back whatever could commit exactly, unless other
+// members need its rows to themselves: see journal/groups-give-way.md.
 
 const (
 	// maxLead bounds how far ahead of Latest an exact commit lies. It is nearly three times our longest one-way trip.
@@ -88,7 +92,9 @@ func (t *Txn) ExactFrom(ctx context.Context) (base.Timestamp, error) {
 		return 0, nil
 	}
 	moment := t.c.cfg.Host.Now()
-	needsLock := func(e *buffer.Entry) bool { return !e.OnlyAdded() || t.c.heat.Contention.Has(e.Key, moment) }
+	needsLock := func(e *buffer.Entry) bool {
+		return !e.OnlyAdded() || !t.options.Exactness.Returned && t.c.heat.Contention.Has(e.Key, moment)
+	}
 	if slices.ContainsFunc(t.claims.rows, needsLock) {
 		return 0, nil
 	}
@@ -144,6 +150,15 @@ func (t *Txn) isLikeExact() bool {
 	isViewed := func(e *buffer.Entry) bool { return e == nil || e.Viewed }
 	rows := t.claims.rows
 	return len(t.buf.Peeks.Spans) == 0 && len(rows) <= fewClaims && !slices.ContainsFunc(rows, isViewed)
+}
+
+// shouldReturn reports whether a member that has come to its commit is to be an exact commit instead.
+func (t *Txn) shouldReturn() bool {
+	c := &t.claims
+	if !t.options.Exactness.MayReturn || len(c.draws) == 0 || c.needLocks || !t.shares.isEmpty() {
+		return false
+	}
+	return !t.member.MeetsLockers(c.rows)
 }
 
 // DrewInTick is as in kv.Txn.

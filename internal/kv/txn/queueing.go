@@ -135,6 +135,9 @@ func (t *Txn) noteKind(ops []kv.Op) {
 }
 
 func (t *Txn) canShip() bool {
+	if t.options.Exactness.Returned && t.mode == assuming {
+		return false
+	}
 	queueing := t.options.Queueing
 	return queueing != nil && !queueing.Unbounded && queueing.CanShip != nil && queueing.CanShip()
 }

@@ -136,6 +136,8 @@ type Call struct {
 	Gateway int64
 	// Urgent says that others queue for a lock that the transaction has.
 	Urgent bool
+	// Returned says that the executor has found a schedule for the transaction: see kv.Exactness.
+	Returned bool
 }
 
 // Value is what a Call gets. Its transaction must be told, by kv.Txn.DrewInTick if it is Scheduled, or else by Drew.

@@ -27,6 +27,8 @@ const (
 
 	// maxRenewalWait is how long a call waits for a renewal, before it asks for a block. It outlasts a failover.
 	maxRenewalWait = 10 * time.Second
+	// maxRenewals is how many it waits for. The first may have begun long before the call.
+	maxRenewals = 2
 	// After a renewal has failed, the next waits for retryAfter, or for unfitFor if the sequence is too short.
 	retryAfter, unfitFor = 100 * time.Millisecond, time.Minute
 )
@@ -82,9 +84,9 @@ func (w *waits) areAlone() bool {
 
 // wantsSchedule reports whether the node should start one. A sequence that has lately had one needs only a queue of calls,
 // or else every burst would begin with some seconds in groups.
-func (o *ordered) wantsSchedule() bool {
+func (o *ordered) wantsSchedule(c Call) bool {
 	const lately = 10 * time.Minute
-	if o.shared && o.urgency.isRecent() {
+	if c.Returned || o.shared && o.urgency.isRecent() {
 		return true
 	}
 	return o.waits.areShared() || len(o.waiters) >= busyCalls && time.Since(o.schedule.since) < lately
@@ -95,6 +97,7 @@ type renewal struct {
 	running   chan struct{} // closed when the renewal under way ends; nil if there is none
 	addedLast bool          // this node has added the last span
 	retryAt   time.Time
+	endedAt   time.Time // of the last
 
 	// Since the last renewal began: the calls, the plain values, and the most places and values that stamps have had.
 	since  time.Time
@@ -127,8 +130,10 @@ func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found 
 	} else if s.addedLast {
 		ahead = extendAhead
 	}
-	inUse := s.calls >= keepingCalls && len(s.known.spans) > 0 && left > -spanLength
-	if found && left > ahead || !inUse && !o.wantsSchedule() || time.Now().Before(s.retryAt) {
+	// A renewal that has waited for a failover may bring a span that is past. That is no sign of a quiet sequence.
+	isCurrent := left > -spanLength || time.Since(s.endedAt) < spanLength
+	inUse := s.calls >= keepingCalls && len(s.known.spans) > 0 && isCurrent
+	if found && left > ahead || !inUse && !o.wantsSchedule(c) || time.Now().Before(s.retryAt) {
 		return nil
 	}
 	s.running = make(chan struct{})
@@ -151,6 +156,7 @@ func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, ahead ti
 	s := &o.schedule
 	close(s.running)
 	s.running = nil
+	s.endedAt = time.Now()
 	s.addedLast = err == nil
 	switch {
 	case errors.Is(err, errTooShort):

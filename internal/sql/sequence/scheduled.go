@@ -93,7 +93,7 @@ func (d *Drawing) pause(ctx context.Context, length time.Duration, done <-chan s
 func (q *Allocators) takeTurn(
 	ctx context.Context, o *ordered, c Call, from base.Timestamp, take func(turn) bool,
 ) (bool, error) {
-	for awaited := false; ; {
+	for awaited := 0; ; {
 		now, err := q.lease.Now(ctx)
 		if err != nil {
 			return false, err
@@ -112,10 +112,10 @@ func (q *Allocators) takeTurn(
 			return true, nil
 		case t.span != nil:
 			err = c.Drawing.pause(ctx, time.Duration(t.tick-furthest)*tickLength, nil)
-		case renewing == nil || awaited:
+		case renewing == nil || awaited == maxRenewals:
 			return false, nil
 		default:
-			awaited = true
+			awaited++
 			err = c.Drawing.pause(ctx, maxRenewalWait, renewing)
 		}
 		if err != nil {
@@ -161,7 +161,7 @@ func (q *Allocators) mayFollowSchedule(o *ordered, c Call) bool {
 	switch {
 	case drawn.inBlocks && !c.Drawing.Repeats:
 		return false
-	case len(spans) == 0 && !o.wantsSchedule():
+	case len(spans) == 0 && !o.wantsSchedule(c):
 		return false
 	case len(spans) > 0 && drawn.all >= bulkTicks*spans[0].plain && !c.Drawing.Repeats:
 		return false
@@ -219,7 +219,7 @@ func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.Txn, stamp 
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.waits.noteInexact()
-		return Value{}, false, kv.ErrInexact
+		return Value{}, false, kv.ErrUnscheduled
 	} else if err := confirmPosition(ctx, c.Pin, c.Table); err != nil {
 		return Value{}, false, err
 	}
@@ -275,7 +275,7 @@ func (q *Allocators) stampedValue(ctx context.Context, o *ordered, c Call, stamp
 	o.mu.Unlock()
 	switch {
 	case t.span == nil && renewing == nil, t.span != nil && index >= t.width:
-		return 0, kv.ErrInexact
+		return 0, kv.ErrUnscheduled
 	case t.span == nil: // or else it would use up its misses meanwhile
 		return 0, cmp.Or(c.Drawing.pause(ctx, maxRenewalWait, renewing), kv.ErrMissed)
 	case t.tick != stamp.tick, stamp.place >= t.places:

@@ -14,6 +14,8 @@ import (
 
 const (
 	hotFor = 3 * time.Second
+	// viewedFor is how long after they last met that members count as viewing a row. It is a few rounds of groups.
+	viewedFor = 500 * time.Millisecond
 	// maxHotKeys bounds an announcement. Gateways find any further hot keys by losing on them.
 	maxHotKeys = 2048
 )
@@ -36,6 +38,12 @@ func (h *HotKeys) Len() int { return h.keys.Len() }
 func (h *HotKeys) Has(key base.Key) bool {
 	_, hot := h.keys.Get(key)
 	return hot
+}
+
+// IsViewed reports whether members that must see a key's row are contending for it.
+func (h *HotKeys) IsViewed(key base.Key, now time.Duration) bool {
+	k, _ := h.keys.Get(Shortened(key))
+	return now < k.announceUntil-hotFor+viewedFor
 }
 
 // Note notes that a key is contended, and whether by one that has asked to see its row. It reports false if there is no
