@@ -57,8 +57,10 @@ func (t *Txn) Commit(ctx context.Context) error {
 	if err := t.markSharedPlaces(ctx); err != nil {
 		return err
 	}
-	if t.claims.exact == 0 { // or that trip would make it late, and lengthen the lead of all others
+	if t.claims.exact == 0 || t.options.Ticket == nil {
 		defer t.returnCredits()
+	}
+	if t.claims.exact == 0 { // or that trip would make it late, and lengthen the lead of all others
 		if err := t.lookUpKeyIfRepeatsAreCommon(ctx); err != nil {
 			return err
 		}

@@ -379,6 +379,9 @@ func (r *reservation) advance(stored version, granted *grants) (Position, error)
 
 	r.found = at
 	r.owned = o.owns(stored)
+	if !o.end.Called && at.Called && now.Sub(stored.written) < busyWait {
+		o.waits.sharedAt = time.Now() // the node's first block follows another's
+	}
 	size := r.size()
 	r.right = r.takeRight(granted, now)
 	r.granted = *granted

@@ -16,6 +16,8 @@ import (
 const (
 	// A sequence is busy on a node where busyCalls have waited for reservations within busyWindow, for busyWait in all.
 	busyCalls, busyWindow, busyWait = 6, 4 * time.Second, time.Second
+	// With a crowdOfCalls, one sign of another node is enough. The usual proof would take seconds, at a cold start.
+	crowdOfCalls = 48
 	// It takes no right until others have left the sequence to it for aloneFor, as their next call would wait it out.
 	aloneFor = 15 * time.Second
 	// A node keeps a schedule going for as long as it has made keepingCalls calls since it last looked at the row.
@@ -87,6 +89,9 @@ func (w *waits) areAlone() bool {
 func (o *ordered) wantsSchedule(c Call) bool {
 	const lately = 10 * time.Minute
 	if c.Returned || o.shared && o.urgency.isRecent() {
+		return true
+	}
+	if o.waits.calls+len(o.waiters) >= crowdOfCalls && time.Since(o.waits.sharedAt) < busyWindow {
 		return true
 	}
 	return o.waits.areShared() || len(o.waiters) >= busyCalls && time.Since(o.schedule.since) < lately

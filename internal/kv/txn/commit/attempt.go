@@ -76,6 +76,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	now, err := c.Now(ctx)
 	if err == nil && terms.Exact != 0 && (terms.Exact <= terms.After || terms.Exact <= now.Latest && !terms.Reserved) {
 		err = refusal.ErrLate
+		call.LeaveCredits() // for the next run; whoever waits for them is as late, and would pass them on too
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		call.ReturnCredits()
