@@ -53,6 +53,8 @@ type Ticket interface {
 	EnterLane(ctx context.Context, statement uint64) error
 	// LeaveLane says whether the executor has refused the transaction as overloaded.
 	LeaveLane(ctx context.Context, refused bool)
+	// Release gives up the transaction's room for now, before a wait that costs no node anything.
+	Release()
 	// End ends the admission of a transaction that has ended with err.
 	End(err error)
 	// Warm asks the processor for the ticket's memory.

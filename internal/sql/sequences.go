@@ -139,6 +139,9 @@ func (s *Session) drawInOrder(table *catalog.Table, era sequence.Era) (_ int64, 
 	txn := s.Txn() // whose commit waits for the value's time
 	call := sequence.Call{Pin: &s.pin, Table: table, Drawing: &s.drawing, Seen: s.locks.DrawAbove()}
 	call.Returned = s.runner.wasReturned()
+	if s.runner.isOneShot() {
+		call.Ticket = s.runner.ticket
+	}
 	value, exact, err := s.engine.sequences.NextExactly(s.env.Context, call, txn, &s.txn.stamp)
 	if err == nil && !exact {
 		value, err = s.drawUnderLocks(txn, call)

@@ -63,7 +63,8 @@ type Allocators struct {
 	cfg   Config
 	self  base.Process
 
-	stamps stamps
+	stamps   stamps
+	awaiting atomic.Int64 // calls that wait for renewals
 
 	mu     sync.Mutex
 	blocks map[catalog.ID]*allocator

@@ -138,6 +138,8 @@ type Call struct {
 	Urgent bool
 	// Returned says that the executor has found a schedule for the transaction: see kv.Exactness.
 	Returned bool
+	// Ticket is nil unless the transaction is one-shot, so that little is lost if it is refused.
+	Ticket kv.Ticket
 }
 
 // Value is what a Call gets. Its transaction must be told, by kv.Txn.DrewInTick if it is Scheduled, or else by Drew.

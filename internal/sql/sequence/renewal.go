@@ -84,6 +84,15 @@ func (w *waits) areAlone() bool {
 	return w.count >= busyCalls && w.areLong() && time.Since(w.sharedAt) > aloneFor
 }
 
+// isCrowded reports whether many calls wait for blocks, or have lately.
+func (o *ordered) isCrowded() bool {
+	calls := len(o.waiters)
+	if time.Since(o.waits.since) <= busyWindow {
+		calls += o.waits.calls
+	}
+	return calls >= crowdOfCalls
+}
+
 // wantsSchedule reports whether the node should start one. A sequence that has lately had one needs only a queue of calls,
 // or else every burst would begin with some seconds in groups.
 func (o *ordered) wantsSchedule(c Call) bool {
@@ -91,7 +100,7 @@ func (o *ordered) wantsSchedule(c Call) bool {
 	if c.Returned || o.shared && o.urgency.isRecent() {
 		return true
 	}
-	if o.waits.calls+len(o.waiters) >= crowdOfCalls && time.Since(o.waits.sharedAt) < busyWindow {
+	if o.isCrowded() && time.Since(o.waits.sharedAt) < busyWindow {
 		return true
 	}
 	return o.waits.areShared() || len(o.waiters) >= busyCalls && time.Since(o.schedule.since) < lately
@@ -99,10 +108,11 @@ func (o *ordered) wantsSchedule(c Call) bool {
 
 // renewal is what a node needs to keep a schedule going.
 type renewal struct {
-	running   chan struct{} // closed when the renewal under way ends; nil if there is none
-	addedLast bool          // this node has added the last span
-	retryAt   time.Time
-	endedAt   time.Time // of the last
+	running    chan struct{} // closed when the renewal under way ends; nil if there is none
+	addedLast  bool          // this node has added the last span
+	retryAt    time.Time
+	endedAt    time.Time // of the last
+	strainedAt time.Time // see lapse.go
 
 	// Since the last renewal began: the calls, the plain values, and the most places and values that stamps have had.
 	since  time.Time
@@ -125,7 +135,7 @@ func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found 
 	s := &o.schedule
 	s.calls++
 	left := s.known.until.Sub(now)
-	if s.running != nil || found && left > widenAhead {
+	if s.running != nil || found && left > widenAhead+s.slack() {
 		return s.running
 	}
 	ahead := readAhead
@@ -138,15 +148,25 @@ func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found 
 	// A renewal that has waited for a failover may bring a span that is past. That is no sign of a quiet sequence.
 	isCurrent := left > -spanLength || time.Since(s.endedAt) < spanLength
 	inUse := s.calls >= keepingCalls && len(s.known.spans) > 0 && isCurrent
-	if found && left > ahead || !inUse && !o.wantsSchedule(c) || time.Now().Before(s.retryAt) {
+	if found && left > ahead+s.slack() || !inUse && !o.wantsSchedule(c) || time.Now().Before(s.retryAt) {
 		return nil
+	}
+	if !found && o.isCrowded() {
+		s.strainedAt = time.Now()
 	}
 	s.running = make(chan struct{})
 	s.since = time.Now()
 	s.calls = 0
 	s.demand = runs{}
-	go q.renew(o, c.Table, o.epoch, ahead, want)
+	go q.renew(o, c.Table, o.epoch, extension{ahead + s.slack(), ahead == readAhead, want})
 	return s.running
+}
+
+// extension is what a node asks of a renewal.
+type extension struct {
+	ahead     time.Duration // for which it is to have turns
+	readFirst bool          // since another node has probably seen to that
+	want      runs
 }
 
 var (
@@ -154,14 +174,15 @@ var (
 	errTooShort   = errors.New("the sequence has too few values left for a schedule")
 )
 
-func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, ahead time.Duration, want runs) {
-	granted, err := q.extendSchedule(table, ahead, want)
+func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, e extension) {
+	granted, err := q.extendSchedule(table, e)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s := &o.schedule
 	close(s.running)
 	s.running = nil
 	s.endedAt = time.Now()
+	s.noteStrain(time.Since(s.since))
 	s.addedLast = err == nil
 	switch {
 	case errors.Is(err, errTooShort):
@@ -173,15 +194,15 @@ func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, ahead ti
 	}
 }
 
-// extendSchedule adds a span, unless this process has turns for so far ahead. It returns the schedule in either case.
-func (q *Allocators) extendSchedule(table *catalog.Table, ahead time.Duration, want runs) (result grants, err error) {
+// extendSchedule adds spans until this process has turns for long enough. It returns the schedule, even if it adds none.
+func (q *Allocators) extendSchedule(table *catalog.Table, e extension) (result grants, err error) {
 	ctx := q.life()
 	now, err := q.lease.Now(ctx)
 	if err != nil {
 		return result, err
 	}
-	suffices := func(g *grants) bool { return g.turnFrom(tickOf(now.Add(ahead))+1, table, q.self).span != nil }
-	if ahead == readAhead {
+	suffices := func(g *grants) bool { return g.turnFrom(tickOf(now.Add(e.ahead))+1, table, q.self).span != nil }
+	if e.readFirst {
 		read, err := q.readRow(ctx, table)
 		if err != nil {
 			return result, err
@@ -195,18 +216,21 @@ func (q *Allocators) extendSchedule(table *catalog.Table, ahead time.Duration, w
 		result = *granted
 		if suffices(granted) {
 			return Position{}, errLongEnough
-		} else if !stored.Called { // it has just been set, restarted or dropped
+		} else if !stored.Called && q.awaiting.Load() < crowdOfCalls { // it has just been set, restarted or dropped
 			return Position{}, errNeedsLock
 		}
 		lockedAt, err := q.lease.Now(ctx)
 		if err != nil {
 			return Position{}, err
-		} else if granted.until.Sub(lockedAt) > widenAhead+2*spanLength { // newcomers must not add one each
+		} else if granted.until.Sub(lockedAt) > widenAhead+strainedSlack+2*spanLength { // newcomers must not add one each
 			return Position{}, errNeedsLock
 		}
-		end, ok := granted.extend(table, stored.Position, lockedAt, q.cfg.Processes(), want)
-		if !ok {
-			return end, errTooShort
+		end := Position{stored.Last, true}
+		for more := true; more; more = granted.until.Sub(lockedAt) < e.ahead-spanLength/4 {
+			var ok bool
+			if end, ok = granted.extend(table, end, lockedAt, q.cfg.Processes(), e.want); !ok {
+				return end, errTooShort
+			}
 		}
 		result = *granted
 		return end, nil

@@ -1,8 +1,13 @@
 package sequence
 
 import (
+	"math"
 	"testing"
 	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv/memkv"
+	"regionfast/internal/sql/catalog"
 )
 
 func TestAnExecutorIsNotAloneWhileItDrawsForSeveralGateways(t *testing.T) {
@@ -22,8 +27,44 @@ func TestASequenceThatKeepsSpoilingExactCommitsWantsASchedule(t *testing.T) {
 	var o ordered
 	for calls := 1; calls <= busyCalls; calls++ {
 		o.waits.noteInexact()
-		if wants := o.wantsSchedule(); wants != (calls == busyCalls) {
+		if wants := o.wantsSchedule(Call{}); wants != (calls == busyCalls) {
 			t.Errorf("after %d calls it wants one: %t", calls, wants)
 		}
+	}
+}
+
+func TestACrowdNeedsOnlyOneSignOfAnotherNode(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		var o ordered
+		o.waits.note(time.Now(), crowdOfCalls, shared)
+		if wants := o.wantsSchedule(Call{}); wants != shared {
+			t.Errorf("it is shared: %t, and wants a schedule: %t", shared, wants)
+		}
+	}
+}
+
+func TestOnlyAStrainedScheduleIsRenewedForSeconds(t *testing.T) {
+	for took, wantSpans := range map[time.Duration]int{slowRenewal / 2: 1, 2 * spanLength: 3} {
+		db := memkv.New()
+		q := NewAllocators(t.Context, Config{
+			DB: db, Lease: db.CatalogLease(), Node: 1, Processes: func() []base.Process { return []base.Process{{Node: 1}} },
+		})
+		table := &catalog.Table{Sequence: &catalog.SequenceDef{Increment: 1, Min: 1, Max: math.MaxInt64, First: 1}}
+		if _, err := q.reserve(t.Context(), table, 1, func(v version) Position { return v.Position }); err != nil {
+			t.Fatal(err)
+		}
+		now, _ := q.lease.Now(t.Context())
+		var o ordered
+		o.mu.Lock()
+		o.schedule.calls = crowdOfCalls
+		o.schedule.noteStrain(took)
+		renewing := q.keepSchedule(&o, Call{Table: table, Returned: true}, now, false)
+		o.mu.Unlock()
+		<-renewing
+		o.mu.Lock()
+		if spans := len(o.schedule.known.spans); spans != wantSpans {
+			t.Errorf("a renewal of %v was followed by %d spans", took, spans)
+		}
+		o.mu.Unlock()
 	}
 }

@@ -116,7 +116,7 @@ func (q *Allocators) takeTurn(
 			return false, nil
 		default:
 			awaited++
-			err = c.Drawing.pause(ctx, maxRenewalWait, renewing)
+			err = q.awaitRenewal(ctx, o, c, renewing)
 		}
 		if err != nil {
 			return false, err
@@ -277,7 +277,7 @@ func (q *Allocators) stampedValue(ctx context.Context, o *ordered, c Call, stamp
 	case t.span == nil && renewing == nil, t.span != nil && index >= t.width:
 		return 0, kv.ErrUnscheduled
 	case t.span == nil: // or else it would use up its misses meanwhile
-		return 0, cmp.Or(c.Drawing.pause(ctx, maxRenewalWait, renewing), kv.ErrMissed)
+		return 0, cmp.Or(q.awaitRenewal(ctx, o, c, renewing), kv.ErrMissed)
 	case t.tick != stamp.tick, stamp.place >= t.places:
 		return 0, kv.ErrMissed
 	}
