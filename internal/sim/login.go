@@ -12,14 +12,17 @@ import (
 // logins is a node's queue of logins. It stands in for package pgwire, which has real sockets. As there, a few
 // run at once, fresh waiters go first, and a client that has hung up costs only its socket.
 type logins struct {
-	running int
-	waiting []*login // the newest is last
+	unaccepted int
+	running    int
+	waiting    []*login // the newest is last
 }
 
 type login struct {
-	since   time.Duration
-	turn    host.Signal
-	granted bool
+	since    time.Duration
+	queuedAt time.Duration
+	late     bool // the scheduler has been told
+	turn     host.Signal
+	granted  bool
 }
 
 // loginKind is what logins cost, and how they are queued.
@@ -38,7 +41,12 @@ var (
 func (q *logins) serve(s *session, kind loginKind, socketCost time.Duration, scheduler *priority.Scheduler) {
 	c := s.c
 	l := &login{since: c.Now(), turn: s.process.NewSignal()}
+	if !q.accept(s, kind, scheduler) {
+		_ = host.Sleep(s.ctx, s.process, 2*silence) // its client gives up before its kernel would try again
+		return
+	}
 	s.process.Compute(socketCost)
+	l.queuedAt = c.Now()
 	q.waiting = append(q.waiting, l)
 	q.grant(s, kind, scheduler)
 	for !l.granted {
@@ -59,10 +67,27 @@ func (q *logins) serve(s *session, kind loginKind, socketCost time.Duration, sch
 	q.grant(s, kind, scheduler)
 }
 
+// accept reports whether the node's kernel has room for a connection, and if so waits until the node takes it.
+func (q *logins) accept(s *session, kind loginKind, scheduler *priority.Scheduler) bool {
+	if scheduler.InStorm() && q.unaccepted > priority.StormBacklog {
+		return false
+	}
+	q.unaccepted++
+	scheduler.AwaitAccept(context.Background(), kind.cost)
+	q.unaccepted--
+	return true
+}
+
 func (q *logins) grant(s *session, kind loginKind, scheduler *priority.Scheduler) {
 	c := s.c
 	limit := scheduler.LoginsAtOnce(kind.atOnce * c.cores)
 	for q.running < limit && len(q.waiting) > 0 {
+		for _, l := range q.waiting {
+			if !l.late && c.Now()-l.queuedAt >= kind.freshFor {
+				l.late = true
+				scheduler.NoteLateLogin()
+			}
+		}
 		next := slices.IndexFunc(q.waiting, func(l *login) bool { return c.Now()-l.since < kind.freshFor })
 		if next < 0 {
 			next = len(q.waiting) - 1

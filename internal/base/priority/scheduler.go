@@ -74,6 +74,7 @@ type Scheduler struct {
 	backlogSince, backlogAt time.Duration // of the latest backlog: when it began, and when it was last seen
 	scannedAt               time.Duration // when bulk work last had ranges scan for it
 	round                   shareTally
+	storm                   storm
 	stats                   Stats
 }
 
@@ -292,15 +293,21 @@ func (s *Scheduler) chargeLogin(cost time.Duration) time.Duration {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	rest := s.chargeLoginTo(&s.loginsPaid, cost, now)
+	if rest > 0 {
+		s.stats.LoginsDelayed++
+	}
+	return rest
+}
+
+// chargeLoginTo moves on a time up to which the share of logins is used, and returns how long to rest.
+func (s *Scheduler) chargeLoginTo(paid *time.Duration, cost, now time.Duration) time.Duration {
 	if !s.limitsLogins() {
 		return 0
 	}
 	// A node with a backlog wakes its tasks late, so the share is kept over a whole round.
-	turn := max(s.loginsPaid, now-shareRound)
-	s.loginsPaid = turn + time.Duration(float64(cost)/(s.loginShare*s.obtained))
-	if turn > now {
-		s.stats.LoginsDelayed++
-	}
+	turn := max(*paid, now-shareRound)
+	*paid = turn + time.Duration(float64(cost)/(s.loginShare*s.obtained))
 	return turn - now
 }
 

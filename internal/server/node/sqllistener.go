@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -111,4 +112,12 @@ func (g *sqlListener) turnAway(conn net.Conn, leave func()) {
 	if message, err := refusal.Encode(nil); err == nil {
 		conn.Write(message)
 	}
+}
+
+// SyscallConn lets the SQL server shorten the kernel's queue of connections.
+func (g *sqlListener) SyscallConn() (syscall.RawConn, error) {
+	if withDescriptor, ok := g.Listener.(syscall.Conn); ok {
+		return withDescriptor.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }

@@ -119,8 +119,9 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer close(done)
 	go s.watchForHangUps(done)
 
+	door := door{listener: listener, scheduler: s.turns.scheduler}
 	for !s.draining.Load() {
-		socket, err := listener.Accept()
+		socket, err := door.accept()
 		if err == nil {
 			c := newConn(s, socket)
 			s.mu.Lock()

@@ -89,6 +89,7 @@ func (t *turns) takeNext() *turnWaiter {
 			return oldest
 		}
 		oldest.join(&t.stale)
+		t.scheduler.NoteLateLogin()
 	}
 	return t.stale.Remove(t.stale.Back()).(*turnWaiter)
 }
