@@ -33,6 +33,8 @@ var (
 	ErrMissed = fmt.Errorf("%w: the transaction could not commit at the time of its ids", ErrWrongAssumption)
 	// ErrRowInUse is an ErrMissed after which the next run is to wait for its rows, before it chooses its timestamp.
 	ErrRowInUse = fmt.Errorf("%w, as a row was in use", ErrMissed)
+	// ErrDelayed is an ErrMissed of a run that was ready in time, but has waited for a leaseholder or for credits.
+	ErrDelayed = fmt.Errorf("%w, as it had to wait", ErrMissed)
 	// ErrInexact says that the next run must not choose one.
 	ErrInexact = fmt.Errorf("%w: the transaction needs locks to keep its ids in order", ErrWrongAssumption)
 	// ErrUnscheduled is an ErrInexact for want of values that follow the time, which a sequence may soon have.

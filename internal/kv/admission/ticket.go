@@ -54,6 +54,12 @@ func (g *Limiter) NewTicket(identify func() uint64) *Ticket {
 // Admitted reports whether a call of the transaction has been sent, so that its later calls do not wait.
 func (t *Ticket) Admitted() bool { return t.admitted }
 
+// Requeue has the transaction's next call wait as a first one does, unless the ticket still holds its credits.
+func (t *Ticket) Requeue() {
+	t.NoteDelay()
+	t.admitted = false
+}
+
 // Enter waits for one of the gateway's own credits, so that a transaction can be refused before any work is done for it.
 func (t *Ticket) Enter(ctx context.Context) error { return t.acquire(ctx, nil) }
 

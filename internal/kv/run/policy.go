@@ -41,6 +41,7 @@ type Policy struct {
 	inexact   bool
 	unfit     bool // for an exact commit, by what it does
 	returns   int
+	delays    int
 	queues    bool
 	misses    int
 	lost      int // the runs that count towards MaxTries
@@ -76,6 +77,8 @@ func (p *Policy) Next(f Failure) Decision {
 	case errors.Is(f.Err, kv.ErrInexact):
 		p.inexact = true
 		p.unfit = !errors.Is(f.Err, kv.ErrUnscheduled)
+	case errors.Is(f.Err, kv.ErrDelayed) && p.delays < MaxTries:
+		p.delays++
 	case errors.Is(f.Err, kv.ErrMissed):
 		d.MaxPause = time.Duration(min(p.misses, maxMissPauses)) * pausePerMiss
 		p.queues = p.queues || errors.Is(f.Err, kv.ErrRowInUse)

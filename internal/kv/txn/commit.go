@@ -26,6 +26,7 @@ const (
 type attempts struct {
 	window      kv.Window      // of the latest
 	committedAt base.Timestamp // once that is known, and past
+	wasUnsent   bool           // see commit.Result
 	wasSlow     bool           // see commit.Terms
 
 	leased      *leasedReads // that the latest has left out, or nil
@@ -210,6 +211,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	}
 	result, err := t.c.committer.Commit(ctx, call, terms)
 	call.Free()
+	t.attempts.wasUnsent = result.Unsent
 	t.attempts.wasSlow = t.attempts.wasSlow || result.Slow
 	if err != nil {
 		return err

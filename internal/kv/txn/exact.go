@@ -182,7 +182,9 @@ func (t *Txn) awaitDraws(ctx context.Context) error {
 	case c.sawLater || !t.mayBeExact():
 		return kv.ErrInexact
 	}
-	return nil
+	now, err := t.c.now(ctx)
+	t.claims.wasReady = now.Latest < t.claims.exact
+	return err
 }
 
 func (c *Coordinator) awaitLatest(ctx context.Context, at base.Timestamp) error {
@@ -207,6 +209,12 @@ func (t *Txn) outwaitDraws(ctx context.Context) error {
 // loseExactly returns the error for an exact commit that was late, or that found a row in use.
 func (t *Txn) loseExactly(ctx context.Context, late bool) error {
 	t.c.missedCommits.Add(1)
+	if t.ticket != nil {
+		t.ticket.Requeue() // another run costs as much as a first, so in an overload they must not all be under way
+	}
+	if t.claims.wasReady && t.attempts.wasUnsent && t.options.Exactness.Misses < maxMisses {
+		return kv.ErrDelayed
+	}
 	misses := t.options.Exactness.Misses
 	if late && misses == 0 {
 		t.c.lead.noteMiss(t.claims.lead, t.c.cfg.Host.Now())
@@ -215,7 +223,8 @@ func (t *Txn) loseExactly(ctx context.Context, late bool) error {
 	if err != nil {
 		return err
 	}
-	mayGiveUp := time.Duration(now.Latest)%giveUpPeriod < giveUpFor
+	// If the cluster has made it late, locks would only make the cluster slower.
+	mayGiveUp := !(late && t.claims.wasReady) && time.Duration(now.Latest)%giveUpPeriod < giveUpFor
 	if misses+1 >= minMisses && mayGiveUp || misses+1 >= maxMisses {
 		return kv.ErrLongQueue
 	} else if !late {

@@ -52,6 +52,7 @@ type claims struct {
 	exact    base.Timestamp // at which it must commit, or zero
 	lead     time.Duration
 	sawLater bool // it was shown a row from after that, and then drew
+	wasReady bool // it came to its commit before that timestamp
 	queued   bool // for the shared locks of its rows
 
 	// A statement that reads the clock for each row that it locks has as many draws as rows, so none is searched for.

@@ -59,6 +59,7 @@ type Result struct {
 	Version   base.Version   // of its writes; the timestamp is past
 	Conflicts []rpc.Conflict // that all the ranges have named, with Terms.HearsAll
 	Slow      bool           // it was large and slow: see sendPrepares
+	Unsent    bool           // its exact timestamp was past before it could be sent
 }
 
 // answers is what the ranges have said to an attempt's prepares.
@@ -76,6 +77,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	now, err := c.Now(ctx)
 	if err == nil && terms.Exact != 0 && (terms.Exact <= terms.After || terms.Exact <= now.Latest && !terms.Reserved) {
 		err = refusal.ErrLate
+		result.Unsent = true
 		call.LeaveCredits() // for the next run; whoever waits for them is as late, and would pass them on too
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
