@@ -26,7 +26,7 @@ var _ = plant([]plantedBug{
 	{"a busy leaseholder is taken for lost", "ReadersOfALargeRow", "kv/route/replies.go",
 		"if len(message) >= largeReplies {", "if false {"},
 	{"a large request is live traffic", "ALargeCommitOnASlowLinkHolds", "kv/route/route.go", "class = host.Bulk", ""},
-	{"a large commit gets no more time", "ALargeCommitOnASlow", "kv/route/route.go",
+	{"a large commit gets no more time", "ALargeCommitOnASlow", "kv/rpc/extratime.go",
 		"time.Duration(bytes)*timePerByte", "0"},
 	{"a request of any size is sent", "ARequestThatCannot", "kv/route/route.go", "if !r.fits(c) {", "if false {"},
 	{"a call keeps its credits", "", "kv/route/credits.go", "\t\tc.ticket.Release()\n", ""},

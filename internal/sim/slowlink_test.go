@@ -2,18 +2,14 @@ package sim
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/sim/world"
 )
 
 // The large commit needs each link for 15 s. The small one needs almost none of it, but is in the same range.
 func TestALargeCommitOnASlowLinkFailsNoOther(t *testing.T) {
-	var mu sync.Mutex
-	var symptom error
 	runScenario(t, func(p *plan) {
 		threeIdle(p)
 		p.limits.Audits = 0
@@ -25,12 +21,9 @@ func TestALargeCommitOnASlowLinkFailsNoOther(t *testing.T) {
 		small := c.send(home, &order{whole: true, statements: []statement{overwriting(probeKey(accounts))}})
 		c.within(patience, "both commits end", func() bool { return large.ended() && small.ended() })
 		if small.err != nil {
-			mu.Lock()
-			defer mu.Unlock()
-			symptom = fmt.Errorf("the small commit failed: %w", small.err)
+			c.fail("the small commit failed: %v", small.err)
 		}
 	})
-	knownbug.Expect(t, "large-commit-blocks-link", symptom)
 }
 
 // commitLargeAndSmall commits a row in one range, and 15 MiB in another that us-east leads. Those need 8 s to get there
@@ -63,5 +56,7 @@ func TestAGatewayDoesNotTakeItsOwnSlowCommitForAbandoned(t *testing.T) {
 }
 
 func TestASlowCommitIsNotTakenForAbandonedByAnotherNode(t *testing.T) {
-	knownbug.Expect(t, "large-commit-blocks-link", commitLargeAndSmall(t, world.USWest))
+	if err := commitLargeAndSmall(t, world.USWest); err != nil {
+		t.Error(err)
+	}
 }

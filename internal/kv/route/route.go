@@ -31,10 +31,8 @@ const (
 	CallTimeout = 10 * time.Second
 	// resendAfter covers a lost message.
 	resendAfter = 2 * time.Second
-	// A large request takes its time, so each item and each byte of its rows adds to both of those. The time for a
-	// byte is that of two links of 1 MB/s: to the leaseholder, and on to its followers.
-	timePerItem, timePerByte = 100 * time.Microsecond, 2 * time.Microsecond
-	// A request that follows a lease is sent whole again, and gets that time again, up to maxMoves times.
+	// A large request adds its ExtraTime to both of those. One that follows a lease is sent whole again, and gets that
+	// time again, up to maxMoves times.
 	maxMoves = 2
 	// A call looks at the directory again this often: at first, and at most.
 	firstLook, lastLook = 5 * time.Millisecond, 100 * time.Millisecond
@@ -193,7 +191,7 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 	}
 	now := c.startedAt
 	creditsEnd := now + admission.CreditLife
-	extra := extraTime(c.Footprint)
+	extra := c.Footprint.ExtraTime()
 	patience := CallTimeout + extra
 	giveUp := now + patience
 	look := now + c.firstLook()
@@ -233,6 +231,10 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 			switch {
 			case reply.ID != l.id:
 				continue // it has been sent again since
+			case reply.Status == rpc.Waiting && len(reply.Holders) == 0: // it is behind a large record
+				l.due = max(l.due, now+l.silence())
+				giveUp = now + patience
+				continue
 			case reply.Status == rpc.Waiting:
 				l.due = now + resendAfter
 			case reply.Status == rpc.Elsewhere || reply.Status == rpc.Dropped:
@@ -457,23 +459,11 @@ func (r *Router) launch(l *subRequest, first bool, now time.Duration) {
 // silence returns how long the sub-request may go unanswered. Messages are seldom lost, but a full link is slow, and
 // sending again only makes it fuller. So a page of a scan gets longer, and so does a second copy of anything.
 func (l *subRequest) silence() time.Duration {
-	d := resendAfter + extraTime(l.footprint)
+	d := resendAfter + l.footprint.ExtraTime()
 	if l.call.Kind == rpc.Scan || l.unanswered {
 		d *= 2
 	}
 	return d
-}
-
-// extraTime returns how much longer than a small request this one may take.
-func extraTime(part rpc.Footprint) time.Duration {
-	bytes := 0
-	for i := range part.Items {
-		bytes += len(part.Items[i].Row)
-	}
-	for block := range part.Blocks {
-		bytes += block.Rows.Size()
-	}
-	return time.Duration(len(part.Items))*timePerItem + time.Duration(bytes)*timePerByte
 }
 
 // encoder is the memory in which a request is put together. Both parts would escape from a stack.

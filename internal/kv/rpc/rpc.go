@@ -131,6 +131,9 @@ type Request struct {
 	Voucher   *Voucher       // Get, Scan, Recheck: if it is Vouched
 	Exempt    []base.TxnID   // Fence: those whom it is to let finish
 	Home      string
+
+	// Allowance, for a Prepare, is how long its attempt's other prepares may take to arrive. It is nearly always zero.
+	Allowance time.Duration
 }
 
 // Code is the request's binary form.
@@ -180,6 +183,7 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Uint(c, &r.NotBefore)
 		codec.Uint(c, &r.Before)
 		r.AllKeys.Code(c)
+		codec.Uint(c, &r.Allowance)
 		fallthrough
 	case Resolve, QueryTxn:
 		c.Txn(&r.Owner)

@@ -28,6 +28,8 @@ type attempt struct {
 	speculative bool            // this leader admitted it with rpc.Speculative
 	resolving   bool            // its outcome is proposed, or will be once its deltas are materialized
 	proposedAt  time.Duration   // the time at which its record was proposed, if that is being measured
+	sparedUntil time.Duration   // before which its live gateway is not overdue: see rpc.Request.Allowance
+	slowUntil   time.Duration   // until which its record may take to replicate, if that is large
 	waiting     []*Request      // the requests to serve again when its next log entry is applied
 
 	// These share its allocation.
@@ -176,6 +178,7 @@ func (p *Participant) prepare(q *Request) {
 	a.prepared = p.table.Add(record)
 	a.prepared.Yields = q.Flags&rpc.NoWait != 0
 	p.addAttempt(q.Txn, a).wait(q)
+	p.allowForSize(q, a)
 	if timesReplication(q) {
 		a.proposedAt = s.node.Now()
 	}
@@ -412,9 +415,18 @@ func (p *Participant) tickAttempts() {
 	// The age is the record's own: counted from each new lease, it would never come while the lease kept moving.
 	node := p.server.node
 	earliest := node.Earliest()
+	now := node.Now()
+	isHeldUp := false
 	for id, a := range p.attempts.All() {
-		if a.applied && !a.resolving && (p.isOverdue(a.prepared, earliest) || !node.Running(id.Gateway)) {
+		isHeldUp = isHeldUp || !a.applied && now < a.slowUntil
+		if !a.applied || a.resolving {
+			continue
+		}
+		if now >= a.sparedUntil && p.isOverdue(a.prepared, earliest) || !node.Running(id.Gateway) {
 			node.Abandoned(a.prepared.PreparedTxn)
 		}
+	}
+	if isHeldUp {
+		p.askForPatience()
 	}
 }

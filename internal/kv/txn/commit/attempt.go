@@ -214,12 +214,14 @@ func (g *graceTimer) check(ctx context.Context) error {
 
 // sendPrepares makes the call of an attempt. A large attempt's first record may be taken for abandoned before its last
 // prepare has been encoded or has arrived. A recovery would abort it, and every further attempt alike. So after one
-// slow attempt, this node starts none until the call has ended, which has a time limit of its own. The first attempt is
-// not spared: its prepare may be lost, and its other rows would then be held until that is sent again.
+// slow attempt, this node starts none until the call has ended, which has a time limit of its own. Other leaseholders
+// are told that limit. The first attempt is not spared: its prepare may be lost, and its other rows would then be held
+// until that is sent again.
 func (c *Committer) sendPrepares(
 	call *route.Call, handlers route.Handlers, bytes int, wasSlow bool,
 ) (slow bool, err error) {
 	if wasSlow {
+		call.Allowance = route.CallTimeout + call.ExtraTime()
 		c.mu.Lock()
 		c.sending[call.Txn] = true
 		c.mu.Unlock()
