@@ -102,3 +102,14 @@ func (g *Limiter) seesQueues(other *account, now time.Duration) bool {
 	lowGrant := other.limit < smallestShared && now-other.grantedAt < CreditLife
 	return lowGrant || g.delay > TargetDelay
 }
+
+// NoteExact takes whether an exact commit has reached its leaseholders in time. Queues that a window accepts can be too
+// long for that, and the nodes are then full of runs that all miss. So those misses halve the gateway's own calls.
+func (g *Limiter) NoteExact(late bool) {
+	const fewestCalls = idleWindow / 2 // which overload no node, so that misses must have another cause
+	now := g.host.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.own.ceiling.note(late, g.own.inUse, now)
+	g.own.ceiling.limit = max(g.own.ceiling.limit, fewestCalls)
+}

@@ -83,6 +83,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 			t.c.commits.Add(1)
 			if t.claims.exact != 0 {
 				t.c.exactCommits.Add(1)
+				t.c.cfg.Limiter.NoteExact(false)
 				t.c.lead.noteHit(t.claims.lead, t.c.cfg.Host.Now())
 			}
 			if t.attempts.leased != nil {

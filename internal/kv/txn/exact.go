@@ -215,6 +215,9 @@ func (t *Txn) loseExactly(ctx context.Context, late bool) error {
 	if t.claims.wasReady && t.attempts.wasUnsent && t.options.Exactness.Misses < maxMisses {
 		return kv.ErrDelayed
 	}
+	if late && !t.attempts.wasUnsent {
+		t.c.cfg.Limiter.NoteExact(true)
+	}
 	misses := t.options.Exactness.Misses
 	if late && misses == 0 {
 		t.c.lead.noteMiss(t.claims.lead, t.c.cfg.Host.Now())
