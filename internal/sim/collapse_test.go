@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/sim/world"
 )
@@ -121,28 +118,10 @@ func TestAFloodIsAnsweredAtThePeakAndReported(t *testing.T) {
 // The survivors cannot carry the load, so they have a backlog for as long as it lasts. They must not spend themselves on it.
 func TestSurvivorsOfALossAtThePeakGoOnCommitting(t *testing.T) {
 	t.Parallel()
-	loseARegionAtThePeak(t, 0, func(*loadTest) {})
-}
-
-// The same, where a login that is given up costs what it does on a real node.
-func TestSurvivorsOfALossAtThePeakOutlastLoginsThatAreGivenUp(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	loseARegionAtThePeak(t, acceptCost, func(l *loadTest) {
-		if l.missed != nil {
-			symptom = errors.New(strings.Join(l.missed, "; "))
-		}
-		l.missed = nil
-	})
-	knownbug.Expect(t, "K21", symptom)
-}
-
-func loseARegionAtThePeak(t *testing.T, socketCost time.Duration, atEnd func(*loadTest)) {
 	const slower = 16
 	const peak = groupedPeak * 14 / 10 / slower // with full cores, which hold no p99
 	layout := ledgerLayout{rangesPerRegion: 8, together: true, clocksNeverStop: true}
 	underLoadWithPeak(t, 1, 1, peak, layout, func(l *loadTest, _ uint64) {
-		l.socketCost = socketCost
 		for _, n := range l.nodes {
 			n.process.SlowDown(slower)
 		}
@@ -159,6 +138,5 @@ func loseARegionAtThePeak(t *testing.T, socketCost time.Duration, atEnd func(*lo
 		relieved := l.Now()
 		l.passUntilNormal(20 * second)
 		l.requireNormal(relieved, 20*second)
-		atEnd(l)
 	})
 }

@@ -78,7 +78,6 @@ func (c *cluster) openLedger(peak float64, layout ledgerLayout) *ledger {
 		l.room[region] = int(7*peak) / world.Regions
 	}
 	l.fleet = fleet{c: c, pools: map[*node]*pool{}, connections: int(2.5*peak) / len(c.nodes)}
-	l.socketCost = acceptCost
 	l.probe = func(r world.Region) *order {
 		return readingOrder(doing(kv.Op{Key: l.key(ledgerAccount{r, 0}, accountsTable)}))
 	}

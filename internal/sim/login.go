@@ -37,15 +37,15 @@ var (
 	secureLogin = loginKind{cost: connectionCost + handshakeCost, atOnce: 8, freshFor: 150 * ms}
 )
 
-// serve does a node's side of a login. Of its cost, socketCost comes before the queue.
-func (q *logins) serve(s *session, kind loginKind, socketCost time.Duration, scheduler *priority.Scheduler) {
+// serve does a node's side of a login. Of its cost, acceptCost comes before the queue.
+func (q *logins) serve(s *session, kind loginKind, scheduler *priority.Scheduler) {
 	c := s.c
 	l := &login{since: c.Now(), turn: s.process.NewSignal()}
 	if !q.accept(s, kind, scheduler) {
 		_ = host.Sleep(s.ctx, s.process, 2*silence) // its client gives up before its kernel would try again
 		return
 	}
-	s.process.Compute(socketCost)
+	s.process.Compute(acceptCost)
 	l.queuedAt = c.Now()
 	q.waiting = append(q.waiting, l)
 	q.grant(s, kind, scheduler)
@@ -61,7 +61,7 @@ func (q *logins) serve(s *session, kind loginKind, socketCost time.Duration, sch
 		_ = host.Sleep(context.Background(), s.process, µs) // goes to the back of the queue for a core
 	}
 	if c.Now()-l.since < silence {
-		s.process.Compute(kind.cost - socketCost)
+		s.process.Compute(kind.cost - acceptCost)
 	}
 	q.running--
 	q.grant(s, kind, scheduler)

@@ -35,9 +35,8 @@ type fleet struct {
 	pools       map[*node]*pool
 	connections int // to one node, at most
 	probe       func(world.Region) *order
-	socketCost  time.Duration // what a login costs if its client gives up
-	secure      bool          // connections use TLS
-	closed      bool          // requests that have no answer yet are given up
+	secure      bool // connections use TLS
+	closed      bool // requests that have no answer yet are given up
 
 	opened   int // connections, so far
 	silences int // tries that timed out, so far
@@ -225,9 +224,9 @@ func (f *fleet) accept(p *pool) func(*session) error {
 			return errConnectionLost
 		}
 		if f.secure {
-			logins.serve(s, secureLogin, f.socketCost, n.scheduler)
+			logins.serve(s, secureLogin, n.scheduler)
 		} else {
-			logins.serve(s, plainLogin, f.socketCost, nil)
+			logins.serve(s, plainLogin, nil)
 		}
 		return nil
 	}
