@@ -66,7 +66,11 @@ func (s *Scheduler) chargeAccept(cost time.Duration) time.Duration {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	rest := s.chargeLoginTo(&s.storm.acceptsPaid, cost, now)
+	share := backlogLoginShare
+	if s.limitsLogins() { // the clients that are in keep the node full
+		share = leastLoginShare
+	}
+	rest := s.chargeLoginTo(&s.storm.acceptsPaid, share, cost, now)
 	if rest > 0 {
 		s.storm.until = now + rest + stormLasts
 	}
