@@ -293,21 +293,21 @@ func (s *Scheduler) chargeLogin(cost time.Duration) time.Duration {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.limitsLogins() {
-		return 0
-	}
-	rest := s.chargeLoginTo(&s.loginsPaid, s.loginShare, cost, now)
+	rest := s.chargeLoginTo(&s.loginsPaid, cost, now)
 	if rest > 0 {
 		s.stats.LoginsDelayed++
 	}
 	return rest
 }
 
-// chargeLoginTo moves on a time up to which a share of the CPU is used, and returns how long to rest.
-func (s *Scheduler) chargeLoginTo(paid *time.Duration, share float64, cost, now time.Duration) time.Duration {
+// chargeLoginTo moves on a time up to which the share of logins is used, and returns how long to rest.
+func (s *Scheduler) chargeLoginTo(paid *time.Duration, cost, now time.Duration) time.Duration {
+	if !s.limitsLogins() {
+		return 0
+	}
 	// A node with a backlog wakes its tasks late, so the share is kept over a whole round.
 	turn := max(*paid, now-shareRound)
-	*paid = turn + time.Duration(float64(cost)/(share*s.obtained))
+	*paid = turn + time.Duration(float64(cost)/(s.loginShare*s.obtained))
 	return turn - now
 }
 

@@ -66,11 +66,7 @@ func (s *Scheduler) chargeAccept(cost time.Duration) time.Duration {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	share := backlogLoginShare
-	if s.limitsLogins() { // the clients that are in keep the node full
-		share = leastLoginShare
-	}
-	rest := s.chargeLoginTo(&s.storm.acceptsPaid, share, cost, now)
+	rest := s.chargeLoginTo(&s.storm.acceptsPaid, cost, now)
 	if rest > 0 {
 		s.storm.until = now + rest + stormLasts
 	}
