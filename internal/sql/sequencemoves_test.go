@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // At each step in turn, a job sets the sequence back to the highest id, draws, and has the transaction run again.
@@ -61,5 +62,24 @@ func TestNobodyDrawsWhileAMigrationMovesASequence(t *testing.T) {
 			migration.must(end)
 			other.expect("SELECT nextval('entries_id_seq')", want+"; SELECT 1")
 		}
+	}
+}
+
+// A member of a group keeps its node's block from one run to the next, as this statement does from one call to the next.
+func TestANodeDrawsNothingBehindAMarkThatItHasShown(t *testing.T) {
+	writer, db := open(t, "CREATE SEQUENCE s")
+	poller, elsewhere := connect(t, writer.engine), connect(t, newEngine(t, db, db))
+	mark, polled := 0, false
+	writer.engine.config.WallClock = func() time.Time {
+		if len(writer.drawn.Current) > 0 && !polled {
+			polled = true
+			elsewhere.must("SELECT nextval('s')")
+			mark = poller.number("SELECT last_value FROM s")
+		}
+		return time.Now()
+	}
+	writer.must("SELECT nextval('s'), nextval('s'), clock_timestamp(), nextval('s')")
+	if last := writer.number("SELECT currval('s')"); last <= mark || mark == 0 {
+		t.Errorf("%d was drawn after the mark %d", last, mark)
 	}
 }

@@ -115,6 +115,8 @@ type ordered struct {
 	behind  base.Timestamp // of its values
 	leftover
 	floor Position // the latest that Read may have shown, on any node; GiveBack stops there
+	// passedAt is when Read has last shown a position that may lie beyond the rest of the block.
+	passedAt time.Time
 
 	end    Position // of the latest block; zero if a setval may have come since
 	shared bool     // another node had reserved between that block and the one before
@@ -261,7 +263,7 @@ func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call) (Value,
 			return o.takeBehind(behind), nil, nil
 		}
 		lateEnough := o.beganAt.After(d.since) && o.behind >= seen && time.Since(o.beganAt) < restLife
-		if lateEnough {
+		if lateEnough && o.beganAt.After(o.passedAt) {
 			o.schedule.demand.plain++ // so that a series of such statements comes to fit in the runs
 			return o.takeBehind(max(o.behind, o.right.behind)), nil, nil
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -37,6 +38,7 @@ func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.
 	if err != nil {
 		return Position{}, err
 	}
+	a.ordered.noteShown(at)
 	return at, pin.ConfirmSequence(ctx, table)
 }
 
@@ -58,6 +60,16 @@ func (q *Allocators) ReadPast(
 		return Position{}, false, err
 	}
 	return decodePosition(table.Sequence, ops[0].Row), present.Written != ops[0].Written, nil
+}
+
+// noteShown keeps calls from drawing behind a position. A member of a group could otherwise do so after it has seen
+// the reader's writes, since it counts on this node's own order for those.
+func (o *ordered) noteShown(at Position) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if at != o.handed {
+		o.passedAt = time.Now()
+	}
 }
 
 func (q *Allocators) show(ctx context.Context, a *allocator, table *catalog.Table, d *Drawing) (Position, error) {
