@@ -14,12 +14,14 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A region's loss at full size](loss-at-full-size.md)
 - [What made an overload feed itself](feedback-in-an-overload.md)
 - [The order and share of TLS logins after a loss](logins-after-a-loss.md)
+- [Keeping a storm of logins in the kernel](login-storms.md)
 - [Less work that grows with the square of the nodes](relays.md)
 - [Testing our part of Raft against the library](consensus.md)
 - [A commit in one round, and forgetting it afterwards](commit.md)
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)
 - [Group commit for rows that are read and then written](group-commit.md)
 - [Serial ids with no trip](serial-ids.md)
+- [Why transfers with serial ids stayed collapsed](groups-give-way.md)
 - [Seldom-written tables are read with no trip](read-leases.md)
 - [A trip only for a lock or the commit](fewer-trips.md)
 - [Hot rows that have nothing to do with each other commit apart](independent-groups.md)

@@ -32,6 +32,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).
   If the surviving nodes are short of CPU, some ranges may take no write for over 10 s after a region is lost, and
   the backlog may not drain until it is back. Keep the load at or below half of the peak.
+- [Z1, KB36. Transfers with serial ids collapsed after a loss, a return or a cold start](5e2a1ea6/z1-serial-ids-collapse.md) (partly fixed).
+  If such a load starts cold at half of the peak, its first transfers can wait over 20 s, and so can those of a loss within that time.
+- [Z2, AU2. Logins that were given up kept an overload going](5e2a1ea6/z2-logins-after-a-loss.md) (partly fixed).
+  Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 19 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
 - [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
@@ -48,11 +52,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose network links break every second or so, but work most of the time, sometimes keeps its leases. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
-- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed).
-  A transaction whose rows take over ten seconds to cross a link between regions delays the other commits in its own
-  ranges, and they may get `40003`. One that spans ranges, and whose rows need over four seconds to reach a leaseholder
-  over a slow link or from a starved node, may be sent again and again, and end with `40001` or `40003`. So may one on
-  disks of a few MB a second. Load large amounts in transactions of a few megabytes.
+- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
+  A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
+  Load large amounts in transactions of a few megabytes.
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed).
   A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
@@ -62,7 +64,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   `nextval` makes two trips if its sequence is quiet, or is busy on several nodes and fills no column or one that is not `bigint`,
   as a plain `serial` does. Use `bigserial`.
   Additions to a hot row that then call it can wait for seconds, or get `53000`, in the first ten seconds of a load,
-  and collapse at about half of the usual peak, or sooner if nodes stall. A collapse can outlast the overload.
+  and collapse at about half of the usual peak, or sooner if nodes stall.
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (partly fixed).
   If many transactions first add to hot rows and then lock them, or lock them in different orders, those rows now and
   then take few writes or none for up to about 5 s.
@@ -198,6 +200,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md)
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md)
 - [TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable](5e2a1ea6/th1-kept-row-loses-a-replaced-column.md)
+- [TF3. A poller whose lock is an UPDATE skipped committed rows](5e2a1ea6/tf3-poller-under-an-update-misses-rows.md)
+- [KB37. A large commit on a slow link failed others, or was sent again and again](5e2a1ea6/kb37-large-commit-on-a-slow-link.md)
 
 ## The faults of 85308f66
 

@@ -51,8 +51,8 @@ queues behind them, so after 8 s it reaches a node about once in 3.5 s. A node c
 With no other client at all, the last probe is answered after 7.3 s.
 
 **Test.** `TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare` in `sim` is expected to fail. It also demands that
-the overload ends by itself once the CPU is back, which it does. `TestSurvivorsOfALossAtThePeakOutlastLoginsThatAreGivenUp`
-is [expected to fail too](../second-reading-of-tests.md#a-login-that-is-given-up).
+the overload ends by itself once the CPU is back, which it does. A second test, of logins that are given up,
+[failed too](../second-reading-of-tests.md#a-login-that-is-given-up) until [a later fix](5e2a1ea6/z2-logins-after-a-loss.md).
 
 **Cost.** None.
 

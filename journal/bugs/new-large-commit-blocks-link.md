@@ -24,15 +24,13 @@ One node under the race detector, with 5 to 12 busy loops on its core, failed an
 passed all eight.
 
 **Test.** `TestALargeCommitOnASlowLinkHoldsUpNoOtherRange` and `TestAGatewayDoesNotTakeItsOwnSlowCommitForAbandoned` in `sim`,
-with planted bugs. `TestALargeCommitOnASlowLinkFailsNoOther` and `TestASlowCommitIsNotTakenForAbandonedByAnotherNode` are
-expected to fail, and show what is left.
+with planted bugs. `TestALargeCommitOnASlowLinkFailsNoOther` and `TestASlowCommitIsNotTakenForAbandonedByAnotherNode` failed
+until [a later fix](5e2a1ea6/kb37-large-commit-on-a-slow-link.md).
 
 **Cost.** If only the Bulk connections are broken, a large entry holds its range up until [that is
 found](k38-some-sick-nodes-are-missed.md) (`TestALargeEntryThatIsLostWithItsConnectionStopsNoRange`).
 A large entry is no longer compressed on a full link, and its connection may have to gain speed first.
 Such a commit is still sent twice. The second time, the rows of its first records stay held until its last prepare has arrived.
 
-**Known issue.** A transaction whose rows take over ten seconds to cross a link between regions delays the other commits
-in its own ranges, and they may get `40003`. One that spans ranges, and whose rows need over four seconds to reach a
-leaseholder over a slow link or from a starved node, may be sent again and again, and end with `40001` or `40003`. So may
-one on disks of a few MB a second. Load large amounts in transactions of a few megabytes.
+**Known issue.** A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
+Load large amounts in transactions of a few megabytes.

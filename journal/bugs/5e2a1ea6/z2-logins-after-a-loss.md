@@ -1,0 +1,14 @@
+# Z2, AU2. Logins that were given up kept an overload going
+
+Status: partly fixed. An independent test under load and an audit of the tests found it.
+
+**How it showed.** Under TLS, a cut on 25 small nodes took 10 to 24 s. The simulated loss at the peak passed only where such a login was free.
+
+**Cause and fix.** Each late answer costs a connection, and each connection that could not log in still cost the node its socket.
+A node now [accepts no more than it can log in](../../login-storms.md).
+
+**Test.** `TestSurvivorsOfALossAtThePeakGoOnCommitting` in `sim` now charges the real cost. That form was expected to fail before.
+
+**Cost.** During a storm, any new SQL connection may wait a second or more for its SYN to be sent again. That includes a request to cancel.
+
+**Known issue.** Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 19 s.
