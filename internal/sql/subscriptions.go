@@ -191,7 +191,19 @@ func (c *subscriber) requests() []Request {
 	return requests
 }
 
-// runStep runs a step as the owner of its table, whose code the defaults, checks and indexes are.
+// owner returns the subscription's present owner, or for one that has been dropped the role that it began under.
+func (c *subscriber) owner(in *catalog.Snapshot) *catalog.Role {
+	id := c.session.loginRole
+	if database := catalog.Get[*catalog.Database](in, c.session.database); database != nil {
+		if i := slices.IndexFunc(database.Subscriptions, func(m catalog.Meta) bool { return m.ID == c.of }); i >= 0 {
+			id = database.Subscriptions[i].OwnerID()
+		}
+	}
+	return catalog.Get[*catalog.Role](in, id)
+}
+
+// runStep runs a step as the owner of its table, whose code the defaults, checks and indexes are. The subscription's
+// owner must have that role's rights.
 func (c *subscriber) runStep(st *step) error {
 	s := c.session
 	statement := c.byRequest[st.request]
@@ -199,6 +211,8 @@ func (c *subscriber) runStep(st *step) error {
 	table := catalog.Get[*catalog.Table](in, statement.Table)
 	if table == nil {
 		return catalog.ErrOutdated
+	} else if err := access.CheckOwner(in, c.owner(in), table); err != nil {
+		return err
 	} else if access.Restricted(in, catalog.Get[*catalog.Role](in, table.OwnerID()), table) {
 		return sqlerr.New(sqlerr.FeatureNotSupported,
 			"cannot replicate into relation %q while row-level security is forced on its owner", table.Name)

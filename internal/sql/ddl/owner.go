@@ -182,6 +182,27 @@ func (d *change) reassignOwned(s *pg.ReassignOwnedStmt) {
 			d.giveAway(object, to)
 		}
 	}
+	d.reassignSubscriptions(from, to)
+}
+
+// reassignSubscriptions covers those of every database, as PostgreSQL does.
+func (d *change) reassignSubscriptions(from []catalog.ID, to catalog.ID) {
+	moves := func(s catalog.Meta) bool { return s.OwnerID() != to && slices.Contains(from, s.OwnerID()) }
+	for _, database := range catalog.All[*catalog.Database](d.Scope().Snapshot) {
+		if !slices.ContainsFunc(database.Subscriptions, moves) {
+			continue
+		}
+		check(access.CheckSuperuser(d.user(), "manage subscriptions"))
+		check(access.CheckSuperuser(catalog.Get[*catalog.Role](d.Scope().Snapshot, to), "own a subscription"))
+		changed := *database
+		changed.Subscriptions = slices.Clone(database.Subscriptions)
+		for i, s := range changed.Subscriptions {
+			if moves(s) {
+				changed.Subscriptions[i].Owner = to
+			}
+		}
+		d.put(&changed)
+	}
 }
 
 // dropOwned drops what some roles own in this database, and revokes what they hold here and on any database.
