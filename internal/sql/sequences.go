@@ -45,7 +45,8 @@ func init() {
 
 func (s *Session) sequenceByOID(oid types.Value) (*catalog.Table, error) {
 	table := catalog.Get[*catalog.Table](s.pin.Snapshot(), catalog.ID(oid.Int()))
-	if table == nil || table.Kind != catalog.Sequence {
+	here := catalog.Scope{Snapshot: s.pin.Snapshot(), DatabaseID: s.database}
+	if table == nil || table.Kind != catalog.Sequence || here.IsElsewhere(table.ID) {
 		return nil, sqlerr.New(sqlerr.WrongObjectType, "%q is not a sequence", types.RegClass.Format(&s.env, oid))
 	}
 	return table, nil

@@ -34,6 +34,31 @@ type Namer interface {
 	CheckUsage(*Snapshot, *Schema) error
 }
 
+// IsElsewhere reports whether an OID names something in another database. All databases share one catalog, so whoever
+// takes an OID from a user must treat such a one as unknown.
+func (s Scope) IsElsewhere(id ID) bool {
+	if id < FirstUserID || s.DatabaseID == 0 {
+		return false
+	}
+	in := s.Unnoted() // nothing moves between databases
+	object := in.object(id)
+	if object == nil {
+		if table, _ := in.Index(id); table != nil {
+			object = table
+		} else if in.Type(id) != nil { // the ID after a type's is that of its arrays
+			object = in.object(id - 1)
+		}
+	}
+	if object == nil {
+		return false
+	}
+	parent := object.Header().Parent
+	if schema := Get[*Schema](in, parent); schema != nil {
+		parent = schema.Parent
+	}
+	return parent != s.DatabaseID && Get[*Database](in, parent) != nil
+}
+
 // Unchecked returns the scope for names that the user has not written.
 func (s Scope) Unchecked() Scope {
 	s.Namer = nil
@@ -338,6 +363,9 @@ func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
 
 // NameOf implements types.Names. It qualifies only what the search path would not find.
 func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
+	if s.IsElsewhere(oid) {
+		return "", false
+	}
 	qualified := func(schema ID, name string, visible bool) string {
 		if visible {
 			return Quote(name)

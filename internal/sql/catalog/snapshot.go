@@ -374,11 +374,17 @@ func (s *Snapshot) HasDomain(oid types.OID) bool {
 }
 
 func (s *Snapshot) anyPart(oid types.OID, match func(types.OID) bool) bool {
-	if oid < FirstUserID {
+	return oid >= FirstUserID && s.anyNewPart(oid, match, map[types.OID]bool{})
+}
+
+// anyNewPart visits each type once, however many fields have it.
+func (s *Snapshot) anyNewPart(oid types.OID, match func(types.OID) bool, seen map[types.OID]bool) bool {
+	if oid < FirstUserID || seen[oid] {
 		return false
 	} else if match(oid) {
 		return true
 	}
+	seen[oid] = true
 	t := cmp.Or(s.Domain(oid), s.Composite(oid))
-	return t != nil && slices.ContainsFunc(t.Columns, func(c *Column) bool { return s.anyPart(c.DeclaredType(), match) })
+	return t != nil && slices.ContainsFunc(t.Columns, func(c *Column) bool { return s.anyNewPart(c.DeclaredType(), match, seen) })
 }

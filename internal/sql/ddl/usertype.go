@@ -28,6 +28,9 @@ func (d *change) newType(names []string, kind catalog.Kind, columns ...*pg.Colum
 		columnOf(t, def.Colname).Collation = d.collationOf(def, columnOf(t, def.Colname).Type)
 	}
 	d.put(t)
+	if kind == catalog.Composite { // many functions walk a type's fields, and nothing can interrupt them
+		check(plan.CheckFields(d.table(t.ID).RowType()))
+	}
 	return t.ID
 }
 

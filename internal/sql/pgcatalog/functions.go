@@ -24,15 +24,24 @@ func (a args) at(i int) types.Value {
 
 func (a args) oid(i int) types.OID { return types.OID(a.at(i).Int()) }
 
-// define registers a strict function. A signature is the names of its arguments' types.
+// unusedOID names nothing.
+const unusedOID = 1<<32 - 2
+
+// define registers a strict function. A signature is the names of its arguments' types. The body never gets the OID of
+// another database's object as its first argument.
 func define(name string, result *types.Type, body func(scope, args) (any, error), signatures ...string) {
 	for _, signature := range signatures {
 		f := builtin.Func{Name: name, Result: result, Volatility: builtin.Stable, CalledOnNull: name == "format_type"}
 		for _, typeName := range strings.Fields(signature) {
 			f.Args = append(f.Args, types.ByName(typeName))
 		}
+		takesObject := len(f.Args) > 0 && (f.Args[0] == types.Oid || f.Args[0] == types.RegClass) && name != "pg_get_userbyid"
 		f.Eval = func(env *types.Env, values []types.Value) (types.Value, error) {
-			content, err := body(scopeOf(env), values)
+			s := scopeOf(env)
+			if takesObject && s.IsElsewhere(args(values).oid(0)) {
+				values = append([]types.Value{types.NewInt(unusedOID)}, values[1:]...)
+			}
+			content, err := body(s, values)
 			return toValue(content), err
 		}
 		builtin.Register(f)

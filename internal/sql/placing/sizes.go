@@ -49,7 +49,7 @@ func relationSize(name string, measure func(sizes, *catalog.Table) int64) builti
 		if _, index := p.pin.Snapshot().Index(id); index != nil { // it counts as a table that has no indexes
 			table = &catalog.Table{Meta: catalog.Meta{ID: id}}
 		}
-		if table == nil {
+		if table == nil || p.env.Scope().IsElsewhere(id) {
 			return types.Null, nil
 		}
 		return types.NewInt(measure(p.sizes(), table)), nil

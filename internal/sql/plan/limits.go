@@ -94,6 +94,15 @@ func (s site) expr(n *pg.Node) *expr {
 	return e
 }
 
+// CheckFields refuses a type that has too many fields for any expression to have it.
+func CheckFields(t *types.Type) error {
+	if countFields(t, maxFields) > maxFields {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "type %q would have too many fields", t.Name).
+			WithDetail("A row may have %d fields, with those of the rows inside it.", maxFields)
+	}
+	return nil
+}
+
 // countFields stops counting at some number above limit.
 func countFields(t *types.Type, limit int) (count int) {
 	if t.Elem != nil {
