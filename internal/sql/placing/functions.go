@@ -98,7 +98,11 @@ func (p *Placer) placed(name string) (*catalog.Table, *catalog.Index, error) {
 	if index == nil || len(index.Keys) == 0 || index.Keys[0].Expr != "" || index.Inverted {
 		return nil, nil, sqlerr.New(sqlerr.WrongObjectType, "%q is neither a table with a primary key nor an index that begins with a column", name)
 	}
-	return table, index, p.mayPlaceKeys(table, index)
+	if err := p.mayPlaceKeys(table, index); err != nil {
+		return nil, nil, err
+	}
+	// No rollback undoes a placement, so the rights must hold now, and not only at the transaction's timestamp.
+	return table, index, p.pin.ConfirmNow(p.env.Context())
 }
 
 // mayPlaceKeys checks that the owner of a table would move nobody else's rows with an index's. Nor may every role that
