@@ -153,12 +153,14 @@ func (st *statement) summary() *statement {
 	return &statement{source: strings.Clone(st.shown()), class: st.class}
 }
 
+const secretText = "<a statement that may hold a password>"
+
 // shown returns what others may see of a statement, which may be nil.
 func (st *statement) shown() string {
 	if st == nil {
 		return ""
 	} else if st.secret {
-		return "<a statement that may hold a password>"
+		return secretText
 	}
 	return types.FirstChars(st.source, 1024)
 }

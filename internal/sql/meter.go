@@ -41,6 +41,8 @@ func (s *Session) meterError(code sqlerr.Code) {
 
 // meterBatch comes after a batch's last step.
 func (s *Session) meterBatch(began time.Time) {
+	secret := s.batchIsSecret
+	s.batchIsSecret = false
 	if len(s.steps) == 0 {
 		return
 	} else if st := s.steps[0].statement; st != nil && st.command != nil { // a change feed runs for ever
@@ -52,6 +54,9 @@ func (s *Session) meterBatch(began time.Time) {
 		return
 	}
 	if text := s.shownBatch(); text != "" {
+		if secret {
+			text = secretText
+		}
 		s.engine.config.Log.Info("slow statement", "duration_ms", float64(took.Microseconds())/1000, "pid", s.id,
 			"user", s.user, "statement", text)
 	}

@@ -200,6 +200,7 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 		return h.setConstraints(n.GetConstraintsSetStmt())
 	case access.Tag(n) != "":
 		h.audited.triedPassword = h.audited.triedPassword || access.SetsPassword(n)
+		h.batchIsSecret = h.batchIsSecret || h.audited.triedPassword
 		if access.OnlySetsPassword(n) { // see permitOwnPassword
 			err = h.permit(func() error { return access.CheckSuperuser(h.role(), "change a password from a routine") })
 		}

@@ -89,6 +89,7 @@ type Session struct {
 	queryText        string  // what the client sent for the running statement
 	current          *portal // of the running statement, or of one that has just failed
 	audited          audited
+	batchIsSecret    bool // a routine of the running batch has come to a statement that sets a password
 	placer           placing.Placer
 	timedRequest     *Request         // for which the wall clock was last read, while a client's batch runs
 	batchEncoding    charset.Encoding // in which that batch's statements were read
