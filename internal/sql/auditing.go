@@ -3,6 +3,7 @@ package sql
 import (
 	"fmt"
 	"strings"
+	"sync"
 
 	"regionfast/internal/base"
 	"regionfast/internal/sql/access"
@@ -20,6 +21,42 @@ func (e *Engine) Audit(entry audit.Entry) {
 	if e.catalog.Current().Switched(catalog.AuditSwitch) {
 		e.auditQueue.Add(e.stamp(entry))
 	}
+}
+
+// maxEarlyEntries bounds earlyEntries.
+const maxEarlyEntries = 1024
+
+// earlyEntries are those of operators' commands at a node that cannot know yet whether the log is on.
+type earlyEntries struct {
+	mu      sync.Mutex
+	entries []audit.Entry
+}
+
+// AuditCommand is Audit for an operator's command, which a node obeys even before it has read the catalog. Until then
+// the entry goes to the node's own log in any case, and waits for auditEarlyCommands.
+func (e *Engine) AuditCommand(entry audit.Entry) {
+	e.early.mu.Lock()
+	defer e.early.mu.Unlock()
+	if e.catalog.Current().ReadAt != 0 {
+		e.Audit(entry)
+		return
+	}
+	e.auditQueue.Print(&entry)
+	if len(e.early.entries) < maxEarlyEntries {
+		e.early.entries = append(e.early.entries, e.stamp(entry))
+	}
+}
+
+// auditEarlyCommands follows the first reading of the catalog.
+func (e *Engine) auditEarlyCommands() {
+	e.early.mu.Lock()
+	defer e.early.mu.Unlock()
+	if e.catalog.Current().Switched(catalog.AuditSwitch) {
+		for _, entry := range e.early.entries {
+			e.auditQueue.Add(entry)
+		}
+	}
+	e.early.entries = nil
 }
 
 func (e *Engine) stamp(entry audit.Entry) audit.Entry {
@@ -122,21 +159,50 @@ func (s *Session) auditPassword() error {
 	return audit.Redact(s.env.Context, s.Txn(), s.audited.keys)
 }
 
-// chargeOwnPassword keeps a role from filling the log by changing its password, which needs no privilege. Such an entry
-// cannot be left out, so the change is refused.
-func (s *Session) chargeOwnPassword() error {
-	if s.definer != 0 || !s.clientIsOrdinary() || !s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
+// chargeOwnChange keeps a role from filling the log by changes that need no privilege, such as of its password or its
+// defaults. Such an entry cannot be left out, so the change is refused.
+func (s *Session) chargeOwnChange(what string) error {
+	if !s.clientIsOrdinary() || !s.engine.catalog.Current().Switched(catalog.AuditSwitch) ||
+		s.engine.auditQueue.Charge(s.likelyEntry(audit.Privileges, "ALTER ROLE")) {
 		return nil
 	}
-	entry := s.auditEntry(audit.Privileges, "ALTER ROLE", s.user) // about as large as the real one, or larger
+	return sqlerr.New(sqlerr.InsufficientResources, "the role has changed %s too often", what).
+		WithHint("Try again in a few seconds.")
+}
+
+// likelyEntry returns an entry that is about as large as the statement's next, or larger.
+func (s *Session) likelyEntry(kind audit.Kind, command string) audit.Entry {
+	defer func(bytes int) { s.audited.parameterBytes = bytes }(s.audited.parameterBytes)
+	entry := s.auditEntry(kind, command, s.user)
 	if entry.Statement != "" {
 		entry.Parameters = s.auditParameters(maxParameterBytes)
 	}
-	if s.engine.auditQueue.Charge(entry) {
-		return nil
+	return entry
+}
+
+// isAuditedGuest reports whether the log is on, and the role neither owns nor may create anything permanent.
+func (s *Session) isAuditedGuest() bool {
+	if !s.engine.catalog.Current().Switched(catalog.AuditSwitch) || !s.clientIsOrdinary() {
+		return false
 	}
-	return sqlerr.New(sqlerr.InsufficientResources, "the role has changed its password too often").
-		WithHint("Try again in a few seconds.")
+	role := s.role()
+	return role != nil && !role.CreateDB && !access.Migrates(s.pin.Snapshot().Unnoted(), role)
+}
+
+// onlyCounts reports whether a schema change that is about to be made has been counted in place of its entry. That is
+// for a guest who has used up its share. But for two commands, its changes are to temporary objects or to nothing.
+func (s *Session) onlyCounts(command string) bool {
+	if command == "TRUNCATE TABLE" || command == "CREATE TRIGGER" || s.internal || !s.isAuditedGuest() {
+		return false
+	}
+	return !s.engine.auditQueue.ChargeOrCount(s.likelyEntry(audit.Schema, command))
+}
+
+// auditSchemaChange comes before the change.
+func (s *Session) auditSchemaChange(command string) {
+	if !s.onlyCounts(command) {
+		s.auditChange(s.pin.Snapshot(), audit.Schema, command, "")
+	}
 }
 
 // auditAside logs what a statement has done, or tried, whether or not its transaction commits.
@@ -166,6 +232,16 @@ func (s *Session) auditChange(before *catalog.Snapshot, kind audit.Kind, command
 		return
 	}
 	s.auditInTransaction(kind, command, detail, false)
+}
+
+// auditTakeover logs that a change of a table has failed at the node which took it over. The entry commits with the
+// change's removal.
+func (s *Session) auditTakeover(id catalog.ID) {
+	in := s.pin.Snapshot()
+	if table := catalog.Get[*catalog.Table](in, id); table != nil && in.Switched(catalog.AuditSwitch) {
+		name := catalog.Get[*catalog.Schema](in, table.Parent).Name + "." + table.Name
+		audit.Put(s.Txn(), s.auditEntry(audit.Schema, stepTag, "it failed after it had begun, and was taken over: "+name))
+	}
 }
 
 // AuditWrites implements exec.Session.

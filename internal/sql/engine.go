@@ -102,6 +102,7 @@ type Engine struct {
 
 	notifications *notify.Hub
 	auditQueue    *audit.Queue
+	early         earlyEntries
 	usage         usage.Table // for pg_stat_statements
 	meter         usage.Meter
 	peerCounts    peerCounts
@@ -198,6 +199,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.watchRecoveries(ctx)
 		go e.subscriptions().Watch(ctx)
 		go e.auditQueue.Run(ctx, e.stamp)
+		e.auditEarlyCommands()
 	}
 	return err
 }

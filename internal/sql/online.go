@@ -31,8 +31,8 @@ import (
 func (s *Session) changeOnline(n *pg.Node, tag string) error {
 	s.runner.letAnswersStand()
 	var job ddl.Job
-	err := s.alter(tag, func() (err error) {
-		s.auditChange(s.pin.Snapshot(), audit.Schema, tag, "")
+	err := s.alterBy(n, tag, func() (err error) {
+		s.auditSchemaChange(tag)
 		if job, err = ddl.Begin(changer{s}, n); job.ID != 0 {
 			s.pin.Gently()
 		}
@@ -59,8 +59,13 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 }
 
 func (s *Session) alter(tag string, change func() error) error {
+	return s.alterBy(new(pg.Node), tag, change)
+}
+
+// alterBy is alter for the step that adds what a client has written, to which the catalog's limits apply.
+func (s *Session) alterBy(n *pg.Node, tag string, change func() error) error {
 	return retry.WhileRefused(s.env.Context, func() error {
-		return s.ownTransaction(func() error { return s.changeCatalog(tag, change) })
+		return s.ownTransaction(func() error { return s.changeCatalogBy(n, tag, change) })
 	})
 }
 
@@ -152,6 +157,9 @@ func (s *Session) abandon(job ddl.Job) (finished bool, err error) {
 		s.env.Context = ctx
 		return s.alter(stepTag, func() error {
 			finished = job.Finished(s.pin.Snapshot())
+			if s.internal && !finished { // a client's own session reports its failure itself
+				s.auditTakeover(job.Table)
+			}
 			return ddl.Abandon(changer{s}, job)
 		})
 	})

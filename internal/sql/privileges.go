@@ -377,6 +377,10 @@ func (s *Session) changeAccess(n *pg.Node) error {
 		if err := s.permitOwnPassword(); err != nil {
 			return err
 		}
+	} else if s.isAuditedGuest() {
+		if err := s.chargeOwnChange("its defaults or grants"); err != nil {
+			return err
+		}
 	}
 	return s.changeCatalogBy(n, access.Tag(n), func() error {
 		outcome, err := access.Apply(s.Scope(), s.role(), n, ddl.FindRoutine)
@@ -403,6 +407,8 @@ func (s *Session) permitOwnPassword() error {
 	if alone := a.oneShot && a.isLoneStatement() && !a.lingers; !alone && s.clientIsOrdinary() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction,
 			"a role that is not a superuser can change its own password only in a transaction of that one statement")
+	} else if s.definer != 0 {
+		return nil
 	}
-	return s.chargeOwnPassword()
+	return s.chargeOwnChange("its password")
 }

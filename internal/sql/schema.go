@@ -10,7 +10,6 @@ import (
 
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
@@ -128,7 +127,7 @@ func (s *Session) asSchemaStatement(n *pg.Node, change func() error) error {
 
 func (s *Session) withAuditEntry(command string, change func() error) func() error {
 	return func() error {
-		s.auditChange(s.pin.Snapshot(), audit.Schema, command, "") // if the change fails, this is undone with it
+		s.auditSchemaChange(command) // if the change fails, this is undone with it
 		return change()
 	}
 }

@@ -56,14 +56,14 @@ func (n *node) auditAnnouncement(ctx context.Context, caller transport.Caller, a
 		entry := commandEntry(ctx, caller, audit.Operator, a.Command, "")
 		n.commands.isRepeat(callOf(entry))
 		entry.Detail = a.Detail
-		m.engine.Audit(entry)
+		m.engine.AuditCommand(entry)
 	}
 }
 
 func (n *node) auditCommand(ctx context.Context, caller transport.Caller, kind audit.Kind, command, detail string) {
 	entry := commandEntry(ctx, caller, kind, command, detail)
 	if m := n.member.Load(); m != nil && !n.commands.isRepeat(callOf(entry)) {
-		m.engine.Audit(entry)
+		m.engine.AuditCommand(entry)
 	}
 }
 

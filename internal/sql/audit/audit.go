@@ -175,7 +175,7 @@ func (q *Queue) Add(e Entry) {
 		q.leaveOut(&e)
 		return
 	}
-	q.print(&e)
+	q.Print(&e)
 	if !quiet && len(q.rows) >= maxQueued/4*3 { // a flood must not push out what others do meanwhile
 		q.leaveOut(&e)
 		return
@@ -194,7 +194,17 @@ func (q *Queue) Charge(e Entry) bool {
 	return fits
 }
 
-func (q *Queue) print(e *Entry) {
+// ChargeOrCount is Charge for an entry that is left out if it does not fit.
+func (q *Queue) ChargeOrCount(e Entry) bool {
+	fits := q.Charge(e)
+	if !fits {
+		q.leaveOut(&e)
+	}
+	return fits
+}
+
+// Print writes an entry to the node's own log only.
+func (q *Queue) Print(e *Entry) {
 	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
 }
 
@@ -231,7 +241,7 @@ func (q *Queue) Run(ctx context.Context, stamp func(Entry) Entry) {
 		case <-countRoles.C:
 			for _, lost := range q.shares.takeCounts(stamp(Entry{}).At) {
 				lost = stamp(lost)
-				q.print(&lost)
+				q.Print(&lost)
 				batch = append(batch, lost.row())
 			}
 			if len(batch) == 0 {

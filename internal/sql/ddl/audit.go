@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/access"
@@ -46,4 +48,9 @@ func (d *change) markAudited(table catalog.ID, on bool) {
 		d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "the audit log is off, so nothing is logged yet").
 			WithHint("Run ALTER SYSTEM SET regionfast.audit_log = on."))
 	}
+}
+
+// isAudited reports whether a table has the mark, or is a part of one that has.
+func (d *change) isAudited(t *catalog.Table) bool {
+	return t.Audited || slices.ContainsFunc(d.Scope().Ancestors(t), func(above *catalog.Table) bool { return above.Audited })
 }

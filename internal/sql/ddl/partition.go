@@ -283,8 +283,10 @@ func (d *change) detachPartition(parent *catalog.Table, command *pg.PartitionCmd
 	if t.PartitionOf != parent.ID {
 		fail(sqlerr.UndefinedTable, "relation %q is not a partition of relation %q", t.Name, parent.Name)
 	}
+	staysAudited := d.isAudited(t) && !d.user().Superuser // or else an owner could write unseen, and attach it again
 	d.leaveParent(t)
 	d.edit(t.ID, func(t *catalog.Table) {
+		t.Audited = t.Audited || staysAudited
 		t.PartitionOf = 0
 		for _, index := range t.AllIndexes() {
 			index.Model = 0
