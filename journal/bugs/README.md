@@ -29,6 +29,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   `LOCK TABLE` does not wait for the writers under way, but fails them with `40001`. It can stop a hot account for
   about 4 s, and keeps out no reader and no schema change.
+- [KB27. A deleted member still passes a policy in an open transaction](5e2a1ea6/kb27-deleted-member-still-reads.md) (open).
+  Rows that a policy looks up are read at the transaction's snapshot. `REVOKE` takes effect at once.
+- [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (open).
+  An open transaction that has made a temporary table holds a superuser up for some 15 s.
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).
   If the surviving nodes are short of CPU, some ranges may take no write for over 10 s after a region is lost, and
   the backlog may not drain until it is back. Keep the load at or below half of the peak.
@@ -130,6 +134,17 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [BL6, BL7, BL12. Loads ignored the rules of the catalog's lock](5e2a1ea6/bl6-loads-and-the-catalogs-lock.md)
 - [RV1, BL9. Dropped rows stayed on the disk and in every backup](5e2a1ea6/rv1-dropped-rows-stay.md)
 - [KB52, AU1. A test was kept off a path on which it found keys left behind](5e2a1ea6/kb52-keys-left-in-a-test.md)
+- [G5. Nested types stopped all schema changes](5e2a1ea6/g5-nested-types-keep-the-catalogs-lock.md)
+- [G7. An owner stopped the auditing of a partition by detaching it](5e2a1ea6/g7-detach-stops-the-auditing.md)
+- [G8. A subscription went on writing after its owner had lost all rights](5e2a1ea6/g8-subscription-outlives-its-owners-rights.md)
+- [G6. A role read definitions in a database that was closed to it](5e2a1ea6/g6-definitions-of-a-closed-database.md)
+- [G9. The log of slow statements had a password that a routine set](5e2a1ea6/g9-slow-log-has-a-password.md)
+- [MN2. A former owner split a table and moved its home](5e2a1ea6/mn2-former-owner-moves-a-table.md)
+- [G11. REASSIGN OWNED left subscriptions behind](5e2a1ea6/g11-reassign-owned-skips-subscriptions.md)
+- [MN6. A role with no privileges filled the disks through the audit log](5e2a1ea6/mn6-any-role-fills-the-audit-log.md)
+- [G14. Online changes were exempt from the catalog's limit](5e2a1ea6/g14-online-changes-pass-the-catalogs-limit.md)
+- [MN3. The audit log showed a change as made that failed after a takeover](5e2a1ea6/mn3-audit-log-has-a-change-that-failed.md)
+- [MN4. `recover` left no audit entry on a node that was still starting](5e2a1ea6/mn4-recover-is-not-audited.md)
 - [G10. One COPY had an audit entry for each 16,384 rows](5e2a1ea6/g10-copy-is-audited-many-times.md)
 - [BL10, BL11, BL14. Some loads and rewrites were limited to one commit](5e2a1ea6/bl10-loads-of-any-size.md)
 - [KB1 to KB5, KB7, KB8, KB11. A machine that had stopped with its clock gave stale reads and a wrong order](5e2a1ea6/kb1-woken-machine-answered-by-an-old-time.md),
