@@ -105,6 +105,15 @@ under two seeds and one seed of six. `TestLosingARegionOfWitnessesUnderLoadStops
 - Nine of the first 500 seeds with long stops failed. One was a wrong order, which the loans mend, and one was the keeper above. In the other seven the simulator
   asked too much. It held a rerun to what was acknowledged after its order had arrived, and it bounded the bare `Latest` of nodes that the assumption counts as stopped.
 
+- Later runs of `-episode migrations` failed about one seed in 1,300. Three were [faults in small clusters](bugs/5e2a1ea6/kb9-small-cluster-lost-time.md), which are mended,
+  and one was another rerun. So more such runs may find more. A seed costs 1.7 s of CPU.
+
+## What is left to try
+
+- A veto, so that a commit in a region of one node waits for nobody. Its read would still wait.
+- A stop in the middle of a statement, between a lock and a `nextval`. The simulator has no SQL, so only reasoning covers that.
+- `kv.Now`, which asks no witness. A feed's claim on its slot and a backup's hold go by it.
+
 ## What the simulator allows
 
 The check of the history allows nothing. One or two machines stop, for 1 ms to 3 minutes, in clusters of any size, and a third of them wake cut off.

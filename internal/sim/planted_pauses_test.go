@@ -20,6 +20,8 @@ var _ = plant([]plantedBug{
 		"return present", "return since"},
 	{"a machine that is alone vouches for the past", "AStaleReadKeepsItsBoundOnAMachine", "cluster/clock/witnesses.go",
 		" || len(machines) < min(p.others, len(p.met))", ""},
+	{"a new process vouches for the past", "AStaleReadKeepsItsBoundIfItsWitness", "cluster/clock/rounds.go",
+		"s.m.setbacks.watchedFrom", "0"},
 	{"one witness is enough", "ALeaseholderThatStopsWith", "cluster/clock/witnesses.go", "witnessesNeeded = 2", "witnessesNeeded = 1"},
 	{"a loan is not waited out", "TwoNodesThatWakeCutOff", "cluster/clock/witnesses.go", "l.until <= own.latest", "true"},
 	{"an interval of minutes counts as time", "CommitsGoOnSoonAfter", "cluster/clock/bounds.go", " && !b.isTooWide()", ""},

@@ -78,6 +78,21 @@ func TestAStaleReadKeepsItsBoundAfterTheClustersTimeHasStoodStill(t *testing.T) 
 	}
 }
 
+// The witness has forgotten what the time was before the stop.
+func TestAStaleReadKeepsItsBoundIfItsWitnessRestartsDuringTheStop(t *testing.T) {
+	runScenario(t, stoppable(idleOn(world.USEast, world.USEast)), func(c *cluster) {
+		keeper, other := c.byTimeSeats()[0], c.byTimeSeats()[1]
+		c.pass(6 * second)
+		c.commitNow(keeper, writing(1000, "a0"))
+		c.freeze(keeper, 10*second)
+		c.kill(other)
+		c.start(other)
+		c.wakeTo(keeper)
+		c.pass(second)
+		c.mustEnd(recovery, "it reads", keeper, readingStale(5*second))
+	})
+}
+
 // The machine's three nodes give the other machine up, and are then each other's only witnesses.
 func TestAStaleReadKeepsItsBoundOnAMachineThatGoesOnAlone(t *testing.T) {
 	change := func(p *plan) {

@@ -234,7 +234,7 @@ func (s *Service) testify(to base.NodeID, question timeQuestion) {
 	_, answer.hasTime = s.Now()
 	answer.past = s.Past()
 	answer.latest = max(base.Timestamp(s.latest.Load()), answer.past)
-	answer.steadySince = s.m.setbacks.steadySince
+	answer.steadySince = max(s.m.setbacks.steadySince, s.m.setbacks.watchedFrom)
 	answer.loans = s.m.loans
 	answer.Code(s.beginMessage(answerTag))
 	s.sendMessage(s.cfg.AnyWay, to)

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"time"
 
 	"regionfast/internal/base"
@@ -19,6 +20,7 @@ type setbacks struct {
 	suspected   bool   // a counter has just fallen back
 	former      formerCourse
 	steadySince base.Timestamp // above all that was committed before the last
+	watchedFrom base.Timestamp // this process's first Latest; it knows of no setback before that
 }
 
 // A formerCourse is where Latest would be without a setback. The zero value is below every time.
@@ -41,6 +43,7 @@ func (m *machine) watchForSetback(now time.Duration) {
 	if s.epoch != m.epoch || s.course == (bounds{}) {
 		s.epoch = m.epoch
 		s.course = present.bounds
+		s.watchedFrom = cmp.Or(s.watchedFrom, present.high)
 	}
 	expected := s.course.advance(now)
 	certain := present.high < expected.low

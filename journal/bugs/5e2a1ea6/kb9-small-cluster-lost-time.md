@@ -11,6 +11,7 @@ Status: fixed.
 | The keeper of two nodes woke 284 ms below what the other had seen as past. | It asks the other as its [witness](../../stopped-clocks.md). | `TestTheTimeKeeperOfTwoNodesWakesAboveWhatIsPast` |
 | A commit from before a stop of a minute seemed new, so a stale read missed it. | A witness names the last setback, and stale reads do not reach back over it. With too few witnesses they are fresh. | `TestAStaleReadKeepsItsBoundAfterTheClustersTimeHasStoodStill` |
 | The same on a machine of three nodes that woke cut off, in seed 44300941. | Too few machines count as too few witnesses. | `TestAStaleReadKeepsItsBoundOnAMachineThatGoesOnAlone` |
+| The same if the witness restarted during the stop, in seed 44400927. | A witness vouches for nothing before its own start. So for a second or two after that, its askers' stale reads go to the leaseholders. | `TestAStaleReadKeepsItsBoundIfItsWitnessRestartsDuringTheStop` |
 | A node that had not stopped followed the counters down, while another went by its old replies. | Its `Latest` keeps to the former course until those have expired. | `TestANodeThatHasNotStoppedStaysRightWhenMostTimeServersHave` |
 | Two machines woke cut off, gave the others up, and committed 116 ms below their last commit. | They wait out the time that they had lent. | `TestTwoNodesThatWakeCutOffGoOnAboveWhatTheThirdHasSeenAsPast` |
 | After a stop of two minutes, a node that heard both kinds of counter committed nothing for two more. | Such an interval is no time, and the lagging servers start again. | `TestCommitsGoOnSoonAfterMostTimeServersHaveStoodStillForMinutes` |
