@@ -35,6 +35,7 @@ type renewal struct {
 func (t *Txn) NoteLock() { t.noteLock(true) }
 
 func (t *Txn) noteLock(exclusive bool) {
+	t.view.lockedAt = t.c.cfg.Clock.Moment()
 	if v := &t.view; v.snapshot != 0 && t.options.At == 0 && !v.stale {
 		v.renewal.locked = true
 		v.renewal.exclusive = v.renewal.exclusive || exclusive
@@ -51,12 +52,25 @@ func (t *Txn) renewSnapshot(ctx context.Context) error {
 		return nil
 	}
 	v.renewals++
-	err := t.advance(ctx)
+	err := t.advancePastLocks(ctx)
 	if err == kv.ErrConflict && !v.renewal.exclusive { // a sharer must not fail for what came before its lock
 		v.renewals = maxRenewals
 		return nil
 	}
 	return err
+}
+
+// witnessLocks makes Latest pass the commits of the locks' earlier holders. This machine may have been stopped while
+// it waited for them.
+func (t *Txn) witnessLocks(ctx context.Context) error {
+	return kv.Witness(ctx, t.c.cfg.Clock, max(t.view.lockedAt, base.LongAgo))
+}
+
+func (t *Txn) advancePastLocks(ctx context.Context) error {
+	if err := t.witnessLocks(ctx); err != nil {
+		return err
+	}
+	return t.advance(ctx)
 }
 
 // commitWithoutWrites ends a transaction that needs no prepare.
@@ -65,7 +79,7 @@ func (t *Txn) commitWithoutWrites(ctx context.Context) error {
 		return err
 	}
 	if t.view.renewal.skipped && !t.view.fixed {
-		if err := t.advance(ctx); err != nil {
+		if err := t.advancePastLocks(ctx); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,7 @@ type view struct {
 	snapshot base.Timestamp
 	newest   base.Timestamp // of the rows read under locks
 	seen     validity       // of all that it has been told: see validate.go
+	lockedAt base.Moment    // of its latest lock, or zero: see afterlock.go
 	vouchers *vouchers      // of this snapshot or an earlier one, or nil: see vouch.go
 
 	foresight *foresight // of the running statement, or nil
@@ -44,6 +45,11 @@ func (t *Txn) now(ctx context.Context) (base.Interval, error) {
 
 // Snapshot returns the timestamp of reads.
 func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
+	if t.view.snapshot == 0 && !t.buf.HasWrites() && !t.mode.isOptimistic() { // a commit checks the reads of the others
+		if err := t.witnessLocks(ctx); err != nil {
+			return 0, err
+		}
+	}
 	if t.view.snapshot == 0 || t.view.guessed {
 		now, err := t.now(ctx)
 		if err != nil {
@@ -83,6 +89,7 @@ func (t *Txn) advance(ctx context.Context) error {
 	if t.view.fixed {
 		return errSnapshotFixed
 	}
+	passesLocks := t.c.cfg.Clock.Witnessed(t.view.lockedAt)
 	now, err := t.now(ctx)
 	if err != nil {
 		return err
@@ -93,7 +100,9 @@ func (t *Txn) advance(ctx context.Context) error {
 	}
 	t.view.snapshot = max(t.view.snapshot, at)
 	t.view.stale = false
-	t.view.renewal = renewal{}
+	if passesLocks {
+		t.view.renewal = renewal{}
+	}
 	return nil
 }
 
