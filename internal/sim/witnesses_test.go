@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
+	"regionfast/internal/sim/history"
 	"regionfast/internal/sim/world"
 )
 
@@ -270,6 +271,41 @@ func TestARunThatExpectsToWriteReadsWhatWasCommittedMeanwhile(t *testing.T) {
 		c.pass(150 * ms)
 		c.commitNow(east, writing(1000, "a0"))
 		c.wakeTo(gateway, &order{whole: true, speculative: true, statements: []statement{getting("a0")}})
+	})
+}
+
+// The holder leaves no version of the locked row, so nothing but the clock moves the poller's snapshot past its commit.
+func TestAPollerThatStopsWhileItWaitsForALockSeesItsHoldersCommit(t *testing.T) {
+	for _, earlier := range [][]statement{nil, {getting("c0")}} {
+		runScenario(t, stoppable(idle), func(c *cluster) {
+			east := c.pin(world.USEast)
+			gateway := c.in(world.USCentral)[0]
+			c.pass(4 * second)
+			locking := doing(kv.Op{Kind: kv.Lock, Key: "b0"})
+			holder := c.send(east, &order{prompt: true, statements: []statement{locking, pausing(800 * ms), overwriting("a0")}})
+			c.pass(200 * ms)
+			poller := c.send(gateway, &order{prompt: true, statements: append(earlier, locking, getting("a0"))})
+			c.pass(400 * ms)
+			c.After(800*ms, c.drop(func(m world.Message) bool { return m.To == gateway.ID && (pings(m) || onlyTime(m)) }))
+			c.freeze(gateway, 600*ms)
+			c.within(recovery, "the poller ends", poller.ended)
+			seen, written := poller.record.Steps, holder.record.Steps
+			if poller.err != nil || !history.Same(seen[len(seen)-1].Row, written[len(written)-1].Row) {
+				c.fail("%v\nhas missed %v", poller.record, holder.record)
+			}
+		})
+	}
+}
+
+func TestOneOfThreeNodesThatEndsInGoodOrderHoldsNobodyUp(t *testing.T) {
+	runScenario(t, stoppable(idleOn(world.USEast, world.USCentral, world.USWest)), func(c *cluster) {
+		east := c.pin(world.USEast)
+		leaver := oneOf(c.rand, without(c.nodes, east)...)
+		c.pass(4 * second)
+		leaver.process.Go(leaver.Clock().Leave)
+		c.pass(50 * ms)
+		c.kill(leaver)
+		c.mustEnd(400*ms, "a read ends", east, readingKey("a0"))
 	})
 }
 

@@ -149,6 +149,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [BL10, BL11, BL14. Some loads and rewrites were limited to one commit](5e2a1ea6/bl10-loads-of-any-size.md)
 - [KB1 to KB5, KB7, KB8, KB11. A machine that had stopped with its clock gave stale reads and a wrong order](5e2a1ea6/kb1-woken-machine-answered-by-an-old-time.md),
   which was the rest of [Y10](y10-paused-machine-gave-stale-reads.md)
+- [TG1, TG2. The witnesses missed a stop during a lock's wait, and held three nodes up when one left](5e2a1ea6/tg1-witnesses-after-a-lock.md)
 - [KB6. A woken gateway reported a commit as failed](5e2a1ea6/kb6-woken-gateway-believed-a-refusal.md)
 - [KB9. In a small cluster, a stop set back the cluster's time](5e2a1ea6/kb9-small-cluster-lost-time.md)
 - [G1. A routine in SQL skipped row security in the transaction that made it](5e2a1ea6/g1-new-routine-skips-row-security.md)

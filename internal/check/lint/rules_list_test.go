@@ -578,7 +578,7 @@ var rules = []rule{
 	},
 	{
 		"A time keeper asks the live nodes", "cluster/clock.ATimeKeeperAsksEveryLive",
-		"cluster/clock/witnesses.go", "len(answers) >= len(p.live)", "true",
+		"cluster/clock/witnesses.go", "len(answers) >= live", "live >= 0",
 	},
 	{
 		"Each request of an open transaction has a moment of its own", "sql.NothingThatRestsOnTheCatalog",

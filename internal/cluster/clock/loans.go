@@ -35,6 +35,15 @@ func (l *loans) note(next loan, lender uint64) {
 	l.byMachine[0] = next
 }
 
+// end takes back what a node has borrowed.
+func (l *loans) end(node base.NodeID) {
+	for _, each := range []*loan{&l.byNode[0], &l.byNode[1], &l.byMachine[0], &l.byMachine[1]} {
+		if each.node == node {
+			each.until = 0
+		}
+	}
+}
+
 func (l *loans) Code(c *codec.Coder) {
 	for i := range l.byNode {
 		l.byNode[i].Code(c)

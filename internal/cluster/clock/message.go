@@ -14,6 +14,7 @@ const (
 	messageTag tag = iota
 	questionTag
 	answerTag
+	farewellTag // a timeAnswer to no question
 )
 
 // A timeQuestion asks a witness for its time.

@@ -219,6 +219,9 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 		own.Latest = raise(&s.latest, t.latest)
 	}
 	raise(&s.steadySince, r.panel.steadySince(counting[:needed], own.Latest))
+	if r.panel.others > 0 { // this node may be the only one that has not stopped
+		raise(&s.steadySince, s.m.setbacks.watchedFrom)
+	}
 	s.witnessed.Store(uint64(ended.number))
 	r.trip = now - ended.askedAt
 	r.open = slices.Delete(r.open, 0, i+1)

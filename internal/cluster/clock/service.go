@@ -79,6 +79,7 @@ type Service struct {
 	mu                sync.Mutex
 	m                 *machine
 	recoveringUnsaved bool
+	left              bool // see Leave
 	toldConfirmed     bool
 	coder             codec.Coder
 	rounds            rounds
@@ -178,6 +179,10 @@ func (s *Service) save() error {
 // step gives the machine one input and carries out the effects.
 func (s *Service) step(input func(now time.Duration)) {
 	s.mu.Lock()
+	if s.left {
+		s.mu.Unlock()
+		return
+	}
 	input(s.cfg.Monotonic())
 	raise(&s.steadySince, s.m.setbacks.steadySince)
 	out := s.m.out
@@ -242,7 +247,10 @@ func (s *Service) receive(from base.Process, data []byte) (err error) {
 	case messageTag:
 		var msg message
 		if err = codec.Decode(data[1:], &msg); err == nil {
-			s.step(func(now time.Duration) { s.m.receive(now, from, &msg) })
+			s.step(func(now time.Duration) {
+				s.rounds.panel.hearFrom(from)
+				s.m.receive(now, from, &msg)
+			})
 		}
 	case questionTag:
 		var question timeQuestion
@@ -253,6 +261,11 @@ func (s *Service) receive(from base.Process, data []byte) (err error) {
 		var answer timeAnswer
 		if err = codec.Decode(data[1:], &answer); err == nil {
 			s.takeTestimony(from.Node, answer)
+		}
+	case farewellTag:
+		var farewell timeAnswer
+		if err = codec.Decode(data[1:], &farewell); err == nil {
+			s.takeFarewell(from, farewell)
 		}
 	default:
 		err = errUnknownTag

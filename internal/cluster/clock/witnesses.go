@@ -36,6 +36,7 @@ type panel struct {
 	holders  []base.NodeID // the other nodes whose time servers it hears
 	machines []uint64      // the other machines that those are on
 	met      []uint64      // the first few other machines that it has ever heard time from
+	gone     base.Process  // the last to say farewell, until its node is back
 	borrower base.NodeID   // the last whose loan has held the node up, or zero
 	circle
 }
@@ -72,9 +73,15 @@ func (p *panel) seat(now time.Duration, m *machine) {
 	p.holders = p.holders[:0]
 	p.machines = p.machines[:0]
 	for i, t := range m.holders {
-		if v := &m.views[i]; t.node != m.self.Node && v.speaks(now) {
+		if v := &m.views[i]; t.node != m.self.Node && t.node != p.gone.Node && v.speaks(now) {
 			p.addHolder(t.node, v.reply.machine)
 		}
+	}
+}
+
+func (p *panel) hearFrom(sender base.Process) {
+	if sender.Node == p.gone.Node && sender != p.gone {
+		p.gone = base.Process{}
 	}
 }
 
@@ -122,7 +129,11 @@ func (p *panel) choose(answers []testimony) (n int, enough bool) {
 			return 0, false
 		}
 	}
-	return len(answers), len(answers) >= len(p.live)
+	live := len(p.live)
+	if slices.Contains(p.live, p.gone.Node) {
+		live--
+	}
+	return len(answers), len(answers) >= live
 }
 
 // awaitsLoan reports whether a node that none of the chosen speaks for may be beyond this one's Latest: see loans.go.

@@ -84,6 +84,9 @@ type taskHost struct {
 
 func (h *taskHost) Go(task func()) { h.running.Go(task) }
 
+// farewellTime is for the clock's last message to leave. If it does not, a small cluster waits for two seconds.
+const farewellTime = 20 * time.Millisecond
+
 // serve runs the member until ctx ends. fresh says that this run gave the folder its identity.
 func (n *node) serve(ctx context.Context, fresh bool) error {
 	guard := n.dir.Guard(n.cfg.Memory)
@@ -132,6 +135,8 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 		m.dismissClients(life)
 	}
 	end()
+	m.core.Clock().Leave()
+	time.Sleep(farewellTime)
 	n.server.Close()
 	if err := m.close(); err != nil {
 		m.log.Warn("exiting without closing the data folder, which is safe", "why", err)
