@@ -105,7 +105,7 @@ under two seeds and one seed of six. `TestLosingARegionOfWitnessesUnderLoadStops
 - Nine of the first 500 seeds with long stops failed. One was a wrong order, which the loans mend, and one was the keeper above. In the other seven the simulator
   asked too much. It held a rerun to what was acknowledged after its order had arrived, and it bounded the bare `Latest` of nodes that the assumption counts as stopped.
 
-- Later runs of `-episode migrations` failed about one seed in 1,300. Three were [faults in small clusters](bugs/5e2a1ea6/kb9-small-cluster-lost-time.md), which are mended,
+- Of 5,200 later seeds of `-episode migrations`, five failed. Four were three [faults in small clusters](bugs/5e2a1ea6/kb9-small-cluster-lost-time.md), which are mended,
   and one was another rerun. So more such runs may find more. A seed costs 1.7 s of CPU.
 
 ## What is left to try

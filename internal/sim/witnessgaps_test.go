@@ -6,14 +6,13 @@ import (
 	"testing"
 
 	"regionfast/internal/base/host"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
 )
 
 func TestAWokenPollerSeesWhatWasCommittedBeforeItsLock(t *testing.T) {
-	knownbug.Expect(t, "TG1", symptomOf(t, stoppable(idle), func(c *cluster) error {
+	mustNotShow(t, symptomOf(t, stoppable(idle), func(c *cluster) error {
 		old := c.pin(world.USEast)
 		c.pass(4 * second)
 		written, missed := false, false
@@ -45,12 +44,14 @@ func TestAWokenPollerSeesWhatWasCommittedBeforeItsLock(t *testing.T) {
 
 func TestAGentleRestartOfOneOfThreeNodesDelaysNoRead(t *testing.T) {
 	three := stoppable(idleOn(world.USEast, world.USCentral, world.USWest))
-	knownbug.Expect(t, "TG2", symptomOf(t, three, func(c *cluster) (symptom error) {
+	mustNotShow(t, symptomOf(t, three, func(c *cluster) (symptom error) {
 		east, west := c.pin(world.USEast), c.in(world.USWest)[0]
 		c.pass(4 * second)
 		drained := false
 		west.process.Go(func() { drained = west.Drain(context.Background()) == nil })
 		c.within(recovery, "the node drains", func() bool { return drained })
+		west.process.Go(west.Clock().Leave) // as a server does when it exits
+		c.pass(50 * ms)
 		c.kill(west)
 		k := c.send(east, &order{readOnly: true, whole: true, statements: []statement{getting("a0")}})
 		if !c.RunUntil(second, k.ended) {

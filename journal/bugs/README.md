@@ -13,8 +13,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
-- [TG1. A poller on a woken machine skips a committed row](5e2a1ea6/tg1-woken-poller-skips-a-row.md) (open).
-  It comes from [a test of the clock's witnesses](5e2a1ea6/attack-on-witnesses.md).
 - [TF3. A poller whose lock is an UPDATE skips committed rows](5e2a1ea6/tf3-poller-under-an-update-misses-rows.md) (open)
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed).
   A machine that is stopped together with its clock for over 300 ms can give a stale read in the moment before it notices.
@@ -97,7 +95,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TA4. Draining the executor of hot rows fails the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md) (open)
 - [TA3. A decommission leaves the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md) (open)
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
-- [TG2. A planned restart stalls a cluster of three for two seconds](5e2a1ea6/tg2-planned-restart-stalls-three-nodes.md) (open)
 
 ## Fixed since 5e2a1ea6
 
@@ -149,7 +146,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [BL10, BL11, BL14. Some loads and rewrites were limited to one commit](5e2a1ea6/bl10-loads-of-any-size.md)
 - [KB1 to KB5, KB7, KB8, KB11. A machine that had stopped with its clock gave stale reads and a wrong order](5e2a1ea6/kb1-woken-machine-answered-by-an-old-time.md),
   which was the rest of [Y10](y10-paused-machine-gave-stale-reads.md)
-- [TG1, TG2. The witnesses missed a stop during a lock's wait, and held three nodes up when one left](5e2a1ea6/tg1-witnesses-after-a-lock.md)
+- [TG1. A poller on a woken machine skipped a committed row](5e2a1ea6/tg1-woken-poller-skips-a-row.md), from [a test of the witnesses](5e2a1ea6/attack-on-witnesses.md)
+- [TG2. A planned restart stalled a cluster of three for two seconds](5e2a1ea6/tg2-planned-restart-stalls-three-nodes.md)
 - [KB6. A woken gateway reported a commit as failed](5e2a1ea6/kb6-woken-gateway-believed-a-refusal.md)
 - [KB9. In a small cluster, a stop set back the cluster's time](5e2a1ea6/kb9-small-cluster-lost-time.md)
 - [G1. A routine in SQL skipped row security in the transaction that made it](5e2a1ea6/g1-new-routine-skips-row-security.md)

@@ -1,6 +1,6 @@
 # TG1. A poller on a woken machine skips a committed row
 
-Status: open. An [independent test of the witnesses](attack-on-witnesses.md) found it.
+Status: fixed. An [independent test of the witnesses](attack-on-witnesses.md) found it.
 
 **How it showed.** Statements after an exclusive lock must see all that had committed when it was granted. A poller read its mark, and then
 waited with `FOR UPDATE` behind a slow writer. Its machine stopped with its clock for 0.4 s, and the writer committed meanwhile. The poller
@@ -12,6 +12,10 @@ If the node had the row's lease and woke cut off, a read after the lock missed t
 **Cause.** `Txn.advance` moves the snapshot up to a `Latest` that was witnessed only when the transaction began. `LOCK TABLE` and advisory
 locks ask the witnesses again, and were right.
 
-**Test.** `sim.TestAWokenPollerSeesWhatWasCommittedBeforeItsLock` is expected to fail. The symptom goes if `advance` waits for a new moment.
+**Fix.** A lock notes its moment. A snapshot that is taken or renewed after it, and before any write, waits for that moment's witnesses.
 
-**Same mistake** (read). `leavePlaces`, `HoldRows` and `holdShares` also read the clock after a lock, and ask no witness themselves.
+**Test.** `sim.TestAWokenPollerSeesWhatWasCommittedBeforeItsLock` and `TestAPollerThatStopsWhileItWaitsForALockSeesItsHoldersCommit` were seen to fail without the fix.
+
+**Cost.** One more trip to the witnesses for such a read.
+
+**Same mistake** (read). `leavePlaces`, `HoldRows` and `holdShares` also read the clock after a lock, and ask no witness themselves. They are unchanged, and no test has tried them.
