@@ -148,14 +148,6 @@ func TestExactCommitsOutwaitALockAndStayExact(t *testing.T) {
 	})
 }
 
-func choosingTimestamp(s *session) error {
-	from, err := s.txn.ExactFrom(s.ctx)
-	if from != 0 {
-		s.txn.DrewInTick("ids", kv.Tick{Behind: from, Exact: from.Add(ms) + base.Timestamp(s.c.newSerial().Int)})
-	}
-	return err
-}
-
 // exactTransfer chooses its timestamp, as if it had drawn an id. Some rely on a third row, or write one.
 func exactTransfer(c *cluster, o *order) {
 	transfer(c, o)

@@ -62,6 +62,7 @@ type ledger struct {
 	fleet
 	ledgerLayout
 	rate     float64 // transfers a second
+	exact    bool    // they commit as if they had drawn serial ids
 	payments []*payment
 
 	// The benchmark bounds the requests under way. Beyond that they start late, and still count from when they were
@@ -219,6 +220,9 @@ func (l *ledger) payInto(p *payment, keyAt, payer, payee ledgerAccount, amount i
 		insertingAll(l.key(payer, transfersTable) + id),
 		insertingAll(l.key(payer, entriesTable)+id, l.key(payee, entriesTable)+id),
 	}}
+	if l.exact {
+		o.statements = append(o.statements, choosingTimestamp)
+	}
 	l.send(from, o, func(err error) {
 		p.answered = c.Now()
 		p.paid = err == nil || errors.Is(err, kv.ErrKeyUsed)

@@ -348,3 +348,12 @@ func undoing(s *session) error {
 	s.note(history.Step{Kind: history.RollbackTo})
 	return nil
 }
+
+// choosingTimestamp makes the transaction an exact commit, if it can be one.
+func choosingTimestamp(s *session) error {
+	from, err := s.txn.ExactFrom(s.ctx)
+	if from != 0 {
+		s.txn.DrewInTick("ids", kv.Tick{Behind: from, Exact: from.Add(ms) + base.Timestamp(s.c.newSerial().Int)})
+	}
+	return err
+}

@@ -9,7 +9,8 @@ Status: fixed for a loss and a return, and open for a cold start at half of the 
 
 **Test.** `TestTransfersWithSerialIdsOutliveALossAndAReturn` in `sim`. If the executor sends nothing back, its four seeds wait over 10 s, and
 with the fix at most 2.8 s. The simulator has no real sequences, so the other three changes have only tests of their parts, in `sql/sequence`
-and `kv/admission`.
+and `kv/admission`. `TestALossSoonAfterAColdStartOfSerialIdsStopsNoRangeFor10s` is expected to fail. Lacking sequences, it needs 90% of the plain peak.
+Its longest wait was 11.8 s, and 5.1 s without exact commits, in one run of each.
 
 **Cost.** A transfer that is sent back has lost a trip. While a schedule is strained it lasts up to 5 s, and a bulk statement, a new process or
 an altered sequence waits for its end. If over 128 calls on a node wait for a schedule, one-shot transactions get `53000` after 600 ms.

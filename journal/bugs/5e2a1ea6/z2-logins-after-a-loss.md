@@ -8,6 +8,7 @@ Status: partly fixed. An independent test under load and an audit of the tests f
 A node now [accepts no more than it can log in](../../login-storms.md).
 
 **Test.** `TestSurvivorsOfALossAtThePeakGoOnCommitting` in `sim` now charges the real cost. That form was expected to fail before.
+`TestALossUnderTLSStopsNoRangeOfSmallNodesFor10s` is expected to fail. Its last range waited 11.9 s, and 8.8 s without TLS.
 
 **Cost.** During a storm, any new SQL connection may wait a second or more for its SYN to be sent again. That includes a request to cancel.
 
