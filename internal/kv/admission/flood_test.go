@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -35,7 +36,11 @@ func TestAFloodDoesNotGetAnotherRolesPaymentRefused(t *testing.T) {
 		synctest.Wait()
 		holder.Release()
 		time.Sleep(20*time.Millisecond + time.Microsecond)
-		knownbug.Expect(t, "crowded-out", send())
+		symptom := send()
 		flood.Wait()
+		if symptom != nil && !errors.Is(symptom, ErrRefused) {
+			t.Fatalf("the payment ended with %v", symptom)
+		}
+		knownbug.Expect(t, "crowded-out", symptom)
 	})
 }

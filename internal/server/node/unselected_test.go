@@ -44,8 +44,10 @@ func TestALookUpDoesNotWaitForARowThatFailsAnExpression(t *testing.T) {
 	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
 	s := n.openSession("BEGIN", "SET LOCAL lock_timeout = '500ms'")
 	var symptom error
-	if _, code := s.try("SELECT FROM rows WHERE id = 1 AND abs(v) = 7 FOR UPDATE"); code != "" {
-		symptom = errors.New("it ended with " + code)
+	if tag, code := s.try("SELECT FROM rows WHERE id = 1 AND abs(v) = 7 FOR UPDATE"); code == "55P03" {
+		symptom = errors.New("it waited until its lock_timeout")
+	} else if tag != "SELECT 0" {
+		t.Fatalf("it gave %q %s", tag, code)
 	}
 	knownbug.Expect(t, "new-look-up-waits-for-rows-not-selected", symptom)
 }
