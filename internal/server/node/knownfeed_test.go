@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"regionfast/internal/check/knownbug"
+)
+
+// expectKnownAnswer fails unless an answer is the one that an open bug is known for.
+func expectKnownAnswer(t *testing.T, bug, got, right, wrong string) {
+	t.Helper()
+	switch got {
+	case right:
+		knownbug.Expect(t, bug, nil)
+	case wrong:
+		knownbug.Expect(t, bug, errors.New("got "+got+", and not "+right))
+	default:
+		t.Errorf("got %q, which is neither right nor the symptom of %s", got, bug)
+	}
+}
+
+// copiedWithASlot returns a node that publishes t through the slot s, and a function that restarts it from a copy.
+func copiedWithASlot(t *testing.T) (n *testNode, goBack func()) {
+	n = newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (name text); CREATE PUBLICATION p FOR TABLE t",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+	n.stop()
+	ok(t, os.RemoveAll(filepath.Join(n.Data, "ballast")))
+	putBack := snapshotOf(t, n.Data)
+	ok(t, os.RemoveAll(n.SyncStampDir)) // a reboot, so that both histories begin with a cold start
+	return n.start().awaitReady(), func() {
+		n.stop()
+		putBack()
+		ok(t, os.RemoveAll(n.SyncStampDir))
+		n.start().awaitReady()
+	}
+}
+
+// feedOrRefusal returns the feed of the slot s, or "refused" if the slot will not start there.
+func (n *testNode) feedOrRefusal(from pglogrepl.LSN) string {
+	lines, _, err := n.readFeed("admin", "s", from)
+	if err != nil && (strings.Contains(err.Error(), "22023") || strings.Contains(err.Error(), "55000")) {
+		return "refused"
+	}
+	ok(n.t, err)
+	return strings.Join(lines, "; ")
+}
+
+// The consumer's position stands for a lost commit in the same microsecond as a new one. That is possible only if the
+// lost history ran over that moment, so it lasts longer in each try.
+func TestASecondReaderNeverHidesALostHistory(t *testing.T) {
+	t.Parallel()
+	for lasts := time.Second; lasts < patience; lasts *= 2 {
+		n, goBack := copiedWithASlot(t)
+		firstLost := n.moment().LSN
+		time.Sleep(lasts)
+		lastLost := n.moment().LSN
+		goBack()
+		eventually(t, func() error {
+			if n.moment().LSN < firstLost {
+				return errors.New("the time has not reached the lost history")
+			}
+			return nil
+		})
+		n.run("INSERT INTO t VALUES ('skipped')", "INSERT INTO t VALUES ('sent')")
+		shared := n.expectFeedFrom("s", 0, "I t[skipped]; I t[sent]")[0] // by the second reader
+		if shared < pglogrepl.LSN(lastLost) {
+			expectKnownAnswer(t, "KB14", n.feedOrRefusal(shared), "refused", "I t[sent]")
+			return
+		}
+		n.stop()
+	}
+	knownbug.Expect(t, "KB14", nil)
+}
+
+func TestAConsumerThatNamesNoPositionIsToldOfLostCommits(t *testing.T) {
+	t.Parallel()
+	n, goBack := copiedWithASlot(t)
+	n.run("INSERT INTO t VALUES ('lost')")
+	n.expectFeedFrom("s", 0, "I t[lost]")
+	goBack()
+	n.expect("SELECT count(*) FROM t", "0")
+	n.run("INSERT INTO t VALUES ('new')")
+	expectKnownAnswer(t, "KB15", n.feedOrRefusal(0), "refused", "I t[new]")
+}
+
+func TestTheFeedSendsAParentBeforeItsChild(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); CREATE PUBLICATION p FOR TABLE t")
+	got := n.feedOf("BEGIN; INSERT INTO t VALUES (2, 2); INSERT INTO t VALUES (1, 2); COMMIT")
+	expectKnownAnswer(t, "KB25", got, "I t[2 2], I t[1 2]", "I t[1 2], I t[2 2]")
+}
+
+func TestTheFeedSaysThatATruncationRestartsIdentity(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES; CREATE PUBLICATION p FOR TABLE t",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')", "TRUNCATE t RESTART IDENTITY")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	conn, err := pgconn.Connect(ctx, "postgres://admin@"+n.SQL+"/regionfast?replication=database")
+	ok(t, err)
+	defer conn.Close(ctx)
+	ok(t, pglogrepl.StartReplication(ctx, conn, "s", 0, pglogrepl.StartReplicationOptions{
+		PluginArgs: []string{"proto_version '1'", "publication_names 'p'"},
+	}))
+	for {
+		message, err := conn.ReceiveMessage(ctx)
+		ok(t, err)
+		copied, isData := message.(*pgproto3.CopyData)
+		if !isData {
+			t.Fatalf("the stream sent %+v", message)
+		} else if copied.Data[0] != pglogrepl.XLogDataByteID {
+			continue
+		}
+		record, err := pglogrepl.ParseXLogData(copied.Data[1:])
+		ok(t, err)
+		change, err := pglogrepl.Parse(record.WALData)
+		ok(t, err)
+		if truncation, found := change.(*pglogrepl.TruncateMessage); found {
+			expectKnownAnswer(t, "LD10", fmt.Sprint("options ", truncation.Option), "options 2", "options 0")
+			return
+		}
+	}
+}
