@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"regionfast/internal/check/knownbug"
+	"regionfast/internal/kv"
 )
 
 func TestABlackoutWithOneEmptyDiskNeedsNoOperator(t *testing.T) {
@@ -23,6 +24,31 @@ func TestABlackoutWithOneEmptyDiskNeedsNoOperator(t *testing.T) {
 			c.force(c.nodes[0])
 		}
 		c.settle()
+		return symptom
+	}))
+}
+
+func TestADeadRegionAndTwoRebootsNeedNoOperator(t *testing.T) {
+	knownbug.Expect(t, "KB31", symptomOf(t, idle, func(c *cluster) (symptom error) {
+		gateway, rebooted, dead := c.nodes[0], c.nodes[2:4], c.nodes[4]
+		c.kill(dead)
+		c.mustRecover(c.nodes[:4])
+		for _, n := range rebooted {
+			c.cutPower(n)
+		}
+		for _, n := range rebooted {
+			c.start(n)
+		}
+		c.pass(30 * second)
+		write := overwriting(probeKey(gateway.Cluster().Ranges()[0].Span))
+		if err := c.outcome(gateway, &order{statements: []statement{write}}); errors.Is(err, kv.ErrUnavailable) {
+			symptom = errors.New("a range takes no write, with four of five replicas up")
+		} else if err != nil {
+			c.fail("a write ended with %v", err)
+		}
+		c.start(dead)
+		c.settle()
+		c.mustRecover(c.nodes)
 		return symptom
 	}))
 }
