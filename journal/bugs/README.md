@@ -15,8 +15,13 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [TF3. A poller whose lock is an UPDATE skips committed rows](5e2a1ea6/tf3-poller-under-an-update-misses-rows.md) (open)
 - [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
+- [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
   sometimes not told. Drop the slots when you put folders back.
+- [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (open)
+- [KB25. The feed reorders a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (open)
+- [F4. Notifications of payments to one account can come out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md) (open)
+- [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md) (open)
 - [KB24. FOR KEY SHARE and LOCK TABLE keep out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md) (partly fixed).
   `FOR KEY SHARE` blocks nobody. `LOCK TABLE` keeps out no reader and no schema change. Transactions stay serializable.
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
@@ -35,7 +40,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 19 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
 - [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
-- [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
+- [K33, K35, KB31. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
   If three of a range's replicas are each gone or just rebooted, and one stays gone, the range waits for `regionfast
   recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
@@ -44,7 +49,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   If a cluster has just grown to five nodes, and most of its old nodes are lost while all the others restart within that
   same moment, some ranges wait for `regionfast recover`. Once `regionfast status` calls every range healthy, that is
   over.
-- [A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md) (open).
+- [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
+- [Z3. An undone migration's table stays closed while the next schema change lasts](5e2a1ea6/z3-dead-migration-keeps-its-table-closed.md) (open)
+- [Z4. After a loss, a subscription's tables stay closed until its parts are undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (open)
+- [KB46. A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md) (open).
   Beside REINDEX and rewrites, schema changes have waited 18 s after a region's loss.
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose network links break every second or so, but work most of the time, sometimes keeps its leases. Schema
@@ -52,6 +60,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
+- [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md) (open)
+- [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md) (open)
+- [E6. Reports that run at once do not spill in time](5e2a1ea6/e6-reports-at-once-do-not-spill.md) (open)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed).
   A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
@@ -79,6 +90,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   A row that breaks a NOT VALID foreign key cannot change its primary key.
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
+- [LD10. The feed drops RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md) (open)
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (open), if its `--join` names none of the others.
 - [TH4. A pipeline keeps an encoding that its COMMIT or ROLLBACK has ended](5e2a1ea6/th4-pipeline-ignores-a-restored-encoding.md) (open)
 - [TH5. In a pipeline, `COMMIT AND CHAIN` keeps the last transaction's `now()`](5e2a1ea6/th5-chained-transaction-keeps-the-batchs-time.md) (open)

@@ -1,4 +1,4 @@
-# K33, K35. Three replicas that are each gone or just rebooted wait for an operator
+# K33, K35, KB31. Three replicas that are each gone or just rebooted wait for an operator
 
 Status: open.
 
@@ -14,7 +14,8 @@ missing one is only unmounted, every assumption holds, and the four have what th
 [was seen](r8-replaced-disk-and-two-reboots.md) with a node that had been removed too soon. In K35 three of the nodes that
 may have given out the latest time are silent. The others cannot know how far it got, or that it has stopped.
 
-**Test.** `TestABlackoutWithOneEmptyDiskNeedsNoOperator` in `sim` is expected to fail.
+**Test.** `TestABlackoutWithOneEmptyDiskNeedsNoOperator` in `sim` is expected to fail. So is
+`TestADeadRegionAndTwoRebootsNeedNoOperator`, in which a region dies and two other machines then reboot (KB31).
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# After folders were put back, a subscriber skipped commits
+# KB14. After folders were put back, a subscriber skipped commits
 
 Status: fixed, unless a second reader has used the slot.
 
@@ -49,6 +49,9 @@ The test is `TestALargeTransactionVouchesOnlyForItsOwnPositions`.
 
 **What is left.** After a second reader, a lost position passes if it falls within a microsecond of a new commit, of one of its changes, or of the grid.
 At 1,000 commits a second that is one case in 500. The second reader would send the very same request when it reconnects, so no look-up can tell
-the two apart, and no test can expect a refusal. The cure is for two histories to share no timestamps, as by a long random leap of time at each cold
+the two apart. The cure is for two histories to share no timestamps, as by a long random leap of time at each cold
 start. That changes the clock and all that expires by it, and was not tried. While a slot is in doubt, a position that another node gave as the current LSN is
 refused until the slot is advanced to it.
+
+`TestASecondReaderNeverHidesALostHistory` in `server/node` is expected to fail. It commits at a moment that the lost history also
+ran over, and then brings that position, as a consumer would whose last lost commit fell in the same microsecond.

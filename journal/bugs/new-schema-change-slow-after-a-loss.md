@@ -1,4 +1,4 @@
-# A schema change took 15.5 s after a region's loss
+# KB46. A schema change took 15.5 s after a region's loss
 
 Status: open. Two needless waits are gone, but the same seed still breaks the promise.
 
@@ -29,7 +29,9 @@ That cannot help where some transaction always takes 1.5 s, as on the hot rows o
 **Next.** Record the rebuilds in `verify`. Let a REINDEX by itself give the turn back between its steps, as CREATE INDEX does.
 
 **Test.** `TestARebuildWaitsOnceForATransactionAndNeverForThoseBehindIt` took 3 s of fake time without the fix, and takes under 1.5 with it.
-What is left has no test that is expected to fail, since it has shown only on five real nodes under the whole workload. The seed has repeated it in two runs of two.
+`TestASchemaChangeWaitsForOnlyOneStepOfARebuild` in `sql` is expected to fail. It shows the likely cause, with no loss: beside transactions of 2 s, a
+CREATE VIEW waits 3 s for a REINDEX of one row. On five real nodes, three clients that repeated REINDEX and the loss of us-east made that 17.3 s.
+The seed has repeated it in two runs of two.
 
 **Seen on the way.** Before `TestWorkAheadIsRightWhateverHappensAtAnyStep` let its tables rest, it took the
 stepwise CREATE INDEX, and once reported a key that was left behind. A backfill that races a rewrite's discard would leak space so.

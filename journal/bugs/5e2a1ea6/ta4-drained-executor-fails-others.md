@@ -20,4 +20,5 @@ the catalog at once, and does not wait for the transactions that were shipped to
 `kv.ErrUnavailable` from that lease, which `runAsMember` gives to the client when it could send the transaction back.
 Those that are left when the process exits get no answer, and so `40003`.
 
-**Test.** There is none yet, as it takes a transaction that is held at the executor at the moment of the drain.
+**Test.** `TestADrainedExecutorSendsItsTransactionsBack` in `sql` is expected to fail. It shows the `57P03`, with an executor
+whose lease is made to fail. The `40003` has no test, as it takes a transaction that is held at the executor when that exits.

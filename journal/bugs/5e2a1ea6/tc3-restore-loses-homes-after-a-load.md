@@ -19,4 +19,4 @@ keys that no table has. Any other load that moves a table should do the same.
 
 **Meanwhile.** Take a backup after such a load, or call `split_at` and `set_home` again after the restore.
 
-**Test.** There is none yet. A table with a split moves only for a COPY that exceeds one commit, which is too large for a quick test of whole nodes.
+**Test.** `TestARestoreToAMomentAfterALoadKeepsTheHomes` in `server/node` is expected to fail.
