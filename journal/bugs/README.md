@@ -21,6 +21,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB25. The feed reorders a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (open)
 - [F4. Notifications of payments to one account can come out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md) (open)
 - [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md) (open)
+- [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
+  It and the next two come from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
+- [TI1. A report fails after a write of no row](5e2a1ea6/ti1-report-after-an-empty-write-fails.md) (open)
+- [TI2. A schema change fails a report that has yet to read the table](5e2a1ea6/ti2-index-fails-a-report-before-its-first-read.md) (open)
 - [KB24. FOR KEY SHARE and LOCK TABLE keep out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md) (partly fixed).
   `FOR KEY SHARE` blocks nobody. `LOCK TABLE` keeps out no reader and no schema change. Transactions stay serializable.
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"regionfast/internal/check/knownbug"
+)
+
+// conflictOfSum ends a report with a sum of the rows. It returns an error if that gets 40001.
+func conflictOfSum(report openSession) error {
+	_, code := report.try("SELECT sum(v) FROM rows")
+	report.ends("COMMIT", "")
+	if code == "40001" {
+		return errors.New("a transaction that has written nothing got 40001 from a sum")
+	} else if code != "" {
+		report.t.Fatalf("the sum ended with %s", code)
+	}
+	return nil
+}
+
+func TestAReportKeepsItsSnapshotAfterAWriteOfNoRow(t *testing.T) {
+	n := nodeWithRows(t)
+	n.run("CREATE TABLE runs (id int PRIMARY KEY)", "INSERT INTO rows SELECT generate_series(101, 3000), 0")
+	report := n.openSession("BEGIN", "DELETE FROM runs WHERE id = 5", "SELECT v FROM rows WHERE id = 1")
+	n.run("UPDATE rows SET v = v + 1 WHERE id = 1")
+	knownbug.Expect(t, "TI1", conflictOfSum(report))
+}
+
+// The bug does not always show if seconds pass after the change, so this tries until it does.
+func TestAReportOutlastsAChangeOfATableThatItHasYetToRead(t *testing.T) {
+	n := nodeWithRows(t)
+	n.run("CREATE TABLE quiet (id int PRIMARY KEY)", "INSERT INTO rows SELECT generate_series(101, 20000), 0")
+	var symptom error
+	for try := 0; try < 20 && symptom == nil; try++ {
+		report := n.openSession("BEGIN", "TABLE quiet")
+		n.run(fmt.Sprintf("ALTER TABLE rows ADD c%d int", try), "UPDATE rows SET v = v + 1 WHERE id = 1")
+		symptom = conflictOfSum(report)
+	}
+	knownbug.Expect(t, "TI2", symptom)
+}
