@@ -9,7 +9,6 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
 - [TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable](5e2a1ea6/th1-kept-row-loses-a-replaced-column.md) (open)
-- [TD1. A running machine's snapshot from before a reboot votes at once](5e2a1ea6/td1-snapshot-from-before-a-reboot-votes.md) (open)
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
@@ -226,6 +225,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TH1. A migration that replaces a column commits NULL from a `%ROWTYPE` variable](5e2a1ea6/th1-kept-row-loses-a-replaced-column.md)
 - [TF3. A poller whose lock is an UPDATE skipped committed rows](5e2a1ea6/tf3-poller-under-an-update-misses-rows.md)
 - [KB37. A large commit on a slow link failed others, or was sent again and again](5e2a1ea6/kb37-large-commit-on-a-slow-link.md)
+- [TD1. A running machine's snapshot from before a reboot votes at once](5e2a1ea6/td1-snapshot-from-before-a-reboot-votes.md)
 
 ## The faults of 85308f66
 

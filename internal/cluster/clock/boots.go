@@ -185,3 +185,11 @@ func (m *machine) memoryOf(node base.NodeID, reply *message) memory {
 	}
 	return reply.memory
 }
+
+// Boot returns a number that rises with the node's boot, but for the rare two that differ only in their runs' low bits.
+func (s *Service) Boot() uint32 {
+	const runBits = 12 // which leaves room for a million boots
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.m.boot.count<<runBits | s.m.boot.run>>(32-runBits)
+}

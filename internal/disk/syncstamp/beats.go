@@ -1,6 +1,7 @@
 package syncstamp
 
 import (
+	"math"
 	"sync/atomic"
 
 	"regionfast/internal/base"
@@ -13,26 +14,37 @@ import (
 //	node 3   beat 70, snapshot, beat 71 ... 95        put back: beat 70
 //	node 4   has heard 95                             "I have heard 95", so node 3 goes into recovery
 //
-// A peer that has lost what it heard has rebooted, and is in recovery itself. The upper half of a beat is random, and
-// changes with each start in recovery, after which the old count means nothing. Beats are safe for concurrent use.
+// A peer that has lost what it heard has rebooted, and is in recovery itself. The upper half of a beat stands for
+// the node's boot, which rises with each start in recovery: see boots.go in package clock.
+// Beats are safe for concurrent use.
 type Beats struct {
 	own     atomic.Uint64
 	putBack atomic.Uint64 // 1 from when that is found out until the next start
-	// heard is indexed by node id, modulo its length. Two nodes that share a place only make each other go unheard.
+	// heard is indexed by node id, modulo its length. Two nodes that share a place may go unheard, or into recovery.
 	heard [4094]atomic.Uint64
 }
 
-// Own returns the node's last beat.
-func (b *Beats) Own() uint64 { return b.own.Load() }
+// noBeat stands for the beat of a node that has started in recovery, and has yet to beat. It is behind no other.
+const noBeat = math.MaxUint64
+
+// Own returns the node's last beat, or zero.
+func (b *Beats) Own() uint64 {
+	if own := b.own.Load(); own != noBeat {
+		return own
+	}
+	return 0
+}
 
 // Beat counts one. A node must not beat while it is out of touch with the cluster, or a snapshot would catch up unseen.
-func (b *Beats) Beat() { b.own.Add(1) }
+// Only one goroutine may call it.
+func (b *Beats) Beat(boot uint32) { b.own.Store(max(b.Own(), uint64(boot)<<32) + 1) }
 
 // Hear notes another node's beat.
 func (b *Beats) Hear(node base.NodeID, beat uint64) {
 	for place := b.placeOf(node); ; {
 		old := place.Load()
-		if isAhead(old, beat) || place.CompareAndSwap(old, beat) {
+		isLate := beat == 0 || beat>>32 == old>>32 && beat < old
+		if isLate || place.CompareAndSwap(old, beat) {
 			return
 		}
 	}
@@ -46,10 +58,8 @@ func (b *Beats) placeOf(node base.NodeID) *atomic.Uint64 { return &b.heard[int(n
 // Check takes the last beat that a peer has heard from this node, and reports whether the node may go on. Once it may
 // not, the page no longer vouches for the folder.
 func (b *Beats) Check(heard uint64) (current bool) {
-	if isAhead(heard, b.own.Load()) {
+	if heard > b.own.Load() {
 		b.putBack.Store(1)
 	}
 	return b.putBack.Load() == 0
 }
-
-func isAhead(beat, of uint64) bool { return beat>>32 == of>>32 && beat > of }

@@ -24,6 +24,7 @@ func machineWithRun(t *testing.T) (start func() *Stamp, first *Stamp, file strin
 	first = start()
 	first.Vouches(0, 0)
 	first.Note(first.Incarnation(), 1)
+	first.Beats.Beat(0)
 	files, _ := filepath.Glob(filepath.Join(opts.Dir, "*"+fileSuffix))
 	return start, first, files[0]
 }
@@ -33,7 +34,7 @@ func TestAPageThatIsPutBackUnderARunningNodeVouchesForNothing(t *testing.T) {
 	snapshot, _ := os.ReadFile(file)
 	var peer Beats
 	late := w.Beats.Own()
-	w.Beats.Beat()
+	w.Beats.Beat(0)
 	peer.Hear(3, w.Beats.Own())
 	peer.Hear(3, late)
 	if !w.Beats.Check(peer.Heard(3)) {
@@ -66,7 +67,7 @@ func TestAPageThatIsPutBackUnderARunningNodeVouchesForNothing(t *testing.T) {
 
 func TestBeatsOutliveTheProcess(t *testing.T) {
 	start, w, _ := machineWithRun(t)
-	w.Beats.Beat()
+	w.Beats.Beat(0)
 	w.Beats.Hear(4, 77)
 	own := w.Beats.Own()
 	w.Close()

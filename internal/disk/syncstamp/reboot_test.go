@@ -1,11 +1,8 @@
 package syncstamp
 
 import (
-	"errors"
 	"os"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 func TestARunningSnapshotFromBeforeARebootIsNoticed(t *testing.T) {
@@ -22,12 +19,10 @@ func TestARunningSnapshotFromBeforeARebootIsNoticed(t *testing.T) {
 	if rebooted.Vouches(snapshot.Incarnation(), 1) {
 		t.Fatal("the page vouches for the folder after a reboot")
 	}
-	rebooted.Beats.Beat()
+	rebooted.Beats.Beat(1)
 	peer.Hear(3, rebooted.Beats.Own())
 
-	var symptom error
 	if snapshot.Beats.Check(peer.Heard(3)) {
-		symptom = errors.New("the snapshot may go on, although its peer has heard from the node since")
+		t.Error("the snapshot may go on, although its peer has heard from the node since")
 	}
-	knownbug.Expect(t, "TD1", symptom)
 }

@@ -76,7 +76,7 @@ func (w *Stamp) Vouches(run, syncs uint64) bool {
 		p.note(run, syncs) // this run may rely on a sync that the last one did not live to note
 	}
 	if w.Beats != nil && !current {
-		w.Beats.own.Store(w.run<<32 | 1)
+		w.Beats.own.Store(noBeat)
 		w.Beats.putBack.Store(0)
 	} else if w.Beats != nil {
 		w.Beats.own.CompareAndSwap(0, 1) // an older release's page, which must begin alike each time that it is put back

@@ -19,7 +19,7 @@ func TestASnapshotFromBeforeBeatsIsFoundOut(t *testing.T) {
 
 	var peer Beats
 	first, _ := upgrade()
-	first.Beats.Beat()
+	first.Beats.Beat(0)
 	peer.Hear(3, first.Beats.Own())
 	first.Close()
 

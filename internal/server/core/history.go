@@ -44,7 +44,7 @@ func (c *Core) beat() {
 		return
 	}
 	if _, hasTime := c.clock.Now(); hasTime {
-		c.cfg.Beats.Beat()
+		c.cfg.Beats.Beat(c.clock.Boot())
 	}
 }
 

@@ -16,7 +16,7 @@ a timestamp, which are both integers, so it is a net and not the fix.
 
 | A value that is held while its table changes | What becomes of it |
 | --- | --- |
-| A column is dropped, added or renamed | It loses that field, gains a NULL, or has the new name. |
+| A column is dropped, added or renamed | It loses that field, gains what older rows have there, or has the new name. |
 | A column changes its type | A variable keeps the field as it was, and is a mere record until it is assigned. A bound portal fails with `0A000`. |
 | The change is rolled back | A variable is carried from its last assignment, so it has the field again. |
 | The table is dropped | A variable takes only rows with the very same columns, or fails with `42P01`. |

@@ -1,6 +1,6 @@
 # TD1. A running machine's snapshot from before a reboot votes at once
 
-Status: open. An independent test of [the fix of KB17](kb17-a-snapshot-voted-at-once.md) found it.
+Status: fixed. An independent test of [the fix of KB17](kb17-a-snapshot-voted-at-once.md) found it.
 
 **How it showed.** An acknowledged row was lost for good, and all five nodes kept running. The machine had been put back
 beside two nodes that had heard from it since its snapshot, which [the guarantees](../../../docs/guarantees.md) allow.
@@ -23,4 +23,9 @@ that put back only the disk.
 `isAhead` compares only beats with equal halves, so `Beats.Check` lets the snapshot go on. The transport refuses an outdated
 run too, but a peer forgets those when it restarts. [TH2](th2-snapshot-from-before-the-upgrade-votes.md) has another way to a new half.
 
-**Test.** `TestARunningSnapshotFromBeforeARebootIsNoticed` in `disk/syncstamp` is expected to fail.
+**Test.** `TestARunningSnapshotFromBeforeARebootIsNoticed` in `disk/syncstamp` fails without the fix.
+
+**Fix.** The upper half of a beat is now the node's boot, which rises with each reboot, and whole beats are compared. A node
+that has started in recovery is behind nobody until its first beat.
+
+**Cost.** One old copy in 4,096 may start in recovery twice.
