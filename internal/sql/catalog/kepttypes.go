@@ -38,7 +38,8 @@ type Carrier struct {
 
 type carriedField struct {
 	Carrier
-	from int // its position in the earlier row, or -1 for a new column, which is NULL
+	from  int         // its position in the earlier row, or -1 for a new column
+	added types.Value // what a new column has in the rows that are older than it
 }
 
 // CarrierOf returns how values of a type from an earlier catalog are carried to this one.
@@ -69,6 +70,8 @@ func (s *Snapshot) CarrierOf(t *types.Type) Carrier {
 			field.Carrier = s.CarrierOf(was.Type)
 			fields[i].Type = field.Type
 			fields[i].Domain = was.Domain
+		} else if table := Get[*Table](s, now.RowOf); table != nil && table.Columns[i].Missing != nil {
+			field.added, _ = fields[i].Type.FromField(*table.Columns[i].Missing) // it was made from a value of that type
 		}
 		changes = changes || field.from != i || !field.KeepsValues()
 		c.fields = append(c.fields, field)
@@ -98,6 +101,7 @@ func (c Carrier) Carry(v types.Value) types.Value {
 	}
 	fields := make([]types.Value, len(c.fields))
 	for i, field := range c.fields {
+		fields[i] = field.added
 		if field.from >= 0 {
 			fields[i] = field.Carry(v.Element(int64(field.from + 1)))
 		}

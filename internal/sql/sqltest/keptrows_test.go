@@ -17,6 +17,7 @@ func TestAVariableKeepsEachValueInItsOwnColumn(t *testing.T) {
 		"ALTER TABLE rate DROP junk, ADD memo int":                                                           "(2,250,)",
 		"ALTER TABLE rate ALTER cents TYPE numeric(8, 2)":                                                    "(2,8,250.00)",
 		"ALTER TABLE rate DROP junk, ALTER cents TYPE text":                                                  "(2,250)",
+		"ALTER TABLE rate ADD n int NOT NULL DEFAULT 5":                                                      "(2,8,250,5)",
 		"ALTER TABLE rate DROP cents, ADD cents int":                                                         "(2,8,)",
 		"ALTER TABLE rate RENAME cents TO x; ALTER TABLE rate RENAME junk TO cents; r.x := r.cents + 1":      "(2,8,251)",
 		"BEGIN ALTER TABLE rate DROP junk; PERFORM 1 / (r.id - 1); EXCEPTION WHEN division_by_zero THEN END": "(2,8,250)",
