@@ -8,8 +8,16 @@ import "time"
 
 // beginTransactionTime gives a transaction that begins at a later message of a batch a time of its own.
 func (s *Session) beginTransactionTime(at *step) {
-	if !s.txn.open && s.timedRequest != nil && s.timedRequest != at.request {
-		s.timedRequest = at.request
+	s.runningRequest = at.request
+	if !s.txn.open {
+		s.timeRequest()
+	}
+}
+
+// timeRequest reads the wall clock, unless that has been done for the running message.
+func (s *Session) timeRequest() {
+	if s.timedRequest != nil && s.timedRequest != s.runningRequest {
+		s.timedRequest = s.runningRequest
 		s.env.StatementTime = s.engine.config.WallClock()
 	}
 }

@@ -38,9 +38,7 @@ func inOneEncoding(requests []Request) int {
 
 // checkEncoding fails a message whose text was read in an encoding that has ended since.
 func (s *Session) checkEncoding(at *step) error {
-	isNext := s.checkedRequest != at.request
-	s.checkedRequest = at.request
-	if isNext && s.timedRequest != nil && s.batchEncoding != s.settings.current.Encoding && !isASCII(at.request.SQL) {
+	if at.beginsRequest && s.timedRequest != nil && s.batchEncoding != s.settings.current.Encoding && !isASCII(at.request.SQL) {
 		return sqlerr.Unsupported("a statement that is not ASCII, after a change of client_encoding in its pipeline,").
 			WithHint("Send a Sync after the change.")
 	}

@@ -64,7 +64,7 @@ func (r *runner) fillGaps() error {
 			return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 		}
 		s.env = gap.env
-		values, err := s.encodeFor(s.settings.current.Encoding, gap.plan.Columns, gap.formats, gap.values)
+		values, err := s.encode(gap.plan.Columns, gap.formats, gap.values)
 		if err != nil {
 			return fmt.Errorf("%w: its results could not be printed: %v", kv.ErrAmbiguous, err)
 		}

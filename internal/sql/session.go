@@ -93,7 +93,7 @@ type Session struct {
 	placer           placing.Placer
 	timedRequest     *Request         // for which the wall clock was last read, while a client's batch runs
 	batchEncoding    charset.Encoding // in which that batch's statements were read
-	checkedRequest   *Request         // see checkEncoding
+	runningRequest   *Request
 	onTransactionEnd func()
 	calledUnderKey   bool           // the innermost running routine began under an idempotency key
 	enclosures       int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
@@ -243,6 +243,8 @@ func (s *Session) setInitial(name, value string) (err error) {
 // step is one thing that a request asks for. A Query is a step for each of its statements, and both it
 // and a Sync end with a stepFinish and a stepReady.
 type step struct {
+	beginsRequest bool // it is the first of those that its request is divided into
+
 	kind       stepKind
 	request    *Request
 	statement  *statement      // of a Parse or of a stepSimple
@@ -329,7 +331,7 @@ func (s *Session) runBatch(ctx context.Context, requests []Request) error {
 			s.onTransactionEnd()
 		}
 	}
-	s.timedRequest, s.checkedRequest = nil, nil
+	s.timedRequest, s.runningRequest = nil, nil
 	for _, st := range s.steps {
 		if st.copied != nil {
 			st.copied.share.Release(&s.account)
@@ -360,6 +362,7 @@ func (s *Session) divide(requests []Request) []step {
 	s.batchEncoding = s.settings.current.Encoding
 	for i := range requests {
 		r := &requests[i]
+		first := len(s.steps)
 		if s.settings.current.Encoding != 0 {
 			s.decodeStatement(r)
 		}
@@ -378,6 +381,7 @@ func (s *Session) divide(requests []Request) []step {
 		default:
 			s.steps = append(s.steps, step{request: r})
 		}
+		s.steps[first].beginsRequest = true
 	}
 	return s.steps
 }

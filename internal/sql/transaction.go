@@ -539,6 +539,7 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 		err = s.commit()
 	}
 	if n.Chain && err == nil {
+		s.timeRequest()
 		s.open()
 		t.explicit = true
 		t.readOnly = readOnly

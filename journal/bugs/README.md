@@ -94,9 +94,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
 - [LD10. The feed drops RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md) (open)
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (open), if its `--join` names none of the others.
-- [TH4. A pipeline keeps an encoding that its COMMIT or ROLLBACK has ended](5e2a1ea6/th4-pipeline-ignores-a-restored-encoding.md) (open)
-- [TH5. In a pipeline, `COMMIT AND CHAIN` keeps the last transaction's `now()`](5e2a1ea6/th5-chained-transaction-keeps-the-batchs-time.md) (open)
-- [TH3. An addition's RETURNING is printed in an encoding that is set after it](5e2a1ea6/th3-later-encoding-commits-in-doubt.md) (open)
 - [TB6. A pipeline goes on in its old encoding after `SET client_encoding`](5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md) (open)
 - [TB5. An addition whose RETURNING cannot be encoded commits, and says `40003`](5e2a1ea6/tb5-unprintable-returning-commits.md) (open)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
@@ -226,6 +223,9 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TF3. A poller whose lock is an UPDATE skipped committed rows](5e2a1ea6/tf3-poller-under-an-update-misses-rows.md)
 - [KB37. A large commit on a slow link failed others, or was sent again and again](5e2a1ea6/kb37-large-commit-on-a-slow-link.md)
 - [TD1. A running machine's snapshot from before a reboot votes at once](5e2a1ea6/td1-snapshot-from-before-a-reboot-votes.md)
+- [TH3. An addition's RETURNING is printed in an encoding that is set after it](5e2a1ea6/th3-later-encoding-commits-in-doubt.md)
+- [TH4. A pipeline keeps an encoding that its COMMIT or ROLLBACK has ended](5e2a1ea6/th4-pipeline-ignores-a-restored-encoding.md)
+- [TH5. In a pipeline, `COMMIT AND CHAIN` keeps the last transaction's `now()`](5e2a1ea6/th5-chained-transaction-keeps-the-batchs-time.md)
 
 ## The faults of 85308f66
 

@@ -1,13 +1,6 @@
 package node
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"regionfast/internal/check/knownbug"
-)
+import "testing"
 
 func TestAnAdditionsRowIsPrintedInTheEncodingOfItsStatement(t *testing.T) {
 	t.Parallel()
@@ -19,8 +12,5 @@ func TestAnAdditionsRowIsPrintedInTheEncodingOfItsStatement(t *testing.T) {
 		conn := n.connect("admin").PgConn()
 		err = conn.Exec(t.Context(), "UPDATE t SET balance = balance - 10 WHERE id = 1 RETURNING *; SET client_encoding = LATIN1").Close()
 	}
-	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); err != nil && (!isRefusal || refusal.Code != "40003") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "TH3", err)
+	ok(t, err)
 }

@@ -7,10 +7,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionfast/internal/check/faketime"
-	"regionfast/internal/check/knownbug"
 )
 
-func TestAPipelineFollowsAnEncodingThatItsCommitRestores(t *testing.T) {
+func TestAPipelineIsNotReadInAnEncodingThatItsCommitHasEnded(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		f := serveInFakeTime(t)
 		conn := f.connect().PgConn()
@@ -20,12 +19,9 @@ func TestAPipelineFollowsAnEncodingThatItsCommitRestores(t *testing.T) {
 		batch.ExecParams("COMMIT", nil, nil, nil, nil)
 		batch.ExecParams("INSERT INTO holders VALUES ('ü') RETURNING length(name)", nil, nil, nil, nil)
 		results, err := conn.ExecBatch(t.Context(), &batch).ReadAll()
-		f.must(err)
-		var symptom error
-		if string(results[1].Rows[0][0]) == "2" {
-			symptom = errors.New("UTF-8 was read as LATIN1")
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != "0A000" {
+			t.Errorf("got %d results, and %v", len(results), err)
 		}
-		knownbug.Expect(t, "TH4", symptom)
 	})
 }
 
@@ -38,10 +34,8 @@ func TestAChainedTransactionOfAPipelineHasItsOwnTime(t *testing.T) {
 		}
 		results, err := f.connect().PgConn().ExecBatch(t.Context(), &batch).ReadAll()
 		f.must(err)
-		var symptom error
 		if string(results[1].Rows[0][0]) == string(results[3].Rows[0][0]) {
-			symptom = errors.New("two transactions that began three seconds apart have one time")
+			t.Error("two transactions that began three seconds apart have one time")
 		}
-		knownbug.Expect(t, "TH5", symptom)
 	})
 }
