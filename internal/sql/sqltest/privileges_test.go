@@ -211,7 +211,7 @@ func TestChangesOfOwnersAndOfExecuteHoldAtOnceOnEveryNode(t *testing.T) {
 		CREATE FUNCTION who() RETURNS name LANGUAGE sql SECURITY DEFINER AS 'SELECT current_user'`)
 	const (
 		asAdmin = "SELECT WHERE who() = 'admin'"
-		useKey  = "SELECT set_config('regionfast.idempotency_key', gen_random_uuid()::text, true), count(*) FROM some_secrets"
+		useKey  = "BEGIN; SELECT set_config('regionfast.idempotency_key', gen_random_uuid()::text, true); COMMIT; SELECT"
 	)
 	for _, step := range []struct{ change, statement, want string }{
 		{"GRANT EXECUTE ON FUNCTION who TO PUBLIC", asAdmin, "SELECT 1"},
