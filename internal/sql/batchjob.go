@@ -361,6 +361,7 @@ func (r *runner) beginJob(p *exec.Plan) error {
 // beginJobStatement follows the decision whether the client's statement is lone.
 func (r *runner) beginJobStatement(p *portal) {
 	a := &r.attempt
+	r.s.txn.lastRun.statementWrites = false
 	a.job.isLast = p.statement.node.GetExecuteStmt() == nil && !a.lingers
 	if a.lone { // any plan before it has only worked out its arguments
 		a.job.hasBegun = false

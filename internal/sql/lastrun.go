@@ -20,7 +20,9 @@ const maxFencedIdle = time.Second
 
 // lastRun is what a transaction that cannot run again keeps for that.
 type lastRun struct {
-	writes  bool               // a plan that writes has begun
+	writes          bool // a plan that writes has begun
+	statementWrites bool // and has in the client's running statement
+
 	scanned map[catalog.ID]int // the rows of its whole scans
 	fenced  []catalog.ID
 	due     []*catalog.Table // those of them whose fences have yet to be put up
@@ -34,7 +36,8 @@ type lastRun struct {
 func (s *Session) considerFence(read exec.Read) error {
 	l := &s.txn.lastRun
 	id := read.Table.ID
-	writes := l.writes || s.runner.hasWritten() // or its procedure has, before a COMMIT
+	// An earlier statement counts only if it has left a row to write. A procedure counts even after its COMMIT.
+	writes := l.statementWrites || l.writes && s.txn.hasWrites() || s.runner.hasWritten()
 	if !read.Whole || !writes || s.internal || slices.Contains(l.fenced, id) {
 		return nil
 	}
@@ -54,6 +57,8 @@ func (s *Session) considerFence(read exec.Read) error {
 		return err
 	} else if !s.isWrittenSince(read.Table, max(snapshot.Add(-busyWithin), 1)) {
 		return nil
+	} else if !s.Txn().ReadsHold(s.env.Context) {
+		return nil // the snapshot cannot move up, and the transaction may yet end with nothing to write
 	}
 	restart := s.Txn().Restart()
 	if restart != nil {
@@ -77,7 +82,9 @@ func (s *Session) mayFenceNow(table *catalog.Table) bool {
 // putUpDueFences comes before each plan runs.
 func (s *Session) putUpDueFences(p *exec.Plan) error {
 	l := &s.txn.lastRun
-	l.writes = l.writes || p.Targets != nil
+	if p.Targets != nil {
+		l.writes, l.statementWrites = true, true
+	}
 	for len(l.due) > 0 {
 		rows := kv.KeySet{Span: l.due[0].Primary.Span(), Only: l.due[0].Primary.Member()}
 		if _, err := s.Txn().Fence(s.env.Context, []kv.KeySet{rows}); err != nil {

@@ -23,7 +23,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md) (open)
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It and the next two come from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [TI1. A report fails after a write of no row](5e2a1ea6/ti1-report-after-an-empty-write-fails.md) (open)
 - [TI2. A schema change fails a report that has yet to read the table](5e2a1ea6/ti2-index-fails-a-report-before-its-first-read.md) (open)
 - [KB24. FOR KEY SHARE and LOCK TABLE keep out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md) (partly fixed).
   `FOR KEY SHARE` blocks nobody. `LOCK TABLE` keeps out no reader and no schema change. Transactions stay serializable.
@@ -101,6 +100,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TI1. A report fails after a write of no row](5e2a1ea6/ti1-report-after-an-empty-write-fails.md)
 - [F9. A role made a definer's lock last for as long as it liked](5e2a1ea6/f9-execute-prolongs-a-lent-lock.md)
 - [L8, KB42. A SKIP LOCKED claim locked the whole queue, or starved](5e2a1ea6/l8-claims-lock-too-much-or-starve.md)
 - [L11. Payments on a hot row failed beside a large UPDATE](5e2a1ea6/l11-payments-fail-at-a-fence.md)

@@ -22,10 +22,21 @@ func conflictOfSum(report openSession) error {
 
 func TestAReportKeepsItsSnapshotAfterAWriteOfNoRow(t *testing.T) {
 	n := nodeWithRows(t)
-	n.run("CREATE TABLE runs (id int PRIMARY KEY)", "INSERT INTO rows SELECT generate_series(101, 3000), 0")
-	report := n.openSession("BEGIN", "DELETE FROM runs WHERE id = 5", "SELECT v FROM rows WHERE id = 1")
-	n.run("UPDATE rows SET v = v + 1 WHERE id = 1")
-	knownbug.Expect(t, "TI1", conflictOfSum(report))
+	n.run("CREATE TABLE runs (id int PRIMARY KEY)", "INSERT INTO runs VALUES (1)", "INSERT INTO rows SELECT generate_series(101, 3000), 0")
+	const sum = "SELECT sum(v) FROM rows"
+	for _, c := range []struct{ first, scan string }{
+		{"DELETE FROM runs WHERE id = 5", sum},
+		{"INSERT INTO runs VALUES (1) ON CONFLICT DO NOTHING", sum},
+		{"SAVEPOINT p; INSERT INTO runs VALUES (2); ROLLBACK TO p", sum},
+		{"SELECT 1", "INSERT INTO runs " + sum + " HAVING sum(v) < 0"},
+	} {
+		report := n.openSession("BEGIN", c.first, "SELECT v FROM rows WHERE id = 1")
+		n.run("UPDATE rows SET v = v + 1 WHERE id = 1")
+		if _, code := report.try(c.scan); code != "" {
+			t.Errorf("after %q, %q ended with %s", c.first, c.scan, code)
+		}
+		report.ends("COMMIT", "")
+	}
 }
 
 // The bug does not always show if seconds pass after the change, so this tries until it does.
