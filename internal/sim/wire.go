@@ -173,12 +173,19 @@ func (c *cluster) onReplies(m world.Message) {
 	for coder := codec.Reader(append([]byte(nil), m.Data...)); coder.More(); {
 		var reply rpc.Reply
 		reply.Code(coder)
-		if reply.Status == rpc.OK && c.asked[reply.ID] != nil {
+		if reply.Status == rpc.OK && c.asked[reply.ID] != nil && !c.outlivesItsJob(c.asked[reply.ID]) {
 			c.served = append(c.served, served{m.From.Node, c.Now(), c.asked[reply.ID], reply})
 		} else if reply.Status == rpc.Stored {
 			c.checkStored(m.From.Node, &reply)
 		}
 	}
+}
+
+// outlivesItsJob reports whether a read is a late copy, of a reserved job that has since committed at its timestamp.
+// Nobody waits for its answer, which may have the job's own writes.
+func (c *cluster) outlivesItsJob(q *rpc.Request) bool {
+	isJob := func(t *history.Txn) bool { return t.Version.Time == q.Time && t.Version.Txn.Gateway == q.Owner.Gateway }
+	return q.Flags&rpc.Holding != 0 && q.Kind != rpc.Lock && slices.ContainsFunc(c.txns, isJob)
 }
 
 // lowestLatest reads every node's time, and checks that none is below what another has seen as past.
