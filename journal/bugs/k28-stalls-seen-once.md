@@ -8,6 +8,7 @@ no fault, and a shard's turn of 375 ms. By reading (K41), nothing bounds the tim
 tombstones, on a snapshot's chunk, or on a transaction's read spans.
 Beside migrations of 40,000 rows and moving leases, 3 of 2,291 payments got `40P01` in one run, and none in the next. Beside
 migrations on hot rows the slowest payment once took 26 s, against 13 s in one run at 6d63ac8e, and four whole ones got `40001`.
+In one of 40 runs of the independent reproduction R3, none of five nodes answered for 25 s. Its logs were not kept.
 
 **Cause.** Not known. Admission has been replaced since the first.
 

@@ -21,3 +21,20 @@ The first run of 207d288e missed the p99 of 200 ms, so it does not count as hold
 [the clock's witnesses](../stopped-clocks.md), which is local in a region of three machines. No other fix shows in the CPU. The peak was not measured.
 
 ## Runs
+
+| Commit | What ran | Result |
+| --- | --- | --- |
+| 33aa0831 | `.ci/run`, at a load of about 100 on 32 cores | It failed. A planted bug no longer fitted its source, which was mended. Three tests of `server/node` ran out of time under the race detector, which found no race. |
+| f8286cb0 | 10,000 fresh seeds, from 910000001 | All passed. The fixes of TD1, TH3 to TH5 and TI1 came later. |
+| 207d288e | The independent reproductions on clocks, locks and disks | All 40 passed. |
+| 49291e12 | The independent reproductions of the worst bugs | All 50 passed. |
+| 49291e12 | Those on loads, SQL, clients, connectors, the operator's tools and rights | 49 of 59 passed. E4 to E6, F4, KB14, KB25, KB28, KB29, KB60 and LD10 are open. |
+| 49291e12 | The independent reproductions of bugs fixed earlier | All 170 passed. |
+| 49291e12 | The independent fault tests | 58 of 59 passed. |
+| 49291e12 | `regionfast verify` | Every promise was kept. |
+
+The fault test that did not pass, twice, is U4. Its set-up needs a payment of under 130 ms, and one takes 193 to 195 ms with the trip to the
+witnesses, so it never reaches its fault. A copy with a limit of 230 ms passed. That copy is less strict, and does not replace it.
+
+One of the 170, R3, failed once on an earlier commit: none of the five nodes answered for 25 s. Its logs were not kept. It then passed 39 times of 39,
+which does not explain it.
