@@ -1,0 +1,17 @@
+# TL1. After the upgrade from 5e2a1ea6, an index misses rows and takes duplicates
+
+Status: open. Found by an independent test of upgrades and the operator's tools. It came with [the fix of PG1](pg1-star-of-a-scalar.md).
+
+**The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/operations.md#what-an-upgrade-rebuilds).
+
+**To repeat it.**
+
+1. Under 5e2a1ea6, make an IMMUTABLE function `tagkey(a text[])` with the body `SELECT jsonb_agg(t.* ORDER BY t)::text FROM unnest(a) t`.
+2. Give a table a unique index on `tagkey(tags)`, and some rows.
+3. Start the new build on that folder, or restore its backup or archive.
+4. `WHERE tagkey(tags) = tagkey('{a,b7}')` finds no row, and a duplicate of that row commits. The index is valid, and no error is logged.
+
+It showed in four runs of four. The index is right with `t` in place of `t.*`, and after an upgrade from 85308f66 or a1363c0.
+
+**Cause.** `t.*` was a row and is now a scalar, but `exprversion.Revision` is still 1. The fix of PG4 changes a result too, which was not tried.
+The changelog's REINDEX would mend this, but is advised only for functions that rely on a setting.
