@@ -70,7 +70,7 @@ Of the reports above, only the volume by day is within it. A quiet machine, and 
   encoding of an export are on one core too.
 - Workers are on the gateway only. With several nodes in a region, the others serve pages on their shards, at their old pace.
 - Rows that are not yet flushed have no size, so a table that has just been written may be read on one core.
-- A grouping that the leaseholders count does not spill, nor does a join in a statement that has effects.
+- A join in a statement that has effects does not spill.
 
 ## An attack
 

@@ -173,6 +173,9 @@ type Share struct {
 	large bool // it has been given the whole Allowance
 }
 
+// Taken returns how much the Share has taken from the Pool.
+func (s *Share) Taken() int { return s.taken }
+
 func (s *Share) allowance() int {
 	if s.Whole {
 		return 0

@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"regionfast/internal/base/codec"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/types"
@@ -202,6 +203,7 @@ func (a *Aggregate) Run(c *Context, emit func() error) error {
 		return err
 	}
 	c.used -= int64(groups.bytes())
+	c.giveBack(groups.bytes())
 	groups = groupTable{}
 	return a.emitSorted(c, &others, emit)
 }
@@ -214,11 +216,10 @@ func (a *Aggregate) emitSorted(c *Context, rows *largeSorter, emit func() error)
 	row, err := rows.next(c)
 	for row != nil && err == nil {
 		var group groupTable
-		c.load(a.Reads, row[1:])
+		c.load(a.Reads, row[2:])
 		err = group.open(c, a)
 		for key := row[0].Str(); err == nil && row != nil && row[0].Str() == key; {
-			c.load(a.Reads, row[1:])
-			if err = group.accumulate(c, a, 0); err == nil {
+			if err = a.addSetAside(c, &group, row); err == nil {
 				row, err = rows.next(c)
 			}
 		}
@@ -230,34 +231,56 @@ func (a *Aggregate) emitSorted(c *Context, rows *largeSorter, emit func() error)
 	return err
 }
 
+// addSetAside adds to a table's only group a row that has been set aside. That has the group's key, the totals of a range
+// or else NULL, and the values of a.Reads.
+func (a *Aggregate) addSetAside(c *Context, group *groupTable, values []types.Value) error {
+	if values[1].IsNull() {
+		c.load(a.Reads, values[2:])
+		return group.accumulate(c, a, 0)
+	}
+	var coder codec.Coder
+	coder.Borrow([]byte(values[1].Str()))
+	totals := make([]row.Total, len(a.Calls))
+	for i := range totals {
+		totals[i].Code(&coder)
+	}
+	if err := coder.Err(); err != nil {
+		return err
+	}
+	return group.merge(c, a, 0, totals)
+}
+
 // addInput adds the input's rows to their groups. Once those fill their memory, it sets the rows of any others aside.
 func (a *Aggregate) addInput(c *Context, groups *groupTable, others *largeSorter) error {
+	groups.mayFill = len(a.Keys) > 0
+	setAside := func(totals types.Value) error {
+		return others.addKeyed(c, []types.Value{types.NewString(string(groups.keys.key)), totals}, a.Reads)
+	}
 	add := func() error {
-		if _, err := groups.keys.encode(c, a.Keys); err != nil {
-			return err
-		}
-		if groups.isFull {
-			if _, found := groups.keys.find(); !found {
-				return others.addKeyed(c, []types.Value{types.NewString(string(groups.keys.key))}, a.Reads)
-			}
-		}
-		group, err := groups.find(c, a)
+		group, hasRoom, err := groups.current(c, a)
 		if err != nil {
 			return err
+		} else if !hasRoom {
+			return setAside(types.Null)
 		}
 		return groups.accumulate(c, a, group)
 	}
 	scan, ok := a.Input.(*Scan)
 	if !ok || a.Counting == nil || slices.Contains(c.largeJoins, Node(a)) {
-		groups.mayFill = len(a.Keys) > 0
 		return c.metered(a.Input).Run(c, add)
 	}
 	merge := func(totals []row.Total) error {
-		group, err := groups.current(c, a)
-		for i := 0; i < len(a.Calls) && err == nil; i++ {
-			err = a.Calls[i].merge(c, groups.states[group*len(a.Calls)+i], &totals[i])
+		group, hasRoom, err := groups.current(c, a)
+		if err != nil {
+			return err
+		} else if hasRoom {
+			return groups.merge(c, a, group, totals)
 		}
-		return err
+		var coder codec.Coder
+		for i := range a.Calls {
+			totals[i].Code(&coder)
+		}
+		return setAside(types.NewString(string(coder.Written())))
 	}
 	return c.measured(scan, add, func(add func() error) error { return scan.run(c, a.Counting, merge, add) })
 }

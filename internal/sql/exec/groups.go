@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/types"
 )
@@ -56,17 +57,32 @@ func (g *groupTable) find(c *Context, a *Aggregate) (int, error) {
 	group, added, err := g.keys.add(c)
 	if added && err == nil {
 		err = g.open(c, a)
-		g.isFull = g.mayFill && c.mustSpill(g.bytes()/2)
+		g.isFull = g.mayFill && c.tableMustSpill(g.bytes())
 	}
 	return group, err
 }
 
-// current returns the group that the row in the slots is in.
-func (g *groupTable) current(c *Context, a *Aggregate) (int, error) {
+// current returns the group that the row in the slots is in, unless that is new and the table is full.
+func (g *groupTable) current(c *Context, a *Aggregate) (group int, hasRoom bool, err error) {
 	if _, err := g.keys.encode(c, a.Keys); err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	return g.find(c, a)
+	if g.isFull {
+		group, hasRoom = g.keys.find()
+		return group, hasRoom, nil
+	}
+	group, err = g.find(c, a)
+	return group, true, err
+}
+
+// merge adds what a range has counted to a group.
+func (g *groupTable) merge(c *Context, a *Aggregate, group int, totals []row.Total) error {
+	for i, call := range a.Calls {
+		if err := call.merge(c, g.states[group*len(a.Calls)+i], &totals[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // accumulate adds the row in the slots to a group.
@@ -235,13 +251,14 @@ func (a *Aggregate) sweep(s *sweep, emit func() error) error {
 	seen := new(sharedSeen)
 	owns := make([]*groupTable, s.workers)
 	var held atomic.Int64
-	room, maySpill := int64(c.workMemory()), c.Session.Spilling().Folder != nil
+	gauge, maySpill := c.gauge(), c.maySpill()
+	gauge.unused = 0 // the workers cannot use that
 	work := func(w *worker) error {
 		owns[w.number] = &w.groups
 		w.seen = seen
 		before := w.used
 		err := a.addPiece(w, shared)
-		if held.Add(w.used-before)/2 > room && maySpill && err == nil {
+		if gauge.tableIsFull(int(held.Add(w.used-before))) && maySpill && err == nil {
 			return errTableTooLarge
 		}
 		return err

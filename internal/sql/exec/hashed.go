@@ -151,7 +151,7 @@ func (h *Hashed) keep(c *Context, t *hashedRows) error {
 		return nil
 	}
 	err := t.insert(c, h.Keys, h.Carry, false)
-	if ownFault(err) || err == nil && t.size() > max(c.workMemory(), leastHashedBytes) {
+	if ownFault(err) || err == nil && t.size() > max(c.gauge().share, leastHashedBytes) {
 		t.forgone = true
 		t.drop(c)
 		return nil

@@ -162,7 +162,7 @@ func (j *Join) build(c *Context, t *hashTable, overflow func() (add func() error
 			return add()
 		}
 		err = t.insert(c, j.RightKeys, j.RightCarry, j.oneWillDo())
-		if err == nil && mayOverflow && c.mustSpill(t.size()/2) {
+		if err == nil && mayOverflow && c.tableMustSpill(t.size()) {
 			add, err = overflow()
 		}
 		return err
@@ -172,9 +172,8 @@ func (j *Join) build(c *Context, t *hashTable, overflow func() (add func() error
 // oneWillDo reports whether the join needs only one right row for each key.
 func (j *Join) oneWillDo() bool { return j.Kind >= Semi && j.On == nil }
 
-// match pairs the left row with those of a bucket, if it has one. For a full join, it marks the right rows that match.
-func (j *Join) match(c *Context, t *hashTable, bucket int, found bool, used []bool, emit func() error) error {
-	matched := false
+// match pairs the left row with those of a bucket. For a full join, it marks the right rows that match.
+func (j *Join) match(c *Context, t *hashTable, bucket int, used []bool, emit func() error) (matched bool, _ error) {
 	visit := func(row int32) (enough bool, _ error) {
 		ok, err := j.pair(c, emit)
 		matched = matched || ok
@@ -183,12 +182,8 @@ func (j *Join) match(c *Context, t *hashTable, bucket int, found bool, used []bo
 		}
 		return matched && j.Kind >= Semi, err
 	}
-	if found {
-		if err := t.eachCandidate(c, bucket, j.Ways, j.RightCarry, visit); err != nil {
-			return err
-		}
-	}
-	return j.conclude(c, matched, emit)
+	err := t.eachCandidate(c, bucket, j.Ways, j.RightCarry, visit)
+	return matched, err
 }
 
 // hashJoin is one run of a join that reads its right side once.
@@ -219,7 +214,9 @@ func (h *hashJoin) ensureTable(c *Context) (err error) {
 		h.large = newLargeJoin(h.Join)
 		add := func() error { return h.large.addRight(c) }
 		err := table.replay(c, h.RightCarry, add)
+		freed := table.size()
 		table.release(c)
+		c.giveBack(freed)
 		*table = hashTable{}
 		return add, err
 	})
@@ -243,7 +240,14 @@ func (h *hashJoin) takeLeftRow(c *Context, emit func() error) error {
 	word := wordOf(h.probe.key)
 	table := &h.parts[word.part(len(h.parts))]
 	bucket, found := table.keys.numberOf(word, h.probe.key)
-	return h.match(c, table, bucket, found, h.used, emit)
+	if !found {
+		return h.conclude(c, false, emit)
+	}
+	matched, err := h.match(c, table, bucket, h.used, emit)
+	if err != nil {
+		return err
+	}
+	return h.conclude(c, matched, emit)
 }
 
 // hash joins the rows for which runLeft calls probe.

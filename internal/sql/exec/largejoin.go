@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionfast/internal/sql/spill"
 	"regionfast/internal/sql/types"
 )
 
@@ -25,7 +26,9 @@ type largeJoin struct {
 
 	matches  hashTable // the right rows that have the present key
 	numbers  []types.Value
-	used     []bool
+	used     []bool        // for each of those, and in a full join for each of the surplus too
+	surplus  *spill.Run    // the rest of them, if they do not all fit in memory
+	file     *spill.File   // of the surplus
 	upcoming []types.Value // the right row after those, or nil
 }
 
@@ -39,7 +42,17 @@ func (l *largeJoin) release(c *Context) {
 	l.left.release(c)
 	l.right.release(c)
 	l.result.release(c)
+	l.dropMatches(c)
+}
+
+func (l *largeJoin) dropMatches(c *Context) {
 	l.matches.release(c)
+	l.matches = hashTable{buckets: make([][]int32, 1)}
+	l.numbers, l.used = l.numbers[:0], l.used[:0]
+	if l.file != nil {
+		l.file.Close()
+	}
+	l.file, l.surplus = nil, nil
 }
 
 // addSide adds the row in the slots to one side. Rows with a NULL among their keys get one that no other row has.
@@ -78,7 +91,7 @@ func (l *largeJoin) finish(c *Context, emit func() error) (err error) {
 			}
 		}
 		keep := func() error { return l.result.addKeyed(c, []types.Value{keys[1], types.Null}, carry) }
-		return l.match(c, &l.matches, 0, l.matches.rows > 0, l.used, keep)
+		return l.joinLeftRow(c, keep)
 	})
 	if err == nil && l.Kind == FullOuter {
 		err = l.seek(c, types.Null) // which is above every key
@@ -93,18 +106,26 @@ func (l *largeJoin) finish(c *Context, emit func() error) (err error) {
 
 // seek makes the right rows of a key the matches, and deals with all those before them.
 func (l *largeJoin) seek(c *Context, key types.Value) (err error) {
-	for i := 0; i < len(l.used) && err == nil; i++ {
+	for i := 0; i < l.matches.rows && err == nil; i++ {
 		if !l.used[i] {
 			err = l.keepUnmatched(c, l.numbers[i], l.matches.row(i, len(l.RightCarry)))
 		}
 	}
-	l.matches.release(c)
-	l.matches = hashTable{buckets: make([][]int32, 1)}
-	l.numbers, l.used = l.numbers[:0], l.used[:0]
+	if err == nil && l.Kind == FullOuter {
+		err = l.eachOfSurplus(c, func(i int, row []types.Value) (bool, error) {
+			if l.used[i] {
+				return false, nil
+			}
+			return false, l.keepUnmatched(c, row[0], row[1:])
+		})
+	}
+	l.dropMatches(c)
 	for err == nil && l.upcoming != nil && types.Compare(l.upcoming[0], key) <= 0 {
 		number, values := l.upcoming[1], l.upcoming[2:]
 		if types.Compare(l.upcoming[0], key) < 0 {
 			err = l.keepUnmatched(c, number, values)
+		} else if c.sortMustSpill(l.matches.bytes) {
+			return l.spillMatches(c, key)
 		} else {
 			c.load(l.RightCarry, values)
 			l.matches.buckets[0] = append(l.matches.buckets[0], int32(l.matches.rows))
@@ -116,6 +137,66 @@ func (l *largeJoin) seek(c *Context, key types.Value) (err error) {
 		err = cmp.Or(err, readErr)
 	}
 	return err
+}
+
+// spillMatches makes the remaining right rows of a key the surplus.
+func (l *largeJoin) spillMatches(c *Context, key types.Value) (err error) {
+	if l.file, err = c.Session.Spilling().Folder.Create(); err != nil {
+		return err
+	}
+	l.surplus, err = l.file.Write(func() (row []types.Value, err error) {
+		if l.upcoming == nil || types.Compare(l.upcoming[0], key) != 0 {
+			return nil, nil
+		}
+		if l.Kind == FullOuter {
+			l.used = append(l.used, false)
+		}
+		row = l.upcoming[1:]
+		l.upcoming, err = l.right.next(c)
+		return row, err
+	})
+	return err
+}
+
+// eachOfSurplus gives visit each row of the surplus, which begins with its number, and its place in l.used.
+func (l *largeJoin) eachOfSurplus(c *Context, visit func(i int, row []types.Value) (enough bool, _ error)) error {
+	if l.surplus == nil {
+		return nil
+	}
+	buffer := l.surplus.Open(runBuffer(c, 1))
+	defer c.Grow(-buffer)
+	if err := c.Grow(buffer); err != nil {
+		return err
+	}
+	for i := l.matches.rows; ; i++ {
+		row, err := l.surplus.Next()
+		if err := cmp.Or(err, c.tick()); row == nil || err != nil {
+			return err
+		}
+		if enough, err := visit(i, row); enough || err != nil {
+			return err
+		}
+	}
+}
+
+// joinLeftRow pairs the left row that is in the slots with the right rows of the present key.
+func (l *largeJoin) joinLeftRow(c *Context, keep func() error) error {
+	matched, err := l.match(c, &l.matches, 0, l.used, keep)
+	if err == nil && (!matched || l.Kind < Semi) {
+		err = l.eachOfSurplus(c, func(i int, row []types.Value) (bool, error) {
+			c.load(l.RightCarry, row[1:])
+			ok, err := l.pair(c, keep)
+			matched = matched || ok
+			if ok && l.Kind == FullOuter {
+				l.used[i] = true
+			}
+			return matched && l.Kind >= Semi, err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return l.conclude(c, matched, keep)
 }
 
 // keepUnmatched adds a right row to the end of a full join's result.

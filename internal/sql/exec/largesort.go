@@ -3,39 +3,17 @@ package exec
 import (
 	"cmp"
 	"container/heap"
-	"math"
+	"slices"
 
 	"regionfast/internal/sql/spill"
 	"regionfast/internal/sql/types"
 )
 
-// One operator may hold one part in operatorShares of a node's memory for SQL, before it turns to the disk.
-const operatorShares = 6
-
-// workMemory returns that many bytes.
-func (c *Context) workMemory() int {
-	if c.Env.Account() == nil || c.Session == nil {
-		return math.MaxInt
-	}
-	return cmp.Or(c.Session.Spilling().WorkMemory, int(c.Env.Account().Pool.Limit/operatorShares))
-}
-
-// Spilling says where a statement's operators put what does not fit in memory, and when.
-type Spilling struct {
-	Folder     *spill.Folder // if it is nil, they take all the memory that they can get
-	WorkMemory int           // if it is not zero, it replaces an operator's usual share, as tests need
-	TaskRows   int           // likewise, the fewest rows that are worth a core of their own
-}
-
-// mustSpill reports whether an operator that holds so many bytes is to take no more.
-func (c *Context) mustSpill(bytes int) bool {
-	return bytes > c.workMemory() && c.Session.Spilling().Folder != nil
-}
-
 // largeSorter sorts any number of rows. It writes them to the disk in sorted runs if need be, and merges those.
 type largeSorter struct {
 	sorter
 	taken   int // of the rows in memory
+	widest  int // the largest average size of a row in any run
 	file    *spill.File
 	runs    []sortedRun
 	merging runMerger // of those, once all rows are in
@@ -49,8 +27,12 @@ type sortedRun struct {
 	row    []types.Value // its next, while they are
 }
 
-// mergeWidth runs of one size are merged into one, so that their buffers do not grow with the input.
-const mergeWidth = 128
+const (
+	// At most maxMergeWidth runs are merged at once, so that their buffers do not grow with the input.
+	maxMergeWidth = 128
+	// A run is read through a buffer of between these sizes.
+	leastRunBuffer, mostRunBuffer = 1 << 10, 32 << 10
+)
 
 // addKeyed adds a row that begins with some values, and goes on with those of some slots.
 func (s *largeSorter) addKeyed(c *Context, first []types.Value, slots []Slot) error {
@@ -58,7 +40,7 @@ func (s *largeSorter) addKeyed(c *Context, first []types.Value, slots []Slot) er
 	for _, slot := range slots {
 		row = append(row, c.slots[slot])
 	}
-	if err := s.keep(c, row); err != nil || !c.mustSpill(s.bytes) {
+	if err := s.keep(c, row); err != nil || !c.sortMustSpill(s.bytes) {
 		return err
 	}
 	return s.spill(c)
@@ -75,25 +57,50 @@ func (s *largeSorter) spill(c *Context) (err error) {
 	}
 	run, err := s.file.Write(func() ([]types.Value, error) { return s.next(c) })
 	s.runs = append(s.runs, sortedRun{Run: run})
+	s.widest = max(s.widest, s.bytes/len(s.rows))
 	s.free(c)
+	c.giveBack(s.bytes)
 	s.sorter, s.taken = sorter{keys: s.keys}, 0
-	for err == nil && len(s.runs) >= mergeWidth && s.runs[len(s.runs)-mergeWidth].merges == s.runs[len(s.runs)-1].merges {
-		err = s.mergeLast(c)
+	width := s.mergeWidth(c)
+	for err == nil {
+		merges := s.runs[len(s.runs)-1].merges
+		first := slices.IndexFunc(s.runs, func(run sortedRun) bool { return run.merges == merges })
+		if len(s.runs)-first < width {
+			break
+		}
+		err = s.mergeFrom(c, first, width)
 	}
 	return err
 }
 
-func (s *largeSorter) mergeLast(c *Context) (err error) {
-	first := len(s.runs) - mergeWidth
-	merged := sortedRun{merges: s.runs[first].merges + 1}
-	m := runMerger{keys: s.keys, runs: s.runs[first:]}
-	defer m.free(c)
-	if err = m.begin(c); err == nil {
-		merged.Run, err = s.file.Write(func() ([]types.Value, error) { return m.next(c) })
+// mergeWidth returns how many runs there is memory to merge at once.
+func (s *largeSorter) mergeWidth(c *Context) int {
+	return min(max(c.gauge().affordable(0)/(leastRunBuffer+s.widest), 2), maxMergeWidth)
+}
+
+// runBuffer returns the size of the buffer for each of so many runs that are read at once.
+func runBuffer(c *Context, runs int) int {
+	return min(max(c.gauge().affordable(0)/2/max(runs, 1), leastRunBuffer), mostRunBuffer)
+}
+
+// mergeFrom merges the runs from one on, so many at a time.
+func (s *largeSorter) mergeFrom(c *Context, first, width int) (err error) {
+	runs := slices.Clone(s.runs[:first])
+	for some := range slices.Chunk(s.runs[first:], width) {
+		merged := sortedRun{merges: some[0].merges + 1}
+		m := runMerger{keys: s.keys, runs: some}
+		if err = m.begin(c); err == nil {
+			merged.Run, err = s.file.Write(func() ([]types.Value, error) { return m.next(c) })
+		}
+		m.free(c)
+		if err != nil {
+			return err
+		}
+		clear(some)
+		runs = append(runs, merged)
 	}
-	clear(s.runs[first:])
-	s.runs = append(s.runs[:first], merged)
-	return err
+	s.runs = runs
+	return nil
 }
 
 // finish comes after the last row has been added, and before next.
@@ -102,6 +109,13 @@ func (s *largeSorter) finish(c *Context) error {
 		return s.sort(c)
 	} else if err := s.spill(c); err != nil {
 		return err
+	}
+	for width := s.mergeWidth(c); len(s.runs) > width; {
+		surplus := len(s.runs) - width
+		merges := (surplus + width - 2) / (width - 1) // each leaves width-1 runs fewer
+		if err := s.mergeFrom(c, max(len(s.runs)-surplus-merges, 0), width); err != nil {
+			return err
+		}
 	}
 	s.merging = runMerger{keys: s.keys, runs: s.runs}
 	return s.merging.begin(c)
@@ -147,10 +161,11 @@ type runMerger struct {
 }
 
 func (m *runMerger) begin(c *Context) error {
+	buffer := runBuffer(c, len(m.runs))
 	for i := range m.runs {
 		run := &m.runs[i]
 		run.number = i
-		if err := cmp.Or(m.charge(c, run.Memory()), m.advance(c, run)); err != nil {
+		if err := cmp.Or(m.charge(c, run.Open(buffer)), m.advance(c, run)); err != nil {
 			return err
 		}
 	}

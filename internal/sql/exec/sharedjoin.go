@@ -63,14 +63,14 @@ func (j *Join) buildInParts(c *Context) (parts []hashTable, _ error) {
 func (j *Join) readRight(s *sweep) (inOrder []*keyedRows, _ error) {
 	var mu sync.Mutex
 	pieces := map[int]*keyedRows{}
-	room := s.c.workMemory()
+	gauge, bytes := s.c.gauge(), 0
 	work := func(w *worker) error {
 		piece, err := j.readPiece(&w.Context)
 		mu.Lock()
 		defer mu.Unlock()
 		pieces[w.job.number] = piece
-		room -= piece.bytes
-		if room < 0 {
+		bytes += piece.bytes
+		if gauge.tableIsFull(2 * bytes) { // the table is built beside the pieces
 			return cmp.Or(err, errTableTooLarge)
 		}
 		return err

@@ -24,7 +24,7 @@ import (
 	"regionfast/internal/sql/types"
 )
 
-// bufferBytes is how much of a Run is read at once.
+// bufferBytes is how much of a Run is read at once, unless Open says otherwise.
 const bufferBytes = 32 << 10
 
 // Folder is where a node's sessions spill. It is safe for concurrent use.
@@ -125,28 +125,37 @@ func (f *File) Write(next func() ([]types.Value, error)) (*Run, error) {
 	return run, failure(err)
 }
 
-// Run is some rows, which can be read once.
+// Run is some rows, which are read in order.
 type Run struct {
 	file        *File
 	start, size int64
 	rows, width int
+	unread      int
 	reader      *bufio.Reader
 	encoded     []byte
 }
 
-// Memory returns how much the run takes while it is read, beside its present row.
-func (r *Run) Memory() int { return int(min(r.size, bufferBytes)) }
+// Open goes to the run's first row. It returns the size of the buffer that it takes, which is at most the one given.
+func (r *Run) Open(buffer int) int {
+	buffer = int(min(r.size, int64(buffer)))
+	if r.reader == nil || r.reader.Size() != buffer {
+		r.reader = bufio.NewReaderSize(nil, buffer)
+	}
+	encrypted := io.NewSectionReader(r.file.file, r.start, r.size)
+	r.reader.Reset(cipher.StreamReader{S: r.file.stream(r.start), R: encrypted})
+	r.unread = r.rows
+	return buffer
+}
 
 // Next returns the next row, or nil at the end.
 func (r *Run) Next() ([]types.Value, error) {
-	if r.rows == 0 {
+	if r.reader == nil {
+		r.Open(bufferBytes)
+	}
+	if r.unread == 0 {
 		return nil, nil
 	}
-	if f := r.file; r.reader == nil {
-		encrypted := io.NewSectionReader(f.file, r.start, r.size)
-		r.reader = bufio.NewReaderSize(cipher.StreamReader{S: f.stream(r.start), R: encrypted}, r.Memory())
-	}
-	r.rows--
+	r.unread--
 	size, err := binary.ReadUvarint(r.reader)
 	if err != nil || size > uint64(r.size) {
 		return nil, failure(errors.Join(err, io.ErrUnexpectedEOF))

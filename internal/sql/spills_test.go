@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/spill"
 )
@@ -23,14 +22,18 @@ func TestAGroupingOfPlainColumnsSpills(t *testing.T) {
 	c := wideEntries(t, smallNode(t))
 	const prefix = "DELETE FROM e WHERE id < 10 AND memo IN (SELECT memo FROM e GROUP BY memo HAVING "
 	c.expect(prefix+"sum(amount + 0) > 1)", "DELETE 0")
-	c.expectKnownAnswer("E4", prefix+"sum(amount) > 1)", "DELETE 0", "ERROR 53200")
+	c.expect(prefix+"sum(amount) > 1)", "DELETE 0")
+	c.must("UPDATE e SET memo = lpad((11990 + id)::text, 1000) WHERE id < 4")
+	c.expect(prefix+"sum(amount) > 1 AND max(id) - min(id) = 11990)", "DELETE 3")
 }
 
 func TestAJoinOnAHotKeySpills(t *testing.T) {
 	c := wideEntries(t, smallNode(t))
 	const prefix, right = "SELECT sum(length(e.memo)) FROM m LEFT JOIN e ON m.id = ", "12000000; SELECT 1"
 	c.expect(prefix+"e.even", right)
-	c.expectKnownAnswer("E5", prefix+"e.hot", right, "ERROR 53200")
+	c.expect(prefix+"e.hot", right)
+	c.expect("SELECT count(m.id), count(*), sum(length(e.memo)) FROM m FULL JOIN e ON m.id / 2 = e.hot AND m.id = e.even",
+		"528|12048|12000000; SELECT 1")
 }
 
 // Cursors keep the reports under way. All fit if they spill early.
@@ -55,5 +58,25 @@ func TestReportsThatRunAtOnceSpill(t *testing.T) {
 	if err := runTogether(100_000); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "E6", runTogether(0))
+	if err := runTogether(0); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOperatorsSpillWhoeverHasTakenTheMemory(t *testing.T) {
+	db := memkv.New()
+	c := wideEntries(t, newEngine(t, db, db))
+	pool := &c.engine.budget
+	taken := pool.Limit - pool.Used() - 3<<20 // which leaves little but room for a page of rows
+	pool.Force(taken)
+	defer pool.Release(taken)
+	for _, query := range []string{
+		"SELECT count(*) FROM (SELECT memo FROM e ORDER BY memo DESC OFFSET 0) s",
+		"SELECT count(*) FROM (SELECT max(amount + 0) FROM e GROUP BY memo) g",
+		"SELECT count(*) FROM (SELECT sum(amount) FROM e GROUP BY memo) g",
+		"SELECT count(*) FROM e a JOIN e b USING (memo) JOIN e c USING (memo)",
+		"SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY memo) n FROM e) w",
+	} {
+		c.expect(query, "12000; SELECT 1")
+	}
 }
