@@ -230,6 +230,9 @@ func (s *Session) Defer(o exec.DeferredCheck) bool {
 	return deferred
 }
 
+// HasDeferred implements exec.Session.
+func (s *Session) HasDeferred() bool { return len(s.txn.deferred) > 0 }
+
 func (t *transaction) defers(key exec.Timing) bool {
 	for _, said := range slices.Backward(t.timing) {
 		if key.Deferrable && (said.names == nil || slices.Contains(said.names, constraintID{key.Table, key.ID})) {

@@ -60,9 +60,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
-- [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md) (open)
-- [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md) (open)
-- [E6. Reports that run at once do not spill in time](5e2a1ea6/e6-reports-at-once-do-not-spill.md) (open)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed).
   A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
@@ -87,7 +84,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   and not explained. So have a wait of 26 s and a few `40P01`s beside large migrations. None gave a wrong answer.
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed).
   A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are accepted.
-  A row that breaks a NOT VALID foreign key cannot change its primary key.
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
 - [LD10. The feed drops RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md) (open)
@@ -100,6 +96,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md)
+- [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)
+- [E6. Reports that run at once do not spill in time](5e2a1ea6/e6-reports-at-once-do-not-spill.md)
+- [KB60, KB23. Three rare statements differed from PostgreSQL](5e2a1ea6/kb60-small-differences.md)
 - [TI1. A report fails after a write of no row](5e2a1ea6/ti1-report-after-an-empty-write-fails.md)
 - [F9. A role made a definer's lock last for as long as it liked](5e2a1ea6/f9-execute-prolongs-a-lent-lock.md)
 - [L8, KB42. A SKIP LOCKED claim locked the whole queue, or starved](5e2a1ea6/l8-claims-lock-too-much-or-starve.md)

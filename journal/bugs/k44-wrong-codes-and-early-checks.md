@@ -18,13 +18,12 @@ of its later versions.
 
 **Test.** `deferred_past_changes.sql`, `postponed_checks.sql`, `deferred_past_renames.sql`, `late_errors.sql`,
 `small_siblings.sql`, `accepted_alike.sql`, `refused_alike.sql` and `analyze_names_columns.sql` in `sqltest/testdata`;
-`known/k44_*.sql` and `known/not_valid_key_checked_again.sql` show what is left. The last is a row that breaks a NOT VALID
-foreign key, and fails with `23503` when its own key changes. To skip that check would let a new row escape a deferred one.
+`known/k44_*.sql` show what is left.
 
 **Cost.** None.
 
 **Known issue.** A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are
-accepted. They are listed below. A row that breaks a NOT VALID foreign key cannot change its primary key.
+accepted. They are listed below.
 
 ## Accepted here
 
@@ -43,7 +42,7 @@ These statements work in PostgreSQL, and fail here with another code than `0A000
 | The offset `-1:` in `make_timestamptz` | `22023` |
 | `generate_series` whose step past the end overflows `numeric` | `22003` |
 | `SET j['a'][-1] = ...`, where `j['a']` is missing | `22023` |
-| A float or a `cidr` in hexadecimal, and a few other rare spellings of values | `22P02` |
+| A `cidr` in hexadecimal, and a few other rare spellings of values | `22P02` |
 | Dropping a column, if a view takes another from `(t.*)`, or a body with BEGIN ATOMIC gives it an alias | `2BP01` |
 | `ALTER TABLE ONLY` that drops a partitioned table's foreign key | `42P16` |
 | Making a view that reads itself, which PostgreSQL reports when it is read | `42P17` |

@@ -51,7 +51,7 @@ above holds the old results, and must be made again.
   fetched, so a SET in between need not affect it. A loop over a query `FOR UPDATE` comes to every row that it has
   locked, even one that its body has changed since. PostgreSQL does that for the rows that it has read ahead: ten at
   first in a function, and none in a procedure that may commit.
-- A `RETURN QUERY` that fails adds no rows. If its error is caught, PostgreSQL keeps those that its plan had come to.
+- A `RETURN QUERY` that joins, groups or writes adds no rows if it fails. If its error is caught, PostgreSQL keeps those that its plan had come to.
 - `inet_server_addr` and `pg_postmaster_start_time` describe the node that the client is connected to.
 - If a `json` value has an escape that text cannot hold, such as `\u0000`, its other parts can still be picked out.
 - An array of a domain's values, as from `array_agg`, is an array of the domain's base type.

@@ -185,6 +185,8 @@ type Session interface {
 	SequenceState(*catalog.Table) (last int64, called bool, err error)
 	// Defer takes over a constraint's check, if that is to wait for the end of the transaction.
 	Defer(DeferredCheck) bool
+	// HasDeferred reports whether any check that Defer has taken over has yet to be made.
+	HasDeferred() bool
 	// AsReplica reports whether the session writes without triggers and foreign keys, as a loader of data may.
 	AsReplica() bool
 	// Cascade runs a foreign key's action as the owner of the table that it changes, and one level deeper in

@@ -222,6 +222,15 @@ func (p *Parent) violation(detail string, args ...any) error {
 	return err.WithDetail(detail, args...)
 }
 
+// excuses reports whether a row that keeps its parent may move to another key unchecked. An old row may break a key that is
+// NOT VALID. One that the transaction has written may have a check to come, which would look for it under its old key.
+func (p *Parent) excuses(c *Context, oldKey base.Key) bool {
+	if !p.Key.NotValid || p.Key.Adding || p.Key.Deferrable && c.Session.HasDeferred() {
+		return false
+	}
+	return !c.Session.Txn().WrittenSince(0, oldKey)
+}
+
 // require asks that the parent of a row exist. For moved, see DeferredCheck.
 func (p *Parent) require(c *Context, values []types.Value, rowKey base.Key, moved bool) error {
 	if c.Session.AsReplica() {

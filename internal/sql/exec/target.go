@@ -366,7 +366,7 @@ func (t *Target) noteForeignKeys(c *Context, event catalog.Event, old oldRow, ke
 	}
 	for _, parent := range t.Parents {
 		same := event == catalog.OnUpdate && sameIn(parent.Columns, old.values, t.values(c))
-		if same && key == old.key {
+		if same && (key == old.key || parent.excuses(c, old.key)) {
 			continue
 		}
 		if err := parent.require(c, t.values(c), key, same); err != nil {

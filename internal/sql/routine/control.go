@@ -328,16 +328,17 @@ func (f *frame) takeFinished(found *rows, count int) (batch [][]types.Value, _ e
 func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
 	switch {
 	case s.Rows != nil:
-		found, err := f.rowsOf(*s.Rows, all)
+		found, err := f.rowsOf(*s.Rows, untilFailure)
 		if err != nil {
 			return err
+		} else if found.failure == nil {
+			f.rowCount = found.count
+			f.setFound(found.count > 0)
 		}
-		f.rowCount = found.count
-		f.setFound(found.count > 0)
 		if err := f.checkReturned(found.typ); err != nil {
 			return err
 		}
-		return f.yieldRows(found)
+		return cmp.Or(f.yieldRows(found), found.failure)
 	case s.Value != nil:
 		v, t, failed := f.evaluate(s.Value)
 		if failed != nil {

@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
@@ -164,8 +165,9 @@ const (
 	onlyRow           // the first, but such a SELECT goes on to a second, to tell that there is one
 	firstValue        // of the first row
 	all
-	allInStages // see rows.finish
-	forCursor   // all, with rows.finish but neither rows.failure nor rows.more
+	untilFailure // all, or if the query streams, those before its rows.failure
+	allInStages  // see rows.finish
+	forCursor    // all, with rows.finish but neither rows.failure nor rows.more
 )
 
 // maxRows returns plan.Options.MaxRows.
@@ -177,6 +179,36 @@ func (w wanted) maxRows() int64 {
 		return 2
 	}
 	return 0
+}
+
+// outlastsFailureOf reports whether the rows count that a plan has given before an error. A loop may leave before the error,
+// and a function that catches it returns what RETURN QUERY had added by then.
+func (w wanted) outlastsFailureOf(p *exec.Plan) bool {
+	return p.Writes == "" && (w == allInStages || w == untilFailure && streams(p.Root))
+}
+
+// streams reports whether any plan of a query would pass the rows of its one source on as they come. For another query,
+// PostgreSQL may fail before its first row.
+func streams(n exec.Node) bool {
+	switch n := n.(type) {
+	case *exec.Scan, *exec.Values, *exec.Expand, *exec.Project, *exec.Filter, *exec.Limit:
+	case *exec.Sort:
+		if len(n.Keys) > 0 { // one with none only reads ahead of calls that may write
+			return false
+		}
+	default:
+		return false
+	}
+	parts := n.Parts()
+	return !slices.ContainsFunc(parts.Exprs, func(e *exec.Expr) bool { return e.Contains(isUnfolded) }) &&
+		!slices.ContainsFunc(parts.Inputs, func(input exec.Node) bool { return !streams(input) })
+}
+
+// isUnfolded reports whether an expression is a constant that the planner has failed to compute. In PostgreSQL the planner
+// raises that error.
+func isUnfolded(e *exec.Expr) bool {
+	return e.Func != nil && e.Func.Volatility == builtin.Immutable && e.Func.Rows == nil &&
+		!slices.ContainsFunc(e.Args, func(arg *exec.Expr) bool { return arg.Op != exec.Const })
 }
 
 // runner runs a frame's statements, one at a time. Most are small expressions, for which making closures and rows anew
@@ -204,7 +236,10 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, erro
 		first, finish = plan.InStages(p)
 	}
 	before := f.session.Writes()
-	found, err := f.runOn(first, params, nil, all)
+	if keep != untilFailure {
+		keep = all
+	}
+	found, err := f.runOn(first, params, nil, keep)
 	found.callsForEachRow = plan.WritesForEachRow(first)
 	found.overran = f.session.Writes() != before && found.callsForEachRow
 	found.plan = p
@@ -309,7 +344,7 @@ func (r *runner) runPlan() error {
 	r.forgetRows()
 	f.inner.Params = r.params
 	err := f.inner.Run(r.found.plan, r.input, r.emit)
-	if r.keep == allInStages && r.found.plan.Writes == "" && catchable(err) != nil { // the loop may leave before it
+	if catchable(err) != nil && r.keep.outlastsFailureOf(r.found.plan) {
 		r.found.failure = err
 		return nil
 	}

@@ -13,11 +13,9 @@ import (
 
 // wrongAnswers has what the last step of each script gives while its bug is open.
 var wrongAnswers = map[string][]string{
-	"descriptions.sql":                {"pg_get_constraintdef:text", "CHECK ((state <> 'x'))", "SELECT 1"},
-	"k44_accepted.sql":                {"?column?:int4", "1", "SELECT 1"},
-	"k44_column_beside_a_star.sql":    {"ERROR 2BP01"},
-	"k44_hexadecimal.sql":             {"ERROR 22P02"},
-	"not_valid_key_checked_again.sql": {"ERROR 23503 child_parent_fkey"},
+	"descriptions.sql":             {"pg_get_constraintdef:text", "CHECK ((state <> 'x'))", "SELECT 1"},
+	"k44_accepted.sql":             {"?column?:int4", "1", "SELECT 1"},
+	"k44_column_beside_a_star.sql": {"ERROR 2BP01"},
 }
 
 // Each script in testdata/known has PostgreSQL's answers, and shows a bug that is still open. Only its last step may

@@ -180,6 +180,13 @@ func parseBool(text string) (Value, error) {
 
 func (t *Type) parseFloat(text string) (Value, error) {
 	s := strings.Trim(text, spaces)
+	exponent := "e"
+	if strings.ContainsAny(s, "xX") {
+		exponent = "p"
+		if !strings.ContainsAny(s, "pP") { // C lets a hexadecimal float go without one, and Go does not
+			s += "p0"
+		}
+	}
 	f, err := strconv.ParseFloat(s, 8*int(t.Size))
 	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(s, "_") {
 		return Null, t.errSyntax(text)
@@ -187,8 +194,8 @@ func (t *Type) parseFloat(text string) (Value, error) {
 	if math.IsNaN(f) {
 		f = math.Float64frombits(0x7ff8 << 48) // C's NaN, which the binary format shows
 	}
-	mantissa, _, _ := strings.Cut(strings.ToLower(s), "e")
-	if underflow := f == 0 && strings.ContainsAny(mantissa, "123456789"); err != nil || underflow {
+	mantissa, _, _ := strings.Cut(strings.ToLower(s), exponent)
+	if underflow := f == 0 && strings.ContainsAny(mantissa, "123456789abcdef"); err != nil || underflow {
 		return Null, sqlerr.New(sqlerr.NumericValueOutOfRange, `"%s" is out of range for type %s`, text, t.display)
 	}
 	return NewFloat(f), nil
