@@ -83,9 +83,10 @@ type RangeStatus struct {
 	Leaseholder       base.NodeID // zero if there is none
 	LeaseholderRegion string
 	Home              string
-	Pinned            bool // its start was asked for
-	Replicas          []base.NodeID
-	ReplicaRegions    []string
+	Pinned            bool          // its start was asked for
+	Replicas          []base.NodeID // learners too
+	Copies            []base.NodeID // the replicas that count: the range outlives the loss of any minority of them
+	CopyRegions       []string
 	Bytes             int64
 	Healthy           bool
 	// Voters is the nodes of which a decision needs a majority: one set, or two while they change. Learners are in none.

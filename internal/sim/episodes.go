@@ -129,9 +129,8 @@ func wipes(c *cluster) {
 	c.wiping = false
 }
 
-// growToFiveVoters gives every region a node, and returns the moment that every replica knows of five voters. It
-// does not ask whether the cluster is healthy.
-func (c *cluster) growToFiveVoters() {
+// fillEveryRegion gives a node to each region that has none.
+func (c *cluster) fillEveryRegion() {
 	c.settle()
 	var regions []world.Region
 	for region := range world.Region(world.Regions) {
@@ -140,6 +139,12 @@ func (c *cluster) growToFiveVoters() {
 		}
 	}
 	c.join(regions, "")
+}
+
+// growToFiveVoters gives every region a node, and returns the moment that every replica knows of five voters. It
+// does not ask whether the cluster is healthy.
+func (c *cluster) growToFiveVoters() {
+	c.fillEveryRegion()
 	notVoter := func(r directory.Replica) bool { return r.Role != directory.Voter }
 	c.within(patience, "every range has five voters", func() bool {
 		return !slices.ContainsFunc(c.inspect(), func(r replica.Report) bool {

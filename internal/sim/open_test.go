@@ -3,15 +3,12 @@ package sim
 // These show waits that are still open, and are expected to fail. journal/bugs describes each.
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"regionfast/internal/check/knownbug"
-	"regionfast/internal/kv/replica"
 	"regionfast/internal/sim/world"
 )
 
@@ -107,25 +104,6 @@ func TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds(t *testing.T) {
 				c.within(recovery-2*second, "commits go on", func() bool { return c.commitsSince(start) >= 16 })
 				return fmt.Errorf("%d transactions committed in 2 s, and 16 took %v", commits, c.Now()-start)
 			}
-		}
-		return nil
-	}))
-}
-
-// The followers have applied the end of a joint configuration, and have yet to sync that it is committed.
-func TestFiveVotersOutliveTwoNodesAndARestartAtOnce(t *testing.T) {
-	alone := func(p *plan) { idle(p); p.nodes, p.syncTime = p.nodes[:1], 400*ms }
-	knownbug.Expect(t, "joint-after-restart", searchFor(t, 1600, alone, func(c *cluster) error {
-		c.growToFiveVoters()
-		for _, n := range c.nodes {
-			c.kill(n)
-		}
-		for _, n := range c.nodes[2:] {
-			c.start(n)
-		}
-		c.pass(30 * second)
-		if slices.ContainsFunc(c.inspect(), func(r replica.Report) bool { return r.Joint() }) {
-			return errors.New("a range still waits for its old voter")
 		}
 		return nil
 	}))

@@ -110,7 +110,7 @@ var _ = plant([]plantedBug{
 	{"a stalled handover is never visited", "AStalledHandover", "kv/replica/lease.go", "Leased() || l.lease.Transferee() != 0 ||", "Leased() ||"},
 	{"a lone voter trusts itself", "ACopyFromWhen", "kv/replica/repair/recovery.go", "len(d.voters) <= maxOldDisks ||", ""},
 	{"a replica in doubt applies nothing", "ARebootedNodeFinds", "kv/replica/repair/recovery.go", "if !d.replayed {", "if false {"},
-	{"a split's commit is not stored", "ARebootedNodeFinds", "kv/replica/apply.go", "r.storeCommit() // so", "// so"},
+	{"a split's commit is not stored", "ARebootedNodeFinds", "kv/replica/apply.go", "r.storeCommit(r.state.Applied) // so", "// so"},
 	{"a poll waits for a removed voter", "TwoRebootsDuring", "kv/replica/repair/recovery.go", "s.Peers.Removed(id.Node()) && !s.writtenOff(id.Node())", "false"},
 	{"a removed voter was always a lost disk", "OldCopiesThatName", "kv/replica/repair/recovery.go", "maxOldDisks || len(skipped) > 0", "maxOldDisks"},
 	{"a floor stays for ever", "AFloorThat", "kv/replica/election.go", "r.shard.repair.RestartRecovery", ""},

@@ -45,10 +45,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
-- [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open).
-  If a cluster has just grown to five nodes, and most of its old nodes are lost while all the others restart within that
-  same moment, some ranges wait for `regionfast recover`. Once `regionfast status` calls every range healthy, that is
-  over.
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
 - [Z3. An undone migration's table stays closed while the next schema change lasts](5e2a1ea6/z3-dead-migration-keeps-its-table-closed.md) (open)
 - [Z4. After a loss, a subscription's tables stay closed until its parts are undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (open)
@@ -100,6 +96,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)
 - [E6. Reports that run at once do not spill in time](5e2a1ea6/e6-reports-at-once-do-not-spill.md)
 - [KB60, KB23. Three rare statements differed from PostgreSQL](5e2a1ea6/kb60-small-differences.md)
+- [KB33. A restart just after a cluster had grown brought the old voters back](new-old-voters-return-after-a-restart.md)
 - [TI1. A report fails after a write of no row](5e2a1ea6/ti1-report-after-an-empty-write-fails.md)
 - [F9. A role made a definer's lock last for as long as it liked](5e2a1ea6/f9-execute-prolongs-a-lent-lock.md)
 - [L8, KB42. A SKIP LOCKED claim locked the whole queue, or starved](5e2a1ea6/l8-claims-lock-too-much-or-starve.md)

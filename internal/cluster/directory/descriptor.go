@@ -69,6 +69,15 @@ func (d *Descriptor) Joint() bool {
 	return slices.ContainsFunc(d.Replicas, func(r Replica) bool { return r.Role == Incoming || r.Role == Outgoing })
 }
 
+// Growing reports whether the voters are changing to a larger number.
+func (d *Descriptor) Growing() bool {
+	if !d.Joint() {
+		return false
+	}
+	voters := d.Voters()
+	return len(voters[0]) < len(voters[1])
+}
+
 // Next returns a copy of the next generation, for the caller to change.
 func (d *Descriptor) Next() *Descriptor {
 	next := *d

@@ -12,6 +12,7 @@ package directory
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,16 @@ type Entry struct {
 	Bytes           int64
 	// Behind is the nodes whose replicas do not keep up, and so add nothing to a majority for now.
 	Behind []base.NodeID
+	// GrownFrom is the voters from before the range grew, until a majority has stored that they are no longer needed.
+	GrownFrom []base.NodeID
+}
+
+// Copies returns the nodes whose replicas count: the range outlives the loss of any minority of them.
+func (e *Entry) Copies() []base.NodeID {
+	if len(e.GrownFrom) > 0 {
+		return e.GrownFrom
+	}
+	return slices.MinFunc(e.Voters(), func(a, b []base.NodeID) int { return len(a) - len(b) })
 }
 
 // Code is the entry's binary form.
@@ -45,6 +56,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	c.Bool(&e.FullyReplicated)
 	codec.Uint(c, &e.Bytes)
 	codec.Uints(c, &e.Behind)
+	codec.Uints(c, &e.GrownFrom)
 }
 
 func (e *Entry) newerThan(old *Entry) bool {

@@ -222,7 +222,7 @@ func (db *DB) Ranges() []kv.RangeStatus {
 		holder := max(0, slices.Index(Regions, home))
 		ranges[i] = kv.RangeStatus{ID: base.RangeID(i + 1), Span: base.Span{Start: starts[i], End: starts[i+1]},
 			Leaseholder: base.NodeID(holder + 1), LeaseholderRegion: Regions[holder], Home: home, Pinned: true,
-			Replicas: []base.NodeID{1, 2, 3, 4, 5}, ReplicaRegions: Regions, Healthy: true}
+			Replicas: []base.NodeID{1, 2, 3, 4, 5}, Copies: []base.NodeID{1, 2, 3, 4, 5}, CopyRegions: Regions, Healthy: true}
 	}
 	return ranges
 }

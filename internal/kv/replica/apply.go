@@ -22,6 +22,9 @@ func (r *replica) applyAll(entries []raftpb.Entry) (count int) {
 			r.stallAt(entries[count].Index)
 			break
 		}
+		if entries[count].Type == raftpb.EntryConfChangeV2 && r.awaitsStoredCommit(entries[count].Index) {
+			break
+		}
 		r.shard.work.Applied++
 		r.apply(&entries[count])
 		if observer := r.shard.cfg.Observer; observer != nil {
@@ -128,7 +131,7 @@ func (r *replica) applySplit(command *state.Command) {
 	}
 	r.tickIn(youngEvery)
 	r.stored.splitAt = r.state.Applied
-	r.storeCommit() // so that a restart finds the halves without a leader's help
+	r.storeCommit(r.state.Applied) // so that a restart finds the halves without a leader's help
 	// The halves go to the disk in one batch, so a restart finds either the split to be applied, or all of them.
 	s.rows.Save(r.state)
 	for _, half := range born {
@@ -216,10 +219,24 @@ func (s *shard) openHalf(half *state.State, campaign bool) {
 	}
 }
 
-// storeCommit has the log say that all which has been applied is committed.
-func (r *replica) storeCommit() {
-	if hard := r.log.State(); hard.Commit < r.state.Applied {
-		hard.Commit = r.state.Applied
+// awaitsStoredCommit holds back the change of members that ends a range's growth, until the disk has the word that it is
+// committed. So a replica that has once counted on the larger majority never needs the old voters again.
+func (r *replica) awaitsStoredCommit(index uint64) bool {
+	if r.stored.commit >= index || !r.state.Descriptor.Growing() {
+		return false
+	}
+	r.storeCommit(index)
+	r.raft.AfterSync(func() {
+		r.stored.commit = max(r.stored.commit, index)
+		r.raft.RetryApply()
+	})
+	return true
+}
+
+// storeCommit has the log say that it is committed up to an index.
+func (r *replica) storeCommit(index uint64) {
+	if hard := r.log.State(); hard.Commit < index {
+		hard.Commit = index
 		r.log.SetState(hard)
 		r.shard.store.SyncSoon()
 	}
@@ -234,7 +251,7 @@ func (r *replica) describe(next *directory.Descriptor) {
 	}
 	// A restart must not bring the old voters back, who may be gone by then. No later append need tell of this commit.
 	if old.Joint() && !next.Joint() {
-		r.storeCommit()
+		r.storeCommit(r.state.Applied)
 	}
 	r.state.Descriptor = next
 	r.shard.peers.Meet(next)
@@ -243,6 +260,9 @@ func (r *replica) describe(next *directory.Descriptor) {
 	} else if r.lead != nil {
 		if old.Joint() && !next.Joint() {
 			r.lead.shape.VotersKnownAt = r.raft.LastProposed() + 1
+		}
+		if old.Growing() && !next.Joint() {
+			r.lead.shape.GrownFrom = old.Voters()[0]
 		}
 		r.lead.matchFollowers(true)
 		r.lead.lease.ForgetEnd()

@@ -24,6 +24,7 @@ type stored struct {
 	durable uint64 // ... and of the last that has been flushed
 	keep    uint64 // the log above this may be needed by another replica
 	splitAt uint64 // index of the last split that this run applied
+	commit  uint64 // a restart would find that the log is committed at least up to here
 	unsaved bool
 	gc      storage.GarbageNotes
 }

@@ -261,11 +261,12 @@ func (l *leader) end() {
 func (l *leader) publish(leased bool) {
 	e := directory.Entry{
 		Descriptor: l.state.Descriptor, Term: l.r.term(), Leased: leased,
-		FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.Bytes(),
+		FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.Bytes(), GrownFrom: l.shape.GrownFrom,
 	}
 	e.Behind = l.behind()
 	last := l.published
-	if last == nil || last.Descriptor != e.Descriptor || last.Leased != e.Leased {
+	if last == nil || last.Descriptor != e.Descriptor || last.Leased != e.Leased ||
+		len(last.GrownFrom) != len(e.GrownFrom) {
 		l.publishWhole(e)
 		return
 	}

@@ -49,7 +49,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"APollThatSkips", "message.go", "s.peers.Removed(from.Node) &&", "false &&"},
 	{"transfer.GreetingsAreNotPaced", "transfer/flows.go", "if paced && !ln", "if !ln"},
 	{"ADiskInDoubtDoesNotTrust", "store.go", "st.support.doubt(cfg.Log)", ""},
-	{"TheEndOfAJoint", "apply.go", "hard.Commit = r.state.Applied", ""},
+	{"TheEndOfAJoint", "apply.go", "hard.Commit = index", ""},
 	{"ARangeThatSplitsWhile", "reshape/split.go", "max(now.Earliest, l.leader.NextClosed())", "now.Earliest"},
 	{"ALearnersLateWord", "consensus/group.go", "\t\tg.wake()\n\t\tg.observe()\n", "\t\tg.startLibrary()\n\t\tg.observe()\n"},
 	{"ALaterRejection", "lagging.go", "min(has+1, cmp.Or(f.from, has+1))", "cmp.Or(has + 1)"},

@@ -45,7 +45,7 @@ type replica struct {
 	mending bool          // it has asked for a snapshot to end a stall
 	ended   bool          // it is gone because its whole range is
 
-	_          [16]byte    // the state then begins a cache line
+	_          [8]byte     // the state then begins a cache line
 	ownState   state.State // what state points to
 	fewRecords state.Few[state.Record]
 	_          [24]byte // and so does the next replica of a slab
@@ -86,6 +86,7 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 		probe.Hit("the rows are ahead of the log")
 		r.log.Reset(st.Applied, st.AppliedTerm) // a snapshot got there first
 	}
+	r.stored.commit = r.log.State().Commit
 	r.log.Release(st.Applied)
 	s.peers.Meet(d)
 	if s.repair.Spares(r.outside()) {

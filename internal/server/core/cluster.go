@@ -158,8 +158,17 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 		gapTo(e.Span.Start)
 		end = e.Span.End
 		status := kv.RangeStatus{ID: e.ID, Span: e.Span, Home: e.Home, Pinned: e.Pinned, Bytes: e.Bytes}
-		status.Replicas, status.ReplicaRegions = make([]base.NodeID, 0, len(e.Replicas)), make([]string, 0, len(e.Replicas))
+		status.Replicas = make([]base.NodeID, 0, len(e.Replicas))
+		status.Copies = e.Copies()
+		status.CopyRegions = make([]string, len(status.Copies))
+		for i, id := range status.Copies {
+			m, _ := members.Member(id)
+			status.CopyRegions[i] = m.Region
+		}
 		status.Voters = e.Voters()
+		if len(e.GrownFrom) > 0 {
+			status.Voters = append(status.Voters, e.GrownFrom)
+		}
 		status.Behind = e.Behind
 		if _, read := unreported[e.Publisher]; !read {
 			unreported[e.Publisher] = c.directory.Unreported(e.Publisher)
@@ -170,7 +179,6 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 		for _, r := range e.Replicas {
 			m, _ := members.Member(r.ID.Node())
 			status.Replicas = append(status.Replicas, r.ID.Node())
-			status.ReplicaRegions = append(status.ReplicaRegions, m.Region)
 			status.Healthy = status.Healthy && c.bothReach(e.Publisher.Node, r.ID.Node()) && !inDoubt[r.ID.Node()]
 			if slices.Contains(unreported[e.Publisher], m.ID) && !slices.Contains(e.Behind, m.ID) {
 				status.Behind = append(slices.Clip(status.Behind), m.ID)

@@ -96,11 +96,11 @@ func listRanges(env *types.Env, rates map[base.NodeID]map[base.RangeID]float64, 
 		}
 		here = slices.DeleteFunc(here, func(e extent) bool { return e.span.End <= r.Span.Start })
 
-		lists := make([]types.Value, 0, len(r.Replicas)+len(r.ReplicaRegions))
-		for _, id := range r.Replicas {
+		lists := make([]types.Value, 0, len(r.Copies)+len(r.CopyRegions))
+		for _, id := range r.Copies {
 			lists = append(lists, types.NewInt(int64(id)))
 		}
-		for _, region := range r.ReplicaRegions {
+		for _, region := range r.CopyRegions {
 			lists = append(lists, types.NewString(region))
 		}
 		load := types.Null
@@ -109,7 +109,7 @@ func listRanges(env *types.Env, rates map[base.NodeID]map[base.RangeID]float64, 
 		}
 		values = append(values[:0], types.IntOrNull(int64(r.ID)), types.Null, types.Null, types.Null,
 			types.IntOrNull(int64(r.Leaseholder)), types.TextOrNull(r.LeaseholderRegion), types.TextOrNull(r.Home),
-			types.NewList(lists[:len(r.Replicas)]), types.NewList(lists[len(r.Replicas):]),
+			types.NewList(lists[:len(r.Copies)]), types.NewList(lists[len(r.Copies):]),
 			types.NewInt(r.Bytes), types.NewBool(r.Healthy), types.IntOrNull(int64(r.ID)), load)
 
 		listed := false

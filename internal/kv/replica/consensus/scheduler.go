@@ -24,7 +24,7 @@ type Scheduler struct {
 // NewScheduler returns a scheduler for groups of a log.
 func NewScheduler(log *raftlog.Log) Scheduler { return Scheduler{log: log} }
 
-// unsynced is word that must wait until the log is durable up to a point. It has either a leader or messages.
+// unsynced is word that must wait until the log is durable up to a point. It has a leader, messages or a call.
 type unsynced struct {
 	written uint64 // the log's Written, when it was queued
 	group   *Group
@@ -37,6 +37,8 @@ type unsynced struct {
 	// Messages to others, or from a library's node to itself.
 	messages []raftpb.Message
 	node     *library
+
+	call func() // see AfterSync
 }
 
 func (g *Group) schedule() {
@@ -67,6 +69,9 @@ func (g *Group) whenDurable(u unsynced) {
 	u.owner = g.owner
 	g.scheduler.unsynced = append(g.scheduler.unsynced, u)
 }
+
+// AfterSync calls a function once all that the log now holds is durable, if the group is running then.
+func (g *Group) AfterSync(call func()) { g.whenDurable(unsynced{call: call}) }
 
 func (g *Group) sendWhenDurable(node *library, messages []raftpb.Message) {
 	g.whenDurable(unsynced{node: node, messages: messages})
@@ -104,6 +109,8 @@ func (g *Group) onDurable(u *unsynced) {
 		}
 	case u.leader != 0:
 		g.acknowledge(u.leader, u.term, u.index)
+	case u.call != nil:
+		u.call()
 	default:
 		node := u.node // a step may add to the list that u points into
 		for _, m := range u.messages {

@@ -64,6 +64,9 @@ func (l *Range) stopMoving() {
 // TickPlacement takes the range one step towards where placement wants it, and reports whether it must be
 // ticked again without anything else happening.
 func (l *Range) TickPlacement() (unfinished bool) {
+	if l.state.Applied >= l.VotersKnownAt {
+		l.GrownFrom = nil
+	}
 	if l.changing != 0 || !l.lease.Leased() {
 		return true
 	}
@@ -138,6 +141,7 @@ func (l *Range) TickPlacement() (unfinished bool) {
 		if relieved {
 			l.RestsTo = s.Loop.Now + ReliefRest
 		}
+		l.confirmVoters() // the transferee cannot campaign until it has stored that
 		l.leader.TransferLease(transferee)
 	case next != nil && d.Joint():
 		// The new voters alone must vouch for all that has been served.
@@ -147,7 +151,7 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	case next != nil:
 		l.ProposeDescriptor(state.Describe, next)
 	case l.raft.LastProposed() < l.VotersKnownAt:
-		l.leader.ProposeEntry(raftpb.Entry{})
+		l.confirmVoters()
 	default:
 		l.SplitForLoad()
 	}
@@ -159,7 +163,14 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	awaited := d.Home != "" && s.Peers.Cluster.Node(l.id.Node()).Region != d.Home &&
 		slices.ContainsFunc(d.Replicas, readyAtHome)
 	seeksTransferee := !node.Fit && len(d.Replicas) > 1 && !(node.KeepsLeases && l.awaitsMove)
-	return l.moving || awaited || seeksTransferee
+	return l.moving || awaited || seeksTransferee || l.GrownFrom != nil
+}
+
+// confirmVoters makes sure that there is an entry at VotersKnownAt.
+func (l *Range) confirmVoters() {
+	if l.raft.LastProposed() < l.VotersKnownAt {
+		l.leader.ProposeEntry(raftpb.Entry{})
+	}
 }
 
 // awaitsTime reports whether a step must wait until the time servers have moved apart. The learners are kept up to

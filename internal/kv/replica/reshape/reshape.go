@@ -173,6 +173,8 @@ type Range struct {
 	// VotersKnownAt is the first index that is proposed after the last joint configuration has ended. A follower needs
 	// a majority of the old voters until it hears of that commit, which it has done once it has stored this entry.
 	VotersKnownAt uint64
+	// GrownFrom is those old voters, if they were fewer, until that entry has committed.
+	GrownFrom []base.NodeID
 
 	// targets are placement's, for this descriptor and cluster.
 	targets    []base.NodeID
