@@ -52,6 +52,7 @@ intact, an older copy, or empty. SIGTERM hands its leases over and exits; SIGKIL
 			}
 			slog.SetDefault(cfg.Log)
 			cfg.SyncStampDir = os.Getenv("REGIONFAST_WITNESS_DIR")
+			cfg.PeersDir = os.Getenv("REGIONFAST_PEERS_DIR")
 			cfg.Abort = exit
 			go node.TuneRuntime(cmd.Context(), cfg.Memory)
 			return node.Run(cmd.Context(), cfg)

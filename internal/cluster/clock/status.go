@@ -61,8 +61,8 @@ func (m *machine) problem(now time.Duration, members []Member) string {
 	case m.running(now):
 		return "Fewer than three of " + servers + " can write to their disks."
 	case m.waiting():
-		return fmt.Sprintf("This node's folder knows of fewer nodes than --join names, and may be from before the cluster "+
-			"grew. So it waits for those addresses: %s do not answer. "+
+		return fmt.Sprintf("This node's folder knows of fewer nodes than --join or its list of peers names, and may "+
+			"be from before the cluster grew. So it waits for those addresses: %s do not answer. "+
 			"If they were never in this cluster, start the node without them.", strings.Join(m.unreached, ", "))
 	case heard.size() < majority:
 		return fmt.Sprintf("This node reaches only %d of %s, and needs three: nodes %v do not answer. %s",

@@ -38,6 +38,9 @@ func (c *Core) Inheritance(ctx context.Context) ([]fork.Start, error) {
 	return c.forks.Account().Starts, err
 }
 
+// Sync returns once all that the node has stored is durable, which includes the members that it knows.
+func (c *Core) Sync(ctx context.Context) error { return c.replicas.Sync(ctx) }
+
 // beat counts a beat if the node is in touch with the cluster.
 func (c *Core) beat() {
 	if !c.heardBeat.Swap(false) {

@@ -10,9 +10,9 @@ import (
 )
 
 // A folder from when the cluster had one or two nodes knows nobody who could contradict it, as that many disks may be
-// older copies at once. All that such a node knows of a larger cluster is its seeds: the addresses in --join. So it
-// starts no time until each has answered, or it has learned of more members. Two of three or four nodes are in the same
-// position while the others are silent. Package clock has the rule.
+// older copies at once. All that such a node knows of a larger cluster is its seeds: the addresses in --join and in its
+// syncstamp.PeerList. So it starts no time until each has answered, or it has learned of more members. Two of three or
+// four nodes are in the same position while the others are silent. Package clock has the rule.
 type seeds struct {
 	mu       sync.Mutex
 	answered map[string]bool
@@ -51,11 +51,16 @@ func (c *Core) wasVacated(address string) bool {
 	})
 }
 
-// CountMembers returns how many members a folder knows of, given its log and those that it knew at the start.
-func CountMembers(log *raftlog.Log, atStart []membership.Member) (count int) {
+// KnownMembers returns the members that a folder knows of, given its log and those that it knew at the start.
+func KnownMembers(log *raftlog.Log, atStart []membership.Member) *membership.View {
 	table := membership.New(membership.Config{Saved: log.Note(membershipNote)})
 	table.Merge(atStart...)
-	for _, m := range table.View().Members {
+	return table.View()
+}
+
+// CountMembers returns how many of KnownMembers have not been removed.
+func CountMembers(log *raftlog.Log, atStart []membership.Member) (count int) {
+	for _, m := range KnownMembers(log, atStart).Members {
 		if m.Status != membership.Removed {
 			count++
 		}

@@ -46,6 +46,7 @@ type Config struct {
 	Abort func(error)
 
 	SyncStampDir string // see package syncstamp
+	PeersDir     string // see syncstamp.PeerList
 	Log          *slog.Logger
 
 	disk vfs.FS // nil but in tests, whose disk has a size: see node.space

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionfast/internal/base"
+	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/server/admin"
 )
 
@@ -81,6 +82,7 @@ func newTestNode(t *testing.T, region string) *testNode {
 	n.Config = Config{
 		Data: filepath.Join(dir, "data"), SyncStampDir: filepath.Join(dir, "witness"), Region: region, Memory: 128 << 20,
 		Listen: ip + ":17400", SQL: ip + ":15432", HTTP: ip + ":17480", Log: slog.New(slog.NewTextHandler(n.logged, nil)),
+		PeersDir: syncstamp.Off,
 	}
 	t.Cleanup(func() {
 		if t.Failed() {

@@ -341,7 +341,9 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 }
 
 func (n *node) admissionOf(ctx context.Context, self membership.Member, all []membership.Member) (admission, error) {
-	starts, err := n.member.Load().core.Inheritance(ctx)
+	m := n.member.Load()
+	m.savePeerList(ctx)
+	starts, err := m.core.Inheritance(ctx)
 	if err != nil {
 		return admission{}, transport.Refuse(transport.NotYet, "%v", err)
 	}

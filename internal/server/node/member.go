@@ -51,6 +51,8 @@ type member struct {
 	raftLog   *raftlog.Log
 	store     *mvcc.Store
 	syncStamp *syncstamp.Stamp
+	peerList  peerList
+	seeds     []string // see findSeeds
 	network   *transport.Network
 	core      *core.Core
 	db        *meteredDB
@@ -111,7 +113,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	n.server.Attach(m.network)
 	m.tasks.Go(func() { n.watch(life, m) })
 	m.tasks.Go(func() { n.watchRoom(life, m, guard) })
-	for _, seed := range n.otherSeeds() {
+	for _, seed := range m.seeds {
 		m.tasks.Go(func() { n.askSeed(life, m, seed) })
 	}
 	if !fresh {
@@ -119,6 +121,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	}
 	m.tasks.Go(func() { n.watchForFirstCluster(life, m) })
 	m.tasks.Go(func() { m.admitInBatches(life) })
+	m.tasks.Go(func() { m.keepPeerList(life) })
 	m.tasks.Go(func() { m.background.watch(life, m.store) })
 	m.tasks.Go(func() {
 		if err := n.becomeReady(life, m); err != nil && life.Err() == nil {
@@ -206,6 +209,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		m.log.Warn("nothing proves that the data folder is current, as after a reboot; its replicas will not vote until their peers have shown it")
 	}
 
+	m.seeds = n.findSeeds(m)
 	members := slices.Clone(id.Members)
 	for i := range members {
 		if self := &members[i]; self.ID == id.Node {
@@ -231,7 +235,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		limits.LogBytes = space.Total / 10
 	}
 	m.core, err = core.New(core.Config{
-		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: n.otherSeeds(),
+		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: m.seeds,
 		Starts: id.Starts, Beats: m.syncStamp.Beats,
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop,

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+)
+
+// awaitWaitingFor fails the test if the node serves before it has said that it waits for another.
+func (n *testNode) awaitWaitingFor(other *testNode) {
+	eventually(n.t, func() error {
+		rows, refusal := n.query(allIDs)
+		if refusal == nil {
+			n.t.Fatalf("the copy serves %s", rows)
+		} else if !strings.Contains(refusal.Error(), other.Listen) {
+			return errors.Join(errors.New("it does not name the other node"), refusal)
+		}
+		return nil
+	})
+}
+
+func TestAFoundersCopyWaitsForThePeersThatItsMachineHasListed(t *testing.T) {
+	t.Parallel()
+	founder := newTestNode(t, "a")
+	founder.PeersDir = t.TempDir()
+	founder.start().awaitReady().expect("CREATE TABLE t AS SELECT 1 AS id", "")
+	founder.stop()
+	putBack := snapshotOf(t, founder.Data)
+	nodes := []*testNode{founder.start()}
+	for _, region := range []string{"b", "c"} {
+		n := newTestNode(t, region)
+		n.Join = []string{founder.Listen}
+		nodes = append(nodes, n.start())
+	}
+	founder.awaitReady().awaitSettled(len(nodes))
+	founder.expect("INSERT INTO t VALUES (2)", "")
+	stopTogether(t, nodes...)
+
+	putBack()
+	ok(t, os.RemoveAll(founder.SyncStampDir))
+	founder.start().awaitWaitingFor(nodes[1])
+	founder.stop()
+	founder.start().awaitWaitingFor(nodes[2]) // the first start has not shortened the list
+	for _, n := range nodes[1:] {
+		n.start()
+	}
+	founder.awaitReady().expect(allIDs, "{1,2}")
+	stopTogether(t, nodes...)
+
+	// An operator who means to go back to one node removes the list.
+	putBack()
+	ok(t, os.RemoveAll(founder.PeersDir))
+	founder.start().awaitReady().expect(allIDs, "{1}")
+}
