@@ -45,7 +45,8 @@ func (p Picture) CheckStop(id base.NodeID) error {
 func (p Picture) CheckReplacement(old membership.Member, after *membership.View) error {
 	sameRegion := func(m membership.Member) bool { return m.Region == old.Region && m.StoresData() }
 	later := Picture{view: after}
-	if old.StoresData() && (!slices.ContainsFunc(after.Members, sameRegion) || later.SafetyWithout().below(p.SafetyWithout())) {
+	lessSafe := later.SafetyWithout().below(p.SafetyWithout()) || later.SafetyWithout(p.vacant()...).below(p.presentSafety())
+	if old.StoresData() && (!slices.ContainsFunc(after.Members, sameRegion) || lessSafe) {
 		return fmt.Errorf("%s cannot spare it, and this node is in another region; check --region, "+
 			"or first remove node %d with 'regionfast node decommission' or 'regionfast region remove'", old.Region, old.ID)
 	}
@@ -92,7 +93,7 @@ func (p Picture) NextStep(request DecommissionRequest) (Step, error) {
 	for _, m := range targets {
 		step.Progress.Nodes = append(step.Progress.Nodes, m.ID)
 	}
-	step.Progress.Safety = p.SafetyWithout(step.Progress.Nodes...)
+	step.Progress.Safety = p.presentSafety(step.Progress.Nodes...)
 	held := map[base.NodeID]int{}
 	for _, r := range p.ranges {
 		for _, id := range r.Replicas {

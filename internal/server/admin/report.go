@@ -250,7 +250,7 @@ func (p Picture) Report() Report {
 		report.Regions = append(report.Regions, *region)
 	}
 	report.Ranges, report.Troubled = p.sortRanges()
-	report.Safety = p.SafetyWithout()
+	report.Safety = p.presentSafety()
 	report.Warnings = p.warnings()
 	report.Survives, report.Verdict = p.verdict(report)
 	return report

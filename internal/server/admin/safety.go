@@ -9,8 +9,8 @@ import (
 	"regionfast/internal/cluster/placement"
 )
 
-// Safety is how a cluster's members let it store each range, once every replica is in place. It takes no account of
-// which are up.
+// Safety is how a cluster's members let it store each range, once every replica is in place. A member counts while it
+// is down, but see vacant.
 type Safety struct {
 	Copies  int `json:"copies"`
 	Regions int `json:"regions"` // that the copies are in
@@ -65,10 +65,49 @@ func (p Picture) SafetyWithout(gone ...base.NodeID) Safety {
 	return Safety{Copies: len(targets), Regions: len(inRegion), LostDisks: minority, LostRegions: minority / most}
 }
 
+// vacant returns the members that are down, and cannot be counted on for a copy of every range. No replica is made on
+// such a node, so it counts only by those that it has, together with the others of its region that are down.
+func (p Picture) vacant() (ids []base.NodeID) {
+	down := map[base.NodeID]string{} // their regions
+	for _, m := range p.view.Members {
+		if m.StoresData() && !p.nodes[m.ID].Live {
+			down[m.ID] = m.Region
+		}
+	}
+	if len(down) == 0 || !p.knowsEveryRange() {
+		return nil
+	}
+	holds := map[base.NodeID]bool{}
+	covered := map[string]int{} // by region, how many ranges have a replica there before the first that has none
+	for i, r := range p.ranges {
+		for _, id := range r.Replicas {
+			if region, isDown := down[id]; isDown {
+				holds[id] = true
+				if covered[region] == i {
+					covered[region]++
+				}
+			}
+		}
+	}
+	for id, region := range down {
+		if !holds[id] || covered[region] < len(p.ranges) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// presentSafety is SafetyWithout, for as long as the members that are down stay so.
+func (p Picture) presentSafety(gone ...base.NodeID) Safety {
+	return p.SafetyWithout(append(p.vacant(), gone...)...)
+}
+
 // checkSafety refuses a retirement that would lower the cluster's safety, unless the operator has accepted that.
 func (p Picture) checkSafety(request DecommissionRequest, ids []base.NodeID) error {
-	before := p.SafetyWithout()
-	after := p.SafetyWithout(ids...)
+	before, after := p.presentSafety(), p.presentSafety(ids...)
+	if !after.below(before) { // the others may come back, and then the difference would show
+		before, after = p.SafetyWithout(), p.SafetyWithout(ids...)
+	}
 	if !after.below(before) || request.AcceptReducedSafety {
 		return nil
 	}
@@ -79,7 +118,7 @@ func (p Picture) checkSafety(request DecommissionRequest, ids []base.NodeID) err
 
 // warnings are sentences on how the cluster's members make it less safe than it seems.
 func (p Picture) warnings() (warnings []string) {
-	if safety := p.SafetyWithout(); safety.below(fullSafety) {
+	if safety := p.presentSafety(); safety.below(fullSafety) {
 		warning := fmt.Sprintf("Safety is reduced: each range has %v. Five regions give %v.", safety, fullSafety)
 		warnings = append(warnings, warning)
 	}
