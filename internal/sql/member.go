@@ -46,6 +46,9 @@ const (
 	maxMemberRuns = 128
 	// A member with maxSlowRuns could never keep up with the row, and is sent back. One may be the node's own stall.
 	maxSlowRuns = 2
+	// A member that finds its executor out of service sooner than maxRefusalTime is sent back, as its gateway may well be
+	// able to run it. One that has waited out an outage is not, or its client would wait twice.
+	maxRefusalTime = 3 * time.Second
 )
 
 // runShipped is the function for kv.Groups.Serve.
@@ -136,6 +139,7 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	}
 
 	var err error
+	began := time.Now()
 	for runs := 1; ; runs++ {
 		got, err = r.runMemberOnce(steps)
 		if got.fate == ended {
@@ -161,6 +165,8 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 		return receipt{fate: returned}
 	case errors.Is(err, catalog.ErrClosed), errors.Is(err, catalog.ErrUnfinished):
 		return receipt{fate: sentBack} // its gateway waits for the migration, without taking up room here
+	case errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrAmbiguous) && time.Since(began) < maxRefusalTime:
+		return receipt{fate: sentBack}
 	case run.Settled(err) && !run.MayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):
 		got = receipt{fate: ended} // the error stands for the whole transaction, in place of its first answer
 	default:

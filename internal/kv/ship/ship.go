@@ -31,6 +31,8 @@ const (
 	maxSilence = 4 * time.Second
 	// grace is how long a cancelled transaction waits to learn what happened: a trip, and two groups' commits.
 	grace = time.Second
+	// drainGrace is how long a drain lets transactions finish: several groups' commits, as for a node's own clients.
+	drainGrace = 2 * time.Second
 	// maxRunning bounds the transactions at the executor: a second's worth at its highest rate. More get 53000.
 	maxRunning = 4096
 	// A node that is not ready is passed over for unreadyFor. A transaction tries at most maxExecutors nodes.
@@ -62,6 +64,7 @@ type Service struct {
 
 	mu      sync.Mutex
 	handler Handler // nil until the node can run transactions
+	drained bool    // it starts no more
 	lastID  uint64
 	waiting map[uint64]*shipment          // of this gateway, by id
 	running map[origin]*run               // at this executor
@@ -116,6 +119,35 @@ func (s *Service) Serve(handler Handler) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.handler = handler
+}
+
+// Drain makes this node start no more transactions, and returns once it has answered those that it runs. Any that take
+// too long are cancelled, so that their gateways send them to the next executor.
+func (s *Service) Drain(ctx context.Context) error {
+	began := s.cfg.Host.Now()
+	for {
+		waited := s.cfg.Host.Now() - began
+		if left := s.windDown(waited > drainGrace); left == 0 {
+			return nil
+		} else if waited > drainGrace+maxSilence {
+			return fmt.Errorf("%d transactions on hot rows have yet to end", left)
+		} else if err := host.Sleep(ctx, s.cfg.Host, lookEvery); err != nil {
+			return err
+		}
+	}
+}
+
+// windDown is one step of Drain, and returns how many transactions are running.
+func (s *Service) windDown(overdue bool) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.drained = true
+	for _, from := range s.watched {
+		if r := s.running[from]; r != nil && overdue {
+			r.cancel()
+		}
+	}
+	return len(s.running)
 }
 
 var errLost = fmt.Errorf("%w: the node that ran it, beside others on a hot row, did not answer", kv.ErrAmbiguous)
@@ -241,7 +273,7 @@ func (s *Service) Receive(from base.Process, encoded []byte) {
 // start begins to run a transaction. The caller holds s.mu, as for the next two methods.
 func (s *Service) start(from origin, body []byte) {
 	handler := s.handler
-	if handler == nil {
+	if handler == nil || s.drained {
 		s.send(from.gateway, &message{Kind: unready, ID: from.id})
 		return
 	} else if len(s.running) >= maxRunning {

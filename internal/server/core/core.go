@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -371,12 +372,18 @@ func (c *Core) Ready() bool {
 	return ok && c.ready.Load()
 }
 
-// Drain hands the node's leases over, takes no more, and waits until its commits are known to their ranges,
-// whose readers would otherwise wait for a recovery. It gives up when it makes no progress.
+// Drain takes the node out of service. Other nodes' transactions go first, as they need its lease on the catalog.
 func (c *Core) Drain(ctx context.Context) error {
-	const patience = 3 * time.Second
 	c.draining.Store(true)
 	c.survey()
+	unanswered := c.shipping.Drain(ctx)
+	return errors.Join(unanswered, c.handOver(ctx))
+}
+
+// handOver waits until the node's leases have been handed over, and its commits are known to their ranges,
+// whose readers would otherwise wait for a recovery. It gives up when it makes no progress.
+func (c *Core) handOver(ctx context.Context) error {
+	const patience = 3 * time.Second
 	resigned := c.cfg.Host.NewSignal()
 	c.cfg.Host.Go(func() {
 		_ = c.catalogLease.Resign(ctx) // if it fails, schema changes wait until the lease has run out
