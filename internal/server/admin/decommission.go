@@ -76,6 +76,7 @@ func (p Picture) CheckReplacement(old membership.Member, after *membership.View)
 // Step is what a retirement does next.
 type Step struct {
 	Leave, Remove []base.NodeID // the members to raise to Leaving, and to Removed
+	Drain         []base.NodeID // those of Remove that are live
 	Progress      Progress      // once that has been done
 }
 
@@ -107,6 +108,9 @@ func (p Picture) NextStep(request DecommissionRequest) (Step, error) {
 		case m.Status == membership.Removed:
 		case !live, m.Status == membership.Leaving && held[m.ID]+p.clockSeats(m.ID) == 0 && !slices.Contains(p.clock.HandingOver, m.ID):
 			step.Remove = append(step.Remove, m.ID)
+			if live {
+				step.Drain = append(step.Drain, m.ID)
+			}
 		case m.Status == membership.Active:
 			step.Leave = append(step.Leave, m.ID)
 			remaining++

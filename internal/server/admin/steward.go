@@ -31,6 +31,9 @@ type Core interface {
 type Steward struct {
 	Self base.NodeID
 	Core Core
+	// Drain, if it is set, takes live nodes out of service before they are removed. Nobody answers them after that, so
+	// their clients' commits would be left in doubt.
+	Drain func(context.Context, []base.NodeID)
 }
 
 // Picture returns what the node has heard so far.
@@ -147,6 +150,9 @@ func (s Steward) Retire(ctx context.Context, request DecommissionRequest) (Step,
 	}
 	if err := s.raise(ctx, request, step, membership.Leaving, step.Leave); err != nil {
 		return Step{}, err
+	}
+	if s.Drain != nil {
+		s.Drain(ctx, step.Drain)
 	}
 	return step, s.raise(ctx, request, step, membership.Removed, step.Remove)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
@@ -92,7 +93,7 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 	case admin.DrainMethod:
 		return decoded(ctx, request, n.drainNode)
 	case admin.DecommissionMethod:
-		return decoded(ctx, request, m.decommission)
+		return decoded(ctx, request, n.decommission)
 	case admin.AcceptMethod:
 		return decoded(ctx, request, m.acceptRegion)
 	case admin.RecoverMethod:
@@ -221,8 +222,26 @@ func (n *node) drainNode(ctx context.Context, request admin.DrainRequest) (any, 
 	return nil, nil
 }
 
-func (m *member) decommission(ctx context.Context, request admin.DecommissionRequest) (admin.Progress, error) {
-	step, err := m.steward().Retire(ctx, request)
+// drainLeavers is admin.Steward.Drain. A node that fails to drain is removed all the same, as it has no data.
+func (n *node) drainLeavers(ctx context.Context, ids []base.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, clientsTimeout+drainTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, id := range ids {
+		wg.Go(func() {
+			if _, err := n.drainNode(ctx, admin.DrainRequest{Node: id, Force: true}); err != nil {
+				n.log.Warn("a node is removed without having drained", "removed", id, "why", err)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func (n *node) decommission(ctx context.Context, request admin.DecommissionRequest) (admin.Progress, error) {
+	m := n.member.Load()
+	steward := m.steward()
+	steward.Drain = n.drainLeavers
+	step, err := steward.Retire(ctx, request)
 	if err != nil {
 		return admin.Progress{}, err
 	}
