@@ -8,7 +8,7 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
-- [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (open), if its `--join` names none of the others.
+- [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
   sometimes not told. Drop the slots when you put folders back.
@@ -84,9 +84,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
 - [LD10. The feed drops RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md) (open)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
-- [TA2. A decommission counts a long-dead node as a copy](5e2a1ea6/ta2-decommission-counts-a-dead-node.md) (open)
-- [TA4. Draining the executor of hot rows fails the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md) (open)
-- [TA3. A decommission leaves the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md) (open)
 
 ## Fixed since 5e2a1ea6
 
@@ -96,6 +93,9 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)
 - [E6. Reports that run at once do not spill in time](5e2a1ea6/e6-reports-at-once-do-not-spill.md)
 - [KB60, KB23. Three rare statements differed from PostgreSQL](5e2a1ea6/kb60-small-differences.md)
+- [TA2. A decommission counted a long-dead node as a copy](5e2a1ea6/ta2-decommission-counts-a-dead-node.md)
+- [TA3. A decommission left the node's commits on hot rows in doubt](5e2a1ea6/ta3-decommission-cuts-off-commits.md)
+- [TA4. Draining the executor of hot rows failed the clients of other nodes](5e2a1ea6/ta4-drained-executor-fails-others.md)
 - [KB33. A restart just after a cluster had grown brought the old voters back](new-old-voters-return-after-a-restart.md)
 - [TI1. A report fails after a write of no row](5e2a1ea6/ti1-report-after-an-empty-write-fails.md)
 - [F9. A role made a definer's lock last for as long as it liked](5e2a1ea6/f9-execute-prolongs-a-lent-lock.md)

@@ -1,6 +1,6 @@
-# TA2. A decommission counts a long-dead node as a copy
+# TA2. A decommission counted a long-dead node as a copy
 
-Status: open. An independent test of the core found it.
+Status: fixed. An independent test of the core found it.
 
 **How it showed.** `node decommission` removed a region's last live node without `--accept-reduced-safety`, and said
 "Each range now has 5 copies in 5 regions, which survive the loss of 2 disks or 2 regions". Each range had four copies.
@@ -15,10 +15,16 @@ Status: open. An independent test of the core found it.
 
 It showed in 3 of 3 runs, of which two went on to the kills. Without the kill in step 2, ranges keep five copies and the write commits.
 
-**Cause** (read). `checkStep` and `SafetyWithout` in `server/admin` count every member that `StoresData`. That includes a
-node which placement has given up, and which therefore holds nothing and is given nothing. A range is healthy when it
-matches `placement.Cluster.Targets`, which then names only four nodes.
+**Cause.** `SafetyWithout` in `server/admin` counted every member that `StoresData`. No replica is made on a node that is down,
+so one that had been given up held nothing, and would be given nothing.
 
-**Same mistake** (read). In a cluster of six regions, `region remove` counts a dead region in the same way.
+**Fix.** A node that is down counts only if it has replicas, and its region's nodes that are down have one of every range
+(`Picture.vacant`). A removal needs `--accept-reduced-safety` if it lowers either that count or the one of all members. The
+command and `status` report the first.
 
-**Test.** `TestARegionsLastLiveNodeIsNotRemovedAsIfThatWereSafe` in `server/admin` is expected to fail.
+**Same mistake.** `region remove` counted a dead sixth region, and so did the check of a replacement by a node of another region.
+Both are mended. A range with four copies and nowhere to put a fifth is still called healthy, as in any cluster of four.
+
+**Test.** The four tests in `server/admin/givenup_test.go` fail without the fix.
+
+**Cost.** While a node is down, the removal of its region's last live one needs the flag.
