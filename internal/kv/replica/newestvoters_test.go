@@ -38,15 +38,25 @@ func TestAPollAsksTheVotersOfAChangeThatMayHaveCommitted(t *testing.T) {
 }
 
 func TestTheEndOfAJointConfigurationIsStoredAsCommitted(t *testing.T) {
-	w := newStill(t)
-	w.descriptor.Add(4, directory.Incoming)
-	r := w.follower()
-	plain := w.descriptor.Next()
-	plain.Replicas[3].Role = directory.Voter
-	w.hearChange(r, plain)
-	r.raft.LearnCommit(2, r.log.LastIndex())
-	w.settle()
-	if r.state.Descriptor.Joint() || r.log.State().Commit != r.log.LastIndex() {
-		t.Errorf("it has applied %d, and a restart would go back to %d", r.state.Applied, r.log.State().Commit)
+	for _, grows := range []bool{true, false} {
+		w := newStill(t)
+		w.descriptor.Add(4, directory.Incoming)
+		plain := w.descriptor.Next()
+		plain.Replicas[3].Role = directory.Voter
+		if !grows {
+			w.descriptor.Add(5, directory.Outgoing)
+			plain.Add(5, directory.Learner)
+		}
+		r := w.follower()
+		w.hearChange(r, plain)
+		r.raft.LearnCommit(2, r.log.LastIndex())
+		w.settle()
+		if r.state.Descriptor.Joint() != grows || r.log.State().Commit != r.log.LastIndex() {
+			t.Errorf("it has applied %d, and a restart would go back to %d", r.state.Applied, r.log.State().Commit)
+		}
+		w.sync()
+		if r.state.Descriptor.Joint() {
+			t.Errorf("after a sync it has applied only %d", r.state.Applied)
+		}
 	}
 }
