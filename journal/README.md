@@ -30,6 +30,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A range accepts only what it can replicate](size-limits.md)
 - [A replica whose disk may be old](old-disks.md)
 - [Any two disks, with no operator](two-lost-disks.md)
+- [Can a rebooted node tell that its disk is current?](telling-a-current-disk.md)
 - [Who may take the last of a disk](full-disks.md)
 - [Shrinking a cluster, and regions that nobody asked for](shrinking.md)
 - [A sick node loses its leases](sick-nodes.md)

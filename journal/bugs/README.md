@@ -9,6 +9,8 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
+- [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
+- [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
   sometimes not told. Drop the slots when you put folders back.
@@ -153,7 +155,6 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [G12, G13. Moving a table's rows ran its owner's code as the caller](5e2a1ea6/g12-moved-rows-run-code-as-the-caller.md)
 - [MN1. A transaction that had changed the schema kept its rights after a REVOKE](5e2a1ea6/mn1-rights-outlive-the-catalogs-lock.md)
 - [KB16. A founder's old copy made four sound nodes lose a commit](5e2a1ea6/kb16-a-founders-copy-destroyed-replicas.md)
-- [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md)
 - [E8, E9, E10, E11. A subquery in a LIKE or a keyset ran out of turn](5e2a1ea6/e8-subquery-in-a-key-ran-early.md)
 - [PG2, PG3. A row's type kept the columns that its table used to have](5e2a1ea6/pg2-rows-kept-their-old-columns.md)
 - [J3, J7. The examples committed half a transfer, or gave one transfer two keys](5e2a1ea6/j3-the-examples-paid-in-half.md)

@@ -13,6 +13,7 @@ missing one is only unmounted, every assumption holds, and the four have what th
 [the proof](../two-lost-disks.md#what-cannot-be-narrowed). To go on by itself would trade a wait for a lost commit, as
 [was seen](r8-replaced-disk-and-two-reboots.md) with a node that had been removed too soon. In K35 three of the nodes that
 may have given out the latest time are silent. The others cannot know how far it got, or that it has stopped.
+[An attempt to let a node tell that its disk is current](../telling-a-current-disk.md) ended the waits, and lost a commit.
 
 **Test.** `TestABlackoutWithOneEmptyDiskNeedsNoOperator` in `sim` is expected to fail. So is
 `TestADeadRegionAndTwoRebootsNeedNoOperator`, in which a region dies and two other machines then reboot (KB31).

@@ -129,3 +129,37 @@ func TestAMachineThatIsPutBackWithItsMemoryDoesNotVote(t *testing.T) {
 	back.awaitReady().expect(allIDs, "{1,2}")
 	stopTogether(t, nodes...)
 }
+
+func TestASnapshotThatNoSurvivorCanKnowOfDoesNotVote(t *testing.T) {
+	t.Parallel()
+	nodes := waitingNodes(t, "a", "b", "c", "d", "e")
+	back := nodes[2]
+	_, err := back.admin().Init(t.Context(), admin.InitRequest{})
+	ok(t, err)
+	back.awaitReady().expect("CREATE TABLE t AS SELECT 1 AS id", "")
+	back.awaitSettled(len(nodes))
+	stopTogether(t, nodes[2:]...)
+	putBack := snapshotOf(t, back.Data, back.SyncStampDir)
+	back.start().awaitReady()
+	eventually(t, func() error {
+		_, err := back.query("INSERT INTO t SELECT 2 WHERE NOT EXISTS (SELECT FROM t WHERE id = 2)")
+		return err
+	})
+	stopTogether(t, nodes[:3]...)
+
+	putBack()
+	for _, n := range nodes[2:] {
+		n.start()
+	}
+	var symptom error
+	eventually(t, func() error {
+		rows, err := back.query(allIDs, "statement_timeout=1s")
+		if rows == "{1}" {
+			symptom = errors.New("the three nodes serve without row 2")
+		} else if !strings.Contains(back.logged.text(), errPutBack.Error()) {
+			return errors.Join(errors.New("the node has neither served the old rows nor noticed"), err)
+		}
+		return nil
+	})
+	knownbug.Expect(t, "KB17", symptom)
+}

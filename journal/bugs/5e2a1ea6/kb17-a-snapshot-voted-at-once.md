@@ -20,7 +20,17 @@ hold, bit for bit, what they would hold if that node had only stood still and th
 survive the loss of two replicas, so they must serve. A peer hears a beat with each ping, so a snapshot from the last
 half second or so before that peer stopped is as good as unheard. [The guarantees](../../../docs/guarantees.md) state that.
 
+To check that, take any design that outlives a pause of a machine and the loss of two others. Nodes A and B are cut off from C, D and E.
+
+1. C is paused. D and E are destroyed. C goes on, and reaches A and B. The three must serve.
+2. A snapshot is taken of C at that same instant. C, D and E commit a row, as they must. D and E are cut off, C is resumed from
+   the snapshot, and reaches A and B.
+
+A, B and C have the same memory, disks and messages in both runs, so they serve in the second too, without the row. A jump of
+the wall clock comes in both. Only the hypervisor knows the difference. Some show it in a generation id, which we had no means to test.
+
 **Test.** `TestAMachineThatIsPutBackWithItsMemoryDoesNotVote` in `server/node`, which fails without the fix, and
 `beats_test.go`. No real virtual machine was resumed: the test of a running node overwrites its page.
+`TestASnapshotThatNoSurvivorCanKnowOfDoesNotVote` has what is left as an expected failure.
 
 **Cost.** Nine bytes in a ping, and 32 KiB more in the stamp page's file. The file of an older release still vouches.

@@ -6,6 +6,7 @@ Status: open. An independent test of the known issues confirmed it.
 for the 45 s of the test. Start that node, or take it out of `--join`.
 
 **Cause** (read). Their folders could be copies from before the cluster grew, which only the silent node would know. This is
-the cost of [the fix of R3](../r3-early-copies-serve-alone.md).
+the cost of [the fix of R3](../r3-early-copies-serve-alone.md). [An attempt to skip the wait](../../telling-a-current-disk.md) after a mere
+restart let old folders serve.
 
 **Test.** `TestASmallClusterRestartsBesideASilentAddress` in `server/node` is expected to fail.

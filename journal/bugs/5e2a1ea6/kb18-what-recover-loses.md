@@ -1,0 +1,16 @@
+# KB18. `recover` loses the commits that no survivor has
+
+Status: open, and no fix is possible. An independent review of the known bugs listed it, and could not reproduce it.
+
+**How it shows.** On real processes, two of five nodes were killed, and the other three acknowledged a row. One of those was then
+lost, and the disks of two were put back to earlier images. The four waited. After `recover --accept-data-loss` the row was gone.
+
+**Cause.** No disk within reach had the row, so no rule could have brought it back. Nor can one undo the other half of a transfer:
+a range that has applied its half has the same bits whether or not the missing node has the only copy of the rest.
+
+**How far it goes.** It takes three of a range's five disks, each gone or old, which is more than promise 1 covers. A commit is on
+three disks, and after `recover` a replica still hears from every survivor, and elects no log that is shorter than the best. So
+nothing is lost if `recover` only ends [a wait after reboots](../k33-three-replicas-gone-or-rebooted.md) with three sound disks up.
+
+**Test.** `TestAnOverrideKeepsACommitThatNoSurvivorHas` in `sim` is expected to fail. `TestAnOverrideLosesNothingWhileThreeDisksAreSound`
+cuts the power under load, while only three disks have the last commits, and takes two of those away. It checks the whole history.
