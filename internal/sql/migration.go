@@ -97,7 +97,7 @@ func (s *Session) twin(ctx context.Context) *Session {
 }
 
 // endPendingElements removes the pending elements of a migration that has ended without committing, or whose node has
-// died. If another schema change has the turn, that one either is the migration or will remove them.
+// died. If another schema change has the turn, that one either is the migration or has lifted them.
 func (e *Engine) endPendingElements() {
 	_ = e.persist(1, func(ctx context.Context) error { // each node tries again for as long as there are any
 		s := e.internalSession(ctx, 0)

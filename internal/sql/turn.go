@@ -83,7 +83,14 @@ func (s *Session) takeTurn() error {
 	if s.pin.Locked() {
 		return nil
 	}
-	return s.queueForTurn(func() error { return s.pin.Lock(s.env.Context, s.Txn(), kv.Wait) })
+	if err := s.queueForTurn(func() error { return s.pin.Lock(s.env.Context, s.Txn(), kv.Wait) }); err != nil {
+		return err
+	}
+	lifted, err := s.pin.Reopen(s.env.Context)
+	if lifted { // writers may be waiting
+		go s.engine.notifyPeers(s.engine.background, CatalogNews{Version: s.pin.Committed().Version()})
+	}
+	return err
 }
 
 // turnAside is a catalog.TurnAside, for a transaction that has not asked for the turn itself.

@@ -11,7 +11,7 @@ import (
 
 // PendingElement is what a migration that has yet to commit asks of a table's other writers, so that what it finds out about the
 // rows stays true. It is committed apart from the migration, and no query sees it. However the migration ends, its
-// pending elements are removed: see Pin.Lock.
+// pending elements are removed: see Pin.Lock and Pin.Reopen.
 type PendingElement struct {
 	// One of these is set.
 	Index      *Index      `json:",omitempty"` // keep this up
@@ -81,12 +81,55 @@ func unlessAmbiguous(err error) error {
 // Announce commits a snapshot that differs from Committed only in what no query sees. It does so gently, and apart
 // from the pin's transaction, which must be Locked.
 func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
-	// A barrier waits only for a table's writers, and those whom a materialized view is closed to only read it. So the
-	// catalog's lease must end their commits. It alone stops the draws from a sequence, too.
-	gently := func(was, _ *Table) bool { return !was.IsMaterialized() && was.Kind != Sequence }
-	txn := p.store.db.Begin(kv.Options{Guard: p.store.lease.Define(writesBetween(p.cached.Snapshot, next, gently))})
+	return p.commitApart(ctx, next, p.store.lease.Define(writesBetween(p.cached.Snapshot, next, announcesGently)))
+}
+
+// announcesGently is false where only the catalog's lease can stop the others. A barrier waits only for a table's writers,
+// and not for the readers of a materialized view, nor for the draws from a sequence.
+func announcesGently(was, _ *Table) bool { return !was.IsMaterialized() && was.Kind != Sequence }
+
+// Reopen follows Lock, in a transaction that may last. What an ended migration has asked of others is then lifted at
+// once, and not by this one's commit. That asks nothing of any node, so it waits for none, not even a dead one.
+// It reports whether there was anything to lift.
+func (p *Pin) Reopen(ctx context.Context) (lifted bool, _ error) {
+	next := p.cached.withoutDemands()
+	if next.Same(p.cached.Snapshot) {
+		return false, nil
+	}
+	if err := p.commitApart(ctx, next, nil); err != nil {
+		return false, err
+	}
+	p.private = p.cached.withoutPendingElements()
+	p.asFound = p.private
+	return true, nil
+}
+
+// withoutDemands returns a snapshot whose pending elements hold up nobody. An index stays, as Clearing, since its keys
+// may be discarded only behind a barrier.
+func (s *Snapshot) withoutDemands() *Snapshot {
+	demands := func(e *PendingElement) bool { return e.Index == nil || !e.Index.Clearing }
+	for _, t := range s.Tried() {
+		if !slices.ContainsFunc(t.PendingElements, demands) {
+			continue
+		}
+		open := t.Clone()
+		open.PendingElements = nil
+		s = s.With(open)
+		for _, e := range t.PendingElements {
+			if e.Index != nil {
+				index := *e.Index
+				index.Clearing = true
+				s = s.WithPendingElement(t.ID, PendingElement{Index: &index, Columns: e.Columns})
+			}
+		}
+	}
+	return s.withoutForthcoming()
+}
+
+func (p *Pin) commitApart(ctx context.Context, next *Snapshot, notice kv.Guard) error {
+	txn := p.store.db.Begin(kv.Options{Guard: notice})
 	defer txn.Rollback()
-	err := write(ctx, txn, p.cached.Snapshot, next, gently)
+	err := write(ctx, txn, p.cached.Snapshot, next, announcesGently)
 	if err == nil {
 		err = unlessAmbiguous(txn.Commit(ctx))
 	}
