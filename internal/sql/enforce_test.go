@@ -21,7 +21,7 @@ func (h *hearing) Tell(ctx context.Context, news CatalogNews) {
 	_ = h.engine.Hear(ctx, news)
 }
 
-// A REINDEX holds the turn through two steps, after each of which older transactions get time to finish.
+// A REINDEX in a block holds the turn through two steps, after each of which older transactions get time to finish.
 func TestARebuildWaitsOnceForATransactionAndNeverForThoseBehindIt(t *testing.T) {
 	for bystander, drains := range map[string]time.Duration{"SELECT": 0, "BEGIN; SELECT FROM u": 1} {
 		faketime.Test(t, func(t *testing.T) {
@@ -35,7 +35,7 @@ func TestARebuildWaitsOnceForATransactionAndNeverForThoseBehindIt(t *testing.T) 
 			})}
 			behind.must("BEGIN; SELECT FROM u")
 			began := time.Now()
-			c.must("REINDEX TABLE t")
+			c.must("BEGIN; REINDEX TABLE t", "COMMIT")
 			if took := time.Since(began); took/catalogDrainTime != drains {
 				t.Errorf("beside %q it took %v", bystander, took)
 			}

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,32 +31,52 @@ import (
 // changeOnline makes a schema change while others go on writing.
 func (s *Session) changeOnline(n *pg.Node, tag string) error {
 	s.runner.letAnswersStand()
-	var job ddl.Job
+	var jobs []ddl.Job
 	err := s.alterBy(n, tag, func() (err error) {
 		s.auditSchemaChange(tag)
-		if job, err = ddl.Begin(changer{s}, n); job.ID != 0 {
-			s.pin.Gently()
+		if jobs, err = ddl.Begin(changer{s}, n); jobs != nil {
+			s.gentlyUnlessKeysRetire()
 		}
 		return err
 	})
-	if err != nil || job.ID == 0 {
+	if err != nil || jobs == nil {
 		return err
 	}
-	claim, _ := s.engine.claim(s.env.Context, job)
+	claim, _ := s.engine.claim(s.env.Context, jobs...)
 	defer claim.Rollback()
-	if err = s.carryOut(job); err == nil {
-		return nil
+	for _, job := range jobs {
+		if err != nil {
+			err = cmp.Or(s.giveUp(job, err), err)
+		} else if err = s.carryOut(job); err != nil {
+			err = s.giveUp(job, err)
+		}
 	}
+	if err != nil && !errors.Is(err, errLeftToOthers) {
+		s.auditAside(audit.Schema, tag, "it failed after it had begun, with "+string(sqlerr.From(err).Code))
+	}
+	return err
+}
+
+var errLeftToOthers = errors.New("could not be undone, and another node will take it over")
+
+// giveUp follows a job's failure, and returns the error for the client. That is nil if the job has been finished.
+func (s *Session) giveUp(job ddl.Job, err error) error {
 	// The statement's own context may be what has ended. Its error must not leave the change made, nor about to be.
 	defer func(ctx context.Context) { s.env.Context = ctx }(s.env.Context)
 	switch finished, failure := s.abandon(job); {
 	case finished:
 		return nil
 	case failure != nil && !errors.Is(failure, ddl.ErrGone) && !job.Keep:
-		return fmt.Errorf("%w: the schema change failed (%v) but could not be undone, and another node will take it over", kv.ErrAmbiguous, err)
+		return fmt.Errorf("%w: the schema change failed (%v) but %w", kv.ErrAmbiguous, err, errLeftToOthers)
 	}
-	s.auditAside(audit.Schema, tag, "it failed after it had begun, with "+string(sqlerr.From(err).Code))
 	return err
+}
+
+// gentlyUnlessKeysRetire follows a step. Nobody may go on using keys that are about to be discarded.
+func (s *Session) gentlyUnlessKeysRetire() {
+	if len(s.pin.Garbage(nil)) == 0 {
+		s.pin.Gently()
+	}
 }
 
 func (s *Session) alter(tag string, change func() error) error {
@@ -72,11 +93,14 @@ func (s *Session) alterBy(n *pg.Node, tag string, change func() error) error {
 // stepTag is the command that a later step of a job counts as.
 const stepTag = "ALTER TABLE"
 
-// claim tries for a job's lock, which is held until the transaction is rolled back.
-func (e *Engine) claim(ctx context.Context, job ddl.Job) (_ kv.Txn, got bool) {
+// claim tries for the locks of some jobs, which are held until the transaction is rolled back.
+func (e *Engine) claim(ctx context.Context, jobs ...ddl.Job) (_ kv.Txn, got bool) {
 	txn := e.config.DB.Begin(kv.Options{})
-	ops := []kv.Op{{Kind: kv.Lock, Wait: kv.SkipLocked, Key: catalog.LockKey(job.ID)}}
-	return txn, txn.Do(ctx, ops) == nil && ops[0].Done
+	var ops []kv.Op
+	for _, job := range jobs {
+		ops = append(ops, kv.Op{Kind: kv.Lock, Wait: kv.SkipLocked, Key: catalog.LockKey(job.ID)})
+	}
+	return txn, txn.Do(ctx, ops) == nil && !slices.ContainsFunc(ops, func(op kv.Op) bool { return !op.Done })
 }
 
 // carryOut takes a job that has begun to its end.
@@ -94,7 +118,7 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 	step := func(change func(ddl.Session, ddl.Job) error) error {
 		return retry.ThroughFailover(ctx, func() error {
 			return s.alter(stepTag, func() error {
-				s.pin.Gently()
+				defer s.gentlyUnlessKeysRetire()
 				return change(changer{s}, job)
 			})
 		})
@@ -113,7 +137,7 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 			s.pin.Reset(s.engine.catalog) // or the table would turn away a function of the index that reads it
 			scope := s.Scope()
 			scope.Snapshot = obeyed
-			err = s.backfill(scope, table, index)
+			err = ddl.WithoutCopysName(s.backfill(scope, table, index), table, index)
 			if errors.Is(err, ddl.ErrGone) { // the next try finds out whether the index has only moved
 				err = ddl.ErrRewritten
 			}

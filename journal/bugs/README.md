@@ -48,10 +48,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
-- [Z3. An undone migration's table stays closed while the next schema change lasts](5e2a1ea6/z3-dead-migration-keeps-its-table-closed.md) (open)
 - [Z4. After a loss, a subscription's tables stay closed until its parts are undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (open)
-- [KB46. A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md) (open).
-  Beside REINDEX and rewrites, schema changes have waited 18 s after a region's loss.
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose network links break every second or so, but work most of the time, sometimes keeps its leases. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
@@ -219,6 +216,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TH3. An addition's RETURNING is printed in an encoding that is set after it](5e2a1ea6/th3-later-encoding-commits-in-doubt.md)
 - [TH4. A pipeline keeps an encoding that its COMMIT or ROLLBACK has ended](5e2a1ea6/th4-pipeline-ignores-a-restored-encoding.md)
 - [TH5. In a pipeline, `COMMIT AND CHAIN` keeps the last transaction's `now()`](5e2a1ea6/th5-chained-transaction-keeps-the-batchs-time.md)
+- [Z3. An undone migration's table stays closed while the next schema change lasts](5e2a1ea6/z3-dead-migration-keeps-its-table-closed.md)
+- [KB46. A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md)
 
 ## The faults of 85308f66
 

@@ -279,6 +279,10 @@ type Index struct {
 	// Clearing is the first part of Building: writers remove entries and make none, since some writers do not yet know
 	// of the index, and would leave those entries behind.
 	Clearing bool `json:",omitempty"`
+	// Replaces is set in the copy that a REINDEX is Building. That index gets its entries, and the copy is then removed.
+	Replaces ID `json:",omitempty"`
+	// EntriesOf is the last copy that has given it its entries.
+	EntriesOf ID `json:",omitempty"`
 	// Stale says that its entries may not match the rows, after an unsafe recovery or since another version of
 	// expressions has made them. No query reads it until it is rebuilt.
 	Stale bool `json:",omitempty"`

@@ -77,7 +77,9 @@ type change struct {
 	droppedExtensions []*catalog.AvailableExtension
 	// later, if not nil, collects the constraints that are to be validated by later transactions.
 	later *[]catalog.ID
-	ahead *Ahead // if not nil, the statement counts on its tables being at rest
+	// rebuilds, if not nil, collects the indexes that are to be rebuilt by later transactions.
+	rebuilds *[]Job
+	ahead    *Ahead // if not nil, the statement counts on its tables being at rest
 }
 
 type failure struct{ err error }

@@ -123,7 +123,7 @@ func (d *change) createIndex(s *pg.IndexStmt, later bool) catalog.ID {
 	index, words := d.defineIndex(t, s)
 	if unfinished := first(t.Indexes, func(x *catalog.Index) bool {
 		return x.Building && (index.Name == "" || x.Name == index.Name) && sameIndex(x, index) &&
-			slices.Equal(x.Include, index.Include) && x.ConstraintID == 0
+			slices.Equal(x.Include, index.Include) && x.ConstraintID == 0 && x.Replaces == 0
 	}); unfinished != nil && later {
 		return unfinished.ID
 	}
@@ -282,7 +282,7 @@ func (d *change) dropIndex(table catalog.ID, index *catalog.Index, what string) 
 		}
 	}
 	d.edit(table, func(t *catalog.Table) {
-		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == index.ID })
+		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == index.ID || x.Replaces == index.ID })
 		if t.Primary.ID == index.ID {
 			t.Primary = new(catalog.Index)
 		}

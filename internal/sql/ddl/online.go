@@ -24,12 +24,14 @@ import (
 
 // Job is an online change that has begun.
 type Job struct {
-	Table   catalog.ID
-	Parent  catalog.ID // of a foreign key
-	ID      catalog.ID // of the index or constraint; 0 if there is nothing more to do
-	Index   bool
-	NotNull row.Column // for SET NOT NULL, whose constraint is a CHECK that stands in for it meanwhile
-	Keep    bool       // the constraint was there before, and stays even if rows violate it
+	Table  catalog.ID
+	Parent catalog.ID // of a foreign key
+	ID     catalog.ID // of the index or constraint
+	Index  bool
+	// Rebuilds is the index that a REINDEX gives the new one's entries.
+	Rebuilds catalog.ID
+	NotNull  row.Column // for SET NOT NULL, whose constraint is a CHECK that stands in for it meanwhile
+	Keep     bool       // the constraint was there before, and stays even if rows violate it
 }
 
 // ErrGone means that another schema change has interfered with a Job. That may be a node which took the job over while
@@ -42,7 +44,7 @@ func Online(n *pg.Node) (tag string, ok bool) {
 	_, tag = handler(n)
 	commands := n.GetAlterTableStmt().GetCmds()
 	if len(commands) != 1 {
-		return tag, n.GetIndexStmt() != nil
+		return tag, n.GetIndexStmt() != nil || n.GetReindexStmt() != nil
 	}
 	switch command := commands[0].GetAlterTableCmd(); command.Subtype {
 	case pg.AlterTableType_AT_AddConstraint:
@@ -54,8 +56,27 @@ func Online(n *pg.Node) (tag string, ok bool) {
 	return tag, false
 }
 
-// Begin is the first step. For an empty table it is the only one.
-func Begin(s Session, n *pg.Node) (job Job, err error) {
+// Begin is the first step. For an empty table it is the only one, and there are no jobs. Only a REINDEX has several.
+func Begin(s Session, n *pg.Node) (jobs []Job, err error) {
+	if reindex := n.GetReindexStmt(); reindex != nil {
+		err = do(s, func(d *change) {
+			d.rebuilds = &jobs
+			d.reindex(reindex)
+		})
+		return jobs, err
+	}
+	job, err := beginOne(s, n)
+	if job.ID != 0 {
+		jobs = []Job{job}
+	}
+	return jobs, err
+}
+
+func indexJob(t *catalog.Table, index *catalog.Index) Job {
+	return Job{Table: t.ID, ID: index.ID, Index: true, Rebuilds: index.Replaces}
+}
+
+func beginOne(s Session, n *pg.Node) (job Job, err error) {
 	err = do(s, func(d *change) {
 		index := n.GetIndexStmt()
 		alter := n.GetAlterTableStmt()
@@ -108,7 +129,7 @@ func Unfinished(s *catalog.Snapshot) (jobs []Job) {
 	for _, t := range catalog.All[*catalog.Table](s) {
 		for _, index := range t.Indexes {
 			if index.Building {
-				jobs = append(jobs, Job{Table: t.ID, ID: index.ID, Index: true})
+				jobs = append(jobs, indexJob(t, index))
 			}
 		}
 		for _, c := range t.Checks {
@@ -181,6 +202,8 @@ func Check(s Session, job Job) (checked Checked, err error) {
 func Finish(s Session, job Job, checked Checked) error {
 	return do(s, func(d *change) {
 		switch t, name := d.subject(job); {
+		case job.Rebuilds != 0:
+			d.edit(t.ID, func(t *catalog.Table) { handOverEntries(t, t.Index(job.ID)) })
 		case job.Index:
 			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Building = false })
 		case !slices.Equal(checked, d.rowsOf(job)):
@@ -208,7 +231,9 @@ func (job Job) Origin(t *catalog.Table) *catalog.Origin {
 // Finished reports whether a job has come to its end, on this node or another.
 func (job Job) Finished(s *catalog.Snapshot) bool {
 	t := catalog.Get[*catalog.Table](s, job.Table)
-	if t == nil {
+	if job.Rebuilds != 0 { // a DROP of the index or the table counts as coming after it
+		return t == nil || t.Index(job.ID) == nil && (t.Index(job.Rebuilds) == nil || t.Index(job.Rebuilds).EntriesOf >= job.ID)
+	} else if t == nil {
 		return false
 	}
 	c, key := constraintByID(t, job.ID)

@@ -74,7 +74,9 @@ func (d *change) rebuildIndexesWhere(chosen func(*catalog.Table) bool) {
 
 func (d *change) rebuildIndexes(t *catalog.Table) {
 	for _, index := range t.Indexes {
-		d.rebuildIndex(t.ID, index)
+		if index.Replaces == 0 {
+			d.rebuildIndex(t.ID, index)
+		}
 	}
 }
 
@@ -101,18 +103,51 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 		return
 	}
 	rebuilt := d.table(table).Clone().Index(index.ID)
+	rebuilt.Replaces = index.ID
+	if d.rebuilds != nil && !index.Stale && d.shared(d.table(table)) != nil {
+		d.rebuildLater(d.table(table), rebuilt)
+		return
+	}
 	d.addIndex(table, rebuilt, true)
-	rebuilt = d.table(table).Index(rebuilt.ID) // a large table may have got new keys
 	d.edit(table, func(t *catalog.Table) {
-		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == rebuilt.ID })
-		t.Index(index.ID).Number = rebuilt.Number
-		t.Index(index.ID).Machine = rebuilt.Machine
-		t.Index(index.ID).Origin = rebuilt.Origin
+		handOverEntries(t, t.Index(rebuilt.ID)) // a large table may have got new keys
 		t.Index(index.ID).Stale = false
 		t.Index(index.ID).Unmendable = false
 	})
 	if index.Deferrable && index.Stale { // its entries allow duplicates, and no writer adds one while it is Stale
 		d.vet(!d.holds(d.table(table)), func(d *change) { d.checkDistinct(d.table(table), index) })
+	}
+}
+
+// rebuildLater adds the copy of an index as a Job. Others can see it, so it has a name of its own, and is no constraint.
+func (d *change) rebuildLater(t *catalog.Table, rebuilt *catalog.Index) {
+	rebuilt.Name = chooseName(rebuilt.Name, nil, "ccnew", func(name string) bool { return d.taken(t.Parent, name) })
+	rebuilt.ConstraintID, rebuilt.Model, rebuilt.Comment = 0, 0, ""
+	rebuilt.Deferrable, rebuilt.Deferred = false, false
+	rebuilt.Building, rebuilt.Clearing = true, true
+	d.addIndex(t.ID, rebuilt, false)
+	*d.rebuilds = append(*d.rebuilds, indexJob(t, rebuilt))
+}
+
+// WithoutCopysName has a duplicate that the copy of an index has met name the index itself.
+func WithoutCopysName(err error, t *catalog.Table, built *catalog.Index) error {
+	if e, ok := err.(*sqlerr.Error); ok && built.Replaces != 0 && e.Constraint == built.Name && t.Index(built.Replaces) != nil {
+		e.Constraint = t.Index(built.Replaces).Name
+		return WhileIndexing(e)
+	}
+	return err
+}
+
+// handOverEntries removes the complete copy of an index, which gets its entries. It does not if it has been dropped, has
+// become the primary key, or has got newer entries.
+func handOverEntries(t *catalog.Table, rebuilt *catalog.Index) {
+	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x == rebuilt })
+	if index := t.Index(rebuilt.Replaces); index != nil && index != t.Primary && index.EntriesOf < rebuilt.ID {
+		index.EntriesOf = rebuilt.ID
+		index.Number = rebuilt.Number
+		index.Machine = rebuilt.Machine
+		index.Origin = rebuilt.Origin
+		index.Stale = index.Stale || rebuilt.Stale
 	}
 }
 
