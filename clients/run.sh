@@ -249,7 +249,8 @@ check_examples() {
   local program paid refused
   for program in "$work/transfer" "python python/transfer.py" "node javascript/transfer.js" "java java/Transfer.java"; do
     read -r paid refused < <(python -c 'import uuid; print(uuid.uuid4(), uuid.uuid4())')
-    [ "$($program "${paid^^}" 1 2 30)" = paid ]
+    [ "$($program "$paid" 1 2 3,000 2>/dev/null)" != paid ]
+    [ "$($program "${paid^^}" 01 02 030)" = paid ]
     [ "$($program "$paid" 1 2 30)" = paid ]
     sql -U admin -c 'DELETE FROM regionfast.idempotency_keys'
     [ "$($program "$paid" 1 2 30)" = paid ]

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -67,11 +68,19 @@ func statements(t transfer, declined bool) *pgx.Batch {
 	return b
 }
 
+func number(argument string) int64 {
+	n, err := strconv.ParseInt(argument, 10, 64)
+	if err != nil {
+		log.Fatalf("%q is not a whole number", argument)
+	}
+	return n
+}
+
 func main() {
-	var t transfer
-	if _, err := fmt.Sscan(strings.Join(os.Args[1:], " "), &t.id, &t.payer, &t.payee, &t.amount); err != nil {
+	if len(os.Args) != 5 {
 		log.Fatal("usage: ID PAYER PAYEE AMOUNT")
 	}
+	t := transfer{os.Args[1], number(os.Args[2]), number(os.Args[3]), number(os.Args[4])}
 	db, err := pgxpool.New(context.Background(), "") // from PGHOST, PGPORT, PGUSER and PGDATABASE
 	if err != nil {
 		log.Fatal(err)
