@@ -219,6 +219,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [Z3. An undone migration's table stays closed while the next schema change lasts](5e2a1ea6/z3-dead-migration-keeps-its-table-closed.md)
 - [KB46. A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md)
 - [TK1. The Go example pays the wrong account if a number begins with a zero](5e2a1ea6/tk1-go-example-reads-octal.md)
+- [TK2. A `%ROWTYPE` variable still loses a replaced column](5e2a1ea6/tk2-kept-row-still-loses-a-field.md)
 
 ## The faults of 85308f66
 

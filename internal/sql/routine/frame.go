@@ -155,7 +155,11 @@ func (f *frame) evaluateInto(t plpgsql.Target, q *plpgsql.Query) error {
 	if err != nil {
 		return err
 	}
-	return f.assign(t, v, from)
+	if err := f.assign(t, v, from); err != nil {
+		return err
+	}
+	f.copyGiven(t, q)
+	return nil
 }
 
 func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error {

@@ -62,11 +62,10 @@ func (f *frame) showTo(in *catalog.Snapshot, q *plpgsql.Query) error {
 			continue
 		}
 		fields, whole := usesOf(v, q)
-		hasMoved := func(old types.Field) bool {
-			now := f.types[v.Index].PositionOf(old)
-			return slices.Contains(fields, old.Name) && (now < 0 || f.types[v.Index].Fields[now].Name != old.Name)
+		isMeant := func(old types.Field) bool {
+			return slices.Contains(fields, old.Name) && hasMoved(old, f.types[v.Index])
 		}
-		if !slices.ContainsFunc(was.typ.Fields, hasMoved) {
+		if !slices.ContainsFunc(was.typ.Fields, isMeant) {
 			continue
 		} else if whole {
 			return sqlerr.Unsupported("using both a variable's whole row, and a field whose column has been dropped or renamed,")
@@ -75,6 +74,30 @@ func (f *frame) showTo(in *catalog.Snapshot, q *plpgsql.Query) error {
 		f.typesOf = nil
 	}
 	return nil
+}
+
+// hasMoved reports whether a field's column has lost its name.
+func hasMoved(old types.Field, now *types.Type) bool {
+	at := now.PositionOf(old)
+	return at < 0 || now.Fields[at].Name != old.Name
+}
+
+// copyGiven follows an assignment. If that has copied a row from a variable, the copy keeps the columns that it was read with.
+func (f *frame) copyGiven(t plpgsql.Target, q *plpgsql.Query) {
+	list := q.Node.GetSelectStmt().GetTargetList()
+	if len(f.carried) == 0 || t.Field != "" || t.Subscript != nil || len(list) != 1 || list[0].GetResTarget().GetVal().GetColumnRef() == nil {
+		return
+	}
+	for v := q.Sees; v != nil; v = v.Earlier {
+		if _, whole := usesOf(v, q); !whole {
+			continue
+		}
+		was, carried := f.carried[v.Index]
+		if carried && was.typ.RowOf != 0 && was.typ.RowOf == f.types[t.Index].RowOf && !f.values[t.Index].IsNull() {
+			f.carried[t.Index] = was
+		}
+		return
+	}
 }
 
 // usesOf returns the fields of a variable that a statement seems to name, and whether it seems to use the whole row.
@@ -92,19 +115,22 @@ func usesOf(v *plpgsql.Variable, q *plpgsql.Query) (fields []string, whole bool)
 	return fields, whole
 }
 
-// returnTo puts a variable back as it was given, if a field of that row is to be assigned, and reports whether it has.
+// returnTo puts a variable back as it was given, before a field is assigned, and reports whether it has. It does if the
+// field is of that row, or if the row would otherwise lose a field.
 func (f *frame) returnTo(t plpgsql.Target) bool {
-	was, carried := f.carried[t.Index]
-	isTarget := func(old types.Field) bool { // one whose type has changed must take values of the new type
-		now := f.session.Scope().Present(was.typ)
-		at := now.PositionOf(old)
-		return old.Name == t.Field && (at < 0 || old.Type.IsLaidOutAs(now.Fields[at].Type))
-	}
-	if !carried || was.typ.RowOf == 0 || was.value.IsNull() || !slices.ContainsFunc(was.typ.Fields, isTarget) {
+	if t.Field == "" || !f.types[t.Index].FollowsCatalog() && f.carried == nil {
 		return false
 	}
 	in := f.session.Scope().Snapshot
 	f.follow(in)
+	was, carried := f.carried[t.Index]
+	isNeeded := func(old types.Field) bool { // one whose type has changed must take values of the new type
+		now := in.Present(was.typ)
+		return hasMoved(old, now) || old.Name == t.Field && old.Type.IsLaidOutAs(now.Fields[now.PositionOf(old)].Type)
+	}
+	if !carried || was.typ.RowOf == 0 || was.value.IsNull() || !slices.ContainsFunc(was.typ.Fields, isNeeded) {
+		return false
+	}
 	fields := in.Present(types.NewRecord(was.typ.Fields)).Fields
 	f.types[t.Index], f.values[t.Index] = types.NewRow(was.typ.RowOf, fields), was.value
 	delete(f.carried, t.Index)

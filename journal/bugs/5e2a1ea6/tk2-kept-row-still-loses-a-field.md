@@ -1,6 +1,6 @@
 # TK2. A `%ROWTYPE` variable still loses a replaced column
 
-Status: open. Found by an independent test of clients, SQL and loads, on one node and with no fault. It came with
+Status: fixed. Found by an independent test of clients, SQL and loads, on one node and with no fault. It came with
 [the fix of PG3](pg2-rows-kept-their-old-columns.md), and [that of TH1](th1-kept-row-loses-a-replaced-column.md) misses it.
 
 **Promise.** Routines give PostgreSQL's results.
@@ -16,3 +16,9 @@ Status: open. Found by an independent test of clients, SQL and loads, on one nod
 
 **Cause.** It was read in `sql/routine/kept.go`. `showTo` shows the row as it was given only to a statement that names a field.
 `readyFor` forgets that row when a field that it lacks is assigned. The third case was not traced.
+
+**Fix.** A copy of a variable keeps the columns that the row was read with. An assignment to a field goes by those columns
+whenever one has lost its name, so a new column's field gets `42703`, as in PostgreSQL. The third case was a variable that
+had not followed the catalog between two assignments of one statement.
+
+**Test.** `fields_of_replaced_columns.sql` fails without the fix.

@@ -20,3 +20,21 @@ TABLE toll
 	id:int4 | due:int4
 	1 | 51
 	SELECT 1
+# TK2. That holds for a copy of the variable, and through assignments to its fields.
+CREATE TABLE fee (id int PRIMARY KEY, amount int, gross int); INSERT INTO fee VALUES (1, 20, 30)
+	CREATE TABLE
+	INSERT 0 1
+DO $$ DECLARE r fee; q fee; k record; BEGIN SELECT * INTO r FROM fee; ALTER TABLE fee DROP amount, ADD amount int; q := r; k := q; UPDATE fee SET amount = q.amount + k.amount; END $$
+	DO
+DO $$ DECLARE r fee; BEGIN SELECT * INTO r FROM fee; ALTER TABLE fee DROP amount, ADD amount bigint, ADD unit text; r.unit := 'cent'; UPDATE fee SET amount = r.amount; END $$
+	ERROR 42703
+TABLE fee
+	id:int4 | gross:int4 | amount:int4
+	1 | 30 | 40
+	SELECT 1
+DO $$ DECLARE r fee; BEGIN SELECT * INTO r FROM fee; ALTER TABLE fee RENAME amount TO x; ALTER TABLE fee RENAME gross TO amount; ALTER TABLE fee RENAME x TO gross; SELECT 8, 9 INTO r.amount, r.gross; UPDATE fee SET amount = r.amount, gross = r.gross; END $$
+	DO
+TABLE fee
+	id:int4 | amount:int4 | gross:int4
+	1 | 8 | 9
+	SELECT 1
