@@ -24,7 +24,7 @@ func (s *Session) timeRequest() {
 
 // beginStatementTime leaves the time open for a statement that is a message of its own, and that follows others.
 func (s *Session) beginStatementTime(at *step) {
-	s.txn.timeIsOpen = s.txn.kv != nil && (at.kind != stepSimple || at.alone)
+	s.txn.timeIsOpen = (s.txn.kv != nil || s.txn.statements > 0) && (at.kind != stepSimple || at.alone)
 }
 
 // settleStatementTime comes before any use of statement_timestamp().

@@ -30,6 +30,7 @@ var errTooMuchToHold = errors.New("the answers are too large to hold back")
 func (r *runner) runSome(steps []step) (int, error) {
 	s := r.s
 	r.asked = s.engine.lease.Moment() // now, so that a wait for admission counts towards that for witnesses
+	s.beginTransactionTime(&steps[0]) // also for one that is shipped before any step has run here
 	found := r.survey(steps)
 	if !found.oneShot {
 		runAll := s.runSteps

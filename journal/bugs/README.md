@@ -220,6 +220,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [KB46. A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md)
 - [TK1. The Go example pays the wrong account if a number begins with a zero](5e2a1ea6/tk1-go-example-reads-octal.md)
 - [TK2. A `%ROWTYPE` variable still loses a replaced column](5e2a1ea6/tk2-kept-row-still-loses-a-field.md)
+- [TK8. In a pipeline, a session's advisory lock does not order `statement_timestamp()`](5e2a1ea6/tk8-statement-time-stands-still.md)
+- [TK3. On a hot row, the transactions of a pipeline share one `now()`](5e2a1ea6/tk3-hot-row-keeps-the-batchs-time.md)
 
 ## The faults of 85308f66
 
