@@ -58,7 +58,7 @@ func (s *Session) writeKey() error {
 // hasWorkUnderKey reports whether the transaction would commit more than its key. Work that it has rolled back is none.
 func (s *Session) hasWorkUnderKey() bool {
 	t := &s.txn
-	return s.Txn().Savepoint() > t.afterKey || t.wrote && s.pin.Locked() || t.outbox.Len() > t.notifiedAtKey
+	return s.env.Staging > 0 || s.Txn().Savepoint() > t.afterKey || t.wrote && s.pin.Locked() || t.outbox.Len() > t.notifiedAtKey
 }
 
 // refuseLoneKey dooms a transaction with no BEGIN that has set a key and used no table. A driver in autocommit mode has

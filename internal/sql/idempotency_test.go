@@ -55,3 +55,14 @@ func TestAProcedureCannotDropAKeyThatItDidNotSet(t *testing.T) {
 		c.expect(keysAndPay, "2|2; SELECT 1")
 	}
 }
+
+func TestOneStatementCannotHoldAPaymentAndItsRepeat(t *testing.T) {
+	c, _ := open(t, `CREATE TABLE pay (id int PRIMARY KEY, request text); CREATE FUNCTION use_key() RETURNS trigger LANGUAGE plpgsql AS $$
+		BEGIN PERFORM `+setKeyK+`; RETURN new; END $$`)
+	c.expectError("INSERT INTO pay VALUES (1, "+setKeyK+"), (2, "+setKeyK+")", "25001")
+	c.must("CREATE TRIGGER use_key BEFORE INSERT ON pay FOR EACH ROW EXECUTE FUNCTION use_key()")
+	c.expectError("INSERT INTO pay VALUES (1), (2)", "25001")
+	c.expectError("INSERT INTO pay SELECT generate_series(1, 2) ON CONFLICT DO NOTHING", "25001")
+	c.expect(keysAndPay, "0|0; SELECT 1")
+	c.expect("INSERT INTO pay VALUES (1, "+setKeyK+")", "INSERT 0 1")
+}

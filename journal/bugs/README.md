@@ -222,6 +222,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK2. A `%ROWTYPE` variable still loses a replaced column](5e2a1ea6/tk2-kept-row-still-loses-a-field.md)
 - [TK8. In a pipeline, a session's advisory lock does not order `statement_timestamp()`](5e2a1ea6/tk8-statement-time-stands-still.md)
 - [TK3. On a hot row, the transactions of a pipeline share one `now()`](5e2a1ea6/tk3-hot-row-keeps-the-batchs-time.md)
+- [TK4. A payment and its repeat are both applied if they are rows of one statement](5e2a1ea6/tk4-one-statement-pays-twice-under-a-key.md)
 
 ## The faults of 85308f66
 

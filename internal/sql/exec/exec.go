@@ -217,7 +217,8 @@ type Context struct {
 	// InputRow is the row of the input that is being written, from 1. After an error it is the one at fault, or zero.
 	InputRow int
 	// Staged counts the bytes of the writes that are for the transaction itself. Only the caller resets it.
-	Staged int
+	Staged  int
+	staging bool // see setStaging
 	// Sink, if not nil, takes the rows that are inserted. Given is the rows for a Given: see load.go.
 	Sink  Sink
 	Given []kv.Pair
@@ -351,6 +352,7 @@ func (c *Context) prepare(slots, caches int) {
 func (c *Context) finish() {
 	c.prepare(0, 0)
 	c.writes.reset()
+	c.setStaging(false)
 	c.share.Release(c.Env.Account())
 	c.Env.Account().ReleaseScratch()
 	clear(c.stack[:cap(c.stack)])

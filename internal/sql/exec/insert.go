@@ -88,6 +88,7 @@ func (n *Insert) propose(c *Context) (*Target, error) {
 	if err := t.before(c, catalog.OnInsert, oldRow{}); err != nil {
 		return nil, err
 	}
+	c.setStaging(true) // an upsert stages its rows only later
 	return t, t.complete(c, catalog.OnInsert, oldRow{}, nil)
 }
 

@@ -106,8 +106,19 @@ func (w *writeSet) touched(key base.Key) bool {
 
 func (w *write) exists() bool { return w.value != nil || w.state == changed }
 
+// setStaging says whether the statement counts in Env.Staging.
+func (c *Context) setStaging(staging bool) {
+	if staging && !c.staging {
+		c.Env.Staging++
+	} else if !staging && c.staging {
+		c.Env.Staging--
+	}
+	c.staging = staging
+}
+
 func (c *Context) stage(key base.Key, value []byte, state writeState) error {
 	c.Staged += len(key) + len(value)
+	c.setStaging(true)
 	w := &c.writes
 	if earlier := w.pending(key); earlier != nil {
 		earlier.value = value

@@ -18,6 +18,8 @@ type Env struct {
 	Work    *priority.Work  // by which a long statement gives way to short ones; may be nil
 	Zone    *time.Location  // from LoadZone; nil means UTC
 	Styles
+	// Staging counts the running statements that have rows which they have yet to give the transaction.
+	Staging          int
 	TxnTime          time.Time       // now()
 	StatementTime    time.Time       // statement_timestamp()
 	Memory           *budget.Account // the session's; may be nil
