@@ -93,7 +93,11 @@ func (t *Type) appendBinaryList(buf []byte, v Value) []byte {
 		elem := t.Elem
 		if elem == nil {
 			elem = t.FieldType(i, e)
-			buf = appendWords(buf, int64(elem.Declared()))
+			oid := elem.Declared()
+			if t.Composite != 0 && t.Fields[i].Domain != 0 { // as pg_attribute has it
+				oid = t.Fields[i].Domain
+			}
+			buf = appendWords(buf, int64(oid))
 		}
 		buf = appendWords(buf, -1)
 		if !e.IsNull() {

@@ -1,6 +1,6 @@
 # TK7. asyncpg cannot read a composite value that has a domain for a field
 
-Status: open. Found by an independent test of clients, SQL and loads, on one node and with no fault. 5e2a1ea6 has it too.
+Status: fixed. Found by an independent test of clients, SQL and loads, on one node and with no fault. 5e2a1ea6 has it too.
 
 **Promise.** The protocol and the results are PostgreSQL's.
 
@@ -8,3 +8,8 @@ Status: open. Found by an independent test of clients, SQL and loads, on one nod
 `OutdatedSchemaCacheError`. It can write one.
 
 **Cause.** The binary form names the field's base type, while `pg_attribute` names the domain. PostgreSQL 15 names the domain in both.
+
+**Fix.** A composite type's binary form names the domain. That of an anonymous record still names the base type, since
+drivers that read those today would not know the domain.
+
+**Test.** `TestABinaryCompositeNamesTheTypesThatTheCatalogHas` fails without the fix.
