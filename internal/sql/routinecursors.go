@@ -117,6 +117,9 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	} else {
 		s.rollback()
 	}
+	if err == nil && commit {
+		s.noteIfBetweenTransactions()
+	}
 	s.open()
 	s.env.TxnTime = s.engine.config.WallClock()
 	s.portal = unnamed

@@ -294,6 +294,12 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 // OnTransactionEnd has the session call a function whenever all that it has answered so far is of ended transactions.
 func (s *Session) OnTransactionEnd(call func()) { s.onTransactionEnd = call }
 
+func (s *Session) noteIfBetweenTransactions() {
+	if s.onTransactionEnd != nil && s.lost == nil && (!s.txn.open || s.txn.statements == 0) {
+		s.onTransactionEnd()
+	}
+}
+
 func (s *Session) runBatch(ctx context.Context, requests []Request) error {
 	s.setRunning(ctx, true)
 	defer s.setRunning(ctx, false)
@@ -327,9 +333,7 @@ func (s *Session) runBatch(ctx context.Context, requests []Request) error {
 			}
 		}
 		steps = steps[n:]
-		if s.onTransactionEnd != nil && s.lost == nil && (!s.txn.open || s.txn.statements == 0) {
-			s.onTransactionEnd()
-		}
+		s.noteIfBetweenTransactions()
 	}
 	s.timedRequest, s.runningRequest = nil, nil
 	for _, st := range s.steps {

@@ -224,6 +224,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK3. On a hot row, the transactions of a pipeline share one `now()`](5e2a1ea6/tk3-hot-row-keeps-the-batchs-time.md)
 - [TK4. A payment and its repeat are both applied if they are rows of one statement](5e2a1ea6/tk4-one-statement-pays-twice-under-a-key.md)
 - [TK7. asyncpg cannot read a composite value that has a domain for a field](5e2a1ea6/tk7-composite-with-a-domain-is-unreadable.md)
+- [TK9. A FATAL error answers a statement that a procedure has committed](5e2a1ea6/tk9-fatal-error-hides-a-procedures-commit.md)
 
 ## The faults of 85308f66
 

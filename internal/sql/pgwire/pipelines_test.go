@@ -91,3 +91,21 @@ func TestAVoidParameterStandsForAnOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestAFatalErrorComesAfterTheAnswersThatAProcedureHasCommitted(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		f := serveInFakeTime(t)
+		conn, other := f.connect(), f.connect()
+		f.exec(conn, "CREATE TABLE paid (id int); CREATE PROCEDURE nap() LANGUAGE plpgsql AS 'BEGIN COMMIT; PERFORM pg_sleep(60); END'")
+		var batch pgconn.Batch
+		batch.ExecParams("INSERT INTO paid VALUES (1)", nil, nil, nil, nil)
+		batch.ExecParams("CALL nap()", nil, nil, nil, nil)
+		answers := conn.PgConn().ExecBatch(t.Context(), &batch)
+		synctest.Wait()
+		_, err := other.Exec(t.Context(), "SELECT pg_terminate_backend($1)", conn.PgConn().PID())
+		f.must(err)
+		if results, err := answers.ReadAll(); len(results) != 1 || results[0].CommandTag.String() != "INSERT 0 1" {
+			t.Errorf("%d statements were answered before %v", len(results), err)
+		}
+	})
+}
