@@ -121,6 +121,12 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		s state, n numeric, name name, c text COLLATE "C", x real, j jsonb, at timestamp)`
 	otherUnicode := exprversion.Current
 	otherUnicode.Unicode = "1.0.0"
+	first := exprversion.Current
+	first.Revision = 1
+	onRoutine := func(body string) string {
+		return "CREATE FUNCTION g(a text) RETURNS text IMMUTABLE LANGUAGE sql AS $$" + body + "$$;" +
+			"CREATE FUNCTION f(a text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN G(a); END'; CREATE INDEX ON t (f(a))"
+	}
 	for _, test := range []struct {
 		definition string
 		writer     exprversion.Version
@@ -131,6 +137,10 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		{"ALTER TABLE t ADD CHECK (n >= -id AND a IN ('x', 'y'::text) OR length(a) BETWEEN 1 AND 3)", unnumbered, false},
 		{"CREATE UNIQUE INDEX ON t (lower(trim(j -> 'a' ->> 0)), md5(a || ' '), (at::date), least(id, n))", unnumbered, false},
 		{"CREATE INDEX ON t (reverse(a))", exprversion.Current, false},
+		{"CREATE INDEX ON t (reverse(a))", first, false},
+		{onRoutine("SELECT CASE WHEN a IS NULL THEN '' ELSE reverse(a) END"), first, false},
+		{onRoutine("SELECT to_json(u.*)::text FROM unnest(ARRAY[a]) u"), first, true},
+		{onRoutine("SELECT min(a) FROM (SELECT ROW(1) r UNION ALL SELECT ROW(1, 2)) u WHERE r IS NOT NULL"), first, true},
 		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
 		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
 		{"CREATE INDEX ON t (lower(coalesce(a, c)))", unnumbered, true},

@@ -58,7 +58,7 @@ func TestARebuildIsRightWhateverHappensAtAnyStep(t *testing.T) {
 			t.Parallel()
 			plain, _ := open(t, rebuiltTable)
 			without := plain.ask(rebuiltState)
-			plain.must(meddle)
+			plain.ask("%s", meddle)
 			with := plain.ask(rebuiltState)
 			for step, reached := 1, true; reached; step++ {
 				faketime.Test(t, func(t *testing.T) { reached = meddleInRebuild(t, meddle, step, without, with) })

@@ -12,11 +12,11 @@ import (
 
 // Revision is raised whenever an immutable function, operator or cast gives another result than it did, even if the
 // old one was wrong. A test in package builtin notices many such changes, but cannot notice all. Generated columns are
-// renewed only for the changes that plan/regenerate.go lists.
+// renewed only for the changes that plan/regenerate.go lists, and catalog/revisions.go spares what the last one left alone.
 //
 // A release that raises it must raise the disk format and the backup format too. An older build would trust the index
 // of a table that this one has written to, and has not yet rebuilt.
-const Revision = 1
+const Revision = 2
 
 // Zones is the release of the IANA time zone database that package datetime embeds.
 const Zones = "2025c"

@@ -21,10 +21,10 @@ import (
 
 // These are the versions of manifests and of files of rows, and so of the rows and the catalog in them. Format 7 only
 // adds kinds of object to the catalog, such as partitions and publications, which an older binary would misread.
-// Format 8 only adds collations, and format 9 the version of expressions.
+// Format 8 only adds collations, format 9 the version of expressions, and format 10 its second revision.
 const (
-	newestFormat = 9 // this binary writes it
-	oldestFormat = 6 // and reads back to here
+	newestFormat = 10 // this binary writes it
+	oldestFormat = 6  // and reads back to here
 )
 
 // Archive is a place that holds backups, numbered from 1.

@@ -23,7 +23,7 @@ func (s *Snapshot) outdate(t *Table, above []*Table, writer exprversion.Version)
 		return
 	}
 	differs := func(of *Table, text string) bool {
-		return text != "" && !(plainForms{s, of, writer}).include(text)
+		return text != "" && !s.isUnchangedSince(writer, text) && !(plainForms{s, of, writer}).include(text)
 	}
 	keysDiffer := func(of *Table, keys []IndexKey) bool {
 		return slices.ContainsFunc(keys, func(key IndexKey) bool { return differs(of, key.Expr) })

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"regionfast/internal/base/exprversion"
+)
+
+// Revision 2 of expressions changed only two forms: alias.* of a function that returns a scalar, and the test for NULL of
+// records that share a column with wider ones. A rebuild holds up writes, and may lack a setting that the index was made
+// under, so all else is spared.
+var (
+	starOfAlias  = regexp.MustCompile(`\.\s*\*`)
+	testForNull  = regexp.MustCompile(`\b(is\s+(not\s+)?|is|not)null\b`)
+	sharesColumn = regexp.MustCompile(`\b(union|values|row)\b`)
+)
+
+// isUnchangedSince reports whether only revision 2 has come since a version, and neither an expression nor any routine
+// that it seems to reach has one of those forms.
+func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression string) bool {
+	writer.Revision++
+	if writer.Revision != 2 || writer != exprversion.Current {
+		return false
+	}
+	unreached := All[*Routine](s)
+	for texts := []string{expression}; len(texts) > 0; texts = texts[1:] {
+		text := strings.ToLower(strings.ReplaceAll(texts[0], `""`, `"`))
+		isRoutine := texts[0] != expression // which has no FROM
+		if isRoutine && starOfAlias.MatchString(text) || testForNull.MatchString(text) && sharesColumn.MatchString(text) {
+			return false
+		}
+		unreached = slices.DeleteFunc(unreached, func(r *Routine) bool {
+			reached := HasWord(text, r.Name)
+			if reached {
+				texts = append(texts, r.Body)
+			}
+			return reached
+		})
+	}
+	return true
+}
+
+// HasWord reports whether a text in lower case holds a name, other than as part of a longer one.
+func HasWord(text, name string) bool {
+	name = strings.ToLower(name)
+	return strings.Contains(text, name) && regexp.MustCompile(`(^|\W)`+regexp.QuoteMeta(name)+`($|\W)`).MatchString(text)
+}
