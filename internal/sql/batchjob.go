@@ -42,6 +42,7 @@ const (
 	lossesIfWide    = 1
 	lossesIfChanged = 3  // the statement changes those rows, so their own locks will most likely do
 	lossesIfSmall   = 4  // it reads the whole of a small table
+	lossesIfRanged  = 8  // it reads a few rows of a span, such as the newest
 	lossesIfKeyed   = 12 // it reads only by keys, as a payment does that adds up its account's entries
 
 	// maxProbes is how many tables are asked at once whether they have been written.
@@ -87,6 +88,7 @@ type tableReads struct {
 	table          *catalog.Table
 	role, caller   catalog.ID // which differ inside a SECURITY DEFINER routine
 	rows, unkeyed  int
+	ranged         bool // some read was not by keys
 	whole, changed bool
 }
 
@@ -113,6 +115,7 @@ func (r *runner) noteRead(read exec.Read) error {
 	sum.rows += read.Rows
 	if !read.Keyed {
 		sum.unkeyed += read.Rows
+		sum.ranged = true
 	}
 	sum.whole = sum.whole || read.Whole
 	sum.changed = sum.changed || read.Changed
@@ -213,8 +216,10 @@ func (j *batchJob) suspects(losses int) (found []tableReads) {
 	for _, r := range j.reads {
 		var due int
 		switch {
-		case r.rows < wideRows && !r.whole, slices.ContainsFunc(j.toLock, r.isOf):
+		case r.rows < wideRows && !r.ranged, slices.ContainsFunc(j.toLock, r.isOf):
 			continue
+		case r.rows < wideRows && !r.whole:
+			due = lossesIfRanged
 		case r.rows < wideRows:
 			due = lossesIfSmall
 		case !scansWidely:

@@ -63,7 +63,8 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 		{"a definer's function in FROM", "2000", "SET ROLE reader; SELECT * FROM saves(2000)", "SELECT 1"},
 		{"more beside a definer's function", "2000", "SET ROLE reader; SELECT saves(2000), pg_sleep(0)", "ERROR 40001"},
 		{"a definer's function as an argument of EXECUTE", "2000", "SET ROLE reader; EXECUTE more(saves(2000))", "ERROR 40001"},
-		{"a few rows", "2000", "INSERT INTO saved SELECT * FROM accounts WHERE id < 9", "ERROR 40001"},
+		{"a few rows", "2000", "INSERT INTO saved SELECT * FROM accounts WHERE id < 9", "INSERT 0 8"},
+		{"the first row", "2000", "INSERT INTO saved SELECT * FROM accounts ORDER BY id LIMIT 1", "INSERT 0 1"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			payer, db := open(t, "CREATE TABLE accounts (id int PRIMARY KEY, v int); CREATE TABLE saved (id int, v int)",

@@ -226,6 +226,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK7. asyncpg cannot read a composite value that has a domain for a field](5e2a1ea6/tk7-composite-with-a-domain-is-unreadable.md)
 - [TK9. A FATAL error answers a statement that a procedure has committed](5e2a1ea6/tk9-fatal-error-hides-a-procedures-commit.md)
 - [TL1. After the upgrade from 5e2a1ea6, an index misses rows and takes duplicates](5e2a1ea6/tl1-upgrade-leaves-an-index-wrong.md)
+- [TJ2. A job that reads only the newest rows of a busy table never commits](5e2a1ea6/tj2-job-on-the-newest-rows-never-commits.md)
 
 ## The faults of 85308f66
 
