@@ -227,6 +227,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK9. A FATAL error answers a statement that a procedure has committed](5e2a1ea6/tk9-fatal-error-hides-a-procedures-commit.md)
 - [TL1. After the upgrade from 5e2a1ea6, an index misses rows and takes duplicates](5e2a1ea6/tl1-upgrade-leaves-an-index-wrong.md)
 - [TJ2. A job that reads only the newest rows of a busy table never commits](5e2a1ea6/tj2-job-on-the-newest-rows-never-commits.md)
+- [TL2. One broken view fails every rename, and so every `restore --table`](5e2a1ea6/tl2-one-view-stops-every-rename.md)
 
 ## The faults of 85308f66
 

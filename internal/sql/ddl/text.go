@@ -155,19 +155,34 @@ func (d *change) respellTable(before catalog.Scope, t *catalog.Table) {
 	}
 	r := plan.Respelling{From: plan.TableScope(before, old), To: plan.TableScope(d.Scope(), t)}
 	for i, e := range old.Expressions() {
-		n := parseExpr(*e.Text)
-		check(r.Expr(old, n, e.As))
-		if !parse.Same(n, parseExpr(*e.Text)) {
+		var n *pg.Node
+		respelled := unlessBroken(r, func(r plan.Respelling) error {
+			n = parseExpr(*e.Text)
+			return r.Expr(old, n, e.As)
+		})
+		if respelled && !parse.Same(n, parseExpr(*e.Text)) {
 			d.edit(t.ID, func(t *catalog.Table) { *t.Expressions()[i].Text = exprText(n) })
 		}
 	}
 }
 
+// unlessBroken respells a definition. It reports false for one that meant nothing even before the statement.
+func unlessBroken(r plan.Respelling, respell func(plan.Respelling) error) bool {
+	err := respell(r)
+	if err != nil && respell(plan.Respelling{From: r.From, To: r.From}) == nil {
+		check(err)
+	}
+	return err == nil
+}
+
 func (d *change) respellView(before catalog.Scope, old *catalog.Table) {
 	r := plan.Respelling{From: plan.ViewScope(before, old.View), To: plan.ViewScope(d.Scope(), old.View)}
-	query := parseOne(old.View.Query)
-	check(r.View(old.View, query))
-	if parse.Same(query, parseOne(old.View.Query)) {
+	var query *pg.Node
+	respelled := unlessBroken(r, func(r plan.Respelling) error {
+		query = parseOne(old.View.Query)
+		return r.View(old.View, query)
+	})
+	if !respelled || parse.Same(query, parseOne(old.View.Query)) {
 		return
 	}
 	locations := func(n *pg.Node) (list []int32) {

@@ -1,6 +1,6 @@
 # TL2. One broken view fails every rename, and so every `restore --table`
 
-Status: open. Found by an independent test of upgrades and the operator's tools.
+Status: fixed. Found by an independent test of upgrades and the operator's tools.
 
 **The promise.** [One table can be brought back](../../../docs/recovery.md#bring-one-table-back) while the cluster is in use. A role with no grant
 delays others' schema changes only for seconds.
@@ -18,3 +18,8 @@ The first two showed in every run, and both commands work without the view.
 
 **Cause.** `followRenames` in `sql/ddl/text.go` respells every definition, and fails for one that did not bind before either.
 `keepViews` and `sameMeaning` pass over such a one. Those drops also do not look for the views that depend on their objects.
+
+**Fix.** A rename passes over a query or an expression that did not bind before it either. DROP INDEX and DROP ROLE still do
+not look for constants of `regclass` or `regrole`, so such a view then fails with an error.
+
+**Test.** `TestAViewThatNoLongerBindsStopsNoRename` fails without the fix.
