@@ -46,8 +46,7 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	ranges, _, placed := s.rangesOf(tables)
 
 	// A new space needs new ranges, more work by feeds, and the turn to change the catalog until the commit.
-	needsTurnAnyway := s.pin.Locked() || slices.Contains(s.txn.truncated, tables[0].ID)
-	costsLittle := (alone || needsTurnAnyway) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
+	costsLittle := (alone || s.needsTurnAnyway(tables[0])) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
 	spaceFrom := sizes.spaceFrom
 	if !alone { // and so cannot go in blocks
 		spaceFrom = sizes.spaceInBlockFrom
@@ -80,7 +79,7 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 		return asInserts, nil
 	}
 
-	possible, err := s.mayMove(tables)
+	possible, err := s.mayMove(tables, nil)
 	if possible {
 		return intoNewSpace, err
 	}
@@ -113,8 +112,31 @@ func (in *copyInput) demand(ofStatements, ofCommits int) {
 	all.ofCommits.Add(int64(ofCommits) - own.ofCommits.Swap(int64(ofCommits)))
 }
 
-// mayMove reports whether a load can be expected to take along the rows that some tables have.
-func (s *Session) mayMove(tables []*catalog.Table) (bool, error) {
+func (s *Session) needsTurnAnyway(loaded *catalog.Table) bool {
+	return s.pin.Locked() || slices.Contains(s.txn.truncated, loaded.ID)
+}
+
+// mayMove reports whether a load can be expected to succeed, given the tables that are known to get rows. It moves only
+// the partitions that get some, so it may count on those being the empty ones, unless the last such load has failed.
+func (s *Session) mayMove(tables, filled []*catalog.Table) (bool, error) {
+	possible, err := s.mayMoveAll(tables)
+	if possible || err != nil || len(tables) == 1 {
+		return possible, err
+	} else if s.metBusyPartition {
+		s.metBusyPartition = false
+		return false, nil
+	}
+	for i := 0; !possible && err == nil && i < len(tables) && s.mayCloseTables(); i++ {
+		possible, err = s.haveFewRows(tables[i:i+1], 0)
+	}
+	if !possible {
+		return false, err
+	}
+	return s.mayMoveAll(filled)
+}
+
+// mayMoveAll reports whether a load can be expected to take along the rows that some tables have.
+func (s *Session) mayMoveAll(tables []*catalog.Table) (bool, error) {
 	const mostCopied = 16 << 30 // which keeps the table's writers out for up to an hour
 	_, stored, _ := s.rangesOf(tables)
 	few := 0
@@ -124,9 +146,6 @@ func (s *Session) mayMove(tables []*catalog.Table) (bool, error) {
 	possible, err := s.haveFewRows(tables, few)
 	if !possible && err == nil && stored <= mostCopied && s.mayCloseTables() {
 		possible, err = s.areAtRest(tables)
-	}
-	for i := 0; !possible && err == nil && i < len(tables) && len(tables) > 1 && s.mayCloseTables(); i++ {
-		possible, err = s.haveFewRows(tables[i:i+1], 0) // the partitions that are in use may get no rows
 	}
 	return possible, err
 }
@@ -348,7 +367,9 @@ func (s *Session) finishLoad(command string, earlier, filled []*catalog.Table, u
 		} else if err := s.catchUp(); err != nil {
 			return err
 		}
-		return ddl.FinishLoad(changer{s}, earlier, filled, unchecked)
+		err := ddl.FinishLoad(changer{s}, earlier, filled, unchecked)
+		s.metBusyPartition = err == ddl.ErrWrittenDuringLoad && filled[0].PartitionOf != 0
+		return err
 	})
 }
 

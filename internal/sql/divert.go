@@ -119,10 +119,16 @@ func (d *diversion) mayLoad(tables []*catalog.Table) (bool, error) {
 		return false, nil
 	case d.isNew:
 		return true, nil
-	case !s.mayCloseTables() || s.isBackingUp():
+	case !s.mayCloseTables() && !s.needsTurnAnyway(tables[0]) || s.isBackingUp():
 		return false, nil
 	}
-	return s.mayMove(tables)
+	var filled []*catalog.Table
+	for _, target := range exec.LoadTargets(d.p) {
+		if d.run.HasStaged(target.Table.Primary.Span()) || d.sink != nil && d.sink.HasRows(target) {
+			filled = append(filled, target.Table)
+		}
+	}
+	return s.mayMove(tables, filled)
 }
 
 func (d *diversion) beginLoad() error {

@@ -228,6 +228,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TL1. After the upgrade from 5e2a1ea6, an index misses rows and takes duplicates](5e2a1ea6/tl1-upgrade-leaves-an-index-wrong.md)
 - [TJ2. A job that reads only the newest rows of a busy table never commits](5e2a1ea6/tj2-job-on-the-newest-rows-never-commits.md)
 - [TL2. One broken view fails every rename, and so every `restore --table`](5e2a1ea6/tl2-one-view-stops-every-rename.md)
+- [TK6. An empty partition makes a large INSERT into a busy one fail at every try](5e2a1ea6/tk6-empty-partition-fails-a-large-insert.md)
 
 ## The faults of 85308f66
 

@@ -106,6 +106,11 @@ func (w *writeSet) touched(key base.Key) bool {
 
 func (w *write) exists() bool { return w.value != nil || w.state == changed }
 
+// HasStaged reports whether the running statement has written a key of a span.
+func (c *Context) HasStaged(span base.Span) bool {
+	return slices.ContainsFunc(c.writes.list, func(w write) bool { return span.Contains(w.key) })
+}
+
 // setStaging says whether the statement counts in Env.Staging.
 func (c *Context) setStaging(staging bool) {
 	if staging && !c.staging {

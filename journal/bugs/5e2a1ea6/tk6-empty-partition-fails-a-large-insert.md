@@ -1,6 +1,6 @@
 # TK6. An empty partition makes a large INSERT into a busy one fail at every try
 
-Status: open. Found by an independent test of clients, SQL and loads, on one node and with no fault. 5e2a1ea6 commits the same statement.
+Status: fixed. Found by an independent test of clients, SQL and loads, on one node and with no fault. 5e2a1ea6 commits the same statement.
 
 **Promise.** A load into a table that is being written may be as large as a transaction, and a retry can win a `40001`.
 
@@ -10,3 +10,8 @@ Without February it commits in a second. With `--memory 64MiB`, a COPY of 18 MB 
 
 **Cause.** It was read in the code. `mayMove` in `sql/copyroute.go` chooses a load if any partition is empty. `finishLoad` then refuses the busy one, and the next
 run chooses as before. Since [the fix of BL11](bl10-loads-of-any-size.md), smaller statements come to that choice.
+
+**Fix.** An INSERT counts on its rows going to empty partitions only if all of them have so far. If later rows go to a busy
+one, that try fails, and the session's next does not count on it. That holds for COPY too.
+
+**Test.** `TestAnEmptyPartitionDoesNotFailAnInsertIntoABusyOne` fails without the fix.
