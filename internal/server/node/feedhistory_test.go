@@ -83,13 +83,31 @@ func TestALargeTransactionVouchesOnlyForItsOwnPositions(t *testing.T) {
 	_, ends, err := n.readFeed("admin", "s", 0)
 	ok(t, err)
 	const tick = pglogrepl.LSN(kv.ChangeTick)
-	_, _, err = n.readFeed("admin", "s", ends[0]-3*tick+200) // one of its first changes
+	untagged := ends[0] - ends[0]%tick
+	_, _, err = n.readFeed("admin", "s", untagged-3*tick+200) // one of its first changes
 	ok(t, err)
-	for _, foreign := range []pglogrepl.LSN{ends[0] - 10*tick, ends[0] - 20*tick + 200} {
+	for _, foreign := range []pglogrepl.LSN{ends[0] - 10*tick, untagged - 20*tick + 200} {
 		_, _, err := n.readFeed("admin", "s", foreign)
 		if err == nil { // one tick of the two may be a keepalive's
 			_, _, err = n.readFeed("admin", "s", foreign-5*tick)
 		}
 		fails(t, err, "22023")
 	}
+}
+
+// The consumer's position stands for a lost commit in the very tick of a new one, under any other history's tag.
+func TestASecondReaderDoesNotHideALostHistory(t *testing.T) {
+	t.Parallel()
+	n, goBack := copiedWithASlot(t)
+	goBack()
+	n.run("INSERT INTO t VALUES ('skipped')", "INSERT INTO t VALUES ('sent')")
+	ends := n.expectFeedFrom("s", 0, "I t[skipped]; I t[sent]") // by the second reader
+	own := ends[0]
+	const tick = pglogrepl.LSN(kv.ChangeTick)
+	for _, tag := range []pglogrepl.LSN{2, 0, 256, 510} {
+		if lost := own - own%tick + tag; lost != own && n.feedOrRefusal(lost) != "refused" {
+			t.Errorf("%v was accepted, since a commit ends at %v", lost, own)
+		}
+	}
+	n.expectFeedFrom("s", ends[1], "")
 }

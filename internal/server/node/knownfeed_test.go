@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -55,33 +54,6 @@ func (n *testNode) feedOrRefusal(from pglogrepl.LSN) string {
 	}
 	ok(n.t, err)
 	return strings.Join(lines, "; ")
-}
-
-// The consumer's position stands for a lost commit in the same microsecond as a new one. That is possible only if the
-// lost history ran over that moment, so it lasts longer in each try.
-func TestASecondReaderNeverHidesALostHistory(t *testing.T) {
-	t.Parallel()
-	for lasts := time.Second; lasts < patience; lasts *= 2 {
-		n, goBack := copiedWithASlot(t)
-		firstLost := n.moment().LSN
-		time.Sleep(lasts)
-		lastLost := n.moment().LSN
-		goBack()
-		eventually(t, func() error {
-			if n.moment().LSN < firstLost {
-				return errors.New("the time has not reached the lost history")
-			}
-			return nil
-		})
-		n.run("INSERT INTO t VALUES ('skipped')", "INSERT INTO t VALUES ('sent')")
-		shared := n.expectFeedFrom("s", 0, "I t[skipped]; I t[sent]")[0] // by the second reader
-		if shared < pglogrepl.LSN(lastLost) {
-			expectKnownAnswer(t, "KB14", n.feedOrRefusal(shared), "refused", "I t[sent]")
-			return
-		}
-		n.stop()
-	}
-	knownbug.Expect(t, "KB14", nil)
 }
 
 func TestAConsumerThatNamesNoPositionIsToldOfLostCommits(t *testing.T) {

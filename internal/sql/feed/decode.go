@@ -17,7 +17,8 @@ import (
 type transaction struct {
 	end    base.Timestamp // of the tick
 	events []event
-	taken  runs // the spare LSNs of earlier transactions: see lsn.go
+	taken  runs  // the spare LSNs of earlier transactions: see lsn.go
+	forks  forks // of the slot: see fork.go
 	// restored are the tables that get their names, after they have been filled from a backup: see restored.go.
 	restored []published
 	// refilled are truncated together, and then sent as those are: see withReferrers.

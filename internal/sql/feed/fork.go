@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,12 +18,62 @@ import (
 //	------ After -- cold start -- x --- commit --- x -------- x --->     x: where a keepalive may be
 //
 // A commit is looked up. Keepalives keep to a grid that starts from the moment at which the slot was first used again.
-// So a lost position passes only if it falls on the very microsecond of either.
+//
+// A lost commit may still share its tick with a new one. So each fork draws a tag, which is added to the positions from
+// which a consumer resumes: those of keepalives, and the ends of transactions. It is less than half a tick, and so
+// changes nothing of what they mean. A lost position passes only if its history has drawn the same tag too.
 
 // fork is a cold start, as a slot has met it.
 type fork struct {
 	After base.Timestamp // all histories share the positions up to here
 	Met   base.Timestamp // a point of the keepalives' grid
+	Tag   base.Timestamp `json:",omitempty"`
+}
+
+// forks are in order.
+type forks []fork
+
+// at returns the fork that puts the end of a tick in doubt, or nil.
+func (list forks) at(position base.Timestamp) *fork {
+	for i, f := range slices.Backward(list) {
+		if position > f.Met.Add(forkLife) {
+			break
+		} else if position > f.After {
+			return &list[i]
+		}
+	}
+	return nil
+}
+
+// tagged returns the LSN that stands for the end of a tick.
+func (list forks) tagged(position base.Timestamp) base.Timestamp {
+	if f := list.at(position); f != nil {
+		return position + f.Tag
+	}
+	return position
+}
+
+// isTagged reports whether an LSN stands for the end of a tick. Some consumers add one to theirs.
+func (list forks) isTagged(lsn base.Timestamp) bool {
+	return lsn&^1 == list.tagged(kv.FloorTick(lsn))
+}
+
+// avoidTag moves a spare LSN out of the tag's way, so that no change shares its LSN with the end of a transaction.
+func (list forks) avoidTag(lsn base.Timestamp) base.Timestamp {
+	if lsn <= list.tagged(kv.FloorTick(lsn)) {
+		return lsn - 1
+	}
+	return lsn
+}
+
+// drawTag returns an even number. It is not the tag with which the slot would have gone on without a cold start.
+func (list forks) drawTag() base.Timestamp {
+	for {
+		tag := 2 + 2*rand.N(halfTick/2-1)
+		if len(list) == 0 || tag != list[len(list)-1].Tag {
+			return tag
+		}
+	}
 }
 
 const (
@@ -37,7 +88,8 @@ const (
 // noteFork is called before Vouched first moves in a new clock epoch.
 func (s *Slot) noteFork(now base.Timestamp) {
 	if s.Vouched != 0 {
-		s.Forks = appendLatest(s.Forks, fork{After: max(s.Vouched, s.Confirmed), Met: kv.FloorTick(now)}, maxForks)
+		latest := fork{After: max(s.Vouched, s.Confirmed), Met: kv.FloorTick(now), Tag: s.Forks.drawTag()}
+		s.Forks = appendLatest(s.Forks, latest, maxForks)
 	}
 }
 
@@ -47,25 +99,28 @@ func appendLatest[T any](list []T, latest T, most int) []T {
 
 // sayable returns the last position, up to a given one, that a keepalive may name.
 func (s *Slot) sayable(position base.Timestamp) base.Timestamp {
-	for _, f := range slices.Backward(s.Forks) {
-		if position > f.Met.Add(forkLife) {
-			break
-		} else if position > f.After {
-			return max(position-(position-f.Met)&(keepaliveGrid-1), kv.FloorTick(f.After))
-		}
+	if f := s.Forks.at(position); f != nil {
+		return max(position-(position-f.Met)&(keepaliveGrid-1), kv.FloorTick(f.After))
 	}
 	return position
 }
 
 // doubts reports whether a starting point is good only if a commit is found there.
-func (s *Slot) doubts(from base.Timestamp) bool {
-	return s.sayable(from) != from && from != s.Confirmed &&
-		!slices.Contains(s.Proven, from) && !slices.Contains(s.Proven, from+kv.ChangeTick)
+func (s *Slot) doubts(lsn base.Timestamp) bool {
+	from := kv.FloorTick(lsn)
+	switch {
+	case s.Forks.at(from) == nil || from == s.Confirmed || lsn == s.RestartLSN():
+		return false
+	case s.Forks.isTagged(lsn):
+		return s.sayable(from) != from && !slices.Contains(s.Proven, from)
+	}
+	// A position that was given as the current LSN has no tag, and a change's lies just below its commit.
+	return isSpare(lsn) || !slices.Contains(s.Proven, kv.CeilTick(lsn))
 }
 
 // noteProven spares a position the look-up, which fails once its history has been collected.
 func (s *Slot) noteProven(position base.Timestamp) {
-	if s.sayable(position) != position && !slices.Contains(s.Proven, position) {
+	if s.Forks.at(position) != nil && !slices.Contains(s.Proven, position) {
 		s.Proven = appendLatest(s.Proven, position, maxProven)
 	}
 }
@@ -79,19 +134,19 @@ func (s *Slot) noteStart(from base.Timestamp) {
 	s.noteProven(from)
 }
 
-// hasCommitAt reports whether a starting point is in the tick of a commit, or is the LSN of one of its changes.
+// hasCommitAt reports whether a starting point is the end of a transaction, or the LSN of its commit or of a change.
 func (s Source) hasCommitAt(
 	ctx context.Context, slot *Slot, lsn, now base.Timestamp, selects selection,
 ) (bool, error) {
 	found := errors.New("found")
 	from := kv.FloorTick(lsn)
 	through := from + kv.ChangeTick
-	if isSpare(lsn) { // the LSNs of a large transaction reach back from its commit: see lsn.go
+	if isSpare(lsn) || isSpare(lsn+1) { // the LSNs of a large transaction reach back from its commit: see lsn.go
 		through += 2 * maxSpares
 	}
 	through = kv.FloorTick(min(through, now.Add(-kv.ClosedAfter)))
 	after := from - kv.ChangeTick
-	var numbers numbering
+	numbers := numbering{forks: slot.Forks}
 	if after >= slot.Confirmed {
 		numbers.taken = slot.Taken
 	}
@@ -110,7 +165,7 @@ func (s Source) hasCommitAt(
 				return nil
 			}
 			numbers.number(t)
-			if t.end <= from+kv.ChangeTick || t.lsnOf(0) <= lsn {
+			if t.end == from && slot.Forks.isTagged(lsn) || t.lsnOf(0) <= lsn && lsn < t.end {
 				return found
 			}
 			return nil

@@ -86,16 +86,20 @@ func (r runs) afterUnknown(from, to base.Timestamp) runs {
 
 func (t *transaction) commitLSN() base.Timestamp { return t.end - 1 }
 
+func (t *transaction) endLSN() base.Timestamp { return t.forks.tagged(t.end) }
+
 func (t *transaction) lsnOf(event int) base.Timestamp {
 	following := t.later + len(t.events) - 1 - event
 	if following < ownLSNs {
 		return t.commitLSN() - 1 - base.Timestamp(following)
 	}
-	return t.taken.below(t.end, following-ownLSNs).lsn()
+	return t.forks.avoidTag(t.taken.below(t.end, following-ownLSNs).lsn())
 }
 
 // numbering is what a stream has given out. It is safe for concurrent use.
 type numbering struct {
+	forks forks // never changes
+
 	mu       sync.Mutex
 	taken    runs
 	unstored []large // those that Slot.Taken may lack
@@ -103,6 +107,7 @@ type numbering struct {
 
 // number is called with each transaction in order, or with its first part.
 func (n *numbering) number(t *transaction) {
+	t.forks = n.forks
 	next := large{t.end, t.later + len(t.events) - ownLSNs}
 	if next.spares <= 0 {
 		return

@@ -64,3 +64,15 @@ func TestEveryChangeKeepsOneLSNOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestNoChangeHasTheLSNOfATaggedEnd(t *testing.T) {
+	for _, tag := range []base.Timestamp{2, 100, halfTick - 2} {
+		list := forks{{After: 995 * kv.ChangeTick, Tag: tag}}
+		large := &transaction{end: 1000 * kv.ChangeTick, events: make([]event, 5000), forks: list}
+		for i := range large.events {
+			if lsn := large.lsnOf(i); lsn == list.tagged(kv.FloorTick(lsn)) || lsn >= large.lsnOf(i+1) {
+				t.Fatalf("with the tag %d, change %d has the LSN %d, and the next %d", tag, i, lsn, large.lsnOf(i+1))
+			}
+		}
+	}
+}

@@ -205,9 +205,9 @@ func (p *pgoutput) eachMessage(t *transaction, committed time.Time, send func(ba
 	p.begin('C')
 	p.buf = append(p.buf, 0) // flags
 	p.int64(int64(t.commitLSN()))
-	p.int64(int64(t.end))
+	p.int64(int64(t.endLSN()))
 	p.int64(types.NewTimestamptz(committed).Int())
-	send(t.end, p.buf)
+	send(t.endLSN(), p.buf)
 }
 
 // describe sends a table's definition, unless the consumer has it. As in PostgreSQL, these messages have no LSN.

@@ -51,7 +51,7 @@ type Slot struct {
 	Foreign base.Timestamp `json:",omitempty"`
 	// Forks are the cold starts since which its consumer may not have come back, and Proven is the latest positions after
 	// them that are known to be of this history: see fork.go.
-	Forks  []fork           `json:",omitempty"`
+	Forks  forks            `json:",omitempty"`
 	Proven []base.Timestamp `json:",omitempty"`
 	// Followed is the publications that its streams have named, the latest last.
 	Followed []followed `json:",omitempty"`

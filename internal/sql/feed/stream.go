@@ -133,6 +133,7 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 
 	from := st.slot.Confirmed // even if the consumer is further on, since a change's LSN depends on those before it
 	st.start = kv.FloorTick(request.From)
+	st.numbering.forks = st.slot.Forks
 	st.numbering.taken = st.slot.Taken
 	st.sent.Store(int64(from))
 	if st.decoder, err = s.newDecoder(ctx, from, selects); err != nil {
@@ -169,7 +170,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 			return err
 		}
 		known := st.knowsPosition(slot, from, at)
-		if known && slot.doubts(from) && !st.Issued.has(from) {
+		if known && slot.doubts(request.From) && !st.Issued.has(from) {
 			if known, err = st.hasCommitAt(ctx, slot, request.From, at, selects); err != nil {
 				return err
 			}
@@ -188,7 +189,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		return err
 	})
 	if err == nil && refused {
-		return nil, errForeign(from)
+		return nil, errForeign(request.From)
 	}
 	st.claimedAt.Store(int64(at))
 	return selects, err
@@ -370,8 +371,8 @@ func (st *stream) sendKeepalive() {
 	st.keepaliveAt = time.Now()
 	st.unanswerable = 0
 	st.buf = append(st.buf[:0], 'k')
-	st.appendPosition(max(st.slot.sayable(st.decoder.emitted()), st.slot.Confirmed, st.start,
-		base.Timestamp(st.lastEnd.Load())))
+	reached := max(st.slot.sayable(st.decoder.emitted()), st.slot.Confirmed, st.start, base.Timestamp(st.lastEnd.Load()))
+	st.appendPosition(st.slot.Forks.tagged(reached))
 	st.appendNow()
 	var replyNow byte
 	if st.silence() > ConsumerTimeout/2 {

@@ -79,7 +79,7 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 	if o.timestamps {
 		suffix += " (at " + types.Timestamptz.Format(o.env, types.NewTimestamptz(committed)) + ")"
 	}
-	send(t.end, []byte("COMMIT"+suffix))
+	send(t.endLSN(), []byte("COMMIT"+suffix))
 	return nil
 }
 
