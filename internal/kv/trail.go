@@ -19,8 +19,9 @@ import (
 //	key b                row 3                       version: row 3    trail: the version is step 1's
 //	key c                           row 4            version: row 4    no trail
 //
-// Only the keys that Window.Traced picks have trails, and only if one of them is written in several steps or the commit
-// is a group's. Ranges store a trail beside its version without reading it, and collect it with the old versions.
+// Only the keys that Window.Traced picks have trails, and only if one of them is written in several steps, if several
+// statements write them, or if the commit is a group's.
+// Ranges store a trail beside its version without reading it, and collect it with the old versions.
 
 // Step numbers the parts of a commit in their order. Some numbers may be left out.
 type Step uint32

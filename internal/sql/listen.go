@@ -118,17 +118,12 @@ func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	if err != nil {
 		return kv.Window{}, err
 	}
-	mayNeedTrails := g.s.member != nil || g.s.txn.kv.Overwrites() || g.s.pin.Locked()
-	if mayNeedTrails {
-		g.s.pin.UseFeeds()
-	}
+	g.s.pin.UseFeeds()
 	window, err := g.s.pin.BeginAttempt(ctx)
 	if err != nil {
 		return window, err
 	}
-	if mayNeedTrails {
-		window.Traced = g.s.pin.Traced(g.s.engine.wideSlots.mayExist())
-	}
+	window.Traced = g.s.pin.Traced(g.s.engine.wideSlots.mayExist())
 	err = g.s.locks.CheckGates(ctx, &watch, &window)
 	if outbox := g.s.txn.outbox; err == nil && outbox.Len() > 0 {
 		err = outbox.Narrow(ctx, &window)

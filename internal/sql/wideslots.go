@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
@@ -16,16 +17,12 @@ import (
 
 // wideSlots is what a node knows of such slots.
 type wideSlots struct {
-	mu    sync.RWMutex
-	none  bool // for sure
-	epoch int  // how often one may have been made
+	mu    sync.Mutex
+	none  atomic.Bool // for sure; every commit reads it, without mu
+	epoch int         // how often one may have been made
 }
 
-func (t *wideSlots) mayExist() bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return !t.none
-}
+func (t *wideSlots) mayExist() bool { return !t.none.Load() }
 
 func (t *wideSlots) invalidate(writes *kv.Footprint) {
 	if !writes.Overlaps(catalog.FeedChange()) {
@@ -33,23 +30,23 @@ func (t *wideSlots) invalidate(writes *kv.Footprint) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.none = false
+	t.none.Store(false)
 	t.epoch++
 }
 
 // surveyWideSlots finds out whether there are none. Until it does, commits only write more trails than they need.
 func (e *Engine) surveyWideSlots(ctx context.Context) {
 	t := &e.wideSlots
-	t.mu.RLock()
-	none, epoch := t.none, t.epoch
-	t.mu.RUnlock()
+	t.mu.Lock()
+	none, epoch := t.none.Load(), t.epoch
+	t.mu.Unlock()
 	if none {
 		return
 	}
 	found, err := e.anySlotIsWide(ctx)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.none = err == nil && !found && t.epoch == epoch
+	t.none.Store(err == nil && !found && t.epoch == epoch)
 }
 
 func (e *Engine) anySlotIsWide(ctx context.Context) (bool, error) {

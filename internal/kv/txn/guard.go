@@ -37,8 +37,12 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 			call.ReturnCredits()
 			return err
 		}
+		unpacks := t.job != nil && !t.job.rowByRow && t.buf.SpansStatements(t.attempts.window.Traced)
+		if unpacks { // the rows of a block have no trails
+			t.job.rowByRow = true
+		}
 		// The window may give it one more span to check, or other keys to write.
-		if !t.attempts.window.Unchanged.Empty() || t.attempts.window.Rewritten {
+		if !t.attempts.window.Unchanged.Empty() || t.attempts.window.Rewritten || unpacks {
 			call.Footprint = t.footprint(call)
 			call.ForgetRanges()
 			t.attempts.leased = nil

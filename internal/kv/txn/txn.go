@@ -57,6 +57,8 @@ var errRestart = fmt.Errorf("%w: the statement must start again", kv.ErrConflict
 // Statement runs a statement, again if need be.
 func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	t.view.renewal.due = t.view.renewal.locked
+	t.buf.DivideStatements()
+	defer t.buf.DivideStatements()
 	if t.inStatement {
 		return run()
 	}

@@ -57,7 +57,7 @@ func TestTheFeedFollowsTheSchema(t *testing.T) {
 		{"INSERT INTO a VALUES (2, 2), (3, 3); INSERT INTO hidden VALUES (2)", "I a[2 2], I a[3 3]"},
 		{"BEGIN; INSERT INTO a VALUES (4, 4); ROLLBACK", ""},
 		{"INSERT INTO a VALUES (4, 4); DELETE FROM a WHERE id = 4", "I a[4 4], D a[4 ]"},
-		{"UPDATE a SET v = v + 10 WHERE id = 2; UPDATE a SET id = 0 WHERE id = 1", "D a[1 ], U a[2 12], I a[0 1]"},
+		{"UPDATE a SET v = v + 10 WHERE id = 2; UPDATE a SET id = 0 WHERE id = 1", "U a[2 12], D a[1 ], I a[0 1]"},
 		{"ALTER TABLE a ADD w text DEFAULT 'x'; UPDATE a SET v = 13 WHERE id = 3", "U a[3 13 x]"},
 		{"ALTER TABLE a ALTER v TYPE text; DELETE FROM a WHERE id = 3; INSERT INTO a VALUES (5)",
 			"D a[3  ], I a[5  x]"},

@@ -67,14 +67,6 @@ func TestAConsumerThatNamesNoPositionIsToldOfLostCommits(t *testing.T) {
 	expectKnownAnswer(t, "KB15", n.feedOrRefusal(0), "refused", "I t[new]")
 }
 
-func TestTheFeedSendsAParentBeforeItsChild(t *testing.T) {
-	t.Parallel()
-	n := newTestNode(t, "east").start().awaitReady()
-	n.run("CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); CREATE PUBLICATION p FOR TABLE t")
-	got := n.feedOf("BEGIN; INSERT INTO t VALUES (2, 2); INSERT INTO t VALUES (1, 2); COMMIT")
-	expectKnownAnswer(t, "KB25", got, "I t[2 2], I t[1 2]", "I t[1 2], I t[2 2]")
-}
-
 func TestTheFeedSaysThatATruncationRestartsIdentity(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()

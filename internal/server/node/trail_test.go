@@ -117,16 +117,22 @@ func TestTheFeedHasEveryMemberOfAGroupInItsOrder(t *testing.T) {
 	n.expect("SELECT balance FROM accounts", fmt.Sprint(balance))
 }
 
-// A commit without trails is sent in order of key, which shows whether it has paid for any.
+// A cascade is one statement of two steps, which needs no trails by itself. Without them it is sent in order of key.
+const (
+	createTree        = "CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree ON DELETE CASCADE)"
+	fillTree, cutTree = "INSERT INTO tree VALUES (2, NULL), (1, 2)", "DELETE FROM tree WHERE id = 2"
+	cutByKey          = "D tree[1 ], D tree[2 ]"
+	cutBySteps        = "D tree[2 ], D tree[1 ]"
+)
+
 func TestOnlyOverwrittenRowsThatAFeedMayReadLeaveTrails(t *testing.T) {
 	t.Parallel()
 	nodes := threeRegions(t)
 	n, other := nodes[0], nodes[1]
-	n.run("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE u",
+	n.run("CREATE TABLE t (id int PRIMARY KEY)", createTree, "CREATE PUBLICATION p FOR TABLE tree",
 		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
 	sends := func(want string) error {
-		n.run("DELETE FROM u",
-			"INSERT INTO u VALUES (2); INSERT INTO u VALUES (1); INSERT INTO t VALUES (0); DELETE FROM t")
+		n.run(fillTree, cutTree+"; INSERT INTO t VALUES (0); DELETE FROM t")
 		lines, _, err := n.readFeed("admin", "s", 0)
 		if ok(t, err); lines[len(lines)-1] != want {
 			return fmt.Errorf("the feed has %q, and not %q", lines[len(lines)-1], want)
@@ -134,11 +140,11 @@ func TestOnlyOverwrittenRowsThatAFeedMayReadLeaveTrails(t *testing.T) {
 		return nil
 	}
 	// A node takes a moment to find out that there is no slot of test_decoding, but none to hear of a new one.
-	eventually(t, func() error { return sends("I u[1], I u[2]") })
+	eventually(t, func() error { return sends(cutByKey) })
 	other.run("SELECT lsn FROM pg_create_logical_replication_slot('text', 'test_decoding')")
-	ok(t, sends("I u[2], I u[1]"))
+	ok(t, sends(cutBySteps))
 	other.run("SELECT pg_drop_replication_slot('text')")
-	eventually(t, func() error { return sends("I u[1], I u[2]") })
+	eventually(t, func() error { return sends(cutByKey) })
 	other.run("ALTER PUBLICATION p ADD TABLE t")
-	ok(t, sends("I u[2], I u[1], I t[0], D t[0]"))
+	ok(t, sends(cutBySteps+", I t[0], D t[0]"))
 }

@@ -150,7 +150,8 @@ type window struct {
 
 // noteEdits returns the transaction's edits if it needs trails, and then sets p.traced. It does if it has overwritten a
 // row, or has written one that a truncation or a rewrite may have taken away. It also does if a feed could not
-// otherwise tell the rows of a load or a rewrite from what follows, or would send a row under later names.
+// otherwise tell the rows of a load or a rewrite from what follows, or would send a row under later names. And it
+// does if its other statements have written several rows, whose order a feed must keep.
 func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 	edits := p.edits()
 	var beforeReplacement kv.Savepoint
@@ -170,9 +171,6 @@ func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 			loaded[id] = true
 		}
 	}
-	if !txn.Overwrites() && beforeReplacement == 0 && len(loaded) == 0 && windows == nil {
-		return nil
-	}
 	tables := p.definitionsReadByFeeds(edits, allTables)
 	isRead := keysOf(tables)
 	if isRead == nil {
@@ -181,11 +179,14 @@ func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 	loads := slices.ContainsFunc(tables, func(t *Table) bool { return loaded[t.ID] })
 	needed := loads && len(edits) > 1
 	written := map[base.Key]bool{}
+	outside := 0
 	for at, key := range txn.Writes() {
 		if !isRead(key) {
 			continue
+		} else if !slices.ContainsFunc(edits, func(e *edit) bool { return at >= e.writes && at < e.end }) {
+			outside++
 		}
-		needed = loads || at < beforeReplacement || written[key] ||
+		needed = outside > 1 || loads || at < beforeReplacement || written[key] ||
 			slices.ContainsFunc(windows, func(w window) bool { return at >= w.from && at < w.to && w.holds(key) })
 		if needed {
 			break

@@ -9,7 +9,7 @@
 // go on from any LSN, and produces the very same messages. A slot is a hold on history (package retention), with
 // the position that its consumer has confirmed, and a little of what it has sent: see history.go and lsn.go.
 //
-// A transaction does nothing for the feed, unless it overwrites its own writes or commits in a group: see steps.go.
+// A transaction does nothing for the feed, unless it writes in several steps or commits in a group: see steps.go.
 // Parsing the commands of a replication connection is in command.go, and running them is package sql's job.
 package feed
 

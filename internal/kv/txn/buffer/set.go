@@ -28,6 +28,7 @@ type Set struct {
 	undo       []undo
 	step       kv.Step // of the next write: see trail.go
 	overwrites bool    // it has written a table's key twice
+	between    bool    // a statement has begun or ended since the last write
 	hiding     int32   // how many calls of Hide have yet to show their writes
 	blocks     []rpc.SpanItem
 	barriers   []base.Span
@@ -51,6 +52,7 @@ type Set struct {
 type undo struct {
 	entry *Entry
 	Write
+	opens bool // the write that replaced it was the first of a statement
 }
 
 // Entry returns the entry of a key, which it makes if there is none.
@@ -109,7 +111,8 @@ func (s *Set) SetWrite(e *Entry, w Write) {
 	if s.undo == nil {
 		s.undo = make([]undo, 0, 8)
 	}
-	s.undo = append(s.undo, undo{e, e.Write})
+	s.undo = append(s.undo, undo{e, e.Write, s.between})
+	s.between = false
 	s.Bytes += len(w.Row) + w.Delta.Size()
 	w.after = s.Savepoint()
 	w.Step = s.step

@@ -16,6 +16,32 @@ func (s *Set) NextStep() kv.Step {
 	return s.step
 }
 
+// DivideStatements is called when a statement begins or ends, even inside another.
+func (s *Set) DivideStatements() {
+	if !s.between {
+		s.between = true
+		s.step++
+	}
+}
+
+// SpansStatements reports whether several statements have written traced keys, so that a feed must know their order.
+func (s *Set) SpansStatements(traced func(base.Key) bool) bool {
+	if traced == nil {
+		return false
+	}
+	var wrote, ended bool
+	for _, u := range s.undo {
+		ended = ended || wrote && u.opens
+		if wrote == ended && traced(u.entry.Key) {
+			if ended {
+				return true
+			}
+			wrote = true
+		}
+	}
+	return false
+}
+
 // Overwrites is as in kv.Txn.
 func (s *Set) Overwrites() bool { return s.overwrites }
 
@@ -61,7 +87,7 @@ func (list stepWrites) trail(lastStep kv.Step) kv.Trail {
 }
 
 // AddTrails is for the items of a transaction that commits alone. It needs no trails unless it has overwritten a
-// traced key.
+// traced key, or has written those in several statements.
 func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
 	if traced == nil {
 		return
@@ -76,7 +102,7 @@ func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
 			}
 		}
 	}
-	if len(replaced) == 0 {
+	if len(replaced) == 0 && !s.SpansStatements(traced) {
 		return
 	}
 	for i := range items {
@@ -96,6 +122,7 @@ func AddJointTrails(items []rpc.Item, members int, member func(i int) (*Set, fun
 	for i := range members {
 		set, traced := member(i)
 		followsWriter := len(writes) > 0
+		needed = needed || set.SpansStatements(traced)
 		set.eachWrite(traced, func(key base.Key, w Write) {
 			w.Step += firstStep
 			lastStep = max(lastStep, w.Step)
