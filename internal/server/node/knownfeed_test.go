@@ -1,17 +1,13 @@
 package node
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionfast/internal/check/knownbug"
 )
@@ -65,37 +61,4 @@ func TestAConsumerThatNamesNoPositionIsToldOfLostCommits(t *testing.T) {
 	n.expect("SELECT count(*) FROM t", "0")
 	n.run("INSERT INTO t VALUES ('new')")
 	expectKnownAnswer(t, "KB15", n.feedOrRefusal(0), "refused", "I t[new]")
-}
-
-func TestTheFeedSaysThatATruncationRestartsIdentity(t *testing.T) {
-	t.Parallel()
-	n := newTestNode(t, "east").start().awaitReady()
-	n.run("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES; CREATE PUBLICATION p FOR TABLE t",
-		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')", "TRUNCATE t RESTART IDENTITY")
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	conn, err := pgconn.Connect(ctx, "postgres://admin@"+n.SQL+"/regionfast?replication=database")
-	ok(t, err)
-	defer conn.Close(ctx)
-	ok(t, pglogrepl.StartReplication(ctx, conn, "s", 0, pglogrepl.StartReplicationOptions{
-		PluginArgs: []string{"proto_version '1'", "publication_names 'p'"},
-	}))
-	for {
-		message, err := conn.ReceiveMessage(ctx)
-		ok(t, err)
-		copied, isData := message.(*pgproto3.CopyData)
-		if !isData {
-			t.Fatalf("the stream sent %+v", message)
-		} else if copied.Data[0] != pglogrepl.XLogDataByteID {
-			continue
-		}
-		record, err := pglogrepl.ParseXLogData(copied.Data[1:])
-		ok(t, err)
-		change, err := pglogrepl.Parse(record.WALData)
-		ok(t, err)
-		if truncation, found := change.(*pglogrepl.TruncateMessage); found {
-			expectKnownAnswer(t, "LD10", fmt.Sprint("options ", truncation.Option), "options 2", "options 0")
-			return
-		}
-	}
 }

@@ -138,6 +138,8 @@ type Table struct {
 	IdentityIndex ID   `json:",omitempty"`
 	// Truncations changes with each TRUNCATE that a change feed could not tell from the rows.
 	Truncations uint32 `json:",omitempty"`
+	// RestartedBy is Truncations as the last TRUNCATE ... RESTART IDENTITY left it.
+	RestartedBy uint32 `json:",omitempty"`
 	// Demands changes with each gentle change that every writer must obey at once: see Snapshot.NoteWriter.
 	Demands uint32 `json:",omitempty"`
 	// Loaded is nil unless the table has had its rows from a Load.

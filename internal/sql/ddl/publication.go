@@ -164,9 +164,14 @@ func (d *change) setReplicaIdentity(t *catalog.Table, s *pg.ReplicaIdentityStmt)
 
 // noteTruncation tells change feeds of a TRUNCATE. A small table that no publication has is left alone, since to change
 // its definition would make its writers wait, and a feed sees its rows being deleted anyway.
-func (d *change) noteTruncation(was *catalog.Table) {
+func (d *change) noteTruncation(was *catalog.Table, restartsIdentity bool) {
 	covers := func(p *catalog.Publication) bool { return p.Covers(d.Scope().Snapshot, was) }
 	if d.table(was.ID) != was || slices.ContainsFunc(d.Scope().Publications(d.Scope().DatabaseID), covers) {
-		d.edit(was.ID, func(t *catalog.Table) { t.Truncations++ })
+		d.edit(was.ID, func(t *catalog.Table) {
+			t.Truncations++
+			if restartsIdentity {
+				t.RestartedBy = t.Truncations
+			}
+		})
 	}
 }

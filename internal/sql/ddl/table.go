@@ -448,7 +448,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 		}
 	}
 	for _, id := range tables {
-		d.noteTruncation(catalog.Get[*catalog.Table](before, id))
+		d.noteTruncation(catalog.Get[*catalog.Table](before, id), s.RestartSeqs)
 	}
 	if s.RestartSeqs {
 		d.restartSequencesOf(tables)

@@ -38,6 +38,7 @@ type event struct {
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
 	rewritten bool              // no statement made it: it says how a rewrite has changed the rows
 	replaces  bool              // it is a truncation that stands for a rewrite: see removeAllRows
+	restarts  bool              // it is a truncation with RESTART IDENTITY
 	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
 	deferred  *kv.Change        // if not nil, old and new are left out, and are to be made from this: see withRows
 	all       *allRows          // if not nil, it stands for such a change of each of them

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pglogrepl"
+
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
@@ -183,7 +185,8 @@ func (p *pgoutput) eachMessage(t *transaction, committed time.Time, send func(ba
 		e := &t.events[i]
 		// Tables that refer to each other must be truncated by one message.
 		together := t.events[i : i+1]
-		for e.operation == catalog.Truncate && i+1 < len(t.events) && t.events[i+1].operation == catalog.Truncate {
+		for e.operation == catalog.Truncate && i+1 < len(t.events) && t.events[i+1].operation == catalog.Truncate &&
+			t.events[i+1].restarts == e.restarts {
 			together = together[:len(together)+1]
 			i++
 		}
@@ -278,7 +281,11 @@ func (p *pgoutput) truncation(events []event) {
 	}
 	p.begin('T')
 	p.int32(uint32(len(tables)))
-	p.buf = append(p.buf, 0) // neither CASCADE nor RESTART IDENTITY
+	var options byte // never CASCADE: the tables that one has reached are named
+	if events[0].restarts {
+		options = pglogrepl.TruncateOptionRestartIdentity
+	}
+	p.buf = append(p.buf, options)
 	for _, id := range tables {
 		p.int32(id)
 	}

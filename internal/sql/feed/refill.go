@@ -31,6 +31,9 @@ func planRefill(tables []published, events []event) *refill {
 			r.events = append(r.events, e)
 		case e.rewritten && r.emptied:
 			r.checkKeys(e.table)
+		case e.restarts:
+			r.empty()
+			r.events = append(r.events, e)
 		case e.rewritten, e.operation == catalog.Truncate:
 			r.empty()
 		case e.isOfAllRows(): // a load's rows are among those that were not written

@@ -25,7 +25,9 @@ func (d *decoder) explainSchemaChange(
 		was := catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID)
 		truncated := was != nil && was.Truncations != t.Truncations
 		if truncated {
-			events = append(events, t.event(catalog.Truncate, nil, nil))
+			truncation := t.event(catalog.Truncate, nil, nil)
+			truncation.restarts = was.RestartedBy != t.RestartedBy
+			events = append(events, truncation)
 		}
 		switch load := t.LoadedSince(was); {
 		case load != nil && !load.SameRows:

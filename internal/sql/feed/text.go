@@ -61,6 +61,8 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 		line := fmt.Appendf(nil, "table %s.%s: %s:",
 			catalog.Quote(schema.Name), catalog.Quote(e.table.Name), operationNames[e.operation])
 		switch {
+		case e.restarts:
+			line = append(line, " restart_seqs"...)
 		case e.operation == catalog.Truncate:
 			line = append(line, " (no-flags)"...)
 		case e.new == nil:
