@@ -157,9 +157,9 @@ func (h *Hub) beginPoll() *poll {
 
 // committed is a row that a poll has found.
 type committed struct {
-	at     base.Timestamp
-	serial base.Key
-	batch  batch
+	version base.Version // which has its Txn only if another row has its Time: see order.go
+	key     base.Key
+	batch   batch
 }
 
 // poll hands out what was committed after the cursor, which is zero at first, and returns the new cursor.
@@ -199,7 +199,7 @@ func (h *Hub) poll(cursor base.Timestamp) (base.Timestamp, error) {
 			}
 			b = h.wanted(b)
 			if len(b) > 0 {
-				found = append(found, committed{r.Written, serialOf(r.Key), b})
+				found = append(found, committed{base.Version{Time: r.Written}, r.Key, b})
 				bytes += b.bytes()
 			}
 		}
@@ -208,9 +208,9 @@ func (h *Hub) poll(cursor base.Timestamp) (base.Timestamp, error) {
 			found, bytes = h.stillWanted(found)
 		}
 	}
-	slices.SortFunc(found, func(a, b committed) int {
-		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.serial, b.serial))
-	})
+	if err := h.sortByCommit(ctx, found); err != nil {
+		return 0, err
+	}
 	h.deliver(found)
 	return snapshot, nil
 }
@@ -276,7 +276,7 @@ func (h *Hub) deliver(found []committed) {
 		for _, n := range c.batch {
 			n.Payload = strings.Clone(n.Payload) // so that a queue keeps nothing else of the batch in memory
 			for l := range h.listeners[n.Channel] {
-				l.enqueue(&n, c.at)
+				l.enqueue(&n, c.version.Time)
 			}
 			for h.queuedBytes > maxQueuedBytes {
 				h.longestQueue().drop("Too many were waiting for this node's listeners, and this one had the most.")

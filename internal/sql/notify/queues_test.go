@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"regionfast/internal/base"
 )
 
 func TestTheQueuesOfAllListenersAreBoundedTogether(t *testing.T) {
@@ -19,7 +21,7 @@ func TestTheQueuesOfAllListenersAreBoundedTogether(t *testing.T) {
 		return l
 	}
 	send := func(name string, count int) {
-		found := committed{at: 1}
+		found := committed{version: base.Version{Time: 1}}
 		for range count {
 			found.batch = append(found.batch, Notification{Channel: Channel{1, name}, Payload: strings.Repeat("x", 7500)})
 		}

@@ -2,11 +2,9 @@ package notify
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 )
@@ -32,46 +30,41 @@ func (t tiedTxn) Read(ctx context.Context, query kv.Query) (kv.Page, error) {
 	return page, err
 }
 
-type namedTxn struct {
-	kv.Txn
-	id base.TxnID
+// Changes gives the transactions ids in the order in which they have really committed.
+func (db *tied) Changes(ctx context.Context, query kv.ChangeQuery) (kv.ChangePage, error) {
+	query.After = 0
+	page, err := db.DB.Changes(ctx, query)
+	for i, c := range page.Changes {
+		page.Changes[i].Version = base.Version{Time: db.at, Txn: base.TxnID{Time: c.Version.Time}}
+	}
+	return page, err
 }
-
-func (t namedTxn) ID() base.TxnID { return t.id }
 
 // Rows and the feed order such commits by their ids: see base.Version.
 func TestNotificationsOfOneTimestampComeInTheOrderOfTheirCommits(t *testing.T) {
 	db := &tied{DB: memkv.New()}
-	h := NewHub(t.Context, db, db.DB, 1)
+	h := NewHub(t.Context, db, db, 1)
 	l := h.NewListener()
 	h.listeners[channel] = map[*Listener]bool{l: true}
 	l.since[channel] = 0
 	cursor, err := h.now(t.Context())
 	must(t, err)
-	send := func(process uint64, id base.TxnID, payload string) {
+	send := func(process uint64, payload string) {
 		sender := NewHub(t.Context, db.DB, db.DB, base.NodeID(process))
 		sender.process = process
-		outbox, txn := new(Outbox), namedTxn{db.DB.Begin(kv.Options{}), id}
+		outbox, txn := new(Outbox), db.DB.Begin(kv.Options{})
 		must(t, outbox.Add(Notification{Channel: channel, Payload: payload}))
 		must(t, outbox.Write(t.Context(), sender, txn))
 		must(t, txn.Commit(t.Context()))
 	}
-	send(3, base.TxnID{Time: 1}, "1")
-	send(2, base.TxnID{Time: 2}, "2")
+	send(3, "1")
+	send(2, "2")
 	db.at, err = h.now(t.Context())
 	must(t, err)
 	_, err = h.poll(cursor)
 	must(t, err)
 	heard := l.Take()
-	if len(heard) != 2 {
+	if len(heard) != 2 || heard[0].Payload != "1" || heard[1].Payload != "2" {
 		t.Fatalf("the listener heard %v", heard)
-	}
-	switch order := heard[0].Payload + heard[1].Payload; order {
-	case "12":
-		knownbug.Expect(t, "F4", nil)
-	case "21":
-		knownbug.Expect(t, "F4", errors.New("the later commit was heard first"))
-	default:
-		t.Errorf("the listener heard %q", order)
 	}
 }

@@ -1,0 +1,45 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// sortByCommit puts rows in the order in which a change feed would have them. Transactions that add to one row can
+// commit at one timestamp, and then go by their ids. A read does not show those, so such a tie takes one more trip.
+func (h *Hub) sortByCommit(ctx context.Context, found []committed) error {
+	inOrder := func(a, b committed) int {
+		return cmp.Or(a.version.Compare(b.version), cmp.Compare(serialOf(a.key), serialOf(b.key)))
+	}
+	slices.SortFunc(found, inOrder)
+	tied := map[base.Key]*committed{}
+	for i := 1; i < len(found); i++ {
+		if a, b := &found[i-1], &found[i]; a.version == b.version {
+			tied[a.key], tied[b.key] = a, b
+		}
+	}
+	if len(tied) == 0 {
+		return nil
+	}
+	query := kv.ChangeQuery{After: found[0].version.Time - 1, Through: found[len(found)-1].version.Time, Mode: kv.NewestChange}
+	for _, key := range slices.Sorted(maps.Keys(tied)) {
+		query.Spans = append(query.Spans, base.Point(key))
+	}
+	for len(query.Spans) > 0 {
+		page, err := h.cluster.Changes(ctx, query)
+		if err != nil {
+			return err
+		}
+		for _, c := range page.Changes {
+			tied[c.Key].version = c.Version
+		}
+		query.Spans = page.Rest
+	}
+	slices.SortFunc(found, inOrder)
+	return nil
+}
