@@ -172,6 +172,9 @@ func (c changer) RelyOn(tables ...*catalog.Table) error {
 		return err
 	}
 	for _, t := range tables {
+		if c.isWithheld(t) { // its rows are read past the shield
+			return catalog.ErrAwaitSubscription
+		}
 		c.Txn().RelyOn(kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
 	}
 	return nil

@@ -77,7 +77,7 @@ func (s *Session) lastValue(args []types.Value) (types.Value, error) {
 }
 
 func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err error) {
-	if table.Sequence.Doubted || table.Closed() {
+	if table.Sequence.Doubted || table.Closed() || s.isWithheld(table) {
 		return 0, catalog.ErrClosed
 	}
 	if committed := s.alteredSequence(table); committed != nil {
@@ -273,7 +273,7 @@ func (s *Session) currval(table *catalog.Table, _ []types.Value) (int64, error) 
 }
 
 func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error) {
-	if table.Closed() {
+	if table.Closed() || s.isWithheld(table) {
 		return 0, catalog.ErrClosed
 	}
 	to := sequence.Position{Last: args[0].Int(), Called: len(args) == 1 || args[1].Bool()}
@@ -308,7 +308,7 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 	if own, ok := s.txn.positions[table.SequenceKey()]; ok {
 		return own.Last, own.Called, nil
 	}
-	if table.Sequence.Doubted {
+	if table.Sequence.Doubted || s.isWithheld(table) {
 		return 0, false, catalog.ErrClosed
 	}
 	if then := s.settings.current.AsOf; then != 0 {

@@ -61,11 +61,29 @@ func (e *Engine) editCatalog(ctx context.Context, edit subscription.CatalogEdit)
 	})
 }
 
-// mustAwaitSubscription reports whether a plan uses a table that is withheld from the session.
+func (s *Session) isWithheld(t *catalog.Table) bool {
+	return t.Withholding != nil && (s.subscriber == nil || s.subscriber.of != t.Withholding.Subscription)
+}
+
+// mustAwaitSubscription reports whether a plan uses a table that is withheld from the session, and cannot be shielded.
 func (s *Session) mustAwaitSubscription(p *exec.Plan) bool {
-	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool {
-		return t.Withholding != nil && (s.subscriber == nil || s.subscriber.of != t.Withholding.Subscription)
-	})
+	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return s.isWithheld(t) && !s.canShield(t, p) })
+}
+
+// canShield allows the plans of an ordinary transaction, which reaches the present rows only through Session.Txn.
+func (s *Session) canShield(t *catalog.Table, p *exec.Plan) bool {
+	isOrdinary := s.member == nil && !s.pin.Locked() && len(s.txn.loads) == 0 && s.asOf() == 0
+	return isOrdinary && t.Kind == catalog.Stored && t.Withholding.Since == 0 && (!t.IsTakingParts() || p.Targets == nil)
+}
+
+// shielded returns a transaction that is kept from the parts of subscriptions' large transactions.
+func (s *Session) shielded(txn kv.Txn) kv.Txn {
+	tables := s.pin.Withheld()
+	if len(tables) == 0 || s.member != nil {
+		return txn
+	}
+	tables = slices.DeleteFunc(slices.Clone(tables), func(t *catalog.Table) bool { return !s.isWithheld(t) })
+	return subscription.Shield(txn, s.engine.config.DB, s.engine.config.Cluster, tables)
 }
 
 // Subscriptions implements subscription.Host.

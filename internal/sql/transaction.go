@@ -153,6 +153,7 @@ func (s *Session) Txn() kv.Txn {
 	if t.traced != nil {
 		txn = t.traced
 	}
+	txn = s.shielded(txn)
 	if timeout := (lockPolicy{s}).LockTimeout(); timeout > 0 {
 		return ordering.WithLockTimeout(txn, timeout)
 	}
@@ -164,7 +165,7 @@ func (s *Session) Aside(at base.Timestamp) kv.Txn {
 	if s.pin.Locked() && (s.txn.wrote || s.txn.hasWrites()) { // a statement that is still running may have written
 		return nil
 	}
-	return s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin})
+	return s.shielded(s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin}))
 }
 
 // Beside implements exec.Session.

@@ -25,6 +25,7 @@ type contents struct {
 	lastEdit *edit // of the transaction whose own catalog this is, or nil
 
 	publishedKeys, publishableKeys tracedKeys
+	withheld                       withheldTables
 
 	futureOnce      sync.Once
 	withForthcoming *Cached // see Cached.future

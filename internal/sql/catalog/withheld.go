@@ -3,22 +3,38 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/sqlerr"
 )
 
-// Withholding marks a table or a sequence to which a subscription is applying one transaction in many commits. Only that
-// subscription's worker may use it, and its definition stands still, unless the catalog is mended.
+// Withholding marks a table or a sequence to which a subscription is applying one transaction in many commits. Others
+// must not see those parts: see subscription.Shield. Its definition stands still, unless the catalog is mended.
 type Withholding struct {
 	Subscription ID
 	Whole        base.Timestamp // a moment just before the transaction's first commit
 	Since        base.Timestamp `json:",omitempty"` // the table's Written, once mending has changed that
+	Undoing      *Undoing       `json:",omitempty"` // nil unless the transaction has been given up
 }
 
+// Undoing says that a table's versions after Since, and up to Until, are parts of a transaction that has been given up.
+type Undoing struct{ Since, Until base.Timestamp }
+
+// UndoMarks has a deletion by each commit that undoes such parts, so that change feeds can leave it out.
+var UndoMarks = base.Prefix("\x02undone ")
+
+// IsTakingParts reports whether a table is withheld for a transaction that may yet commit.
+func (t *Table) IsTakingParts() bool { return t.Withholding != nil && t.Withholding.Undoing == nil }
+
 // WithheldSince returns the moment to which a withheld table's rows go back if the transaction is undone.
-func (t *Table) WithheldSince() base.Timestamp { return cmp.Or(t.Withholding.Since, t.Written) }
+func (t *Table) WithheldSince() base.Timestamp {
+	if undoing := t.Withholding.Undoing; undoing != nil {
+		return undoing.Since
+	}
+	return cmp.Or(t.Withholding.Since, t.Written)
+}
 
 // checkWithheld fails if a transaction's catalog has another definition of a table that stays withheld.
 func checkWithheld(before, after *Snapshot) error {
@@ -26,7 +42,10 @@ func checkWithheld(before, after *Snapshot) error {
 		return nil
 	}
 	for _, was := range before.Withheld() {
-		if now := Get[*Table](after, was.ID); was.Kind == Stored && now != nil && now.Withholding != nil && !before.Has(now) {
+		now := Get[*Table](after, was.ID)
+		if was.Kind != Stored || now == nil || now.Withholding == nil {
+			continue
+		} else if !before.Has(now) && was.IsTakingParts() == now.IsTakingParts() {
 			return ErrWithheld(was)
 		}
 	}
@@ -38,10 +57,26 @@ func (s *Snapshot) Withheld() []*Table {
 	return slices.DeleteFunc(All[*Table](s), func(t *Table) bool { return t.Withholding == nil })
 }
 
+// withheldTables is what Pin.Withheld has worked out for one catalog.
+type withheldTables struct {
+	once sync.Once
+	list []*Table
+}
+
+// Withheld is that of the committed catalog, and does not count as a read of it. The caller must not modify the list.
+func (p *Pin) Withheld() []*Table {
+	if p.cached == nil {
+		return nil
+	}
+	s := p.cached.Snapshot
+	s.withheld.once.Do(func() { s.withheld.list = s.Withheld() })
+	return s.withheld.list
+}
+
 // ErrWithheld is for a change of such a table's definition.
 func ErrWithheld(t *Table) error {
 	return sqlerr.New(sqlerr.ObjectInUse, "a subscription is applying a large transaction to %q", t.Name).
-		WithHint("Try again once a query of it has answered.")
+		WithHint("Try again once regionfast.history_holds no longer lists the subscription.")
 }
 
 // ErrAwaitSubscription is the ErrClosed of a statement that uses such a table.

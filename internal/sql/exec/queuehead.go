@@ -63,7 +63,7 @@ func (a *candidates) takeHead(s *Scan, q kv.Query) (page kv.Page, err error) {
 	r := a.of
 	a.begun = true
 	// It must be unlikely to lock a row in vain. And it can give a lock back only if the transaction had none before.
-	unsuitable := a.spare == 0 || r.Shares || s.Search != nil || r.rejects.Load()
+	unsuitable := a.spare == 0 || r.Shares || s.Search != nil || r.rejects.Load() || s.Table.Withholding != nil
 	if unsuitable || r.c.Session.Txn().Holds(s.Table.Primary.Span()) {
 		return a.txn.Read(r.c.ctx(), q)
 	}

@@ -125,7 +125,7 @@ func (s Source) newDecoder(ctx context.Context, from base.Timestamp, selects sel
 	d := &decoder{source: s, selects: selects, position: from}
 	d.adopt(replayed)
 	if d.withholds() {
-		d.joined = &joined{after: from, catalog: replayed}
+		d.joined = newJoined(from, replayed)
 	}
 	return d, nil
 }
@@ -174,10 +174,13 @@ func (d *decoder) tableOf(key base.Key) published {
 	return published{}
 }
 
+// noteSpans have the keys by which commits tell a feed about themselves.
+var noteSpans = []base.Span{catalog.UndoMarks, base.Point(catalog.FeedNoteKey)}
+
 // query asks for the next page of changes, which is to have about so many bytes.
 func (d *decoder) query(through base.Timestamp, bytes int) kv.ChangeQuery {
 	query := kv.ChangeQuery{
-		Spans: union(catalog.ReplaySpans, []base.Span{base.Point(catalog.FeedNoteKey)}, d.areas, spansOf(d.unique), d.upcoming),
+		Spans: union(catalog.ReplaySpans, noteSpans, d.areas, spansOf(d.unique), d.upcoming),
 		After: d.position, Through: through, Mode: kv.EveryChangeWithPrevious, MaxBytes: bytes,
 	}
 	query.Narrow(d.density)
@@ -204,7 +207,10 @@ func (d *decoder) decode(
 			return err
 		}
 		if d.catalog != before && d.joined == nil && d.withholds() {
-			d.joined = &joined{after: d.position, catalog: before}
+			d.joined = newJoined(d.position, before)
+		}
+		if d.catalog != before && d.joined != nil && d.noteGivenUp(before.Snapshot) {
+			return nil
 		}
 		t.end = end
 		if len(t.restored) > 0 || len(t.refilled) > 0 || slices.ContainsFunc(t.events, event.isOfAllRows) {
@@ -315,6 +321,9 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 
 // decodeCommit returns the events of one commit.
 func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) ([]event, error) {
+	if undoesParts(commit) {
+		return nil, nil
+	}
 	before := d.catalog
 	next, err := before.Apply(commit)
 	if err != nil {
@@ -368,7 +377,7 @@ func (d *decoder) decodeSchemaChange(
 // decodeRows returns an event for each change of a published row. was gives a table's definition before the changes.
 func (d *decoder) decodeRows(changes []kv.Change, was func(published) *catalog.Table) (events []event, _ error) {
 	for i := range changes {
-		if t := d.tableOf(changes[i].Key); t.Table != nil {
+		if t := d.tableOf(changes[i].Key); t.Table != nil && !d.isGivenUp(t) {
 			e, err := decodeChange(&changes[i], was(t), t)
 			if err != nil {
 				return nil, err

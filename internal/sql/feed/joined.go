@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"context"
 	"errors"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -15,6 +17,8 @@ import (
 //
 // That may be more than fits in memory, and its LSNs count back from its end. So the decoder goes over it twice: to count
 // its events, and to send them. Until then the feed's position stays before it, and the slot keeps its history.
+//
+// Parts that are given up are left out, and so are the commits that undo them. When the decoder learns of that, it counts anew.
 
 // joined is such a transaction.
 type joined struct {
@@ -23,14 +27,19 @@ type joined struct {
 	end     base.Timestamp    // zero while its events are counted
 	unsent  int               // events
 	begun   bool
+	givenUp map[base.Timestamp]bool // by catalog.Withholding.Whole
+}
+
+func newJoined(after base.Timestamp, then *catalog.Replayed) *joined {
+	return &joined{after: after, catalog: then, givenUp: map[base.Timestamp]bool{}}
 }
 
 var errMiscounted = errors.New("a subscription's transaction had other changes when it was read again")
 
-// withholds reports whether a published table is withheld.
+// withholds reports whether a published table is taking parts.
 func (d *decoder) withholds() bool {
 	for _, t := range d.byID {
-		if t.Withholding != nil {
+		if t.IsTakingParts() {
 			return true
 		}
 	}
@@ -72,6 +81,32 @@ func (d *decoder) joining(emit func(*transaction) error) func(*transaction) erro
 	}
 }
 
+// isGivenUp reports whether a table's changes are parts of a transaction that will not commit.
+func (d *decoder) isGivenUp(t published) bool {
+	return d.joined != nil && t.IsTakingParts() && d.joined.givenUp[t.Withholding.Whole]
+}
+
+// noteGivenUp is called after a tick that changes the catalog. It reports whether the decoder has gone back.
+func (d *decoder) noteGivenUp(before *catalog.Snapshot) (wentBack bool) {
+	j := d.joined
+	for _, t := range d.catalog.Withheld() {
+		was := catalog.Get[*catalog.Table](before, t.ID)
+		if was != nil && was.IsTakingParts() && !t.IsTakingParts() && !j.givenUp[t.Withholding.Whole] {
+			j.givenUp[t.Withholding.Whole] = true
+			wentBack = true
+		}
+	}
+	if wentBack {
+		j.unsent = 0
+		d.position = j.after
+		d.adopt(j.catalog)
+	}
+	return wentBack
+}
+
+// undoesParts reports whether a commit does only that. Its mark is the lowest key that a decoder reads.
+func undoesParts(commit []kv.Change) bool { return catalog.UndoMarks.Contains(commit[0].Key) }
+
 // endJoined is called after the tick that releases the last table. It reports whether the decoder has gone back.
 func (d *decoder) endJoined(end base.Timestamp) (wentBack bool, _ error) {
 	j := d.joined
@@ -85,4 +120,33 @@ func (d *decoder) endJoined(end base.Timestamp) (wentBack bool, _ error) {
 	d.position = j.after
 	d.adopt(j.catalog)
 	return true, nil
+}
+
+// partsSince returns a position just before such a transaction, if a given one is inside one in some database, and else
+// zero. A slot must not go on from there: its consumer would get only the later parts, and no snapshot shows the others.
+func (s Source) partsSince(ctx context.Context, database catalog.ID, position base.Timestamp) (base.Timestamp, error) {
+	txn := s.DB.Begin(kv.Options{At: position})
+	defer txn.Rollback()
+	then, err := catalog.ReadForReplay(ctx, txn)
+	if err != nil {
+		return 0, err
+	}
+	for _, t := range then.Publishable(database) {
+		if t.IsTakingParts() {
+			return kv.FloorTick(t.Withholding.Whole), nil
+		}
+	}
+	return 0, nil
+}
+
+// wholeUpTo returns the last position to which a slot may be advanced, up to a given one.
+func (s Source) wholeUpTo(ctx context.Context, slot *Slot, position base.Timestamp) (base.Timestamp, error) {
+	for position > slot.Confirmed {
+		since, err := s.partsSince(ctx, slot.Database, position)
+		if since == 0 {
+			return position, err
+		}
+		position = since
+	}
+	return slot.Confirmed, nil
 }

@@ -1,8 +1,10 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"regexp"
 	"strings"
 	"time"
@@ -166,7 +168,22 @@ var slotName = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
 
 // CreateSlot makes a slot from its Name, Database, Plugin and Owner. Its Confirmed is then the timestamp of the first
 // snapshot: a read at that timestamp has every transaction that the slot will not deliver.
+//
+// It waits for a subscription's transaction in parts, as PostgreSQL does for any that is under way.
 func (s Source) CreateSlot(ctx context.Context, slot Slot) (*Slot, error) {
+	for {
+		created, err := s.createSlot(ctx, slot)
+		if !errors.Is(err, errInParts) {
+			return created, err
+		} else if err := sleep.For(ctx, renewEvery); err != nil {
+			return nil, err
+		}
+	}
+}
+
+var errInParts = errors.New("a subscription is applying a transaction in parts")
+
+func (s Source) createSlot(ctx context.Context, slot Slot) (*Slot, error) {
 	if !slotName.MatchString(slot.Name) {
 		return nil, sqlerr.New(sqlerr.InvalidName, "replication slot name %q is not valid", slot.Name).
 			WithHint("Replication slot names may only contain lower case letters, numbers, " +
@@ -182,6 +199,12 @@ func (s Source) CreateSlot(ctx context.Context, slot Slot) (*Slot, error) {
 		return nil, sqlerr.New("53400", "all replication slots are in use").WithHint("Drop one. There can be %d.",
 			MaxSlots)
 	}
+	now, err := kv.Now(ctx, s.DB)
+	if err != nil {
+		return nil, err
+	} else if since, err := s.partsSince(ctx, slot.Database, now); err != nil || since != 0 {
+		return nil, cmp.Or(err, errInParts)
+	}
 	err = kv.Update(ctx, s.DB, func(txn kv.Txn) error {
 		if existing, err := s.lockSlot(ctx, txn, slot.Name); err != nil {
 			return err
@@ -195,15 +218,24 @@ func (s Source) CreateSlot(ctx context.Context, slot Slot) (*Slot, error) {
 	}
 	// The slot starts where its hold committed. So whoever drops a table that it has yet to read will see the hold.
 	// It must start no later: if this node has stalled, its client may have found the slot at another.
-	return s.edit(ctx, slot.Name, func(txn kv.Txn, found *Slot) error {
+	var since base.Timestamp
+	created, err := s.edit(ctx, slot.Name, func(txn kv.Txn, found *Slot) (err error) {
 		if found.Created != slot.Created || !found.Starting {
 			return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q has been taken over by another session", slot.Name)
 		}
 		found.Starting = false
 		found.Confirmed = max(found.Confirmed, kv.CeilTick(found.written))
-		found.put(txn)
-		return nil
+		if since, err = s.partsSince(ctx, slot.Database, found.written); since != 0 {
+			retention.Release(txn, slotPrefix+slot.Name)
+		} else {
+			found.put(txn)
+		}
+		return err
 	})
+	if err == nil && since != 0 {
+		return nil, errInParts
+	}
+	return created, err
 }
 
 func (s Source) startNow(ctx context.Context, txn kv.Txn, slot *Slot) error {
@@ -237,7 +269,11 @@ func (s Source) AdvanceSlot(ctx context.Context, name string, session uint32, to
 			return slot.errLost()
 		}
 		now, err := txn.Snapshot(ctx, 0)
-		if position := kv.FloorTick(min(to, now)); position > slot.Confirmed {
+		if err != nil {
+			return err
+		}
+		position, err := s.wholeUpTo(ctx, slot, kv.FloorTick(min(to, now)))
+		if position > slot.Confirmed {
 			if slot.Vouched > slot.Confirmed {
 				slot.Taken = slot.Taken.afterUnknown(slot.Confirmed, min(position, kv.CeilTick(slot.Vouched)))
 			}

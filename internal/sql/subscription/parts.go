@@ -18,7 +18,7 @@ import (
 //	                                                                \-> or the next worker undoes the parts: revert.go
 //
 // To withhold a table is a change of the catalog, which every transaction sees as of its own timestamp. So whoever could
-// read a part finds the table withheld, and waits. That outlasts the worker.
+// read a part finds the table withheld, and is kept from it: see shield.go. That outlasts the worker.
 
 func withheldBy(subscription catalog.ID, in *catalog.Snapshot) []*catalog.Table {
 	isOfOther := func(t *catalog.Table) bool { return t.Withholding.Subscription != subscription }

@@ -2,7 +2,9 @@ package subscription
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
@@ -10,30 +12,35 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// This file undoes the parts of a transaction that an earlier worker has left unfinished. Nobody else has written the
-// withheld tables, so each key that has changed gets back the row that it had when its table was withheld.
+// This file undoes the parts of a transaction that an earlier worker has left unfinished:
+//
+//	Since --- parts --- Until --- the tables open --- others' commits, and undoing ones --- release
+//
+// Nobody else has written the withheld tables up to Until. So a key whose newest version is of that time gets back the row
+// that it had at Since. Anybody may do that, at any time. Whoever needs a key does it first (see shield.go), and so the
+// tables open at once, however long the worker takes over the rest.
 
 // keysAtOnce and bytesAtOnce bound a commit that deletes or reverts rows, so that it fits on any node.
 const keysAtOnce, bytesAtOnce = 10_000, 2 << 20
 
 // revert must come before anything else that the worker writes. It may be interrupted, and done again.
 func (w *worker) revert(ctx context.Context) error {
-	var at position
-	err := w.update(ctx, func(txn kv.Txn) error { return read(ctx, txn, slot{w.keys.position(), &at}) })
-	if err != nil {
-		return err
-	}
 	current, err := w.Catalog.Reload(ctx)
+	if err == nil && slices.ContainsFunc(withheldBy(w.meta.ID, current.Snapshot), (*catalog.Table).IsTakingParts) {
+		err = w.giveUp(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	tables := withheldBy(w.meta.ID, current.Snapshot)
-	if len(tables) == 0 && at.Partial == 0 {
-		return nil
+	var at position
+	err = w.update(ctx, func(txn kv.Txn) error { return read(ctx, txn, slot{w.keys.position(), &at}) })
+	tables := withheldBy(w.meta.ID, w.scope().Snapshot)
+	if err != nil || len(tables) == 0 && at.Partial == 0 {
+		return err
 	}
 	w.log.Warn("a large transaction was interrupted, and its parts are being undone", "finished_at", at.Partial)
-	for _, t := range tables {
-		if err := w.revertTable(ctx, t, current.ReadAt); err != nil {
+	for _, x := range withheldIndexes(w.DB, w.Cluster, tables) {
+		if err := w.revertIndex(ctx, x); err != nil {
 			return err
 		}
 	}
@@ -50,66 +57,96 @@ func (w *worker) revert(ctx context.Context) error {
 	return sleep.For(ctx, retryAfter) // for those who have waited, and may want to mend a row
 }
 
-// revertTable leaves a table as it is if an unsafe recovery has come between, and its history is gone. The recovery has
-// stopped the subscription for good, and has the table's indexes rebuilt.
-func (w *worker) revertTable(ctx context.Context, t *catalog.Table, now base.Timestamp) error {
-	for _, index := range indexesOf(t) {
-		err := w.revertIndex(ctx, index, t.WithheldSince(), now)
-		if errors.Is(err, kv.ErrTooOld) && t.Withholding.Since != 0 {
-			w.log.Error("after an unsafe recovery, a table keeps a part of a large transaction", "table", t.Name)
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (w *worker) revertIndex(ctx context.Context, index *catalog.Index, to, now base.Timestamp) error {
-	query := kv.ChangeQuery{
-		Spans: []base.Span{index.Span()}, After: to, Through: now, Mode: kv.NewestChange, MaxBytes: bytesAtOnce,
-	}
-	for len(query.Spans) > 0 {
-		var page kv.ChangePage
-		err := persist(ctx, func() (err error) {
-			page, err = w.Cluster.Changes(ctx, query)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		var changed []kv.Op
-		for _, c := range page.Changes {
-			if index.Member().Holds(c.Key) {
-				changed = append(changed, index.Get(c.Key))
+// giveUp opens the withheld tables. Every part has committed by now, as the epoch has moved since.
+func (w *worker) giveUp(ctx context.Context) error {
+	return w.editCatalog(ctx, func(_ kv.Txn, in *catalog.Snapshot) (*catalog.Snapshot, error) {
+		now, err := kv.Now(ctx, w.DB)
+		for _, t := range withheldBy(w.meta.ID, in) {
+			if t.IsTakingParts() {
+				undoing := &catalog.Undoing{Since: t.WithheldSince(), Until: now}
+				t = t.Clone()
+				t.Withholding.Undoing = undoing
+				in = in.With(t)
 			}
 		}
-		if err := w.revertKeys(ctx, changed, to); err != nil {
+		return in, err
+	})
+}
+
+// revertIndex leaves an index as it is if an unsafe recovery has come between, and its history is gone. The recovery has
+// stopped the subscription for good, and has the table's indexes rebuilt.
+func (w *worker) revertIndex(ctx context.Context, x withheldIndex) (err error) {
+	for spans := []base.Span{x.Span()}; len(spans) > 0 && err == nil; {
+		err = persist(ctx, func() (err error) {
+			spans, err = x.revertSome(ctx, spans)
 			return err
-		}
-		query.Spans = page.Rest
+		})
 	}
-	return nil
+	if errors.Is(err, kv.ErrTooOld) && x.table.Withholding.Since != 0 {
+		w.log.Error("after an unsafe recovery, a table keeps a part of a large transaction", "table", x.table.Name)
+		return nil
+	}
+	return err
+}
+
+// withheldIndex is an index of a withheld table, which may be the primary one.
+type withheldIndex struct {
+	*catalog.Index
+	table   *catalog.Table
+	db      kv.DB
+	cluster kv.Cluster
+}
+
+func withheldIndexes(db kv.DB, cluster kv.Cluster, tables []*catalog.Table) (indexes []withheldIndex) {
+	for _, t := range tables {
+		for _, index := range indexesOf(t) {
+			indexes = append(indexes, withheldIndex{index, t, db, cluster})
+		}
+	}
+	return indexes
+}
+
+// findParts returns a Get for each key that is still to be reverted at a timestamp, in the beginning of some spans.
+func (x withheldIndex) findParts(
+	ctx context.Context, spans []base.Span, at base.Timestamp,
+) (gets []kv.Op, rest []base.Span, _ error) {
+	parts := x.table.Withholding.Undoing
+	page, err := x.cluster.Changes(ctx, kv.ChangeQuery{
+		Spans: spans, After: parts.Since, Through: at, Mode: kv.NewestChange, MaxBytes: bytesAtOnce,
+	})
+	for _, c := range page.Changes {
+		if c.Version.Time <= parts.Until && x.Member().Holds(c.Key) {
+			gets = append(gets, x.Get(c.Key))
+		}
+	}
+	return gets, page.Rest, err
+}
+
+// revertSome reverts the beginning of some spans, and returns the rest. That is all of them if it fails, or if somebody
+// else has been quicker with some key.
+func (x withheldIndex) revertSome(ctx context.Context, spans []base.Span) ([]base.Span, error) {
+	now, err := kv.Now(ctx, x.db)
+	if err != nil {
+		return spans, err
+	}
+	gets, rest, err := x.findParts(ctx, spans, now)
+	if err == nil {
+		err = x.revertKeys(ctx, gets, now)
+	}
+	if errors.Is(err, kv.ErrConflict) {
+		return spans, ctx.Err()
+	} else if err != nil {
+		return spans, err
+	}
+	return rest, nil
 }
 
 // revertKeys sizes each commit by the last, since the old rows may be far larger than what has replaced them.
-func (w *worker) revertKeys(ctx context.Context, gets []kv.Op, to base.Timestamp) error {
+func (x withheldIndex) revertKeys(ctx context.Context, gets []kv.Op, foundAt base.Timestamp) error {
 	const firstKeys = 64
 	for count := firstKeys; len(gets) > 0; {
 		some := gets[:min(count, len(gets))]
-		bytes := 0
-		err := w.update(ctx, func(txn kv.Txn) error {
-			then := w.DB.Begin(kv.Options{At: to})
-			defer then.Rollback()
-			err := then.Do(ctx, some)
-			bytes = 0
-			for _, get := range some {
-				txn.Put(get.Key, get.Row)
-				bytes += len(get.Key) + len(get.Row)
-			}
-			return err
-		})
-		switch {
+		switch bytes, err := x.commitOldRows(ctx, some, foundAt); {
 		case err == nil:
 			count = max(min(bytesAtOnce*len(some)/bytes, keysAtOnce), 1)
 			gets = gets[len(some):]
@@ -122,3 +159,27 @@ func (w *worker) revertKeys(ctx context.Context, gets []kv.Op, to base.Timestamp
 	}
 	return nil
 }
+
+// commitOldRows fails with kv.ErrConflict if a key has been written since it was found.
+func (x withheldIndex) commitOldRows(ctx context.Context, gets []kv.Op, foundAt base.Timestamp) (bytes int, _ error) {
+	then := x.before()
+	defer then.Rollback()
+	if err := then.Do(ctx, gets); err != nil {
+		return 0, err
+	}
+	txn := x.db.Begin(kv.Options{At: foundAt})
+	defer txn.Rollback()
+	if _, err := txn.Snapshot(ctx, 0); err != nil {
+		return 0, err
+	}
+	for _, get := range gets {
+		txn.RelyOn(kv.KeySet{Span: base.Point(get.Key), Only: x.Member()})
+		txn.Put(get.Key, get.Row)
+		bytes += len(get.Key) + len(get.Row)
+	}
+	txn.Put(catalog.UndoMarks.Start+base.Key(rand.Text()), nil)
+	return bytes, txn.Commit(ctx)
+}
+
+// before returns a transaction that reads the table as it was before the first part.
+func (x withheldIndex) before() kv.Txn { return x.db.Begin(kv.Options{At: x.table.WithheldSince()}) }

@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/lab/client"
 )
 
@@ -96,6 +95,7 @@ func TestAnInterruptedCopyLeavesAUsersRowsAlone(t *testing.T) {
 	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
 	p.to.await("SELECT EXISTS (SELECT FROM t WHERE id = 1)")
 	p.to.must("ALTER SUBSCRIPTION s DISABLE")
+	p.to.must("SELECT pg_replication_slot_advance('onward', pg_current_wal_lsn())") // which stops before the parts
 	p.check(blocker.Close(t.Context()))
 
 	p.to.must("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (-1)")
@@ -159,7 +159,9 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 
 	// Its last table holds it up, and then refuses it, when all the others have been written.
 	p.to.await("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted")
-	p.to.refuses("SET lock_timeout = 50; TABLE any_day", "55P03")
+	p.to.expect(state, before)
+	p.to.refuses("SET lock_timeout = 50; TABLE any_day FOR UPDATE", "55P03")
+	p.to.refuses("SET statement_timeout = 500; SELECT pg_create_logical_replication_slot('late', 'pgoutput')", "57014")
 	p.to.refuses("SET lock_timeout = 50; INSERT INTO entries VALUES (1, 1)", "55P03")
 	p.to.refuses("ALTER TABLE accounts ADD note text", "55006")
 	p.to.must("TABLE untouched")
@@ -185,7 +187,6 @@ func (p *pair) expectWholeFeed() {
 	overdrawn := map[string]bool{}
 	changes := map[string]int{}
 	names := map[string]string{}
-	var repeated error
 	feed := client.Feed{DSN: p.to.dsn, Slot: "onward", Publication: "onward", Patience: awaitFor}
 	err = feed.Follow(p.Context(), func(t client.FeedTxn) error {
 		for _, c := range t.Changes {
@@ -194,7 +195,7 @@ func (p *pair) expectWholeFeed() {
 				names[c.Values[0]] = c.Values[2]
 			}
 			if names["1"] == "1" && names["800"] == "1" {
-				repeated = errors.New("the feed gave two accounts one name")
+				return errors.New("the feed gave two accounts one name")
 			}
 			if c.Table == "accounts" && c.Operation != 'D' && c.Values[1] == "-1" {
 				overdrawn[c.Values[0]] = true
@@ -209,8 +210,7 @@ func (p *pair) expectWholeFeed() {
 		}
 		return nil
 	})
-	if !errors.Is(err, io.EOF) || changes["untouched"] != 1 || changes["accounts"] < 3000 {
+	if !errors.Is(err, io.EOF) || changes["untouched"] != 1 || changes["accounts"] != 1900 {
 		p.Errorf("after the changes %v: %v", changes, err)
 	}
-	knownbug.Expect(p, "undone-parts-repeat-a-unique-value", repeated)
 }
