@@ -8,7 +8,9 @@ import (
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/monitor"
+	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -62,6 +64,16 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 			return err
 		}
 	}
+}
+
+// dropDatabase runs the statement, and drops the database's replication slots with it.
+func (s *Session) dropDatabase(statement *pg.Node, name string) (string, error) {
+	database := s.Scope().Database(name)
+	tag, err := ddl.Run(changer{s}, statement, plan.Options{})
+	if err != nil || database == nil {
+		return tag, err
+	}
+	return tag, s.engine.feeds().DropSlotsOf(s.env.Context, s.Txn(), database.ID)
 }
 
 // sessionsOf returns a database's sessions, on all live nodes.

@@ -109,7 +109,11 @@ func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) 
 		}
 	}
 	err = s.asSchemaStatement(n, func() (err error) {
-		tag, err = ddl.Run(changer{s}, n, plan.Options{})
+		if drop := n.GetDropdbStmt(); drop != nil {
+			tag, err = s.dropDatabase(n, drop.Dbname)
+		} else {
+			tag, err = ddl.Run(changer{s}, n, plan.Options{})
+		}
 		return err
 	})
 	return tag, err

@@ -28,8 +28,12 @@ func TestADatabaseInUseOnAnotherNodeIsDroppedOnlyByForce(t *testing.T) {
 	fails(t, err, "55006")
 	_, err = conn.Exec(t.Context(), "TABLE pay")
 	ok(t, err)
+	_, err = conn.Exec(t.Context(), "SELECT pg_create_logical_replication_slot('gone', 'pgoutput')")
+	ok(t, err)
+	dropper.run("SELECT pg_create_logical_replication_slot('kept', 'pgoutput')")
 	ok(t, conn.Close(t.Context()))
 	dropper.expect("DROP DATABASE live", "")
+	dropper.expect("SELECT string_agg(slot_name, ' ') FROM pg_replication_slots", "kept")
 
 	conn = use()
 	dropper.expect("DROP DATABASE live WITH (FORCE)", "")

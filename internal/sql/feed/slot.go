@@ -142,6 +142,21 @@ func LoseSlots(ctx context.Context, txn kv.Txn) error {
 	return err
 }
 
+// DropSlotsOf drops a database's slots, if a transaction commits. They would hold history back for nobody.
+func (s Source) DropSlotsOf(ctx context.Context, txn kv.Txn, database catalog.ID) error {
+	slots, err := s.Slots(ctx) // not in txn, which would conflict with the streams of other databases
+	for _, listed := range slots {
+		if listed.Database != database {
+			continue
+		} else if slot, err := s.lockSlot(ctx, txn, listed.Name); err != nil {
+			return err
+		} else if slot != nil && slot.Database == database {
+			retention.Release(txn, slotPrefix+slot.Name)
+		}
+	}
+	return err
+}
+
 func (s Source) lockSlot(ctx context.Context, txn kv.Txn, name string) (*Slot, error) {
 	hold, err := retention.Lock(ctx, txn, slotPrefix+name)
 	if err != nil {
