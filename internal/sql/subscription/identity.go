@@ -91,7 +91,8 @@ func (t *target) check(c change) error {
 		return nil
 	case t.key == nil:
 		return t.errNoKey()
-	case c.lacksOld && !t.unique, slices.ContainsFunc(t.key, func(i int) bool { return isUnchanged(c.old[i]) }),
+	case c.lacksOld && !t.unique && !t.doubts(c.old), // or else its row is found only if nothing has changed
+		slices.ContainsFunc(t.key, func(i int) bool { return isUnchanged(c.old[i]) }),
 		!t.unique && slices.ContainsFunc(c.new, isUnchanged):
 		return t.errNotSent("the old values of an updated row")
 	}
@@ -111,6 +112,6 @@ func (t *target) errNotSent(what string) error {
 }
 
 func (t *target) errNotFound() error {
-	return notNow("a changed row of relation %q is not found, and its partition on the publisher may have another "+
-		"replica identity: give the table and all its partitions the same one, and copy it again", t.name())
+	return notNow("a changed row of relation %q is not found, and its partition on the publisher may not send "+
+		"the old values: give the table and all its partitions the same replica identity, and copy it again", t.name())
 }

@@ -62,6 +62,7 @@ func TestAChangeThatSaysTooLittleStopsTheSubscription(t *testing.T) {
 		"c": {partitioned, ", PRIMARY KEY (id, day)", "DELETE FROM #", "is not found"},
 		"d": {partitioned, ", PRIMARY KEY (id, day)", "UPDATE # SET day = 2", "is not found"},
 		"e": {filtered, ", PRIMARY KEY (id)", "UPDATE # SET id = 2", "a large value"},
+		"f": {partitioned, "", "INSERT INTO # VALUES (2, 2, ''); UPDATE # SET day = day WHERE id = 2", ""},
 	}
 	for name, test := range tests {
 		named := strings.NewReplacer("#", name).Replace
@@ -76,7 +77,7 @@ func TestAChangeThatSaysTooLittleStopsTheSubscription(t *testing.T) {
 		FROM pg_subscription JOIN pg_stat_subscription USING (subname)`)
 	for name, test := range tests {
 		failure := p.to.must("SELECT last_error FROM regionfast.subscriptions WHERE subname = '" + name + "'")
-		if !strings.Contains(failure, test.saying) {
+		if !strings.Contains(failure, test.saying) || test.saying == "" && failure != "" {
 			t.Errorf("after %s, subscription %s has the error %q", test.change, name, failure)
 		}
 	}

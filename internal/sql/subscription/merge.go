@@ -199,6 +199,8 @@ func (m *merger) merge(t *mergedTable, c change) {
 	reused := t.origins[from] && len(t.live[from]) == 0
 	if t.unique && c.old != nil && (reused || t.hasNamesake(from, c.old) || from != to && t.origins[to]) {
 		m.flush(t)
+	} else if reused && c.lacksOld { // the row that has left that origin must not pass for this one
+		m.flush(t)
 	}
 	var row *netChange
 	if known := t.live[from]; len(known) > 0 {
