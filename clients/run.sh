@@ -14,10 +14,7 @@ export PATH=$installed/python/bin:$PG_BIN:$PATH NODE_PATH=$installed/node_module
 export PGUSER=admin PGTZ=UTC PYTHONDONTWRITEBYTECODE=1
 
 install() {
-  if [ ! -x "$PG_BIN/postgres" ]; then
-    apt-get update -qq
-    DEBIAN_FRONTEND=noninteractive apt-get install -qqy postgresql-15
-  fi
+  PG_BIN=$PG_BIN ../.ci/postgres
   command -v chromium >/dev/null || { apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -qqy chromium; }
   if ! ruby -e 'gem "activerecord"; gem "pg"' 2>/dev/null; then
     apt-get update -qq
