@@ -99,6 +99,15 @@ func TestAPublishedTableOfAnySizeIsRewrittenAfterItsMigrationHasWrittenIt(t *tes
 	})
 }
 
+func TestAFeedWithoutDeletionsHasNoTruncationThatASubscriberWouldRefuse(t *testing.T) {
+	t.Parallel()
+	expectFeedOfLoads(t, [][2]string{
+		{"ALTER TABLE t ADD PRIMARY KEY (id); COPY t", "20000 I t"},
+		{"CREATE TABLE u (t int REFERENCES t) PARTITION BY LIST (t); CREATE TABLE part PARTITION OF u DEFAULT", ""},
+		{"ALTER PUBLICATION p SET (publish = 'insert, truncate'); ALTER TABLE t ALTER id TYPE bigint USING -id", ""},
+	})
+}
+
 // expectFeedOfLoads runs some transactions on a new node with a published table t, and compares the summary of each.
 func expectFeedOfLoads(t *testing.T, steps [][2]string) {
 	n := newTestNode(t, "east").start().awaitReady()

@@ -212,7 +212,7 @@ func (d *decoder) replaceAllRows(events []event, was *catalog.Table, t published
 // removeAllRows comes before a table is sent anew. A truncation suits a consumer whether or not it has made the same
 // change of schema. If the feed is to have none, or a subscriber would refuse it, each old row is deleted as it was.
 func (d *decoder) removeAllRows(was *catalog.Table, t published, at base.Timestamp) (e event) {
-	if t.operations&catalog.Truncate != 0 && (t.operations&catalog.Delete == 0 || d.mayRefillReferrers(was)) {
+	if d.mayTruncate(was, t) {
 		e = t.event(catalog.Truncate, nil, nil)
 		e.replaces = true
 	} else {
@@ -221,6 +221,10 @@ func (d *decoder) removeAllRows(was *catalog.Table, t published, at base.Timesta
 	}
 	e.rewritten = true
 	return e
+}
+
+func (d *decoder) mayTruncate(was *catalog.Table, t published) bool {
+	return t.operations&catalog.Truncate != 0 && d.mayRefillReferrers(was)
 }
 
 // withReferrers returns the tables that are sent anew by a transaction's events, and all that refer to them, if there
