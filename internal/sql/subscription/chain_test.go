@@ -2,6 +2,8 @@ package subscription_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -10,10 +12,26 @@ import (
 //
 //	PostgreSQL --> Regionfast --> PostgreSQL, in LATIN1
 //	           `----------------> PostgreSQL
+//
+// PG_OTHER_BINS lists the folders of more versions' programs, as PATH does. Each version's source has another encoding.
 func TestACopyThroughRegionfastEqualsOneThatPostgreSQLKeeps(t *testing.T) {
 	t.Parallel()
-	p := startPair(t)
-	direct, onward := database{t, p.from.dsn + "&dbname=direct"}, database{t, p.from.dsn + "&dbname=onward&client_encoding=UTF8"}
+	encodings := []string{"UTF8", "LATIN1", "WIN1252"}
+	for i, programs := range append([]string{postgresBin}, filepath.SplitList(os.Getenv("PG_OTHER_BINS"))...) {
+		t.Run(filepath.Base(filepath.Dir(programs)), func(t *testing.T) {
+			t.Parallel()
+			startSourceOf(t, programs).withCluster().compareBothWays(encodings[i%len(encodings)])
+		})
+	}
+}
+
+func (p *pair) compareBothWays(encoding string) {
+	t := p.T
+	p.from.must("CREATE DATABASE source TEMPLATE template0 ENCODING '" + encoding + "'")
+	p.connection = " CONNECTION '" + p.from.dsn + "&dbname=source' "
+	p.from.dsn += "&client_encoding=UTF8"
+	direct, onward := database{t, p.from.dsn + "&dbname=direct"}, database{t, p.from.dsn + "&dbname=onward"}
+	p.from.dsn += "&dbname=source"
 	p.from.must("CREATE DATABASE direct")
 	p.from.must("CREATE DATABASE onward ENCODING 'LATIN1' TEMPLATE template0")
 	const plain = "CREATE TABLE @ (id int NOT NULL, name text NOT NULL, n int, big text)"
@@ -61,6 +79,10 @@ func TestACopyThroughRegionfastEqualsOneThatPostgreSQLKeeps(t *testing.T) {
 	stop := p.writeAtRandom(10, statements...)
 	p.from.await("SELECT txid_snapshot_xmax(txid_current_snapshot()) > 800 + " + p.from.must("SELECT txid_current()"))
 	stop()
+	// This is large enough to arrive in parts, and to take spare LSNs in the feed.
+	p.from.must(`INSERT INTO tä8 SELECT i % 10, 'wide' || i, 0, repeat('ü', 100000) FROM generate_series(1, 70) i;
+		INSERT INTO tä0 SELECT i, 'many' FROM generate_series(10, 2000) i; UPDATE tä0 SET n = -1 WHERE id > 1000;
+		DELETE FROM tä8 WHERE name LIKE 'wide__'`)
 	p.from.must("INSERT INTO tä0 VALUES (0, 'last')")
 	p.compare()
 	for _, side := range []database{direct, onward} {

@@ -3,6 +3,7 @@ package subscription_test
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -94,10 +95,14 @@ type pair struct {
 
 var postgresBin = cmp.Or(os.Getenv("PG_BIN"), "/usr/lib/postgresql/15/bin")
 
+var writerSeed = flag.Uint64("seed", 0, "the seed of the random transactions, or 0 for a new one")
+
 const sourcePassword = "opensesame"
 
 // startSource returns a pair that has no cluster.
-func startSource(t *testing.T) *pair {
+func startSource(t *testing.T) *pair { return startSourceOf(t, postgresBin) }
+
+func startSourceOf(t *testing.T, programs string) *pair {
 	if testing.Short() {
 		t.Skip("-short leaves out the tests that start processes")
 	} else if _, err := os.Stat(filepath.Join(postgresBin, "initdb")); err != nil {
@@ -105,7 +110,7 @@ func startSource(t *testing.T) *pair {
 	}
 	p := &pair{T: t}
 	var err error
-	p.postgres, err = localcluster.StartPublisher(t.Context(), postgresBin)
+	p.postgres, err = localcluster.StartPublisher(t.Context(), programs)
 	p.check(err)
 	t.Cleanup(p.postgres.Close)
 	p.from = database{t, p.postgres.DSN(localcluster.PostgresPrimary) + "&password=" + sourcePassword}
@@ -113,8 +118,10 @@ func startSource(t *testing.T) *pair {
 	return p
 }
 
-func startPair(t *testing.T) *pair {
-	p := startSource(t)
+func startPair(t *testing.T) *pair { return startSource(t).withCluster() }
+
+func (p *pair) withCluster() *pair {
+	t := p.T
 	var err error
 	p.cluster, err = localcluster.Start(t.Context(), localcluster.Config{Binary: testbinary.Build(t), Memory: "1GiB"})
 	p.check(err)
@@ -170,7 +177,7 @@ func (p *pair) expectSame(copied, source database, tables ...string) {
 // writeAtRandom commits random transactions at the source until stop is called. Each # in a statement becomes a number
 // below most. Many transactions break a constraint, and are lost.
 func (p *pair) writeAtRandom(most int, statements ...string) (stop func()) {
-	seed := rand.Uint64()
+	seed := cmp.Or(*writerSeed, rand.Uint64())
 	p.Logf("the writer's seed is %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
 	conn, err := pgconn.Connect(p.Context(), p.from.dsn)
