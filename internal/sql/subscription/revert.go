@@ -57,10 +57,10 @@ func (w *worker) revert(ctx context.Context) error {
 	return sleep.For(ctx, retryAfter) // for those who have waited, and may want to mend a row
 }
 
-// giveUp opens the withheld tables. Every part has committed by now, as the epoch has moved since.
+// giveUp opens the withheld tables. Every part is below a snapshot that shows this worker's epoch.
 func (w *worker) giveUp(ctx context.Context) error {
-	return w.editCatalog(ctx, func(_ kv.Txn, in *catalog.Snapshot) (*catalog.Snapshot, error) {
-		now, err := kv.Now(ctx, w.DB)
+	return w.editCatalog(ctx, func(txn kv.Txn, in *catalog.Snapshot) (*catalog.Snapshot, error) {
+		now, err := txn.Snapshot(ctx, 0)
 		for _, t := range withheldBy(w.meta.ID, in) {
 			if t.IsTakingParts() {
 				undoing := &catalog.Undoing{Since: t.WithheldSince(), Until: now}

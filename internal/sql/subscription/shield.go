@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"regionfast/internal/base"
@@ -50,12 +51,11 @@ func (s *shield) clear(ctx context.Context, x withheldIndex, spans []base.Span) 
 	} else if x.table.IsTakingParts() {
 		return catalog.ErrAwaitSubscription
 	}
-	atLeast := x.table.Withholding.Undoing.Until
+	at, err := s.Snapshot(ctx, x.table.Withholding.Undoing.Until)
+	if err != nil {
+		return err
+	}
 	for pages := 0; len(spans) > 0; {
-		at, err := s.Snapshot(ctx, atLeast)
-		if err != nil {
-			return err
-		}
 		parts, rest, err := x.findParts(ctx, spans, at)
 		switch {
 		case err != nil:
@@ -67,9 +67,15 @@ func (s *shield) clear(ctx context.Context, x withheldIndex, spans []base.Span) 
 			return catalog.ErrAwaitSubscription
 		}
 		pages++
-		if _, err := x.revertSome(ctx, spans); err != nil {
+		if err := x.revertKeys(ctx, parts, at); err == nil {
+			spans = rest
+		} else if !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrAmbiguous) { // neither is the client's
 			return err
-		} else if atLeast, err = kv.Now(ctx, x.db); err != nil {
+		}
+		now, err := kv.View(x.db, func(txn kv.Txn) (base.Timestamp, error) { return txn.Snapshot(ctx, 0) })
+		if err != nil {
+			return err
+		} else if at, err = s.Snapshot(ctx, now); err != nil {
 			return err
 		}
 	}
