@@ -1,6 +1,6 @@
 # KB14. After folders were put back, a subscriber skipped commits
 
-Status: fixed, unless a second reader has used the slot.
+Status: fixed, but for a small chance after a second reader has used the slot.
 
 **How it showed.** A node's folder was put back to a copy that was 25 s old. Its PostgreSQL subscriber was refused for some
 seconds, and then went on by itself. It kept a row that was gone, and never got one that had been committed meanwhile.
@@ -47,11 +47,24 @@ Any position in the half second before a transaction of over 510 changes passed 
 The look-up now numbers the changes, and takes only an LSN of that form which they do reach: two microseconds for a thousand changes.
 The test is `TestALargeTransactionVouchesOnlyForItsOwnPositions`.
 
-**What is left.** After a second reader, a lost position passes if it falls within a microsecond of a new commit, of one of its changes, or of the grid.
-At 1,000 commits a second that is one case in 500. The second reader would send the very same request when it reconnects, so no look-up can tell
-the two apart. The cure is for two histories to share no timestamps, as by a long random leap of time at each cold
-start. That changes the clock and all that expires by it, and was not tried. While a slot is in doubt, a position that another node gave as the current LSN is
-refused until the slot is advanced to it.
+## A lost commit shared its microsecond with a new one
 
-`TestASecondReaderNeverHidesALostHistory` in `server/node` is expected to fail. It commits at a moment that the lost history also
-ran over, and then brings that position, as a consumer would whose last lost commit fell in the same microsecond.
+An independent test of the known issues tried each position of a lost history after a second reader. The 290th passed, and skipped 10,322 commits.
+
+**Fix.** Each cold start draws one of 255 tags for the slot, which is added to the positions from which consumers resume. A position in doubt must now
+be exactly one that this history has given out. The tag is under half a tick, so it changes no comparison with another slot or with a snapshot.
+That test then had 11,822 and 8,680 positions refused, and none passed.
+
+| Option | Why not |
+| --- | --- |
+| A long random leap of time at each cold start | Every slot would fall behind by more than `change_retention`, and all history would expire. |
+| Shift all of a slot's LSNs | A subscriber compares them with those of the slot that copies a table, and would apply a commit twice. |
+| Refuse a reader with no position | See [KB15](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md). |
+
+**Tests.** `TestASecondReaderDoesNotHideALostHistory` in `server/node`, which was seen to fail without the fix, and `TestNoChangeHasTheLSNOfATaggedEnd`.
+
+**Cost.** While a slot is in doubt, a consumer must bring a position that it was sent, that plus one, or the slot's own. A fork has one more field.
+
+**What is left.** By calculation, a lost position passes once in 250,000 at 1,000 commits a second: both its tick and its tag must be the same.
+The chance cannot be zero while an LSN is a time, since the second reader would then send the very same request. A position inside a subscription's
+transaction in parts, or among the LSNs of a very large transaction, passes under any tag.

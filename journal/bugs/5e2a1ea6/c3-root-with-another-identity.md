@@ -19,3 +19,6 @@
 
 **Cost.** One more query for each batch with such doubtful rows, which is a scan if the table has no key. If such a row is truly missing, the subscription stops where it did nothing.
 A partition that gets another identity while a stream is open is known only from the next stream, unless its old rows have NULL in the key.
+
+**An update that changes nothing** stopped the subscription too, if the table has no key here. Its new row is its old one, so it is now found and applied,
+unless it has a large value, which is not sent. The second test above has it, and was seen to fail without this.

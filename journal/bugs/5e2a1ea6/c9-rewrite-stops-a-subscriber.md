@@ -12,4 +12,7 @@ A transaction that writes a table after rewriting it now has trails, so that its
 
 **Tests.** `TestATableIsNotTruncatedIfOneThatRefersToItCannotBe` and `TestARewriteRepeatsNoRowInAFeedWithoutDeletions`, which were seen to fail without the fixes.
 
-**Cost.** A message for each old row, and those trails. A publication with truncations and no deletions still sends the truncation, and its subscriber may refuse that.
+**Cost.** A message for each old row, and those trails.
+
+A publication with truncations and no deletions still sent such a truncation for a large table. It now sends nothing for that rewrite, as PostgreSQL does.
+`TestAFeedWithoutDeletionsHasNoTruncationThatASubscriberWouldRefuse` was seen to fail without that.

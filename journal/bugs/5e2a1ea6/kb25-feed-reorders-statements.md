@@ -1,13 +1,25 @@
-# KB25. The feed reorders a transaction's statements
+# KB25. The feed reordered a transaction's statements
 
-Status: open. An independent test of the known issues confirmed it.
+Status: the order is fixed. Joined transactions and repeated ids remain. An independent test of the known issues confirmed it.
 
 **How it showed.** A transaction inserted a parent, and then a child with a lower key in the same table. The feed sent the
 child first, and PostgreSQL the parent. The feed also joins transactions of one group or microsecond, and repeats
 transaction ids every 73 minutes.
 
-**Cause** (read). Most transactions keep no record of their statements' order, so their changes go by key.
-[The manual](../../../docs/change-feed.md) has the rules.
+**Cause.** Only a transaction that overwrote a published row had [trails](../../trails.md). The changes of any other went by key.
 
-**Test.** `TestTheFeedSendsAParentBeforeItsChild` in `server/node` is expected to fail.
-It shows only the order.
+**Fix** (`kv/txn/buffer/trail.go`). Every statement begins a step, also inside a routine or a trigger. A commit has trails if several statements have
+written published keys. That holds for the members of a group, for batch jobs and beside schema changes.
+
+**Test.** `TestTheFeedKeepsTheOrderOfStatements` in `server/node` was seen to fail without the fix.
+
+**Cost.** On published tables, each row and unique entry of such a transaction stores a trail of a few bytes, but for those of its last step.
+Such a batch job commits row by row. Every commit now waits for a new slot or publication, as the members of groups did.
+
+**What is left.** We built nothing for these.
+
+- The rows of one statement still go by key, so a child can come before its parent there.
+- Transactions of one microsecond or one group arrive as one. A position is a microsecond, and any node must be able to go on from it. The consumer
+  still gets every change in order, and commits only states that the database has had.
+- An id has 32 bits, and must be the same in every slot and whenever a transaction is sent again. Only the commit's time is known everywhere. A count
+  for each slot would give one transaction different ids, and a count for the cluster would put all commits through one range. The commit's LSN is unique.

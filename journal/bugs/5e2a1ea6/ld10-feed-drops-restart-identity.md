@@ -1,9 +1,14 @@
-# LD10. The feed drops RESTART IDENTITY from a TRUNCATE
+# LD10. The feed dropped RESTART IDENTITY from a TRUNCATE
 
-Status: open. An independent test of the feed found it.
+**Found by** an independent test of the feed.
 
 **How it showed.** After `TRUNCATE ... RESTART IDENTITY`, a PostgreSQL subscriber's sequence stayed where it was.
 
-**Cause** (read). `sql/feed/pgoutput.go` always sends a truncation's options as zero.
+**Cause.** The feed sees a truncation as a change of the table's definition, which did not record the option.
 
-**Test.** `TestTheFeedSaysThatATruncationRestartsIdentity` in `server/node` is expected to fail.
+**Fix.** The definition says which truncation last restarted the table's sequences, and both plugins send that. CASCADE is still
+not sent: the published tables that it has reached are named.
+
+**Test.** `TestTheFeedSaysThatATruncationRestartsIdentity` in `server/node` was seen to fail without the fix.
+
+**Cost.** One more field in such a table's definition.
