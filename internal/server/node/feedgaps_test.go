@@ -11,6 +11,16 @@ func TestARewriteDeletesNoRowInAFeedWithoutInsertions(t *testing.T) {
 	expectLines(t, got, "")
 }
 
+func TestTheFeedNamesAnObjectThatItsTransactionGoesOnToDrop(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (rel regclass); CREATE TABLE old (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
+	n.expectFeed(
+		[2]string{"INSERT INTO t VALUES ('old_pkey'); ALTER INDEX old_pkey RENAME TO key", "I t[old_pkey]"},
+		[2]string{"INSERT INTO t VALUES ('old'); DROP TABLE old", "I t[old]"},
+	)
+}
+
 func TestTheFeedNamesATableAsOfTheStatement(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()

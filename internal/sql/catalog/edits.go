@@ -97,14 +97,6 @@ func renamedBy(change difference, before *Snapshot) (tables []*Table) {
 			}
 		}
 	}
-	isRenamed := func(now Object) bool {
-		was := before.object(now.Header().ID)
-		return was != nil && (was.Header().Name != now.Header().Name || was.Header().Parent != now.Header().Parent)
-	}
-	if slices.ContainsFunc(change.changed, isRenamed) {
-		printsNoName := func(t *Table) bool { return !printsNames(t.RowType()) }
-		tables = append(tables, slices.DeleteFunc(All[*Table](before), printsNoName)...)
-	}
 	return slices.DeleteFunc(tables, func(t *Table) bool { return t.Kind != Stored || t.Primary == nil })
 }
 
@@ -175,6 +167,10 @@ func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
 	isRead := keysOf(tables)
 	if isRead == nil {
 		return nil
+	}
+	printsNoName := func(t *Table) bool { return !printsNames(t.RowType()) }
+	if naming := keysOf(slices.DeleteFunc(slices.Clone(tables), printsNoName)); naming != nil && edits != nil {
+		windows = append(windows, window{naming, 0, edits[len(edits)-1].writes}) // any edit may change some name
 	}
 	loads := slices.ContainsFunc(tables, func(t *Table) bool { return loaded[t.ID] })
 	needed := loads && len(edits) > 1

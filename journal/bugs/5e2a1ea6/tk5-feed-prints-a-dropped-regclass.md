@@ -1,12 +1,13 @@
-# TK5. The feed sends a bare OID for a `regclass` whose object is then dropped
+# TK5. The feed sent a bare OID for an object that its transaction went on to drop
 
-Status: open. Found by an independent test of clients, SQL and loads, on one node and with no fault. It is the part of
-[TF2](tf2-feed-prints-a-later-regclass.md) that its fix misses, and 5e2a1ea6 does not have it.
+**Found by** an independent test of the fix of [TF2](tf2-feed-prints-a-later-regclass.md). Like that, it is a regression.
 
-**Promise.** A PostgreSQL subscriber gets each change as it was made.
+**How it showed.** A transaction stored a `regclass`, and dropped that table. The subscriber stored our OID. After `ALTER INDEX ... RENAME` it stopped.
 
-**How it shows.** A transaction inserts `'old'` into a published `regclass` column, and drops that table. Another does so for a view, which it
-makes again. PostgreSQL 15's subscriber stores our OIDs, of which one named an unrelated index there. It stores the names if
-PostgreSQL or 5e2a1ea6 publishes. That repeated in three runs. In one run each, a dropped `regtype` did the same, and `ALTER INDEX ... RENAME` stopped the subscriber.
+**Cause.** The fix listed the changes that alter a name, and missed these.
 
-**Cause.** It was read in the code. `renamedBy` in `sql/catalog/edits.go` looks only at the names of changed objects. It misses dropped ones, and a table's indexes.
+**Fix.** A write of such a column has a trail if any change of the catalog follows it.
+
+**Test.** `TestTheFeedNamesAnObjectThatItsTransactionGoesOnToDrop` in `server/node` was seen to fail without the fix.
+
+**Cost.** Those trails.
