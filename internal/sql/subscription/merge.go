@@ -121,7 +121,7 @@ func (m *merger) keepsOrder(to *target) bool {
 // CHECK can raise for a row that it does not find.
 func mayComeOfMerging(err error) bool {
 	e, ok := errors.AsType[*sqlerr.Error](err)
-	return ok && (e.Raised || slices.Contains([]sqlerr.Code{"20", "21", "22", "23", "2F", "P0"}, e.Code[:2]))
+	return ok && (e.Raised || !passes(err) && !tooLarge(err))
 }
 
 func (m *merger) overlap(a, b *catalog.Table) bool {
