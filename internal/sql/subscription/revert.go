@@ -76,9 +76,16 @@ func (w *worker) giveUp(ctx context.Context) error {
 // revertIndex leaves an index as it is if an unsafe recovery has come between, and its history is gone. The recovery has
 // stopped the subscription for good, and has the table's indexes rebuilt.
 func (w *worker) revertIndex(ctx context.Context, x withheldIndex) (err error) {
+	const leastBytes = 16 << 10 // a hundred narrow rows
+	bytes := bytesAtOnce
 	for spans := []base.Span{x.Span()}; len(spans) > 0 && err == nil; {
 		err = persist(ctx, func() (err error) {
-			spans, err = x.revertSome(ctx, spans)
+			spans, err = x.revertSome(ctx, spans, bytes)
+			if errors.Is(err, kv.ErrConflict) { // somebody has been quicker with a key, which is less likely with fewer
+				bytes = max(bytes/4, leastBytes)
+				return ctx.Err()
+			}
+			bytes = min(2*bytes, bytesAtOnce)
 			return err
 		})
 	}
@@ -108,11 +115,11 @@ func withheldIndexes(db kv.DB, cluster kv.Cluster, tables []*catalog.Table) (ind
 
 // findParts returns a Get for each key that is still to be reverted at a timestamp, in the beginning of some spans.
 func (x withheldIndex) findParts(
-	ctx context.Context, spans []base.Span, at base.Timestamp,
+	ctx context.Context, spans []base.Span, at base.Timestamp, bytes int,
 ) (gets []kv.Op, rest []base.Span, _ error) {
 	parts := x.table.Withholding.Undoing
 	page, err := x.cluster.Changes(ctx, kv.ChangeQuery{
-		Spans: spans, After: parts.Since, Through: at, Mode: kv.NewestChange, MaxBytes: bytesAtOnce,
+		Spans: spans, After: parts.Since, Through: at, Mode: kv.NewestChange, MaxBytes: bytes,
 	})
 	for _, c := range page.Changes {
 		if c.Version.Time <= parts.Until && x.Member().Holds(c.Key) {
@@ -122,20 +129,17 @@ func (x withheldIndex) findParts(
 	return gets, page.Rest, err
 }
 
-// revertSome reverts the beginning of some spans, and returns the rest. That is all of them if it fails, or if somebody
-// else has been quicker with some key.
-func (x withheldIndex) revertSome(ctx context.Context, spans []base.Span) ([]base.Span, error) {
+// revertSome reverts the beginning of some spans, and returns the rest. That is all of them if it fails.
+func (x withheldIndex) revertSome(ctx context.Context, spans []base.Span, bytes int) ([]base.Span, error) {
 	now, err := kv.Now(ctx, x.db)
 	if err != nil {
 		return spans, err
 	}
-	gets, rest, err := x.findParts(ctx, spans, now)
+	gets, rest, err := x.findParts(ctx, spans, now, bytes)
 	if err == nil {
 		err = x.revertKeys(ctx, gets, now)
 	}
-	if errors.Is(err, kv.ErrConflict) {
-		return spans, ctx.Err()
-	} else if err != nil {
+	if err != nil {
 		return spans, err
 	}
 	return rest, nil

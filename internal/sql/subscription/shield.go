@@ -56,7 +56,7 @@ func (s *shield) clear(ctx context.Context, x withheldIndex, spans []base.Span) 
 		return err
 	}
 	for pages := 0; len(spans) > 0; {
-		parts, rest, err := x.findParts(ctx, spans, at)
+		parts, rest, err := x.findParts(ctx, spans, at, bytesAtOnce)
 		switch {
 		case err != nil:
 			return err
