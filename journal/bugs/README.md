@@ -13,15 +13,17 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
-  sometimes not told. Drop the slots when you put folders back.
+  not told by a chance of about one in 250,000. Drop the slots when you put folders back.
 - [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
 - [KB27. A deleted member still passes a policy in an open transaction](5e2a1ea6/kb27-deleted-member-still-reads.md) (open).
   Rows that a policy looks up are read at the transaction's snapshot. `REVOKE` takes effect at once.
-- [KB25. The feed reorders a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (open)
-- [F4. Notifications of payments to one account can come out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md) (open)
+- [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
+  It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
+- [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
+  Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md) (open)
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It and the next two come from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
@@ -48,7 +50,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
-- [Z4. After a loss, a subscription's tables stay closed until its parts are undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose network links break every second or so, but work most of the time, sometimes keeps its leases. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
@@ -71,9 +72,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed).
   Without `NOWAIT`, a locking look-up by key still waits for a locked row that fails only a condition such as
   `lower(name) = 'x'`, or that has over 4 KiB. Under `lock_timeout` it then fails with `55P03`.
-- [When a subscription's parts are undone, the feed can repeat a unique value](new-undone-parts-repeat-a-unique-value.md) (open).
-  If a subscription's very large transaction moves a unique value between rows and is then undone, a subscriber of the
-  feed may stop with `23505`.
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open).
   A few stalls of up to some seconds, and one of minutes after every node had lost power under load, have been seen once
   and not explained. So have a wait of 26 s and a few `40P01`s beside large migrations. None gave a wrong answer.
@@ -81,13 +79,18 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are accepted.
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
-- [LD10. The feed drops RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md) (open)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
 
 ## Fixed since 5e2a1ea6
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)
+- [KB38. When a subscription's parts were undone, the feed could repeat a unique value](new-undone-parts-repeat-a-unique-value.md)
+- [LD10. The feed dropped RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md)
+- [TK5. The feed sent a bare OID for an object that its transaction went on to drop](5e2a1ea6/tk5-feed-prints-a-dropped-regclass.md)
+- [TK11. A subscription stopped at a CHECK that builds SQL from another table](5e2a1ea6/tk11-check-with-a-syntax-error.md)
+- [DROP DATABASE left its replication slots](5e2a1ea6/drop-database-leaves-slots.md)
 - [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md)
 - [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)
 - [E6. Reports that run at once do not spill in time](5e2a1ea6/e6-reports-at-once-do-not-spill.md)
