@@ -13,9 +13,10 @@ A founder's copy that has served by itself stops when it meets one of them.
 4. The founder reads only row 1, and acknowledges rows 100 and 101.
 5. It meets the others, says that it has been put back, and joins them. The new rows are lost, but its replica still has them.
 
-Commits were lost in every such run. Reads with `max_staleness` at the rejoined founder gave its own rows, in one run for over ten seconds
-and without row 2. In two runs it later logged that its rows differ from the majority's. With no pause in step 3, one run of two gave
-the stale read. A snapshot from after step 2 does no harm. No run harmed the other four, and 5e2a1ea6 was not tried.
+Commits were lost in six runs of six. In two of them the founder got the lease back. Plain reads through another node then had rows 100
+and 101 for about ten seconds, until the comparison of replicas rebuilt it. In one, its reads with `max_staleness` lacked row 2 beyond their bound.
+With no pause in step 3, one run of two gave the stale read. A snapshot from after step 2 does no harm, and no run harmed the other four.
+In one run of 5e2a1ea6 the founder served alone too, and then served its own rows to all.
 
 **Cause** (read). A resumed run keeps its `fork.Start`, which the others know, so `HasLeft` is false. Recovery then takes its applied entries for
 a prefix of the true log. A node that has only been alone has never beaten either, so `Beats.own` is `noBeat`, and its first handshakes pass.
