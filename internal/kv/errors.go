@@ -25,6 +25,8 @@ var (
 	ErrUnknownRegion = errors.New("no node is in that region")                                   // 22023
 	// ErrClientGone is the cause of a cancellation, when the reason is that the client has closed its connection.
 	ErrClientGone = fmt.Errorf("%w: the client has gone", context.Canceled)
+	// ErrReplan ends a Statement that nobody has had anything from, so its reads are undone too.
+	ErrReplan = fmt.Errorf("%w: the schema has changed", ErrConflict)
 	// ErrWrongAssumption never reaches a client: see Options.Optimistic.
 	ErrWrongAssumption = errors.New("a guess was wrong")
 )

@@ -118,9 +118,10 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 		s.rollback()
 	}
 	if err == nil && commit {
-		s.noteIfBetweenTransactions()
+		s.keepAnswers()
 	}
 	s.open()
+	s.txn.followsCommit = err == nil && commit
 	s.env.TxnTime = s.engine.config.WallClock()
 	s.portal = unnamed
 	s.txn.portals = running

@@ -298,7 +298,7 @@ func (h host) Report(severity string, notice *sqlerr.Error) error {
 	case h.client.Buffered() > maxHeldNotices:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement may raise at most %d MiB of notices", maxHeldNotices>>20)
 	default:
-		h.client.Notice(severity, notice)
+		h.sendNotice(severity, notice)
 		return h.recount(0)
 	}
 	return nil

@@ -295,8 +295,10 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 // OnTransactionEnd has the session call a function whenever all that it has answered so far is of ended transactions.
 func (s *Session) OnTransactionEnd(call func()) { s.onTransactionEnd = call }
 
-func (s *Session) noteIfBetweenTransactions() {
-	if s.onTransactionEnd != nil && s.lost == nil && (!s.txn.open || s.txn.statements == 0) {
+// keepAnswers says that the answers so far are of ended transactions, so that no error takes them back.
+func (s *Session) keepAnswers() {
+	s.out.unsentFrom = s.client.Buffered()
+	if s.onTransactionEnd != nil && s.lost == nil {
 		s.onTransactionEnd()
 	}
 }
@@ -334,7 +336,9 @@ func (s *Session) runBatch(ctx context.Context, requests []Request) error {
 			}
 		}
 		steps = steps[n:]
-		s.noteIfBetweenTransactions()
+		if !s.txn.open || s.txn.statements == 0 {
+			s.keepAnswers()
+		}
 	}
 	s.timedRequest, s.runningRequest = nil, nil
 	for _, st := range s.steps {
@@ -618,7 +622,14 @@ func (n names) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 // Notice tells the client something that is not an error.
 func (s *Session) Notice(notice *sqlerr.Error) {
 	if !s.settings.current.HideNotices {
-		s.client.Notice("NOTICE", notice)
+		s.sendNotice("NOTICE", notice)
+	}
+}
+
+func (s *Session) sendNotice(severity string, notice *sqlerr.Error) {
+	s.client.Notice(severity, notice)
+	if s.txn.followsCommit && !s.pin.HasUsedAny() { // it can only tell of what has been committed
+		s.keepAnswers()
 	}
 }
 
@@ -629,6 +640,6 @@ func (s *Session) warn(code sqlerr.Code, format string, args ...any) {
 // Warning is Notice for something that is probably a mistake.
 func (s *Session) Warning(warning *sqlerr.Error) {
 	if !s.settings.current.HideWarnings {
-		s.client.Notice("WARNING", warning)
+		s.sendNotice("WARNING", warning)
 	}
 }

@@ -23,19 +23,20 @@ import (
 
 // transaction is the state of the open transaction. Its zero value stands for none.
 type transaction struct {
-	open       bool
-	explicit   bool // there has been a BEGIN
-	failed     bool // only ROLLBACK will do
-	readOnly   bool
-	queried    bool // so it is too late to stop being read-only
-	statements int  // that the client has run in it
-	wrote      bool
-	locksRows  bool       // it has begun a plan that writes or locks
-	usedTables bool       // it has begun a plan that reads or writes one
-	number     int64      // for txid_current, or zero until that is called
-	tried      bool       // it may have announced pending elements
-	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
-	loads      []*ownLoad
+	open          bool
+	explicit      bool // there has been a BEGIN
+	failed        bool // only ROLLBACK will do
+	readOnly      bool
+	queried       bool // so it is too late to stop being read-only
+	statements    int  // that the client has run in it
+	wrote         bool
+	locksRows     bool       // it has begun a plan that writes or locks
+	followsCommit bool       // a procedure's COMMIT has begun it
+	usedTables    bool       // it has begun a plan that reads or writes one
+	number        int64      // for txid_current, or zero until that is called
+	tried         bool       // it may have announced pending elements
+	stranded      []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
+	loads         []*ownLoad
 	// It completes the loads of the sessions that it changes the schema for, and lets the next group go: see together.go.
 	othersLoads []*ownLoad
 	afterCommit func()

@@ -232,6 +232,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TJ2. A job that reads only the newest rows of a busy table never commits](5e2a1ea6/tj2-job-on-the-newest-rows-never-commits.md)
 - [TL2. One broken view fails every rename, and so every `restore --table`](5e2a1ea6/tl2-one-view-stops-every-rename.md)
 - [TK6. An empty partition makes a large INSERT into a busy one fail at every try](5e2a1ea6/tk6-empty-partition-fails-a-large-insert.md)
+- [TK10. An ordinary role's INSERT into its own new table is limited to one commit](5e2a1ea6/tk10-ordinary-roles-insert-is-limited.md)
+- [TK12. A procedure that fails loses the notices of what it has committed](5e2a1ea6/tk12-failed-call-drops-its-notices.md)
 
 ## The faults of 85308f66
 

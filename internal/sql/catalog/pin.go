@@ -14,7 +14,7 @@ import (
 
 // ErrReplan means that the running statement has read parts of the catalog that have since changed.
 // Nothing earlier in its transaction has, so the statement can be planned and run again.
-var ErrReplan = fmt.Errorf("%w: the schema has changed", kv.ErrConflict)
+var ErrReplan = kv.ErrReplan
 
 // ErrOutdated is the same for an earlier statement, whose results the client may have had.
 var ErrOutdated = fmt.Errorf("%w: a part of the schema that this transaction has used has changed", kv.ErrConflict)
@@ -266,6 +266,9 @@ func (p *Pin) Use(reads *Reads, tables []*Table) error {
 
 // HasUsed reports whether a plan that uses a table or a view has run in the transaction.
 func (p *Pin) HasUsed(table *Table) bool { return slices.Contains(p.used, table) }
+
+// HasUsedAny is HasUsed for all tables.
+func (p *Pin) HasUsedAny() bool { return len(p.used) > 0 || p.Locked() }
 
 func (p *Pin) forgetStatement() {
 	p.reads.rewind(p.earlier)
