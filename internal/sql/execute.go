@@ -175,6 +175,8 @@ type execution struct {
 func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink) (rows int64, err error) {
 	if err := s.beginQuery(plan); err != nil {
 		return 0, err
+	} else if err := s.pin.RaiseSnapshot(s.env.Context, s.txn.kv); err != nil {
+		return 0, err
 	}
 	t := &s.txn
 	s.run.Params = params

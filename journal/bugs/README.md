@@ -26,8 +26,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md) (open)
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
-  It and the next two come from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [TI2. A schema change fails a report that has yet to read the table](5e2a1ea6/ti2-index-fails-a-report-before-its-first-read.md) (open)
+  It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [KB24. FOR KEY SHARE and LOCK TABLE keep out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md) (partly fixed).
   `FOR KEY SHARE` blocks nobody. `LOCK TABLE` keeps out no reader and no schema change. Transactions stay serializable.
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
@@ -234,6 +233,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK6. An empty partition makes a large INSERT into a busy one fail at every try](5e2a1ea6/tk6-empty-partition-fails-a-large-insert.md)
 - [TK10. An ordinary role's INSERT into its own new table is limited to one commit](5e2a1ea6/tk10-ordinary-roles-insert-is-limited.md)
 - [TK12. A procedure that fails loses the notices of what it has committed](5e2a1ea6/tk12-failed-call-drops-its-notices.md)
+- [TI2. A schema change fails a report that has yet to read the table](5e2a1ea6/ti2-index-fails-a-report-before-its-first-read.md)
 
 ## The faults of 85308f66
 

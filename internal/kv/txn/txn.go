@@ -86,6 +86,9 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	if err != nil {
 		t.RollbackTo(start)
 		t.claims.keepFirst(claimed)
+		if errors.Is(err, kv.ErrReplan) {
+			t.buf.UndoReads()
+		}
 		return t.explain(ctx, err)
 	}
 	return nil

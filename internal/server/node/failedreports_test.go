@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 // conflictOfSum ends a report with a sum of the rows. It returns an error if that gets 40001.
@@ -39,15 +37,14 @@ func TestAReportKeepsItsSnapshotAfterAWriteOfNoRow(t *testing.T) {
 	}
 }
 
-// The bug does not always show if seconds pass after the change, so this tries until it does.
 func TestAReportOutlastsAChangeOfATableThatItHasYetToRead(t *testing.T) {
 	n := nodeWithRows(t)
 	n.run("CREATE TABLE quiet (id int PRIMARY KEY)", "INSERT INTO rows SELECT generate_series(101, 20000), 0")
-	var symptom error
-	for try := 0; try < 20 && symptom == nil; try++ {
+	for try := range 5 {
 		report := n.openSession("BEGIN", "TABLE quiet")
 		n.run(fmt.Sprintf("ALTER TABLE rows ADD c%d int", try), "UPDATE rows SET v = v + 1 WHERE id = 1")
-		symptom = conflictOfSum(report)
+		if err := conflictOfSum(report); err != nil {
+			t.Fatal(err)
+		}
 	}
-	knownbug.Expect(t, "TI2", symptom)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 )
 
@@ -113,4 +114,15 @@ func (p *Pin) CatchUp() error {
 		return nil
 	}
 	return p.adopt(p.behind.present)
+}
+
+// RaiseSnapshot comes before a statement reads. It has the snapshot follow a catalog that the pin has moved to. Confirm
+// would do that too, but by then the statement's own reads would have to hold across the move. txn may be nil.
+func (p *Pin) RaiseSnapshot(ctx context.Context, txn kv.Txn) (err error) {
+	if !p.raised {
+		return nil
+	} else if snapshot, _ := observed(txn); snapshot != 0 && snapshot < p.minReadTime {
+		_, err = txn.Snapshot(ctx, p.minReadTime)
+	}
+	return err
 }
