@@ -30,20 +30,3 @@ func TestARebuildHasTheZoneOfItsOnlyWriter(t *testing.T) {
 	c.must("SET TimeZone = 'America/New_York'")
 	c.expectKnownAnswer("N11", "INSERT INTO fees VALUES (2, '2026-01-02 03:00Z')", "ERROR 23505 daily", "INSERT 0 1")
 }
-
-func TestADeletedMemberSeesNoMoreRows(t *testing.T) {
-	admin, _ := open(t, "CREATE USER app; CREATE TABLE members AS SELECT 'app' AS name; CREATE TABLE notes AS SELECT 1 AS id",
-		"CREATE TABLE other (); GRANT SELECT ON members, notes, other TO app; ALTER TABLE notes ENABLE ROW LEVEL SECURITY",
-		"CREATE POLICY of_members ON notes USING (current_user IN (TABLE members))")
-	app := connectAs(t, admin.engine, "app")
-	app.must("BEGIN ISOLATION LEVEL READ COMMITTED", "TABLE other")
-	admin.must("DELETE FROM members")
-	app.expectKnownAnswer("KB27", "TABLE notes", "SELECT 0", "1; SELECT 1")
-}
-
-func TestATemporaryTableHoldsUpNoRevoke(t *testing.T) {
-	admin, _ := open(t, "CREATE USER app; CREATE TABLE t (); GRANT SELECT ON t TO app")
-	connectAs(t, admin.engine, "app").must("BEGIN", "CREATE TEMP TABLE scratch ()")
-	admin.must("SET lock_timeout = 50")
-	admin.expectKnownAnswer("KB28", "REVOKE SELECT ON t FROM app", "REVOKE", "ERROR 55P03")
-}

@@ -96,6 +96,9 @@ func (s *Session) setUncounted(name, value string, local bool) (err error) {
 		return s.setRole(value, local)
 	case "session_authorization":
 		return s.setAuthorization(value, local)
+	case "transaction_isolation":
+		s.txn.level, err = settings.LevelOf(name, value)
+		return err
 	case settings.ReadOnly:
 		readOnly, err := settings.Bool(name, value)
 		if err == nil && !readOnly && s.txn.readOnly && (s.txn.queried || len(s.txn.savepoints) > 0) {
@@ -199,7 +202,7 @@ func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) 
 }
 
 // setModes applies READ ONLY or READ WRITE. The isolation level and DEFERRABLE ask for no more than every transaction
-// has, and the latter is noted only for SHOW.
+// has. The former is noted for lookups.go, and the latter only for SHOW.
 func (s *Session) setModes(modes []*pg.Node, prefix string) error {
 	for _, mode := range modes {
 		def := mode.GetDefElem()
@@ -208,6 +211,8 @@ func (s *Session) setModes(modes []*pg.Node, prefix string) error {
 		switch def.Defname {
 		case settings.ReadOnly:
 			err = s.set(prefix+"read_only", value, false)
+		case "transaction_isolation":
+			err = s.setUncounted(prefix+"isolation", def.Arg.GetAConst().GetSval().GetSval(), false)
 		case "transaction_deferrable":
 			err = s.set(prefix+"deferrable", value, prefix == "transaction_")
 		}

@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/sequence"
+	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -76,6 +77,8 @@ type transaction struct {
 	positions map[base.Key]ownPosition // by the keys of their sequences
 
 	lastRun lastRun
+	level   settings.Level // that the client has named for it, if any
+	lookups lookups
 
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
@@ -198,6 +201,9 @@ func (s *Session) Use(p *exec.Plan) error {
 	}
 	if err == nil && s.mustAwaitSubscription(p) {
 		return catalog.ErrAwaitSubscription
+	}
+	if err == nil {
+		err = s.noteLookups(p)
 	}
 	if err == nil {
 		err = s.runner.lockChosenTables(p)
@@ -527,7 +533,7 @@ func (s *Session) transactionStatement(n *pg.TransactionStmt) (tag string, err e
 
 func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 	t := &s.txn
-	readOnly := s.txn.readOnly
+	readOnly, level := t.readOnly, t.level
 	if !t.explicit && n.Chain {
 		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "AND CHAIN can only be used in transaction blocks")
 	} else if !t.explicit {
@@ -547,7 +553,7 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 		s.timeRequest()
 		s.open()
 		t.explicit = true
-		t.readOnly = readOnly
+		t.readOnly, t.level = readOnly, level
 	}
 	return tag, err
 }

@@ -21,6 +21,9 @@ func (s *Session) validate() error {
 		return err
 	}
 	err := s.txn.kv.Validate(s.env.Context)
+	if err == nil {
+		err = s.confirmLookups()
+	}
 	s.runner.noteUnvalidated(err != nil)
 	return err
 }
@@ -65,7 +68,7 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 		err = s.validate()
 	}
 	s.runner.noteUnvalidated(heldBack && !txn.Validated())
-	if !heldBack && !txn.Validated() {
+	if !heldBack && (!txn.Validated() || s.txn.lookups.tables != nil) {
 		s.takeBackStep()
 	}
 	return err

@@ -24,6 +24,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
+- [KB25. The feed reorders a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (open)
+- [F4. Notifications of payments to one account can come out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md) (open)
 - [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md) (open)
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
@@ -234,6 +236,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK10. An ordinary role's INSERT into its own new table is limited to one commit](5e2a1ea6/tk10-ordinary-roles-insert-is-limited.md)
 - [TK12. A procedure that fails loses the notices of what it has committed](5e2a1ea6/tk12-failed-call-drops-its-notices.md)
 - [TI2. A schema change fails a report that has yet to read the table](5e2a1ea6/ti2-index-fails-a-report-before-its-first-read.md)
+- [KB27. A deleted member still passes a policy in an open transaction](5e2a1ea6/kb27-deleted-member-still-reads.md)
 
 ## The faults of 85308f66
 

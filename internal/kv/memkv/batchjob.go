@@ -44,6 +44,15 @@ func (t *txn) ReadsHold(context.Context) bool {
 	return !t.db.changedSince(t.reads[:t.statementReads], t.snapshot)
 }
 
+func (t *txn) ReadsHoldIn(_ context.Context, sets []kv.KeySet) bool {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	within := slices.DeleteFunc(slices.Clone(t.reads), func(r read) bool {
+		return !slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Overlaps(r.span) })
+	})
+	return !t.db.changedSince(within, t.snapshot)
+}
+
 func (t *txn) ForgetReads(ctx context.Context) error {
 	if t.speculating {
 		return nil

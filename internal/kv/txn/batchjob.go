@@ -168,6 +168,24 @@ func (t *Txn) ReadsHold(ctx context.Context) bool {
 	return err == nil && t.recheck(ctx, now.Latest, t.buf.ReadsAt(t.view.snapshot, t.buf.KeptReads()), nil) == nil
 }
 
+// ReadsHoldIn is as in kv.BatchJobs.
+func (t *Txn) ReadsHoldIn(ctx context.Context, sets []kv.KeySet) bool {
+	reads := t.buf.ReadsAt(t.view.snapshot, t.buf.Reads())
+	var within rpc.Footprint
+	for _, item := range reads.Items {
+		if slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Contains(item.Key) && set.Only.Holds(item.Key) }) {
+			within.Items = append(within.Items, item)
+		}
+	}
+	for _, scan := range reads.SpanItems {
+		if slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Overlaps(scan.Span) && !set.Only.IsApartFrom(scan.Only) }) {
+			within.SpanItems = append(within.SpanItems, scan)
+		}
+	}
+	now, err := t.c.now(ctx)
+	return err == nil && t.recheck(ctx, now.Latest, within, nil) == nil
+}
+
 // ForgetReads is as in kv.BatchJobs.
 func (t *Txn) ForgetReads(ctx context.Context) error {
 	if t.mode.peeks() || t.mode.isMember() || t.view.renewal.skipped { // only its commit can tell whether they hold

@@ -89,6 +89,7 @@ type Plan struct {
 
 	// These say which of its reads may decide what its user can see. The user must not choose the time of those.
 	PolicyReads *catalog.Table     // one that a policy's subquery reads, or nil
+	PolicyUses  []*catalog.Table   // those of Uses that policies reach, with partitions and through views
 	PolicyCalls []*catalog.Routine // that policies call
 	// Borrowed are those that a view reads as its owner, and combines with other rows, a routine's result or the present.
 	Borrowed []*catalog.Table

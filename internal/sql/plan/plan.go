@@ -199,6 +199,9 @@ func (b *builder) use(table *catalog.Table) {
 	if !slices.Contains(b.plan.Uses, table) {
 		b.plan.Uses = append(b.plan.Uses, table)
 	}
+	if len(b.inPolicies) > 0 && !slices.Contains(b.plan.PolicyUses, table) {
+		b.plan.PolicyUses = append(b.plan.PolicyUses, table)
+	}
 }
 
 // parse parses one statement that the catalog holds or that the planner has written.

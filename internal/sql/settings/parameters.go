@@ -95,7 +95,7 @@ var parameters = []parameter{
 	{"client_encoding", "UTF8", true, clientEncoding},
 
 	// Every transaction is serializable, whatever it asks for.
-	{"default_transaction_isolation", "serializable", false, isolation},
+	{"default_transaction_isolation", "serializable", false, defaultIsolation},
 	{"transaction_isolation", "serializable", false, isolation},
 	{"default_transaction_deferrable", "off", false, boolean},
 	{"transaction_deferrable", "off", false, boolean},
@@ -276,11 +276,34 @@ func defaultReadOnly(v *Values, name, text string) (_ string, err error) {
 	return OnOff(v.DefaultReadOnly), err
 }
 
-func isolation(_ *Values, name, text string) (string, error) {
-	if !slices.Contains([]string{"serializable", "repeatable read", "read committed", "read uncommitted"}, Fold(text)) {
-		return "", invalid(name, text)
+// Level says how often a level of isolation takes a snapshot in PostgreSQL.
+type Level uint8
+
+// The levels.
+const (
+	OneSnapshot Level = iota + 1
+	SnapshotPerStatement
+)
+
+// LevelOf reads the value of a parameter.
+func LevelOf(name, text string) (Level, error) {
+	switch Fold(text) {
+	case "serializable", "repeatable read":
+		return OneSnapshot, nil
+	case "read committed", "read uncommitted":
+		return SnapshotPerStatement, nil
 	}
-	return "serializable", nil
+	return 0, invalid(name, text)
+}
+
+func isolation(_ *Values, name, text string) (string, error) {
+	_, err := LevelOf(name, text)
+	return "serializable", err
+}
+
+func defaultIsolation(v *Values, name, text string) (_ string, err error) {
+	v.DefaultIsolation, err = LevelOf(name, text)
+	return "serializable", err
 }
 
 // floatDigits accepts the values that ask for the shortest exact form.

@@ -25,15 +25,17 @@ type Values struct {
 	LogMinDuration                             time.Duration  // negative if no statement is logged
 	AsOf                                       base.Timestamp // zero for the present
 	types.Styles
-	Zone                      *time.Location
-	SearchPath                string
-	Path                      []string // SearchPath, divided
-	Role                      string   // that SET ROLE has named, or empty
-	Authorization             string   // that SET SESSION AUTHORIZATION has named, or empty
-	Application               string
-	Encoding                  charset.Encoding // of the client
-	AsReplica                 bool
-	DefaultReadOnly           bool
+	Zone            *time.Location
+	SearchPath      string
+	Path            []string // SearchPath, divided
+	Role            string   // that SET ROLE has named, or empty
+	Authorization   string   // that SET SESSION AUTHORIZATION has named, or empty
+	Application     string
+	Encoding        charset.Encoding // of the client
+	AsReplica       bool
+	DefaultReadOnly bool
+	// DefaultIsolation is what the client has asked for, if anything. It gets SERIALIZABLE, and is shown that.
+	DefaultIsolation          Level
 	HideNotices, HideWarnings bool
 
 	changed *map[string]string // by name in lower case; never modified

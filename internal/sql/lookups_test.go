@@ -1,0 +1,32 @@
+package sql
+
+import "testing"
+
+func TestADeletedMemberSeesNoMoreRows(t *testing.T) {
+	const readCommitted = "BEGIN ISOLATION LEVEL READ COMMITTED"
+	for _, policy := range []string{"EXISTS (SELECT FROM members WHERE name = current_user::text)", "is_member(current_user)"} {
+		for _, c := range []struct{ begin, first, change, want string }{
+			{readCommitted, "TABLE other", "DELETE FROM members", "SELECT 0"},
+			{"SET default_transaction_isolation = 'read committed'; BEGIN", "TABLE other", "DELETE FROM members", "SELECT 0"},
+			{readCommitted, "TABLE notes", "DELETE FROM members", "ERROR 40001"},
+			{readCommitted, "TABLE other", "INSERT INTO other DEFAULT VALUES; DELETE FROM members", "ERROR 40001"},
+			{readCommitted, "TABLE notes", "INSERT INTO notes VALUES (2); INSERT INTO members VALUES ('zoe')", "1; SELECT 1"},
+			{"BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE notes", "DELETE FROM members", "1; SELECT 1"}, // as in PostgreSQL
+		} {
+			admin, _ := open(t, "CREATE USER app; CREATE TABLE members (name text PRIMARY KEY); INSERT INTO members VALUES ('app')",
+				"CREATE TABLE notes AS SELECT 1 AS id; CREATE TABLE other (); GRANT SELECT ON members, notes, other TO app",
+				`CREATE FUNCTION is_member(who text) RETURNS bool STABLE SECURITY DEFINER LANGUAGE plpgsql
+					AS 'BEGIN RETURN EXISTS (SELECT FROM members WHERE name = who); END'`,
+				"ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY of_members ON notes USING ("+policy+")")
+			app := connectAs(t, admin.engine, "app")
+			app.must(c.begin, c.first, "SAVEPOINT s")
+			admin.must(c.change)
+			for range 2 {
+				if got := app.ask("TABLE notes"); got != c.want {
+					t.Errorf("%s, %+v: got %s", policy, c, got)
+				}
+				app.ask("ROLLBACK TO s")
+			}
+		}
+	}
+}
