@@ -82,6 +82,8 @@ type Options struct {
 	Session uint32
 	// Retry is the ID of an earlier try at the same work that has ended, whose place in the queues for locks this one takes.
 	Retry base.TxnID
+	// Urgent puts it ahead of all others in those queues.
+	Urgent bool
 	// Ticket is the client's, from DB.NewTicket. If it is nil, the transaction is admitted by itself.
 	Ticket Ticket
 	// MayWrite says that writes may follow the transaction's reads, so that a Get may wait for its turn: see Habit.

@@ -382,6 +382,7 @@ func (s *Session) changeAccess(n *pg.Node) error {
 			return err
 		}
 	}
+	s.txn.revokes = access.MayRevoke(n) && !s.clientIsOrdinary()
 	return s.changeCatalogBy(n, access.Tag(n), func() error {
 		outcome, err := access.Apply(s.Scope(), s.role(), n, ddl.FindRoutine)
 		if err == nil && access.SetsPassword(n) {

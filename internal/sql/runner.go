@@ -116,6 +116,7 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.Txn {
 	options.MayWrite = writable && (!a.oneShot || a.mayAssume)
 	options.Began = r.Asked()
 	options.Ticket = r.ticket
+	options.Urgent = r.s.txn.revokes
 	options.Warm = r.s.bound.warm
 	options.Queueing = &r.queueing
 	options.Retry = cmp.Or(a.retry, r.loser)

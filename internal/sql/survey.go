@@ -33,8 +33,8 @@ func (e *Engine) Report(topic monitor.Topic) monitor.Report {
 		}
 	case monitor.TopicResetStatements:
 		e.usage.Reset()
-	case monitor.TopicTurnWanted, monitor.TopicTurnOverdue:
-		e.recallTurn(topic == monitor.TopicTurnOverdue)
+	case monitor.TopicTurnWanted, monitor.TopicTurnOverdue, monitor.TopicTurnToRevoke:
+		e.recallTurn(topic)
 	}
 	return report
 }

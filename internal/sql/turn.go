@@ -24,6 +24,8 @@ import (
 //   - after turnsOfMigration times that if it owns or may create permanent objects, or once it has been idle for one;
 //   - in any case, once a superuser has waited for maxBorrowedTurn.
 //
+// A superuser who takes rights away goes first in the queue, and the first kind of borrower gives way after asksToRevoke.
+//
 // A node's own work may run an ordinary owner's code while it has the turn. Only the last rule applies to that.
 //
 // An ordinary role's claim on a table (see catalog.Claim) holds up changes too. It ends by the same rules, but the
@@ -38,6 +40,8 @@ const (
 	turnsToWait = 8
 	// asksInTurn is how often in maxBorrowedTurn a waiter makes itself known.
 	asksInTurn = 8
+	// asksToRevoke make 5.6 s, which outlasts the end of a lost node's lease on the catalog.
+	asksToRevoke = 3
 )
 
 // loan is a session's borrowed turn. The zero loan is none.
@@ -147,7 +151,7 @@ func (s *Session) newLoan() loan {
 // startAskingForTurn has askForTurn run for the session.
 func (s *Session) startAskingForTurn() (stop context.CancelFunc) {
 	waiting, stop := context.WithCancel(s.env.Context)
-	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !s.clientIsOrdinary() && !s.internal)
+	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !s.clientIsOrdinary() && !s.internal, s.txn.revokes)
 	return stop
 }
 
@@ -183,7 +187,7 @@ func (s *Session) setLoan(l loan) {
 }
 
 // askForTurn tells all nodes now and then that somebody is waiting, until ctx ends.
-func (e *Engine) askForTurn(ctx context.Context, every time.Duration, forSuperuser bool) {
+func (e *Engine) askForTurn(ctx context.Context, every time.Duration, forSuperuser, toRevoke bool) {
 	speaks := forSuperuser
 	for asks := 1; sleep.For(ctx, every) == nil; asks++ {
 		if !speaks && e.borrowers.asking.CompareAndSwap(false, true) {
@@ -196,6 +200,8 @@ func (e *Engine) askForTurn(ctx context.Context, every time.Duration, forSuperus
 		topic := monitor.TopicTurnWanted
 		if forSuperuser && asks >= asksInTurn {
 			topic = monitor.TopicTurnOverdue
+		} else if toRevoke && asks >= asksToRevoke {
+			topic = monitor.TopicTurnToRevoke
 		}
 		e.Report(topic)
 		if peers := e.config.Peers; peers != nil {
@@ -208,9 +214,11 @@ func (e *Engine) askForTurn(ctx context.Context, every time.Duration, forSuperus
 
 // recallTurn ends the connection of a borrower at this node, if its time is up. To cancel its statement would not do,
 // since a savepoint keeps the lock.
-func (e *Engine) recallTurn(overdue bool) {
+func (e *Engine) recallTurn(why monitor.Topic) {
+	overdue := why == monitor.TopicTurnOverdue
 	for _, s := range e.sessionList.all() {
-		if terminate := s.recallable(overdue); terminate != nil {
+		givesWay := why == monitor.TopicTurnToRevoke && !s.loan().migrates && !s.committing.Load()
+		if terminate := s.recallable(overdue || givesWay); terminate != nil {
 			e.config.Log.Warn("ending a session that has kept others from changing the schema",
 				"user", s.user, "pid", s.id)
 			terminate()

@@ -34,8 +34,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   `LOCK TABLE` does not wait for the writers under way, but fails them with `40001`. It can stop a hot account for
   about 4 s, and keeps out no reader and no schema change.
-- [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (open).
-  An open transaction that has made a temporary table holds a superuser up for some 15 s.
+- [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
+  An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).
   If the surviving nodes are short of CPU, some ranges may take no write for over 10 s after a region is lost, and
   the backlog may not drain until it is back. Keep the load at or below half of the peak.

@@ -573,6 +573,10 @@ func (t *Txn) ID() base.TxnID { return t.owner }
 func (t *Txn) takeAge(latest base.Timestamp) {
 	if t.owner.Time == 0 {
 		t.owner = t.c.committer.NewID(latest, 0)
+		if t.options.Urgent {
+			const headStart = 20 * 365 * 24 * time.Hour // longer than a process lives, so the ID is still unique
+			t.owner.Time = t.owner.Time.Add(-headStart)
+		}
 	}
 }
 

@@ -34,6 +34,15 @@ func Tag(statement *pg_query.Node) string {
 	return ""
 }
 
+// MayRevoke reports whether a statement is one by which a role is stopped.
+func MayRevoke(statement *pg_query.Node) bool {
+	switch Tag(statement) {
+	case "REVOKE", "REVOKE ROLE", "DROP ROLE":
+		return true
+	}
+	return statement.GetAlterRoleStmt() != nil
+}
+
 func grantOrRevoke(isGrant bool) string {
 	if isGrant {
 		return "GRANT"

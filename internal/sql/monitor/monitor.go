@@ -33,6 +33,8 @@ const (
 	// These two say that somebody is waiting for the catalog's lock, and that a superuser has been for long.
 	TopicTurnWanted  Topic = "turn wanted"
 	TopicTurnOverdue Topic = "turn overdue"
+	// TopicTurnToRevoke says that a superuser has waited for a few seconds to take rights away.
+	TopicTurnToRevoke Topic = "turn to revoke"
 )
 
 // Report is a node's answer. Only the fields of its topic are set.

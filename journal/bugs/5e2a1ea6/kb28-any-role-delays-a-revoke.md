@@ -1,6 +1,6 @@
 # KB28. Any role delays schema changes and REVOKEs
 
-Status: open. The manual conceded it, and an independent test reproduced it.
+Status: partly fixed. The manual conceded it, and an independent test reproduced it.
 
 **How it shows.** A role left a transaction with a new temporary table open on each of three nodes. A superuser's REVOKE waited
 for 17 s.
@@ -8,8 +8,14 @@ for 17 s.
 **Cause.** Temporary objects are in the one catalog, which has one lock. Its holder is ended only after 15 s, so that a commit can
 outlast a failover.
 
-**Fix.** None has been tried. A shorter time would end honest sessions, so temporary objects would have to leave the shared
-catalog.
+**Fix, in part.** A superuser's statement that may take rights away goes first in the queue, so it waits for one holder
+however many nodes there are. A holder that owns nothing is ended for it after 5.6 s, unless it is committing. An owner's
+migration keeps its 15 s. To wait for nobody, temporary objects would have to leave the shared catalog, or a holder would
+have to carry its changes over to a catalog that has changed. It takes no notes of what it reads there, so it could not tell
+whether the REVOKE was meant for it.
 
-**Test.** `TestATemporaryTableHoldsUpNoRevoke` is expected to fail. It does not cover what [an owner can
+**Cost.** Such a holder loses its connection up to 10 s sooner.
+
+**Test.** `TestARevokeGoesFirstInTheQueueForTheCatalog` and `TestOnlyARevokeEndsATemporaryTablesTurnEarly` fail without the fix.
+`TestATemporaryTableHoldsUpNoRevoke` is expected to fail. It does not cover what [an owner can
 do](../../../SECURITY.md#what-is-not) besides.
