@@ -379,3 +379,59 @@ func TestAWitnessWithAWideIntervalIsPassedOver(t *testing.T) {
 		lift()
 	})
 }
+
+// The poller has read its mark under the lock, and the sharer's id must be above that.
+func TestASharerThatStopsWhileItWaitsForALockDrawsAboveItsHolder(t *testing.T) {
+	for _, waiting := range []statement{sharing, onlyLocking} {
+		runScenario(t, stoppable(idle), func(c *cluster) {
+			east := c.pin(world.USEast)
+			gateway := c.in(world.USCentral)[0]
+			c.pass(4 * second)
+			var mark, drawsAbove base.Timestamp
+			marking := func(*session) error {
+				mark = east.Clock().Past()
+				return nil
+			}
+			drawing := func(s *session) (err error) {
+				if err = s.txn.HoldRows(s.ctx); err == nil {
+					drawsAbove, err = s.txn.Newest(s.ctx)
+				}
+				return err
+			}
+			c.send(east, &order{prompt: true, statements: []statement{onlyLocking, pausing(800 * ms), marking}})
+			c.pass(200 * ms)
+			drawer := c.send(gateway, &order{prompt: true, statements: []statement{waiting, drawing}})
+			c.pass(400 * ms)
+			c.After(800*ms, c.drop(func(m world.Message) bool { return m.To == gateway.ID && (pings(m) || onlyTime(m)) }))
+			c.freeze(gateway, 600*ms)
+			c.within(recovery, "it has drawn", drawer.ended)
+			if drawer.err != nil || mark == 0 || drawsAbove < mark {
+				c.fail("it may draw from %v before the holder's mark (%v)", mark.Sub(drawsAbove), drawer.err)
+			}
+		})
+	}
+}
+
+// No node has the right time. But the new process vouches for nothing before its own start.
+func TestAStaleReadKeepsItsBoundIfTwoOfThreeStopAndTheThirdRestarts(t *testing.T) {
+	for _, restartAfter := range []time.Duration{0, 3 * second, 5900 * ms} {
+		runScenario(t, stoppable(idleOn(world.USEast, world.USEast, world.USEast)), func(c *cluster) {
+			third := oneOf(c.rand, c.nodes...)
+			stopping := without(c.nodes, third)
+			c.pass(6 * second)
+			c.commitNow(stopping[0], writing(1000, "a0"))
+			c.freezeAll(stopping, 6*second)
+			c.pass(restartAfter)
+			c.kill(third)
+			c.start(third)
+			c.wakeTo(stopping[0])
+			for range 25 {
+				for _, n := range c.nodes {
+					c.send(n, readingStale(5*second))
+				}
+				c.pass(200 * ms)
+			}
+			c.mustEnd(recovery, "it reads", stopping[0], readingStale(5*second))
+		})
+	}
+}

@@ -161,6 +161,7 @@ func (s *Session) drawInOrder(table *catalog.Table, era sequence.Era) (_ int64, 
 }
 
 func (s *Session) drawUnderLocks(txn kv.Txn, call sequence.Call) (sequence.Value, error) {
+	s.runner.Asked() // first, so that the locks and the sequence share one trip to the witnesses
 	if err := txn.HoldRows(s.env.Context); err != nil {
 		return sequence.Value{}, err
 	}

@@ -101,8 +101,9 @@ func (t *Txn) placesToLeave() (keys []base.Key) {
 
 // leavePlaces returns once some place keys have been written, after it was called.
 func (c *Coordinator) leavePlaces(ctx context.Context, keys []base.Key) error {
+	calledAt := c.cfg.Clock.Moment()
 	for some := range slices.Chunk(keys, maxMarks) {
-		now, err := c.now(ctx)
+		now, err := c.committer.WitnessedNow(ctx, calledAt)
 		if err == nil {
 			err = c.markPlaces(ctx, some, now.Latest)
 		}

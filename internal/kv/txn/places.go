@@ -152,6 +152,11 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 	isLocked := func(e *buffer.Entry) bool { return e != nil && e.LockedAt != 0 }
 	// The lock's last holder may have drawn since the node's latest block was reserved, and left no version of the row.
 	if (few || t.locks.justWaited) && slices.ContainsFunc(fresh, isLocked) {
+		if !t.buf.HasWrites() { // a writer's place keys refuse a value that is too old
+			if err := t.witnessLocks(ctx); err != nil {
+				return err
+			}
+		}
 		now, err := t.c.now(ctx)
 		if err != nil {
 			return err

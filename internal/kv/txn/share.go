@@ -171,6 +171,9 @@ func (t *Txn) holdShares(ctx context.Context) error {
 		if err := t.forgoSpeculation(); err != nil {
 			return err
 		}
+		if err := t.witnessLocks(ctx); err != nil {
+			return err
+		}
 		now, err := t.c.now(ctx)
 		if err != nil {
 			return err
