@@ -33,7 +33,7 @@ func Update(ctx context.Context, db DB, work func(Txn) error) (err error) {
 }
 
 // Now returns a timestamp that is above that of every commit which has been acknowledged, unless this node's clock
-// has just been paused. It makes no trip.
+// has just been paused. It makes no trip, and is only for callers to whom a lower timestamp does no harm.
 func Now(ctx context.Context, db DB) (base.Timestamp, error) {
 	txn := db.Begin(Options{Began: base.LongAgo})
 	defer txn.Rollback()
@@ -49,7 +49,7 @@ func Witness(ctx context.Context, clock base.WitnessedClock, moment base.Moment)
 	return fmt.Errorf("%w: %v; it may be cut off", ErrUnavailable, err)
 }
 
-// ConfirmedNow is Now for a timestamp that a client will rely on, so it makes sure of the clock.
+// ConfirmedNow is Now for all others. It makes sure of the clock.
 func ConfirmedNow(ctx context.Context, db DB) (base.Timestamp, error) {
 	return View(db, func(txn Txn) (base.Timestamp, error) { return txn.Snapshot(ctx, 0) })
 }

@@ -192,7 +192,7 @@ func (s *Session) resolveAsOf(text string) (string, error) {
 			return "", err
 		}
 	}
-	now, err := kv.Now(ctx, s.engine.config.DB)
+	now, err := kv.ConfirmedNow(ctx, s.engine.config.DB)
 	if err != nil {
 		return "", err
 	}
@@ -219,7 +219,7 @@ func (s *Session) timestampOf(text string) (base.Timestamp, error) {
 		if err != nil {
 			return 0, err
 		}
-		now, err := kv.Now(ctx, config.DB)
+		now, err := kv.ConfirmedNow(ctx, config.DB)
 		if err != nil {
 			return 0, err
 		}

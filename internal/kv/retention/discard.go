@@ -19,7 +19,7 @@ const BackupPrefix = "backup/"
 // Discard is kv.Cluster.Discard for a span whose last changes a feed may have yet to read. If a hold may need it, it
 // only leaves a note for DiscardDue.
 func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) error {
-	droppedBy, err := kv.Now(ctx, db)
+	droppedBy, err := kv.ConfirmedNow(ctx, db)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (s *Server) mayLack(ctx context.Context, at base.Timestamp, before, after *
 	hold, err := retention.Lock(ctx, txn, holdOf(at).Name)
 	if hold == nil {
 		return dropped, err
-	} else if now, err := kv.Now(ctx, s.DB); err != nil || hold.Lapsed(now) {
+	} else if now, err := kv.ConfirmedNow(ctx, s.DB); err != nil || hold.Lapsed(now) {
 		return dropped, err
 	}
 	held, err := catalog.NewStore(past{s.DB, unbrokenSince(hold)}, nil).Reload(ctx)

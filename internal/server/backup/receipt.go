@@ -102,7 +102,7 @@ func (s *Server) checkHistory(ctx context.Context, q *message) error {
 	if err := s.mustHave(ctx, q.receipts); err != nil {
 		return err
 	}
-	now, err := kv.Now(ctx, s.DB)
+	now, err := kv.ConfirmedNow(ctx, s.DB)
 	if err == nil && now < q.at {
 		return errPutBack
 	}

@@ -77,7 +77,7 @@ func (w *worker) withhold(ctx context.Context, id catalog.ID) error {
 		mark := &catalog.Withholding{Subscription: w.meta.ID}
 		if earlier := withheldBy(w.meta.ID, in); len(earlier) > 0 {
 			mark = earlier[0].Withholding
-		} else if mark.Whole, err = kv.Now(ctx, w.DB); err != nil {
+		} else if mark.Whole, err = kv.ConfirmedNow(ctx, w.DB); err != nil {
 			return nil, err
 		}
 		retention.Put(txn, retention.Hold{Name: w.holdName(), At: mark.Whole, Limited: true})
