@@ -120,7 +120,8 @@ func (vs *views) span(now time.Duration, of seatSet) span {
 	slices.Sort(lows[:n])
 	slices.Sort(highs[:n])
 	slices.Sort(ceilings[:n])
-	s.bounds, s.ceiling = bounds{now, lows[n-majority], highs[majority-1]}, ceilings[n-majority]
+	s.bounds = bounds{now, vs.earliestBy(now, of, lows[n-majority]), highs[majority-1]}
+	s.ceiling = ceilings[n-majority]
 	return s
 }
 

@@ -34,6 +34,7 @@ type machine struct {
 	checks   checks // see pauses.go
 	setbacks setbacks
 	loans    loans
+	naming   naming // see hub.go
 
 	confirmed bool     // see boots.go
 	bid       boot     // see outbid
@@ -103,6 +104,7 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 		if running {
 			m.reconsider(now, members)
 		}
+		m.chooseWitnesses(now, members)
 		m.keep(now)
 	}
 	m.advance(now)
@@ -249,6 +251,7 @@ func (m *machine) answer(now time.Duration, poller base.Process, run uint32, ask
 	}
 	if reply.speaking != 0 {
 		reply.counter, reply.invited = m.counter.at(now), m.invitations(poller)
+		reply.named, reply.pledged = m.nameWitnesses(now)
 		if m.stored.holders == m.holders {
 			reply.wish = m.wish
 		}

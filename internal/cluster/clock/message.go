@@ -64,6 +64,8 @@ type message struct {
 	isReply  bool
 	speaking seatSet        // the seats that counter stands for
 	counter  base.Timestamp // read between the poll's arrival and the reply's departure
+	named    seatSet        // the sender's witnesses: see hub.go
+	pledged  seatSet        // those of them that may rely on being named
 	memory   memory         // as the sender has stored it
 	invited  seatSet        // the poller may start these by copying counter; see cold.go
 	running  bool           // the sender hears three time servers
@@ -91,6 +93,8 @@ func (m *message) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &m.speaking)
 	codec.Uint(c, &m.counter)
+	codec.Uint(c, &m.named)
+	codec.Uint(c, &m.pledged)
 	m.memory.Code(c)
 	codec.Uint(c, &m.invited)
 	c.Bool(&m.running)

@@ -1,0 +1,69 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+)
+
+// A commit need not wait for a round if its two witnesses put their time into records of its own: see rpc.Attestation.
+// This file picks those two. It allows only pairs whose answers would end a round.
+
+// An Attester is a witness for commits.
+type Attester struct {
+	Process base.Process
+	Seat    int // the first that it holds
+	// SharesMachine says that it stands in for another machine, as the cluster seems to have none.
+	SharesMachine bool
+	RoundTrip     time.Duration
+}
+
+// Attesters returns the two nearest time servers that are enough as witnesses, the nearer first.
+func (s *Service) Attesters() (pair [witnessesNeeded]Attester, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.cfg.Monotonic()
+	own, _ := s.Now()
+	alone := s.knowsNoOtherMachine(own.Latest)
+	nodes := append(make([]base.NodeID, 0, witnessesNeeded+1), s.cfg.Self.Node)
+	machines := append(make([]uint64, 0, witnessesNeeded+1), s.cfg.Machine)
+	for i := range pair {
+		var nearest *view
+		for seat, holder := range s.m.holders {
+			v := &s.m.views[seat]
+			isNew := !slices.Contains(nodes, holder.node) && (alone || !slices.Contains(machines, v.reply.machine))
+			if isNew && v.speaks(now) && (nearest == nil || v.quickest < nearest.quickest) {
+				nearest = v
+				pair[i] = Attester{base.Process{Node: holder.node, Incarnation: v.run}, seat, alone, v.quickest}
+			}
+		}
+		if nearest == nil {
+			return pair, false
+		}
+		nodes = append(nodes, pair[i].Process.Node)
+		machines = append(machines, nearest.reply.machine)
+	}
+	return pair, true
+}
+
+// widestAttested is twice the longest round trip between regions. A commit would have to wait a wider interval out.
+const widestAttested = 4 * maxWayOut
+
+// Attest returns a timestamp that is above all that is past, as a witness would, or false if this node cannot be one.
+func (s *Service) Attest(sharesMachine bool) (base.Timestamp, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, ok := s.Now()
+	if !ok || now.Latest.Sub(now.Earliest) > widestAttested || sharesMachine && !s.knowsNoOtherMachine(now.Latest) {
+		return 0, false
+	}
+	return s.m.abovePast(s.cfg.Monotonic(), now.Latest), true
+}
+
+// knowsNoOtherMachine reports whether this node has never had time from one, and has no open loan to one.
+func (s *Service) knowsNoOtherMachine(latest base.Timestamp) bool {
+	s.rounds.panel.seat(s.cfg.Monotonic(), s.m)
+	isOpen := func(l loan) bool { return l.until > latest }
+	return len(s.rounds.panel.met) == 0 && !slices.ContainsFunc(s.m.loans.byMachine[:], isOpen)
+}
