@@ -17,7 +17,7 @@ func TestARegionThatReturnsNodeByNodeMovesNoReplica(t *testing.T) {
 	}
 	for _, how := range []string{"killed", "cut off", "paused"} {
 		t.Run(how, func(t *testing.T) {
-			runScenario(t, fourInTheEast, func(c *cluster) {
+			runScenario(t, withItsOwnRanges(fourInTheEast), func(c *cluster) {
 				c.splitInto("m", 24)
 				c.pin(world.USEast)
 				east := c.in(world.USEast)

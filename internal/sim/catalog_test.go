@@ -64,7 +64,7 @@ func TestViewsHoldUnderFaults(t *testing.T) {
 }
 
 func TestAViewIsReplacedInAFewTripsAndStopsOnlyItsReaders(t *testing.T) {
-	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
+	runCountingTrips(t, idle, func(c *cluster) {
 		east, _, far := c.leaseEverywhere()
 		for range 5 {
 			c.mustEnd(400*ms, "a change commits", east, replacing("v0"))
@@ -73,7 +73,7 @@ func TestAViewIsReplacedInAFewTripsAndStopsOnlyItsReaders(t *testing.T) {
 		c.sever(prepares, far) // so the notice stays
 		c.send(far, replacing("v0"))
 		c.pass(second)
-		c.mustEnd(ms, "another view is read at once", east, using("v1"))
+		c.mustEnd(ms+c.witnessTrip(east), "another view is read at once", east, using("v1"))
 		c.mustEnd(300*ms, "and written with", east, using("v1", overwriting("a0")))
 	})
 }
@@ -93,19 +93,19 @@ func TestAViewIsReadWhileOneChangeFollowsAnother(t *testing.T) {
 }
 
 func TestViewsChangeInARowWithoutTheFarthestNode(t *testing.T) {
-	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
+	runCountingTrips(t, idle, func(c *cluster) {
 		east, _, far := c.leaseEverywhere()
 		inARow := func(changes int, limit time.Duration) {
 			for range changes {
 				c.mustEnd(limit, "a change commits", east, replacing("v0"))
-				c.mustEnd(ms, "a view that is in use is read at once", far, using("v1"))
+				c.mustEnd(ms+c.witnessTrip(far), "a view that is in use is read at once", far, using("v1"))
 			}
 		}
 		inARow(6, 400*ms)
-		inARow(3, 100*ms)
+		inARow(3, 100*ms+c.witnessTrip(east))
 		c.mustEnd(400*ms, "the view that is in use changes", east, replacing("v1"))
 		c.mustEnd(400*ms, "and is read anew", far, using("v1"))
-		c.mustEnd(100*ms, "another changes", east, replacing("v2"))
+		c.mustEnd(100*ms+c.witnessTrip(east), "another changes", east, replacing("v2"))
 		c.mustEnd(400*ms, "and is read anew", far, using("v2"))
 	})
 }
@@ -331,7 +331,7 @@ func TestAViewChangesAtOnceAfterAGentleRestart(t *testing.T) {
 
 // The catalog's range takes 10 s to fail over, which is the most that is promised.
 func TestAViewIsUsedWithoutATripWhileTheCatalogFailsOver(t *testing.T) {
-	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
+	runCountingTrips(t, idle, func(c *cluster) {
 		east, west, _ := c.leaseEverywhere()
 		c.pass(c.upTo(second))
 		c.kill(east)
@@ -347,7 +347,7 @@ func TestAViewIsUsedWithoutATripWhileTheCatalogFailsOver(t *testing.T) {
 			return c.intercept(m)
 		}
 		for c.Now() < end+cataloglease.Term {
-			c.mustEnd(ms, "a view is read at once", west, using("v0"))
+			c.mustEnd(ms+c.witnessTrip(west), "a view is read at once", west, using("v0"))
 			c.mustEnd(500*ms, "and written with", west, using("v0", overwriting("a0")))
 			c.pass(200 * ms)
 		}
@@ -356,7 +356,7 @@ func TestAViewIsUsedWithoutATripWhileTheCatalogFailsOver(t *testing.T) {
 
 // A migration is under way when its other range stops committing. Until that ends, no node can load the catalog.
 func TestAViewIsUsedWhileAnotherViewsChangeIsUndecided(t *testing.T) {
-	runScenario(t, withoutWitnesses(threeIdle), func(c *cluster) {
+	runCountingTrips(t, threeIdle, func(c *cluster) {
 		east, stop := c.strand()
 		for _, n := range c.nodes {
 			c.mustEnd(recovery, "a node takes a lease", n, using("v0"))
@@ -375,7 +375,7 @@ func TestAViewIsUsedWhileAnotherViewsChangeIsUndecided(t *testing.T) {
 		}
 		for end := c.Now() + 3*cataloglease.Term; c.Now() < end; c.pass(500 * ms) {
 			for _, n := range c.nodes {
-				c.mustEnd(ms, "another view is read at once", n, using("v1"))
+				c.mustEnd(ms+c.witnessTrip(n), "another view is read at once", n, using("v1"))
 				c.mustEnd(500*ms, "and written with", n, using("v1", overwriting("a0")))
 			}
 		}

@@ -71,7 +71,7 @@ func TestANodeCatchesUpOnSplitsFromTheLog(t *testing.T) {
 }
 
 func TestALogThatOutgrowsItsRangeGivesWayToASnapshot(t *testing.T) {
-	runScenario(t, func(p *plan) { p.clients, p.limits.ChunkBytes = 0, 256<<10 }, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(func(p *plan) { p.clients, p.limits.ChunkBytes = 0, 256<<10 }), func(c *cluster) {
 		var before int64
 		_, others := c.away(func(others []*node) {
 			before = total(others, snapshotsSent)

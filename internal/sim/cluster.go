@@ -165,7 +165,7 @@ func (c *cluster) start(n *node) {
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
 		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler, BalanceEvery: c.balanceEvery,
 		AlwaysUsesProxies: c.alwaysUsesProxies, AlwaysRelays: c.alwaysRelays, Observer: n.witness,
-		Machine: c.machineOf(n), ClocksNeverStop: c.clocksNeverStop,
+		Machine: c.machineOf(n), ClocksNeverStop: c.clocksNeverStop, ScriptedRanges: c.scriptedRanges,
 		Tempo: c.tempoOf(p),
 	})
 	assert.NoError(err, "starting a node")

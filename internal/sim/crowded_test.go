@@ -38,7 +38,8 @@ func TestMoreElectionsThanFitInTheirTimeoutsAllSucceed(t *testing.T) {
 func TestNoNewLeaderStepsDownForBeingSlow(t *testing.T) {
 	runScenario(t, manyRanges, func(c *cluster) {
 		lost := c.pin(world.USEast)
-		ranges := int64(len(c.splitInto("m", 20)) + 1)
+		c.splitInto("m", 20)
+		ranges := leasedRanges(c.nodes[0])
 		survivors := without(c.nodes, lost)
 		before := total(survivors, elections)
 		c.kill(lost)

@@ -138,7 +138,7 @@ func TestASecondRegionIsLostWhileTheFirstCatchesUp(t *testing.T) {
 // The same, where every region leads ranges, the clients go on, and catching up fills links that are twice as wide as
 // the live traffic needs. The seed picks the second region.
 func TestASecondRegionIsLostWhileCatchingUpFillsTheLinks(t *testing.T) {
-	runScenario(t, manyRanges, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(manyRanges), func(c *cluster) {
 		keys := c.spreadRanges()
 		back := c.in(world.USEast)[0]
 		c.kill(back)

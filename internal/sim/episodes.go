@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -215,7 +216,7 @@ func (c *cluster) mustRecover(survivors []*node) time.Duration {
 		all := true
 		for i, r := range ranges {
 			if k := probes[i]; k == nil || k.done && k.err != nil {
-				probes[i] = c.send(oneOf(c.rand, survivors...), &order{statements: []statement{overwriting(probeKey(r.Span))}})
+				probes[i] = c.send(oneOf(c.rand, survivors...), &order{statements: []statement{probing(r.Span)}})
 			}
 			all = all && probes[i].done && probes[i].err == nil
 		}
@@ -225,4 +226,12 @@ func (c *cluster) mustRecover(survivors []*node) time.Duration {
 }
 
 // probeKey is a row of a range that no client writes.
+// probing writes to a range. One for attestations takes no rows, so it is read.
+func probing(span base.Span) statement {
+	if span.Start >= rpc.FirstAttestationKey {
+		return getting(probeKey(span))
+	}
+	return overwriting(probeKey(span))
+}
+
 func probeKey(span base.Span) base.Key { return span.Start + "!" }

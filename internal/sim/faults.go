@@ -9,6 +9,8 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -269,7 +271,13 @@ func (c *cluster) operate(key base.Key, command func(context.Context, *node)) {
 // maxRanges keeps a run cheap.
 const maxRanges = 8
 
-func (c *cluster) crowded() bool { return len(c.nodes[0].Cluster().Ranges()) >= maxRanges }
+func (c *cluster) crowded() bool { return len(rangesOfRows(c.nodes[0])) >= maxRanges }
+
+// rangesOfRows leaves out the ranges for attestations, which the nodes make by themselves.
+func rangesOfRows(n *node) []kv.RangeStatus {
+	attests := func(r kv.RangeStatus) bool { return r.Span.Start >= rpc.FirstAttestationKey }
+	return slices.DeleteFunc(n.Cluster().Ranges(), attests)
+}
 
 func split(c *cluster) {
 	if keys := []base.Key{c.key(), c.key()}[:1+c.rand.IntN(2)]; !c.crowded() {

@@ -113,15 +113,17 @@ func TestFinding06RecoveryNeedsARecordOfEveryKeyAfterASplit(t *testing.T) {
 }
 
 func TestFinding07TwoAddsAtOneTimestampBothCount(t *testing.T) {
-	runScenario(t, withoutWitnesses(idle), func(c *cluster) {
+	runCountingTrips(t, idle, func(c *cluster) {
 		c.splitAt(c.nodes[0], "c", "e")
 		near, far := c.pin(world.EUCentral), c.in(world.USWest)[0]
+		witnessed := func(s *session) error { return far.Clock().Witness(s.ctx, far.Clock().Moment()) } // so no prepare waits
 		addAnd := func(other base.Key) *call {
 			add := &row.Delta{Adds: []row.Add{integer(balance, 1)}}
-			return c.send(far, &order{whole: true, statements: []statement{changing(true, "a0", add), overwriting(other)}})
+			statements := []statement{witnessed, changing(true, "a0", add), overwriting(other)}
+			return c.send(far, &order{whole: true, statements: statements})
 		}
 		one, two := addAnd("c0"), addAnd("e0")
-		c.pass(60 * ms)
+		c.pass(60*ms + c.witnessTrip(far) - c.witnessTrip(near))
 		// One read sets the marks of both their other keys, just before the prepares arrive.
 		c.send(near, &order{statements: []statement{doing(kv.Op{Key: "c0"}, kv.Op{Key: "e0"})}})
 		c.pass(second)
@@ -264,8 +266,8 @@ func TestFinding23ASetDoesNotRidePastAGuard(t *testing.T) {
 }
 
 func TestFinding24AWholeTransactionTakesOneTrip(t *testing.T) {
-	runScenario(t, withoutWitnesses(func(p *plan) { p.clients = 0 }), func(c *cluster) {
-		c.pin(world.EUCentral)
+	runCountingTrips(t, func(p *plan) { p.clients = 0 }, func(c *cluster) {
+		c.pinSpan(allRows, world.EUCentral)
 		k := c.send(c.in(world.USWest)[0], &order{whole: true, statements: []statement{overwriting("a0", "f2")}})
 		c.pass(second)
 		// Back through the leaseholder it would be 240 ms.

@@ -12,7 +12,7 @@ import (
 func TestAFlappingNodeGetsItsLeasesBackEverMoreSlowly(t *testing.T) {
 	for steady, mostLosses := range map[time.Duration]int64{2500 * ms: 2, 12 * second: 4} {
 		t.Run(fmt.Sprint(steady), func(t *testing.T) {
-			runScenario(t, manyRanges, func(c *cluster) {
+			runScenario(t, withItsOwnRanges(manyRanges), func(c *cluster) {
 				home := c.pin(world.USEast)
 				others := without(c.nodes, home)
 				ranges := int64(len(c.splitInto("m", 20)) + 1)
@@ -36,7 +36,7 @@ func TestAFlappingNodeGetsItsLeasesBackEverMoreSlowly(t *testing.T) {
 
 // Each stall comes soon after the leases have gone home, so the probation grows every time.
 func TestTheClusterSettlesSoonAfterAnyNumberOfFlaps(t *testing.T) {
-	runScenario(t, manyRanges, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(manyRanges), func(c *cluster) {
 		home := c.pin(world.USEast)
 		ranges := int64(len(c.splitInto("m", 5)) + 1)
 		for range 8 {

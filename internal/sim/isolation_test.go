@@ -52,7 +52,7 @@ func TestGroupsOnOtherRowsAreNotDelayed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, withoutWitnesses(idle), func(c *cluster) {
+			runCountingTrips(t, idle, func(c *cluster) {
 				c.pinSpan(base.Span{Start: "a", End: "b"}, world.USCentral)
 				executor := c.pinSpan(base.Span{Start: "b", End: "c"}, world.USEast)
 				end := c.Now() + length
@@ -67,7 +67,7 @@ func TestGroupsOnOtherRowsAreNotDelayed(t *testing.T) {
 				median := (*waits)[len(*waits)/2]
 				longest := slices.Max(*waits)
 				t.Logf("%d commits on the other row, median %v, longest %v", len(*waits), median, longest)
-				if median > 150*ms || longest > 400*ms {
+				if median > 150*ms+c.witnessTrip(executor) || longest > 400*ms {
 					c.fail("members on another row waited %v at the median, and %v at most", median, longest)
 				}
 			})

@@ -30,7 +30,7 @@ func (c *cluster) discard(span base.Span) {
 
 func (c *cluster) mustStartAt(keys ...base.Key) {
 	c.within(patience, "the ranges start where they should", func() bool {
-		return slices.EqualFunc(c.nodes[0].Cluster().Ranges(), keys, func(r kv.RangeStatus, key base.Key) bool { return r.Span.Start == key })
+		return slices.EqualFunc(rangesOfRows(c.nodes[0]), keys, func(r kv.RangeStatus, key base.Key) bool { return r.Span.Start == key })
 	})
 }
 

@@ -27,7 +27,7 @@ func (c *cluster) churn(until time.Duration) {
 	n := oneOf(c.rand, c.nodes...)
 	ranges := n.Cluster().Ranges()
 	key := oneOf(c.rand, ranges...).Span.Start
-	splits := len(ranges) < maxRanges && c.oneIn(2)
+	splits := len(rangesOfRows(n)) < maxRanges && c.oneIn(2)
 	if splits {
 		key = c.key()
 	}

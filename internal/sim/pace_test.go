@@ -54,7 +54,7 @@ func TestMovesArePacedWhileClientsAreServed(t *testing.T) {
 }
 
 func TestALeavingNodesLeasesStayInTheirRegion(t *testing.T) {
-	runScenario(t, func(p *plan) { idle(p); p.nodes = append(p.nodes, world.USEast) }, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(func(p *plan) { idle(p); p.nodes = append(p.nodes, world.USEast) }), func(c *cluster) {
 		c.must(c.nodes[0].Cluster().Split, "b", "c", "d", "e", "f", "g")
 		c.pin(world.USEast)
 		abroad := without(c.nodes, c.in(world.USEast)...)

@@ -46,6 +46,7 @@ type plan struct {
 	alwaysUsesProxies bool // see route.Config
 	alwaysRelays      bool // see core.Config
 	clocksNeverStop   bool // see core.Config
+	scriptedRanges    bool // see core.Config
 	machinePerRegion  bool // the nodes of a region stop together; otherwise each has a machine of its own
 
 	// beat is the period of the nodes' beats, which start and stop now and then. Zero means none.

@@ -159,7 +159,7 @@ func TestALearnersLogSetsNoFloor(t *testing.T) {
 }
 
 func TestAHeldRequestDoesNotUpsetAHandover(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(idle), func(c *cluster) {
 		// The first follower in line is nearer than the transferee, and holds the requests of one that lags.
 		leader, laggard := c.pin(world.USEast), c.in(world.USWest)[0]
 		transferee := c.in(world.EUCentral)[0]

@@ -16,7 +16,7 @@ import (
 // Figure 8 of Raft's paper. An old entry travels without its new leader's first only if it fills an append.
 func TestAnEarlierTermsEntryIsNotCommittedByCounting(t *testing.T) {
 	const large = 300 << 10
-	runScenario(t, func(p *plan) { idle(p); p.nodes = p.nodes[:3] }, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(func(p *plan) { idle(p); p.nodes = p.nodes[:3] }), func(c *cluster) {
 		old := c.pin(world.USEast)
 		others, terms := without(c.nodes, old), map[base.NodeID]int64{}
 		for _, n := range c.nodes {

@@ -33,7 +33,6 @@ func runScenarioUnder(t *testing.T, from, count uint64, change func(*plan), scri
 		p.programs, p.limits.MergeAfter, p.orphanedAfter = []program{transfer, adjust, read, rewrite}, 0, 8*second
 		p.limits.RangeBytes = 1 << 40
 		p.ships = false
-		p.clocksNeverStop = seed%2 == 0 // a script may need a transaction to start at once, as it does with near witnesses
 		p.episodes = []episode{func(c *cluster) {
 			c.settle()
 			script(c)
@@ -73,13 +72,36 @@ func stoppable(change func(*plan)) func(*plan) {
 	}
 }
 
-// withoutWitnesses is for a scenario that counts a transaction's trips to the ranges, or times its steps by them.
-// With one node in a region, the trip to the clock's witnesses would hide those.
-func withoutWitnesses(change func(*plan)) func(*plan) {
+// withItsOwnRanges is for a scenario whose counts or filters cannot tell its ranges from those for attestations.
+func withItsOwnRanges(change func(*plan)) func(*plan) {
 	return func(p *plan) {
 		change(p)
-		p.clocksNeverStop = true
+		p.scriptedRanges = true
 	}
+}
+
+// runCountingTrips is runScenario for a script that counts a transaction's trips to the ranges. It also runs without
+// the clock's witnesses, since the trip to those could hide one.
+func runCountingTrips(t *testing.T, change func(*plan), script episode) {
+	t.Helper()
+	runScenario(t, change, script)
+	runScenario(t, func(p *plan) {
+		change(p)
+		p.clocksNeverStop = true
+	}, script)
+}
+
+// witnessTrip returns how long a node may wait for its witnesses: a trip to the second-nearest that runs, with jitter.
+func (c *cluster) witnessTrip(n *node) time.Duration {
+	if c.clocksNeverStop {
+		return 0
+	}
+	var trips []time.Duration
+	for _, other := range without(c.running(), n) {
+		trips = append(trips, world.RoundTrip(n.region, other.region))
+	}
+	slices.Sort(trips)
+	return trips[1] * 9 / 8
 }
 
 func striking(faults ...fault) episode {

@@ -198,7 +198,7 @@ func TestALargeStateIsSentInPieces(t *testing.T) {
 
 // One transfer is under way when its other range stops committing, so no later change of its row can be folded.
 func TestChangesDoNotPileUpBehindAnUndecidedTransaction(t *testing.T) {
-	runScenario(t, threeIdle, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(threeIdle), func(c *cluster) {
 		gateway, stop := c.strand()
 		lift := stop()
 		start := c.Now()

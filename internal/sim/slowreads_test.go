@@ -12,7 +12,7 @@ import (
 // withALargeRowOnASlowLink runs a script in which a row of us-east takes 5 s to cross a link. That is longer than any
 // copy of a request is waited for.
 func withALargeRowOnASlowLink(t *testing.T, script episode) {
-	runScenario(t, func(p *plan) { threeIdle(p); p.limits.Audits = 0 }, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(func(p *plan) { threeIdle(p); p.limits.Audits = 0 }), func(c *cluster) {
 		c.pin(world.USEast)
 		c.mustCommit(noise(1<<20, "m"))
 		c.pass(2 * second)

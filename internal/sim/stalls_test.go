@@ -93,10 +93,10 @@ func TestAnEndedRangeMakesWayForOneWithTheSameStart(t *testing.T) {
 }
 
 func TestAnAbandonedSnapshotGivesItsKeysBack(t *testing.T) {
-	runScenario(t, func(p *plan) {
+	runScenario(t, withItsOwnRanges(func(p *plan) {
 		idle(p)
 		p.nodes, p.deadAfter, p.limits.ChunkBytes = append(p.nodes, world.USWest), 2*second, 100
-	}, func(c *cluster) {
+	}), func(c *cluster) {
 		c.pin(world.USEast)
 		c.pass(2 * second)
 		twins := c.in(world.USWest)

@@ -203,7 +203,13 @@ func (c *cluster) readAfterNoticing(woken *node, key base.Key) {
 		c.fail("%v woke before the end of %v", woken, write)
 	}
 	noticing := func(s *session) error {
-		_, err := s.txn.Snapshot(s.ctx, 0)
+		if own, ok := woken.Clock().Now(); !ok || own.Latest >= write.Version.Time {
+			c.fail("%v has noticed before the transaction began", woken)
+		}
+		at, err := s.txn.Snapshot(s.ctx, 0)
+		if err == nil && at < write.Version.Time {
+			c.fail("%v has taken a snapshot from before %v", woken, write)
+		}
 		for err == nil && woken.Clock().Pauses() == 0 {
 			err = host.Sleep(s.ctx, s.process, ms)
 		}

@@ -125,7 +125,7 @@ func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
 	case rpc.Prepare:
 		c.preparedIn[q.ID] = q.Range
 		// A sharer's task also commits place keys apart. Its own attempt shows in the prepare of some other key.
-		onlyPlaces := q.Within(base.Prefix(kv.PlacePrefix))
+		onlyPlaces := q.Within(base.Prefix(kv.PlacePrefix)) || q.First() >= rpc.FirstAttestationKey
 		if t, ok := c.Label().(*history.Txn); ok && !onlyPlaces {
 			c.attempts[q.Txn] = []*history.Txn{t}
 		} else if members, ok := c.groupMembers[q.Owner]; ok {
@@ -199,6 +199,9 @@ func (c *cluster) lowestLatest() base.Timestamp {
 			continue
 		}
 		if now, ok := n.Clock().Now(); ok {
+			if attested, ok := n.Clock().Attest(false); ok {
+				now.Latest = attested // which is lower at a hub
+			}
 			if latest := now.Latest.Add(c.lostTime(n) + skew); latest < lowest {
 				lowest = latest
 				laggard = n

@@ -159,6 +159,13 @@ func (o *participantNode) Now() time.Duration { return o.loop.Now }
 
 func (o *participantNode) Earliest() base.Timestamp { return o.cfg.Earliest() }
 
+func (o *participantNode) Attest(a rpc.Attestation) (base.Timestamp, bool) {
+	if a.Witness != o.cfg.Self {
+		return 0, false
+	}
+	return o.cfg.Attest(a.SharesMachine)
+}
+
 func (o *participantNode) Route(q *participant.Request) { (*shard)(o).request(q) }
 
 func (o *participantNode) Reply(to base.NodeID, reply rpc.Reply) { o.loop.Reply(to, &reply) }

@@ -107,6 +107,8 @@ type Handlers struct {
 	// BeforeLast, if not nil, is called when all shares have been sent but that of the nearest leaseholder. It may wait,
 	// and change the request for the copies that are yet to be sent. An error ends the call, with that share unsent.
 	BeforeLast func() error
+	// AfterSending, if not nil, is called before any answer is taken. It may wait.
+	AfterSending func()
 }
 
 // Do sends the call, and returns once every range has answered.
@@ -121,6 +123,9 @@ func (r *Router) Do(ctx context.Context, c *Call, h Handlers) error {
 		if err := r.sendNearestLast(c, h.BeforeLast); err != nil {
 			return err
 		}
+	}
+	if h.AfterSending != nil {
+		h.AfterSending()
 	}
 	return r.await(c, h, r.park(c))
 }

@@ -223,6 +223,7 @@ const (
 	Backlogged  // too much in this range waits for other transactions' outcomes
 	Late        // the record's timestamp would not be below the request's Before
 	OutOfMemory // the leaseholder's node has no room for the locks or the commit of so large a transaction
+	Unattested  // the leaseholder is not the witness that an Attestation names, or cannot be one now
 )
 
 // LongestHandover is the most that one holder of a lock counts for, in the time that a queue has taken or will take.

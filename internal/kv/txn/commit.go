@@ -94,6 +94,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 			}
 			t.end(func(e *buffer.Entry) bool { return e.Asked && !e.Matters() }) // the outcome releases the others
 			return nil
+		case err == refusal.ErrUnattested: // the transaction has been witnessed by now
+			continue
 		case isFenced:
 			err = t.options.Catalog.Refresh(ctx, fence.At)
 		case err == refusal.ErrChanging && tries < maxAttempts:
@@ -204,6 +206,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		After: max(t.attempts.window.After, t.claims.behind), Exact: t.claims.exact,
 		Before: t.withinLeases(t.attempts.window.Before), Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
+		MayAttest: t.mode.assumes() && t.job == nil,
 	}
 	if t.isReserved() {
 		terms.After = max(terms.After, terms.Exact) // what it has drawn may need a later timestamp

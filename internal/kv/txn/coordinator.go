@@ -40,6 +40,8 @@ type Config struct {
 	Clock   base.WitnessedClock
 	Router  *route.Router
 	Limiter *admission.Limiter
+	// Attesters is as in commit.Config.
+	Attesters commit.Attesters
 	// Working reports whether a gateway answers, and is able to finish its transactions.
 	Working func(base.Process) bool
 	Memory  int64 // for all open transactions together, in bytes
@@ -99,7 +101,7 @@ func New(life context.Context, cfg Config) *Coordinator {
 	c.leases = readlease.New(life, readlease.Config{Host: cfg.Host, Clock: cfg.Clock, Router: cfg.Router})
 	c.committer = commit.New(life, commit.Config{
 		Self: cfg.Self, Host: cfg.Host, Clock: cfg.Clock, Router: cfg.Router, Working: cfg.Working,
-		OrphanedAfter: cfg.OrphanedAfter,
+		OrphanedAfter: cfg.OrphanedAfter, Attesters: cfg.Attesters,
 	})
 	c.executor = group.New(life, group.Config{
 		Host: cfg.Host, Clock: cfg.Clock, Committer: c.committer, Sizes: cfg.Sizes,

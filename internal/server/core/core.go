@@ -82,6 +82,7 @@ type Config struct {
 	OrphanedAfter     time.Duration    // see txn.Config; zero: a minute
 	AlwaysUsesProxies bool             // see route.Config
 	AlwaysRelays      bool             // the directory and gossip go through a relay even in a small region
+	ScriptedRanges    bool             // a test counts on its ranges, so the node adds none for attestations
 	ClocksNeverStop   bool             // see clock.Config.NeverStops
 
 	Spend  func(replica.Work)                    // see replica.Config
@@ -124,6 +125,7 @@ type Core struct {
 
 	catalogLease *cataloglease.Lease
 	room         room
+	attesters    attesters
 	pacing       pacing
 	balancing    balancing
 	balancingOff atomic.Bool // an operator has stopped the shedding of ranges
@@ -164,6 +166,7 @@ func New(cfg Config) (*Core, error) {
 	cfg.setDefaults()
 	c := &Core{cfg: cfg, finished: map[base.Process]liveness.Finished{}}
 	c.life, c.end = context.WithCancel(context.Background())
+	c.attesters.c = c
 
 	c.membership = membership.New(membership.Config{
 		Self: cfg.Self.Node, Network: cfg.Network, Saved: cfg.Log.Note(membershipNote),
@@ -218,7 +221,7 @@ func New(cfg Config) (*Core, error) {
 	c.txns = txn.New(c.life, txn.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Limiter: c.limiter, Working: c.working,
 		Memory: cfg.TxnMemory, Sizes: cfg.Limits.Sizes, OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
-		Announce: c.announceHotKeys, Sealed: cfg.Sealed,
+		Announce: c.announceHotKeys, Sealed: cfg.Sealed, Attesters: &c.attesters,
 	})
 	c.shipping = ship.New(c.life, ship.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours,
@@ -238,6 +241,7 @@ func New(cfg Config) (*Core, error) {
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
 		Scheduler:     cfg.Scheduler,
 		Tempo:         cfg.Tempo,
+		Attest:        c.clock.Attest,
 		Grantor:       &c.grantor,
 		Remove:        c.removeMissing,
 		Removed:       c.isRemoved,
@@ -296,6 +300,9 @@ func (c *Core) Start(ctx context.Context) {
 		for signal := c.cfg.Host.NewSignal(); ctx.Err() == nil; signal.Wait(ctx, 100*time.Millisecond) {
 			c.survey()
 			c.beat()
+			if !c.cfg.ScriptedRanges {
+				c.attesters.keepRanges()
+			}
 			c.noteFinished(c.cfg.Self, c.txns.Committer().Finished())
 		}
 	})
@@ -308,6 +315,9 @@ func (c *Core) Start(ctx context.Context) {
 	c.detours.Start(ctx)
 	if c.cfg.CPUTime != nil {
 		host.Every(ctx, c.cfg.Host, time.Second, func() { c.room.sample(c.cfg.Host.Now(), c.cfg.CPUTime()) })
+	}
+	if c.cfg.Scheduler != nil {
+		host.Every(ctx, c.cfg.Host, attestersCPUEvery, c.attesters.sampleCPU)
 	}
 	if c.cfg.CPUSupply != nil {
 		c.cfg.Host.Go(func() { c.balance(ctx) })

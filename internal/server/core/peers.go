@@ -365,6 +365,7 @@ func (c *Core) survey() {
 	c.reach.update(nodes, func(id base.NodeID) time.Duration { return peers[id].RoundTrip })
 	if !slices.Equal(nodes, c.nodes) || c.cluster.Load() == nil {
 		c.nodes = nodes
+		c.attesters.survey(nodes)
 		c.cluster.Store(placement.NewCluster(slices.Clone(nodes)))
 		c.replicas.Wake()
 	} else if changes := c.liveness.View().Changes; changes != c.livenessChanges {

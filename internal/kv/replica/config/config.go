@@ -54,6 +54,8 @@ type Config struct {
 	Remove func([]base.NodeID)
 	// TimeTolerance returns the losses that the cluster's time would survive now.
 	TimeTolerance func() placement.Tolerance
+	// Attest is as in clock.Service.
+	Attest func(sharesMachine bool) (base.Timestamp, bool)
 	// CoreWait, if set, returns how long the node's work has lately waited for a core.
 	CoreWait func() time.Duration
 	// Tempo, if set, gives the node a beat.

@@ -136,7 +136,10 @@ func (p *Participant) prepare(q *Request) {
 		probe.Hit("a record is backdated")
 		record.Time = q.Time
 	}
-	status := p.admit(q, record)
+	status := rpc.Unattested
+	if p.attest(record) {
+		status = p.admit(q, record)
+	}
 	if status != rpc.Waiting {
 		defer p.table.EndPreload(q.Txn)
 	}
@@ -193,6 +196,19 @@ func (p *Participant) prepare(q *Request) {
 	if p.table.Awaited(record) {
 		p.prepareToPassLocks(record)
 	}
+}
+
+// attest raises a record above all that is past, if it has attestations. It returns false if one cannot be given.
+func (p *Participant) attest(record *state.PreparedTxn) bool {
+	for _, item := range record.Attestations() {
+		latest, ok := p.server.node.Attest(rpc.AttestationOf(item.Key))
+		if !ok {
+			probe.Hit("an attestation is refused")
+			return false
+		}
+		record.Time = max(record.Time, latest)
+	}
+	return true
 }
 
 // Holds reports whether an attempt has been admitted, and has yet to be resolved.

@@ -258,15 +258,17 @@ func (s *script) Now() time.Duration                  { return s.now }
 func (s *script) Route(q *Request)                    { s.participant.Serve(q) }
 
 // The scripts do not vary the rest.
-func (*script) ScanAside(*Request) bool        { return false }
-func (*script) Paused() bool                   { return false }
-func (*script) NextClosed() base.Timestamp     { return 0 }
-func (*script) ProposeDeferred()               {}
-func (*script) AcksDirectly(base.NodeID) bool  { return false }
-func (*script) Replicated(time.Duration)       {}
-func (*script) Recovered() bool                { return false }
-func (*script) Reshape(*Request)               {}
-func (*script) TickIn(time.Duration)           {}
+func (*script) ScanAside(*Request) bool                       { return false }
+func (*script) Paused() bool                                  { return false }
+func (*script) NextClosed() base.Timestamp                    { return 0 }
+func (*script) ProposeDeferred()                              {}
+func (*script) AcksDirectly(base.NodeID) bool                 { return false }
+func (*script) Replicated(time.Duration)                      {}
+func (*script) Recovered() bool                               { return false }
+func (*script) Reshape(*Request)                              {}
+func (*script) TickIn(time.Duration)                          {}
+func (*script) Attest(rpc.Attestation) (base.Timestamp, bool) { return 0, false }
+
 func (*script) Earliest() base.Timestamp       { return 0 }
 func (*script) LockMemory() *locks.Memory      { return nil }
 func (*script) Sizes() rpc.SizeLimits          { return 0 }

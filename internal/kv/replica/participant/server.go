@@ -67,6 +67,8 @@ type Node interface {
 	Now() time.Duration
 	// Earliest returns a timestamp that is past, or zero if the node cannot tell the time.
 	Earliest() base.Timestamp
+	// Attest returns a timestamp above all that is past, or false unless the node is the witness and can be one.
+	Attest(a rpc.Attestation) (base.Timestamp, bool)
 	// LockMemory returns where the locks of all the node's ranges are counted.
 	LockMemory() *locks.Memory
 	// Route serves a request that has waited for a slice. Its range may have another leader by now.

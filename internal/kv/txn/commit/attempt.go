@@ -36,6 +36,8 @@ type Terms struct {
 	Catalog kv.Catalog
 	// Began is a moment after the transaction began. It commits above all that was acknowledged by then.
 	Began base.Moment
+	// MayAttest says that the caller makes another attempt after refusal.ErrUnattested.
+	MayAttest bool
 
 	// The commit's timestamp is above After, and below Before unless that is zero. Extender is then asked for a later
 	// end when the attempt is late.
@@ -67,6 +69,7 @@ type answers struct {
 	at           base.Timestamp // the highest of the records' timestamps
 	firstRefusal error
 	conflicts    []rpc.Conflict
+	attestations int
 }
 
 // Commit makes one attempt. The call is an rpc.Prepare with a footprint, a signal and the flags of its transaction, and
@@ -93,6 +96,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		terms.After = 0 // the ids of this gateway's later attempts are not to lie ahead too
 	}
 	a := c.newAttempt(max(now.Latest, terms.After+1))
+	attested := !witnessed && terms.allowAttestations() && c.addAttestations(call)
 	signal := call.Signal
 	// Only a commit that is known at once goes on to use this call. Otherwise it is never freed, so whole lasts.
 	outcome := route.NewCall(rpc.Resolve)
@@ -114,10 +118,21 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	var heard answers
 	watch := watch{ctx: ctx, extender: terms.Extender, grace: graceTimer{host: c.cfg.Host}, sentAt: c.cfg.Host.Now()}
 	handlers := route.Handlers{
-		Each:  func(_ rpc.Footprint, reply *rpc.Reply) error { return heard.note(reply, terms.HearsAll) },
-		Check: func() error { return watch.check(call) },
+		Each: func(share rpc.Footprint, reply *rpc.Reply) error {
+			heard.attestations += len(share.Attestations())
+			return heard.note(reply, terms.HearsAll)
+		},
+		Check: func() error {
+			if attested && heard.attestations < len(call.Attestations()) {
+				c.noteAwaitedAttestation(watch.sentAt)
+			}
+			return watch.check(call)
+		},
 	}
-	if !witnessed {
+	if attested {
+		// Only what follows a refusal needs this round, and that asks again if it has failed. A commit outlasts it.
+		handlers.AfterSending = func() { _ = c.cfg.Clock.Witness(ctx, terms.Began) }
+	} else if !witnessed {
 		// The highest record gives the timestamp, so only one need wait for the witnesses. The others travel meanwhile.
 		handlers.BeforeLast = func() error {
 			present, err := c.WitnessedNow(ctx, terms.Began)
@@ -140,6 +155,12 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	if failed {
 		a.finished.Store(true)
 		c.abort(rpc.Request{Kind: rpc.Resolve, Flags: path, Txn: a.id, Footprint: whole}, call)
+		if err == refusal.ErrUnattested {
+			c.cfg.Attesters.Missed(0)
+		}
+		if refused {
+			err = cmp.Or(kv.Witness(ctx, c.cfg.Clock, terms.Began), err)
+		}
 		return result, err
 	}
 	if err == nil {

@@ -37,6 +37,8 @@ type Config struct {
 	Host   host.Host
 	Clock  base.WitnessedClock
 	Router *route.Router
+	// Attesters is nil if no commit is to have attestations.
+	Attesters Attesters
 	// Working reports whether a gateway answers, and is able to finish its transactions.
 	Working func(base.Process) bool
 	// OrphanedAfter is the age from which an outcome may be dropped without its gateway's word. All nodes must agree.

@@ -19,6 +19,8 @@ var (
 	ErrChanging = fmt.Errorf("%w: the schema kept changing", kv.ErrConflict)
 	ErrLate     = fmt.Errorf("%w: the commit kept taking longer than the lease on the schema allows", kv.ErrConflict)
 	ErrUnmet    = fmt.Errorf("%w: a row is no longer as it was", kv.ErrConflict)
+
+	ErrUnattested = fmt.Errorf("%w: a witness of the clock did not take part in the commit", kv.ErrConflict)
 )
 
 // SchemaChanged is the error for a request that was planned before a schema change.
@@ -47,6 +49,8 @@ func Of(reply *rpc.Reply) error {
 		return SchemaChanged{reply.Time}
 	case rpc.Late:
 		return ErrLate
+	case rpc.Unattested:
+		return ErrUnattested
 	case rpc.TooOld:
 		return kv.ErrTooOld
 	case rpc.Overloaded:

@@ -1,0 +1,47 @@
+package commit
+
+import (
+	"time"
+
+	"regionfast/internal/base/probe"
+	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/rpc"
+)
+
+// Attesters picks the witnesses that take part in commits: see rpc.Attestation.
+type Attesters interface {
+	// Choose returns two that are enough, or false if a commit had better wait for a round of witnesses.
+	Choose() (pair [2]rpc.Attestation, found bool)
+	// Missed notes that an attestation has been refused, or has not come, so long after it was asked for.
+	Missed(after time.Duration)
+}
+
+// largestAttested bounds the attempts that have attestations. Those of a larger one could wait so long for its other
+// records that they were taken for abandoned.
+const largestAttested = 64 << 10
+
+func (t *Terms) allowAttestations() bool {
+	return t.MayAttest && t.Exact == 0 && t.Bytes <= largestAttested
+}
+
+// addAttestations adds two to a prepare, and reports whether it has.
+func (c *Committer) addAttestations(call *route.Call) bool {
+	if c.cfg.Attesters == nil {
+		return false
+	}
+	pair, found := c.cfg.Attesters.Choose()
+	if !found || call.Bounds().End > rpc.FirstAttestationKey {
+		return false
+	}
+	probe.Hit("a commit has attestations")
+	one, other := pair[0].Key(), pair[1].Key()
+	call.Items = append(call.Items, rpc.Item{Key: min(one, other)}, rpc.Item{Key: max(one, other)})
+	return true
+}
+
+// noteAwaitedAttestation keeps later commits from waiting for a witness that is slow.
+func (c *Committer) noteAwaitedAttestation(sentAt time.Duration) {
+	if waited := c.cfg.Host.Now() - sentAt; waited > extendAfter {
+		c.cfg.Attesters.Missed(waited)
+	}
+}

@@ -1,0 +1,134 @@
+package core
+
+import (
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/clock"
+	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv/admission"
+	"regionfast/internal/kv/rpc"
+)
+
+// This file decides when commits have attestations, and keeps a range for those at each witness. That only saves time:
+// a commit without them waits for a round of witnesses. They are two more records, so they are for idle cores.
+
+const (
+	// Witnesses that are nearer than farWitness cost less to wait for.
+	farWitness = 10 * time.Millisecond
+	// A node does without attestations from when it uses attestsUpTo of its cores until it uses less than attestsFrom.
+	attestsFrom, attestsUpTo = 0.3, 0.6
+	attestersCPUEvery        = 500 * time.Millisecond
+	// It also does for attestersRest after one has been missed, or restsPerWait times as long as it waited for that.
+	attestersRest, restsPerWait = time.Second, 5
+	// homeSpreadsIn is how long the directory takes to hear of a new home.
+	homeSpreadsIn = 200 * time.Millisecond
+	// A home goes wrong only if a request is overtaken by a move of the seat.
+	reviewHomesEvery = 10 * time.Minute
+)
+
+// attesters implements commit.Attesters.
+type attesters struct {
+	c             *Core
+	nodesAreApart atomic.Bool // no region has two that are live
+	busy          atomic.Bool
+	restsUntil    atomic.Int64
+	homing        [clock.Seats]atomic.Bool // the seat's range is being given a home
+
+	used, sampledAt time.Duration         // for sampleCPU
+	kept            [clock.Seats]keptHome // for keepRanges
+}
+
+// keptHome says when a seat's range was last seen to have the right home.
+type keptHome struct {
+	region string
+	at     time.Duration
+}
+
+func (a *attesters) Choose() (pair [2]rpc.Attestation, found bool) {
+	c := a.c
+	resting := c.cfg.Host.Now() < time.Duration(a.restsUntil.Load())
+	if resting || a.busy.Load() || c.grantor.Delay() > admission.TargetDelay/2 {
+		return pair, false
+	}
+	pair, found = a.wanted()
+	return pair, found && a.isReady(pair[0]) && a.isReady(pair[1])
+}
+
+// wanted returns the attestations that would save this node time.
+func (a *attesters) wanted() (pair [2]rpc.Attestation, found bool) {
+	if !a.nodesAreApart.Load() || a.c.cfg.ClocksNeverStop {
+		return pair, false
+	}
+	witnesses, found := a.c.clock.Attesters()
+	for i, w := range witnesses {
+		pair[i] = rpc.Attestation{Seat: uint8(w.Seat), Witness: w.Process, SharesMachine: w.SharesMachine}
+	}
+	return pair, found && witnesses[1].RoundTrip >= farWitness
+}
+
+func (a *attesters) survey(nodes []placement.Node) {
+	regions := map[string]bool{}
+	live := 0
+	for _, n := range nodes {
+		if n.Live {
+			regions[n.Region] = true
+			live++
+		}
+	}
+	a.nodesAreApart.Store(live == len(regions))
+}
+
+func (a *attesters) Missed(after time.Duration) {
+	until := a.c.cfg.Host.Now() + max(attestersRest, restsPerWait*after)
+	a.restsUntil.Store(max(a.restsUntil.Load(), int64(until))) // a race only shortens the rest
+}
+
+// isReady reports whether a witness is well and leads its range.
+func (a *attesters) isReady(at rpc.Attestation) bool {
+	c := a.c
+	node := c.cluster.Load().Node(at.Witness.Node)
+	peer := c.liveness.View().Peers[at.Witness.Node]
+	entry := c.router.RangeOf(at.Key())
+	queueing := peer.Gossip.Health.Measures.Queueing
+	if entry == nil || !node.Fit || !peer.Live || peer.Overdue || queueing > admission.TargetDelay/2 {
+		return false
+	}
+	return entry.Leased && entry.Publisher == at.Witness
+}
+
+// keepRanges sees to it that the ranges of this node's witnesses have their homes there.
+func (a *attesters) keepRanges() {
+	pair, found := a.wanted()
+	if !found {
+		return
+	}
+	now := a.c.cfg.Host.Now()
+	for _, at := range pair {
+		region := a.c.regionOf(at.Witness.Node)
+		entry := a.c.router.RangeOf(at.Key())
+		switch kept := &a.kept[at.Seat]; {
+		case entry == nil || kept.region == region && now < kept.at+reviewHomesEvery:
+		case entry.Home == region && entry.Span == rpc.AttestationSpan(at.Seat):
+			*kept = keptHome{region, now}
+		case a.homing[at.Seat].CompareAndSwap(false, true):
+			a.c.cfg.Host.Go(func() { a.home(at.Seat, region) })
+		}
+	}
+}
+
+func (a *attesters) home(seat uint8, region string) {
+	defer a.homing[seat].Store(false)
+	_ = a.c.Cluster().SetHome(a.c.life, rpc.AttestationSpan(seat), region) // a later commit asks again
+	_ = host.Sleep(a.c.life, a.c.cfg.Host, homeSpreadsIn)
+}
+
+func (a *attesters) sampleCPU() {
+	cfg := &a.c.cfg
+	used, now := cfg.CPU.Used(), cfg.Host.Now()
+	share := float64(used-a.used) / float64(now-a.sampledAt) / cfg.Scheduler.Cores()
+	a.used = used
+	a.sampledAt = now
+	a.busy.Store(share >= attestsUpTo || share >= attestsFrom && a.busy.Load())
+}
