@@ -17,8 +17,13 @@ import (
 //
 // So all that is past is below the hub's counter, or else hubMargin below the hub's Latest.
 
-// hubMargin is what a hub gains at most, and what commits lose for a few seconds after it has died.
-const hubMargin = 30 * time.Millisecond
+const (
+	// hubMargin is what a hub gains at most, and what commits lose just after it has died.
+	hubMargin = 30 * time.Millisecond
+	// pledgeLife is how long a hub relies on a reply, from when it asked, and how long a silent seat is pledged to. It
+	// spans a poll and the next, and is so short that a dead hub is no longer named when its replies expire.
+	pledgeLife = 600 * time.Millisecond
+)
 
 // naming is a time server's state for that.
 type naming struct {
@@ -50,11 +55,11 @@ func (m *machine) nameWitnesses(now time.Duration) (named, pledged seatSet) {
 	n := &m.naming
 	hasOneSeat := m.heldBy(m.self.Node).size() == 1 // with three it would go by its counter alone
 	for i := range Seats {
-		if n.wanted.has(i) && hasOneSeat {
+		if n.wanted.has(i) && hasOneSeat && now < m.views[i].reply.asked+pledgeLife {
 			if now >= n.until[i] {
 				n.since[i] = now
 			}
-			n.until[i] = now + outlastExpiry
+			n.until[i] = now + pledgeLife + driftOver(pledgeLife)
 			if now >= n.since[i]+outlastExpiry+2*hubMargin {
 				pledged.add(i)
 			}
@@ -83,7 +88,9 @@ func (vs *views) earliestBy(now time.Duration, of seatSet, low base.Timestamp) b
 // abovePast returns a timestamp that is above all that is past, given that latest is. Only a hub's is lower than that.
 func (m *machine) abovePast(now time.Duration, latest base.Timestamp) base.Timestamp {
 	own := m.speaking()
-	pledging := m.views.where(now, func(v *view) bool { return v.speaking && v.reply.pledged&own != 0 })
+	pledging := m.views.where(now, func(v *view) bool {
+		return v.speaking && v.reply.pledged&own != 0 && now < v.reply.asked+pledgeLife
+	})
 	if own.size() != 1 || pledging.size() != Seats-1 || m.checks.pausedLately(now) {
 		return latest
 	}

@@ -33,7 +33,7 @@ func TestAHubAttestsAboveAllThatIsPast(t *testing.T) {
 				reply := message{isReply: true, asked: now}
 				reply.named, reply.pledged = server.nameWitnesses(now)
 				for _, poller := range servers {
-					if poller == server || r.IntN(8) == 0 {
+					if poller == server || r.IntN(8) == 0 || (i == 0 || poller == servers[0]) && r.IntN(2) == 0 {
 						at := server.counter.at(now)
 						wayBack, wayOut := time.Duration(r.IntN(2))*40*ms, time.Duration(r.IntN(2))*40*ms
 						poller.views[i] = view{reply: reply, speaking: true, bounds: bounds{now, at.Add(-wayBack), at.Add(wayOut)}}
