@@ -43,3 +43,11 @@ func TestTheFeedSaysThatATruncationRestartsIdentity(t *testing.T) {
 		}
 	}
 }
+
+// A subscriber refuses to truncate the parent without the child.
+func TestTheFeedTruncatesTablesTogetherIfOnlySomeRestart(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE a (id serial PRIMARY KEY); CREATE TABLE b (a serial REFERENCES a); CREATE PUBLICATION p FOR ALL TABLES")
+	expectLines(t, n.feedOf("TRUNCATE b RESTART IDENTITY; TRUNCATE a, b"), "T a[], T b[], T b[]")
+}

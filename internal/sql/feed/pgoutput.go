@@ -185,8 +185,7 @@ func (p *pgoutput) eachMessage(t *transaction, committed time.Time, send func(ba
 		e := &t.events[i]
 		// Tables that refer to each other must be truncated by one message.
 		together := t.events[i : i+1]
-		for e.operation == catalog.Truncate && i+1 < len(t.events) && t.events[i+1].operation == catalog.Truncate &&
-			t.events[i+1].restarts == e.restarts {
+		for e.operation == catalog.Truncate && i+1 < len(t.events) && t.events[i+1].operation == catalog.Truncate {
 			together = together[:len(together)+1]
 			i++
 		}
@@ -194,7 +193,12 @@ func (p *pgoutput) eachMessage(t *transaction, committed time.Time, send func(ba
 			p.describe(e.catalog, e.table, send)
 		}
 		if e.operation == catalog.Truncate {
-			p.truncation(together)
+			restarted := slices.DeleteFunc(slices.Clone(together), func(e event) bool { return !e.restarts })
+			p.truncation(together, len(restarted) == len(together))
+			if len(restarted) > 0 && len(restarted) < len(together) { // those are truncated once more
+				send(t.lsnOf(i-1), p.buf)
+				p.truncation(restarted, true)
+			}
 		} else {
 			whole := e.withRows()
 			p.change(&whole)
@@ -272,7 +276,7 @@ func sentColumns(t *catalog.Table) (n uint16) {
 	return n
 }
 
-func (p *pgoutput) truncation(events []event) {
+func (p *pgoutput) truncation(events []event, restarts bool) {
 	var tables []catalog.ID // a subscriber refuses to truncate one twice at once
 	for _, e := range events {
 		if !slices.Contains(tables, e.table.ID) {
@@ -282,7 +286,7 @@ func (p *pgoutput) truncation(events []event) {
 	p.begin('T')
 	p.int32(uint32(len(tables)))
 	var options byte // never CASCADE: the tables that one has reached are named
-	if events[0].restarts {
+	if restarts {
 		options = pglogrepl.TruncateOptionRestartIdentity
 	}
 	p.buf = append(p.buf, options)

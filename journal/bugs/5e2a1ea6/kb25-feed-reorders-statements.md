@@ -18,7 +18,7 @@ Such a batch job commits row by row. Every commit now waits for a new slot or pu
 
 **What is left.** We built nothing for these.
 
-- The rows of one statement still go by key, so a child can come before its parent there.
+- The rows of one statement still go by key, so a child can come before its parent there. `TestTheFeedSendsAStatementsRowsInTheirOrder` is expected to fail.
 - Transactions of one microsecond or one group arrive as one. A position is a microsecond, and any node must be able to go on from it. The consumer
   still gets every change in order, and commits only states that the database has had.
 - An id has 32 bits, and must be the same in every slot and whenever a transaction is sent again. Only the commit's time is known everywhere. A count
