@@ -15,7 +15,7 @@ import (
 func TestMoreElectionsThanFitInTheirTimeoutsAllSucceed(t *testing.T) {
 	t.Parallel()
 	crowded := func(p *plan) { manyRanges(p); p.cores, p.limits.Elections = 1, 8 }
-	runScenarioUnder(t, *first, 1, crowded, func(c *cluster) {
+	runScenarioUnder(t, *first, 1, withItsOwnRanges(crowded), func(c *cluster) {
 		lost := c.pin(world.USEast)
 		ranges := int64(len(c.splitInto("m", 800)) + 1)
 		survivors := without(c.nodes, lost)
