@@ -243,7 +243,7 @@ type Txn interface {
 	// Share locks rows that have been read, as FOR SHARE does: against Lock, but not against Share or a change that
 	// commutes. If the transaction then draws, it commits only if it has kept those locks. So whoever has had one of the
 	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
-	// If it is not to wait, another's change counts as a lock.
+	// If it is not to wait, another's change counts as a lock. A key may be a row's base.KeyLock instead.
 	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
 	// Retain follows Share. The transaction commits its writes only if it has kept those locks, whether or not it draws.
 	Retain(keys []base.Key)

@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/monitor"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -128,6 +129,8 @@ type Peers interface {
 	Survey(context.Context, monitor.Topic) (_ []monitor.Report, silent []base.NodeID)
 	// Signal calls Engine.Signal where the session is.
 	Signal(context.Context, Signal) (Signalled, error)
+	// Muster returns what Engine.Muster does on those that answer.
+	Muster(context.Context, ordering.Muster) []string
 	// Tell calls Engine.Hear on each of them, and on this node, and waits for those that answer.
 	Tell(context.Context, CatalogNews)
 	// Send calls Engine.RunErrand on one of them. It fails once that node is no longer live.

@@ -400,5 +400,5 @@ func (r *runner) lockChosenTables(p *exec.Plan) error {
 	if tables == nil {
 		return nil
 	}
-	return r.s.locks.LockTables(tables, shareMode, true)
+	return r.s.locks.LockAtOnce(tables, shareMode)
 }

@@ -19,6 +19,8 @@ func (e lockEnv) LockTimeout() time.Duration { return e.s.settings.current.LockT
 func (e lockEnv) MakeRoomForLock() error     { return e.s.recountLasting(advisoryLockBytes) }
 func (e lockEnv) Txn() kv.Txn                { return e.s.Txn() }
 func (e lockEnv) Begun() kv.Txn              { return e.s.txn.kv }
+func (e lockEnv) Sibling() kv.Txn            { return e.s.beginSibling(nil) }
+func (e lockEnv) IsInternal() bool           { return e.s.internal }
 func (e lockEnv) ReadOnly() bool             { return e.s.txn.readOnly }
 func (e lockEnv) SnapshotIsFixed() bool      { return e.s.txn.stale || e.s.txn.exported || e.s.asOf() != 0 }
 func (e lockEnv) Provisional() bool          { return e.s.runner.provisional() }
@@ -47,6 +49,19 @@ func (s *Session) EnterPartition(partition, through *catalog.Table) error {
 		path = slices.Insert(path, 0, catalog.Get[*catalog.Table](s.pin.Snapshot(), id))
 	}
 	return s.locks.PassGates(path, kv.Wait)
+}
+
+// MustLockKeys implements exec.Session.
+func (s *Session) MustLockKeys(table *catalog.Table) (bool, error) {
+	return s.locks.MustLockKeys(table)
+}
+
+// WillShareKeys implements exec.Session.
+func (s *Session) WillShareKeys(table *catalog.Table) (bool, error) {
+	if err := s.runner.forgoSpeculation(); err != nil {
+		return false, err
+	}
+	return s.locks.WillShareKeys(table)
 }
 
 // guardTokens comes just before a commit, and makes it rely on the session's tokens if it writes.

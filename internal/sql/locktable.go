@@ -15,14 +15,13 @@ import (
 )
 
 // Some of the modes of LOCK TABLE, as PostgreSQL numbers them.
-const accessShareMode, rowExclusiveMode, shareMode = 1, 3, 5
+const accessShareMode, rowShareMode, rowExclusiveMode, shareMode = 1, 2, 3, 5
 
 // lockPrivileges each allow every mode.
 const lockPrivileges = access.Update | access.Delete | access.Truncate
 
-// lockTables does nothing for the modes that only keep a definition from changing, as any statement's use of
-// a table does here. Those who ask for a stronger one take turns with each other. From SHARE up, the table's writers
-// are kept out too: see package ordering. Readers never are, and nor are schema changes.
+// lockTables counts as a use of the tables, up to ROW EXCLUSIVE mode. Those who ask for a stronger one take turns with each
+// other. From SHARE up, they keep others out too: see package ordering.
 func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	if !s.inBlock(at) {
 		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
@@ -34,16 +33,14 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 		}
 		if err != nil {
 			return err
-		} else if n.Mode < rowExclusiveMode {
-			continue
 		}
 		for _, need := range needs {
 			tables := []*catalog.Table{need.Object.(*catalog.Table)}
 			if rel.GetRangeVar().Inh {
 				tables = s.pin.Snapshot().Tree(tables[0])
 			}
-			if n.Mode == rowExclusiveMode {
-				err = s.lockAsWriter(tables, n)
+			if n.Mode <= rowExclusiveMode {
+				err = s.lockAsUser(tables, n)
 			} else {
 				err = s.locks.LockTables(tables, n.Mode, !n.Nowait)
 			}
@@ -55,17 +52,26 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	return nil
 }
 
-// lockAsWriter passes the gates as a write would, so that a draw before the write is ordered too.
-func (s *Session) lockAsWriter(tables []*catalog.Table, n *pg.LockStmt) error {
-	if s.txn.readOnly || s.txn.stale || s.asOf() != 0 {
+// lockAsUser does what a read, a row's lock or a write would. So a draw before the write is ordered too.
+func (s *Session) lockAsUser(tables []*catalog.Table, n *pg.LockStmt) (err error) {
+	if s.readsThePast() {
 		return nil
 	}
 	policy := kv.Wait
 	if n.Nowait {
 		policy = kv.NoWait
 	}
-	s.Txn() // so that what follows is not one-shot, whose next run would not come this way
-	err := s.locks.PassGates(tables, policy)
+	use := ordering.Reads
+	if n.Mode >= rowShareMode {
+		use = ordering.LocksRows
+	}
+	for i := 0; i < len(tables) && err == nil; i++ {
+		err = s.locks.Enter(tables[i], use, policy)
+	}
+	if err == nil && n.Mode == rowExclusiveMode && !s.txn.readOnly {
+		s.Txn() // so that what follows is not one-shot, whose next run would not come this way
+		err = s.locks.PassGates(tables, policy)
+	}
 	if errors.Is(err, kv.ErrLocked) {
 		return ordering.ErrTableLocked(tables[0])
 	}

@@ -90,6 +90,9 @@ func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) 
 			return "", err
 		}
 	}
+	if err := s.awaitLockers(n); err != nil {
+		return "", err
+	}
 	tag, online := ddl.Online(n)
 	if done, err := s.truncatesNothing(n); done || err != nil {
 		return tag, err
@@ -146,6 +149,9 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 	err := s.mayWrite(command)
 	if err == nil && len(s.txn.deferred) > 0 && n.Node != nil {
 		err = s.settleEarly(ddl.Upsets(s.Scope(), s.role(), n))
+	}
+	if err == nil && s.pin.Running() { // in a routine
+		err = s.awaitLockers(n)
 	}
 	if err == nil {
 		err = s.takeTurn()

@@ -209,6 +209,9 @@ func (s *Session) Use(p *exec.Plan) error {
 	if err == nil {
 		err = s.runner.lockChosenTables(p)
 	}
+	if err == nil {
+		err = s.enterTables(p)
+	}
 	if at := s.asOf(); at != 0 && err == nil {
 		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
 		if err == nil {

@@ -66,6 +66,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	t.locks.endedHolders = 0
 	skipped = map[base.Key]bool{}
 	var written base.Timestamp
+	var kept []*buffer.Entry
 	for len(entries) > 0 {
 		refused, err := t.hold(ctx, entries, changes, policy)
 		if err != nil {
@@ -74,7 +75,11 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		var again []*buffer.Entry
 		for _, e := range entries {
 			written = max(written, changes[e].holds.from)
+			rowKey, isKeyLock := base.RowOfKeyLock(e.Key)
 			switch {
+			case changes[e].granted && isKeyLock: // which orders no draw
+				e.Shared = true
+				kept = append(kept, t.buf.Entry(rowKey))
 			case changes[e].granted:
 				t.shares.add(e)
 			case !refused[e]: // it has been deleted
@@ -88,10 +93,31 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		}
 		entries = again
 	}
+	removed, err := t.latestRemoval(ctx, kept)
+	if err != nil {
+		return nil, err
+	}
+	written = max(written, removed)
 	if t.view.snapshot != 0 && written > t.view.snapshot && t.inStatement && !t.view.fixed {
 		return skipped, t.restartIfEarlierReadsHold(ctx, written)
 	}
 	return skipped, nil
+}
+
+// latestRemoval returns when the last of some rows was deleted, or zero if they are all there.
+func (t *Txn) latestRemoval(ctx context.Context, rows []*buffer.Entry) (removed base.Timestamp, _ error) {
+	rows = slices.DeleteFunc(rows, func(e *buffer.Entry) bool { return e.Put || e.LockedAt != 0 })
+	exist := map[*buffer.Entry]*pendingDelta{}
+	for _, e := range rows {
+		exist[e] = &pendingDelta{delta: &row.Delta{}}
+	}
+	_, err := t.hold(ctx, rows, exist, kv.Wait)
+	for _, e := range rows {
+		if p := exist[e]; p != nil && !p.granted {
+			removed = max(removed, p.holds.from)
+		}
+	}
+	return removed, err
 }
 
 // unshare gives back a shared lock that has just been taken, if the key has one.

@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/monitor"
+	"regionfast/internal/sql/ordering"
 )
 
 // vitalsTimeout is how long a report waits for the other nodes: three round trips, and some to spare.
@@ -29,7 +30,7 @@ const spareTimeout = 15 * time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, errandMethod:
+	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod, errandMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -80,6 +81,10 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		})
 	case signalMethod:
 		return decoded(ctx, request, func(_ context.Context, s sql.Signal) (sql.Signalled, error) { return m.engine.Signal(s), nil })
+	case musterMethod:
+		return decoded(ctx, request, func(ctx context.Context, muster ordering.Muster) ([]string, error) {
+			return m.engine.Muster(ctx, muster), nil
+		})
 	case errandMethod:
 		if !m.serving.Load() {
 			return nil, n.notYet()

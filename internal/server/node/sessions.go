@@ -11,12 +11,14 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/monitor"
+	"regionfast/internal/sql/ordering"
 )
 
 // The calls by which nodes watch and stop each other's sessions.
 const (
 	sessionsMethod = "survey"  // monitor.Topic: monitor.Report
 	signalMethod   = "signal"  // sql.Signal: sql.Signalled
+	musterMethod   = "muster"  // ordering.Muster: names
 	catalogMethod  = "catalog" // sql.CatalogNews: nothing
 	errandMethod   = "errand"  // sql.Errand: a count of rows
 
@@ -71,6 +73,19 @@ func (p peers) Signal(ctx context.Context, signal sql.Signal) (outcome sql.Signa
 		}
 	}
 	return outcome, nil
+}
+
+func (p peers) Muster(ctx context.Context, muster ordering.Muster) []string {
+	ctx, cancel := context.WithTimeout(ctx, sessionsTimeout)
+	defer cancel()
+	others := p.others()
+	names := make([][]string, len(others))
+	var wg sync.WaitGroup
+	for i, other := range others {
+		wg.Go(func() { _ = p.n.dialer.Call(ctx, other.Address, musterMethod, muster, &names[i]) }) // the gate will do
+	}
+	wg.Wait()
+	return slices.Concat(names...)
 }
 
 func (p peers) Tell(ctx context.Context, news sql.CatalogNews) {

@@ -1,10 +1,7 @@
 package node
 
 import (
-	"errors"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 func TestALookUpWaitsOnlyForARowThatItSelects(t *testing.T) {
@@ -42,12 +39,7 @@ func TestARowThatALookUpHasNotWaitedForMustStayAsItWas(t *testing.T) {
 func TestALookUpDoesNotWaitForARowThatFailsAnExpression(t *testing.T) {
 	n := nodeWithRows(t)
 	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
-	s := n.openSession("BEGIN", "SET LOCAL lock_timeout = '500ms'")
-	var symptom error
-	if tag, code := s.try("SELECT FROM rows WHERE id = 1 AND abs(v) = 7 FOR UPDATE"); code == "55P03" {
-		symptom = errors.New("it waited until its lock_timeout")
-	} else if tag != "SELECT 0" {
-		t.Fatalf("it gave %q %s", tag, code)
+	if tag, code := n.openSession("BEGIN").try("SELECT FROM rows WHERE id = 1 AND abs(v) = 7 FOR UPDATE"); tag != "SELECT 0" {
+		t.Errorf("it gave %q %s", tag, code)
 	}
-	knownbug.Expect(t, "new-look-up-waits-for-rows-not-selected", symptom)
 }

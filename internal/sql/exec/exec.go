@@ -73,6 +73,7 @@ type Plan struct {
 	// Targets are the tables that it writes, and Changes those of them to which it does more than add rows.
 	Targets, Changes []*catalog.Table
 	Named            []*catalog.Table // Targets, with a partitioned table in place of the partitions written through it
+	Locked           []*catalog.Table // those whose rows it takes FOR UPDATE or the like
 	Triggers         []*Trigger       // FOR EACH STATEMENT
 	Audited          []AuditedWrite
 	// Reentrant are the Targets that a trigger may write meanwhile. Only one operator writes each, and it has BEFORE
@@ -179,6 +180,9 @@ type Session interface {
 	Spilling() Spilling
 	// EnterPartition comes before a row is written to a partition through one of its ancestors.
 	EnterPartition(partition, through *catalog.Table) error
+	// MustLockKeys and WillShareKeys are those of ordering.Locks.
+	MustLockKeys(*catalog.Table) (bool, error)
+	WillShareKeys(*catalog.Table) (allLock bool, _ error)
 	// AuditWrites adds the entries for Plan.Audited to the transaction.
 	AuditWrites(*Plan)
 	// NewRowID returns a key for a row of a table with no primary key.
@@ -240,6 +244,7 @@ type Context struct {
 	share      budget.Share  // covers used
 	large      map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
 	rehearsal  *rehearsal
+	keyLocking keyLocking
 	largeJoins []Node // joins and aggregates whose tables a sweep has found not to fit in memory
 	lists      map[*Expr]*listSet
 	vouching   vouching
@@ -345,6 +350,7 @@ func (c *Context) prepare(slots, caches int) {
 	clear(c.caches)
 	c.lists = nil
 	c.largeJoins = nil
+	c.keyLocking = keyLocking{}
 	c.fenced = nil
 	c.slots = slices.Grow(c.slots[:0], slots)[:slots]
 	c.caches = slices.Grow(c.caches[:0], caches)[:caches]

@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 )
 
 // LockRows locks the rows that its input has read, for FOR UPDATE. If one has changed since, package
@@ -14,10 +15,13 @@ type LockRows struct {
 	Input  Node
 	Keys   []Slot
 	Wait   kv.WaitPolicy
-	Shares bool   // for FOR SHARE
-	Carry  []Slot // includes Keys
-	Wanted *Expr  // if set, no more rows than this are locked
-	Needed Slot   // if not 0, that of a Limit above, which stands in for Wanted
+	Shares bool // for FOR SHARE
+	// OfKeys makes that FOR KEY SHARE, and tells FOR UPDATE from FOR NO KEY UPDATE.
+	OfKeys bool
+	Tables []*catalog.Table // of Keys
+	Carry  []Slot           // includes Keys
+	Wanted *Expr            // if set, no more rows than this are locked
+	Needed Slot             // if not 0, that of a Limit above, which stands in for Wanted
 	// Peeks, for SKIP LOCKED, are the scans of the tables that it locks. They read outside the transaction, which then
 	// relies only on the rows that it has locked, and skips one that has changed meanwhile as well. Otherwise
 	// the workers of a queue would all conflict, over the jobs that each had passed by.
@@ -129,6 +133,9 @@ func (r *rowLocker) flush() error {
 	for i, end := range ends {
 		if end > tried {
 			n, err := r.lockSome(ops[tried:])
+			if err == nil && r.OfKeys && !r.Shares {
+				err = r.c.lockKeysOf(ops[tried:tried+n], r.Tables...)
+			}
 			if err != nil {
 				return err
 			}
@@ -252,6 +259,8 @@ func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
 func (l *LockRows) lock(c *Context, ops []kv.Op, peeked bool) error {
 	if !l.Shares || len(ops) == 0 {
 		return c.do(ops)
+	} else if l.OfKeys {
+		return l.shareKeys(c, ops)
 	}
 	keys := make([]base.Key, len(ops))
 	for i := range ops {

@@ -60,7 +60,11 @@ func (s *Scan) lookUp(c *Context, ops []kv.Op) error {
 	if c.worker != nil {
 		return c.worker.lookUp(s, ops)
 	}
-	return c.timedRead(s, len(ops), func(txn kv.Txn) error { return c.doIn(txn, ops) })
+	err := c.timedRead(s, len(ops), func(txn kv.Txn) error { return c.doIn(txn, ops) })
+	if err != nil || !s.LocksKeys {
+		return err
+	}
+	return c.lockKeysOf(ops, s.Table)
 }
 
 // vouchForPlan covers all that the statement may read.

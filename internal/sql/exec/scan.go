@@ -43,6 +43,7 @@ type Scan struct {
 	Lock bool
 	// ForClause says that Lock stands for FOR UPDATE, which skips a row that its statement has already written.
 	ForClause bool
+	LocksKeys bool // as LockRows.OfKeys
 	Wait      kv.WaitPolicy
 	// Habit is what transactions go on to do with the rows that it looks up.
 	Habit *kv.Habit
@@ -111,7 +112,11 @@ func (s *Scan) readOneRow(c *Context, emit func() error) error {
 	ops := []kv.Op{s.rowOp(c, spans[0].Start, selects)}
 	op := &ops[0]
 	s.noteRead(c, 1)
-	if err := c.doIn(txn, ops); err != nil || op.Row == nil || !op.Done || s.ForClause && c.writes.touched(op.Key) {
+	err = c.doIn(txn, ops)
+	if err == nil && s.LocksKeys {
+		err = c.lockKeysOf(ops, s.Table)
+	}
+	if err != nil || op.Row == nil || !op.Done || s.ForClause && c.writes.touched(op.Key) {
 		return err
 	}
 	bytes := 0

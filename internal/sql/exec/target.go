@@ -327,6 +327,11 @@ func (t *Target) write(c *Context, old oldRow) error {
 		return err
 	}
 	key := t.rowKey(c, old.key)
+	if old.key != "" && (key != old.key || t.changesUniqueKey(c, old)) {
+		if err := t.giveUpKey(c, old); err != nil {
+			return err
+		}
+	}
 	c.scratch = t.Table.AppendRow(c.scratch[:0], t.values(c))
 	stored := append(make([]byte, 0, len(c.scratch)), c.scratch...)
 	if key == old.key || !t.Table.HasPrimaryKey() {
@@ -450,6 +455,8 @@ func (t *Target) remove(c *Context, old oldRow) error {
 	if err := t.before(c, catalog.OnDelete, old); err != nil {
 		return err
 	} else if err := c.checkFirstChange(old, "deleted"); err != nil {
+		return err
+	} else if err := t.giveUpKey(c, old); err != nil {
 		return err
 	}
 	var room [4]entry

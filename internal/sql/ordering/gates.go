@@ -172,7 +172,7 @@ func (n *Node) ForgetDropped(in *catalog.Snapshot) {
 	c := &n.gates
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.known, func(id catalog.ID, _ gate) bool { return catalog.Get[*catalog.Table](in, id) == nil })
+	maps.DeleteFunc(c.known, func(id catalog.ID, _ gate) bool { return catalog.Get[*catalog.Table](in, tableOf(id)) == nil })
 }
 
 // usualTables is how many tables' gates are looked up without an allocation.

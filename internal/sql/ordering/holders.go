@@ -31,6 +31,8 @@ const (
 
 // Sessions is those of the whole cluster, by their process ids.
 type Sessions interface {
+	// Muster returns what Node.Answer does on all the nodes that can be reached.
+	Muster(context.Context, Muster) []string
 	// Reclaim calls Node.Reclaim where a session is. It reports false if no live node has that session.
 	Reclaim(ctx context.Context, session uint32, token []byte) (bool, error)
 	// Terminate ends the connection of one of this node's.

@@ -24,6 +24,17 @@ func ErrTableLocked(table *catalog.Table) error {
 
 // LockTables is LOCK TABLE in a mode from ShareUpdateExclusive up. Any stronger one closes the gates too.
 func (l *Locks) LockTables(tables []*catalog.Table, mode int32, wait bool) error {
+	return l.lockTables(tables, mode, wait, keptOutBy(mode))
+}
+
+// LockAtOnce is LockTables for a job that has not asked for the lock. It refuses the writers under way, since in PostgreSQL
+// an idle one would not hold it up.
+func (l *Locks) LockAtOnce(tables []*catalog.Table, mode int32) error {
+	return l.lockTables(tables, mode, true, 0)
+}
+
+// lockTables waits for the transactions under way with some use, unless that is zero.
+func (l *Locks) lockTables(tables []*catalog.Table, mode int32, wait bool, awaited Use) error {
 	lock := func(table *catalog.Table, key base.Key) error {
 		got, err := l.LockAdvisory(key, true, wait)
 		if err == nil && !got {
@@ -49,10 +60,17 @@ func (l *Locks) LockTables(tables []*catalog.Table, mode int32, wait bool) error
 		}
 	}
 	for _, table := range tables {
+		// A locker that came first must not wait for this one, which would be a deadlock that PostgreSQL avoids.
+		l.users.leaveIf(func(a arrival) bool { return a.table == table.ID && a.use <= Writes })
 		if err := lock(table, catalog.LockKey(table.ID)); err != nil {
 			return err
 		}
 		l.noteTableLock(table, mode)
+	}
+	if len(ids) > 0 && awaited != 0 {
+		if got, err := l.closeTurnstiles(ids, awaited, wait); !got {
+			return cmp.Or(err, ErrTableLocked(tables[0]))
+		}
 	}
 	for _, table := range tables {
 		if gated[table.ID] {

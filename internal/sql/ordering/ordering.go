@@ -10,6 +10,8 @@
 // A transaction that has lost such a lock never commits, and a session that has lost one is ended. A transaction that
 // meets none of them pays no trip: it notes the open gates that it passes, and its commit checks them in a cache.
 //
+// Turnstiles (turnstiles.go) add the waits of LOCK TABLE on which no promise rests, and keyshare.go serves FOR KEY SHARE.
+//
 // A [Node] has what the sessions of one node share, and [Locks] what one session holds. Serial ids are handed out by
 // package sequence, and the order of those drawn under a row's lock is kept by package kv/txn.
 package ordering
@@ -56,12 +58,16 @@ type Env interface {
 	LockTimeout() time.Duration
 	// IsTemporary reports whether a table is the session's own.
 	IsTemporary(*catalog.Table) bool
+	// IsInternal reports whether the session has no client. It may be working for one that has locked a table.
+	IsInternal() bool
 	// MakeRoomForLock fails if the session has no memory for one more lock.
 	MakeRoomForLock() error
 
 	// Txn returns the session's transaction, and begins it if need be. Begun returns nil in that case.
 	Txn() kv.Txn
 	Begun() kv.Txn
+	// Sibling begins another transaction, whose waits count as the session's own.
+	Sibling() kv.Txn
 	// ReadOnly reports whether the transaction cannot write, and SnapshotIsFixed whether its snapshot must not move.
 	ReadOnly() bool
 	SnapshotIsFixed() bool
@@ -82,7 +88,7 @@ type Env interface {
 	WillAwaitGates(closed []Passage) bool
 }
 
-// Locks is what one session and its transaction hold. Only AppendHolds may be called by another goroutine.
+// Locks is what one session and its transaction hold. Other goroutines use only AppendHolds and Node.Answer.
 type Locks struct {
 	node *Node
 	pin  *catalog.Pin
@@ -97,6 +103,7 @@ type Locks struct {
 	forTxn   []base.Key // those of advisory that the transaction holds, in the order of their taking
 	aside    []base.Key // those that a discarded run of the running statement has asked for
 	passages passages
+	users    users
 }
 
 // NewLocks returns those of a session that has none yet. The pin is the session's.
@@ -124,6 +131,7 @@ func (l *Locks) EndTxn() {
 	}
 	l.endKeptGates()
 	l.passages.reset()
+	l.users.leaveIf(func(arrival) bool { return true })
 	l.forTxn = nil
 }
 

@@ -77,6 +77,9 @@ func (l *Locks) PassGates(written []*catalog.Table, policy kv.WaitPolicy) error 
 	tables := make([]catalog.ID, 0, usualTables)
 	for _, table := range written {
 		if !p.hasPassed(table.ID) && l.hasGate(table) && l.gateLock(table.ID) == nil {
+			if err := l.Enter(table, Writes, policy); err != nil {
+				return err
+			}
 			l.pin.UseGate(table.ID)
 			tables = append(tables, table.ID)
 		}

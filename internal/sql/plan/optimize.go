@@ -370,7 +370,8 @@ func (b *builder) optimizeLimit(l *exec.Limit, d demand) node {
 }
 
 // optimizeLock has a look-up by key lock its rows as it reads them, which saves a trip. With NOWAIT it does not,
-// as it would fail for a key whose row it does not select.
+// as it would fail for a key whose row it does not select. Nor does it if it would wait for such a row, for want of a
+// filter that the leaseholder can apply.
 func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	below, above := d.pass(l, func(*expr) bool { return true })
 	below.exact = false
@@ -384,9 +385,11 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 		source = sort.Input
 	}
 	scan, ok := source.(*exec.Scan)
-	if ok && scan.Point && !l.Shares && l.Wait != kv.NoWait && (d.wanted == nil || atMostOne(scan)) {
+	ok = ok && scan.Point && (l.Wait != kv.Wait || len(clauses(scan)) == len(conjuncts(scan.Filter)))
+	if ok && !l.Shares && l.Wait != kv.NoWait && (d.wanted == nil || atMostOne(scan)) {
 		scan.Lock = true
 		scan.ForClause = true
+		scan.LocksKeys = l.OfKeys
 		scan.Wait = l.Wait
 		return filtered(l.Input, above)
 	}

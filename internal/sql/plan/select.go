@@ -417,8 +417,7 @@ func (s *selection) distinct(list []*pg.Node, keys []sortKey) (targets []*target
 	return targets
 }
 
-// lock binds FOR UPDATE and its kin. FOR KEY SHARE locks nothing, as it would hold up every UPDATE: each read is
-// checked again at commit, which gives what it is used for.
+// lock binds FOR UPDATE and its kin. With SKIP LOCKED, FOR KEY SHARE is FOR SHARE.
 func (b *builder) lock(clauses []*pg.Node, input node, in *scope, q *query) node {
 	for _, n := range clauses {
 		clause := n.GetLockingClause()
@@ -441,10 +440,12 @@ func (b *builder) lock(clauses []*pg.Node, input node, in *scope, q *query) node
 			b.refuse(r.noLocks != "", "FOR UPDATE with "+r.noLocks)
 			for _, scan := range r.scans {
 				lock.Keys = append(lock.Keys, scan.Key)
+				lock.Tables = append(lock.Tables, scan.Table)
 				b.addNeeds(b.lockNeeds[scan]...)
 			}
 		}
 		q.lockedKeys = append(q.lockedKeys, lock.Keys...)
+		b.plan.Locked = append(b.plan.Locked, lock.Tables...)
 		b.locked.add(lock.Keys...)
 		if clause.WaitPolicy == pg.LockWaitPolicy_LockWaitError {
 			lock.Wait = kv.NoWait
@@ -454,7 +455,9 @@ func (b *builder) lock(clauses []*pg.Node, input node, in *scope, q *query) node
 		b.effects++
 		b.plan.Writes = cmp.Or(b.plan.Writes, exec.ForUpdate)
 		lock.Shares = clause.Strength <= pg.LockClauseStrength_LCS_FORSHARE
-		if lock.Keys != nil && (clause.Strength >= pg.LockClauseStrength_LCS_FORSHARE || lock.Wait != kv.Wait) {
+		lock.OfKeys = clause.Strength == pg.LockClauseStrength_LCS_FORUPDATE ||
+			clause.Strength == pg.LockClauseStrength_LCS_FORKEYSHARE && lock.Wait != kv.SkipLocked
+		if lock.Keys != nil {
 			input = lock
 		}
 	}

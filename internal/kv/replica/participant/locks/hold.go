@@ -110,6 +110,10 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 			}
 			return Blocked, nil, 0
 		}
+		if _, isKeyLock := base.RowOfKeyLock(it.Key); isKeyLock && it.OnlyShares() {
+			t.hold(s, own, owner, it)
+			return Granted, nil, 0
+		}
 		return t.holdDelta(s, own, owner, it, at)
 	default:
 		// That a row exists is checked again on Prepare, and needs no lock until then. So inserting a

@@ -1,0 +1,103 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+)
+
+// This file takes the second lock of a row, by which FOR KEY SHARE keeps out those that would remove its key, and no other
+// writer: see base.KeyLock.
+
+// keyLocking is the session's latest answer to MustLockKeys in a statement.
+type keyLocking struct {
+	table *catalog.Table
+	must  bool
+}
+
+func (c *Context) mustLockKeys(tables ...*catalog.Table) (bool, error) {
+	for _, table := range tables {
+		if c.keyLocking.table != table {
+			must, err := c.Session.MustLockKeys(table)
+			if err != nil {
+				return false, err
+			}
+			c.keyLocking = keyLocking{table, must}
+		}
+		if c.keyLocking.must {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// giveUpKey comes before a row is deleted, or gets another key.
+func (t *Target) giveUpKey(c *Context, old oldRow) error {
+	must, err := c.mustLockKeys(t.Table)
+	if must && !c.isFenced(old.key) {
+		c.ask(kv.Op{Kind: kv.Lock, Key: base.KeyLock(old.key)}, question{})
+	}
+	return err
+}
+
+// changesUniqueKey reports whether the row in t.Row differs from an old one in a key that a foreign key could refer to.
+func (t *Target) changesUniqueKey(c *Context, old oldRow) bool {
+	for _, index := range t.Indexes {
+		if !index.Def.Unique {
+			continue
+		}
+		for _, part := range index.Def.Keys {
+			at := t.Table.Ordinal(part.Column)
+			if at >= 0 && !sameIn([]int{at}, old.values, t.values(c)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lockKeysOf follows the ops of FOR UPDATE. It counts a row as skipped if the lock of its key is.
+func (c *Context) lockKeysOf(rows []kv.Op, tables ...*catalog.Table) error {
+	if must, err := c.mustLockKeys(tables...); !must {
+		return err
+	}
+	var keys []kv.Op
+	var of []int
+	for i := range rows {
+		if row := &rows[i]; row.Kind == kv.Lock && row.Done && row.Row != nil {
+			keys = append(keys, kv.Op{Kind: kv.Lock, Wait: row.Wait, Key: base.KeyLock(row.Key)})
+			of = append(of, i)
+		}
+	}
+	if err := c.do(keys); err != nil {
+		return err
+	}
+	for i, row := range of {
+		rows[row].Done = keys[i].Done
+	}
+	return nil
+}
+
+// shareKeys is lock for FOR KEY SHARE.
+func (l *LockRows) shareKeys(c *Context, ops []kv.Op) error {
+	rows, keys := make([]base.Key, len(ops)), make([]base.Key, len(ops))
+	for i := range ops {
+		ops[i].Done = true
+		rows[i], keys[i] = ops[i].Key, base.KeyLock(ops[i].Key)
+	}
+	if c.Session.Speculative() && l.Wait == kv.Wait { // its commit checks the rows instead, as for any lock
+		return nil
+	}
+	for _, table := range l.Tables {
+		allLock, err := c.Session.WillShareKeys(table)
+		if err != nil {
+			return err
+		} else if !allLock {
+			keys = slices.Concat(keys[:len(ops)], rows)
+		}
+	}
+	_, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait)
+	return err
+}
