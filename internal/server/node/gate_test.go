@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	lockEvents  = "LOCK TABLE events IN SHARE MODE"
+	lockEvents = "LOCK TABLE events IN SHARE MODE"
+	// A locker that has changed the schema soon stops waiting for the writers under way, and so leaves them to the gate.
+	inHaste     = "BEGIN; CREATE TEMP TABLE haste ()"
 	insertEvent = "INSERT INTO events DEFAULT VALUES"
 	impatiently = "SET LOCAL lock_timeout = '300ms'; "
 )
@@ -63,7 +65,7 @@ func TestAnInsertFromBeforeLockTableDoesNotCommitBehindIt(t *testing.T) {
 			n := nodeWithRows(t)
 			writer := n.openSession(createEvents, "BEGIN", insertEvent)
 			bystander := n.openSession("CREATE TABLE others (id serial)", "BEGIN", "INSERT INTO others DEFAULT VALUES")
-			n.openSession(insertEvent, "BEGIN", lockEvents, "ROLLBACK")
+			n.openSession(insertEvent, inHaste, lockEvents, "ROLLBACK")
 			writer.ends(then, "")
 			writer.ends("COMMIT", "40001")
 			bystander.ends("COMMIT", "")
@@ -119,7 +121,7 @@ func TestWritersTakeNoLockSomeTimeAfterLockTable(t *testing.T) {
 	locker.ends("COMMIT", "")
 	writer.ends(insertEvent, "")
 	writer.ends("BEGIN;"+insertEvent, "")
-	locker.ends("BEGIN;"+lockEvents, "")
+	locker.ends(inHaste+";"+lockEvents, "")
 	writer.ends("COMMIT", "40001")
 }
 
@@ -183,7 +185,7 @@ func TestLockTableOnlyKeepsOutInsertsThroughTheParent(t *testing.T) {
 func TestLockTableKeepsOutADrawUnderRowExclusiveMode(t *testing.T) {
 	n := nodeWithRows(t)
 	writer := n.openSession(createEvents, "BEGIN", "LOCK TABLE events IN ROW EXCLUSIVE MODE", "SELECT nextval('events_id_seq')")
-	n.openSession("BEGIN", lockEvents, "ROLLBACK")
+	n.openSession(inHaste, lockEvents, "ROLLBACK")
 	writer.ends("INSERT INTO events VALUES (1)", "")
 	writer.ends("COMMIT", "40001")
 }

@@ -123,7 +123,7 @@ func TestAStampFromBeforeLockTableDoesNotCommitBehindIt(t *testing.T) {
 	const stamp = "INSERT INTO stamps DEFAULT VALUES"
 	n := nodeWithRows(t)
 	writer := n.openSession("CREATE TABLE stamps (at timestamptz DEFAULT clock_timestamp())", "BEGIN", stamp)
-	n.openSession(stamp, "BEGIN", "LOCK TABLE stamps IN SHARE MODE", "SELECT max(at) FROM stamps", "COMMIT")
+	n.openSession(stamp, inHaste, "LOCK TABLE stamps IN SHARE MODE", "SELECT max(at) FROM stamps", "COMMIT")
 	writer.ends("COMMIT", "40001")
 }
 
@@ -158,7 +158,7 @@ func TestAnIdFromBeforeALockOnItsPartitionDoesNotCommitBehindIt(t *testing.T) {
 	n := nodeWithRows(t)
 	writer := n.openSession("CREATE TABLE events (id serial, note text) PARTITION BY LIST (note)",
 		"CREATE TABLE part PARTITION OF events DEFAULT", "BEGIN", "DELETE FROM events", "SELECT nextval('events_id_seq')")
-	n.openSession("BEGIN", "LOCK TABLE part IN SHARE MODE", "COMMIT")
+	n.openSession(inHaste, "LOCK TABLE part IN SHARE MODE", "COMMIT")
 	_, code := writer.try("INSERT INTO events VALUES (1); COMMIT")
 	if code != "40001" {
 		t.Errorf("it has ended with %q", code)
