@@ -450,6 +450,7 @@ func (s *Session) commit() error {
 			go s.engine.deleteStranded(key)
 		}
 	}
+	s.drawing.TakeUnsettled() // the commit has waited for that
 	s.finishNotifications()
 	s.keepHeldPortals()
 	s.restoreSettings(settingsOf(s.settings.session))

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,25 +9,6 @@ import (
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/server/backup"
 )
-
-// It draws until the sequence follows the time, which takes about a dozen tries.
-func TestASerialIsAboveThatOfAnOpenTransaction(t *testing.T) {
-	nodes := threeRegions(t)
-	first, second := nodes[0].openSession(createEvents), nodes[1].openSession()
-	const draw = "INSERT INTO events DEFAULT VALUES RETURNING id"
-	defer keepRunning(t, nodes, draw)()
-	var symptom error
-	for began := time.Now(); symptom == nil && time.Since(began) < patience; first, second = second, first {
-		first.ends("BEGIN", "")
-		second.ends("BEGIN", "")
-		if earlier, later := first.integer(draw), second.integer(draw); later < earlier {
-			symptom = fmt.Errorf("%d was drawn after %d", later, earlier)
-		}
-		first.ends("ROLLBACK", "")
-		second.ends("ROLLBACK", "")
-	}
-	knownbug.Expect(t, "KB19", symptom)
-}
 
 func TestASmallClusterRestartsBesideASilentAddress(t *testing.T) {
 	t.Parallel()

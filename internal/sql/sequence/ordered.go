@@ -39,6 +39,8 @@ type Drawing struct {
 	// drawing does not cover: from another node, from a block, or for an exact commit.
 	floor base.Timestamp
 
+	unsettled base.Timestamp // see TakeUnsettled
+
 	since time.Time // its first call
 	drawn map[*ordered]tally
 }
@@ -74,6 +76,9 @@ func (d *Drawing) note(o *ordered, v Value, afterTrip bool) {
 	} else {
 		drawn.inBlocks = true
 		d.ContinueFrom(v.Behind + 1)
+	}
+	if v.Scheduled || afterTrip {
+		d.unsettled = max(d.unsettled, v.Behind)
 	}
 	d.drawn[o] = drawn
 	d.behind = max(d.behind, v.Behind)
