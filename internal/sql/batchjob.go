@@ -252,9 +252,7 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 			suspects = nil
 		}
 	}
-	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool {
-		return catalog.IsSystem(read.table) || !job.mayLock(read, planned) // a key is written through no gate
-	})
+	suspects = slices.DeleteFunc(suspects, func(read tableReads) bool { return !job.mayLock(read, planned) })
 	var tables []*catalog.Table
 	for _, read := range suspects {
 		tables = append(tables, read.table)

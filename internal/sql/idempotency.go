@@ -2,6 +2,7 @@ package sql
 
 import (
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/settings"
@@ -46,6 +47,10 @@ func (s *Session) writeKey() error {
 	t := &s.txn
 	txn := s.Txn()
 	table := catalog.IdempotencyKeys
+	t.doomed = s.locks.PassGates([]*catalog.Table{table}, kv.Wait)
+	if t.doomed != nil {
+		return t.doomed
+	}
 	values := []types.Value{types.NewString(t.key), types.NewTimestamptz(s.env.StatementTime)}
 	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
 	t.keyAt = txn.Savepoint()

@@ -75,7 +75,6 @@ func TestLocksKeepOutWhomTheyKeepOutInPostgreSQL(t *testing.T) {
 }
 
 func TestLockTableWaitsForTheWritersUnderWay(t *testing.T) {
-	t.Parallel()
 	n := nodeWithRows(t)
 	writer := n.openSession("BEGIN", "INSERT INTO rows VALUES (-1, 0)")
 	locker := n.openSession("BEGIN")
@@ -94,7 +93,6 @@ func TestLockTableWaitsForTheWritersUnderWay(t *testing.T) {
 }
 
 func TestAReaderThatHasWaitedForLockTableSeesWhatItsHolderDid(t *testing.T) {
-	t.Parallel()
 	n := nodeWithRows(t)
 	early := n.openSession("BEGIN", "SELECT FROM rows")
 	locker := n.openSession("BEGIN")
@@ -117,7 +115,6 @@ func TestAReaderThatHasWaitedForLockTableSeesWhatItsHolderDid(t *testing.T) {
 }
 
 func TestADeadlockWithAWriterUnderWayIsFound(t *testing.T) {
-	t.Parallel()
 	n := nodeWithRows(t)
 	writer := n.openSession("BEGIN", "INSERT INTO rows VALUES (-1, 0)")
 	locked := n.openSession("BEGIN", "SELECT pg_advisory_xact_lock(1)").later("LOCK rows IN SHARE MODE")
@@ -128,7 +125,6 @@ func TestADeadlockWithAWriterUnderWayIsFound(t *testing.T) {
 }
 
 func TestAKeySharerThatHasWaitedMissesTheDeletedRow(t *testing.T) {
-	t.Parallel()
 	n := nodeWithRows(t)
 	for _, id := range []string{"1", "2"} { // the first is before anybody has shared a key of the table
 		remover := n.openSession("BEGIN", "DELETE FROM rows WHERE id = "+id)
@@ -142,4 +138,13 @@ func TestAKeySharerThatHasWaitedMissesTheDeletedRow(t *testing.T) {
 		sharer.ends("SELECT FROM rows WHERE id = 3 FOR KEY SHARE", "")
 		n.expect("SELECT count(*) FROM (SELECT FROM rows WHERE id + 0 = 3 FOR UPDATE SKIP LOCKED) s", "0")
 	}
+}
+
+func TestLockTableKeepsOutTheWritersOfIdempotencyKeys(t *testing.T) {
+	const pay = "BEGIN; SET LOCAL regionfast.idempotency_key = 'k'; UPDATE rows SET v = v + 1 WHERE id = 1; COMMIT"
+	n := nodeWithRows(t)
+	locker := n.openSession("BEGIN", "LOCK regionfast.idempotency_keys IN SHARE MODE")
+	n.openSession("SET lock_timeout = '100ms'").ends(pay, "55P03")
+	locker.ends("COMMIT", "")
+	n.openSession(pay)
 }
