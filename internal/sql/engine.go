@@ -28,6 +28,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 	"regionfast/internal/kv/retry"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
@@ -70,6 +71,8 @@ type Config struct {
 	Spilling exec.Spilling
 	// LeastLoads is for tests. It has a few rows take the routes of millions, which is slow but must change no answer.
 	LeastLoads bool
+	// Way, if not nil, is for tests too. A one-shot transaction first runs in that mode, if it can.
+	Way *run.Mode
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
@@ -151,6 +154,8 @@ func NewEngine(config Config) *Engine {
 	e.loadSizes = loadSizesFor(e.budget.Limit, config.TransactionMemory)
 	if config.LeastLoads || alwaysLeastLoads {
 		e.loadSizes = leastLoadSizes
+		e.config.Spilling.WorkMemory = cmp.Or(config.Spilling.WorkMemory, 200) // a row or two
+		e.config.Spilling.TaskRows = cmp.Or(config.Spilling.TaskRows, 2)
 	}
 	e.maxCatalogBytes = max(config.Memory/32, 16<<20)
 	e.routines.Limit = int(max(config.Memory/32, 32<<20))

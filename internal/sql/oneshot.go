@@ -56,7 +56,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 	s := r.s
 	a := &r.attempt
 	r.beginAttempt(found)
-	a.policy.Mode = found.firstMode()
+	a.policy.Mode = found.firstMode(r.s.engine)
 	a.portable = s.isPortable()
 	r.queueing.OneShot = true
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
@@ -169,7 +169,7 @@ func (r *runner) prepareRerun(cause run.Cause, next run.Decision, found *shape, 
 		if err := r.awaitGates(); err != nil {
 			return err
 		}
-		a.policy.Restart(found.firstMode())
+		a.policy.Restart(found.firstMode(r.s.engine))
 	case run.WritesAfterAll:
 		a.mayAssume = true
 	case run.Overdue:

@@ -100,6 +100,8 @@ func (e *Engine) SetGroupCommit(on bool) { e.groupCommitOff.Store(!on) }
 func (r *runner) shouldShip() bool {
 	if !r.mayShip() {
 		return false
+	} else if r.s.engine.forces(run.Member) {
+		return true
 	}
 	share := &r.attempt.lastQuery.contention
 	most := share.shipsAll() && !share.mayBeExact(r.s.drawing.Until() != 0)
@@ -186,7 +188,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	}
 	switch got.fate {
 	case returned:
-		a.policy.Return(a.firstMode())
+		a.policy.Return(a.firstMode(r.s.engine))
 		return false, nil
 	case sentBack:
 		return false, nil

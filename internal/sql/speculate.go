@@ -42,10 +42,16 @@ type speculation struct {
 func (p *speculation) running() bool { return p.timer != nil }
 
 // firstMode returns the mode of a one-shot transaction's first run.
-func (found *shape) firstMode() run.Mode {
+func (found *shape) firstMode(e *Engine) run.Mode {
+	if e.forces(run.Locking) || e.forces(run.Assuming) {
+		return run.ModeOf(found.mayAssume && e.forces(run.Assuming), false)
+	}
 	maySpeculate := found.repeatable && found.lastQuery != nil && !found.lastQuery.slowness.bars(time.Now)
 	return run.ModeOf(found.mayAssume, maySpeculate)
 }
+
+// forces reports whether a test has chosen a mode: see Config.Way.
+func (e *Engine) forces(mode run.Mode) bool { return e.config.Way != nil && *e.config.Way == mode }
 
 // slowness is whether the transactions that a statement ends are too slow to speculate. One slow run proves nothing,
 // since its node may have stalled, or its parameters may be unusual. So it takes two, with no timely one between them.

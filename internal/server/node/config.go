@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionfast/internal/kv/run"
 	"regionfast/internal/server/admin"
 )
 
@@ -49,7 +50,8 @@ type Config struct {
 	PeersDir     string // see syncstamp.PeerList
 	Log          *slog.Logger
 
-	disk vfs.FS // nil but in tests, whose disk has a size: see node.space
+	way  *run.Mode // nil but in tests: see sql.Config.Way
+	disk vfs.FS    // nil but in tests, whose disk has a size: see node.space
 }
 
 var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

@@ -6,15 +6,19 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/kv/run"
 )
 
-// Seeded schedules of three sessions are compared with PostgreSQL step by step, for who waits and what each reads. Two
-// have transactions open, and the third sends each statement by itself. Whoever waits gives up, and rolls back.
+// Seeded schedules of two and three sessions are compared with PostgreSQL step by step, for who waits and what each reads.
+// One sends each statement by itself, in each way of running in turn. The others have transactions open. Whoever waits
+// gives up, and rolls back.
 //
 // Every statement takes a lock, so PostgreSQL's READ COMMITTED gives what a serializable transaction must. The statements
 // leave out what "Where we differ" in docs/sql.md lists.
@@ -23,7 +27,8 @@ var recordSchedules = flag.String("record-schedules", "", "record the schedules'
 
 const (
 	schedulesFile            = "testdata/schedules.txt"
-	schedules, scheduleSteps = 12, 24
+	schedules, scheduleSteps = 20, 24
+	firstWithTables          = 12 // from this seed on there are tableStatements, and every other schedule has two sessions
 	waited                   = "55P03"
 )
 
@@ -34,6 +39,17 @@ var lockingStatements = []string{
 	"UPDATE slots SET v = v + 1 WHERE id = %d RETURNING v",
 	"UPDATE slots SET v = v * 3 %% 101 WHERE id = %d RETURNING v",
 	"SELECT 0 FROM pg_advisory_xact_lock(%d)",
+}
+
+// tableStatements take locks that do not keep a row from changing, so they are of rows that nobody changes.
+var tableStatements = []string{
+	"SELECT id FROM parents WHERE id = %d",
+	"SELECT id FROM parents WHERE id = %d FOR KEY SHARE",
+	"SELECT id FROM parents WHERE id = %d FOR NO KEY UPDATE",
+	"SELECT id FROM parents WHERE id = %d FOR UPDATE",
+	"SELECT %d FROM lock_in('parents', 'EXCLUSIVE')",
+	"SELECT %d FROM lock_in('parents', 'ACCESS EXCLUSIVE')",
+	"SELECT %d FROM lock_in('slots', 'EXCLUSIVE')",
 }
 
 // playSchedule returns a line for each step. Only a step that is expected to wait has a timeout, so that a slow machine
@@ -49,12 +65,20 @@ func playSchedule(t *testing.T, url string, seed uint64, mayWait func(step int) 
 	run := func(who int, statement string) { openSession{t, sessions[who]}.ends(statement, "") }
 	run(0, `CREATE TABLE IF NOT EXISTS slots (id int PRIMARY KEY, name text UNIQUE, v int);
 		DELETE FROM slots; INSERT INTO slots SELECT i, i, 1 FROM generate_series(0, 2) i`)
+	statements, players := lockingStatements, len(sessions)
+	if seed >= firstWithTables {
+		statements, players = slices.Concat(lockingStatements[3:], tableStatements), 2+int(seed%2)
+		run(0, `CREATE TABLE IF NOT EXISTS parents (id int PRIMARY KEY);
+			INSERT INTO parents VALUES (0), (1), (2) ON CONFLICT DO NOTHING;
+			CREATE OR REPLACE FUNCTION lock_in(name text, mode text) RETURNS int LANGUAGE plpgsql
+			AS $$BEGIN EXECUTE format('LOCK %s IN %s MODE', name, mode); RETURN 0; END$$`)
+	}
 	run(1, "BEGIN")
 	run(2, "BEGIN")
 	random := rand.New(rand.NewPCG(seed, 0))
 	for step := range scheduleSteps {
-		who := random.IntN(len(sessions))
-		statement := fmt.Sprintf(lockingStatements[random.IntN(len(lockingStatements))], random.IntN(3))
+		who := random.IntN(players)
+		statement := fmt.Sprintf(statements[random.IntN(len(statements))], random.IntN(3))
 		end := []string{"", "", "", "", "COMMIT", "ROLLBACK"}[random.IntN(6)]
 		run(who, "SET lock_timeout = 0")
 		if mayWait(step) {
@@ -91,10 +115,19 @@ func TestSchedulesOfLocksGoAsInPostgreSQL(t *testing.T) {
 	}
 	recorded, err := os.ReadFile(schedulesFile)
 	ok(t, err)
-	for _, way := range []struct{ protocol, groups string }{{"simple_protocol", "on"}, {"cache_statement", "off"}} {
-		t.Run(way.protocol, func(t *testing.T) {
+	for name, way := range map[string]struct {
+		protocol, groups string
+		mode             *run.Mode
+	}{
+		"simple": {"simple_protocol", "on", nil}, "prepared": {"cache_statement", "off", nil}, // these speculate
+		"locking": {"cache_statement", "off", new(run.Locking)}, "assuming": {"cache_statement", "off", new(run.Assuming)},
+		"in groups": {"cache_statement", "on", new(run.Member)},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := newTestNode(t, "east").start().awaitReady()
+			n := newTestNode(t, "east")
+			n.way = way.mode
+			n.start().awaitReady()
 			n.run("ALTER SYSTEM SET regionfast.group_commit = " + way.groups)
 			url := "postgres://admin@" + n.SQL + "/regionfast?statement_timeout=40s&default_query_exec_mode=" + way.protocol
 			for seed := range uint64(schedules) {
