@@ -97,6 +97,7 @@ Entries name code as it was called when they were written. [The models](models/R
 
 ## SQL
 - [Batch jobs and long reports beside payments](batch-jobs.md)
+- [Locks that keep others out, at no cost where nobody takes them](turnstiles.md)
 - [A queue with workers in every region](queues.md)
 - [One-shot transactions run optimistically, with their answers held back](whole-transactions-in-sql.md)
 - [One array of slots, and trips as the only cost](executor.md)

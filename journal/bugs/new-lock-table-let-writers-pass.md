@@ -1,6 +1,6 @@
 # LOCK TABLE kept out only the writers that draw a serial
 
-Status: fixed.
+Status: fixed. Since [KB24](5e2a1ea6/kb24-locks-keep-too-few-out.md), a locker waits for the writers under way, and keeps out readers and schema changes.
 
 **How it showed.** Over five regions, a client locked a busy table and added it up. A little later another connection added it up
 again, and the first then committed. In PostgreSQL the two sums are the same. Here they differed for 21 of the 24 lockers that

@@ -13,13 +13,13 @@ at work would make that read fail, and at once under `lock_timeout`. A speculati
 selected. So a look-up that does select its row makes no further trip.
 
 Other conditions can be evaluated only by the statement itself, which would have to leave the queue for that, and might
-call a function twice. That was not built.
+call a function twice. That was not built. Since [KB24](5e2a1ea6/kb24-locks-keep-too-few-out.md), a SELECT with such a condition reads before it locks.
 
 **Test.** `TestALookUpWaitsOnlyForARowThatItSelects` and `TestARowThatALookUpHasNotWaitedForMustStayAsItWas` in
-`server/node`. `TestALookUpDoesNotWaitForARowThatFailsAnExpression` is expected to fail.
+`server/node`. `TestALookUpDoesNotWaitForARowThatFailsAnExpression` is for a SELECT. `TestAnUpdateDoesNotWaitForARowThatFailsAnExpression` is expected to fail.
 
 **Cost.** A transaction that has stopped waiting and also writes gets `40001` if the holder then changes the row, as
 under PostgreSQL's SERIALIZABLE. Protocol: the flag `ShowRow`.
 
-**Known issue.** Without `NOWAIT`, a locking look-up by key still waits for a locked row that fails only a condition
+**Known issue.** An UPDATE or a DELETE by key still waits for a locked row that fails only a condition
 such as `lower(name) = 'x'`, or that has over 4 KiB. Under `lock_timeout` it then fails with `55P03`.
