@@ -1,7 +1,10 @@
 package node
 
 import (
+	"errors"
 	"testing"
+
+	"regionfast/internal/check/knownbug"
 )
 
 func TestALookUpWaitsOnlyForARowThatItSelects(t *testing.T) {
@@ -42,4 +45,17 @@ func TestALookUpDoesNotWaitForARowThatFailsAnExpression(t *testing.T) {
 	if tag, code := n.openSession("BEGIN").try("SELECT FROM rows WHERE id = 1 AND abs(v) = 7 FOR UPDATE"); tag != "SELECT 0" {
 		t.Errorf("it gave %q %s", tag, code)
 	}
+}
+
+func TestAnUpdateDoesNotWaitForARowThatFailsAnExpression(t *testing.T) {
+	n := nodeWithRows(t)
+	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
+	s := n.openSession("BEGIN", "SET LOCAL lock_timeout = '500ms'")
+	var symptom error
+	if tag, code := s.try("UPDATE rows SET v = 0 WHERE id = 1 AND abs(v) = 7"); code == "55P03" {
+		symptom = errors.New("it waited until its lock_timeout")
+	} else if tag != "UPDATE 0" {
+		t.Fatalf("it gave %q %s", tag, code)
+	}
+	knownbug.Expect(t, "new-look-up-waits-for-rows-not-selected", symptom)
 }

@@ -68,7 +68,7 @@ func (l *Locks) lockTables(tables []*catalog.Table, mode int32, wait bool, await
 		l.noteTableLock(table, mode)
 	}
 	if len(ids) > 0 && awaited != 0 {
-		if got, err := l.closeTurnstiles(ids, awaited, wait); !got {
+		if got, err := l.closeTurnstiles(ids, slices.Min(closings), awaited, wait); !got {
 			return cmp.Or(err, ErrTableLocked(tables[0]))
 		}
 	}

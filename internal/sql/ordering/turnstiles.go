@@ -155,6 +155,9 @@ func (l *Locks) AwaitLockers(tables []*catalog.Table, suitsShare bool) error {
 			continue
 		}
 		wasLocked, err := l.wasEverClosed(turnstile(table.ID, anyUse))
+		if err == nil && !wasLocked {
+			wasLocked, err = l.wasEverClosed(table.ID)
+		}
 		if err != nil {
 			return err
 		} else if !wasLocked {
@@ -176,8 +179,15 @@ func (l *Locks) AwaitLockers(tables []*catalog.Table, suitsShare bool) error {
 }
 
 // closeTurnstiles keeps a use out of some tables that the transaction has locked, and waits for those under way.
-func (l *Locks) closeTurnstiles(tables []catalog.ID, use Use, wait bool) (got bool, _ error) {
+// All their gates have been closed at some timestamp, or since.
+func (l *Locks) closeTurnstiles(tables []catalog.ID, closedAt base.Timestamp, use Use, wait bool) (got bool, _ error) {
 	ctx := l.env.Context()
+	now, err := l.node.lease.Now(ctx)
+	if err != nil {
+		return false, err
+	} else if use == Writes && closedAt != 0 && now < closedAt.Add(closedFor) { // so the writers share those gates
+		return true, nil
+	}
 	ids := turnstiles(tables, use)
 	closings, err := l.node.buildGates(ctx, ids)
 	if err != nil {
@@ -188,7 +198,7 @@ func (l *Locks) closeTurnstiles(tables []catalog.ID, use Use, wait bool) (got bo
 			return false, err
 		}
 	}
-	now, err := l.node.lease.Now(ctx)
+	now, err = l.node.lease.Now(ctx)
 	if err == nil && now >= slices.Min(closings).Add(closedFor/2) {
 		_, err = l.node.WriteClosings(ctx, append(turnstiles(tables, anyUse), ids...))
 	}
