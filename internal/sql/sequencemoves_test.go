@@ -65,6 +65,23 @@ func TestNobodyDrawsWhileAMigrationMovesASequence(t *testing.T) {
 	}
 }
 
+func TestOthersDrawAgainOnceARestartIsUndone(t *testing.T) {
+	migration, _ := open(t, "CREATE SEQUENCE s")
+	other := connect(t, migration.engine)
+	other.must("SET lock_timeout = 1")
+	migration.must("BEGIN", "CREATE TABLE t ()", "SAVEPOINT a", "ALTER SEQUENCE s RESTART WITH 7", "SAVEPOINT b", "ROLLBACK TO b")
+	other.expectError("SELECT nextval('s')", "55P03")
+	migration.must("ROLLBACK TO a")
+	other.must("SET lock_timeout = '10s'")
+	other.expect("SELECT nextval('s')", "1; SELECT 1")
+	migration.expect("SELECT nextval('s')", "2; SELECT 1")
+	migration.must("ALTER SEQUENCE s RESTART WITH 9")
+	other.must("SET lock_timeout = 1")
+	other.expectError("SELECT nextval('s')", "55P03")
+	migration.must("ROLLBACK TO a", "COMMIT")
+	migration.expect("SELECT nextval('s')", "3; SELECT 1")
+}
+
 // A member of a group keeps its node's block from one run to the next, as this statement does from one call to the next.
 func TestANodeDrawsNothingBehindAMarkThatItHasShown(t *testing.T) {
 	writer, db := open(t, "CREATE SEQUENCE s")

@@ -596,7 +596,10 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	}
 	t.savepoints = t.savepoints[:i+1]
 	t.failed = false
-	return "ROLLBACK", s.returnTo(t.savepoints[i])
+	if err := s.returnTo(t.savepoints[i]); err != nil {
+		return "", err
+	}
+	return "ROLLBACK", s.reopenSequences()
 }
 
 func (s *Session) savepoint(name string) savepoint {

@@ -18,3 +18,7 @@ We did not choose to fail the commit if the position had moved, since a migratio
 
 **Cost.** Such a statement makes one more change of the catalog. Others' `nextval` and `setval` wait until the migration ends, as in
 PostgreSQL. An interactive transaction that already has locks gets `40001` instead.
+
+**Leads.** `nextval` went on waiting after `ROLLBACK TO` had undone the change. That now reopens the sequence, and `TestOthersDrawAgainOnceARestartIsUndone` fails without it.
+A change that an exception handler undoes still keeps it closed. An inserter that was open before the change gets `40001`, where PostgreSQL has the migration wait.
+We left that, since a schema change here must not wait for an idle writer.
