@@ -67,7 +67,7 @@ func (l *Locks) lockTables(tables []*catalog.Table, mode int32, wait bool, await
 		}
 		l.noteTableLock(table, mode)
 	}
-	if len(ids) > 0 && awaited != 0 {
+	if awaited != 0 && slices.ContainsFunc(ids, func(id catalog.ID) bool { return !l.keepsOut(id, awaited) }) {
 		if got, err := l.closeTurnstiles(ids, slices.Min(closings), awaited, wait); !got {
 			return cmp.Or(err, ErrTableLocked(tables[0]))
 		}

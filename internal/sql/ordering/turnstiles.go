@@ -65,6 +65,11 @@ func (l *Locks) hasLocked(table catalog.ID) bool {
 	return len(l.advisory) > 0 && l.advisory[catalog.LockKey(table)] != nil
 }
 
+// keepsOut reports whether the transaction has locked a table against a use already.
+func (l *Locks) keepsOut(table catalog.ID, use Use) bool {
+	return l.gateLock(table) != nil && (use == Writes || l.gateLock(turnstile(table, use)) != nil)
+}
+
 // wasEverClosed reports that of a gate or a turnstile.
 func (l *Locks) wasEverClosed(id catalog.ID) (bool, error) {
 	found, err := l.node.gatesOf(l.env.Context(), []catalog.ID{id}, make([]gate, 0, 1))
