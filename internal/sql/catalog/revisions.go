@@ -8,13 +8,15 @@ import (
 	"regionfast/internal/base/exprversion"
 )
 
-// Revision 2 of expressions changed only two forms: alias.* of a function that returns a scalar, and the test for NULL of
+// Revision 2 of expressions changed two forms: alias.* of a function that returns a scalar, and the test for NULL of
 // records that share a column with wider ones. A rebuild holds up writes, and may lack a setting that the index was made
 // under, so all else is spared.
 var (
 	starOfAlias  = regexp.MustCompile(`\.\s*\*`)
 	testForNull  = regexp.MustCompile(`\b(is\s+(not\s+)?|is|not)null\b`)
 	sharesColumn = regexp.MustCompile(`\b(union|values|row)\b`)
+	// It also changed what a routine returns that catches an error of a hexadecimal float, or of RETURN QUERY.
+	catchesChange = regexp.MustCompile(`(?s)\b(float[48]?|real|double|query)\b.*\bexception\s+when\b`)
 )
 
 // isUnchangedSince reports whether only revision 2 has come since a version, and neither an expression nor any routine
@@ -28,7 +30,8 @@ func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression strin
 	for texts := []string{expression}; len(texts) > 0; texts = texts[1:] {
 		text := strings.ToLower(strings.ReplaceAll(texts[0], `""`, `"`))
 		isRoutine := texts[0] != expression // which has no FROM
-		if isRoutine && starOfAlias.MatchString(text) || testForNull.MatchString(text) && sharesColumn.MatchString(text) {
+		if isRoutine && (starOfAlias.MatchString(text) || catchesChange.MatchString(text)) ||
+			testForNull.MatchString(text) && sharesColumn.MatchString(text) {
 			return false
 		}
 		unreached = slices.DeleteFunc(unreached, func(r *Routine) bool {
