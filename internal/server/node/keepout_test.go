@@ -47,7 +47,9 @@ func TestLocksKeepOutWhomTheyKeepOutInPostgreSQL(t *testing.T) {
 	const keyShare, remove = "SELECT FROM rows WHERE id = 2 FOR KEY SHARE", "DELETE FROM rows WHERE id = 2"
 	const read, write = "SELECT v FROM rows WHERE id = 2", "UPDATE rows SET v = v * 2 WHERE id = 2"
 	nodes := threeRegions(t)
-	nodes[0].run("CREATE TABLE rows (id int PRIMARY KEY, v int, u int UNIQUE)", "INSERT INTO rows VALUES (2, 0, 2)")
+	nodes[0].run("CREATE TABLE rows (id int PRIMARY KEY, v int, u int UNIQUE)", "INSERT INTO rows VALUES (2, 0, 2)",
+		"CREATE TABLE whole (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF whole DEFAULT",
+		"INSERT INTO whole VALUES (1)")
 	holder, other := nodes[1].openSession(), nodes[2].openSession()
 	for _, c := range []struct{ held, keptOut, let string }{
 		{remove, keyShare, read}, // before anybody has shared a key of the table
@@ -55,6 +57,7 @@ func TestLocksKeepOutWhomTheyKeepOutInPostgreSQL(t *testing.T) {
 		{keyShare, "UPDATE rows SET u = 7", "UPDATE rows SET u = u, v = v + 1"},
 		{keyShare, "SELECT FROM rows FOR UPDATE NOWAIT", "SELECT FROM rows FOR NO KEY UPDATE"},
 		{remove, keyShare, read},
+		{"SELECT FROM whole FOR KEY SHARE", "DELETE FROM part", "SELECT FROM part"},
 		{write, "BEGIN; LOCK rows IN SHARE MODE", keyShare},
 		{read, "BEGIN; LOCK rows NOWAIT", "BEGIN; LOCK rows IN EXCLUSIVE MODE"},
 		{"LOCK rows IN SHARE MODE", "ALTER TABLE rows ADD w int", keyShare},

@@ -12,6 +12,7 @@ func (l *Locks) MustLockKeys(table *catalog.Table) (bool, error) {
 	if !l.hasGate(table) || l.env.IsInternal() {
 		return false, nil
 	}
+	table = l.rootOf(table)
 	isNew := !l.users.has(table.ID, removesKeys)
 	if isNew {
 		l.arrive(table.ID, removesKeys)
@@ -28,6 +29,7 @@ func (l *Locks) WillShareKeys(table *catalog.Table) (allLock bool, _ error) {
 	if !l.hasGate(table) {
 		return true, nil
 	}
+	table = l.rootOf(table)
 	if allLock, err := l.wasEverClosed(turnstile(table.ID, removersLock)); allLock || err != nil {
 		return allLock, err
 	}
@@ -40,6 +42,18 @@ func (l *Locks) WillShareKeys(table *catalog.Table) (allLock bool, _ error) {
 		return true, nil
 	}
 	return true, l.closeOnce(turnstile(table.ID, removersLock))
+}
+
+// rootOf returns the table whose closings count for a partition, as its rows can be named through any ancestor.
+func (l *Locks) rootOf(table *catalog.Table) *catalog.Table {
+	for table.PartitionOf != 0 {
+		parent := catalog.Get[*catalog.Table](l.pin.Snapshot().Unnoted(), table.PartitionOf)
+		if parent == nil { // the transaction has dropped it
+			break
+		}
+		table = parent
+	}
+	return table
 }
 
 // closeOnce writes a closing unless there is one. Many sessions may try at once.
