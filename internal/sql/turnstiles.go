@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/ordering"
@@ -37,12 +38,23 @@ func (s *Session) enterTables(p *exec.Plan) error {
 			use = ordering.Writes
 		} else if slices.Contains(p.Locked, table) {
 			use = ordering.LocksRows
+		} else if !readsRowsOf(p, table) {
+			continue
 		}
 		if err := s.locks.Enter(table, use, kv.Wait); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readsRowsOf is false if a plan relies only on a table's definition, as on that of a partition's parent.
+func readsRowsOf(p *exec.Plan, table *catalog.Table) bool {
+	scans := func(s *exec.Scan) bool {
+		return s.Table.ID == table.ID || s.IsPartition && s.Table.PartitionOf == table.ID
+	}
+	names := func(need access.Need) bool { return need.Object == table }
+	return slices.ContainsFunc(p.Sources, scans) || slices.ContainsFunc(p.Needs, names)
 }
 
 // awaitLockers comes before a schema change. One that has the turn already waits for no client.
