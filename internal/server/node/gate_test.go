@@ -161,8 +161,12 @@ func TestLockTableKeepsOutEveryWayToInsertOnEveryNode(t *testing.T) {
 		"CREATE TRIGGER post AFTER INSERT ON source FOR EACH ROW EXECUTE FUNCTION post()")
 	early := nodes[1].openSession("BEGIN", insertEvent)
 	writer := nodes[2].openSession(insertEvent, "SET lock_timeout = '300ms'")
-	locker.ends("BEGIN READ ONLY;"+lockEvents, "")
-	early.ends("COMMIT", "40001")
+	locked := locker.later("BEGIN READ ONLY;" + lockEvents + "; SELECT FROM events")
+	nodes[0].awaitWaiters("1")
+	early.ends("COMMIT", "")
+	if got := <-locked; got != "SELECT 2" {
+		t.Fatalf("the locker got %s", got)
+	}
 	for _, statement := range []string{
 		insertEvent, "INSERT INTO part DEFAULT VALUES", "INSERT INTO source VALUES (1)", "UPDATE events SET id = DEFAULT",
 		"INSERT INTO events VALUES (nextval('events_id_seq'))", "DO 'BEGIN " + insertEvent + "; END'",

@@ -24,7 +24,7 @@ func TestLockTableKeepsOutEveryWayToWriteOnEveryNode(t *testing.T) {
 	early := nodes[1].openSession("BEGIN", "UPDATE items SET v = 7 WHERE id = 2")
 	interactive := nodes[1].openSession("SET lock_timeout = '300ms'", "BEGIN")
 	writer := nodes[2].openSession("UPDATE items SET v = v + 0 WHERE id = 1", "SET lock_timeout = '300ms'")
-	locker.ends("BEGIN; LOCK TABLE items IN SHARE MODE", "")
+	locker.ends(inHaste+"; LOCK TABLE items IN SHARE MODE", "")
 	interactive.ends(add, "55P03")
 	early.ends("COMMIT", "40001")
 	for _, statement := range []string{

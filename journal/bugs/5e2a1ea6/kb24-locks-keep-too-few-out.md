@@ -16,7 +16,7 @@ Status: fixed. The manual listed it as a difference, and an independent review s
 [The design](../../turnstiles.md) has the alternatives.
 
 **Test.** `server/node/keepout_test.go`, `TestALookUpDoesNotWaitForARowThatFailsAnExpression`, and the schedules that are compared with PostgreSQL.
-`TestLocksKeepOutWhomTheyKeepOutInPostgreSQL` and the look-up's test were expected failures before. Five tests of the gate relied on a locker that does not wait, and now use one that has changed the schema.
+`TestLocksKeepOutWhomTheyKeepOutInPostgreSQL` and the look-up's test were expected failures before. Seven tests of the gate relied on a locker that does not wait. Six now use one that has changed the schema, and one expects the wait.
 
 **Cost.** Those who wait in PostgreSQL now wait here, so an idle transaction holds `LOCK TABLE` up. That statement makes three more trips, one of them to every node, and one more closing,
 unless it is in SHARE mode and follows another within 4 s. For 4 s after ACCESS EXCLUSIVE, each reader makes a trip. After a gap in a node's lease on the catalog, a table's first readers may make one too.
