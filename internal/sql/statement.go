@@ -220,7 +220,7 @@ func typesOf(scope catalog.Scope, oids []types.OID) ([]*types.Type, error) {
 			list[i] = types.Unknown
 		} else {
 			list[i] = scope.Type(oid)
-			if list[i] == nil {
+			if list[i] == nil || scope.IsElsewhere(oid) {
 				return nil, sqlerr.Unsupported("a parameter of the type with OID %d", oid)
 			}
 		}

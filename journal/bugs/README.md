@@ -248,6 +248,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK12. A procedure that fails loses the notices of what it has committed](5e2a1ea6/tk12-failed-call-drops-its-notices.md)
 - [TI2. A schema change fails a report that has yet to read the table](5e2a1ea6/ti2-index-fails-a-report-before-its-first-read.md)
 - [KB27. A deleted member still passes a policy in an open transaction](5e2a1ea6/kb27-deleted-member-still-reads.md)
+- [TL4. A parameter's type shows a closed database's labels and fields](5e2a1ea6/tl4-parameter-type-of-a-closed-database.md)
 
 ## The faults of 85308f66
 

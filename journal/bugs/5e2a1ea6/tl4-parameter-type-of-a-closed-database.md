@@ -1,6 +1,6 @@
 # TL4. A parameter's type shows a closed database's labels and fields
 
-Status: open. Found by an independent test of upgrades and the operator's tools. [The fix of G6](g6-definitions-of-a-closed-database.md) misses it.
+Status: fixed. Found by an independent test of upgrades and the operator's tools. [The fix of G6](g6-definitions-of-a-closed-database.md) misses it.
 
 **The promise.** A role reads no definition in a database that it may not connect to.
 
@@ -11,3 +11,7 @@ A domain's error names its constraint. The routine in a domain's CHECK is not fo
 That showed in three runs of three, and in 5e2a1ea6. PostgreSQL shows nothing.
 
 **Cause** (inferred). The types of a Parse message are not put to `Scope.IsElsewhere`. `pg_partition_tree` also takes such an OID, but shows only numbers.
+
+**Fix.** A parameter's type is put to `Scope.IsElsewhere` too, and then counts as unknown.
+
+**Test.** `TestAParameterCannotHaveATypeOfAnotherDatabase` fails without the fix.
