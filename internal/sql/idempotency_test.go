@@ -11,7 +11,7 @@ func TestAKeyThatIsSetAloneIsNotUsedUp(t *testing.T) {
 	c, _ := open(t, `CREATE TABLE pay (id int); PREPARE keyed AS SELECT `+setKeyK+`;
 		CREATE FUNCTION use_key() RETURNS text LANGUAGE sql AS $$ SELECT `+setKeyK+` $$`)
 	for _, lone := range []string{
-		"SELECT " + setKeyK, "SELECT use_key()", "EXECUTE keyed", "DO $$ BEGIN PERFORM " + setKeyK + "; END $$",
+		"SELECT " + setKeyK, "SELECT use_key()", "EXECUTE keyed", "EXECUTE keyed; COMMIT", "DO $$ BEGIN PERFORM " + setKeyK + "; END $$",
 		"SET lock_timeout = '1s'; SELECT set_config('app.tenant', '7', false), " + setKeyK + "; SHOW lock_timeout",
 	} {
 		c.expectError(lone, "25P01")

@@ -543,6 +543,7 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "AND CHAIN can only be used in transaction blocks")
 	} else if !t.explicit {
 		s.warn(sqlerr.NoActiveSQLTransaction, "there is no transaction in progress")
+		s.refuseLoneKey()
 	}
 	tag = "ROLLBACK"
 	if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {

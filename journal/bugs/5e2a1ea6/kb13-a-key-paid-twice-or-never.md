@@ -17,3 +17,6 @@ A procedure that sets a key itself, and then ends the transaction, goes on with 
 **Test.** `sql/idempotency_test.go`. Without the fix all of it fails, but for the function that declines.
 
 **Cost.** A program that used a key up with a lone `set_config` needs a BEGIN and a COMMIT. Three of the examples did, and so did `verify`.
+
+**A later lead.** A lone key that was followed by a `COMMIT` with no `BEGIN` was still used up. It is now refused in the
+same way.
