@@ -110,7 +110,9 @@ func folderOf(number int) string     { return fmt.Sprintf("%06d/", number) }
 func manifestName(number int) string { return folderOf(number) + "manifest.json" }
 
 // claimName is the file that makes a number one backup's own. Nothing reads it.
-func claimName(number int) string { return folderOf(number) + "begun" }
+func claimName(number int) string { return folderOf(number) + claimFile }
+
+const claimFile = "begun"
 
 func (a *Archive) putManifest(ctx context.Context, m *Manifest) error {
 	body, err := json.Marshal(m)

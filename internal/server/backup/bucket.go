@@ -25,8 +25,7 @@ import (
 type bucket struct {
 	objects   *blob.Bucket
 	hasRegion bool
-	// singleWriter is the operator's word that only one command writes at a time, so that the store need not obey
-	// If-None-Match.
+	// singleWriter says that the store need not obey If-None-Match: see agree.go.
 	singleWriter bool
 	patience     time.Duration // storePatience, but in tests
 }
@@ -94,6 +93,8 @@ func (b *bucket) create(ctx context.Context, name string, data []byte) error {
 			return fs.ErrExist
 		} else if gcerrors.Code(err) != gcerrors.NotFound {
 			return err
+		} else if isContested(name) {
+			return b.createByVote(ctx, name, data)
 		}
 	}
 	err := b.write(ctx, name, data, !b.singleWriter)

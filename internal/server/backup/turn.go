@@ -34,7 +34,9 @@ const (
 )
 
 // turnsFolder is a cluster's own, so that a place which has been cleared of its backups can serve another.
-func turnsFolder(cluster string) string { return "turns/" + checksum([]byte(cluster))[:16] + "/" }
+func turnsFolder(cluster string) string { return allTurnsFolder + checksum([]byte(cluster))[:16] + "/" }
+
+const allTurnsFolder = "turns/"
 
 func turnName(cluster string, number int64) string {
 	return fmt.Sprintf("%s%08d/%012d", turnsFolder(cluster), number/turnsPerFolder, number)
