@@ -250,6 +250,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [KB27. A deleted member still passes a policy in an open transaction](5e2a1ea6/kb27-deleted-member-still-reads.md)
 - [TL4. A parameter's type shows a closed database's labels and fields](5e2a1ea6/tl4-parameter-type-of-a-closed-database.md)
 - [KB26. Two commands replaced each other's files under `single_writer`](5e2a1ea6/kb26-two-writers-replaced-files.md)
+- [KB22. A partition key or a domain rested on another machine's results](5e2a1ea6/kb22-stored-results-of-other-machines.md)
 
 ## The faults of 85308f66
 

@@ -12,7 +12,7 @@ import (
 //
 //   - An index is Stale, so that no query reads it, and no write relies on it, until it has been rebuilt.
 //   - A generated column is Outdated, until its values have been compared, and those renewed that we had made wrong.
-//   - A CHECK is Doubted, and so is a partition, until it has been compared with the rows.
+//   - A CHECK is Doubted, and so is a partition or a table with a domain, until it has been compared with the rows.
 //
 // Every node finds the same marks, so that takes no transaction, and there is no moment before it: not after an upgrade,
 // and not after a restore. The next change of the table stores the marks that are left, under this version.
@@ -40,6 +40,9 @@ func (s *Snapshot) outdate(t *Table, above []*Table, writer exprversion.Version)
 	}
 	for _, c := range t.Columns {
 		c.Outdated = c.Outdated || differs(t, c.Generated)
+		for domain := s.Domain(c.Domain); domain != nil; domain = s.Domain(domain.Columns[0].Domain) {
+			t.Doubted = t.Doubted || slices.ContainsFunc(domain.Checks, func(c *Check) bool { return differs(domain, c.Expr) })
+		}
 	}
 	for _, index := range t.Indexes {
 		// The values of an Outdated column may be about to become duplicates.

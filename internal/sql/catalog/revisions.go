@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 
 	"regionfast/internal/base/exprversion"
@@ -26,27 +25,13 @@ func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression strin
 	if writer.Revision != 2 || writer != exprversion.Current {
 		return false
 	}
-	unreached := All[*Routine](s)
-	for texts := []string{expression}; len(texts) > 0; texts = texts[1:] {
-		text := strings.ToLower(strings.ReplaceAll(texts[0], `""`, `"`))
-		isRoutine := texts[0] != expression // which has no FROM
+	for i, text := range s.WithCallees(expression) {
+		text = strings.ToLower(text)
+		isRoutine := i > 0 // an expression has no FROM
 		if isRoutine && (starOfAlias.MatchString(text) || catchesChange.MatchString(text)) ||
 			testForNull.MatchString(text) && sharesColumn.MatchString(text) {
 			return false
 		}
-		unreached = slices.DeleteFunc(unreached, func(r *Routine) bool {
-			reached := HasWord(text, r.Name)
-			if reached {
-				texts = append(texts, r.Body)
-			}
-			return reached
-		})
 	}
 	return true
-}
-
-// HasWord reports whether a text in lower case holds a name, other than as part of a longer one.
-func HasWord(text, name string) bool {
-	name = strings.ToLower(name)
-	return strings.Contains(text, name) && regexp.MustCompile(`(^|\W)`+regexp.QuoteMeta(name)+`($|\W)`).MatchString(text)
 }

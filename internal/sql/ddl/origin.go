@@ -24,7 +24,7 @@ func (d *change) originOf(text string) *catalog.Origin {
 	if text == "" || !ok {
 		return nil
 	}
-	reached := settings.Fold(strings.Join(d.withCallees(text), " "))
+	reached := settings.Fold(strings.Join(d.Scope().WithCallees(text), " "))
 	origin := new(catalog.Origin)
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if settings.ShapesResults(name) && (!settings.IsCustom(name) || strings.Contains(reached, name)) {

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"regionfast/internal/sql/catalog"
-	"regionfast/internal/sql/types"
 )
 
 // castTarget finds the names of types in a stored expression. Only there can it name a relation, for its row's type.
@@ -31,15 +30,15 @@ func (d *change) sameReach(trial catalog.PendingElement) bool {
 		for _, object := range objects {
 			switch o := object.(type) {
 			case *catalog.Routine:
-				if reached[o] || !catalog.HasWord(all, o.Name) {
+				if reached[o] || !hasWord(all, o.Name) {
 					continue
 				} else if !ours.Has(o) || !theirs.Has(o) {
 					return false
 				}
 				reached[o] = true
-				texts = append(texts, routineText(ours, o))
+				texts = append(texts, ours.RoutineText(o))
 			case *catalog.Table:
-				if reached[o] || !catalog.HasWord(relations, o.Name) && !(o.IsType() && catalog.HasWord(all, o.Name)) {
+				if reached[o] || !hasWord(relations, o.Name) && !(o.IsType() && hasWord(all, o.Name)) {
 					continue
 				} else if !sameRelation(catalog.Get[*catalog.Table](ours, o.ID), catalog.Get[*catalog.Table](theirs, o.ID)) {
 					return false
@@ -52,18 +51,15 @@ func (d *change) sameReach(trial catalog.PendingElement) bool {
 	return true
 }
 
+// hasWord reports whether a text in lower case holds a name, other than as part of a longer one.
+func hasWord(text, name string) bool {
+	name = strings.ToLower(name)
+	return strings.Contains(text, name) && regexp.MustCompile(`(^|\W)`+regexp.QuoteMeta(name)+`($|\W)`).MatchString(text)
+}
+
 func sameRelation(a, b *catalog.Table) bool {
 	return a != nil && b != nil && a.Name == b.Name && a.Parent == b.Parent && slices.EqualFunc(a.Columns, b.Columns, sameColumn) &&
 		(a.View == nil || b.View == nil || a.View.Query == b.View.Query)
-}
-
-// routineText returns a text with the names of what a routine uses.
-func routineText(s *catalog.Snapshot, r *catalog.Routine) string {
-	text := r.Body + " " + nameOfType(s, r.Result)
-	for _, p := range r.Params {
-		text += " " + p.Default + " " + nameOfType(s, p.TypeOID)
-	}
-	return text
 }
 
 // relationText returns a text with the names of what a view, a domain or a composite type uses.
@@ -73,7 +69,7 @@ func relationText(s *catalog.Snapshot, t *catalog.Table) string {
 		text = t.View.Query
 	}
 	for _, c := range t.Columns {
-		text += " " + nameOfType(s, c.TypeOID)
+		text += " " + s.NameOfType(c.TypeOID)
 	}
 	if t.Kind == catalog.Domain {
 		for _, c := range t.Checks {
@@ -81,12 +77,4 @@ func relationText(s *catalog.Snapshot, t *catalog.Table) string {
 		}
 	}
 	return text
-}
-
-// nameOfType returns the name of a domain, a composite type or a row's type, and nothing for other types.
-func nameOfType(s *catalog.Snapshot, oid types.OID) string {
-	if t := catalog.Get[*catalog.Table](s, oid); t != nil {
-		return t.Name
-	}
-	return ""
 }

@@ -94,6 +94,10 @@ func (b *builder) prunable(table *catalog.Table, whole *exec.Scan, filters []*ex
 	if ranges == nil || table.Partitioning.Strategy == partition.Hash && slices.ContainsFunc(ranges, partial) {
 		return nil
 	}
+	// Another node may have put a row into the next partition.
+	if slices.ContainsFunc(table.Partitioning.Keys, func(k catalog.IndexKey) bool { return b.Scope.Unnoted().DependsOnMachine(k.Expr) }) {
+		return nil
+	}
 	// The spans of neighbouring keys would be merged, but points are not, and each key has a hash of its own.
 	return &exec.Scan{Index: key.Def, Ranges: ranges, Point: table.Partitioning.Strategy == partition.Hash}
 }
