@@ -56,6 +56,7 @@ type batchJob struct {
 	hasBegun bool           // that run has come to its first plan
 	isLast   bool           // the running plan is no statement's argument, and no message that takes long follows
 	writes   bool
+	scans    bool // it has read some span
 	// lone is the plan of the run's statement, if it has no other. So is plain, if it scans and writes, and calls
 	// nothing that has effects.
 	lone, plain *exec.Plan
@@ -117,6 +118,7 @@ func (r *runner) noteRead(read exec.Read) error {
 		sum.unkeyed += read.Rows
 		sum.ranged = true
 	}
+	a.job.scans = a.job.scans || !read.Point
 	sum.whole = sum.whole || read.Whole
 	sum.changed = sum.changed || read.Changed
 	if sum.unkeyed < longRows || sum.changed || a.job.reserving != reservingUnconsidered || a.job.plain == nil {
@@ -243,10 +245,12 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 		job.reserving = reservingFailed
 	}
 	var suspects []tableReads
+	keepsLosing := false // then a few rows by key are no reason to stop their table's writers, but a reservation stops none
 	if writes := job.writes || r.attempt.keyed; writes && job.snapshot != 0 && job.reserving != reservingWanted && mayBeOfReads(failure) {
 		suspects = job.suspects(r.attempt.policy.Losses())
+		keepsLosing = job.scans && r.attempt.policy.Losses() >= lossesIfRanged
 	}
-	if suspects != nil && r.mayReserve() {
+	if (suspects != nil || keepsLosing) && r.mayReserve() {
 		if !slices.Contains(r.s.areWrittenSince(job.plain.Targets, job.snapshot), true) {
 			job.reserving = reservingWanted
 			suspects = nil

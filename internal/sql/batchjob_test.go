@@ -33,6 +33,20 @@ func writesTable(t kv.Txn) (writes bool) {
 	return writes
 }
 
+// Reserve stands for a commit at the snapshot, which no later payment fails.
+func (t backdatingTxn) Reserve(context.Context, []kv.KeySet, bool) (bool, error) {
+	t.db.pay = func() {}
+	return true, nil
+}
+
+type backdating struct{ *busy }
+
+type backdatingTxn struct{ busyTxn }
+
+func (r backdating) Begin(options kv.Options) kv.Txn {
+	return backdatingTxn{busyTxn{r.DB.Begin(options), r.busy}}
+}
+
 func (t busyTxn) Commit(ctx context.Context) error {
 	writesTable := writesTable(t)
 	if writesTable && t.Holds(catalog.Gates) {
@@ -88,6 +102,17 @@ func TestABatchJobFinishesBesidePayments(t *testing.T) {
 				payer.expect("SELECT sum(v) > 0 AND sum(v) = (SELECT sum(v) FROM saved) FROM accounts", "t; SELECT 1")
 			}
 		})
+	}
+}
+
+func TestAJobOnTheNewestRowOfABusyAccountStopsNoPayment(t *testing.T) {
+	payer, db := open(t, "CREATE TABLE entries (account int, id serial, PRIMARY KEY (account, id)); CREATE TABLE closes (id int)",
+		"INSERT INTO entries VALUES (1)")
+	cluster := backdating{&busy{DB: db, pay: func() { payer.must("INSERT INTO entries VALUES (1)") }}}
+	job := connect(t, newEngine(t, cluster, cluster))
+	job.expect("INSERT INTO closes SELECT id FROM entries WHERE account = 1 ORDER BY id DESC LIMIT 1", "INSERT 0 1")
+	if cluster.stopped > 0 {
+		t.Error("it locked the table")
 	}
 }
 

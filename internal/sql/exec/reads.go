@@ -11,6 +11,7 @@ type Read struct {
 	Table   *catalog.Table
 	Rows    int
 	Keyed   bool // they were found by the values of an index's first columns
+	Point   bool // by those of all its columns
 	Whole   bool // the scan has no bound and no limit
 	Changed bool // the statement updates or deletes rows of the table
 }
@@ -24,7 +25,7 @@ func (s *Scan) noteRead(c *Context, rows int) {
 		return
 	}
 	err := c.Session.NoteRead(Read{
-		Table: s.Table, Rows: rows,
+		Table: s.Table, Rows: rows, Point: s.Point,
 		Keyed:   s.Search != nil || len(s.Ranges) > 0 && len(s.Ranges[0].Equal) > 0,
 		Whole:   s.Search == nil && len(s.Ranges) == 0 && s.Wanted == nil,
 		Changed: slices.Contains(c.plan.Changes, s.Table),
