@@ -34,8 +34,11 @@ func Update(ctx context.Context, db DB, work func(Txn) error) (err error) {
 
 // Now returns a timestamp that is above that of every commit which has been acknowledged, unless this node's clock
 // has just been paused. It makes no trip, and is only for callers to whom a lower timestamp does no harm.
-func Now(ctx context.Context, db DB) (base.Timestamp, error) {
-	txn := db.Begin(Options{Began: base.LongAgo})
+func Now(ctx context.Context, db DB) (base.Timestamp, error) { return NowAfter(ctx, db, base.LongAgo) }
+
+// NowAfter returns a timestamp that is above every commit which was acknowledged before a moment.
+func NowAfter(ctx context.Context, db DB, moment base.Moment) (base.Timestamp, error) {
+	txn := db.Begin(Options{Began: moment})
 	defer txn.Rollback()
 	return txn.Snapshot(ctx, 0)
 }

@@ -77,3 +77,33 @@ func TestNothingThatRestsOnTheCatalogIsAnsweredWithoutWitnesses(t *testing.T) {
 		t.Error("a password is checked without witnesses")
 	}
 }
+
+// sharingTrips is a database in which a transaction that would ask witnesses of its own gets no timestamp.
+type sharingTrips struct {
+	kv.DB
+	strict *atomic.Bool
+}
+
+func (db sharingTrips) Begin(options kv.Options) kv.Txn {
+	if options.Began == 0 && db.strict.Load() {
+		return timeless{db.DB.Begin(options)}
+	}
+	return db.DB.Begin(options)
+}
+
+type timeless struct{ kv.Txn }
+
+func (timeless) Snapshot(context.Context, base.Timestamp) (base.Timestamp, error) {
+	return 0, kv.ErrTooLarge // which nobody tries again
+}
+
+// Such a trip would make an exact commit late, and a member of a group would make it in its turn.
+func TestAWholeTransactionMakesNoSecondTripToTheWitnesses(t *testing.T) {
+	db, strict := memkv.New(), new(atomic.Bool)
+	c := connect(t, newEngine(t, sharingTrips{db, strict}, db))
+	c.must("CREATE TABLE t (id int PRIMARY KEY, v bigint); INSERT INTO t VALUES (1, 0)", "NOTIFY paid")
+	strict.Store(true)
+	defer strict.Store(false)
+	c.must("UPDATE t SET v = v + 1 WHERE id = 1; NOTIFY paid")
+	c.must("UPDATE t SET v = txid_current() WHERE id = 1")
+}

@@ -15,7 +15,7 @@ const (
 
 func (s *Session) transactionNumber([]types.Value) (types.Value, error) {
 	for s.txn.number == 0 {
-		now, err := kv.ConfirmedNow(s.env.Context, s.engine.config.DB)
+		now, err := kv.NowAfter(s.env.Context, s.engine.config.DB, s.runner.Asked())
 		if err != nil {
 			return types.Null, err
 		}

@@ -64,12 +64,8 @@ func NewHub(life func() context.Context, db kv.DB, cluster kv.Cluster, node base
 	}
 }
 
-// now returns the cluster's time. It makes no trip.
-func (h *Hub) now(ctx context.Context) (base.Timestamp, error) {
-	txn := h.db.Begin(kv.Options{})
-	defer txn.Rollback()
-	return txn.Snapshot(ctx, 0)
-}
+// now returns the cluster's time. It makes no trip, since a deadline that is too early only costs another attempt.
+func (h *Hub) now(ctx context.Context) (base.Timestamp, error) { return kv.Now(ctx, h.db) }
 
 func signal(c chan struct{}) {
 	select {
