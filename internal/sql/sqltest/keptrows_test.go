@@ -19,13 +19,15 @@ func TestAVariableKeepsEachValueInItsOwnColumn(t *testing.T) {
 		"ALTER TABLE rate DROP junk, ALTER cents TYPE text":                                                  "(2,250)",
 		"ALTER TABLE rate ADD n int NOT NULL DEFAULT 5":                                                      "(2,8,250,5)",
 		"ALTER TABLE rate DROP cents, ADD cents int":                                                         "(2,8,)",
-		"ALTER TABLE rate RENAME cents TO x; ALTER TABLE rate RENAME junk TO cents; r.x := r.cents + 1":      "(2,8,251)",
+		"ALTER TABLE rate RENAME cents TO x; ALTER TABLE rate RENAME junk TO cents; r.cents := r.cents + 1":  "(2,8,251)",
 		"BEGIN ALTER TABLE rate DROP junk; PERFORM 1 / (r.id - 1); EXCEPTION WHEN division_by_zero THEN END": "(2,8,250)",
 	} {
 		expect(t, c, rates+`
 			DO $$ DECLARE r rate; BEGIN SELECT * INTO r FROM rate; `+change+`; r.id := 2; INSERT INTO rate VALUES (r.*); END $$
 			SELECT FROM rate WHERE rate::text = '`+want+`' => SELECT 1`)
 	}
+	expect(t, c, rates+`
+		DO $$ DECLARE r rate; BEGIN SELECT * INTO r FROM rate; ALTER TABLE rate RENAME cents TO x; r.x := 1; END $$ => ERROR 42703`)
 }
 
 func TestAVariableOfADroppedTableTakesNoRowOfOtherColumns(t *testing.T) {
