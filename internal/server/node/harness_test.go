@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,8 +77,19 @@ type testNode struct {
 	exit   func() error // waits
 }
 
+var (
+	firstAddress   = rand.Int64N(1 << 30) // so that two runs seldom meet
+	addressesTaken atomic.Int64
+)
+
+// freshAddress returns a loopback address that no other node of this run has had.
+func freshAddress() string {
+	n := firstAddress + addressesTaken.Add(1)
+	return fmt.Sprintf("127.%d.%d.%d", 200+n/250/256%50, n/250%256, 1+n%250)
+}
+
 func newTestNode(t *testing.T, region string) *testNode {
-	dir, ip := t.TempDir(), fmt.Sprintf("127.%d.%d.%d", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(250))
+	dir, ip := t.TempDir(), freshAddress()
 	n := &testNode{t: t, ip: ip, logged: &logBuffer{}}
 	n.Config = Config{
 		Data: filepath.Join(dir, "data"), SyncStampDir: filepath.Join(dir, "witness"), Region: region, Memory: 128 << 20,
