@@ -24,26 +24,12 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
-- [KB25. The feed reorders a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (open)
-- [F4. Notifications of payments to one account can come out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md) (open)
-- [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md) (open)
-- [KB25. The feed reorders a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (open)
-- [F4. Notifications of payments to one account can come out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md) (open)
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [KB24. FOR KEY SHARE and LOCK TABLE keep out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md) (partly fixed).
-  `FOR KEY SHARE` blocks nobody. `LOCK TABLE` keeps out no reader and no schema change. Transactions stay serializable.
-- [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
-  `LOCK TABLE` does not wait for the writers under way, but fails them with `40001`. It can stop a hot account for
-  about 4 s, and keeps out no reader and no schema change.
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
-  It and the next two come from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [TI2. A schema change fails a report that has yet to read the table](5e2a1ea6/ti2-index-fails-a-report-before-its-first-read.md) (open)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   That lasts for about 4 s.
-- [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (open).
-  An open transaction that has made a temporary table holds a superuser up for some 15 s.
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).
   If the surviving nodes are short of CPU, some ranges may take no write for over 10 s after a region is lost, and
   the backlog may not drain until it is back. Keep the load at or below half of the peak.
@@ -101,7 +87,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TK11. A subscription stopped at a CHECK that builds SQL from another table](5e2a1ea6/tk11-check-with-a-syntax-error.md)
 - [DROP DATABASE left its replication slots](5e2a1ea6/drop-database-leaves-slots.md)
 - [KB19. A serial can be below one that an open transaction drew earlier](5e2a1ea6/kb19-serial-below-an-open-transactions.md)
-- [KB24. FOR KEY SHARE and LOCK TABLE keep out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md)
+- [KB24, KB53, KB56. FOR KEY SHARE and LOCK TABLE kept out fewer than in PostgreSQL](5e2a1ea6/kb24-locks-keep-too-few-out.md)
 - [TJ1. Old idempotency keys could not be deleted in batches](5e2a1ea6/tj1-keys-pass-no-gate.md)
 - [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md)
 - [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)
