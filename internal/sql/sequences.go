@@ -188,6 +188,18 @@ func (s *Session) endDrawing() {
 	}
 }
 
+// maxSettling is well over the 1.2 s that a value's time can lie ahead. Only a node that has lost the time waits so long.
+const maxSettling = 3 * time.Second
+
+// settleDraws comes before a batch's answers, so that whatever another client draws after those is higher.
+func (s *Session) settleDraws() {
+	if until := s.drawing.TakeUnsettled(); until != 0 {
+		ctx, cancel := context.WithTimeout(s.ctx, maxSettling)
+		defer cancel()
+		_ = s.engine.config.Cluster.AwaitPast(ctx, until) // a commit waits for it again
+	}
+}
+
 // ownPosition is where a sequence is for a transaction that has altered it, and then drawn values that go back.
 // Others must not go on from there unless it commits, or they would repeat values.
 type ownPosition struct {

@@ -340,9 +340,7 @@ func (s *Session) runBatch(ctx context.Context, requests []Request) error {
 			s.keepAnswers()
 		}
 	}
-	if until := s.drawing.TakeUnsettled(); until != 0 {
-		_ = s.engine.config.Cluster.AwaitPast(s.ctx, until) // it fails only if the client has stopped waiting
-	}
+	s.settleDraws()
 	s.timedRequest, s.runningRequest = nil, nil
 	for _, st := range s.steps {
 		if st.copied != nil {
