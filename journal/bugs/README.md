@@ -237,6 +237,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TL4. A parameter's type shows a closed database's labels and fields](5e2a1ea6/tl4-parameter-type-of-a-closed-database.md)
 - [KB26. Two commands replaced each other's files under `single_writer`](5e2a1ea6/kb26-two-writers-replaced-files.md)
 - [KB22. A partition key or a domain rested on another machine's results](5e2a1ea6/kb22-stored-results-of-other-machines.md)
+- [KB63. A refresh failed a running backup](5e2a1ea6/kb63-refresh-failed-a-backup.md)
 
 ## The faults of 85308f66
 
