@@ -74,7 +74,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are accepted.
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
-- [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md) (open).
 
 ## Fixed since 5e2a1ea6
 
@@ -238,6 +237,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [KB26. Two commands replaced each other's files under `single_writer`](5e2a1ea6/kb26-two-writers-replaced-files.md)
 - [KB22. A partition key or a domain rested on another machine's results](5e2a1ea6/kb22-stored-results-of-other-machines.md)
 - [KB63. A refresh failed a running backup](5e2a1ea6/kb63-refresh-failed-a-backup.md)
+- [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md)
 
 ## The faults of 85308f66
 

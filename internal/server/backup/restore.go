@@ -72,6 +72,9 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 	if err == nil {
 		err = checkWhole(r.catalog.Withheld())
 	}
+	if err == nil {
+		r.asked, err = c.placementIn(ctx, r.catalog.Snapshot)
+	}
 	for i := 0; i < len(catalogRows) && err == nil; i++ {
 		row := &catalogRows[i]
 		row.value, err = catalog.AsRestored(row.key, row.value, max(c.until, c.Manifests[0].At))
@@ -182,6 +185,7 @@ type restoration struct {
 	*Chain
 	job     *job
 	catalog *catalog.Replayed
+	asked   placement
 	// garbage is the keys of tables that had been dropped, in order. A chain can have their rows, since a drop deletes
 	// none.
 	garbage []base.Span
@@ -252,7 +256,7 @@ func (r *restoration) replay(ctx context.Context) error {
 
 // splits returns the keys at which a range must start: those that were asked for, and the bounds of the tables.
 func (r *restoration) splits() [][]byte {
-	keys := slices.DeleteFunc(slices.Clone(r.Manifests[0].Splits),
+	keys := slices.DeleteFunc(slices.Clone(r.asked.splits),
 		func(key []byte) bool { return r.isGarbage(base.Key(key)) })
 	for _, bound := range r.catalog.Bounds() {
 		keys = append(keys, []byte(bound))
@@ -287,7 +291,7 @@ func (r *restoration) place(ctx context.Context, node *Client) (homeless []strin
 	if err := atKeys(ctx, node, opSplit, slices.Concat(r.splits(), r.cuts())); err != nil {
 		return nil, err
 	}
-	for _, home := range r.Manifests[0].Homes {
+	for _, home := range r.asked.homes {
 		reply, err := node.ask(ctx, message{op: opHome, text: home.Region, spans: []base.Span{{Start: base.Key(home.Start), End: base.Key(home.End)}}})
 		if err != nil {
 			return nil, err

@@ -2,7 +2,6 @@ package placing
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"regionfast/internal/base"
@@ -45,7 +44,7 @@ func (p *Placer) setHomeOfRows(table *catalog.Table, span base.Span, region stri
 			p.env.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, message, leavers[i].Name).
 				WithHint("See regionfast.table_groups. regionfast.place_apart() gives a table ranges of its own."))
 		} else if separated.ID == table.ID {
-			span = moveSpan(span, table.Primary, separated.Primary)
+			span = catalog.MoveSpan(span, table.Primary, separated.Primary)
 		}
 	}
 	if err := cluster.SetHome(p.env.Context(), span, region); err != nil {
@@ -117,14 +116,14 @@ func (p *Placer) copyPlacement(from, to *catalog.Index, ranges []kv.RangeStatus)
 	var homes []home
 	for _, key := range p.asked.splits {
 		if from.Span().Contains(key) {
-			p.asked.splits = append(p.asked.splits, moveKey(key, from, to))
+			p.asked.splits = append(p.asked.splits, catalog.MoveKey(key, from, to))
 		}
 	}
 	for _, r := range ranges {
 		if !r.Span.Overlaps(from.Span()) {
 			continue
 		}
-		span := moveSpan(r.Span.Intersect(from.Span()), from, to)
+		span := catalog.MoveSpan(r.Span.Intersect(from.Span()), from, to)
 		if r.Pinned {
 			p.asked.splits = append(p.asked.splits, span.Start)
 		}
@@ -143,17 +142,4 @@ func (p *Placer) copyPlacement(from, to *catalog.Index, ranges []kv.RangeStatus)
 		}
 	}
 	return nil
-}
-
-// moveKey returns the key of one index that begins with the same values as a key, or the end, of another.
-func moveKey(key base.Key, from, to *catalog.Index) base.Key {
-	values, ok := strings.CutPrefix(string(key), string(from.Prefix()))
-	if !ok {
-		return to.Span().End
-	}
-	return to.Prefix() + base.Key(values)
-}
-
-func moveSpan(span base.Span, from, to *catalog.Index) base.Span {
-	return base.Span{Start: moveKey(span.Start, from, to), End: moveKey(span.End, from, to)}
 }

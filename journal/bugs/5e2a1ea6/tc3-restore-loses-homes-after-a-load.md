@@ -1,6 +1,6 @@
 # TC3. A restore to a moment after a large COPY loses the table's splits and homes
 
-Status: open. Found by an independent test of the operator's tools.
+Status: fixed. Found by an independent test of the operator's tools.
 
 **How it shows.** A load keeps its table's splits and homes, and `restore --at` promises those of the backup before the moment.
 
@@ -19,4 +19,7 @@ keys that no table has. Any other load that moves a table should do the same.
 
 **Meanwhile.** Take a backup after such a load, or call `split_at` and `set_home` again after the restore.
 
-**Test.** `TestARestoreToAMomentAfterALoadKeepsTheHomes` in `server/node` is expected to fail.
+**Test.** `TestARestoreToAMomentAfterALoadKeepsTheHomes` in `server/node` fails without the fix.
+
+**Fix.** A restore compares the backup's catalog with that of its moment, and moves the splits and homes of each table that
+has been loaded in between.
