@@ -54,3 +54,9 @@ func TestPlantedBugs(t *testing.T) {
 		})
 	}
 }
+
+func TestPlantedBugsStillFit(t *testing.T) {
+	for _, bug := range plantedBugs {
+		planted.Source(t, bug.file, bug.right)
+	}
+}
