@@ -41,10 +41,11 @@ type wire struct {
 
 // served is a replica's answer to a read.
 type served struct {
-	by    base.NodeID
-	when  time.Duration
-	asked *rpc.Request
-	reply rpc.Reply
+	by     base.NodeID
+	when   time.Duration
+	asked  *rpc.Request
+	reply  rpc.Reply
+	isLate bool // see outlivesItsJob
 }
 
 func isRequest(m world.Message) bool { return m.Port >= host.ShardPort && m.Data[0] == rpc.RequestTag }
@@ -173,8 +174,9 @@ func (c *cluster) onReplies(m world.Message) {
 	for coder := codec.Reader(append([]byte(nil), m.Data...)); coder.More(); {
 		var reply rpc.Reply
 		reply.Code(coder)
-		if reply.Status == rpc.OK && c.asked[reply.ID] != nil && !c.outlivesItsJob(c.asked[reply.ID]) {
-			c.served = append(c.served, served{m.From.Node, c.Now(), c.asked[reply.ID], reply})
+		if reply.Status == rpc.OK && c.asked[reply.ID] != nil {
+			q := c.asked[reply.ID]
+			c.served = append(c.served, served{m.From.Node, c.Now(), q, reply, c.outlivesItsJob(q)})
 		} else if reply.Status == rpc.Stored {
 			c.checkStored(m.From.Node, &reply)
 		}
@@ -277,39 +279,48 @@ func (c *cluster) checkWire(order *history.Order) error {
 		if q.Flags&rpc.Holding != 0 && q.Kind != rpc.Lock {
 			place = order.PlaceOfReserved(q.Time, q.Owner.Gateway)
 		}
-		wrong := func(what any, got, want string) string {
-			return fmt.Sprintf("at %v, n%d read %q of r%d at %d (place %d, flags %b) as %s, and not %s", s.when, s.by, what, q.Range, q.Time, place, q.Flags, got, want)
+		if err := s.check(order, place); err != nil && (!s.isLate || s.check(order, order.Place(q.Time)) != nil) {
+			return err
 		}
-		for i, it := range q.Items[:min(len(q.Items), len(s.reply.Rows))] { // the gateway asks again for the rest
-			if got, want := s.reply.Rows[i].Row, order.Row(it.Key, place); !history.Same(got, want) {
-				return fmt.Errorf("%s%s", wrong(it.Key, history.Show(got), history.Show(want)), order.Near(it.Key, place))
+	}
+	return nil
+}
+
+// check demands that a read saw exactly the commits before a place.
+func (s served) check(order *history.Order, place int) error {
+	q := s.asked
+	wrong := func(what any, got, want string) string {
+		return fmt.Sprintf("at %v, n%d read %q of r%d at %d (place %d, flags %b) as %s, and not %s", s.when, s.by, what, q.Range, q.Time, place, q.Flags, got, want)
+	}
+	for i, it := range q.Items[:min(len(q.Items), len(s.reply.Rows))] { // the gateway asks again for the rest
+		if got, want := s.reply.Rows[i].Row, order.Row(it.Key, place); !history.Same(got, want) {
+			return fmt.Errorf("%s%s", wrong(it.Key, history.Show(got), history.Show(want)), order.Near(it.Key, place))
+		}
+	}
+	if q.Kind != rpc.Scan {
+		return nil
+	}
+	var got, want []kv.Pair
+	for _, r := range s.reply.Rows {
+		got = append(got, kv.Pair{Key: r.Key, Row: r.Row})
+	}
+	if q.Flags&rpc.Reverse != 0 {
+		slices.Reverse(got)
+	}
+	var groups row.Groups
+	for _, stretch := range q.SpanItems {
+		for _, p := range order.Rows(stretch.Span, place) {
+			if !s.reply.Rest.Contains(p.Key) && q.Pushdown.Sift(string(p.Key), p.Row, &groups) {
+				want = append(want, p)
 			}
 		}
-		if q.Kind != rpc.Scan {
-			continue
-		}
-		var got, want []kv.Pair
-		for _, r := range s.reply.Rows {
-			got = append(got, kv.Pair{Key: r.Key, Row: r.Row})
-		}
-		if q.Flags&rpc.Reverse != 0 {
-			slices.Reverse(got)
-		}
-		var groups row.Groups
-		for _, stretch := range q.SpanItems {
-			for _, p := range order.Rows(stretch.Span, place) {
-				if !s.reply.Rest.Contains(p.Key) && q.Pushdown.Sift(string(p.Key), p.Row, &groups) {
-					want = append(want, p)
-				}
-			}
-		}
-		if !history.SameRows(got, want) {
-			return errors.New(wrong(q.Bounds(), history.ShowAll(got), history.ShowAll(want)))
-		} else if !slices.EqualFunc(s.reply.Groups, groups.List, func(a, b row.Group) bool {
-			return slices.EqualFunc(a.Totals, b.Totals, func(a, b row.Total) bool { return a.Count == b.Count && a.Small == b.Small })
-		}) {
-			return errors.New(wrong(q.Bounds(), fmt.Sprint(s.reply.Groups), fmt.Sprint(groups.List)))
-		}
+	}
+	if !history.SameRows(got, want) {
+		return errors.New(wrong(q.Bounds(), history.ShowAll(got), history.ShowAll(want)))
+	} else if !slices.EqualFunc(s.reply.Groups, groups.List, func(a, b row.Group) bool {
+		return slices.EqualFunc(a.Totals, b.Totals, func(a, b row.Total) bool { return a.Count == b.Count && a.Small == b.Small })
+	}) {
+		return errors.New(wrong(q.Bounds(), fmt.Sprint(s.reply.Groups), fmt.Sprint(groups.List)))
 	}
 	return nil
 }
