@@ -48,16 +48,25 @@ func (c *cluster) lostTime(n *node) time.Duration {
 	for _, stopped := range c.nodes {
 		asksAnew := stopped == n || n.timelessAt > stopped.frozen.from
 		if asksAnew && stopped.frozen.setBack && c.frozeWithin(2*noticeWithin, stopped) {
-			return max(stopped.frozen.lost, n.frozen.lost)
+			return max(c.missedBy(stopped), c.missedBy(n))
 		}
 	}
 	switch {
 	case !n.unaware():
 		return 0
 	case c.frozeWithin(noticeWithin, n):
-		return n.frozen.lost
+		return c.missedBy(n)
 	}
 	return n.frozen.unnoticed
+}
+
+// missedBy returns how far time may have gone on without a node, up to the end of its last freeze.
+func (c *cluster) missedBy(n *node) time.Duration {
+	hadNoTime := func(other *node) bool { return other != n && other.timelessAt >= n.frozen.from }
+	if n.frozen.length > noticeWithin && slices.ContainsFunc(c.nodes, hadNoTime) {
+		return n.frozen.lost + coldJump // time may have ended, and started again higher up
+	}
+	return n.frozen.lost
 }
 
 // skew returns by how much any node's Latest may be too low now, for a time server's freeze.
@@ -97,9 +106,6 @@ func (c *cluster) freezeAll(nodes []*node, d time.Duration) {
 		next := frozen{from: c.Now(), length: d, run: p, pauses: n.Clock().Pauses(), keptTime: n.seats() > 0}
 		next.setBack = len(nodes) > 1 || seats > clock.Seats/2
 		next.lost = c.lostTime(n) + d
-		if d > noticeWithin { // time may have ended without it, and started again higher up
-			next.lost += coldJump
-		}
 		if n.unaware() {
 			next.unnoticed = n.frozen.unnoticed
 		}
