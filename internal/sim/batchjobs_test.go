@@ -245,3 +245,15 @@ func TestAReservationThatYieldsHoldsUpNoReader(t *testing.T) {
 		c.mustEndWith(job, kv.ErrConflict)
 	})
 }
+
+// Both of the job's rows are in one range. At its snapshot, its write would come before a commit that has not seen it.
+func TestAJobThatWritesOutsideItsReservationDoesNotCommitInThePast(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		gateway := c.pin(world.USEast)
+		c.commitNow(gateway, writing(10, "a0"))
+		job := c.sendJob(gateway, mustReserve(saved, false), getting("a0"), pausing(2*second), overwriting("a0", "f0"))
+		c.pass(second)
+		c.mustEndWith(c.sendJob(gateway, getting("a0"), overwriting("b0")), nil)
+		c.mustEndWith(job, kv.ErrConflict)
+	})
+}

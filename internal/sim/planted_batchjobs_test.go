@@ -8,7 +8,7 @@ var _ = plant([]plantedBug{
 	{"a voucher passes a reservation", "BatchJobsAmong", "kv/replica/participant/vouch.go", "if p.table.ReservedAgainst(q.Owner, q.Footprint, at) {", "if false {"},
 	{"a prepare passes a reservation", "BatchJobsAmong", "kv/replica/participant/locks/reservation.go", "named, base.MaxTimestamp) {", "named, 0) {"},
 	{"a reservation passes a record", "AReservationDoesNotPass", "kv/replica/participant/locks/reservation.go", "!r.Reserves() || t.isUnclaimed(r.SpanItems)", "true"},
-	{"a record is backdated outside its reservation", "BatchJobsAmong", "kv/replica/participant/batchjob.go", " && q.LiesIn(spans)", ""},
+	{"a record is backdated outside its reservation", "AJobThatWritesOutside", "kv/replica/participant/batchjob.go", " && q.LiesIn(spans)", ""},
 	{"a recovery commits a reservation", "BatchJobsAmong", "kv/replica/participant/commit.go", ", q.Kind == rpc.QueryTxn && a.prepared.Reserves():", ":"},
 	{"a reservation is kept while readers wait", "AReservationEndsBefore", "kv/replica/participant/batchjob.go", "	p.AwaitReservations(at)\n", ""},
 	{"a fence lets no earlier holder finish", "AFencedJobWins", "kv/txn/batchjob.go", "call.Exempt = exempt", ""},
