@@ -155,6 +155,7 @@ func (c *cluster) changeSchemaBesideFlaps(down, period time.Duration) error {
 	c.pass(end - c.Now())
 	c.Intercept = c.intercept
 	c.pass(recovery)
+	c.mustEndWith(c.send(west, replacing("v0")), nil) // a stall that outlasts the breaks is a worse bug
 	if len(*waits) == 0 || slices.Max(*waits) > recovery {
 		return fmt.Errorf("the changes took %v", *waits)
 	}
