@@ -218,11 +218,11 @@ func TestALargeTableIsMergedInParts(t *testing.T) {
 	s, err := Open(Options{FS: vfs.NewMem(), Dir: "rows"})
 	must(t, err)
 	defer s.Close()
-	const rows = 60_000
+	const rows = 150_000
 	fill(t, s, 0, rows, 1)
 	must(t, s.Flush())
 	fill(t, s, 0, rows, 2)
-	for _, part := range [][2]int{{30_007, 59_000}, {0, rows}} {
+	for _, part := range [][2]int{{70_001, 70_003}, {100_007, 140_000}, {0, rows}} {
 		must(t, s.Compact(t.Context(), base.Span{Start: numbered(part[0]), End: numbered(part[1])}))
 		if n, err := countFilled(s, 1); n != rows || err != nil || countVersions(t, s) != 2*rows {
 			t.Errorf("after %v there are %d rows and %d versions (%v)", part, n, countVersions(t, s), err)
