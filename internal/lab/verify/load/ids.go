@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -12,6 +13,10 @@ import (
 // This workload keeps two sequences busy: one through all nodes, and one through nearly only the first.
 
 const idsExtra = "ids"
+
+// The first node has the second sequence to itself for longer than it needs to take the right to it. Then others draw
+// too, and so recall that right.
+const loneFor, sharedFor = 22 * time.Second, 3 * time.Second
 
 var idsSchema = []string{
 	"CREATE TABLE IF NOT EXISTS verify_wallets (id bigint PRIMARY KEY, postings bigint NOT NULL)",
@@ -55,7 +60,7 @@ func (l *Load) useIDs(_ context.Context, g *gateway, rng *rand.Rand) {
 		}
 		p.statements = []statement{into(&draw.Value, sql(text))}
 	default:
-		if rng.IntN(500) > 0 {
+		if l.record.Now()%(loneFor+sharedFor) < loneFor || rng.IntN(4) > 0 {
 			g = l.gateways[0]
 		}
 		draw = record.Draw{Sequence: "verify_lone"}
