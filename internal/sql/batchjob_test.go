@@ -151,6 +151,19 @@ func TestAReportThatRunsAgainStopsNoWriter(t *testing.T) {
 	}
 }
 
+func TestAShortScanThatLosesOnceStopsNoWriter(t *testing.T) {
+	payer, db := open(t, "CREATE TABLE accounts (id int PRIMARY KEY, v int); CREATE TABLE saved (id int, v int)",
+		"INSERT INTO accounts SELECT generate_series(1, 2000), 0")
+	cluster := &doubting{DB: db}
+	job := connect(t, newEngine(t, cluster, cluster))
+	cluster.lose = func() { payer.must("UPDATE accounts SET v = 1 WHERE id = 1") }
+	job.expect("INSERT INTO saved SELECT * FROM accounts WHERE id < 9", "INSERT 0 8")
+	payer.expect("SELECT sum(v) FROM saved", "1; SELECT 1")
+	if cluster.locked {
+		t.Error("it has kept the writers out")
+	}
+}
+
 // working is a database that notes what batch jobs ask of it, and in which a payment comes just before each commit
 // that it can spoil.
 type working struct {
@@ -248,6 +261,10 @@ func TestABatchJobStopsNoMoreThanItMust(t *testing.T) {
 			if asked := strings.Join(slices.Compact(cluster.requests), " "); !strings.HasSuffix(got, c.answer) || asked != c.requests {
 				t.Errorf("it gave %q, and asked for %q", got, asked)
 			}
+			if copied := payer.number("SELECT count(*) FROM saved WHERE id > 0"); strings.Contains(c.job, save) &&
+				(copied != 2100) != strings.Contains(c.answer, "ERROR") {
+				t.Errorf("it has copied %d rows", copied)
+			}
 		})
 	}
 }
@@ -258,6 +275,12 @@ func TestOldKeysAreDeletedBesidePayments(t *testing.T) {
 	for range fencedRows {
 		payer.must(pay)
 	}
+	payer.must("CREATE TABLE old_keys AS SELECT key FROM regionfast.idempotency_keys")
+	const left = "SELECT count(*) FROM regionfast.idempotency_keys JOIN old_keys USING (key)"
+	before := payer.number(left)
 	cluster := &working{DB: db, pay: func() { payer.must(pay) }}
 	connect(t, newEngine(t, cluster, cluster)).must("DELETE FROM regionfast.idempotency_keys WHERE committed_at < now()")
+	if after := payer.number(left); before != fencedRows || after != 0 {
+		t.Errorf("%d of %d old keys are left", after, before)
+	}
 }

@@ -108,6 +108,8 @@ func TestAnIdleSessionIsEndedOnceItsLockIsTaken(t *testing.T) {
 
 func TestAReportUnderALockKeepsItsSnapshot(t *testing.T) {
 	reader, _ := open(t, threeRows, "BEGIN", "SELECT pg_advisory_xact_lock(1)", "TABLE t")
-	connect(t, reader.engine).must("UPDATE t SET v = 0")
+	before := reader.ask("SELECT sum(v) FROM t")
+	connect(t, reader.engine).must("UPDATE t SET v = v + 1")
+	reader.expect("SELECT sum(v) FROM t", before)
 	reader.expect("COMMIT", "COMMIT")
 }

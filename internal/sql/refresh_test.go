@@ -149,3 +149,24 @@ func TestAViewThatFailsToFillKeepsNobodyWaiting(t *testing.T) {
 	c.expect("CREATE MATERIALIZED VIEW total AS SELECT 1 / amount FROM pay", "ERROR 22012")
 	c.expect("TABLE total", "ERROR 42P01")
 }
+
+// Here a wait ends with 55P03.
+func TestAViewsUserWaitsForARefreshOrSeesAWholeView(t *testing.T) {
+	for _, refresh := range []string{"REFRESH MATERIALIZED VIEW total", "REFRESH MATERIALIZED VIEW CONCURRENTLY total"} {
+		for use, tag := range map[string]string{
+			"SELECT n FROM total": "SELECT 1", "INSERT INTO pay SELECT n FROM total RETURNING saw": "INSERT 0 1",
+		} {
+			atEachStep(t, refresh, func(other conn) (meddle, check func()) {
+				var got string
+				meddle = func() { got = other.ask(use) }
+				return meddle, func() {
+					if got != "ERROR 55P03" && got != "0; "+tag && got != "100; "+tag {
+						t.Errorf("%s, beside %s: %s", use, refresh, got)
+					}
+					other.must("RESET lock_timeout")
+					other.expect("SELECT n - (SELECT count(*) FROM pay WHERE saw = 0) FROM total", "100; SELECT 1")
+				}
+			})
+		}
+	}
+}

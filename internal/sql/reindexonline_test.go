@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"regionfast/internal/check/faketime"
@@ -39,6 +40,30 @@ func TestASchemaChangeDoesNotWaitForARebuild(t *testing.T) {
 			t.Errorf("it waited %v for a rebuild of one row", took)
 		}
 	})
+}
+
+// The migration behind it gets the turn between two steps. So it must commit, unlike that behind a REINDEX in a block.
+func TestALoneRebuildWaitsOnceForATransactionAndNeverForThoseBehindIt(t *testing.T) {
+	for bystander, drains := range map[string]time.Duration{"SELECT": 0, "BEGIN; SELECT FROM u": 1} {
+		faketime.Test(t, func(t *testing.T) {
+			c, _ := open(t, "CREATE TABLE t (v int UNIQUE); CREATE TABLE u ()", "INSERT INTO t VALUES (1)")
+			connect(t, c.engine).must(bystander)
+			behind := connect(t, c.engine)
+			var queue sync.WaitGroup
+			c.engine.config.Peers = &hearing{helpers{engine: c.engine}, sync.OnceFunc(func() {
+				queue.Go(func() { behind.expect("CREATE VIEW v AS SELECT 1; COMMIT", "CREATE VIEW; COMMIT") })
+				synctest.Wait()
+			})}
+			behind.must("BEGIN; SELECT FROM u")
+			began := time.Now()
+			c.must("REINDEX TABLE t")
+			if took := time.Since(began); took/catalogDrainTime > drains {
+				t.Errorf("beside %q it took %v", bystander, took)
+			}
+			queue.Wait()
+			c.expect("TABLE v", "1; SELECT 1")
+		})
+	}
 }
 
 const (
