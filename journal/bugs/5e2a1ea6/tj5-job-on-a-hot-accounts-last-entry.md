@@ -9,3 +9,8 @@ Send `INSERT INTO closes SELECT id FROM entries WHERE account = 1 ORDER BY id DE
 All five got `40001`. With `account + 0` and `id + 0`, which scan the table, all five committed. So they do after the fix, in 2.8 s on average.
 
 **Cause.** The fix of [TJ2](tj2-job-on-the-newest-rows-never-commits.md) still left a short read out of `batchJob.suspects` if it went by an index's first columns.
+
+**Fix.** A statement that has read any span takes a reservation after eight lost runs, if its targets are quiet. It still
+locks no table for a few rows by key, since payments to a hot account lose as often, and would stop all others.
+
+**Test.** `TestAJobOnTheNewestRowOfABusyAccountStopsNoPayment` fails without the fix.
