@@ -934,6 +934,6 @@ var rules = []rule{
 	{
 		"A schema change fences its table's rows in a group",
 		"sql.AGroupsRangesAreFencedForEachOfItsTables",
-		"sql/catalog/pin.go", "range table.Spans() {", "range table.Spans()[:1] {",
+		"sql/catalog/change.go", "range table.Spans() {", "range table.Spans()[:1] {",
 	},
 }
