@@ -235,3 +235,5 @@ func probing(span base.Span) statement {
 }
 
 func probeKey(span base.Span) base.Key { return span.Start + "!" }
+
+func getting(key base.Key) statement { return doing(kv.Op{Key: key}) }

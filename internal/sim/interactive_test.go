@@ -58,8 +58,6 @@ func crediting(key base.Key) statement {
 	return changing(true, key, &row.Delta{Adds: []row.Add{integer(balance, 1)}})
 }
 
-func getting(key base.Key) statement { return doing(kv.Op{Key: key}) }
-
 func TestAdditionsThatAreReadBackDoNotDeadlock(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		c.farApart()
