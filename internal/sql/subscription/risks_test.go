@@ -95,7 +95,6 @@ func TestAnInterruptedCopyLeavesAUsersRowsAlone(t *testing.T) {
 	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
 	p.to.await("SELECT EXISTS (SELECT FROM t WHERE id = 1)")
 	p.to.must("ALTER SUBSCRIPTION s DISABLE")
-	p.to.must("SELECT pg_replication_slot_advance('onward', pg_current_wal_lsn())") // which stops before the parts
 	p.check(blocker.Close(t.Context()))
 
 	p.to.must("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (-1)")
@@ -166,6 +165,7 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 	p.to.refuses("ALTER TABLE accounts ADD note text", "55006")
 	p.to.must("TABLE untouched")
 	p.to.must("INSERT INTO untouched VALUES (1)")
+	p.to.must("SELECT pg_replication_slot_advance('onward', pg_current_wal_lsn())") // which stops before the parts
 	p.check(blocker.Close(t.Context()))
 	p.to.expect(state, before)
 	p.to.expect("SELECT nextval('days_id_seq') > 7", "t")
