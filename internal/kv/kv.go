@@ -46,6 +46,8 @@ type DB interface {
 // Ticket admits one client's transactions under overload, one after another. A transaction's first trip waits for
 // admission, and may fail with ErrOverloaded. Until End, no later trip or rerun does.
 type Ticket interface {
+	// SetRole says whose transactions they are, before the first. Roles share an overloaded node evenly.
+	SetRole(id uint64)
 	// Enter waits for room at this node ahead of the first trip, or fails with ErrOverloaded. Calling it is optional.
 	Enter(ctx context.Context) error
 	// EnterLane waits until the executor of hot rows has room for a transaction, or fails with ErrOverloaded. The number

@@ -35,6 +35,7 @@ func (e *Engine) Credentials(ctx context.Context, user string) (scram.StoredCred
 }
 
 func (s *Session) logIn() error {
+	defer func() { s.runner.ticket.SetRole(uint64(s.loginRole)) }()
 	// Nothing can keep admin out, so an operator can still connect to a node that is cut off.
 	if role := s.pin.Committed().Role(s.user); role != nil && role.ID == catalog.OwnerRole {
 		s.loginRole = role.ID

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,16 +8,15 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
-	"regionfast/internal/check/knownbug"
 )
 
-// A ticket does not say whose it is, so one role's flood and another's only payment wait in one queue.
 func TestAFloodDoesNotGetAnotherRolesPaymentRefused(t *testing.T) {
 	inBubble(t, func(t *testing.T, h host.Host) {
 		g := NewLimiter(1, h)
 		holder := fill(t, g, 2, 1)[0]
-		send := func() error {
+		send := func(role uint64) error {
 			ticket := g.NewTicket(nil)
+			ticket.SetRole(role)
 			defer ticket.Release()
 			err := ticket.Acquire(t.Context(), []base.NodeID{2})
 			if err == nil {
@@ -30,17 +28,46 @@ func TestAFloodDoesNotGetAnotherRolesPaymentRefused(t *testing.T) {
 		for i := range 400 { // one each millisecond, which is fifty times what the node can do
 			flood.Go(func() {
 				time.Sleep(time.Duration(i) * time.Millisecond)
-				_ = send()
+				_ = send(1)
 			})
 		}
 		synctest.Wait()
 		holder.Release()
 		time.Sleep(20*time.Millisecond + time.Microsecond)
-		symptom := send()
+		began := h.Now()
+		err := send(2)
+		took := h.Now() - began
 		flood.Wait()
-		if symptom != nil && !errors.Is(symptom, ErrRefused) {
-			t.Fatalf("the payment ended with %v", symptom)
+		if err != nil || took > 100*time.Millisecond {
+			t.Errorf("the payment ended with %v after %v", err, took)
 		}
-		knownbug.Expect(t, "crowded-out", symptom)
+	})
+}
+
+func TestAPaymentOutwaitsAFloodThatKeepsItsCreditsForSeconds(t *testing.T) {
+	inBubble(t, func(t *testing.T, h host.Host) {
+		g := NewLimiter(1, h)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range 2000 {
+			flood.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				ticket := g.NewTicket(nil)
+				ticket.SetRole(1)
+				if ticket.Enter(t.Context()) == nil {
+					time.Sleep(2 * time.Second)
+					ticket.Release()
+				}
+				if ticket.IsBystander() {
+					t.Error("a transaction of the flood counts as a bystander")
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		payment := g.NewTicket(nil)
+		payment.SetRole(2)
+		if err := payment.Enter(t.Context()); err != nil || !payment.IsBystander() {
+			t.Errorf("the payment got %v, and is a bystander: %t", err, payment.IsBystander())
+		}
 	})
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"container/heap"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +36,11 @@ type Limiter struct {
 	delay    time.Duration // the lasting one in the node's queues
 	stats    Stats
 
+	roles        map[uint64]*role // all that have logged in here
+	noRole       role             // of the tickets that name none
+	heaviest     *role            // which had the most credits when it last took one
+	waitingRoles int
+
 	// unread has each node's latest grant that came while mu was held. The clients' tasks never take unreadMu.
 	unreadMu sync.Mutex
 	unread   map[base.NodeID]grant
@@ -63,7 +67,7 @@ type account struct {
 	grantedAt time.Duration // zero if the limit does not expire
 	inUse     int
 	ceiling   ceiling
-	waiting   queue
+	waiting   queues
 }
 
 func (a *account) hasRoom(now time.Duration) bool {
@@ -79,6 +83,8 @@ func (a *account) hasRoom(now time.Duration) bool {
 // NewLimiter returns the limiter of a node.
 func NewLimiter(self base.NodeID, h host.Host) *Limiter {
 	g := &Limiter{self: self, host: h, own: account{limit: idleWindow}, nodes: map[base.NodeID]*account{}}
+	g.roles = map[uint64]*role{}
+	g.heaviest = &g.noRole
 	for i := range g.lanes {
 		g.lanes[i].limit = unlimited
 	}
@@ -198,7 +204,8 @@ func (g *Limiter) takeUse() (peak int, admitted admissions) {
 // serve moves an account's oldest waiters on, while the account has room.
 func (g *Limiter) serve(a *account, now time.Duration) {
 	for len(a.waiting) > 0 && a.hasRoom(now) {
-		t := heap.Pop(&a.waiting).(*Ticket)
+		t := a.waiting.next()
+		a.waiting.remove(t)
 		t.passed++
 		if g.advance(t, now) {
 			t.signal.Notify()
@@ -220,7 +227,7 @@ func (g *Limiter) advance(t *Ticket, now time.Duration) bool {
 		}
 		if !a.hasRoom(now) {
 			t.waitsAt = a
-			heap.Push(&a.waiting, t)
+			a.waiting.add(t)
 			return false
 		}
 	}
@@ -238,6 +245,7 @@ func (g *Limiter) take(t *Ticket, now time.Duration) {
 	if !t.holdsOwn {
 		t.holdsOwn = true
 		g.own.inUse++
+		g.countCredit(t)
 		g.ownPeak = max(g.ownPeak, g.own.inUse)
 	}
 	for i := range t.needs {
@@ -261,6 +269,7 @@ func (g *Limiter) giveBack(t *Ticket, now time.Duration) {
 	if t.holdsOwn {
 		t.holdsOwn = false
 		g.own.inUse--
+		t.role.inUse--
 		g.serve(&g.own, now)
 	}
 }

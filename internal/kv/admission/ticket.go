@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
 	"slices"
 	"time"
@@ -16,6 +15,7 @@ import (
 // transaction, and is for use by one task.
 type Ticket struct {
 	limiter  *Limiter
+	role     *role
 	signal   host.Signal   // made at the first wait
 	identify func() uint64 // or nil
 
@@ -30,6 +30,7 @@ type Ticket struct {
 	// These are guarded by the limiter's mutex.
 	needs                []need
 	holdsOwn, holdsNeeds bool
+	bystander            bool     // see IsBystander
 	passed               int      // how many accounts have let it through: the gateway's own first, and then needs
 	waitsAt              *account // or nil
 	place                int      // in that account's queue
@@ -46,7 +47,7 @@ type need struct {
 // NewTicket returns a ticket. identify, if not nil, returns a number that is the same when the client sends the same
 // transaction again. It is called only if the transaction has to wait, or others have lately been refused.
 func (g *Limiter) NewTicket(identify func() uint64) *Ticket {
-	t := &Ticket{limiter: g, identify: identify}
+	t := &Ticket{limiter: g, role: &g.noRole, identify: identify}
 	t.needs = t.room[:0]
 	return t
 }
@@ -131,13 +132,12 @@ func (t *Ticket) wait(ctx context.Context) error {
 
 	g.mu.Lock()
 	deadline := began + admitWithin(g.delay) - t.waited
-	g.stats.AdmissionWaits++
-	g.stats.AdmissionWaiting++
+	g.beginWait(t.role)
 	g.advance(t, began)
 	now := began
 	for t.waitsAt != nil && ctx.Err() == nil {
 		if now >= deadline {
-			if g.stats.AdmissionWaiting > fewWaiters || now >= lastDeadline {
+			if !g.hasFewWaiters(t.role) || now >= lastDeadline {
 				break
 			}
 			deadline = min(now+MaxWait, lastDeadline)
@@ -147,10 +147,10 @@ func (t *Ticket) wait(ctx context.Context) error {
 		now = g.host.Now()
 		g.mu.Lock()
 	}
-	g.stats.AdmissionWaiting--
+	g.endWait(t.role)
 	t.holding = t.waitsAt == nil
 	if !t.holding {
-		heap.Remove(&t.waitsAt.waiting, t.place)
+		t.waitsAt.waiting.remove(t)
 		t.waitsAt = nil
 	}
 	delay := g.delay

@@ -96,6 +96,9 @@ func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 	if err == nil {
 		c.ticket = ticket
 	}
+	if ticket.IsBystander() { // the crowd of late reads is another role's
+		c.refusableAt = 0
+	}
 	return Overloaded(err)
 }
 

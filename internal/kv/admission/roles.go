@@ -1,0 +1,92 @@
+package admission
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+)
+
+// One role's flood must not get another's payments refused. So a free credit goes to the waiting role that holds the
+// fewest, and only within a role to the oldest transaction. Each role also has its share of the long waits.
+
+// role counts one role's transactions at a gateway. The limiter's mutex guards it.
+type role struct {
+	inUse   int // of the gateway's own credits
+	waiting int
+}
+
+// SetRole says whose transactions the ticket is for. It comes before the first of them.
+func (t *Ticket) SetRole(id uint64) {
+	g := t.limiter
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.roles[id] == nil {
+		g.roles[id] = new(role)
+	}
+	t.role = g.roles[id]
+}
+
+// IsBystander reports whether the ticket's role had few credits when it last took some, while another had most.
+func (t *Ticket) IsBystander() bool { return t.bystander }
+
+// countCredit follows a ticket's taking one of the gateway's own credits.
+func (g *Limiter) countCredit(t *Ticket) {
+	t.role.inUse++
+	if t.role.inUse > g.heaviest.inUse {
+		g.heaviest = t.role
+	}
+	t.bystander = t.role != g.heaviest && t.role.inUse <= fewWaiters && 2*g.heaviest.inUse > g.own.inUse
+}
+
+func (g *Limiter) beginWait(r *role) {
+	g.stats.AdmissionWaits++
+	g.stats.AdmissionWaiting++
+	r.waiting++
+	if r.waiting == 1 {
+		g.waitingRoles++
+	}
+}
+
+func (g *Limiter) endWait(r *role) {
+	g.stats.AdmissionWaiting--
+	r.waiting--
+	if r.waiting == 0 {
+		g.waitingRoles--
+	}
+}
+
+// hasFewWaiters reports whether a role's waiting transactions may wait for longWait.
+func (g *Limiter) hasFewWaiters(r *role) bool {
+	return g.stats.AdmissionWaiting <= fewWaiters || r.waiting <= fewWaiters/g.waitingRoles
+}
+
+// queues is the tickets that wait at one account, in a queue for each role that has any.
+type queues []queue
+
+func (all queues) indexOf(r *role) int {
+	return slices.IndexFunc(all, func(q queue) bool { return q[0].role == r })
+}
+
+func (all *queues) add(t *Ticket) {
+	i := all.indexOf(t.role)
+	if i < 0 {
+		i = len(*all)
+		*all = append(*all, nil)
+	}
+	heap.Push(&(*all)[i], t)
+}
+
+func (all *queues) remove(t *Ticket) {
+	i := all.indexOf(t.role)
+	heap.Remove(&(*all)[i], t.place)
+	if len((*all)[i]) == 0 {
+		*all = slices.Delete(*all, i, i+1)
+	}
+}
+
+// next returns the ticket that is to have the next credit. There must be one.
+func (all queues) next() *Ticket {
+	return slices.MinFunc(all, func(a, b queue) int {
+		return cmp.Or(cmp.Compare(a[0].role.inUse, b[0].role.inUse), cmp.Compare(a[0].firstTry, b[0].firstTry))
+	})[0]
+}
