@@ -30,7 +30,7 @@ func TestALeaseThatAllRegionsUseGoesToTheCentre(t *testing.T) {
 		for range 100 {
 			for region, share := range c.shares {
 				for range share {
-					traffic.Note(fmt.Sprint("r", region))
+					traffic.Note(fmt.Sprint("r", region), 0)
 				}
 			}
 		}
@@ -46,7 +46,7 @@ func TestInAnOutageARangeThatIsLockedFromAfarGoesToItsUsers(t *testing.T) {
 	var traffic Traffic
 	for range 100 {
 		for _, region := range []string{"r1", "r1", "r2", "r3", "r4"} {
-			traffic.Note(region)
+			traffic.Note(region, 0)
 		}
 		traffic.NoteTrip()
 	}

@@ -3,9 +3,18 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
+)
+
+const (
+	// Old requests fade once there are fadeFrom, so that a real shift shows within a few dozen.
+	fadeFrom = 128
+	// A busy range has that many in one burst from one gateway. A lease that followed those would stall the gateways,
+	// whose backlogs would be the next bursts. So there they fade only every fadeEvery, and a shift must last that long.
+	fadeEvery = 2 * time.Second
 )
 
 // Traffic counts a range's recent requests by the region that they came from.
@@ -13,6 +22,9 @@ type Traffic struct {
 	counts []count
 	total  int
 	trips  int // of those, the steps of interactive transactions
+
+	fadedAt time.Duration // or when the first request came
+	leader  string        // the region that had most of the requests then, if any
 }
 
 type count struct {
@@ -20,10 +32,18 @@ type count struct {
 	n      int
 }
 
-// Note counts a request. Old ones fade, so that a real shift shows within a few dozen.
-func (t *Traffic) Note(region string) {
+// Note counts a request.
+func (t *Traffic) Note(region string, now time.Duration) {
+	if t.total == 0 {
+		t.fadedAt = now
+	}
 	t.total++
-	if t.total == 128 {
+	if t.total >= fadeFrom && now-t.fadedAt >= fadeEvery {
+		t.fadedAt = now
+		t.leader = ""
+		if t.total > fadeFrom {
+			t.leader = t.majority().region
+		}
 		t.total = 1
 		t.trips /= 2
 		for i := range t.counts {
@@ -46,19 +66,27 @@ func (t *Traffic) NoteTrip() { t.trips++ }
 // Draws returns the region that the lease should follow, or else the one that it is in. A region needs
 // most of the traffic and clearly more than the holder's, or two similar ones would trade the lease.
 func (t *Traffic) Draws(from string) string {
-	var best, own count
+	var own count
 	for _, c := range t.counts {
-		if c.n > best.n {
-			best = c
-		}
 		if c.region == from {
 			own = c
 		}
 	}
-	if 2*best.n > t.total && best.n >= 2*own.n+3 {
+	best := t.majority()
+	if best.n >= 2*own.n+3 && (t.total < fadeFrom || best.region == t.leader) {
 		return best.region
 	}
 	return from
+}
+
+// majority returns the count of the region that has most of the requests, or else a zero one.
+func (t *Traffic) majority() count {
+	for _, c := range t.counts {
+		if 2*c.n > t.total {
+			return c
+		}
+	}
+	return count{}
 }
 
 // Transferee returns the replica that should have the lease in place of the holder, if there is one. Only a

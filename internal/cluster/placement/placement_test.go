@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
@@ -153,11 +154,32 @@ func TestLeaseFollowsOnlyAClearMajority(t *testing.T) {
 	}{{5, "ours"}, {6, "ours"}, {8, "theirs"}} {
 		var traffic Traffic
 		for i := range 1000 {
-			traffic.Note(map[bool]string{true: "theirs", false: "ours"}[i*7%10 < c.theirsInTen])
+			traffic.Note(map[bool]string{true: "theirs", false: "ours"}[i*7%10 < c.theirsInTen], time.Duration(i)*time.Second)
 		}
 		if got := traffic.Draws("ours"); got != c.want {
 			t.Errorf("%d in ten from elsewhere draw the lease to %s", c.theirsInTen, got)
 		}
+	}
+}
+
+func TestABusyLeaseFollowsALastingShiftButNoBurst(t *testing.T) {
+	var traffic Traffic
+	var now time.Duration
+	send := func(length time.Duration, regions ...string) (everDrawn bool) {
+		for i := range int(length / time.Millisecond) {
+			now += time.Millisecond
+			traffic.Note(regions[i%len(regions)], now)
+			everDrawn = everDrawn || traffic.Draws("ours") != "ours"
+		}
+		return everDrawn
+	}
+	for range 8 {
+		if send(2300*time.Millisecond, "ours", "theirs", "third", "fourth") || send(time.Second/2, "theirs") {
+			t.Fatalf("a burst of half a second drew the lease, by %v", now)
+		}
+	}
+	if !send(5*time.Second, "theirs") {
+		t.Error("a shift of 5 s did not draw the lease")
 	}
 }
 

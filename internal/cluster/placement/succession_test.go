@@ -97,7 +97,7 @@ func TestALostRegionsClientsDrawLeasesOnlyWhereThereIsRoom(t *testing.T) {
 	}{{"r1", false, "r4"}, {"r1", true, "r1"}, {"r2", false, "r2"}} {
 		var traffic Traffic
 		for range 100 {
-			traffic.Note(c.from)
+			traffic.Note(c.from, 0)
 		}
 		if got := cluster.Draws(d, 5, &traffic, geography{fiveRegions.millis, c.room}); got != c.want {
 			t.Errorf("traffic from %s, with room %t, draws the lease to %s", c.from, c.room, got)

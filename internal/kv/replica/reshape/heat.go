@@ -32,7 +32,7 @@ func (l *Range) NoteRequest(q *participant.Request) (soon, now bool) {
 	hasHome := l.state.Descriptor.Home != ""
 	isNarrow := len(q.SpanItems) == 0 || q.Kind == rpc.Scan && !sweeps
 	if !hasHome && isNarrow { // a scan of everything says nothing of where a range is used
-		l.traffic.Note(s.Peers.Cluster.Node(q.From.Node).Region)
+		l.traffic.Note(s.Peers.Cluster.Node(q.From.Node).Region, s.Loop.Now)
 		if q.Kind == rpc.Lock {
 			l.traffic.NoteTrip()
 		}
