@@ -55,6 +55,8 @@ type Ticket interface {
 	EnterLane(ctx context.Context, statement uint64) error
 	// LeaveLane says whether the executor has refused the transaction as overloaded.
 	LeaveLane(ctx context.Context, refused bool)
+	// Age returns how long ago the transaction first asked for room, or zero if it has not.
+	Age() time.Duration
 	// Release gives up the transaction's room for now, before a wait that costs no node anything.
 	Release()
 	// End ends the admission of a transaction that has ended with err.

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +50,34 @@ func TestLateExactCommitsHalveAGatewaysCalls(t *testing.T) {
 		}
 		if !acquires(t, g.NewTicket(nil)) {
 			t.Error("so few calls were held back")
+		}
+	})
+}
+
+func TestARerunIsRefusedBeforeItsClientGivesUp(t *testing.T) {
+	inBubble(t, func(t *testing.T, h host.Host) {
+		g := NewLimiter(1, h)
+		fill(t, g, 2, 1)
+		var crowd sync.WaitGroup
+		var timely atomic.Int64
+		for range 3 * fewWaiters {
+			crowd.Go(func() {
+				began := h.Now()
+				ticket := g.NewTicket(nil)
+				if err := ticket.Acquire(t.Context(), []base.NodeID{3}); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(500 * time.Millisecond)
+				ticket.Release()
+				ticket.Requeue()
+				if err := ticket.Acquire(t.Context(), []base.NodeID{2}); err == ErrRefused && h.Now()-began <= AnswerWithin {
+					timely.Add(1)
+				}
+			})
+		}
+		crowd.Wait()
+		if timely.Load() != 2*fewWaiters { // the others are few enough to wait on
+			t.Errorf("%d were refused in time", timely.Load())
 		}
 	})
 }

@@ -23,6 +23,7 @@ type Ticket struct {
 	admitted    bool          // a call of the transaction has been sent
 	fingerprint uint64        // identify's answer, or zero until it is needed
 	waited      time.Duration // for credits, in this try
+	enteredAt   time.Duration // when this try first asked for a credit, or zero
 	lane        *lane         // in which it last got a credit
 	shippedAt   time.Duration // when that was
 	holding     bool          // the task's own record of holdsOwn || holdsNeeds
@@ -99,6 +100,7 @@ func (t *Ticket) clearNeeds() {
 func (t *Ticket) takeOrWait(ctx context.Context, mayOverdraw bool) error {
 	g := t.limiter
 	now := g.host.Now()
+	t.enteredAt = cmp.Or(t.enteredAt, now-t.waited)
 	room := t.holdsOwn || g.own.hasRoom(now)
 	for _, need := range t.needs {
 		room = room && need.account.hasRoom(now)
@@ -128,6 +130,9 @@ func (t *Ticket) wait(ctx context.Context) error {
 		t.signal = g.host.NewSignal()
 	}
 	began := g.host.Now()
+	if age := began - t.enteredAt; age < AnswerWithin+MaxWait { // an older one has a patient client
+		t.waited = max(t.waited, age)
+	}
 	lastDeadline := began + longWait - t.waited
 
 	g.mu.Lock()
@@ -231,6 +236,14 @@ func (t *Ticket) CountWait(wait time.Duration) {
 // Waited returns how long this try has waited so far, for credits and as CountWait was told.
 func (t *Ticket) Waited() time.Duration { return t.waited }
 
+// Age returns how long ago this try first asked for a credit, or zero if it has not.
+func (t *Ticket) Age() time.Duration {
+	if t.enteredAt == 0 {
+		return 0
+	}
+	return t.limiter.host.Now() - t.enteredAt
+}
+
 // InUse returns how many credits the gateway had in use at a node when this call took its own, or zero.
 func (t *Ticket) InUse(node base.NodeID) int {
 	for _, need := range t.needs {
@@ -269,6 +282,7 @@ func (t *Ticket) End(answered bool) {
 	t.refused = refused{}
 	t.fingerprint = 0
 	t.waited = 0
+	t.enteredAt = 0
 }
 
 // Warm asks the processor for the ticket's memory.

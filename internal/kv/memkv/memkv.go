@@ -235,6 +235,7 @@ type freeTicket struct{}
 func (freeTicket) Enter(context.Context) error             { return nil }
 func (freeTicket) EnterLane(context.Context, uint64) error { return nil }
 func (freeTicket) SetRole(uint64)                          {}
+func (freeTicket) Age() time.Duration                      { return 0 }
 func (freeTicket) Release()                                {}
 func (freeTicket) LeaveLane(context.Context, bool)         {}
 func (freeTicket) Warm()                                   {}
