@@ -63,8 +63,9 @@ type Allocators struct {
 	cfg   Config
 	self  base.Process
 
-	stamps   stamps
-	awaiting atomic.Int64 // calls that wait for renewals
+	stamps    stamps
+	awaiting  atomic.Int64              // calls that wait for renewals
+	crowdedAt atomic.Pointer[time.Time] // when those were last too many, or nil
 
 	mu     sync.Mutex
 	blocks map[catalog.ID]*allocator

@@ -38,12 +38,20 @@ func (r *renewal) noteStrain(took time.Duration) {
 	}
 }
 
+// wasCrowded reports whether over maxLongWaiters calls wait for renewals, or have just now. Refusals soon thin them out,
+// and those that a renewal lets go on come to their next sequence together.
+func (q *Allocators) wasCrowded() bool {
+	at := q.crowdedAt.Load()
+	return q.awaiting.Load() > maxLongWaiters || at != nil && time.Since(*at) < refuseAfter
+}
+
 var errCrowded = fmt.Errorf("%w: a sequence that it needs has no values yet, and many transactions wait already",
 	kv.ErrOverloaded)
 
 // awaitRenewal waits until a renewal has ended, or for maxRenewalWait.
 func (q *Allocators) awaitRenewal(ctx context.Context, o *ordered, c Call, ended <-chan struct{}) error {
 	if q.awaiting.Add(1) > maxLongWaiters {
+		q.crowdedAt.Store(new(time.Now()))
 		o.mu.Lock()
 		o.schedule.strainedAt = time.Now()
 		o.mu.Unlock()
@@ -53,7 +61,8 @@ func (q *Allocators) awaitRenewal(ctx context.Context, o *ordered, c Call, ended
 		return c.Drawing.pause(ctx, maxRenewalWait, ended)
 	}
 	c.Ticket.Release()
-	if err := c.Drawing.pause(ctx, refuseAfter, ended); err != nil {
+	patience := refuseAfter - c.Ticket.Age()%refuseAfter // it may have waited for witnesses, or for another renewal
+	if err := c.Drawing.pause(ctx, patience, ended); err != nil {
 		return err
 	}
 	select {
@@ -61,8 +70,8 @@ func (q *Allocators) awaitRenewal(ctx context.Context, o *ordered, c Call, ended
 		return nil
 	default:
 	}
-	if q.awaiting.Load() > maxLongWaiters {
+	if q.wasCrowded() {
 		return errCrowded
 	}
-	return c.Drawing.pause(ctx, maxRenewalWait-refuseAfter, ended)
+	return c.Drawing.pause(ctx, maxRenewalWait-patience, ended)
 }

@@ -161,6 +161,8 @@ type waiter struct {
 	table *catalog.Table
 	want  int64 // values, of which the first is for this call
 
+	mayTryAgain bool // after errScheduleIsDue
+
 	done  chan struct{}
 	value Value
 	err   error
@@ -207,10 +209,23 @@ func (q *Allocators) NextInOrder(ctx context.Context, c Call) (Value, error) {
 	if c.Urgent {
 		defer q.noteUrgent(o, c)
 	}
+	v, err := q.tryNextInOrder(ctx, o, c, true)
+	if errors.Is(err, errScheduleIsDue) {
+		return q.tryNextInOrder(ctx, o, c, false)
+	}
+	return v, err
+}
+
+// errScheduleIsDue ends a call's first wait for a block. More reservations would only keep the position's lock from the
+// renewal that starts the schedule.
+var errScheduleIsDue = errors.New("the sequence is about to have a schedule")
+
+func (q *Allocators) tryNextInOrder(ctx context.Context, o *ordered, c Call, isFirst bool) (Value, error) {
+	d := c.Drawing
 	if v, err := q.nextOnSchedule(ctx, o, c); err != nil || v.Scheduled {
 		return v, err
 	}
-	v, w, err := q.takeOrWait(ctx, o, c)
+	v, w, err := q.takeOrWait(ctx, o, c, isFirst)
 	if err != nil {
 		return v, err
 	}
@@ -249,7 +264,7 @@ func (q *Allocators) catchUpWith(ctx context.Context, o *ordered, d *Drawing, v 
 }
 
 // takeOrWait returns a value of the latest block, or else a waiter for the next.
-func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call) (Value, *waiter, error) {
+func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call, isFirst bool) (Value, *waiter, error) {
 	d := c.Drawing
 	now, err := q.lease.Now(ctx)
 	if err != nil {
@@ -274,6 +289,7 @@ func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call) (Value,
 		}
 	}
 	w := &waiter{table: c.Table, want: max(growth*d.drawn[o].sinceTrip, o.usual.Load(), 1), done: make(chan struct{})}
+	w.mayTryAgain = isFirst && q.cfg.Processes != nil
 	o.waiters = append(o.waiters, w)
 	q.startServing(o)
 	return Value{}, w, nil
@@ -464,6 +480,23 @@ func (r *reservation) finish(err error) {
 	} else {
 		o.schedule.adopt(r.table, r.granted)
 	}
+	o.sendCrowdToSchedule()
+}
+
+// sendCrowdToSchedule follows a reservation, which may have shown that the sequence needs a schedule.
+func (o *ordered) sendCrowdToSchedule() {
+	s := &o.schedule
+	isUnfit := s.checked != nil && !s.fit || time.Now().Before(s.retryAt)
+	if isUnfit || !o.isCrowded() || !o.wantsSchedule(Call{}) {
+		return
+	}
+	o.waiters = slices.DeleteFunc(o.waiters, func(w *waiter) bool {
+		if w.mayTryAgain {
+			w.err = errScheduleIsDue
+			close(w.done)
+		}
+		return w.mayTryAgain
+	})
 }
 
 // GiveBack takes back the values that a discarded run has drawn under CACHE 1, as far as they are the node's latest.

@@ -69,8 +69,17 @@ type mover func(version, *grants) (Position, error)
 
 // move advances a sequence's position, in a transaction of its own. The guard may be nil.
 func (q *Allocators) move(ctx context.Context, table *catalog.Table, guard kv.Guard, change mover) error {
+	return q.moveUnlessLocked(ctx, table, guard, kv.Wait, change)
+}
+
+var errPositionLocked = errors.New("another transaction has locked the sequence's position")
+
+// moveUnlessLocked is move that fails with errPositionLocked under kv.SkipLocked.
+func (q *Allocators) moveUnlessLocked(
+	ctx context.Context, table *catalog.Table, guard kv.Guard, wait kv.WaitPolicy, change mover,
+) error {
 	for tries := 1; ; tries++ {
-		err := q.moveIn(ctx, q.db.Begin(kv.Options{Guard: guard}), table, change)
+		err := q.moveIn(ctx, q.db.Begin(kv.Options{Guard: guard}), table, wait, change)
 		// If it is unknown whether this moved, at worst some values are skipped. The user's own
 		// transaction is not in doubt, and must not be told that it is.
 		ambiguous := errors.Is(err, kv.ErrAmbiguous)
@@ -92,7 +101,7 @@ func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position,
 	guard := q.lease.Change(catalog.Position(table.ID))
 	for tries := 1; ; tries++ {
 		txn := q.db.Begin(kv.Options{Guard: guard})
-		err := q.moveIn(ctx, txn, table, func(_ version, granted *grants) (Position, error) {
+		err := q.moveIn(ctx, txn, table, kv.Wait, func(_ version, granted *grants) (Position, error) {
 			*granted = grants{}
 			return to, fence(txn)
 		})
@@ -105,11 +114,15 @@ func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position,
 }
 
 // moveIn changes a sequence's position in a new transaction, and ends that.
-func (q *Allocators) moveIn(ctx context.Context, txn kv.Txn, table *catalog.Table, change mover) error {
+func (q *Allocators) moveIn(
+	ctx context.Context, txn kv.Txn, table *catalog.Table, wait kv.WaitPolicy, change mover,
+) error {
 	defer txn.Rollback()
-	ops := []kv.Op{{Kind: kv.Lock, Key: table.SequenceKey()}}
+	ops := []kv.Op{{Kind: kv.Lock, Wait: wait, Key: table.SequenceKey()}}
 	if err := txn.Do(ctx, ops); err != nil {
 		return err
+	} else if wait == kv.SkipLocked && !ops[0].Done {
+		return errPositionLocked
 	}
 	granted := q.grantsIn(ops[0].Row, ops[0].Written)
 	next, err := change(versionOf(table.Sequence, &ops[0]), &granted)

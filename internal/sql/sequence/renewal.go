@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
 )
@@ -31,6 +32,8 @@ const (
 	maxRenewalWait = 10 * time.Second
 	// maxRenewals is how many it waits for. The first may have begun long before the call.
 	maxRenewals = 2
+	// maxLooks is how often a renewal finds the row locked before it queues. Two looks outlast another's renewal.
+	maxLooks = 2
 	// After a renewal has failed, the next waits for retryAfter, or for unfitFor if the sequence is too short.
 	retryAfter, unfitFor = 100 * time.Millisecond, time.Minute
 )
@@ -151,20 +154,25 @@ func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found 
 	if found && left > ahead+s.slack() || !inUse && !o.wantsSchedule(c) || time.Now().Before(s.retryAt) {
 		return nil
 	}
-	if !found && o.isCrowded() {
+	if !found && (o.isCrowded() || q.wasCrowded()) {
 		s.strainedAt = time.Now()
 	}
 	s.running = make(chan struct{})
 	s.since = time.Now()
 	s.calls = 0
 	s.demand = runs{}
-	go q.renew(o, c.Table, o.epoch, extension{ahead + s.slack(), ahead == readAhead, want})
+	e := extension{ahead: ahead + s.slack(), enough: ahead, readFirst: ahead == readAhead, want: want}
+	if left > readAhead {
+		e.enough = e.ahead
+	}
+	go q.renew(o, c.Table, o.epoch, e)
 	return s.running
 }
 
 // extension is what a node asks of a renewal.
 type extension struct {
 	ahead     time.Duration // for which it is to have turns
+	enough    time.Duration // for which the turns that another has added will do; less if calls wait, or soon will
 	readFirst bool          // since another node has probably seen to that
 	want      runs
 }
@@ -195,13 +203,27 @@ func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, e extens
 }
 
 // extendSchedule adds spans until this process has turns for long enough. It returns the schedule, even if it adds none.
-func (q *Allocators) extendSchedule(table *catalog.Table, e extension) (result grants, err error) {
+//
+// Nodes that queued for the row's lock would each keep it for a trip, only to find that the first has done their work.
+// So a node that finds it locked reads the row again, and queues only if that has not helped.
+func (q *Allocators) extendSchedule(table *catalog.Table, e extension) (grants, error) {
+	for range maxLooks {
+		result, err := q.tryToExtend(table, e, kv.SkipLocked)
+		if !errors.Is(err, errPositionLocked) {
+			return result, err
+		}
+		e.readFirst = true
+	}
+	return q.tryToExtend(table, e, kv.Wait)
+}
+
+func (q *Allocators) tryToExtend(table *catalog.Table, e extension, wait kv.WaitPolicy) (result grants, err error) {
 	ctx := q.life()
 	now, err := q.lease.Now(ctx)
 	if err != nil {
 		return result, err
 	}
-	suffices := func(g *grants) bool { return g.turnFrom(tickOf(now.Add(e.ahead))+1, table, q.self).span != nil }
+	suffices := func(g *grants) bool { return g.turnFrom(tickOf(now.Add(e.enough))+1, table, q.self).span != nil }
 	if e.readFirst {
 		read, err := q.readRow(ctx, table)
 		if err != nil {
@@ -210,9 +232,11 @@ func (q *Allocators) extendSchedule(table *catalog.Table, e extension) (result g
 		result = q.grantsIn(read.Row, read.Written)
 		if suffices(&result) {
 			return result, errLongEnough
+		} else if len(result.spans) == 0 { // so the lock's holders are likely to be reservations
+			wait = kv.Wait
 		}
 	}
-	err = q.move(ctx, table, nil, func(stored version, granted *grants) (Position, error) {
+	err = q.moveUnlessLocked(ctx, table, nil, wait, func(stored version, granted *grants) (Position, error) {
 		result = *granted
 		if suffices(granted) {
 			return Position{}, errLongEnough

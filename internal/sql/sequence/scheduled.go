@@ -93,10 +93,16 @@ func (d *Drawing) pause(ctx context.Context, length time.Duration, done <-chan s
 func (q *Allocators) takeTurn(
 	ctx context.Context, o *ordered, c Call, from base.Timestamp, take func(turn) bool,
 ) (bool, error) {
+	var lead time.Duration
 	for awaited := 0; ; {
 		now, err := q.lease.Now(ctx)
 		if err != nil {
 			return false, err
+		}
+		if awaited == 0 {
+			lead = min(max(from.Sub(now), 0), maxAhead)
+		} else if from != 0 { // an exact commit that lay no longer ahead would be sent only to be refused
+			from = max(from, now.Add(lead))
 		}
 		furthest := tickOf(now.Add(maxAhead))
 		o.mu.Lock()
