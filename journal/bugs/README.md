@@ -55,7 +55,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed).
-  A role that overloads a node can get other roles' transactions refused with `53000`.
+  Commits of over 256 KiB share their memory first come, first served, whatever their roles.
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (partly fixed).
   `nextval` makes two trips if its sequence is quiet, or is busy on several nodes and fills no column or one that is not `bigint`,
   as a plain `serial` does. Use `bigserial`.
@@ -77,6 +77,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 ## Fixed since 5e2a1ea6
 
+- [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md) (fixed)
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
 - [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)

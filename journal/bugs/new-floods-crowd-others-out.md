@@ -10,12 +10,12 @@ busy cores, [some got `57P03`](new-readers-of-large-rows-told-of-an-outage.md) w
 transactions, and its memory for commits of over 256 KiB, know nothing of roles.
 
 **Fix.** No scrape is refused. Those that wait together share one answer, which is read after the last of them arrived.
-Admission would need a share for each role, at gateways and at leaseholders, which has not been tried.
+Admission has since got [a share for each role](5e2a1ea6/kb29-flood-refuses-payments.md).
 
 **Test.** `TestStrangersCannotCrowdOutAScrape` and `TestAScrapeIsReadAfterItArrives` in `server/node`.
-`TestAFloodDoesNotGetAnotherRolesPaymentRefused` in `kv/admission` is expected to fail. The `57P03` took hundreds of clients
+The `57P03` took hundreds of clients
 on real processes, and has none.
 
 **Cost.** `/metrics` is always in Prometheus's text format, even for a scraper that prefers protocol buffers.
 
-**Known issue.** A role that overloads a node can get other roles' transactions refused with `53000`.
+**Known issue.** Commits of over 256 KiB share their memory first come, first served, whatever their roles.
