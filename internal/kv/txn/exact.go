@@ -24,6 +24,9 @@ import (
 // A range refuses the prepare if that time is past, or it has served a later read. The transaction then runs again, with
 // new ids. If it has met a lock, it first queues for the lock that additions share, which keeps no exact commit out.
 //
+// Far witnesses of the clock would add their trip to all that. So they attest the commit instead, if they can: see
+// rpc.Attestation. The transaction draws at once, and a witness whose time is beyond the timestamp refuses it as late.
+//
 // A group relies on its rows' values, so exact commits refuse it, and its recalls then refuse them. If those were
 // shipped in their turn, that would never end. So the executor sends back whatever could commit exactly, unless other
 // members need its rows to themselves: see journal/groups-give-way.md.
@@ -103,11 +106,18 @@ func (t *Txn) ExactFrom(ctx context.Context) (base.Timestamp, error) {
 			return 0, err
 		}
 	}
-	now, err := t.now(ctx)
+	var roundTrip time.Duration
+	readClock := t.now
+	if !t.c.cfg.Clock.Witnessed(t.options.Began) {
+		roundTrip, t.claims.unwitnessed = t.c.committer.RoundTripToAttesters()
+	}
+	if t.claims.unwitnessed {
+		readClock = t.c.now
+	}
+	now, err := readClock(ctx)
 	if err != nil {
 		return 0, err
 	}
-	var roundTrip time.Duration
 	for _, e := range t.claims.rows {
 		roundTrip = max(roundTrip, t.c.cfg.Router.RoundTripTo(e.Key))
 	}

@@ -49,11 +49,12 @@ type claims struct {
 	needLocks bool           // it has drawn a value that no exact commit could have
 
 	// See exact.go.
-	exact    base.Timestamp // at which it must commit, or zero
-	lead     time.Duration
-	sawLater bool // it was shown a row from after that, and then drew
-	wasReady bool // it came to its commit before that timestamp
-	queued   bool // for the shared locks of its rows
+	exact       base.Timestamp // at which it must commit, or zero
+	lead        time.Duration
+	sawLater    bool // it was shown a row from after that, and then drew
+	wasReady    bool // it came to its commit before that timestamp
+	unwitnessed bool // it chose that timestamp before its witnesses had answered
+	queued      bool // for the shared locks of its rows
 
 	// A statement that reads the clock for each row that it locks has as many draws as rows, so none is searched for.
 	draws  []draw           // in the order of their first values

@@ -85,6 +85,8 @@ func (t *Txn) Validate(ctx context.Context) error {
 		return nil
 	} else if t.mode.isMember() {
 		return &kv.LostSpeculation{} // only its group's commit can tell
+	} else if t.mode.peeks() && t.claims.unwitnessed && t.claims.exact != 0 {
+		return &kv.LostSpeculation{} // only a commit can tell whether its ids are in order
 	} else if t.mode.peeks() {
 		return t.validatePeeks(ctx)
 	}

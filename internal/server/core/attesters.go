@@ -46,10 +46,10 @@ type keptHome struct {
 	at     time.Duration
 }
 
-func (a *attesters) Choose() (pair [2]rpc.Attestation, found bool) {
+func (a *attesters) Choose(exact bool) (pair [2]rpc.Attestation, found bool) {
 	c := a.c
 	resting := c.cfg.Host.Now() < time.Duration(a.restsUntil.Load())
-	if resting || a.busy.Load() || c.grantor.Delay() > admission.TargetDelay/2 {
+	if resting || a.busy.Load() && !exact || c.grantor.Delay() > admission.TargetDelay/2 {
 		return pair, false
 	}
 	pair, found = a.wanted()

@@ -425,6 +425,17 @@ func (p *Pin) ConfirmNow(ctx context.Context) error {
 	return err
 }
 
+// ConfirmThrough is ConfirmNow up to a timestamp, which may lie a little ahead. It asks no witness. So nobody may learn
+// of the effect unless the transaction commits at that timestamp.
+func (p *Pin) ConfirmThrough(ctx context.Context, at base.Timestamp) error {
+	if _, err := p.store.lease.Confirm(ctx, at, p.watched()); err != nil {
+		return err
+	} else if current := p.store.Current(); p.changedIn(current) {
+		return p.adopt(current)
+	}
+	return nil
+}
+
 // Present returns a catalog that is the present one in all that the transaction has read. The pin stays where it is.
 func (p *Pin) Present(ctx context.Context) (*Snapshot, error) {
 	current, err := p.store.confirmed(ctx, p.momentToWitness(), p.watched())

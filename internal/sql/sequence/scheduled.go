@@ -226,13 +226,16 @@ func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.Txn, stamp 
 		defer o.mu.Unlock()
 		o.waits.noteInexact()
 		return Value{}, false, kv.ErrUnscheduled
-	} else if err := confirmPosition(ctx, c.Pin, c.Table); err != nil {
-		return Value{}, false, err
 	}
+	c.Pin.UsePosition(c.Table.ID)
 	if !stamp.IsSet() {
 		if err := q.setStamp(ctx, o, c, txn, stamp); err != nil || !stamp.IsSet() {
 			return Value{}, false, err
 		}
+	}
+	at := kv.Tick{Behind: stamp.tick.last(), Exact: stamp.tick.exact(q.self.Node, stamp.place)}
+	if err := c.Pin.ConfirmThrough(ctx, at.Exact); err != nil { // so that the node has heard of every earlier setval
+		return Value{}, false, err
 	}
 	i := slices.IndexFunc(stamp.drawn[:], func(d stampedDraws) bool { return d.from == o || d.from == nil })
 	if i < 0 || stamp.drawn[i].count >= maxWidth || c.Seen > stamp.tick.last() {
@@ -241,7 +244,6 @@ func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.Txn, stamp 
 	index := stamp.drawn[i].count
 	stamp.drawn[i] = stampedDraws{o, index + 1}
 	number, err := q.stampedValue(ctx, o, c, stamp, index)
-	at := kv.Tick{Behind: stamp.tick.last(), Exact: stamp.tick.exact(q.self.Node, stamp.place)}
 	return Value{number, true, at}, true, err
 }
 

@@ -96,7 +96,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		terms.After = 0 // the ids of this gateway's later attempts are not to lie ahead too
 	}
 	a := c.newAttempt(max(now.Latest, terms.After+1))
-	attested := !witnessed && terms.allowAttestations() && c.addAttestations(call)
+	attested := !witnessed && terms.allowAttestations() && c.addAttestations(call, terms.Exact != 0)
 	signal := call.Signal
 	// Only a commit that is known at once goes on to use this call. Otherwise it is never freed, so whole lasts.
 	outcome := route.NewCall(rpc.Resolve)

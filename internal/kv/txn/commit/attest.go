@@ -11,7 +11,8 @@ import (
 // Attesters picks the witnesses that take part in commits: see rpc.Attestation.
 type Attesters interface {
 	// Choose returns two that are enough, or false if a commit had better wait for a round of witnesses.
-	Choose() (pair [2]rpc.Attestation, found bool)
+	// An exact commit would have to wait for that before it drew its ids, and has many records anyway.
+	Choose(exact bool) (pair [2]rpc.Attestation, found bool)
 	// Missed notes that an attestation has been refused, or has not come, so long after it was asked for.
 	Missed(after time.Duration)
 }
@@ -21,15 +22,27 @@ type Attesters interface {
 const largestAttested = 64 << 10
 
 func (t *Terms) allowAttestations() bool {
-	return t.MayAttest && t.Exact == 0 && t.Bytes <= largestAttested
+	return t.MayAttest && !t.Reserved && t.Bytes <= largestAttested
+}
+
+// RoundTripToAttesters returns that to the farther of an exact commit's two, or false if it would have none now.
+func (c *Committer) RoundTripToAttesters() (_ time.Duration, found bool) {
+	if c.cfg.Attesters == nil {
+		return 0, false
+	}
+	pair, found := c.cfg.Attesters.Choose(true)
+	if !found {
+		return 0, false
+	}
+	return c.cfg.Router.RoundTripTo(pair[1].Key()), true
 }
 
 // addAttestations adds two to a prepare, and reports whether it has.
-func (c *Committer) addAttestations(call *route.Call) bool {
+func (c *Committer) addAttestations(call *route.Call, exact bool) bool {
 	if c.cfg.Attesters == nil {
 		return false
 	}
-	pair, found := c.cfg.Attesters.Choose()
+	pair, found := c.cfg.Attesters.Choose(exact)
 	if !found || call.Bounds().End > rpc.FirstAttestationKey {
 		return false
 	}
