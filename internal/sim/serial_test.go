@@ -107,3 +107,46 @@ func TestTransfersWithSerialIdsOutliveALossAndAReturn(t *testing.T) {
 		l.ids.mustHaveExactEvents(c, 1000)
 	})
 }
+
+func oneExactAddition() *order {
+	return &order{whole: true, statements: []statement{crediting("a0"), choosingTimestamp}}
+}
+
+// To wait for the witnesses first would take 260 ms. The first payment is under way at the loss, and waits for us-east.
+func TestAnExactCommitTakesOneRoundSoonAfterItsWitnessIsLost(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
+		c.Conditions.Jitter = 0
+		gateway := c.pinSpan(accounts, world.USWest)
+		c.pass(untilPledged)
+		first := c.send(gateway, oneExactAddition())
+		c.pass(10 * ms)
+		c.kill(c.in(world.USEast)[0])
+		c.within(recovery, "it commits", allCommitted(first))
+		c.pass(5 * second)
+		c.mustEnd(245*ms, "a payment commits", gateway, oneExactAddition())
+	})
+}
+
+// The gateway leads its row and stops with its nearer witness, so only the farther one can refuse its timestamp.
+func TestAnAttestedExactCommitOfAWokenGatewayIsRefusedAsLate(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
+		east := c.pinSpan(allRows, world.USEast)
+		gateway, nearer := c.pinSpan(accounts, world.EUCentral), c.in(world.EUWest)[0]
+		c.pass(untilPledged)
+		stops := func(id base.NodeID) bool { return id == gateway.ID || id == nearer.ID }
+		c.After(500*ms, c.drop(func(m world.Message) bool {
+			return stops(m.To) && !stops(m.From.Node) && (pings(m) || onlyTime(m))
+		}))
+		c.freezeAll([]*node{gateway, nearer}, 290*ms)
+		c.pass(170 * ms)
+		c.commitNow(east, &order{whole: true, statements: []statement{overwriting("x0")}})
+		first := c.lastTxn()
+		c.wakeTo(gateway)
+		attestations := c.countAttestations()
+		next := c.send(gateway, oneExactAddition())
+		c.within(recovery, "it commits", allCommitted(next))
+		if *attestations < 2 || next.record.Version.Time <= first.Version.Time {
+			c.fail("with %d attestations, %v\nis ordered before %v", *attestations, next.record, first)
+		}
+	})
+}

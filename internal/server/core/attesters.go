@@ -20,7 +20,7 @@ const (
 	// A node does without attestations from when it uses attestsUpTo of its cores until it uses less than attestsFrom.
 	attestsFrom, attestsUpTo = 0.3, 0.6
 	attestersCPUEvery        = 500 * time.Millisecond
-	// It also does for attestersRest after one has been missed, or restsPerWait times as long as it waited for that.
+	// It does without a pair for attestersRest after that has been missed, or for restsPerWait times its wait for that.
 	attestersRest, restsPerWait = time.Second, 5
 	// homeSpreadsIn is how long the directory takes to hear of a new home.
 	homeSpreadsIn = 200 * time.Millisecond
@@ -33,8 +33,8 @@ type attesters struct {
 	c             *Core
 	nodesAreApart atomic.Bool // no region has two that are live
 	busy          atomic.Bool
-	restsUntil    atomic.Int64
-	homing        [clock.Seats]atomic.Bool // the seat's range is being given a home
+	restsUntil    [clock.Seats][clock.Seats]atomic.Int64 // see restOf
+	homing        [clock.Seats]atomic.Bool               // the seat's range is being given a home
 
 	used, sampledAt time.Duration         // for sampleCPU
 	kept            [clock.Seats]keptHome // for keepRanges
@@ -48,12 +48,12 @@ type keptHome struct {
 
 func (a *attesters) Choose(exact bool) (pair [2]rpc.Attestation, found bool) {
 	c := a.c
-	resting := c.cfg.Host.Now() < time.Duration(a.restsUntil.Load())
-	if resting || a.busy.Load() && !exact || c.grantor.Delay() > admission.TargetDelay/2 {
+	if a.busy.Load() && !exact || c.grantor.Delay() > admission.TargetDelay/2 {
 		return pair, false
 	}
 	pair, found = a.wanted()
-	return pair, found && a.isReady(pair[0]) && a.isReady(pair[1])
+	resting := c.cfg.Host.Now() < time.Duration(a.restOf(pair).Load())
+	return pair, found && !resting && a.isReady(pair[0]) && a.isReady(pair[1])
 }
 
 // wanted returns the attestations that would save this node time.
@@ -80,9 +80,15 @@ func (a *attesters) survey(nodes []placement.Node) {
 	a.nodesAreApart.Store(live == len(regions))
 }
 
-func (a *attesters) Missed(after time.Duration) {
+// restOf returns until when a pair is not asked. The pair that replaces a dead witness does not rest for its sake.
+func (a *attesters) restOf(pair [2]rpc.Attestation) *atomic.Int64 {
+	return &a.restsUntil[min(pair[0].Seat, pair[1].Seat)][max(pair[0].Seat, pair[1].Seat)]
+}
+
+func (a *attesters) Missed(pair [2]rpc.Attestation, after time.Duration) {
 	until := a.c.cfg.Host.Now() + max(attestersRest, restsPerWait*after)
-	a.restsUntil.Store(max(a.restsUntil.Load(), int64(until))) // a race only shortens the rest
+	rest := a.restOf(pair)
+	rest.Store(max(rest.Load(), int64(until))) // a race only shortens the rest
 }
 
 // isReady reports whether a witness is well and leads its range.

@@ -124,7 +124,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		},
 		Check: func() error {
 			if attested && heard.attestations < len(call.Attestations()) {
-				c.noteAwaitedAttestation(watch.sentAt)
+				c.noteAwaitedAttestation(call, watch.sentAt)
 			}
 			return watch.check(call)
 		},
@@ -155,8 +155,8 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	if failed {
 		a.finished.Store(true)
 		c.abort(rpc.Request{Kind: rpc.Resolve, Flags: path, Txn: a.id, Footprint: whole}, call)
-		if err == refusal.ErrUnattested {
-			c.cfg.Attesters.Missed(0)
+		if attested && err == refusal.ErrUnattested {
+			c.cfg.Attesters.Missed(pairOf(call), 0)
 		}
 		if refused {
 			err = cmp.Or(kv.Witness(ctx, c.cfg.Clock, terms.Began), err)

@@ -13,8 +13,8 @@ type Attesters interface {
 	// Choose returns two that are enough, or false if a commit had better wait for a round of witnesses.
 	// An exact commit would have to wait for that before it drew its ids, and has many records anyway.
 	Choose(exact bool) (pair [2]rpc.Attestation, found bool)
-	// Missed notes that an attestation has been refused, or has not come, so long after it was asked for.
-	Missed(after time.Duration)
+	// Missed notes that one of a pair has been refused, or has not come, so long after it was asked for.
+	Missed(pair [2]rpc.Attestation, after time.Duration)
 }
 
 // largestAttested bounds the attempts that have attestations. Those of a larger one could wait so long for its other
@@ -53,8 +53,14 @@ func (c *Committer) addAttestations(call *route.Call, exact bool) bool {
 }
 
 // noteAwaitedAttestation keeps later commits from waiting for a witness that is slow.
-func (c *Committer) noteAwaitedAttestation(sentAt time.Duration) {
+func (c *Committer) noteAwaitedAttestation(call *route.Call, sentAt time.Duration) {
 	if waited := c.cfg.Host.Now() - sentAt; waited > extendAfter {
-		c.cfg.Attesters.Missed(waited)
+		c.cfg.Attesters.Missed(pairOf(call), waited)
 	}
+}
+
+// pairOf returns the attestations of a prepare that has them.
+func pairOf(call *route.Call) [2]rpc.Attestation {
+	items := call.Attestations()
+	return [2]rpc.Attestation{rpc.AttestationOf(items[0].Key), rpc.AttestationOf(items[1].Key)}
 }
