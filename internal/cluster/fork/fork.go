@@ -12,7 +12,8 @@
 // remembers the last start under which it served in a small cluster, and among whom. If another node was not among
 // those, it must have joined later, and so must know of that start. If it does not, the first node has forked.
 //
-// A copy that has not served since it was put back is no fork. It joins the others as any old disk does.
+// A copy that has not served since it was put back is no fork. It joins the others as any old disk does. A process
+// that is resumed from a snapshot of its machine serves on with no new start: see noteResumption.
 package fork
 
 import (
@@ -71,10 +72,11 @@ func (a Account) HasLeft(other Account) bool {
 // Config is what a Guard needs of its node.
 type Config struct {
 	Self      Node
-	Run       uint32        // random
-	Members   func() []Node // those that have not been removed; it must not call the Guard
-	Inherited []Start       // from the node that admitted this one
-	Saved     []byte        // what an earlier run last gave to Save, or nil
+	Run       uint32                 // random
+	Members   func() []Node          // those that have not been removed; it must not call the Guard
+	Removed   func(base.NodeID) bool // the same goes for this
+	Inherited []Start                // from the node that admitted this one
+	Saved     []byte                 // what an earlier run last gave to Save, or nil
 	// Save stores the history, no later than anything that the node writes afterwards. It must not wait.
 	Save func([]byte)
 }
@@ -97,10 +99,12 @@ func New(cfg Config) *Guard {
 	}
 	g.learn(cfg.Inherited)
 	if !g.grown {
-		g.learn([]Start{(g.newest()>>32+1)<<32 | Start(cfg.Run)})
+		g.takeStart()
 	}
 	return g
 }
+
+func (g *Guard) takeStart() { g.learn([]Start{(g.newest()>>32+1)<<32 | Start(g.cfg.Run)}) }
 
 func (g *Guard) newest() Start {
 	if len(g.history.Starts) == 0 {
@@ -142,6 +146,7 @@ const (
 func (g *Guard) Meet(peer Account) Verdict {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.noteResumption(peer)
 	switch own := g.account(); {
 	case own.HasLeft(peer):
 		return SelfHasLeft
@@ -153,6 +158,17 @@ func (g *Guard) Meet(peer Account) Verdict {
 		g.save()
 	}
 	return SameHistory
+}
+
+// noteResumption is for a node that serves alone, and so has admitted every peer of its history itself. If it meets
+// another, its machine has been put back to before it did. What it has served since is a start of which nobody knows.
+func (g *Guard) noteResumption(peer Account) {
+	own := g.account()
+	servesAlone := g.serving && !g.grown && len(g.cfg.Members()) == 1
+	if servesAlone && !g.cfg.Removed(peer.Of.ID) && !own.HasLeft(peer) && !peer.HasLeft(own) {
+		g.takeStart()
+		g.save()
+	}
 }
 
 // Serve is called before the node's replicas first do anything in this run.

@@ -12,6 +12,7 @@ import (
 type folder struct {
 	self      Node
 	members   []Node
+	removed   base.NodeID
 	inherited []Start
 	saved     []byte
 	guard     *Guard // of its last run
@@ -23,6 +24,7 @@ func (f *folder) start(random *rand.Rand) {
 	f.guard = New(Config{
 		Self: f.self, Run: random.Uint32(), Members: func() []Node { return f.members }, Inherited: f.inherited,
 		Saved: f.saved, Save: func(saved []byte) { f.saved = saved },
+		Removed: func(id base.NodeID) bool { return id == f.removed },
 	})
 }
 
@@ -125,4 +127,32 @@ func TestANodeIsNoForkAfterManyRestartsOfItsOnlyPeer(t *testing.T) {
 	if starts := len(first.guard.Account().Starts); starts != maxStarts {
 		t.Errorf("it keeps %d starts", starts)
 	}
+}
+
+func TestALoneFounderThatIsResumedAfterTheGrowthHasForked(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	first := newFounder()
+	first.start(random)
+	first.guard.Serve()
+	snapshot := *first // an admission changes nothing in the guard that they share
+	second := first.admit(random, 2)
+	second.admit(random, 3)
+
+	*first = snapshot
+	for _, when := range []string{"once resumed", "after a restart"} {
+		if verdicts := connect(second, first); verdicts != [2]Verdict{PeerHasLeft, SelfHasLeft} {
+			t.Errorf("%s: %v", when, verdicts)
+		}
+		first.start(random)
+	}
+}
+
+func TestANodeThatIsAloneAgainIsNoForkForMeetingItsFormerPeer(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	first := newFounder()
+	first.start(random)
+	first.guard.Serve()
+	nodes := []*folder{first, first.admit(random, 2)}
+	first.members, first.removed = first.members[:1], 2
+	mustConnect(t, 1, nodes, nodes)
 }

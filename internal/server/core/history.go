@@ -15,6 +15,7 @@ func (c *Core) newForkGuard() *fork.Guard {
 	self, _ := c.membership.View().Member(c.cfg.Self.Node)
 	return fork.New(fork.Config{
 		Self: fork.Node{ID: self.ID, Token: self.Token}, Run: c.cfg.Self.Incarnation, Inherited: c.cfg.Starts,
+		Removed: c.isRemoved,
 		Members: func() (nodes []fork.Node) {
 			for _, m := range c.membership.View().Members {
 				if m.Status != membership.Removed {

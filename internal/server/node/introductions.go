@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -25,6 +26,9 @@ func (n *node) meet(m *member, peer membership.Member, told transport.Introducti
 	case verdict == fork.PeerHasLeft:
 		return fmt.Errorf("node %d has served by itself, from a copy of its folder from before the cluster grew", peer.ID)
 	case verdict == fork.SelfHasLeft:
+		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+		defer cancel()
+		_ = m.core.Sync(ctx) // so that its next start knows too. It must stop in any case
 		own = fmt.Errorf("the folder %s of node %d is a copy from before node %d at %s joined, and has since served by "+
 			"itself, so it cannot be part of that cluster again; move it aside, as it alone has what it committed "+
 			"meanwhile, and start the node with the others in --join", n.cfg.Data, m.self.Node, peer.ID, peer.Address)
