@@ -87,7 +87,7 @@ var _ = plant([]plantedBug{
 	{"a range splits among the definitions", "TheCatalogsDefinitions", "kv/replica/reshape/split.go",
 		"case !kv.Definitions.Contains(key):", "case true:"},
 	{"a poll waives a voter in silence", "ARecoveryThatOnlyClears", "kv/replica/repair/recovery.go",
-		"s.noteWaiver()\n\t\t\twaived", "waived"},
+		"s.noteWaiver()\n\t\t\td.waived", "d.waived"},
 	{"the worse log is recovered", "AnOverrideKeeps", "kv/replica/repair/unsaferecovery.go", "order > 0 ||", "order < 0 ||"},
 	{"a stale parent takes all its old keys", "AnOverrideStops", "kv/replica/repair/unsaferecovery.go", "if newer.By != 0 &&", "if false &&"},
 	{"a lease transfer drops locks", "ALockOutlives", "kv/replica/lease.go", "l.sendLocks(to)", ""},

@@ -27,6 +27,7 @@ func (r *replica) onRaft(from base.Process, m *wire.Message) {
 			r.shard.repair.ReportRecovering(r.outside(), m)
 		}
 	case len(m.Entries) > 0 && r.shard.store.syncer.IsBlocked():
+	case r.shard.repair.Contradicts(&m.Message, r.state):
 	case fromLeader:
 		r.stepAppend(&m.Message)
 		if m.Term == r.term() {

@@ -111,7 +111,7 @@ func (c *Core) removeMissing(nodes []base.NodeID) {
 		members = append(members, m)
 	}
 	if len(members) > 0 {
-		c.cfg.Logger.Warn("some keys have no surviving replica, so the missing nodes are removed; "+
+		c.cfg.Logger.Warn("these nodes may have rows that 'regionfast recover' gave up, so they are removed; "+
 			"keep their folders, which may have the only copies", "nodes", nodes)
 		c.membership.Announce(members...)
 	}

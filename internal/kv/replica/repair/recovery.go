@@ -105,6 +105,16 @@ type recovery struct {
 	waiting []directory.ReplicaID
 	term    uint64
 	best    raftlog.Position
+	waived  bool // it does without a voter, on an operator's word
+}
+
+// clearedTerm returns the term that a finished poll gives. After a waiver, that is far above any that the missing voters
+// can have reached, so they can tell the range's new log from their own: see Contradicts.
+func (d *recovery) clearedTerm() uint64 {
+	if d.waived {
+		return d.term + Leap
+	}
+	return d.term
 }
 
 // BeginRecovery puts a range's replica in recovery. Its Raft group must not be running.
@@ -335,7 +345,6 @@ func (s *Shard) startPoll(r Replica, round int) {
 	// A removed voter's disk is one of the two that may be lost, so each commit is on a sound disk among the rest.
 	var asked []directory.ReplicaID
 	var skipped wire.NodeList
-	waived := false
 	for _, id := range d.voters {
 		if s.Peers.Removed(id.Node()) && !s.writtenOff(id.Node()) {
 			skipped = append(skipped, id.Node())
@@ -344,13 +353,13 @@ func (s *Shard) startPoll(r Replica, round int) {
 		}
 		if s.writtenOff(id.Node()) {
 			s.noteWaiver()
-			waived = true
+			d.waived = true
 		}
 	}
 	// A copy from when the range had one or two voters may have nobody left to contradict it but passive peers. So may
 	// one that names a removed voter, which may have left in good order, with its disk sound. And the voters that an
 	// operator has written off may be the only ones that could have named newer voters.
-	if len(d.voters) <= maxOldDisks || len(skipped) > 0 || waived {
+	if len(d.voters) <= maxOldDisks || len(skipped) > 0 || d.waived {
 		for _, node := range s.Peers.Cluster.IDs() {
 			if !slices.ContainsFunc(d.voters, func(id directory.ReplicaID) bool { return id.Node() == node }) {
 				asked = append(asked, wire.AnyReplica(node))
@@ -373,7 +382,7 @@ func (s *Shard) startPoll(r Replica, round int) {
 		}
 	}
 	if len(d.waiting) == 0 {
-		s.finishRecovery(r, d.term, d.best)
+		s.finishRecovery(r, d.clearedTerm(), d.best)
 	}
 }
 
@@ -454,7 +463,7 @@ func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
 	case d.round == 1:
 		s.startPoll(r, 2)
 	default:
-		s.finishRecovery(r, d.term, d.best)
+		s.finishRecovery(r, d.clearedTerm(), d.best)
 	}
 }
 

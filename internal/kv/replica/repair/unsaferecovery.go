@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
@@ -123,6 +125,22 @@ func (s *Shard) noteWaiver() {
 	for _, node := range o.Survivors {
 		s.Loop.Send(node, &wire.Message{Kind: wire.Overridden, Body: codec.Append(nil, &Order{ID: o.ID, waived: true})})
 	}
+}
+
+// Contradicts reports whether an append shows that an unsafe recovery has given up an entry which a replica has applied.
+// Raft would take the two for one, as both are committed. So the node removes itself, and its folder keeps what was lost.
+func (s *Shard) Contradicts(m *raftpb.Message, st *state.State) bool {
+	if m.Type != raftpb.MsgApp || m.Term < st.AppliedTerm+Leap/2 {
+		return false
+	}
+	replaces := func(e raftpb.Entry) bool { return e.Index <= st.Applied && e.Term >= st.AppliedTerm+Leap/2 }
+	if !replaces(raftpb.Entry{Term: m.LogTerm, Index: m.Index}) && !slices.ContainsFunc(m.Entries, replaces) {
+		return false
+	}
+	if self := s.Config.Self.Node; !s.Peers.Removed(self) {
+		s.Config.Remove([]base.NodeID{self})
+	}
+	return true
 }
 
 // OnOverridden takes an operator's order, or news of a waiver.
