@@ -12,5 +12,12 @@ a range that has applied its half has the same bits whether or not the missing n
 three disks, and after `recover` a replica still hears from every survivor, and elects no log that is shorter than the best. So
 nothing is lost if `recover` only ends [a wait after reboots](../k33-three-replicas-gone-or-rebooted.md) with three sound disks up.
 
+**A second bug, which is fixed.** The first test started the missing node again, against the manual's advice. In one seed of 30 its
+replica then differed from the others. It had applied the lost entries, and Raft takes a committed index for the same in every log.
+Now a range that has done without a voter leaps to a far higher term. A node that is sent an entry of such a term, at an index that
+it has applied, removes itself from the cluster, and its folder stays as it is (`repair.Shard.Contradicts`). We first removed the missing
+nodes at once. But one that has nothing lost can rejoin today, and `TestReplicasInDoubtSayWhomTheyWaitFor` demands that.
+`TestANodeThatHasAppliedWhatAnOverrideGaveUpLeaves` fails without the fix.
+
 **Test.** `TestAnOverrideKeepsACommitThatNoSurvivorHas` in `sim` is expected to fail. `TestAnOverrideLosesNothingWhileThreeDisksAreSound`
 cuts the power under load, while only three disks have the last commits, and takes two of those away. It checks the whole history.
