@@ -25,3 +25,6 @@ the founder from before anyone joined.
 **Cost.** Availability: a cluster of one or two nodes does not start while an address in its `--join` is silent. Nor does
 one of three or four that has both a member down and a silent address that was never a member's. It names
 the address; start that node, take it out of `--join`, or run `regionfast recover`. Protocol: a probe can ask for members.
+
+**A failure that is not explained.** In [one run of 40](../results/2027-01-09-fixes-of-5e2a1ea6.md) on real processes, no node answered once the
+others were back. It did not recur in 91 more, on three crowded cores, nor in 1,000 simulated runs of the same steps. Its cause is unknown.

@@ -14,6 +14,7 @@ so [stops as any fork does](kb16-a-founders-copy-destroyed-replicas.md) (`Guard.
 rest of its `--join` is silent. By reading, the fork is also missed if the resumed node is restarted before it meets another, or if both
 machines of a cluster of two are resumed. To catch the first, every copy of a running founder's folder would have to be refused.
 
-**Test.** `TestALoneFounderThatIsResumedAfterTheGrowthHasForked` in `cluster/fork` fails without the fix.
+**Test.** `TestALoneFounderThatIsResumedAfterTheGrowthHasForked` in `cluster/fork` fails without the fix. On the virtual machine
+the resumed node now exited, and the others kept their rows. An earlier run, on crowded cores, never grew to five healthy copies, and left no logs.
 
 **Cost.** None.
