@@ -241,6 +241,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [KB63. A refresh failed a running backup](5e2a1ea6/kb63-refresh-failed-a-backup.md)
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md)
 - [TJ5. A job that reads a hot account's last entry never commits](5e2a1ea6/tj5-job-on-a-hot-accounts-last-entry.md)
+- [TM4. A `%ROWTYPE` variable loses a replaced column in COALESCE or CASE](5e2a1ea6/tm4-kept-row-through-an-expression.md)
 
 ## The faults of 85308f66
 

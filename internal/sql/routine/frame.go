@@ -155,11 +155,14 @@ func (f *frame) evaluateInto(t plpgsql.Target, q *plpgsql.Query) error {
 	if err != nil {
 		return err
 	}
-	if err := f.assign(t, v, from); err != nil {
-		return err
+	was, err := f.givenBehind(q, v, from)
+	if err == nil {
+		err = f.assign(t, v, from)
 	}
-	f.copyGiven(t, q)
-	return nil
+	if err == nil && was != nil && t.Field == "" && t.Subscript == nil && f.types[t.Index].RowOf == from.RowOf {
+		f.carried[t.Index] = *was
+	}
+	return err
 }
 
 func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error {

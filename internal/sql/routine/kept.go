@@ -82,22 +82,29 @@ func hasMoved(old types.Field, now *types.Type) bool {
 	return at < 0 || now.Fields[at].Name != old.Name
 }
 
-// copyGiven follows an assignment. If that has copied a row from a variable, the copy keeps the columns that it was read with.
-func (f *frame) copyGiven(t plpgsql.Target, q *plpgsql.Query) {
-	list := q.Node.GetSelectStmt().GetTargetList()
-	if len(f.carried) == 0 || t.Field != "" || t.Subscript != nil || len(list) != 1 || list[0].GetResTarget().GetVal().GetColumnRef() == nil {
-		return
+// givenBehind takes the value of an expression. If that is the very row that a variable has been carried to, it returns the
+// row as it was given, so that a copy keeps those columns. Any other row that may stem from one would show another column
+// under a field's name, so that fails.
+func (f *frame) givenBehind(q *plpgsql.Query, value types.Value, t *types.Type) (_ *given, err error) {
+	if len(f.carried) == 0 || t.RowOf == 0 || value.IsNull() || len(value.List()) == 0 {
+		return nil, nil
 	}
 	for v := q.Sees; v != nil; v = v.Earlier {
-		if _, whole := usesOf(v, q); !whole {
-			continue
-		}
 		was, carried := f.carried[v.Index]
-		if carried && was.typ.RowOf != 0 && was.typ.RowOf == f.types[t.Index].RowOf && !f.values[t.Index].IsNull() {
-			f.carried[t.Index] = was
+		if _, whole := usesOf(v, q); !carried || !whole || was.typ.RowOf != t.RowOf || was.value.IsNull() {
+			continue
+		} else if own := f.values[v.Index].List(); len(own) > 0 && &own[0] == &value.List()[0] {
+			return &was, nil
 		}
-		return
+		isReplaced := func(old types.Field) bool {
+			return hasMoved(old, t) && slices.ContainsFunc(t.Fields, func(now types.Field) bool { return now.Name == old.Name })
+		}
+		if slices.ContainsFunc(was.typ.Fields, isReplaced) {
+			err = sqlerr.Unsupported("computing a row from one that was read before a column was replaced").
+				WithHint("Declare the variables as records.")
+		}
 	}
+	return nil, err
 }
 
 // usesOf returns the fields of a variable that a statement seems to name, and whether it seems to use the whole row.

@@ -38,3 +38,10 @@ TABLE fee
 	id:int4 | amount:int4 | gross:int4
 	1 | 8 | 9
 	SELECT 1
+# TM4. And for a row that an expression has chosen.
+DO $$ DECLARE r fee; q fee; k fee; BEGIN SELECT * INTO r FROM fee; k := r; k.gross := 1; ALTER TABLE fee DROP gross, ADD gross int; q := coalesce(q, r, k); k := CASE WHEN r.id = 0 THEN NULL ELSE k END; UPDATE fee SET gross = q.gross * 10 + k.gross; END $$
+	DO
+TABLE fee
+	id:int4 | amount:int4 | gross:int4
+	1 | 8 | 91
+	SELECT 1
