@@ -122,8 +122,13 @@ func (s *Session) mayMove(tables, filled []*catalog.Table) (bool, error) {
 	possible, err := s.mayMoveAll(tables)
 	if possible || err != nil || len(tables) == 1 {
 		return possible, err
-	} else if s.metBusyPartition {
-		s.metBusyPartition = false
+	}
+	hasFailed := false
+	for _, t := range tables {
+		_, found := s.engine.busyPartitions.LoadAndDelete(t.ID)
+		hasFailed = hasFailed || found
+	}
+	if hasFailed {
 		return false, nil
 	}
 	for i := 0; !possible && err == nil && i < len(tables) && s.mayCloseTables(); i++ {
@@ -368,7 +373,9 @@ func (s *Session) finishLoad(command string, earlier, filled []*catalog.Table, u
 			return err
 		}
 		err := ddl.FinishLoad(changer{s}, earlier, filled, unchecked)
-		s.metBusyPartition = err == ddl.ErrWrittenDuringLoad && filled[0].PartitionOf != 0
+		if err == ddl.ErrWrittenDuringLoad && filled[0].PartitionOf != 0 {
+			s.engine.busyPartitions.Store(filled[0].ID, nil)
+		}
 		return err
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,6 +78,8 @@ type Config struct {
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
 type Engine struct {
+	busyPartitions sync.Map // the IDs of those that have failed a load, until the next: see mayMove
+
 	config      Config
 	catalog     *catalog.Store
 	lease       kv.CatalogLease

@@ -15,7 +15,8 @@ func TestAnEmptyPartitionDoesNotFailAnInsertIntoABusyOne(t *testing.T) {
 		c, _ := loader(t, db)
 		var got string
 		for try := 0; try < tries && !strings.HasSuffix(got, "INSERT 0 25"); try++ {
-			got = c.ask("ROLLBACK; BEGIN; INSERT INTO entries SELECT %s, i FROM generate_series(1001, 1025) i", month)
+			c = connect(t, c.engine)
+			got = c.ask("BEGIN; INSERT INTO entries SELECT %s, i FROM generate_series(1001, 1025) i", month)
 		}
 		c.expect("COMMIT; SELECT count(*) FROM entries", "COMMIT; 125; SELECT 1")
 	}

@@ -92,7 +92,6 @@ type Session struct {
 	batchEncoding    charset.Encoding // in which that batch's statements were read
 	runningRequest   *Request
 	onTransactionEnd func()
-	metBusyPartition bool           // see mayMove
 	calledUnderKey   bool           // the innermost running routine began under an idempotency key
 	enclosures       int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
 	loops            []func() error // see host.BeforeEnd

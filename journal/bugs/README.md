@@ -242,6 +242,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TC3. A restore to a moment after a large COPY loses the table's splits and homes](5e2a1ea6/tc3-restore-loses-homes-after-a-load.md)
 - [TJ5. A job that reads a hot account's last entry never commits](5e2a1ea6/tj5-job-on-a-hot-accounts-last-entry.md)
 - [TM4. A `%ROWTYPE` variable loses a replaced column in COALESCE or CASE](5e2a1ea6/tm4-kept-row-through-an-expression.md)
+- [TM5. Beside an empty partition, a COPY into a busy one fails on every new connection](5e2a1ea6/tm5-copy-beside-an-empty-partition.md)
 
 ## The faults of 85308f66
 

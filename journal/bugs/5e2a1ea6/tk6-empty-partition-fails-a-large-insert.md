@@ -12,6 +12,6 @@ Without February it commits in a second. With `--memory 64MiB`, a COPY of 18 MB 
 run chooses as before. Since [the fix of BL11](bl10-loads-of-any-size.md), smaller statements come to that choice.
 
 **Fix.** An INSERT counts on its rows going to empty partitions only if all of them have so far. If later rows go to a busy
-one, that try fails, and the session's next does not count on it. That holds for COPY too.
+one, that try fails, and the node's next does not count on it. That holds for COPY too.
 
 **Test.** `TestAnEmptyPartitionDoesNotFailAnInsertIntoABusyOne` fails without the fix.
