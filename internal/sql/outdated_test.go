@@ -141,6 +141,8 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		{onRoutine("SELECT CASE WHEN a IS NULL THEN '' ELSE reverse(a) END"), first, false},
 		{onRoutine("SELECT to_json(u.*)::text FROM unnest(ARRAY[a]) u"), first, true},
 		{onRoutine("SELECT min(a) FROM (SELECT ROW(1) r UNION ALL SELECT ROW(1, 2)) u WHERE r IS NOT NULL"), first, true},
+		{"CREATE FUNCTION step(text, text) RETURNS text LANGUAGE sql AS 'SELECT to_json(u.*)::text FROM unnest(ARRAY[$2]) u';" +
+			"CREATE AGGREGATE last(text) (SFUNC = step, STYPE = text); ALTER FUNCTION step RENAME TO pace;" + onRoutine("SELECT last(a)"), first, true},
 		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
 		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
 		{"CREATE INDEX ON t (lower(coalesce(a, c)))", unnumbered, true},

@@ -243,6 +243,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TJ5. A job that reads a hot account's last entry never commits](5e2a1ea6/tj5-job-on-a-hot-accounts-last-entry.md)
 - [TM4. A `%ROWTYPE` variable loses a replaced column in COALESCE or CASE](5e2a1ea6/tm4-kept-row-through-an-expression.md)
 - [TM5. Beside an empty partition, a COPY into a busy one fails on every new connection](5e2a1ea6/tm5-copy-beside-an-empty-partition.md)
+- [TM1. An upgrade leaves an index wrong if it reaches a changed form through an aggregate](5e2a1ea6/tm1-upgrade-misses-an-aggregate.md)
 
 ## The faults of 85308f66
 

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -54,6 +56,14 @@ func (s *Snapshot) RoutineText(r *Routine) string {
 	for _, p := range r.Params {
 		text += " " + p.Default + " " + s.NameOfType(p.TypeOID)
 	}
+	if a := r.Aggregate; a != nil {
+		for _, support := range []Support{a.Step, a.Final} {
+			if routine := Get[*Routine](s, support.Routine); routine != nil {
+				support.Name = routine.Name
+			}
+			text += " " + QuoteAlways(cmp.Or(support.Name, r.Name)) + "()"
+		}
+	}
 	return text
 }
 
@@ -63,4 +73,10 @@ func (s *Snapshot) NameOfType(oid types.OID) string {
 		return t.Name
 	}
 	return ""
+}
+
+// HasWord reports whether a text in lower case holds a name, other than as part of a longer one.
+func HasWord(text, name string) bool {
+	name = strings.ToLower(name)
+	return strings.Contains(text, name) && regexp.MustCompile(`(^|\W)`+regexp.QuoteMeta(name)+`($|\W)`).MatchString(text)
 }

@@ -160,7 +160,7 @@ func (d *change) sameRoutines(trial catalog.PendingElement) bool {
 	text := strings.ToLower(strings.ReplaceAll(textOf(trial), `""`, `"`))
 	all := catalog.All[*catalog.Routine](d.Scope().Snapshot)
 	theirs := catalog.All[*catalog.Routine](d.Committed())
-	named := slices.DeleteFunc(slices.Concat(all, theirs), func(r *catalog.Routine) bool { return !hasWord(text, r.Name) })
+	named := slices.DeleteFunc(slices.Concat(all, theirs), func(r *catalog.Routine) bool { return !catalog.HasWord(text, r.Name) })
 	// A routine may read what the migration has written. Even one that claims to be immutable can.
 	mayRead := slices.ContainsFunc(named, func(r *catalog.Routine) bool { return r.Volatility != catalog.Immutable }) ||
 		d.Txn().Holds(base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey})

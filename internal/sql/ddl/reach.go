@@ -30,7 +30,7 @@ func (d *change) sameReach(trial catalog.PendingElement) bool {
 		for _, object := range objects {
 			switch o := object.(type) {
 			case *catalog.Routine:
-				if reached[o] || !hasWord(all, o.Name) {
+				if reached[o] || !catalog.HasWord(all, o.Name) {
 					continue
 				} else if !ours.Has(o) || !theirs.Has(o) {
 					return false
@@ -38,7 +38,7 @@ func (d *change) sameReach(trial catalog.PendingElement) bool {
 				reached[o] = true
 				texts = append(texts, ours.RoutineText(o))
 			case *catalog.Table:
-				if reached[o] || !hasWord(relations, o.Name) && !(o.IsType() && hasWord(all, o.Name)) {
+				if reached[o] || !catalog.HasWord(relations, o.Name) && !(o.IsType() && catalog.HasWord(all, o.Name)) {
 					continue
 				} else if !sameRelation(catalog.Get[*catalog.Table](ours, o.ID), catalog.Get[*catalog.Table](theirs, o.ID)) {
 					return false
@@ -49,12 +49,6 @@ func (d *change) sameReach(trial catalog.PendingElement) bool {
 		}
 	}
 	return true
-}
-
-// hasWord reports whether a text in lower case holds a name, other than as part of a longer one.
-func hasWord(text, name string) bool {
-	name = strings.ToLower(name)
-	return strings.Contains(text, name) && regexp.MustCompile(`(^|\W)`+regexp.QuoteMeta(name)+`($|\W)`).MatchString(text)
 }
 
 func sameRelation(a, b *catalog.Table) bool {

@@ -1,6 +1,6 @@
 # TM1. An upgrade leaves an index wrong if it reaches a changed form through an aggregate
 
-Status: open. An independent test of the fixes of REINDEX, policies and upgrades found it. [The fix of TL1](tl1-upgrade-leaves-an-index-wrong.md) misses it.
+Status: fixed. An independent test of the fixes of REINDEX, policies and upgrades found it. [The fix of TL1](tl1-upgrade-leaves-an-index-wrong.md) misses it.
 
 **Promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/operations.md#what-an-upgrade-rebuilds).
 
@@ -14,3 +14,8 @@ The index is valid, but a look-up misses a stored row. In the upgraded folder, t
 calls the step function. The index is right if the body calls it, and after an upgrade from 85308f66 or a1363c0.
 
 **Cause.** `isUnchangedSince` in `catalog/revisions.go` follows only `Routine.Body`, and neither an aggregate's functions nor a parameter's default.
+
+**Fix.** It uses the search for callees that indexes already had, which follows defaults. That search now follows an
+aggregate's functions too, so an index's machine and settings do as well.
+
+**Test.** `TestAnUpgradeLeavesPlainFormsAlone` fails without the fix.
