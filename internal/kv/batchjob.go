@@ -16,7 +16,9 @@ type BatchJobs interface {
 	// ReadsHold reports whether what earlier statements have read is known to hold at the present. It changes nothing, so
 	// Catalog.Refresh may call it.
 	ReadsHold(ctx context.Context) bool
-	// ReadsHoldIn is the same for all that it has read of some sets of keys. It comes between statements.
+	// TryAdvance moves the snapshot to the present if all reads hold there, and reports whether it has.
+	TryAdvance(ctx context.Context) bool
+	// ReadsHoldIn is ReadsHold for all that it has read of some sets of keys. It comes between statements.
 	ReadsHoldIn(ctx context.Context, sets []KeySet) bool
 	// ForgetReads validates a transaction that has written nothing, and has read all that it will. It then counts as at
 	// its snapshot, so the commit checks none of those reads. Only writes that no client can read may follow.

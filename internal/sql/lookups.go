@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
@@ -17,35 +18,40 @@ import (
 
 // lookups has the tables whose reads are to be checked before the next answer.
 type lookups struct {
-	tables    []*catalog.Table
-	statement int  // the last that has tried to move the snapshot
-	isBehind  bool // it could not
-	inRoutine bool // its policies call a routine, whose plans are not told from others'
+	tables             []*catalog.Table
+	statement          int  // that the rest is about
+	hasTried, isBehind bool // to move the snapshot, and in vain
+	// A plan counts as a look-up if it uses a table that is named in the text of the routines which policies have called.
+	called   []catalog.ID
+	routines string
 }
 
 var errLookupChanged = fmt.Errorf("%w: a row that a policy has looked up has changed", kv.ErrConflict)
 
 // noteLookups comes before each plan runs.
 func (s *Session) noteLookups(p *exec.Plan) error {
-	l := &s.txn.lookups
-	isFirst := l.statement != s.txn.statements
-	inRoutine := l.inRoutine && !isFirst
-	if p.PolicyUses == nil && p.PolicyCalls == nil && !inRoutine || !s.expectsFreshLookups() {
+	if !s.expectsFreshLookups() {
 		return nil
 	}
-	if isFirst {
-		snapshot, _ := s.txn.kv.Observed()
+	l := &s.txn.lookups
+	if l.statement != s.txn.statements {
 		*l = lookups{tables: l.tables, statement: s.txn.statements}
-		l.isBehind = snapshot != 0 && (len(s.txn.portals) > 0 || !s.txn.kv.ReadsHold(s.env.Context))
-		if snapshot != 0 && !l.isBehind {
-			return s.catchUp()
+	}
+	if !l.hasTried && (p.PolicyUses != nil || p.PolicyCalls != nil) {
+		if err := s.engine.lease.Witness(s.env.Context, s.runner.Asked()); err != nil {
+			return err
 		}
+		snapshot, _ := s.txn.kv.Observed()
+		outer := s.execution.plan
+		isScanning := len(s.txn.portals) > 0 || outer != nil && outer != p && outer.Stored()
+		l.hasTried = true
+		l.isBehind = snapshot != 0 && (isScanning || !s.txn.kv.TryAdvance(s.env.Context))
 	}
 	if !l.isBehind {
 		return nil
 	}
 	tables := p.PolicyUses
-	if inRoutine {
+	if slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return catalog.HasWord(l.routines, t.Name) }) {
 		tables = p.Uses
 	}
 	for _, t := range tables {
@@ -53,7 +59,12 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 			l.tables = append(l.tables, t)
 		}
 	}
-	l.inRoutine = inRoutine || p.PolicyCalls != nil
+	for _, r := range p.PolicyCalls {
+		if in := s.pin.Snapshot().Unnoted(); !slices.Contains(l.called, r.ID) {
+			l.called = append(l.called, r.ID)
+			l.routines += " " + strings.ToLower(strings.Join(in.WithCallees(in.RoutineText(r)), " "))
+		}
+	}
 	return nil
 }
 

@@ -30,3 +30,20 @@ func TestADeletedMemberSeesNoMoreRows(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicyThatLooksNothingUpFailsNoReport(t *testing.T) {
+	for first, second := range map[string]string{
+		"TABLE accounts": "SELECT balance_of(id) FROM customers", "TABLE customers": "SELECT balance * tenant_of(id) FROM accounts",
+	} {
+		admin, _ := open(t, "CREATE USER app; CREATE TABLE accounts AS SELECT 1 AS id, 0 AS balance; CREATE TABLE customers AS SELECT 1 AS id",
+			"CREATE FUNCTION tenant() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
+			"CREATE FUNCTION balance_of(i int) RETURNS int STABLE LANGUAGE sql AS 'SELECT balance FROM accounts WHERE id = i'",
+			"CREATE FUNCTION tenant_of(i int) RETURNS int STABLE LANGUAGE sql AS 'SELECT id FROM customers WHERE id = i'",
+			"ALTER TABLE customers ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON customers USING (id = tenant())",
+			"GRANT SELECT ON accounts, customers TO app")
+		app := connectAs(t, admin.engine, "app")
+		app.must("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY", first)
+		admin.must("UPDATE accounts SET balance = 5")
+		app.expect(second, "0; SELECT 1")
+	}
+}

@@ -244,6 +244,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TM4. A `%ROWTYPE` variable loses a replaced column in COALESCE or CASE](5e2a1ea6/tm4-kept-row-through-an-expression.md)
 - [TM5. Beside an empty partition, a COPY into a busy one fails on every new connection](5e2a1ea6/tm5-copy-beside-an-empty-partition.md)
 - [TM1. An upgrade leaves an index wrong if it reaches a changed form through an aggregate](5e2a1ea6/tm1-upgrade-misses-an-aggregate.md)
+- [TM2. Under READ COMMITTED, a payment fails a report whose policy reads no table](5e2a1ea6/tm2-read-committed-report-fails.md)
 
 ## The faults of 85308f66
 

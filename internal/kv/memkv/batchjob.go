@@ -44,6 +44,12 @@ func (t *txn) ReadsHold(context.Context) bool {
 	return !t.db.changedSince(t.reads[:t.statementReads], t.snapshot)
 }
 
+func (t *txn) TryAdvance(context.Context) bool {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	return !t.db.changedSince(t.reads, t.snapshot) && t.moveUp() == nil
+}
+
 func (t *txn) ReadsHoldIn(_ context.Context, sets []kv.KeySet) bool {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()

@@ -168,6 +168,9 @@ func (t *Txn) ReadsHold(ctx context.Context) bool {
 	return err == nil && t.recheck(ctx, now.Latest, t.buf.ReadsAt(t.view.snapshot, t.buf.KeptReads()), nil) == nil
 }
 
+// TryAdvance is as in kv.BatchJobs.
+func (t *Txn) TryAdvance(ctx context.Context) bool { return t.advance(ctx) == nil }
+
 // ReadsHoldIn is as in kv.BatchJobs.
 func (t *Txn) ReadsHoldIn(ctx context.Context, sets []kv.KeySet) bool {
 	reads := t.buf.ReadsAt(t.view.snapshot, t.buf.Reads())

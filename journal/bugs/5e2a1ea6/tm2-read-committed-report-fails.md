@@ -1,6 +1,6 @@
 # TM2. Under READ COMMITTED, a payment fails a report whose policy reads no table
 
-Status: open. An independent test of the fixes of REINDEX, policies and upgrades found it. It came with [the fix of KB27](kb27-deleted-member-still-reads.md).
+Status: fixed. An independent test of the fixes of REINDEX, policies and upgrades found it. It came with [the fix of KB27](kb27-deleted-member-still-reads.md).
 
 **Promise.** A transaction that only reads keeps its snapshot. A policy gives it `40001` only if the rows that the policy looks up have changed.
 
@@ -17,3 +17,9 @@ None failed under REPEATABLE READ, or in 5e2a1ea6.
 
 **Cause.** It was read in `noteLookups`, in `sql/lookups.go`. In the first case, every routine of the statement counts as the policy's. In the second,
 the snapshot moves in the middle of a statement, whose own reads `ReadsHold` has left out. In the third, a payment comes between `ReadsHold` and `catchUp`.
+
+**Fix.** The snapshot moves in one step, which may fail with no harm, and never while the statement scans. A routine's plan
+counts as a look-up only if it uses a table that the policy's routines name. One that dynamic SQL puts together from parts
+is missed.
+
+**Test.** `TestAPolicyThatLooksNothingUpFailsNoReport` fails without the fix.
