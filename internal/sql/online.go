@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,14 +41,8 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 	if err != nil || jobs == nil {
 		return err
 	}
-	claim, _ := s.engine.claim(s.env.Context, jobs...)
-	defer claim.Rollback()
-	for _, job := range jobs {
-		if err != nil {
-			err = cmp.Or(s.giveUp(job, err), err)
-		} else if err = s.carryOut(job); err != nil {
-			err = s.giveUp(job, err)
-		}
+	for i := 0; i < len(jobs) && err == nil; i++ {
+		err = s.ownJob(jobs[i])
 	}
 	if err != nil && !errors.Is(err, errLeftToOthers) {
 		s.auditAside(audit.Schema, tag, "it failed after it had begun, with "+string(sqlerr.From(err).Code))
@@ -59,8 +52,23 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 
 var errLeftToOthers = errors.New("could not be undone, and another node will take it over")
 
-// giveUp follows a job's failure, and returns the error for the client. That is nil if the job has been finished.
-func (s *Session) giveUp(job ddl.Job, err error) error {
+// ownJob carries out a job of the client's statement, or else removes it.
+func (s *Session) ownJob(job ddl.Job) (err error) {
+	if wanted := job; wanted.ID == 0 {
+		err = s.alter(stepTag, func() (err error) {
+			defer s.gentlyUnlessKeysRetire()
+			job, err = ddl.BeginRebuild(changer{s}, wanted)
+			return err
+		})
+	}
+	if err != nil || job.ID == 0 {
+		return err
+	}
+	claim, _ := s.engine.claim(s.env.Context, job)
+	defer claim.Rollback()
+	if err = s.carryOut(job); err == nil {
+		return nil
+	}
 	// The statement's own context may be what has ended. Its error must not leave the change made, nor about to be.
 	defer func(ctx context.Context) { s.env.Context = ctx }(s.env.Context)
 	switch finished, failure := s.abandon(job); {
@@ -93,14 +101,11 @@ func (s *Session) alterBy(n *pg.Node, tag string, change func() error) error {
 // stepTag is the command that a later step of a job counts as.
 const stepTag = "ALTER TABLE"
 
-// claim tries for the locks of some jobs, which are held until the transaction is rolled back.
-func (e *Engine) claim(ctx context.Context, jobs ...ddl.Job) (_ kv.Txn, got bool) {
+// claim tries for a job's lock, which is held until the transaction is rolled back.
+func (e *Engine) claim(ctx context.Context, job ddl.Job) (_ kv.Txn, got bool) {
 	txn := e.config.DB.Begin(kv.Options{})
-	var ops []kv.Op
-	for _, job := range jobs {
-		ops = append(ops, kv.Op{Kind: kv.Lock, Wait: kv.SkipLocked, Key: catalog.LockKey(job.ID)})
-	}
-	return txn, txn.Do(ctx, ops) == nil && !slices.ContainsFunc(ops, func(op kv.Op) bool { return !op.Done })
+	ops := []kv.Op{{Kind: kv.Lock, Wait: kv.SkipLocked, Key: catalog.LockKey(job.ID)}}
+	return txn, txn.Do(ctx, ops) == nil && ops[0].Done
 }
 
 // carryOut takes a job that has begun to its end.

@@ -125,3 +125,26 @@ func TestAFailedRebuildNamesItsIndexAndLeavesNoCopy(t *testing.T) {
 	c.expect("REINDEX TABLE t", "ERROR 23505 by_f")
 	c.expect("SELECT count(*) FROM pg_indexes WHERE tablename = 't'", "2; SELECT 1")
 }
+
+// A table that has a copy takes no load of any size.
+func TestARebuildHasOneCopyAtATimeAndATruncationEndsIt(t *testing.T) {
+	const copies = "SELECT count(*) FROM pg_index WHERE NOT indisvalid"
+	other, db := open(t, rebuiltTable, "SET lock_timeout = 1")
+	c, hook := meddled(t, db)
+	truncated := false
+	hook.meddle = func() {
+		switch got := other.ask(copies); {
+		case got == "1; SELECT 1" && !truncated:
+			truncated = other.ask("TRUNCATE t") == "TRUNCATE TABLE"
+			if truncated {
+				other.expect(copies, "0; SELECT 1")
+			}
+		case got == "2; SELECT 1":
+			t.Error("there are two copies")
+		}
+	}
+	c.must("REINDEX TABLE t")
+	if !truncated {
+		t.Error("no truncation got in")
+	}
+}

@@ -245,6 +245,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TM5. Beside an empty partition, a COPY into a busy one fails on every new connection](5e2a1ea6/tm5-copy-beside-an-empty-partition.md)
 - [TM1. An upgrade leaves an index wrong if it reaches a changed form through an aggregate](5e2a1ea6/tm1-upgrade-misses-an-aggregate.md)
 - [TM2. Under READ COMMITTED, a payment fails a report whose policy reads no table](5e2a1ea6/tm2-read-committed-report-fails.md)
+- [TM3. A large COPY fails while a REINDEX works on another table](5e2a1ea6/tm3-reindex-fails-a-load.md)
 
 ## The faults of 85308f66
 

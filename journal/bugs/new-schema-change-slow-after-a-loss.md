@@ -30,7 +30,7 @@ That cannot help where some transaction always takes 1.5 s, as on the hot rows o
 transactions short when others queue was worked out to leave some 10 s, and would fail those transactions. A rewrite, and a REINDEX in a block, still hold
 the turn for as long as they last, with a fault or without.
 
-**Cost.** The catalog shows the copy meanwhile, and a REINDEX of several indexes takes three turns for each.
+**Cost.** The catalog shows the copy meanwhile, and a REINDEX of several indexes takes one turn, and three for each.
 
 **Test.** `TestARebuildWaitsOnceForATransactionAndNeverForThoseBehindIt` took 3 s of fake time without the fix, and takes under 1.5 with it.
 It now runs its REINDEX in a block, where that still holds the turn. `TestARebuildIsRightWhateverHappensAtAnyStep` interferes at each step of the new way.

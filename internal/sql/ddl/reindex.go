@@ -102,12 +102,12 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 	if d.table(table).Primary.ID == index.ID {
 		return
 	}
-	rebuilt := d.table(table).Clone().Index(index.ID)
-	rebuilt.Replaces = index.ID
 	if d.rebuilds != nil && !index.Stale && d.shared(d.table(table)) != nil {
-		d.rebuildLater(d.table(table), rebuilt)
+		*d.rebuilds = append(*d.rebuilds, Job{Table: table, Rebuilds: index.ID})
 		return
 	}
+	rebuilt := d.table(table).Clone().Index(index.ID)
+	rebuilt.Replaces = index.ID
 	d.addIndex(table, rebuilt, true)
 	d.edit(table, func(t *catalog.Table) {
 		handOverEntries(t, t.Index(rebuilt.ID)) // a large table may have got new keys
@@ -119,14 +119,39 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 	}
 }
 
-// rebuildLater adds the copy of an index as a Job. Others can see it, so it has a name of its own, and is no constraint.
-func (d *change) rebuildLater(t *catalog.Table, rebuilt *catalog.Index) {
-	rebuilt.Name = chooseName(rebuilt.Name, nil, "ccnew", func(name string) bool { return d.taken(t.Parent, name) })
-	rebuilt.ConstraintID, rebuilt.Model, rebuilt.Comment = 0, 0, ""
-	rebuilt.Deferrable, rebuilt.Deferred = false, false
-	rebuilt.Building, rebuilt.Clearing = true, true
-	d.addIndex(t.ID, rebuilt, false)
-	*d.rebuilds = append(*d.rebuilds, indexJob(t, rebuilt))
+// BeginRebuild is the first step for one of the jobs of a REINDEX, which have no ID before it. It adds a copy of the index,
+// unless that is gone. Others can see the copy, so it has a name of its own, and is no constraint.
+func BeginRebuild(s Session, wanted Job) (job Job, err error) {
+	err = do(s, func(d *change) {
+		t := d.table(wanted.Table)
+		if t == nil || t.Index(wanted.Rebuilds) == nil || t.Primary.ID == wanted.Rebuilds {
+			return
+		}
+		rebuilt := t.Clone().Index(wanted.Rebuilds)
+		rebuilt.Replaces = rebuilt.ID
+		rebuilt.Name = chooseName(rebuilt.Name, nil, "ccnew", func(name string) bool { return d.taken(t.Parent, name) })
+		rebuilt.ConstraintID, rebuilt.Model, rebuilt.Comment = 0, 0, ""
+		rebuilt.Deferrable, rebuilt.Deferred = false, false
+		rebuilt.Building, rebuilt.Clearing = true, true
+		d.addIndex(t.ID, rebuilt, false)
+		job = indexJob(t, rebuilt)
+	})
+	return job, err
+}
+
+// endRebuilds follows a truncation, which has left a REINDEX nothing to do.
+func (d *change) endRebuilds(t *catalog.Table) {
+	for _, rebuilt := range t.Indexes {
+		if rebuilt.Replaces == 0 {
+			continue
+		}
+		d.edit(t.ID, func(t *catalog.Table) {
+			t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == rebuilt.ID })
+			if index := t.Index(rebuilt.Replaces); index != nil {
+				index.EntriesOf = max(index.EntriesOf, rebuilt.ID)
+			}
+		})
+	}
 }
 
 // WithoutCopysName has a duplicate that the copy of an index has met name the index itself.

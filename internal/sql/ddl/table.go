@@ -448,6 +448,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 		}
 	}
 	for _, id := range tables {
+		d.endRebuilds(d.table(id))
 		d.noteTruncation(catalog.Get[*catalog.Table](before, id), s.RestartSeqs)
 	}
 	if s.RestartSeqs {
