@@ -40,6 +40,7 @@ import (
 	_ "regionfast/internal/sql/pgcatalog" // registers its tables and functions
 	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/sequence"
+	"regionfast/internal/sql/spill"
 	"regionfast/internal/sql/statistics"
 	"regionfast/internal/sql/usage"
 )
@@ -159,6 +160,10 @@ func NewEngine(config Config) *Engine {
 		e.loadSizes = leastLoadSizes
 		e.config.Spilling.WorkMemory = cmp.Or(config.Spilling.WorkMemory, 200) // a row or two
 		e.config.Spilling.TaskRows = cmp.Or(config.Spilling.TaskRows, 2)
+		// So few rows must not need a tenth of the disk to be free.
+		if folder := config.Spilling.Folder; folder != nil && alwaysLeastLoads {
+			e.config.Spilling.Folder = &spill.Folder{Path: folder.Path, Room: func() int64 { return 256 << 20 }}
+		}
 	}
 	e.maxCatalogBytes = max(config.Memory/32, 16<<20)
 	e.routines.Limit = int(max(config.Memory/32, 32<<20))
