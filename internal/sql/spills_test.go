@@ -80,3 +80,13 @@ func TestOperatorsSpillWhoeverHasTakenTheMemory(t *testing.T) {
 		c.expect(query, "12000; SELECT 1")
 	}
 }
+
+func TestASortThatFitsDoesNotSpillToAFullDisk(t *testing.T) {
+	db := memkv.New()
+	c := wideEntries(t, newEngine(t, db, db))
+	c.engine.config.Spilling.Folder.Room = func() int64 { return 0 }
+	pool := &c.engine.budget
+	pool.Force(pool.Limit * 3 / 4)
+	defer pool.Release(pool.Limit * 3 / 4)
+	c.expect("SELECT count(*) FROM (SELECT memo FROM e WHERE id <= 1500 ORDER BY memo OFFSET 0) s", "1500; SELECT 1")
+}

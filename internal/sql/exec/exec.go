@@ -245,6 +245,7 @@ type Context struct {
 	large      map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
 	rehearsal  *rehearsal
 	keyLocking keyLocking
+	diskIsFull bool   // see diskHasRoom
 	largeJoins []Node // joins and aggregates whose tables a sweep has found not to fit in memory
 	lists      map[*Expr]*listSet
 	vouching   vouching
@@ -350,6 +351,7 @@ func (c *Context) prepare(slots, caches int) {
 	clear(c.caches)
 	c.lists = nil
 	c.largeJoins = nil
+	c.diskIsFull = false
 	c.keyLocking = keyLocking{}
 	c.fenced = nil
 	c.slots = slices.Grow(c.slots[:0], slots)[:slots]

@@ -63,10 +63,23 @@ func (g memoryGauge) tableIsFull(bytes int) bool {
 func (c *Context) maySpill() bool { return c.Session.Spilling().Folder != nil }
 
 // sortMustSpill reports whether a sort that holds so many bytes is to take no more.
-func (c *Context) sortMustSpill(bytes int) bool { return c.gauge().sortIsFull(bytes) && c.maySpill() }
+func (c *Context) sortMustSpill(bytes int) bool {
+	g := c.gauge()
+	return g.sortIsFull(bytes) && c.maySpill() && (bytes > g.share || c.diskHasRoom())
+}
 
 // tableMustSpill is the same for the hash table of a join or a grouping.
-func (c *Context) tableMustSpill(bytes int) bool { return c.gauge().tableIsFull(bytes) && c.maySpill() }
+func (c *Context) tableMustSpill(bytes int) bool {
+	g := c.gauge()
+	return g.tableIsFull(bytes) && c.maySpill() && (bytes/2 > g.share || c.diskHasRoom())
+}
+
+// diskHasRoom is asked before an operator spills within its share. On a full disk it does better to try for more memory.
+func (c *Context) diskHasRoom() bool {
+	folder := c.Session.Spilling().Folder
+	c.diskIsFull = c.diskIsFull || folder.Used() >= folder.Room()
+	return !c.diskIsFull
+}
 
 // giveBack lets other statements have the bytes that an operator has just freed, but for the least that it needs to go on.
 func (c *Context) giveBack(freed int) {

@@ -15,6 +15,8 @@ its buffers now follow the same rule.
 **A wrong step.** The first version had a run of a file read as empty until it was opened, and loads did not open theirs. They lost rows.
 `TestScriptsAtTheLeastThresholds` found that before it was committed.
 
+A second step would have failed a sort with `53100` that fitted in memory, if the disk had no room. So an operator spills early only if it has.
+
 **Test.** `TestReportsThatRunAtOnceSpill` in `sql`, which gets `53200` without the fix. `TestOperatorsSpillWhoeverHasTakenTheMemory` runs five reports of 12 MB with 3 MiB free.
 
 **Cost.** Where memory is very short, a sort makes more passes, and each takes room on the disk. A statement still fails if there is no room for one page of its scan.
