@@ -1,7 +1,7 @@
 # A test of the fixes of REINDEX, policies and upgrades
 
 It ran on real nodes at 6686b743. It found [TM1](tm1-upgrade-misses-an-aggregate.md), [TM2](tm2-read-committed-report-fails.md), [TM3](tm3-reindex-fails-a-load.md),
-[TM4](tm4-kept-row-through-an-expression.md) and [TM5](tm5-copy-beside-an-empty-partition.md).
+[TM4](tm4-kept-row-through-an-expression.md), [TM5](tm5-copy-beside-an-empty-partition.md) and [TM6](tm6-ordinary-roles-insert-on-a-new-node.md).
 
 ## What held
 
@@ -17,7 +17,7 @@ It ran on real nodes at 6686b743. It found [TM1](tm1-upgrade-misses-an-aggregate
 - **TL2.** A view and a policy kept to their table when it swapped names with another while they were broken.
 - **TK4, TK7 and TK8** held in 13 forms of a key, in a binary COPY out and in, and in a pipeline with a sleep.
 
-TK3, TK9, TK10 and TK12 got little more than their first cases again. TK1 was not tried.
+TK3, TK9 and TK12 got little more than their first cases again. TK1 was not tried.
 
 ## Leads
 

@@ -1,0 +1,10 @@
+# TM6. In a new node's first seconds, an ordinary role's large INSERT still fails
+
+Status: open. An independent test of the fixes of REINDEX, policies and upgrades found it. [The fix of TK10](tk10-ordinary-roles-insert-is-limited.md) misses it.
+
+**Promise.** `INSERT ... SELECT` may have any size if its table was created or truncated in the transaction.
+
+**Steps.** Start a new node with `--memory 384MiB`. At once, have a role that is no superuser send BEGIN, CREATE TABLE and an `INSERT ... SELECT` of 240 MB.
+It failed with `53200` after two seconds, in every run. Its second try commits. So does the first if the node is 12 s old, or if a superuser sends it.
+
+**Cause.** It has not been found. A restarted node was not tried.
