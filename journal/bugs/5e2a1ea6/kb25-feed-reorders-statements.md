@@ -15,6 +15,7 @@ written published keys. That holds for the members of a group, for batch jobs an
 
 **Cost.** On published tables, each row and unique entry of such a transaction stores a trail of a few bytes, but for those of its last step.
 Such a batch job commits row by row. Every commit now waits for a new slot or publication, as the members of groups did.
+With no publication, `BenchmarkTransfer` in `sql` took 32.3 to 33.8 µs, and 32.1 to 34.4 µs without the new calls in that package. The trails' cost was not measured.
 
 **What is left.** We built nothing for these.
 

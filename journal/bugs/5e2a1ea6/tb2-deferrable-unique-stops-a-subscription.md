@@ -23,7 +23,7 @@ that is not INITIALLY DEFERRED is checked after each of those, which is in the m
 - Updating a table of 1,001 columns that has no key, which gives `54011`.
 - Updating a table that is partitioned only here, if only its partitions have keys, or if a foreign key refers to it and the row moves.
 
-**Fix.** The worker's session checks every deferrable key at its commit. The leads are untried, but a table whose partitions have the keys is [now found by those](c3-root-with-another-identity.md).
+**Fix.** The worker's session checks every deferrable key at its commit. The leads are not fixed, but a table whose partitions have the keys is [now found by those](c3-root-with-another-identity.md).
 
 **Cost.** The checks take memory until then. A transaction that is too large for one commit is still checked after each of its parts.
 

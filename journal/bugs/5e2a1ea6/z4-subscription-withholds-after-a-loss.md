@@ -24,9 +24,9 @@ stopped. The table took no write for 19.6 and 22.7 s, and for 39.4 s on three co
 The stress test's table took a write after 7.4 s on the same three cores.
 
 In a harder test, the parts had changed all 30,000 accounts and their unique names, and eight clients in four regions paid among those, half of them on four rows.
-Five nodes shared three cores. In both runs no payment failed, and the balances, the indexes and the feed were exact. The first payment ended 8.4 and 9.9 s after the loss.
-But those that had waited for it ended after up to 14.4 s, as each had several keys to undo. Later ones took 0.9 s at the median. The undoing took 172 and 117 s, and
-the worker has since been made to take fewer keys at once after a conflict.
+Five nodes shared three cores. In three runs no payment failed, and the balances, the indexes and the feed were exact. The first payment ended 8.4, 9.9 and 10.2 s after the loss.
+But those that had waited for it ended after up to 15 s, presumably as each had several keys to undo. Later ones took 0.9 s at the median. The undoing took 172, 117 and 119 s.
+Before the third run the worker was made to take fewer keys at once after a conflict, which gained nothing at that load.
 
 **Cost.** Until the parts are undone, each access to those tables takes one more trip, and the first use of a key a commit. Hot rows do not commit in groups there.
 
