@@ -34,3 +34,6 @@ and for its probation.
 
 **Known issue.** A node whose network links break every second or so, but work most of the time, sometimes keeps its leases.
 Schema changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
+
+**On real processes.** At 21dc8bb1, all links of the catalog's leaseholder were cut for 600 ms of each second. A CREATE INDEX took 10.8 s
+and 11.7 s in two runs. With no cuts, the longest statement took 4.5 s. The cause has not been traced.
