@@ -70,7 +70,7 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 
 func (s *Session) expectsFreshLookups() bool {
 	asked := cmp.Or(s.txn.level, s.settings.current.DefaultIsolation)
-	return asked == settings.SnapshotPerStatement && s.txn.kv != nil && !s.runner.isOneShot() && !(lockEnv{s}).SnapshotIsFixed()
+	return asked == settings.SnapshotPerStatement && s.txn.kv != nil && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
 }
 
 // confirmLookups is a part of validate.

@@ -8,6 +8,7 @@ func TestADeletedMemberSeesNoMoreRows(t *testing.T) {
 		for _, c := range []struct{ begin, first, change, want string }{
 			{readCommitted, "TABLE other", "DELETE FROM members", "SELECT 0"},
 			{"SET default_transaction_isolation = 'read committed'; BEGIN", "TABLE other", "DELETE FROM members", "SELECT 0"},
+			{readCommitted, "SELECT pg_export_snapshot()", "DELETE FROM members", "ERROR 40001"},
 			{readCommitted, "TABLE notes", "DELETE FROM members", "ERROR 40001"},
 			{readCommitted, "TABLE other", "INSERT INTO other DEFAULT VALUES; DELETE FROM members", "ERROR 40001"},
 			{readCommitted, "TABLE notes", "INSERT INTO notes VALUES (2); INSERT INTO members VALUES ('zoe')", "1; SELECT 1"},
