@@ -111,6 +111,7 @@ func (d *diversion) isLarge() bool {
 // mayLoad reports whether the tables can move to new spaces, with the rows that they have.
 func (d *diversion) mayLoad(tables []*catalog.Table) (bool, error) {
 	s := d.s
+	s.engine.surveyWideSlots(s.env.Context) // or a node that has yet to look would take every table for published
 	mustStay := func(t *catalog.Table) bool {
 		return t.Primary.In != nil || len(s.pin.Snapshot().Unnoted().Group(t.Area())) > 1 || changer{s}.MayBeFed(t)
 	}

@@ -27,6 +27,7 @@ func TestAnOrdinaryRolesInsertIntoItsNewTableIsALoad(t *testing.T) {
 	admin, _ := loader(t, db)
 	c := connectAs(t, admin.engine, "deployer")
 	for _, first := range []string{"CREATE TABLE archive (id int PRIMARY KEY)", "TRUNCATE archive"} {
+		c.engine.wideSlots.invalidate(catalog.FeedChange()) // as it is in a new node
 		c.must("BEGIN", first, "INSERT INTO archive SELECT generate_series(1, 500)")
 		for _, table := range catalog.All[*catalog.Table](c.pin.Snapshot()) {
 			if table.Name == "archive" && c.loadOf(table) == nil {

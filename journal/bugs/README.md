@@ -246,6 +246,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TM1. An upgrade leaves an index wrong if it reaches a changed form through an aggregate](5e2a1ea6/tm1-upgrade-misses-an-aggregate.md)
 - [TM2. Under READ COMMITTED, a payment fails a report whose policy reads no table](5e2a1ea6/tm2-read-committed-report-fails.md)
 - [TM3. A large COPY fails while a REINDEX works on another table](5e2a1ea6/tm3-reindex-fails-a-load.md)
+- [TM6. In a new node's first seconds, an ordinary role's large INSERT still fails](5e2a1ea6/tm6-ordinary-roles-insert-on-a-new-node.md)
 
 ## The faults of 85308f66
 
