@@ -1,0 +1,10 @@
+# TP5. LOCK TABLE waits for a write that ROLLBACK TO has undone
+
+Status: open. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of KB24](kb24-locks-keep-too-few-out.md).
+
+**Promise.** Locks keep out those that they keep out in PostgreSQL. `ROLLBACK TO` is said to keep only the locks of rows.
+
+**Steps.** A transaction inserts a row after a savepoint, rolls back to that, and stays open. Another asks for the table in SHARE mode. It waits until the first ends,
+and payments to any row of the table wait behind it. Nobody waits for the first in PostgreSQL, or in 5e2a1ea6.
+
+**Cause** (read). A return to a savepoint leaves `users.arrivals` as it is.

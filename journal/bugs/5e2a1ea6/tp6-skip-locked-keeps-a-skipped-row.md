@@ -1,0 +1,10 @@
+# TP6. SKIP LOCKED keeps the lock of a row that it has skipped
+
+Status: open. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of KB24](kb24-locks-keep-too-few-out.md).
+
+**Promise.** A claim locks a row that it does not return for one round trip at most.
+
+**Steps.** A holds row 1 `FOR KEY SHARE`. A worker's `LIMIT 1 FOR UPDATE SKIP LOCKED` returns row 2. A commits. An UPDATE of row 1 waits until the worker ends,
+and other workers skip that row. It does not wait in PostgreSQL, or if A has used `FOR SHARE`.
+
+**Cause** (read). `lockKeysOf` counts the row as skipped if its key is, but does not give back the row's own lock.
