@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -51,16 +52,16 @@ func (t *Txn) checkKey(ctx context.Context) error {
 	if t.key == nil || !t.key.Put || t.mode.isOptimistic() {
 		return nil
 	}
-	return t.readKey(ctx, route.NewCall(rpc.Get))
-}
-
-// readKey returns kv.ErrKeyUsed if a transaction has committed under the idempotency key by now.
-func (t *Txn) readKey(ctx context.Context, call *route.Call) error {
 	now, err := t.now(ctx)
 	if err != nil {
 		return err
 	}
-	call.Time = now.Latest
+	return t.readKey(ctx, route.NewCall(rpc.Get), now.Latest)
+}
+
+// readKey returns kv.ErrKeyUsed if a transaction has committed under the idempotency key by a timestamp.
+func (t *Txn) readKey(ctx context.Context, call *route.Call, at base.Timestamp) error {
+	call.Time = at
 	call.Items = append(call.Room(1), rpc.Item{Key: t.key.Key})
 	return t.call(ctx, call, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Rows[0].Row != nil {
@@ -82,8 +83,16 @@ func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
 	if err := t.awaitRoomForPrepares(ctx); err != nil {
 		return err
 	}
+	now, err := t.c.now(ctx) // it needs no witness, since the commit finds a key that this has missed
+	if err != nil {
+		return err
+	}
 	t.c.keyLookUps.Add(1)
 	call := route.NewCall(rpc.Get)
 	call.BeforePrepares = true
-	return t.readKey(ctx, call)
+	if err := t.readKey(ctx, call, now.Latest); !errors.Is(err, kv.ErrKeyUsed) {
+		return err
+	}
+	_, err = t.now(ctx) // as after any refusal
+	return cmp.Or(err, kv.ErrKeyUsed)
 }
