@@ -17,6 +17,8 @@ const (
 	// Queues can have causes that refusing transactions does not cure, such as another program on the machine. So a
 	// node always leaves this many credits to its own clients, and shares this many evenly among all gateways.
 	smallestOwn, smallestShared = 48, 192
+	// One starved core cannot end smallestOwn calls within a client's second, and each client that gives up costs a login.
+	smallestOwnPerCore = smallestOwn / 2
 	// Nor does it shrink its grant while fewer than fewCalls are under way from all of them. A transaction needs the grants
 	// of several nodes, so each that is too low idles the others too. Late commits still hold such a node's callers back.
 	fewCalls = 3 * smallestShared
@@ -96,7 +98,8 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	g.backlogAge.Store(int64(g.intake.age))
 	g.backlogRate.Store(int64(g.intake.backlogRate()))
 	most := g.mostOwn(used, admitted.ended, others.Electing)
-	g.own.update(elapsed, g.delays.times(g.intake.yieldFactor(others.SlowestBacklog)), used, smallestOwn, g.ownIdleWindow())
+	ownDelays := g.delays.times(g.intake.yieldFactor(others.SlowestBacklog))
+	g.own.update(elapsed, ownDelays, used, g.smallestOwnWindow(), g.ownIdleWindow())
 	g.own.size = min(g.own.size, most)
 	gate.setOwnLimit(int(g.own.size), g.delays.lasting)
 }
@@ -123,6 +126,14 @@ func (g *Grantor) mostOwn(used, ended int, electing bool) float64 {
 		most = min(most, max(size, g.intake.endRate*longestWanted.Seconds()))
 	}
 	return most
+}
+
+func (g *Grantor) smallestOwnWindow() int {
+	if g.Cores == 0 {
+		return smallestOwn
+	}
+	endInTime := g.intake.endRate * longestWanted.Seconds()
+	return min(int(max(max(g.Cores, 1)*smallestOwnPerCore, endInTime)), smallestOwn)
 }
 
 func (g *Grantor) ownIdleWindow() int {
