@@ -36,8 +36,8 @@ type attesters struct {
 	restsUntil    [clock.Seats][clock.Seats]atomic.Int64 // see restOf
 	homing        [clock.Seats]atomic.Bool               // the seat's range is being given a home
 
-	used, sampledAt time.Duration         // for sampleCPU
-	kept            [clock.Seats]keptHome // for keepRanges
+	used, offered, sampledAt time.Duration         // for sampleCPU
+	kept                     [clock.Seats]keptHome // for keepRanges
 }
 
 // keptHome says when a seat's range was last seen to have the right home.
@@ -132,9 +132,15 @@ func (a *attesters) home(seat uint8, region string) {
 
 func (a *attesters) sampleCPU() {
 	cfg := &a.c.cfg
-	used, now := cfg.CPU.Used(), cfg.Host.Now()
-	share := float64(used-a.used) / float64(now-a.sampledAt) / cfg.Scheduler.Cores()
+	used, offered := cfg.CPUSupply()
+	now := cfg.Host.Now()
+	supply := float64(now-a.sampledAt) * cfg.Scheduler.Cores()
+	if a.c.grantor.Delay() > admission.TargetDelay/2 { // other programs may have the rest of its cores
+		supply = float64(offered - a.offered)
+	}
+	share := float64(used-a.used) / max(supply, 1)
 	a.used = used
+	a.offered = offered
 	a.sampledAt = now
 	a.busy.Store(share >= attestsUpTo || share >= attestsFrom && a.busy.Load())
 }

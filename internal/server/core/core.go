@@ -316,7 +316,7 @@ func (c *Core) Start(ctx context.Context) {
 	if c.cfg.CPUTime != nil {
 		host.Every(ctx, c.cfg.Host, time.Second, func() { c.room.sample(c.cfg.Host.Now(), c.cfg.CPUTime()) })
 	}
-	if c.cfg.Scheduler != nil {
+	if c.cfg.Scheduler != nil && c.cfg.CPUSupply != nil {
 		host.Every(ctx, c.cfg.Host, attestersCPUEvery, c.attesters.sampleCPU)
 	}
 	if c.cfg.CPUSupply != nil {

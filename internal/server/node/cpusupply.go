@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -11,12 +12,15 @@ import (
 // cpuSupply is core.Config.CPUSupply for this process. What the process could have had is what it used and what its
 // cores spent idle, so time that went to other programs, or that a hypervisor stole, does not count.
 type cpuSupply struct {
+	mu         sync.Mutex
 	at         time.Time
 	used, idle time.Duration // the readings at that time
 	offered    time.Duration
 }
 
 func (s *cpuSupply) read() (used, offered time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	now := time.Now()
 	used = cpuTime()
 	idle, known := idleTime()
