@@ -17,8 +17,7 @@ var (
 	lossSlower = flag.Float64("loss-slower", 1, "how many times slower its cores are, which makes it that much quicker")
 )
 
-// groupedPeak is the transfers a second that five nodes hold when an account's tables share ranges, and no
-// transaction waits for witnesses in other regions.
+// groupedPeak is the transfers a second that five nodes hold when an account's tables share ranges.
 const groupedPeak = 2500
 
 // loss loses the region, starts the sweep, and judges what follows.
@@ -28,7 +27,7 @@ type loss func(l *loadTest, cut bool, sweep func() []*payment)
 // clients use TLS, and the sweep is as many transfers as the peak has in 1.7 s. Odd seeds cut the region off.
 func loseARegionAsInTheBenchmark(t *testing.T, seeds uint64, nodesPerRegion int, slower float64, lose loss) {
 	peak := groupedPeak * float64(nodesPerRegion) / slower
-	layout := ledgerLayout{rangesPerRegion: 20, together: true, clocksNeverStop: nodesPerRegion < 3}
+	layout := ledgerLayout{rangesPerRegion: 20, together: true}
 	underLoadWithPeak(t, seeds, nodesPerRegion, peak, layout, func(l *loadTest, seed uint64) {
 		for _, n := range l.nodes {
 			n.process.SlowDown(slower)
@@ -120,7 +119,7 @@ func TestSurvivorsOfALossAtThePeakGoOnCommitting(t *testing.T) {
 	t.Parallel()
 	const slower = 16
 	const peak = groupedPeak * 14 / 10 / slower // with full cores, which hold no p99
-	layout := ledgerLayout{rangesPerRegion: 8, together: true, clocksNeverStop: true}
+	layout := ledgerLayout{rangesPerRegion: 8, together: true}
 	underLoadWithPeak(t, 1, 1, peak, layout, func(l *loadTest, _ uint64) {
 		for _, n := range l.nodes {
 			n.process.SlowDown(slower)

@@ -34,7 +34,6 @@ var merchant = ledgerAccount{world.USEast, accountsPerRegion / 2}
 
 // ledgerLayout says how the ledger's rows are divided into ranges.
 type ledgerLayout struct {
-	clocksNeverStop bool // see plan
 	rangesPerRegion int  // of each table
 	together        bool // an account's transfers and entries follow its row, and so share its range
 	unplaced        bool // no split and no home is asked for

@@ -70,7 +70,7 @@ func underLoadWithPeak(
 		p := &plan{
 			nodes:  slices.Repeat(everyRegion, nodesPerRegion),
 			limits: replica.DefaultLimits, deadAfter: time.Hour, orphanedAfter: time.Minute, syncTime: 2 * ms, hotRows: 1,
-			cores: 1, bandwidth: 125 << 20, clocksNeverStop: layout.clocksNeverStop,
+			cores: 1, bandwidth: 125 << 20,
 		}
 		p.episodes = []episode{func(c *cluster) {
 			c.settle()
