@@ -42,7 +42,9 @@ has its own witnesses, and serves stale reads until its time ends. A cluster of 
 they are in the state of three that did not. In a cluster of five those three must answer, since the other two may be dead.
 
 **A commit cannot have its timestamp fixed beside the check,** as commits are. Once all its records exist, recovery commits it at their highest timestamp,
-whatever its gateway has learned since. So one record must wait.
+whatever its gateway has learned since. So one record must wait, or [the witnesses must make records of their own](attestations.md).
+
+**Two of three nodes must wait 2 s when the third is killed.** They are in the state of two that have stopped and woken cut off, while the third went by their old replies.
 
 ## The options
 
@@ -51,8 +53,8 @@ whatever its gateway has learned since. So one record must wait.
 | Ask before every request | Right, and simplest. A transfer from us-west to eu-central would take 218 ms in place of 153. |
 | **The same, but a commit that has read nothing holds back only its nearest prepare** | Built. The far prepares travel meanwhile. |
 | Read at once, and hold the answer until witnesses have vouched for the old `Latest` | It would hide the trip behind a far read. But a witness reads its clock later, so vouching needs a margin and a guess at the way there. That leaves short stops open, and makes statements start again on healthy clocks. |
-| An empty record in ranges that two other machines lead | Worked out, not built. A local transfer would take 68 to 95 ms, where holding a prepare takes 80 to 180. But a transfer has 2.2 records and would have nearly four, and each would depend on two other regions' leaseholders. |
-| A veto by the gateway or the followers | Not built. It alone would make a commit free. Recovery must then tell whether a dead gateway had answered, so replicas must keep when each record arrived, and recoveries must agree through the anchor's log. That changes the stored format and the rule of atomic commit. It is the next thing to try for regions of one node. |
+| An empty record in ranges that two other machines lead | [Built later](attestations.md), for regions of one node. |
+| A veto by the gateway or the followers | Not built. It alone would make a commit free. Recovery must then tell whether a dead gateway had answered, so replicas must keep when each record arrived, and recoveries must agree through the anchor's log. That changes the stored format and the rule of atomic commit. |
 | Commit low, and refuse snapshots between the low timestamp and the true one | It would not stop a commit under a revoked right, and the change feed would have the wrong order. |
 
 A witness whose own polls are slow has a `Latest` that is far ahead. So an answer that is over 5 ms ahead counts only after 200 ms, and others are asked meanwhile.
@@ -60,7 +62,7 @@ A node asks one spare witness too. Without it, the loss of us-east held every ot
 
 ## What it costs
 
-These are of real processes in five regions, on a quiet machine of 32 cores. The two builds took turns. A cell has the median of three runs, and the worst in brackets.
+These are from before [attestations](attestations.md#what-it-costs). They are of real processes in five regions, on a quiet machine of 32 cores. The two builds took turns. A cell has the median of three runs, and the worst in brackets.
 
 ```sh
 regionfast bench ledger --nodes-per-region N --accounts 20000 --duration 7s --warm-up 2s --memory 1GiB --rate 2000
@@ -87,9 +89,8 @@ nine seconds, in which neither build held the rate. Its steady state and the pea
 | At half of it, which is the README's limit | not run | 5.6 to 7.3 s |
 | With CPU to spare, in random runs: median, p99 | 1.6 s, 2.3 s | 1.7 s, 2.4 s |
 
-So such a cluster needs more headroom. Two tests that are sized by the old peak and its p99 now run without witnesses, at their old limits:
-`TestLosingARegionUnderLoadEndsInNoCollapse` and `TestSurvivorsOfALossAtThePeakGoOnCommitting`, with its twin that is expected to fail. With witnesses they missed a limit
-under two seeds and one seed of six. `TestLosingARegionOfWitnessesUnderLoadStopsNoRangeFor10s` is the second row.
+So such a cluster needs more headroom. `TestLosingARegionUnderLoadEndsInNoCollapse` and `TestSurvivorsOfALossAtThePeakGoOnCommitting` missed a limit
+under two seeds and one seed of six, and at first ran without witnesses. They [have them again](attestations.md#a-loss-at-the-peak). `TestLosingARegionOfWitnessesUnderLoadStopsNoRangeFor10s` is the second row.
 
 `--clocks-never-stop` leaves the witnesses out, for machines that cannot be stopped. It has no margins either.
 
@@ -108,12 +109,6 @@ under two seeds and one seed of six. `TestLosingARegionOfWitnessesUnderLoadStops
 - Of 5,200 later seeds of `-episode migrations`, five failed. Four were three [faults in small clusters](bugs/5e2a1ea6/kb9-small-cluster-lost-time.md), which are mended,
   and one was another rerun. So more such runs may find more. A seed costs 1.7 s of CPU.
 
-## What is left to try
-
-- A veto, so that a commit in a region of one node waits for nobody. Its read would still wait.
-- A stop in the middle of a statement, between a lock and a `nextval`. The simulator has no SQL, so only reasoning covers that.
-- `kv.Now`, which asks no witness. A feed's claim on its slot and a backup's hold go by it.
-
 ## What the simulator allows
 
 The check of the history allows nothing. One or two machines stop, for 1 ms to 3 minutes, in clusters of any size, and a third of them wake cut off.
@@ -122,5 +117,5 @@ In a quarter of the seeds all the nodes of a region are one machine.
 The check of each node's bare `Latest` still makes allowances (`sim/migrations.go`), since a stopped node is wrong by nature. They are the assumption in numbers:
 a stopped node gets its time back within 2 s, or 4 s if two have stopped, and the others are right to within 1 ms.
 
-Scripted scenarios run half of their seeds without witnesses, and random runs a third of those without stops. With one node in a region the trip would
-otherwise move every race that they were written for. Eight scenarios that count trips always run without.
+Scripted scenarios have witnesses under all their seeds. Eight that count trips allow for the one to the witnesses where they read, and also run without them, at their old limits.
+A third of the random runs without stops have none, so that their races are those of a region with near witnesses.

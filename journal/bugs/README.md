@@ -147,6 +147,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
   which was the rest of [Y10](y10-paused-machine-gave-stale-reads.md)
 - [TG1. A poller on a woken machine skipped a committed row](5e2a1ea6/tg1-woken-poller-skips-a-row.md), from [a test of the witnesses](5e2a1ea6/attack-on-witnesses.md)
 - [TG2. A planned restart stalled a cluster of three for two seconds](5e2a1ea6/tg2-planned-restart-stalls-three-nodes.md)
+- [TJ3, TJ4. NOTIFY and txid_current made trips of their own to the witnesses](5e2a1ea6/tj3-notify-asked-witnesses-again.md)
 - [KB6. A woken gateway reported a commit as failed](5e2a1ea6/kb6-woken-gateway-believed-a-refusal.md)
 - [KB9. In a small cluster, a stop set back the cluster's time](5e2a1ea6/kb9-small-cluster-lost-time.md)
 - [G1. A routine in SQL skipped row security in the transaction that made it](5e2a1ea6/g1-new-routine-skips-row-security.md)

@@ -20,7 +20,7 @@ Several machines in each region, a stop of minutes, and a stop aimed at the exec
 
 ## A second reading of the changed tests
 
-The tests that now run without witnesses were also run with them.
+The tests that then ran without witnesses were also run with them. They all [have witnesses again](../../stopped-clocks.md#what-the-simulator-allows).
 
 | Test | As strict as before? | What the default configuration lacks |
 | --- | --- | --- |

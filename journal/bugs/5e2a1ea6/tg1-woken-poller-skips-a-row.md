@@ -18,4 +18,11 @@ locks ask the witnesses again, and were right.
 
 **Cost.** One more trip to the witnesses for such a read.
 
-**Same mistake** (read). `leavePlaces`, `HoldRows` and `holdShares` also read the clock after a lock, and ask no witness themselves. They are unchanged, and no test has tried them.
+**Same mistake.**
+
+- `holdShares` and `HoldRows` read the clock between a lock and a draw. After a stop of 600 ms, a sharer could draw from 212 ms before a poller's mark.
+  Both now wait for the lock's witnesses. `HoldRows` spares a transaction that has written, since its place keys refuse an old value.
+  `sim.TestASharerThatStopsWhileItWaitsForALockDrawsAboveItsHolder` was seen to fail without that. A later stop does no harm, since nobody else has the lock, or else the commit finds it lost.
+- `leavePlaces` could take an earlier write of a place key for a later one. It now asks witnesses. That was read, and has no test.
+- Six callers of `kv.Now` now confirm the time: a backup's hold, its check of history, a discard, a withheld table, and two for `as_of`. That was read too.
+  To the others a lower time is only safer. A feed's stream sends nothing beyond its last claim, so a stop can only delay what it would have sent, as a slow link can.
