@@ -50,6 +50,8 @@ The payment from eu-central then measured 103 ms.
 
 ## What it costs
 
+- **A commit from us-east takes 97 ms on the network alone.** `checks/clauses` allows it 100 ms in all (D19), and measured 102 to 116 ms, so that check fails there. The other four regions pass it in all
+  eight forms. A plain read before the writes at first waited for witnesses, since a scan asked for its snapshot. It now defers that.
 - **Two more records.** A node does without them from 60% of its cores until it is below 30%, and while its work queues. It then holds a prepare as before.
 - **A commit that is under way waits for its witness's failover,** and is then made again. Later ones hold a prepare instead, once an attestation is 300 ms late.
 - **Up to six empty ranges.** Some scenarios count all ranges, filter by shard, or fill a link to a measure, so they run without those, and with witnesses.

@@ -211,6 +211,9 @@ type Txn interface {
 	// FixSnapshot keeps the snapshot, which must have been taken, where it is. Whatever would move it up fails with
 	// ErrConflict instead.
 	FixSnapshot()
+	// DefersSnapshot reports whether all reads will be at or above a timestamp with no call of Snapshot, which would wait
+	// for the clock's witnesses. A run that peeks and then writes leaves those to its commit.
+	DefersSnapshot(atLeast base.Timestamp) bool
 
 	// Observed returns the snapshot, and the timestamp of the newest thing that the transaction has learned from a
 	// range, under locks too, if that is later. Each is zero if there is none yet. It makes no trip.

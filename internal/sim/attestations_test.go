@@ -96,3 +96,19 @@ func TestACommitWhoseAttesterDiesIsMadeAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestARunThatPeeksDefersOnlyASnapshotThatItsClockHasReached(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
+		gateway := c.nodes[0]
+		asking := func(s *session) error {
+			past := gateway.Clock().Past()
+			if !s.txn.DefersSnapshot(past) || s.txn.DefersSnapshot(past.Add(time.Minute)) {
+				c.fail("it defers the wrong snapshots")
+			}
+			return nil
+		}
+		o := speculativeOrder(asking, getting("a0"), asking, adding("a0"))
+		o.prompt = true
+		c.commitNow(gateway, o)
+	})
+}

@@ -37,7 +37,9 @@ func (*agreeable) Do(_ context.Context, ops []kv.Op) error {
 	return nil
 }
 
-func (*agreeable) Statement(_ context.Context, run func() error) error              { return run() }
+func (*agreeable) Statement(_ context.Context, run func() error) error { return run() }
+func (*agreeable) DefersSnapshot(base.Timestamp) bool                  { return false }
+
 func (*agreeable) Snapshot(context.Context, base.Timestamp) (base.Timestamp, error) { return 1, nil }
 func (*agreeable) WillPrepare() bool                                                { return true }
 func (*agreeable) Observed() (snapshot, latest base.Timestamp)                      { return 0, 0 }

@@ -530,6 +530,8 @@ func (t *txn) WillLock(base.Key) {}
 
 func (t *txn) NoteLock() {}
 
+func (t *txn) DefersSnapshot(base.Timestamp) bool { return false }
+
 // Share takes no lock: only tests of the real transactions have sharers meet others.
 func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy) (map[base.Key]bool, error) {
 	return nil, nil

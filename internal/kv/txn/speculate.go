@@ -62,6 +62,18 @@ func (t *Txn) snapshotForPeeks(ctx context.Context) (base.Timestamp, error) {
 	return now.Latest, err
 }
 
+// DefersSnapshot is as in kv.Txn. A transaction that has not been witnessed has no locks, and has read at no snapshot.
+func (t *Txn) DefersSnapshot(atLeast base.Timestamp) bool {
+	mayPeek := t.mode.assumes() && t.predicted.offer != nil && t.options.MaxStaleness == 0
+	if !mayPeek || t.c.cfg.Clock.Witnessed(t.options.Began) {
+		return false
+	} else if t.view.snapshot != 0 {
+		return t.view.guessed && t.view.snapshot >= atLeast
+	}
+	now, ok := t.c.cfg.Clock.Now()
+	return ok && now.Latest >= atLeast
+}
+
 // forgoSpeculation comes before something that cannot be done speculatively.
 func (t *Txn) forgoSpeculation() error {
 	if t.mode.peeks() || t.mode.isMember() {

@@ -235,7 +235,7 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 		return nil
 	}
 	// An index or a rewritten table does not exist at snapshots before its definition.
-	if c.worker == nil && (!s.Lock || s.Index != s.Table.Primary) {
+	if c.worker == nil && (!s.Lock || s.Index != s.Table.Primary) && !s.txn(c).DefersSnapshot(s.Table.Written) {
 		if _, err := s.txn(c).Snapshot(c.ctx(), s.Table.Written); err != nil {
 			return err
 		}
