@@ -1,6 +1,6 @@
 # TP1. A deleted member still passes a policy that reads a view
 
-Status: open. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too.
+Status: open. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too, but the commit before 276fe17e does not.
 
 **Promise.** Under READ COMMITTED, a policy looks its rows up as they are at each statement, or the statement gets `40001`.
 
