@@ -39,8 +39,9 @@ func TestLateExactCommitsHalveAGatewaysCalls(t *testing.T) {
 	inBubble(t, func(t *testing.T, h host.Host) {
 		g := NewLimiter(1, h)
 		tickets := fill(t, g, 2, 200)
-		for range fewestLate {
+		for range 2 * fewestLate {
 			g.NoteExact(true)
+			time.Sleep(judgeEvery / fewestLate)
 		}
 		if acquires(t, g.NewTicket(nil)) {
 			t.Error("another call was let in")
@@ -78,6 +79,21 @@ func TestARerunIsRefusedBeforeItsClientGivesUp(t *testing.T) {
 		crowd.Wait()
 		if timely.Load() != 2*fewWaiters { // the others are few enough to wait on
 			t.Errorf("%d were refused in time", timely.Load())
+		}
+	})
+}
+
+func TestTheMissesOfOneStallHoldNoCallBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, h host.Host) {
+		g := NewLimiter(1, h)
+		fill(t, g, 2, idleWindow-1)
+		for i := range 1300 {
+			time.Sleep(time.Millisecond)
+			g.NoteExact(1000 <= i && i < 1150)
+		}
+		began := h.Now()
+		if err := g.NewTicket(nil).Enter(t.Context()); err != nil || h.Now() != began {
+			t.Errorf("a call got %v after %v", err, h.Now()-began)
 		}
 	})
 }

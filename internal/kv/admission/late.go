@@ -103,13 +103,36 @@ func (g *Limiter) seesQueues(other *account, now time.Duration) bool {
 	return lowGrant || g.delay > TargetDelay
 }
 
+// misses tells an overload from one stall, such as a garbage collection, which makes all commits under way late at once.
+type misses struct {
+	periodStart  time.Duration
+	timely, late int  // exact commits in this period
+	wereCommon   bool // in the period before
+}
+
+// note reports whether over a fifth of the exact commits were late in the whole of the last period.
+func (m *misses) note(late bool, now time.Duration) bool {
+	if age := now - m.periodStart; age >= judgeEvery {
+		*m = misses{periodStart: now, wereCommon: age < ceilingLife && m.late >= max(fewestLate, m.timely/4)}
+	}
+	if late {
+		m.late++
+	} else {
+		m.timely++
+	}
+	return m.wereCommon
+}
+
 // NoteExact takes whether an exact commit has reached its leaseholders in time. Queues that a window accepts can be too
-// long for that, and the nodes are then full of runs that all miss. So those misses halve the gateway's own calls.
+// long for that, and the nodes are then full of runs that all miss. So lasting misses halve the gateway's own calls.
 func (g *Limiter) NoteExact(late bool) {
 	const fewestCalls = idleWindow / 2 // which overload no node, so that misses must have another cause
 	now := g.host.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.own.ceiling.note(late, g.own.inUse, now)
+	lasting := g.misses.note(late, now)
+	if lasting || !late {
+		g.own.ceiling.note(late, g.own.inUse, now)
+	}
 	g.own.ceiling.limit = max(g.own.ceiling.limit, fewestCalls)
 }

@@ -33,6 +33,7 @@ type Limiter struct {
 	nodes    map[base.NodeID]*account
 	lanes    [lanes]lane // for shipments
 	refusals refusals
+	misses   misses
 	delay    time.Duration // the lasting one in the node's queues
 	stats    Stats
 

@@ -40,8 +40,10 @@ const (
 	leadStep, hitsPerMiss = 4 * time.Millisecond, 400
 	// The misses of one stall come together, and say no more than one does.
 	leadStepEvery = 40 * time.Millisecond
+	// A step then stands for many misses. So within usualMargin the lead shrinks more slowly, and covers the next stall.
+	missesPerStep = 16
 	// What an overload has added beyond usualMargin goes sooner: half of it in each calmAfter without a miss.
-	usualMargin, calmAfter = 48 * time.Millisecond, time.Second
+	usualMargin, calmAfter = 40 * time.Millisecond, time.Second
 
 	// After minMisses a transaction gives up, and locks its rows. That refuses other exact commits, which would
 	// give up in their turn for ever after. So all nodes give up only during the first giveUpFor of each giveUpPeriod,
@@ -71,7 +73,11 @@ func (l *lead) noteHit(used, now time.Duration) {
 	if used == 0 {
 		return
 	}
-	excess := l.beyond.Add(-int64(leadStep/hitsPerMiss)) - int64(usualMargin)
+	shrink := leadStep / hitsPerMiss
+	if beyond := time.Duration(l.beyond.Load()); beyond > 0 && beyond <= usualMargin {
+		shrink /= missesPerStep
+	}
+	excess := l.beyond.Add(-int64(shrink)) - int64(usualMargin)
 	if excess > 0 && l.mayMove(now, calmAfter) {
 		l.beyond.Add(-excess / 2)
 	}
