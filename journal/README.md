@@ -22,6 +22,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Group commit for rows that are read and then written](group-commit.md)
 - [Serial ids with no trip](serial-ids.md)
 - [Why transfers with serial ids stayed collapsed](groups-give-way.md)
+- [Why serial ids collapsed from a cold start, and stayed slow after a loss](cold-starts-of-serial-ids.md)
 - [Seldom-written tables are read with no trip](read-leases.md)
 - [A trip only for a lock or the commit](fewer-trips.md)
 - [Hot rows that have nothing to do with each other commit apart](independent-groups.md)

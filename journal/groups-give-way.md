@@ -1,6 +1,6 @@
 # Why transfers with serial ids stayed collapsed
 
-**Status:** in use. A region's loss or return no longer starts a collapse. **A cold start at half of the peak still can,** for 20 s.
+**Status:** in use. A region's loss or return no longer starts a collapse. [The next entry](cold-starts-of-serial-ids.md) has the cold start.
 
 **Problem, and how we knew.** With `bigserial` keys and busy accounts, transfers waited 12 s or for good after a region was lost or came
 back, at 600 a second: see [Z1](bugs/5e2a1ea6/z1-serial-ids-collapse.md). We counted how each run ended, second by second.

@@ -32,6 +32,33 @@ The runs differ too much to prove a gain.
 - **We blamed the slow answers on the last 32 waiters for credits,** who may wait for 5 s. Without that exception there were as many. They are
   commits of over 600 ms, up to 700 a second, and each costs a login and a repeat. That change was not kept.
 
-## What to do next
+## A second attempt
 
-The nodes use three quarters of their cores over such a run. Find out which commits are slow: we suspect those of the merchant's new leaseholder.
+**None of this is in use,** since no variant came near 10 s. Its code is in [a patch](results/storm-refusals.patch). It has three parts.
+
+- **Share:** the share of logins falls to 4% while transactions are refused, as the pools are then large enough.
+- **Refusals:** in a storm, a call that waits for an election, or a late read, is refused before its client hangs up.
+- **Window:** in a storm, a gateway's window does not grow beyond what ends in 300 ms.
+
+Each row is one run of the command above with counters, some with 24 or 28 s of load. Every run that ended passed its check.
+
+| Build | Cores waited for the host, s | Longest wait, s | Every range written, s |
+| --- | --- | --- | --- |
+| Before | 348 | 20.1 | 21.6 |
+| Before, with a profile | 338 | 31.6 | never |
+| All three | 620 | 36.9 | never |
+| All three | 10 | 16.0 | 16.7 |
+| Refusals and window | 2 | 13.9 | 14.3 |
+| Those, a share of 12%, and at most 100 ms for credits | 9 | 15.8 | 16.3 |
+| None of them | 1,751 | stopped after 300 s | |
+
+So there is no calm run without them to compare with. A smaller cluster on a crowded machine waited 62.8 s before, where its generator
+lacked cores, and 23.5 s with all three and imitated key exchanges. The simulator's longest waits, over three seeds of a loss at 85% of
+its peak, were 11.1 to 11.4 s before and 10.0 to 11.3 s with all three. At 55% they were 5.3 to 5.4 s and 4.5 to 5.3 s.
+Refusals alone saved 11 to 17% of the timeouts at 85%. The window alone, which ran only at 55%, changed nothing.
+
+**We thought that logins kept the stall going.** They took about a quarter of the survivors' CPU in the profile, which had 7.3 of 8 cores busy.
+But with the smaller share, the pools grew too slowly at first. And once key exchanges had fallen to 300 a second, the survivors still
+committed only 6,100 a second, beside 4,700 reads. The sweep and ten seconds of load are 40,000 transfers. At that rate they take 6.5 s,
+and the first four seconds, with the elections and the pools' growth, committed at most 10,000. So this load leaves about a second to spare,
+even if nothing feeds itself.

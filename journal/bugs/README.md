@@ -35,7 +35,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   If the surviving nodes are short of CPU, some ranges may take no write for over 10 s after a region is lost, and
   the backlog may not drain until it is back. Keep the load at or below half of the peak.
 - [Z1, KB36. Transfers with serial ids collapsed after a loss, a return or a cold start](5e2a1ea6/z1-serial-ids-collapse.md) (partly fixed).
-  If such a load starts cold at half of the peak, its first transfers can wait over 20 s, and so can those of a loss within that time.
+  While a host took much of the CPU, such a load collapsed from its cold start, with waits of 58 and 64 s.
 - [Z2, AU2. Logins that were given up kept an overload going](5e2a1ea6/z2-logins-after-a-loss.md) (partly fixed).
   Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 19 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)

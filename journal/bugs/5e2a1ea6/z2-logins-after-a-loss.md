@@ -5,7 +5,7 @@ Status: partly fixed. An independent test under load and an audit of the tests f
 **How it showed.** Under TLS, a cut on 25 small nodes took 10 to 24 s. The simulated loss at the peak passed only where such a login was free.
 
 **Cause and fix.** Each late answer costs a connection, and each connection that could not log in still cost the node its socket.
-A node now [accepts no more than it can log in](../../login-storms.md).
+A node now [accepts no more than it can log in](../../login-storms.md). [A second attempt](../../login-storms.md#a-second-attempt) got no lower than 13.9 s, and was not kept.
 
 **Test.** `TestSurvivorsOfALossAtThePeakGoOnCommitting` in `sim` now charges the real cost. That form was expected to fail before.
 `TestALossUnderTLSStopsNoRangeOfSmallNodesFor10s` is expected to fail. Its last range waited 11.9 s, and 8.8 s without TLS.
