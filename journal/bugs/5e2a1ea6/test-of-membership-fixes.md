@@ -14,7 +14,7 @@ these fixes. It found no wrong answer, and no lost commit but those that it made
 | TA2 | The first report's steps are refused. If the region's other node dies during the decommission, the command waits, and ranges keep five replicas. |
 | TA3 | The first report's steps gave no `40003` (one run). |
 | TA4 | The executor of a hot row was stopped ten times, half of them by SIGTERM alone, beside a locker that held the row for up to 4 s. Other nodes' callers got no error, and each of 6,490 commits was applied once. |
-| A return after `recover` | The missing node came back in eight runs: restarted, rebooted or woken, and with a lost split, merge or table. It removed itself each time. In four runs clients read from it as it came back, and got no lost row. |
+| A return after `recover` | The missing node came back in nine runs: restarted, rebooted or woken, and with a lost split, merge or table. It removed itself each time. In four runs clients read from it as it came back, and got no lost row. |
 
 ## The arguments that no fix is possible
 
