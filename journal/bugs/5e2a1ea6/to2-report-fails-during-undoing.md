@@ -10,3 +10,5 @@ All four tries failed, in two runs. After the undoing the dump succeeds.
 
 **Cause (read).** `shield.clear` reverts the keys, and then must move the snapshot past that commit. It cannot if an earlier read is out of date, or if the snapshot is fixed.
 A reader could take those keys from before the first part instead.
+
+**Test.** `TestAReportReadsATableWhosePartsAreBeingUndone` in `sql` is expected to fail.
