@@ -25,6 +25,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
+- [TO2. A report fails with 40001 while a subscription's parts are undone](5e2a1ea6/to2-report-fails-during-undoing.md) (open).
+  It comes from [a test of the connectors' fixes](5e2a1ea6/test-of-the-connectors-fixes.md).
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
