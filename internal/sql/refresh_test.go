@@ -2,7 +2,6 @@ package sql
 
 import (
 	"errors"
-	"strings"
 	"testing"
 )
 
@@ -91,16 +90,16 @@ func TestAConcurrentRefreshIsSerializable(t *testing.T) {
 }
 
 func TestARefreshKeepsOutNobodyElse(t *testing.T) {
-	for _, c := range []struct{ refresh, other string }{
-		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "SELECT count(*) FROM pay"},
-		{"REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)"},
-		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay VALUES (1)"},
+	for _, c := range []struct{ refresh, other, want string }{
+		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "SELECT count(*) FROM pay", "0; SELECT 1"},
+		{"REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)", "INSERT 0 1"},
+		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay VALUES (1)", "INSERT 0 1"},
 	} {
 		atEachStep(t, c.refresh, func(other conn) (meddle, check func()) {
 			var answer string
 			meddle = func() { answer = other.ask(c.other) }
 			return meddle, func() {
-				if strings.Contains(answer, "ERROR") {
+				if answer != c.want {
 					t.Errorf("%s, beside %s: %s", c.other, c.refresh, answer)
 				}
 			}

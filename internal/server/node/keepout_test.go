@@ -13,12 +13,17 @@ func TestSharersAndAdditionsTakeTurns(t *testing.T) {
 	for _, c := range []struct{ held, before, sent string }{
 		{share, "SELECT", add}, {share, "BEGIN; SELECT FROM rows WHERE id = 2", add}, {add, "BEGIN", share},
 	} {
+		const value = "SELECT v FROM rows WHERE id = 1"
+		before := n.openSession().integer(value)
 		holder := n.openSession("BEGIN", c.held)
 		other := n.openSession("SET lock_timeout = '200ms'", c.before)
 		other.ends(c.sent, "55P03")
 		other.ends("ROLLBACK; RESET lock_timeout", "")
 		holder.ends("COMMIT", "")
 		other.ends(c.sent, "")
+		if after := other.integer(value); after != before+1 {
+			t.Errorf("one addition has taken the row from %d to %d", before, after)
+		}
 	}
 }
 
