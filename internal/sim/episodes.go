@@ -225,7 +225,6 @@ func (c *cluster) mustRecover(survivors []*node) time.Duration {
 	return c.Now() - start
 }
 
-// probeKey is a row of a range that no client writes.
 // probing writes to a range. One for attestations takes no rows, so it is read.
 func probing(span base.Span) statement {
 	if span.Start >= rpc.FirstAttestationKey {
@@ -234,6 +233,7 @@ func probing(span base.Span) statement {
 	return overwriting(probeKey(span))
 }
 
+// probeKey is a row of a range that no client writes.
 func probeKey(span base.Span) base.Key { return span.Start + "!" }
 
 func getting(key base.Key) statement { return doing(kv.Op{Key: key}) }
