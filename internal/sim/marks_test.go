@@ -38,7 +38,8 @@ func marks(t *testing.T) (names []string) {
 	return names
 }
 
-// seldomReached is the marks that 3,000 seeds reached once or never. The random runs do not guard those paths.
+// seldomReached is the marks that 3,000 seeds reached once or never. The random runs do not guard those paths, so
+// each has a test of its own: see journal/audit-of-the-tests.md.
 var seldomReached = []string{
 	"a commit has lost its record with the majority",
 	"a follower needs an entry that is compacted",

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -162,4 +164,33 @@ func TestAnOverrideAmidMerges(t *testing.T) {
 		c.mustServeAfterOverride(survivors)
 		c.bringBack(lost)
 	})
+}
+
+// The gateway survives, and goes on announcing a commit whose record was only on the nodes that are lost.
+func TestAnOverrideLetsAGatewayFinishACommitWhoseRecordIsLost(t *testing.T) {
+	const mark = "a commit has lost its record with the majority"
+	before := probe.Hits(mark)
+	runScenario(t, func(p *plan) { idle(p); p.lossy = true }, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		others := without(c.nodes, leader)
+		survivors, lost := others[:2], []*node{leader, others[2], others[3]}
+		lift := c.sever(replication, survivors...)
+		c.drop(func(m world.Message) bool {
+			q, ok := requestIn(m)
+			return ok && q.Kind == rpc.Resolve && leader.up()
+		})
+		c.commitNow(survivors[0], writing(10, "a0"))
+		for _, n := range lost {
+			c.kill(n)
+		}
+		lift()
+		c.pass(8 * second)
+		c.force(survivors[0])
+		c.mustServeAfterOverride(survivors)
+		c.filters = nil
+		c.bringBack(lost)
+	})
+	if probe.Hits(mark) == before {
+		t.Errorf("no seed has reached %q", mark)
+	}
 }

@@ -23,21 +23,26 @@ import (
 // Regenerate the output with -rewrite.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		members := new(directory.Descriptor)
-		for node := range base.NodeID(3) {
-			members.Add(node+1, directory.Voter)
-		}
-		s := &script{inbox: map[directory.ReplicaID][]raftpb.Message{}}
-		for _, member := range members.Replicas {
-			s.owners = append(s.owners, newOwner(members, member.ID))
-		}
-		datadriven.RunTest(t, path, s.command)
+		datadriven.RunTest(t, path, newScript().command)
 	})
 }
 
 type script struct {
 	owners []*owner
 	inbox  map[directory.ReplicaID][]raftpb.Message
+}
+
+// newScript starts three voters.
+func newScript() *script {
+	members := new(directory.Descriptor)
+	for node := range base.NodeID(3) {
+		members.Add(node+1, directory.Voter)
+	}
+	s := &script{inbox: map[directory.ReplicaID][]raftpb.Message{}}
+	for _, member := range members.Replicas {
+		s.owners = append(s.owners, newOwner(members, member.ID))
+	}
+	return s
 }
 
 func (s *script) command(t *testing.T, d *datadriven.TestData) string {
