@@ -55,3 +55,31 @@ The checker made these, and nobody else has read them.
 - **D28** waited for an invalid index, which a table at rest no longer shows. It now writes the table first, with the same limits, and also kills three builds on a table at rest.
 - **D33** allows the readers of a plain refresh 5 s in place of 1, since they now wait for it. That is looser, as the promise is. D91 is new, and fails at ef833857.
 - **D49** harmed every file of a backup, and demanded that `verify` fail. The new file `begun` only claims a number. The test now demands a whole restore with it gone or damaged.
+
+A later reader found D28 stricter, D49 as strict, and D33 looser as its promise is. That reader also read two changes that the tables above had missed.
+
+- **41189625** disarms a hook once the statement under test has returned. It is as strict.
+- **620cec0d** let the tables of two tests of work ahead rest first. That was looser: it kept the test off the stepwise CREATE INDEX, where it failed.
+
+## From 5e2a1ea6 to 47fc9ed4
+
+Where the answer is no, the reader made the repair, and nobody else has read that.
+
+| Change | As strict as before? |
+| --- | --- |
+| `sim/migrations.go`: the check of the history has lost every excuse for a stopped clock. Stops last up to three minutes, on two machines. | Stricter. |
+| There, a bare `Latest` may be behind for 4 s after most time servers have stopped. | Stricter. The one scenario with such a stop excused every node for good. |
+| There, a bare `Latest` may be a further minute behind after any stop of over 2 s. | No. That is for a cold start, and it also applied where there was none. It now needs another node to have been without time. |
+| `migrations_test.go`: the frozen successor's pings are late and not lost, the handover starts during the stop, and a second write waits for the lease. | Yes. The old write is still there. The other scenarios only have a constant renamed, which is 300 ms as before. |
+| A rerun is dated by its order's arrival, if its node had stopped within 2 s before that (4b5c5779). | Yes, in effect. That is the promise, as a client sees one request. It gives up a stronger demand only in the seconds for which 5e2a1ea6 had its excuses. |
+| A late copy of a committed job's read is not judged (49291e12). | No. Any answer passed. It must now be exactly the rows before the job's commit, or exactly those after it. |
+| `sim/login.go` turns a connection away in a storm, when more than four wait to be accepted. | Yes. `pgwire` does the same, by the same scheduler and constant. That client waits until it gives up, and no limit has changed. The model charges nothing for the kernel's dropping of the packet. |
+| There, every test pays for a login that is given up. | Stricter. |
+| `stoppedclocks_test.go`: four expected failures are ordinary tests. The keeper of two nodes is judged by a snapshot, and not by its bare `Latest`. | Stricter. |
+| There, `readAfterNoticing` no longer checked that the node had yet to notice. | No. Its two tests could have passed without their case. a7ef4a7b has put the check back. |
+| `subscription/guide_test.go` moves three more kinds of object. | Stricter. |
+| `TestARefreshKeepsOutNobodyElse` no longer has a reader of the view pass a concurrent refresh. | No, as [KB12's fix](bugs/5e2a1ea6/kb12-concurrent-refresh.md) gave that up. But no test said any more what such a reader gets. `TestAViewsUserWaitsForARefreshOrSeesAWholeView` now does, and the old test checks its answers. |
+| D33 allows the readers of a concurrent refresh 5 s in place of 1. | No, and it cannot be, for the same reason. It is the plain refresh's limit, for one that takes 4.5 s. Writers still get 1 s. |
+| `TestABatchJobStopsNoMoreThanItMust` demands a commit from a role that may only insert. | Stricter. It checked no rows, and nor did `TestOldKeysAreDeletedBesidePayments`, `TestAReportUnderALockKeepsItsSnapshot` and `TestSharersAndAdditionsTakeTurns`. All four now do. |
+| The subscription's tests skip under `-short` before they start PostgreSQL. | Yes. They did so already when they built their node, and CI does not use `-short`. |
+| `TestANodeStartsOnADiskWithNoRoomAndNoBallast` skips where files cannot have holes. | Yes. The test is new, and only `ErrUnsupported` skips it. Nothing tests that start on such a file system. |
