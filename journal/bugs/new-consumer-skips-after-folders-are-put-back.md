@@ -62,6 +62,7 @@ That test then had 11,822 and 8,680 positions refused, and none passed.
 | Refuse a reader with no position | See [KB15](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md). |
 
 **Tests.** `TestASecondReaderDoesNotHideALostHistory` in `server/node`, which was seen to fail without the fix, and `TestNoChangeHasTheLSNOfATaggedEnd`.
+`TestASecondReaderNeverHidesALostHistory` shows what is left, and is expected to fail.
 
 **Cost.** While a slot is in doubt, a consumer must bring a position that it was sent, that plus one, or the slot's own. A fork has one more field.
 

@@ -69,3 +69,13 @@ func TestAConsumerThatNamesNoPositionIsToldOfLostCommits(t *testing.T) {
 	n.run("INSERT INTO t VALUES ('new')")
 	expectKnownAnswer(t, "KB15", n.feedOrRefusal(0), "refused", "I t[new]")
 }
+
+// The consumer's position stands for a lost commit that has both the tick of a new one and its history's tag.
+func TestASecondReaderNeverHidesALostHistory(t *testing.T) {
+	t.Parallel()
+	n, goBack := copiedWithASlot(t)
+	goBack()
+	n.run("INSERT INTO t VALUES ('skipped')", "INSERT INTO t VALUES ('sent')")
+	shared := n.expectFeedFrom("s", 0, "I t[skipped]; I t[sent]")[0] // by the second reader
+	expectKnownAnswer(t, "KB14", n.feedOrRefusal(shared), "refused", "I t[sent]")
+}
