@@ -83,3 +83,31 @@ Where the answer is no, the reader made the repair, and nobody else has read tha
 | `TestABatchJobStopsNoMoreThanItMust` demands a commit from a role that may only insert. | Stricter. It checked no rows, and nor did `TestOldKeysAreDeletedBesidePayments`, `TestAReportUnderALockKeepsItsSnapshot` and `TestSharersAndAdditionsTakeTurns`. All four now do. |
 | The subscription's tests skip under `-short` before they start PostgreSQL. | Yes. They did so already when they built their node, and CI does not use `-short`. |
 | `TestANodeStartsOnADiskWithNoRoomAndNoBallast` skips where files cannot have holes. | Yes. The test is new, and only `ErrUnsupported` skips it. Nothing tests that start on such a file system. |
+
+## From 47fc9ed4 to 7907c789
+
+The reader's own changes, which [the audit's page](audit-of-the-tests.md) and the table above name, are left out. Of the changed tests that have no faults, only
+those below were read.
+
+| Change | As strict as before? |
+| --- | --- |
+| `TestARebuildWaitsOnce...` puts its REINDEX in a block. | No. Nothing then limited a lone one's waits. The old test hangs, as the migration behind it now gets the turn between two steps and never commits. `TestALoneRebuildWaitsOnce...` has it commit, with the old limits. |
+| `TestABatchJobFinishesBesidePayments` has a job on a few rows commit, where it got `40001`. | Stricter for the job. But that row alone showed that a short scan stops no payment. `TestAShortScanThatLosesOnceStopsNoWriter` now does. |
+| Scenarios, and the losses under load, run with witnesses under every seed. | Stricter. Those that count trips allow for the witnesses' trip, and run again without witnesses under their old limits. |
+| Thirteen scenarios run without the ranges for attestations, through `withItsOwnRanges`. | As strict, but no longer as a real node runs. See below. |
+| After a loss, a range for attestations is read and not written. | Yes. It has no rows, and every other range is still written. |
+| `TestFiveVotersOutliveTwoNodesAndARestartAtOnce` and the tests of KB19, KB25, F4, TA2 and a role's flood are no longer expected to fail. | Stricter. The first runs 64 seeds, where it searched up to 1,600. |
+| KB14's test leaves out a lost position with the new history's very tag. | No. That part of the bug is open, and had no test left. It has one again. |
+| `TestTheFeedFollowsTheSchema` expects the order of the statements. The tests of overwritten rows tell trails by a cascade. | Yes. All still demand exact rows, with trails and without. |
+| `TestALargeTransactionVouches...` takes the tag off before it counts back. | Yes. They are the same positions, and the same refusals. |
+| `TestNobodySeesAPart...` lets a plain read pass, and counts exactly 1,900 changes. | Stricter. That read must give the old rows, and one that locks is still refused. |
+| `TestTheEndOfAJointConfiguration...` expects a growth to be applied after a sync. | Yes. It demands the stored commit index as before, and also covers a swap. |
+| Six tests of the gate have a locker that has changed the schema. | Yes. Only such a locker still goes ahead of a writer, which must get `40001` as before. |
+| `TestLockTableKeepsOutEveryWayToInsert...` has the locker wait for the early writer. | Yes. The locker must then see that row. Its twin still demands `40001` across nodes. |
+| `TestAVariableKeepsEachValue...` assigns to a renamed field by its old name. | Yes. The row is the same, and the new name must fail. We did not ask PostgreSQL. |
+| The override's test kills the node with the last copy, where it removed it. The tests of placement date their traffic. | Yes. The symptom and the answers are the same. |
+
+We ran twelve of the thirteen with the ranges for attestations, and ten failed. In nine the message is about a count, or a step that waits behind a filter, which
+more ranges would explain. We did not trace those. **The tenth is a real failure.** In `TestReadersOfALargeRowOnASlowLink...` a lone reader of a row that takes 5 s to cross
+its link was told after 10 s that the cluster cannot serve it. The leaseholder had called itself sick, as unable to replicate. At 447b9407 that showed in seed 2, and in 1 of
+60 seeds. Without those ranges it showed in none of 60. It has no fix yet.

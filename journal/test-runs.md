@@ -521,8 +521,8 @@ The runs of 100,000 below each ran `./sim.test -test.run TestSeeds -test.timeout
 | b5e9ac69, with the first steps of the new data path | 430,000,001 to 430,004,000 | 0 | 43 hours | 747,103 | 526 | 1.7 s, 4.8 s |
 | **fc7570f9** | 440,000,001 to 440,010,000 | **0** | 106 hours | 1,892,286 | 1,361 | 1.7 s, 5.0 s |
 
-Between 85308f66 and 1533a7c5, two seeds ended with a cluster that had not settled (7,300,055 and 7,310,199). Nobody found
-out why. Both pass at 1533a7c5, where they are other runs, and the 24,000 seeds of the last three rows had no such end.
+Between 85308f66 and 1533a7c5, two seeds ended with a cluster that had not settled (7,300,055 and 7,310,199). [The cause](audit-of-the-tests.md#seeds-7300055-and-7310199)
+was found much later. Both pass at 1533a7c5, where they are other runs, and the 24,000 seeds of the last three rows had no such end.
 
 The quarter of a million seeds before the first row, on earlier commits, found two wrong answers and [nine kinds of stall](bugs.md#stalls-that-took-tens-of-thousands-of-seeds).
 The last of them showed once in some 100,000 seeds, so rarer ones may well be left.
