@@ -55,6 +55,7 @@ The payment from eu-central then measured 103 ms.
 - **Two more records.** A node does without them from 60% of its cores until it is below 30%, and while its work queues. It then holds a prepare as before.
 - **A commit that is under way waits for its witness's failover,** and is then made again. Later ones hold a prepare instead, once an attestation is 300 ms late.
 - **Up to six empty ranges.** Some scenarios count all ranges, filter by shard, or fill a link to a measure, so they run without those, and with witnesses.
+  One of them fails with those ranges, under one seed of 60: a lone reader of 1 MB on a link of 200 kB/s gets `57P03`, as its leaseholder calls itself sick. That is not mended.
 
 ## A loss at the peak
 

@@ -40,7 +40,8 @@ func (r *Router) Admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 		return nil
 	}
 	err := r.admit(ctx, c, ticket)
-	if err != nil && len(c.ranges) <= fewSubRequests && !slices.Contains(c.ranges, nil) {
+	const mostRemembered = 4
+	if err != nil && len(c.ranges) <= mostRemembered && !slices.Contains(c.ranges, nil) {
 		starts := make([]base.Key, len(c.ranges))
 		for i, e := range c.ranges {
 			starts[i] = e.Span.Start

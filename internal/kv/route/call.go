@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// fewSubRequests is as many as most calls have. A call has room for these, and allocates the others.
-	fewSubRequests = 4
+	// fewSubRequests is as many as most calls have, with attestations. A call has room for these, and allocates others.
+	fewSubRequests = 6
 	// A call that is freed keeps the memory for so many items, and for so many bytes of their keys.
 	keptItems, keptBytes = 32, 2 << 10
 )
@@ -165,10 +165,19 @@ func (c *Call) Free() {
 // Room returns an empty list with room for so many items. It lasts until the call is freed, or Room is called again.
 func (c *Call) Room(items int) []rpc.Item {
 	if items > cap(c.items) {
-		c.items = make([]rpc.Item, items, max(items, 8))
+		c.items = make([]rpc.Item, items, max(items+2, 8)) // two for attestations
 	}
 	c.items = c.items[:max(items, len(c.items))] // as much as Free must clear
 	return c.items[:0:items]
+}
+
+// AddItems appends to the footprint, in the call's Room if its items are there.
+func (c *Call) AddItems(items ...rpc.Item) {
+	all := len(c.Items) + len(items)
+	if len(c.Items) > 0 && len(c.items) > 0 && &c.Items[0] == &c.items[0] && all <= cap(c.items) {
+		c.Items = c.Room(all)[:len(c.Items)]
+	}
+	c.Items = append(c.Items, items...)
 }
 
 // SetAllKeys packs an outline of the footprint into AllKeys.

@@ -3,6 +3,7 @@ package commit
 import (
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
@@ -37,18 +38,29 @@ func (c *Committer) RoundTripToAttesters() (_ time.Duration, found bool) {
 	return c.cfg.Router.RoundTripTo(pair[1].Key()), true
 }
 
+// attestationKeys are those of the last pair, which seldom changes.
+type attestationKeys struct {
+	of            [2]rpc.Attestation
+	lower, higher base.Key
+}
+
 // addAttestations adds two to a prepare, and reports whether it has.
 func (c *Committer) addAttestations(call *route.Call, exact bool) bool {
 	if c.cfg.Attesters == nil {
 		return false
 	}
 	pair, found := c.cfg.Attesters.Choose(exact)
-	if !found || call.Bounds().End > rpc.FirstAttestationKey {
+	if !found || !call.Within(base.Span{End: rpc.FirstAttestationKey}) {
 		return false
 	}
 	probe.Hit("a commit has attestations")
-	one, other := pair[0].Key(), pair[1].Key()
-	call.Items = append(call.Items, rpc.Item{Key: min(one, other)}, rpc.Item{Key: max(one, other)})
+	keys := c.attestationKeys.Load()
+	if keys == nil || keys.of != pair {
+		one, other := pair[0].Key(), pair[1].Key()
+		keys = &attestationKeys{pair, min(one, other), max(one, other)}
+		c.attestationKeys.Store(keys)
+	}
+	call.AddItems(rpc.Item{Key: keys.lower}, rpc.Item{Key: keys.higher})
 	return true
 }
 

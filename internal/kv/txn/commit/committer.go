@@ -60,6 +60,7 @@ type Committer struct {
 
 	orphaned, swept       atomic.Int64 // see Sweeps
 	ambiguous, recoveries atomic.Int64
+	attestationKeys       atomic.Pointer[attestationKeys]
 }
 
 // New returns a committer. Its background work ends with life.
