@@ -84,7 +84,7 @@ Where the answer is no, the reader made the repair, and nobody else has read tha
 | The subscription's tests skip under `-short` before they start PostgreSQL. | Yes. They did so already when they built their node, and CI does not use `-short`. |
 | `TestANodeStartsOnADiskWithNoRoomAndNoBallast` skips where files cannot have holes. | Yes. The test is new, and only `ErrUnsupported` skips it. Nothing tests that start on such a file system. |
 
-## From 47fc9ed4 to 7907c789
+## From 47fc9ed4 to 9ea81aa1
 
 The reader's own changes, which [the audit's page](audit-of-the-tests.md) and the table above name, are left out. Of the changed tests that have no faults, only
 those below were read.
@@ -106,6 +106,7 @@ those below were read.
 | `TestLockTableKeepsOutEveryWayToInsert...` has the locker wait for the early writer. | Yes. The locker must then see that row. Its twin still demands `40001` across nodes. |
 | `TestAVariableKeepsEachValue...` assigns to a renamed field by its old name. | Yes. The row is the same, and the new name must fail. We did not ask PostgreSQL. |
 | The override's test kills the node with the last copy, where it removed it. The tests of placement date their traffic. | Yes. The symptom and the answers are the same. |
+| `TestLateExactCommitsHalveAGatewaysCalls` spreads its misses over two periods. | Yes, for the new rule that only lasting misses count. The assertions are the same, and a new test covers a single stall. |
 
 We ran twelve of the thirteen with the ranges for attestations, and ten failed. In nine the message is about a count, or a step that waits behind a filter, which
 more ranges would explain. We did not trace those. **The tenth is a real failure.** In `TestReadersOfALargeRowOnASlowLink...` a lone reader of a row that takes 5 s to cross
