@@ -175,7 +175,7 @@ func (s *Session) suitsBulk(p *exec.Plan) bool {
 	mayWait := func(key *catalog.ForeignKey) bool { return key.Deferrable && !s.runner.isLone() }
 	tables := loadedTables(p)
 	return len(tables) > 0 && !slices.ContainsFunc(tables, func(t *catalog.Table) bool {
-		return t.EmptyOnCommit || t.DropOnCommit || catalog.IsSystem(t) || t.PendingElements != nil ||
+		return t.EmptyOnCommit || t.DropOnCommit || catalog.IsSystem(t) || t.PendingElements != nil || s.isWithheld(t) ||
 			slices.ContainsFunc(t.ForeignKeys, mayWait) || s.hasCursorOnRowsOf(t)
 	})
 }

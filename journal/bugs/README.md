@@ -250,6 +250,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TM2. Under READ COMMITTED, a payment fails a report whose policy reads no table](5e2a1ea6/tm2-read-committed-report-fails.md)
 - [TM3. A large COPY fails while a REINDEX works on another table](5e2a1ea6/tm3-reindex-fails-a-load.md)
 - [TM6. In a new node's first seconds, an ordinary role's large INSERT still fails](5e2a1ea6/tm6-ordinary-roles-insert-on-a-new-node.md)
+- [TO1. A COPY replaces a committed row while a subscription's parts are undone](5e2a1ea6/to1-copy-replaces-a-row-during-undoing.md)
 
 ## The faults of 85308f66
 

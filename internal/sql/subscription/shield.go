@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -187,6 +188,16 @@ func (s *shield) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]ba
 		return nil, err
 	}
 	return s.Txn.LockedBy(ctx, keys)
+}
+
+// Ingest would judge by the parts whether a key is free.
+func (s *shield) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
+	for key := range rows.All() {
+		if slices.ContainsFunc(s.indexes, func(x withheldIndex) bool { return x.holds(key) }) {
+			return catalog.ErrAwaitSubscription
+		}
+	}
+	return s.Txn.Ingest(rows, vacancy)
 }
 
 // A transaction can do without the following, and must on a withheld table.

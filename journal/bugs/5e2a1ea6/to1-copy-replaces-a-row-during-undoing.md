@@ -1,6 +1,6 @@
 # TO1. A COPY replaces a committed row while a subscription's parts are undone
 
-Status: open. Found by an independent test of the connectors' fixes. It is a regression of the fix of Z4, as 5e2a1ea6 answers `23505`.
+Status: fixed. Found by an independent test of the connectors' fixes. It is a regression of the fix of Z4, as 5e2a1ea6 answers `23505`.
 
 **Promise.** Primary keys and unique indexes hold in every committed state.
 
@@ -16,3 +16,9 @@ That happened in three such COPYs of three, in two runs. After the undoing, or w
 
 **Cause (read).** From 64 KiB on, a lone COPY takes the route `inBlocks`, whose commit checks that its keys are vacant. `shield` in `sql/subscription`
 does not override `Ingest`, so a key that a part has deleted passes for vacant. Its new version then keeps the worker from reverting it.
+
+**Fix.** No withheld table takes a bulk route, and the shield refuses blocks for one, whoever sends them.
+
+**Test.** `TestACopyDoesNotReplaceARowThatAnUndonePartHasDeleted` fails without the fix.
+
+**Cost.** A COPY into such a table must fit one commit.
