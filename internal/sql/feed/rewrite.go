@@ -306,24 +306,12 @@ func (d *decoder) eachRow(
 			}
 		}
 	}
-	txn := d.source.DB.Begin(kv.Options{At: then.at})
-	defer txn.Rollback()
-	for span := t.Primary.Span(); !span.Empty(); {
-		rows, rest, err := t.Primary.Scan(ctx, txn, span, 0)
-		if err != nil {
-			return err
+	return d.eachCommitted(ctx, t, then.at, func(r kv.Pair) error {
+		if written[r.Key] {
+			return nil
 		}
-		for _, r := range rows {
-			if written[r.Key] {
-				continue
-			}
-			if err := visitRow(r.Key, r.Row); err != nil {
-				return err
-			}
-		}
-		span = rest
-	}
-	return nil
+		return visitRow(r.Key, r.Row)
+	})
 }
 
 // textOf returns a string that is equal for rows whose values in some columns read the same.
