@@ -22,8 +22,9 @@ type lookups struct {
 	statement          int  // that the rest is about
 	hasTried, isBehind bool // to move the snapshot, and in vain
 	// A plan counts as a look-up if it uses a table that is named in the text of the routines which policies have called.
-	called   []catalog.ID
-	routines string
+	called      []catalog.ID
+	routines    string
+	isOpenEnded bool // every later plan counts, as they have dynamic SQL, or read a view that calls others
 }
 
 var errLookupChanged = fmt.Errorf("%w: a row that a policy has looked up has changed", kv.ErrConflict)
@@ -51,8 +52,9 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 		return nil
 	}
 	tables := p.PolicyUses
-	if slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return catalog.HasWord(l.routines, t.Name) }) {
+	if l.isOpenEnded || slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return catalog.HasWord(l.routines, t.Name) }) {
 		tables = p.Uses
+		l.isOpenEnded = l.isOpenEnded || p.Calls && slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return t.View != nil })
 	}
 	for _, t := range tables {
 		if t.Kind == catalog.Stored && !slices.Contains(l.tables, t) {
@@ -63,6 +65,7 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 		if in := s.pin.Snapshot().Unnoted(); !slices.Contains(l.called, r.ID) {
 			l.called = append(l.called, r.ID)
 			l.routines += " " + strings.ToLower(strings.Join(in.WithCallees(in.RoutineText(r)), " "))
+			l.isOpenEnded = l.isOpenEnded || catalog.HasWord(l.routines, "execute")
 		}
 	}
 	return nil

@@ -4,7 +4,9 @@ import "testing"
 
 func TestADeletedMemberSeesNoMoreRows(t *testing.T) {
 	const readCommitted = "BEGIN ISOLATION LEVEL READ COMMITTED"
-	for _, policy := range []string{"EXISTS (SELECT FROM members WHERE name = current_user::text)", "is_member(current_user)"} {
+	for _, policy := range []string{
+		"EXISTS (SELECT FROM members WHERE name = current_user::text)", "is_member(current_user)", "by_view()", "is_in('members')",
+	} {
 		for _, c := range []struct{ begin, first, change, want string }{
 			{readCommitted, "TABLE other", "DELETE FROM members", "SELECT 0"},
 			{"SET default_transaction_isolation = 'read committed'; BEGIN", "TABLE other", "DELETE FROM members", "SELECT 0"},
@@ -18,6 +20,10 @@ func TestADeletedMemberSeesNoMoreRows(t *testing.T) {
 				"CREATE TABLE notes AS SELECT 1 AS id; CREATE TABLE other (); GRANT SELECT ON members, notes, other TO app",
 				`CREATE FUNCTION is_member(who text) RETURNS bool STABLE SECURITY DEFINER LANGUAGE plpgsql
 					AS 'BEGIN RETURN EXISTS (SELECT FROM members WHERE name = who); END'`,
+				`CREATE VIEW mine AS SELECT is_member(current_user); GRANT SELECT ON mine TO app;
+				CREATE FUNCTION by_view() RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE mine); END';
+				CREATE FUNCTION is_in(list text, OUT b bool) STABLE LANGUAGE plpgsql
+					AS $$BEGIN EXECUTE 'SELECT true FROM ' || list || ' WHERE name = current_user::text' INTO b; END$$`,
 				"ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY of_members ON notes USING ("+policy+")")
 			app := connectAs(t, admin.engine, "app")
 			app.must(c.begin, c.first, "SAVEPOINT s")

@@ -252,6 +252,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TM6. In a new node's first seconds, an ordinary role's large INSERT still fails](5e2a1ea6/tm6-ordinary-roles-insert-on-a-new-node.md)
 - [TO1. A COPY replaces a committed row while a subscription's parts are undone](5e2a1ea6/to1-copy-replaces-a-row-during-undoing.md)
 - [TO3. The feed sends parts that were given up, when it sends their table anew](5e2a1ea6/to3-feed-resends-given-up-parts.md)
+- [TP1. A deleted member still passes a policy that reads a view](5e2a1ea6/tp1-member-reads-through-a-view.md)
 
 ## The faults of 85308f66
 

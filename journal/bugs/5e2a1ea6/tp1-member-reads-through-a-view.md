@@ -1,6 +1,6 @@
 # TP1. A deleted member still passes a policy that reads a view
 
-Status: open. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too, but the commit before 276fe17e does not.
+Status: fixed. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too, but the commit before 276fe17e does not.
 
 **Promise.** Under READ COMMITTED, a policy looks its rows up as they are at each statement, or the statement gets `40001`.
 
@@ -10,3 +10,10 @@ PostgreSQL shows none. If the routine names `members` itself, the statement gets
 
 **Cause** (read). Since [the fix of TM2](tm2-read-committed-report-fails.md), `noteLookups` counts a plan only if a routine's text names one of its tables.
 `WithCallees` follows no view, and the policy's own text is left out.
+
+**Fix.** Once a policy's routines have dynamic SQL, or have read a view that calls others, every later plan of the statement
+counts as a look-up.
+
+**Test.** `TestADeletedMemberSeesNoMoreRows` fails without the fix.
+
+**Cost.** Under such a policy, a routine in the select list can again fail a READ COMMITTED report.
