@@ -379,6 +379,8 @@ func (r *runner) beginJobStatement(p *portal) {
 // noteWrite says that the run's commit writes, and so checks its reads, even if no plan has written.
 func (r *runner) noteWrite() { r.attempt.job.writes = true }
 
+func (r *runner) chosenLocks() []chosenLock { return r.attempt.job.toLock }
+
 // lockChosenTables comes before each plan runs, since a return to a savepoint gives those locks up.
 func (r *runner) lockChosenTables(p *exec.Plan) error {
 	job := &r.attempt.job

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
@@ -27,8 +28,11 @@ func (p lockPolicy) LockTimeout() time.Duration {
 // schema changes wait for it meanwhile, so it must not wait for a client that is idle.
 func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 	pin := &p.s.pin
+	for _, lock := range p.s.runner.chosenLocks() { // the table's other writers would wait behind that job
+		sets = append(sets, kv.KeySet{Span: base.Point(catalog.GateKey(lock.table))})
+	}
 	if !pin.Locked() {
-		return nil
+		return sets
 	}
 	// A role that has only made temporary tables has no business with the gates, and its wait is bounded.
 	if !p.s.txn.borrowedTurn || p.s.loan().migrates {

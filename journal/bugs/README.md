@@ -253,6 +253,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TO1. A COPY replaces a committed row while a subscription's parts are undone](5e2a1ea6/to1-copy-replaces-a-row-during-undoing.md)
 - [TO3. The feed sends parts that were given up, when it sends their table anew](5e2a1ea6/to3-feed-resends-given-up-parts.md)
 - [TP1. A deleted member still passes a policy that reads a view](5e2a1ea6/tp1-member-reads-through-a-view.md)
+- [TP7. While old keys are deleted, an open transaction stops every payment](5e2a1ea6/tp7-open-payment-and-purge-stop-all.md)
 
 ## The faults of 85308f66
 

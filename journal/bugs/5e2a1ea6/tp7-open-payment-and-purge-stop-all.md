@@ -1,6 +1,6 @@
 # TP7. While old keys are deleted, an open transaction stops every payment
 
-Status: open. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of TJ1](tj1-keys-pass-no-gate.md).
+Status: fixed. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of TJ1](tj1-keys-pass-no-gate.md).
 
 **Promise.** A batch job finishes on a busy table. An idle writer of other rows holds up neither the job nor the payments, as in PostgreSQL.
 
@@ -10,3 +10,8 @@ If the open transactions have no key, the longest pause is 0.1 s. So it is in 5e
 
 **Cause** (read). A batch closes the gate of the keys for 4 s, so a transaction that sets a key meanwhile shares that gate's lock until it ends.
 The next batch's `LockAtOnce` waits for that share, and every payment with a key waits behind the batch.
+
+**Fix.** A job that has not asked for its lock takes the gate from those who share it, after a second or two, as a schema
+change does. They get `40001`, as the manual says of any writer under way. That holds for every table.
+
+**Test.** `TestAJobDoesNotWaitForAnIdleWriterThatSharesTheGate` fails without the fix.
