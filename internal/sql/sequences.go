@@ -148,6 +148,7 @@ func (s *Session) drawInOrder(table *catalog.Table, era sequence.Era) (_ int64, 
 		value, err = s.drawUnderLocks(txn, call)
 	} else if err == nil {
 		s.runner.noteExact()
+		s.drawing.Unsettle(value.Behind) // a transaction that fails has no commit to wait for that
 	}
 	switch {
 	case err != nil:

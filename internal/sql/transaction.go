@@ -449,7 +449,9 @@ func (s *Session) commit() error {
 			go s.engine.deleteStranded(key)
 		}
 	}
-	s.drawing.TakeUnsettled() // the commit has waited for that
+	if t.number == 0 { // the commit has waited for all else
+		s.drawing.TakeUnsettled()
+	}
 	s.finishNotifications()
 	s.keepHeldPortals()
 	s.restoreSettings(settingsOf(s.settings.session))

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/types"
 )
@@ -19,11 +20,13 @@ func (s *Session) transactionNumber([]types.Value) (types.Value, error) {
 		if err != nil {
 			return types.Null, err
 		}
-		now += s.engine.catalog.Current().InheritedTime()
+		inherited := s.engine.catalog.Current().InheritedTime()
+		now += inherited
 		last := s.engine.lastNumberedTick.Load()
 		tick := max(int64(now)>>tickBits, last+1)
 		if s.engine.lastNumberedTick.CompareAndSwap(last, tick) {
 			s.txn.number = tick<<nodeBits | int64(s.engine.config.Node)%(1<<nodeBits)
+			s.drawing.Unsettle(base.Timestamp(tick+1)<<tickBits - inherited)
 		}
 	}
 	return types.NewInt(s.txn.number), nil

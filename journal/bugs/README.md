@@ -254,6 +254,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TO3. The feed sends parts that were given up, when it sends their table anew](5e2a1ea6/to3-feed-resends-given-up-parts.md)
 - [TP1. A deleted member still passes a policy that reads a view](5e2a1ea6/tp1-member-reads-through-a-view.md)
 - [TP7. While old keys are deleted, an open transaction stops every payment](5e2a1ea6/tp7-open-payment-and-purge-stop-all.md)
+- [TN2. A batch that fails shows an id that lies ahead](5e2a1ea6/tn2-failed-batch-shows-an-id-from-ahead.md)
+- [TN1. `txid_current()` falls after a short cut](5e2a1ea6/tn1-txid-falls-after-a-cut.md)
 
 ## The faults of 85308f66
 

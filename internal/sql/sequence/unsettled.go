@@ -10,3 +10,6 @@ func (d *Drawing) TakeUnsettled() base.Timestamp {
 	d.unsettled = 0
 	return until
 }
+
+// Unsettle notes the time of a number that the Drawing has not seen.
+func (d *Drawing) Unsettle(until base.Timestamp) { d.unsettled = max(d.unsettled, until) }

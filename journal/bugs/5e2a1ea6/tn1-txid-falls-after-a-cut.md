@@ -1,6 +1,6 @@
 # TN1. `txid_current()` falls after a short cut
 
-Status: open.
+Status: fixed.
 
 An independent test of stopped clocks found it, at 460852e5. No clock needs to stop.
 
@@ -19,3 +19,9 @@ Compare each number with those that had been answered before it was asked for.
 
 **Cause, from reading.** `transactionNumber` makes the number from the node's `Latest`, which delayed replies put up to two seconds ahead.
 A commit waits that out. A transaction that writes nothing does not, though `nextval` and `pg_current_wal_lsn()` do.
+
+**Fix.** A batch's answers wait until the number's time is past, as for a drawn id.
+
+**Test.** `TestATransactionsNumberIsPastWhenItIsAnswered` fails without the fix.
+
+**Cost.** Such a statement waits out the clock's uncertainty.

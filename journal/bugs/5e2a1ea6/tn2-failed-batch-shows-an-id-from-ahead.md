@@ -1,6 +1,6 @@
 # TN2. A batch that fails shows an id that lies ahead
 
-Status: open.
+Status: fixed.
 
 An independent test of stopped clocks found it, at 460852e5. It needs no fault. No committed id was out of order.
 
@@ -30,3 +30,7 @@ Recorded runs showed the same when a CHECK failed after the INSERT.
 
 **Cause, from reading.** An exact commit draws ahead of the present. `NextExactly` does not set `Drawing.unsettled`, so `settleDraws` does not wait for that time.
 A commit would wait. But a speculative run whose error has been validated sends its answers without one.
+
+**Fix.** An exact draw's time is waited out before the answers too, unless a commit has done that.
+
+**Test.** There is none in the project yet, since the store in memory makes no exact commit.
