@@ -8,10 +8,10 @@ An independent review found 69 faults that the manual and the journal of 5e2a1ea
 | --- | --- | --- |
 | [KB1](bugs/5e2a1ea6/kb1-woken-machine-answered-by-an-old-time.md), KB2 to KB8, KB11 | A machine that stops with its clock answers by an old time. | Fixed. |
 | [KB9](bugs/5e2a1ea6/kb9-small-cluster-lost-time.md) | The same with two nodes. | Fixed. |
-| [KB10](bugs/5e2a1ea6/kb10-three-machines-stop-at-once.md) | Three machines stop at once. | Open. Its page proves that no rule covers it. |
+| [KB10](bugs/5e2a1ea6/kb10-three-machines-stop-at-once.md) | Three machines stop at once. | Open. More witnesses would cover more, at the price of longer waits. |
 | [KB12](bugs/5e2a1ea6/kb12-concurrent-refresh.md) | A concurrent refresh was two transactions. | Fixed. |
 | [KB13](bugs/5e2a1ea6/kb13-a-key-paid-twice-or-never.md) | A lone key was used up. | Fixed. |
-| [KB15](bugs/5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md), KB14 | Consumers are not told after all folders are put back. | KB14 is 500 times rarer, and open. KB15's page argues that it cannot be fixed. |
+| [KB15](bugs/5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md), KB14 | Consumers are not told after all folders are put back. | KB14 is 500 times rarer, and open. KB15 cannot be fixed for whole machines, and has a fix left to try for folders. |
 | [KB16](bugs/5e2a1ea6/kb16-a-founders-copy-destroyed-replicas.md) | An old founder made the others lose a commit. | Fixed. |
 | [KB17](bugs/5e2a1ea6/kb17-a-snapshot-voted-at-once.md), KB69 | A snapshot votes, or a founder's copy serves alone. | Partly fixed. Their pages argue that the rest cannot be. |
 | [KB18](bugs/5e2a1ea6/kb18-what-recover-loses.md) | `recover` loses commits. | Reproduced. No survivor has the rows, so no fix is possible. |

@@ -19,8 +19,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
-- [KB27. A deleted member still passes a policy in an open transaction](5e2a1ea6/kb27-deleted-member-still-reads.md) (open).
-  Rows that a policy looks up are read at the transaction's snapshot. `REVOKE` takes effect at once.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
@@ -29,6 +27,12 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It comes from [a test of the connectors' fixes](5e2a1ea6/test-of-the-connectors-fixes.md).
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
+- [TP3. FOR KEY SHARE waits for a change of a key, and then returns the old key](5e2a1ea6/tp3-key-share-returns-the-old-row.md) (open)
+- [TP5. LOCK TABLE waits for a write that ROLLBACK TO has undone](5e2a1ea6/tp5-undone-write-holds-up-a-table.md) (open)
+- [TP6. SKIP LOCKED keeps the lock of a row that it has skipped](5e2a1ea6/tp6-skip-locked-keeps-a-skipped-row.md) (open)
+- [TP2. A LOCK TABLE that waits fails a payment with a deadlock](5e2a1ea6/tp2-lock-table-deadlocks-payments.md) (open)
+- [TP4. A writer's own LOCK TABLE lets another locker fail it](5e2a1ea6/tp4-own-lock-forgets-a-writer.md) (open)
+- [TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).

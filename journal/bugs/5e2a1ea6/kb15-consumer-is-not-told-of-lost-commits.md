@@ -1,6 +1,6 @@
 # KB15. A consumer that names no position is not told of lost commits
 
-Status: open, and no fix is possible. An independent test of the known issues confirmed it.
+Status: open. No fix is possible if whole machines are put back. An independent test of the known issues confirmed it.
 
 **How it showed.** A lone node's folder was put back to an earlier copy. `pg_recvlogical` started again with no error, and
 kept a row that the database had lost. Drop the slots when you put folders back.
@@ -15,3 +15,6 @@ A node could notice that its files were copied, from their inodes and times of b
 and it would stop the consumers of a folder that has only been moved, which work today.
 
 **Test.** `TestAConsumerThatNamesNoPositionIsToldOfLostCommits` in `server/node` is expected to fail.
+
+**A second reading** found that the argument does not cover a folder that is put back alone. A position that is kept outside
+the folder, as [the list of peers](kb69-a-founders-copy-serves-alone.md) is, would tell. That is left to try.

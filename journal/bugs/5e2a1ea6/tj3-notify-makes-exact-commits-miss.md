@@ -1,6 +1,6 @@
 # TJ3. A transfer with a serial id and a NOTIFY takes seconds
 
-Status: open. An independent test of the core found it. It came with the clock's witnesses, and 5e2a1ea6 does not have it.
+Status: [fixed](tj3-notify-asked-witnesses-again.md). An independent test of the core found it. It came with the clock's witnesses, and 5e2a1ea6 does not have it.
 
 **The promise.** Notifications commit in their transaction's one round. A whole transaction's additions go on commuting before `nextval`.
 

@@ -1,6 +1,6 @@
 # TJ4. NOTIFY or `txid_current()` slows a hot row to two commits a second
 
-Status: open. An independent test of the core found it. It came with the clock's witnesses, and 5e2a1ea6 does not have it.
+Status: [fixed](tj3-notify-asked-witnesses-again.md). An independent test of the core found it. It came with the clock's witnesses, and 5e2a1ea6 does not have it.
 
 **The promise.** Whole transactions that read and then write a contended row commit in groups, in 200 to 350 ms. Transactions that notify do not wait for each other.
 

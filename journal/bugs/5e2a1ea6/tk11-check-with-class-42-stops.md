@@ -1,6 +1,6 @@
 # TK11. A subscription still stops at a CHECK whose error is of class 42
 
-Status: open. Found by an independent test of clients, SQL and loads, on one node and with no fault.
+Status: [fixed](tk11-check-with-a-syntax-error.md). Found by an independent test of clients, SQL and loads, on one node and with no fault.
 [The fix of TF4](tf4-check-with-another-error-stops.md) misses it. 5e2a1ea6 has it too.
 
 **Promise.** A subscription applies what a PostgreSQL subscriber would.

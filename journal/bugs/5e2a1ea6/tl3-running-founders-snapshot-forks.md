@@ -1,6 +1,6 @@
 # TL3. A running founder's snapshot serves alone, and then rejoins with its own rows
 
-Status: open. Found by an independent test of upgrades and the operator's tools. [The fix of KB16](kb16-a-founders-copy-destroyed-replicas.md) misses it.
+Status: [partly fixed](tl3-resumed-founder-rejoins.md). Found by an independent test of upgrades and the operator's tools. [The fix of KB16](kb16-a-founders-copy-destroyed-replicas.md) misses it.
 
 **The promise.** [The guarantees](../../../docs/guarantees.md) allow a machine's snapshot with its memory, and ask only that `--join` name the others.
 A founder's copy that has served by itself stops when it meets one of them.

@@ -22,3 +22,5 @@ After one lost split, the removal of A ended it. After eight in a row it outlast
 **Cause** (read). A range that only does without a voter's word leaps in term (`recovery.clearedTerm`), but keeps its generation.
 `directory.Entry.newerThan` compares generations first. So the lost entries stay in that node's directory until the real range's
 generation has caught up with theirs.
+
+**Test.** There is none in the project yet.
