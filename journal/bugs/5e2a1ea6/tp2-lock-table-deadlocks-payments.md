@@ -8,3 +8,5 @@ Status: open. An independent test of the fixes of locks, sequences and queries f
 C updates row 2, and gets `40P01`. All three commit in PostgreSQL, and both payments do here without the locker.
 
 **Cause** (read). The locker holds the turnstile while it waits for the users, so C waits for it. In PostgreSQL it is only ahead of C in a queue, which the search for deadlocks reorders.
+
+**Test.** `TestAWaitingLockTableFailsNoPayment` in `server/node` is expected to fail.

@@ -9,3 +9,5 @@ After the commit it gets the row with `u = 1`, and `40001` if it writes. Postgre
 A wait for `FOR UPDATE` and an UPDATE gives the old values too. The history is still serializable.
 
 **Cause** (read). `latestRemoval` in `kv/txn/share.go` starts the statement again only if the row is gone.
+
+**Test.** `TestAKeySharerThatHasWaitedMissesTheOldKey` in `server/node` is expected to fail. It covers only the change of a key.

@@ -8,3 +8,5 @@ Status: open. An independent test of the fixes of locks, sequences and queries f
 Both commit in PostgreSQL. Nor does a locker wait for a writer whose `LOCK TABLE ... NOWAIT` has failed inside a savepoint.
 
 **Cause** (read). `lockTables` forgets the transaction's uses of the table before it has the lock, and never restores them.
+
+**Test.** `TestAWriterLocksItsTableAheadOfALockerThatWaitsForIt` in `server/node` is expected to fail. It does not cover the failed `NOWAIT`.

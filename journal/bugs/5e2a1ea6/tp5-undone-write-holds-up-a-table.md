@@ -8,3 +8,5 @@ Status: open. An independent test of the fixes of locks, sequences and queries f
 and payments to any row of the table wait behind it. Nobody waits for the first in PostgreSQL, or in 5e2a1ea6.
 
 **Cause** (read). A return to a savepoint leaves `users.arrivals` as it is.
+
+**Test.** `TestAnUndoneWriteHoldsUpNoLockTable` in `server/node` is expected to fail.

@@ -8,3 +8,5 @@ Status: open. An independent test of the fixes of locks, sequences and queries f
 and other workers skip that row. It does not wait in PostgreSQL, or if A has used `FOR SHARE`.
 
 **Cause** (read). `lockKeysOf` counts the row as skipped if its key is, but does not give back the row's own lock.
+
+**Test.** `TestSkipLockedLeavesARowWithASharedKeyUnlocked` in `server/node` is expected to fail.

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"regionfast/internal/check/knownbug"
+)
+
+func TestAWaitingLockTableFailsNoPayment(t *testing.T) {
+	const credit = "UPDATE rows SET v = v + 1 WHERE id = 2; COMMIT"
+	n := nodeWithRows(t)
+	first := n.openSession("BEGIN", "UPDATE rows SET v = v - 1 WHERE id = 1")
+	second := n.openSession("BEGIN", "SELECT v FROM rows WHERE id = 2 FOR UPDATE")
+	paid := first.later(credit)
+	n.awaitWaiters("1")
+	locked := n.openSession("BEGIN").later("LOCK rows IN SHARE MODE; COMMIT")
+	n.awaitWaiters("2")
+	var symptom error
+	for _, got := range []string{<-second.later(credit), <-paid, <-locked} {
+		if got == "40P01" { // any of the three may find the cycle
+			symptom = errors.New("two payments and a locker met a deadlock")
+		} else if got != "COMMIT" {
+			t.Errorf("a session got %s, which is neither right nor the symptom of TP2", got)
+		}
+	}
+	knownbug.Expect(t, "TP2", symptom)
+}
+
+func TestAKeySharerThatHasWaitedMissesTheOldKey(t *testing.T) {
+	n := nodeWithRows(t)
+	n.run("CREATE TABLE keyed (id int PRIMARY KEY, u int UNIQUE)", "INSERT INTO keyed VALUES (1, 1), (2, 2)")
+	n.openSession("BEGIN", "SELECT FROM keyed WHERE id = 2 FOR KEY SHARE", "COMMIT") // from now on, writers lock keys
+	changer := n.openSession("BEGIN", "UPDATE keyed SET u = 9 WHERE id = 1")
+	shared := n.openSession("BEGIN").later("SELECT id, u FROM keyed WHERE u = 1 FOR KEY SHARE")
+	n.awaitWaiters("1")
+	changer.ends("COMMIT", "")
+	expectKnownAnswer(t, "TP3", <-shared, "SELECT 0", "SELECT 1")
+}
+
+func TestAWriterLocksItsTableAheadOfALockerThatWaitsForIt(t *testing.T) {
+	const lock = "LOCK rows IN SHARE ROW EXCLUSIVE MODE; COMMIT"
+	n := nodeWithRows(t)
+	writer := n.openSession("BEGIN", "UPDATE rows SET v = 0 WHERE id = 1")
+	locked := n.openSession("BEGIN").later(lock)
+	n.awaitWaiters("1")
+	expectKnownAnswer(t, "TP4", <-writer.later(lock), "COMMIT", "40001")
+	if got := <-locked; got != "COMMIT" {
+		t.Errorf("the locker got %s", got)
+	}
+}
+
+func TestAnUndoneWriteHoldsUpNoLockTable(t *testing.T) {
+	const lock = "BEGIN; LOCK rows IN SHARE MODE"
+	n := nodeWithRows(t)
+	writer := n.openSession("BEGIN", "SAVEPOINT s", "INSERT INTO rows VALUES (-1, 0)", "ROLLBACK TO s")
+	locker := n.openSession("SET lock_timeout = '500ms'")
+	expectKnownAnswer(t, "TP5", <-locker.later(lock), "LOCK TABLE", "55P03")
+	writer.ends("ROLLBACK", "")
+	locker.ends("ROLLBACK; RESET lock_timeout", "")
+	locker.ends(lock, "")
+}
+
+func TestSkipLockedLeavesARowWithASharedKeyUnlocked(t *testing.T) {
+	const pay = "UPDATE rows SET v = v + 1 WHERE id = 1"
+	n := nodeWithRows(t)
+	sharer := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR KEY SHARE")
+	worker := n.openSession("BEGIN")
+	if id := worker.integer("SELECT id FROM rows ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"); id != 2 {
+		t.Fatalf("the worker claimed row %d", id)
+	}
+	sharer.ends("COMMIT", "")
+	payer := n.openSession("SET lock_timeout = '500ms'")
+	expectKnownAnswer(t, "TP6", <-payer.later(pay), "UPDATE 1", "55P03")
+	worker.ends("ROLLBACK", "")
+	payer.ends("RESET lock_timeout", "")
+	payer.ends(pay, "")
+}
