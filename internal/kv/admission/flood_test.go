@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/knownbug"
 )
 
 func TestAFloodDoesNotGetAnotherRolesPaymentRefused(t *testing.T) {
@@ -70,4 +72,37 @@ func TestAPaymentOutwaitsAFloodThatKeepsItsCreditsForSeconds(t *testing.T) {
 			t.Errorf("the payment got %v, and is a bystander: %t", err, payment.IsBystander())
 		}
 	})
+}
+
+func TestAFloodDoesNotGetThePaymentsOfManyRolesRefused(t *testing.T) {
+	var answers [fewWaiters + 1]error
+	inBubble(t, func(t *testing.T, h host.Host) {
+		g := NewLimiter(1, h)
+		enter := func(role int) (*Ticket, error) {
+			ticket := g.NewTicket(nil)
+			ticket.SetRole(uint64(role))
+			return ticket, ticket.Enter(t.Context())
+		}
+		var all sync.WaitGroup
+		defer all.Wait()
+		for range idleWindow {
+			ticket, err := enter(len(answers))
+			if err != nil {
+				t.Fatal(err)
+			}
+			all.Go(func() {
+				time.Sleep(2 * time.Second)
+				ticket.Release()
+			})
+		}
+		for role := range answers {
+			all.Go(func() { _, answers[role] = enter(role) })
+		}
+	})
+	for _, err := range answers {
+		if err != nil && !errors.Is(err, ErrRefused) {
+			t.Fatal(err)
+		}
+	}
+	knownbug.Expect(t, "TR1", errors.Join(answers[:]...))
 }
