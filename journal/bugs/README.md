@@ -35,6 +35,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
+- [TR1. A flood still gets payments refused if many sessions pay](5e2a1ea6/tr1-flood-still-refuses-payments.md) (open).
+  It comes from [a test of attested ids and floods](5e2a1ea6/test-of-attested-ids.md).
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   That lasts for about 4 s.
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).

@@ -1,0 +1,24 @@
+# TR1. A flood still gets payments refused if many sessions pay
+
+Status: open.
+
+An independent test of [KB29's fix](kb29-flood-refuses-payments.md) found it. It needs no fault, and a refused payment can be sent again.
+
+**The promise.** It is the role that floods a node which is refused (`docs/architecture/overload.md`).
+
+**To repeat it.** Start one node with 1 GiB. For 20 s, have 300 sessions of one role each update a row of 100 kB.
+Meanwhile, have other sessions insert small rows, each one at a time. These runs shared four cores with other clusters.
+
+| Paying sessions | Their roles | Payments that got `53000` | The same, with 2 flooding sessions |
+| --- | --- | --- | --- |
+| 60 | 60 | 82 of 9,505; 164 of 6,893; 280 of 6,532 | 0 of 26,959 |
+| 60 | 1 | 612 of 4,255; 410 of 5,850 | 0 of 45,672 |
+| 30 | 30 | 0 of 4,445 | |
+| 16 | 16 | 0 of 2,854 | |
+
+With 60 roles, 5e2a1ea6 refused 611 of 4,323.
+
+**Cause.** `hasFewWaiters` lets a role wait for 5 s only if its waiters number at most 32 divided by the waiting roles.
+That is 16 for one role beside the flood, and none from 33 roles on. The others are refused after about 0.7 s, while the flood keeps its credits.
+
+**Test.** `TestAFloodDoesNotGetThePaymentsOfManyRolesRefused` in `kv/admission` is expected to fail.
