@@ -50,6 +50,16 @@ The payment from eu-central then measured 103 ms.
 
 ## What it costs
 
+These are of `regionfast bench ledger` on real processes, on a quiet machine of 32 cores. The builds took turns, and each cell is the median of three runs.
+
+| ms | 1 node in a region: 5e2a1ea6 | With attestations | 3 nodes: 5e2a1ea6 | With attestations |
+| --- | --- | --- | --- | --- |
+| A transfer, p50 | 74 | 101 | 75 | 75 |
+| A transfer, p99 | 158 | 172 | 160 | 160 |
+| A local read, p50 | 0.6 | 73 | 1.1 | 1.8 |
+| An ORM's transfer, p50 | 213 | 698 | 210 | not measured |
+| The same, p99 | 297 | 5,857, and 10,863 at worst | not measured | not measured |
+
 - **A commit from us-east takes 97 ms on the network alone.** `checks/clauses` allows it 100 ms in all (D19), and measured 102 to 116 ms, so that check fails there. The other four regions pass it in all
   eight forms. A plain read before the writes at first waited for witnesses, since a scan asked for its snapshot. It now defers that.
 - **Two more records.** A node does without them from 60% of its cores until it is below 30%, and while its work queues. It then holds a prepare as before.
