@@ -113,13 +113,15 @@ func TestAWithheldTableAnswersAsIfItHadNoParts(t *testing.T) {
 			parts = append(parts, drawStatement(random, ledgerWrites))
 		}
 		c.applyParts(t, parts...)
-		c.must("SET lock_timeout = 1")
+		c.must("SET lock_timeout = '20s'")
 		for range 10 {
 			compare(drawStatement(random, ledgerReads))
 		}
 		compare(wholeLedger)
+		c.must("SET lock_timeout = 1")
 		c.expect("DELETE FROM a WHERE id = 0", "ERROR 55P03")
 		c.expect("SELECT FROM a WHERE id = 0 FOR UPDATE", "ERROR 55P03")
+		c.must("SET lock_timeout = '20s'")
 
 		c.markLedger(t, func(table *catalog.Table, _ catalog.ID) {
 			now, _ := kv.Now(t.Context(), db)
