@@ -38,3 +38,22 @@ witnesses, so it never reaches its fault. A copy with a limit of 230 ms passed. 
 
 One of the 170, R3, failed once on an earlier commit: none of the five nodes answered for 25 s. Its logs were not kept. It then passed 39 times of 39,
 which does not explain it.
+
+## The later fixes, up to 0ca09a38
+
+The same benchmark ran three times for each build, in turns. Every answer was checked. The host took CPU from the first run
+of 5e2a1ea6.
+
+| | 5e2a1ea6 | 0ca09a38 |
+| --- | --- | --- |
+| A transfer, p50, ms | 78.8, 74.4, 74.1 | 102.0, 101.5, 101.6 |
+| A transfer, p99, ms | 161.8, 158.5, 158.2 | 160.5, 159.5, 159.7 |
+| A read, p50, ms | 1.6, 0.7, 0.7 | 78.5, 78.1, 78.3 |
+| CPU for each, ms | 1.22, 1.01, 0.97 | 1.24, 1.08, 1.14 |
+
+10,000 seeds from 920000001 passed after the last change below SQL, and `regionfast verify` kept every promise at 9954f4a8.
+
+Two runs of CI did not build the simulator. A third failed `TestATransferAllocatesLittle`, as attestations allocated too
+much. A fourth failed `TestAWithheldTableAnswersAsIfItHadNoParts`, which gave every statement a lock timeout of 1 ms. Nobody
+else has read the change of that test. The reproductions of E4 to E6 failed while under a tenth of the disk was free, when
+no node spills, and passed afterwards.
