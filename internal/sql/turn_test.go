@@ -37,7 +37,9 @@ func holdTurn(t *testing.T, e *Engine, user, statements string) conn {
 	work.Go(func() {
 		holder.ask("%s", statements)
 		<-ended.Done()
-		holder.ask("ROLLBACK")
+		for holder.InTransaction() { // a later recall may cancel the ROLLBACK, and a savepoint then keeps the lock
+			holder.ask("ROLLBACK")
+		}
 	})
 	for holder.loan().since.IsZero() {
 		time.Sleep(time.Millisecond)
