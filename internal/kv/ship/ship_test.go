@@ -3,6 +3,7 @@ package ship
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,14 +14,23 @@ import (
 	"regionfast/internal/kv"
 )
 
-// wire is one node's network. services[i] is node i+1.
+// wire is one node's network. It keeps its messages in order, as a sound link does. services[i] is node i+1.
 type wire struct {
 	self     base.Process
 	services *[]*Service
+	last     atomic.Pointer[chan struct{}] // closed once the latest message has arrived
 }
 
-func (w wire) Send(to base.NodeID, _ host.Class, _ host.Port, message []byte) {
-	go (*w.services)[to-1].Receive(w.self, message)
+func (w *wire) Send(to base.NodeID, _ host.Class, _ host.Port, message []byte) {
+	arrived := make(chan struct{})
+	earlier := w.last.Swap(&arrived)
+	go func() {
+		defer close(arrived)
+		if earlier != nil {
+			<-*earlier
+		}
+		(*w.services)[to-1].Receive(w.self, message)
+	}()
 }
 
 // freshHost counts from the start of its test, whose time may be a fake one.
@@ -38,7 +48,8 @@ func twoServices(t *testing.T) []*Service {
 	for _, self := range processes {
 		up := func(base.Process) bool { return true }
 		services = append(services, New(t.Context(), Config{
-			Self: self, Host: freshHost{began: time.Now()}, Network: wire{self, &services}, Running: up, Working: up,
+			Self: self, Host: freshHost{began: time.Now()}, Network: &wire{self: self, services: &services},
+			Running: up, Working: up,
 			Executor: func(passOver func(base.Process) bool) (base.Process, bool) {
 				for _, candidate := range processes {
 					if !passOver(candidate) {
