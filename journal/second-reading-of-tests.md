@@ -111,4 +111,4 @@ those below were read.
 We ran twelve of the thirteen with the ranges for attestations, and ten failed. In nine the message is about a count, or a step that waits behind a filter, which
 more ranges would explain. We did not trace those. **The tenth is a real failure.** In `TestReadersOfALargeRowOnASlowLink...` a lone reader of a row that takes 5 s to cross
 its link was told after 10 s that the cluster cannot serve it. The leaseholder had called itself sick, as unable to replicate. At 447b9407 that showed in seed 2, and in 1 of
-60 seeds. Without those ranges it showed in none of 60. It has no fix yet.
+60 seeds. Without those ranges it showed in none of 60. It has been [fixed since](bugs/5e2a1ea6/lone-reader-on-a-slow-link.md).

@@ -12,7 +12,7 @@ import (
 // withALargeRowOnASlowLink runs a script in which a row of us-east takes 5 s to cross a link. That is longer than any
 // copy of a request is waited for.
 func withALargeRowOnASlowLink(t *testing.T, script episode) {
-	runScenario(t, withItsOwnRanges(func(p *plan) { threeIdle(p); p.limits.Audits = 0 }), func(c *cluster) {
+	runScenario(t, func(p *plan) { threeIdle(p); p.limits.Audits = 0 }, func(c *cluster) {
 		c.pin(world.USEast)
 		c.mustCommit(noise(1<<20, "m"))
 		c.pass(2 * second)
@@ -67,5 +67,18 @@ func TestReadersOfALargeRowAreToldOfTheOverloadWhenItsLeaseMoves(t *testing.T) {
 		if served+overloaded != 4 {
 			c.fail("of 4 readers, %d were served and %d were told of the overload", served, overloaded)
 		}
+	})
+}
+
+func TestARowThatTakesLongerThanACallsTimeToArriveIsRead(t *testing.T) {
+	runScenario(t, func(p *plan) { threeIdle(p); p.limits.Audits = 0 }, func(c *cluster) {
+		c.pin(world.USEast)
+		c.mustCommit(noise(6<<20, "m"))
+		c.pass(2 * second)
+		c.Links.BytesPerSecond = 500 << 10 // the row takes 12 s
+		if served, _ := c.readLargeRow(t.Context(), 1, func() {}); served != 1 {
+			c.fail("a lone reader was not served")
+		}
+		c.Links.BytesPerSecond = 0
 	})
 }

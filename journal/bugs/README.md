@@ -60,7 +60,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
-- [A lone reader of a large row on a slow link can be told of an outage](5e2a1ea6/lone-reader-on-a-slow-link.md) (open)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed).
   A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
@@ -87,9 +86,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 ## Fixed since 5e2a1ea6
 
-- [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md) (fixed)
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [A lone reader of a large row on a slow link was told of an outage](5e2a1ea6/lone-reader-on-a-slow-link.md)
+- [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md)
 - [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)
 - [KB38. When a subscription's parts were undone, the feed could repeat a unique value](new-undone-parts-repeat-a-unique-value.md)
 - [LD10. The feed dropped RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md)

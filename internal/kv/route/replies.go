@@ -35,10 +35,7 @@ func detachRows(reply *rpc.Reply, message []byte) {
 	}
 }
 
-// largeReplies is the size from which a message of replies takes its time on a link.
-const largeReplies = 512 << 10
-
-// sentLargeReplies reports whether a node has, within CallTimeout.
+// sentLargeReplies reports whether a node has, or has begun to, within CallTimeout.
 func (r *Router) sentLargeReplies(node base.NodeID, now time.Duration) bool {
 	at, ok := r.largeRepliesAt.Load(node)
 	return ok && now-at.(time.Duration) <= CallTimeout
@@ -60,7 +57,7 @@ func (d *decoder) free() {
 
 // Receive takes a message for host.ReplyPort.
 func (r *Router) Receive(from base.NodeID, message []byte) {
-	if len(message) >= largeReplies {
+	if len(message) >= rpc.LargeReply {
 		r.largeRepliesAt.Store(from, r.cfg.Host.Now())
 	}
 	d := decoders.Get().(*decoder)
@@ -78,6 +75,9 @@ func (r *Router) Receive(from base.NodeID, message []byte) {
 		case reply.For != 0:
 			r.passOn(from, reply)
 		default:
+			if reply.IsNotice() {
+				r.largeRepliesAt.Store(from, r.cfg.Host.Now()+reply.Foreseen)
+			}
 			detachRows(reply, message)
 			r.wake(r.tables[reply.ID%tables].take(reply))
 		}

@@ -76,7 +76,7 @@ type Router struct {
 	crowdedUntil atomic.Int64 // see isCrowded
 	lateReads    atomic.Int64 // see maxLateReads
 
-	largeRepliesAt sync.Map // by node, when it last sent largeReplies
+	largeRepliesAt sync.Map // by node, when its last large reply came, or is due
 
 	proxyUse proxyUse
 	proxy    proxy
@@ -236,9 +236,11 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 			switch {
 			case reply.ID != l.id:
 				continue // it has been sent again since
-			case reply.Status == rpc.Waiting && len(reply.Holders) == 0: // it is behind a large record
-				l.due = max(l.due, now+l.silence())
-				giveUp = now + patience
+			case reply.IsNotice() && l.nearby:
+				continue // its link is quick, and only silence tells of that replica's death
+			case reply.Status == rpc.Waiting && len(reply.Holders) == 0: // it is behind a large record, or is large
+				l.due = max(l.due, now+l.silence()+reply.Foreseen)
+				giveUp = max(giveUp, now+patience+reply.Foreseen)
 				continue
 			case reply.Status == rpc.Waiting:
 				l.due = now + resendAfter
@@ -256,7 +258,7 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 				l.done = true
 				left += r.askForRest(c, l, reply, now) - 1
 			}
-			giveUp = now + patience
+			giveUp = max(giveUp, now+patience)
 			if h.Each != nil {
 				if err := h.Each(l.footprint, reply); err != nil {
 					return err

@@ -255,6 +255,7 @@ type Reply struct {
 	Conflicts []Conflict   // Busy, Changed, Unmet: the digests that did not hold, or the rows for ShowFailed
 
 	// Waiting: how many turns at the lock of Key come first, and how long those will take. Each is zero if not known.
+	// In a Notice, Foreseen is how much longer than a small reply the one that follows may take.
 	Ahead    int
 	Foreseen time.Duration
 	Key      base.Key

@@ -106,6 +106,13 @@ func (l *Loop) SendAck(a *wire.Ack) {
 
 // Reply queues an answer for a gateway.
 func (l *Loop) Reply(to base.NodeID, reply *rpc.Reply) {
+	if notice := reply.Notice(); notice != nil {
+		l.queueReply(to, notice)
+	}
+	l.queueReply(to, reply)
+}
+
+func (l *Loop) queueReply(to base.NodeID, reply *rpc.Reply) {
 	buffer := &l.outbox(to).replies
 	earlier := len(buffer.Written())
 	reply.Code(buffer)
