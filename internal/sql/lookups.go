@@ -72,8 +72,13 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 }
 
 func (s *Session) expectsFreshLookups() bool {
-	asked := cmp.Or(s.txn.level, s.settings.current.DefaultIsolation)
-	return asked == settings.SnapshotPerStatement && s.txn.kv != nil && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
+	return s.asksForReadCommitted() && s.txn.kv != nil && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
+}
+
+// asksForReadCommitted goes by the default of the transaction's start, and by one that was set in its query string.
+func (s *Session) asksForReadCommitted() bool {
+	return cmp.Or(s.txn.level, s.txn.settings.current.DefaultIsolation) == settings.SnapshotPerStatement ||
+		cmp.Or(s.txn.level, s.settings.current.DefaultIsolation) == settings.SnapshotPerStatement
 }
 
 // confirmLookups is a part of validate.

@@ -10,6 +10,11 @@ func TestADeletedMemberSeesNoMoreRows(t *testing.T) {
 		for _, c := range []struct{ begin, first, change, want string }{
 			{readCommitted, "TABLE other", "DELETE FROM members", "SELECT 0"},
 			{"SET default_transaction_isolation = 'read committed'; BEGIN", "TABLE other", "DELETE FROM members", "SELECT 0"},
+			{readCommitted, "TABLE other; RESET transaction_isolation", "DELETE FROM members", "SELECT 0"},
+			{readCommitted + "; RESET transaction_isolation", "TABLE other", "DELETE FROM members", "SELECT 0"},
+			{readCommitted, "TABLE other; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "DELETE FROM members", "SELECT 0"},
+			{"SET default_transaction_isolation = 'read committed'; COMMIT; BEGIN",
+				"TABLE other; SET default_transaction_isolation = serializable", "DELETE FROM members", "SELECT 0"},
 			{readCommitted, "SELECT pg_export_snapshot()", "DELETE FROM members", "ERROR 40001"},
 			{readCommitted, "TABLE notes", "DELETE FROM members", "ERROR 40001"},
 			{readCommitted, "TABLE other", "INSERT INTO other DEFAULT VALUES; DELETE FROM members", "ERROR 40001"},
@@ -53,4 +58,15 @@ func TestAPolicyThatLooksNothingUpFailsNoReport(t *testing.T) {
 		admin.must("UPDATE accounts SET balance = 5")
 		app.expect(second, "0; SELECT 1")
 	}
+}
+
+func TestAResetGivesBackTheRolesIsolationLevel(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app; ALTER ROLE app SET default_transaction_isolation = 'read committed'",
+		"CREATE TABLE members AS SELECT; CREATE TABLE notes AS SELECT 1; CREATE TABLE other ()",
+		"GRANT SELECT ON members, notes, other TO app; ALTER TABLE notes ENABLE ROW LEVEL SECURITY",
+		"CREATE POLICY of_members ON notes USING (EXISTS (TABLE members))")
+	app := connectAs(t, admin.engine, "app")
+	app.must("RESET default_transaction_isolation", "BEGIN", "TABLE other")
+	admin.must("DELETE FROM members")
+	app.expect("TABLE notes", "SELECT 0")
 }

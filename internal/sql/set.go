@@ -97,7 +97,10 @@ func (s *Session) setUncounted(name, value string, local bool) (err error) {
 	case "session_authorization":
 		return s.setAuthorization(value, local)
 	case "transaction_isolation":
-		s.txn.level, err = settings.LevelOf(name, value)
+		level, err := settings.LevelOf(name, value)
+		if err == nil && !(s.txn.queried && s.asksForReadCommitted()) { // PostgreSQL refuses a change after a query
+			s.txn.level = level
+		}
 		return err
 	case settings.ReadOnly:
 		readOnly, err := settings.Bool(name, value)
@@ -159,6 +162,11 @@ func (s *Session) reset(name string, local bool) error {
 		return nil
 	}
 	value, _ := s.initial.Get(name)
+	// A level is always shown as "serializable". PostgreSQL resets a transaction's own to READ COMMITTED.
+	if folded := settings.Fold(name); folded == "transaction_isolation" ||
+		folded == "default_transaction_isolation" && s.initial.DefaultIsolation == settings.SnapshotPerStatement {
+		value = "read committed"
+	}
 	return s.set(name, value, local)
 }
 
