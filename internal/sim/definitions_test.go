@@ -44,3 +44,31 @@ func TestTheCatalogsDefinitionsStayInOneRange(t *testing.T) {
 		})
 	})
 }
+
+// The gateway of a large transaction asks for splits among its keys.
+func TestALargeMigrationLeavesTheDefinitionsInOneRange(t *testing.T) {
+	runScenario(t, shortMessages, func(c *cluster) {
+		await := func(what string, work func(context.Context, *node) error) {
+			done := false
+			c.command(work, func() { done = true })
+			c.within(patience, what, func() bool { return done })
+		}
+		await("the migration commits", func(ctx context.Context, n *node) error {
+			txn := n.DB().Begin(kv.Options{})
+			defer txn.Rollback()
+			for i := range 3 * c.limits.Sizes.PartItems() {
+				txn.Put(kv.Definitions.Start+base.Key(fmt.Sprint(i)), row.Append(nil, padding(1)))
+			}
+			return txn.Commit(ctx)
+		})
+		c.pass(second)
+		for _, r := range c.nodes[0].Cluster().Ranges() {
+			if r.Span.Overlaps(kv.Definitions) && !r.Span.Covers(kv.Definitions) {
+				c.fail("the range %v has only some of the definitions", r.Span)
+			}
+		}
+		await("they are dropped", func(ctx context.Context, n *node) error {
+			return n.Cluster().Discard(ctx, kv.Definitions, base.MaxTimestamp)
+		})
+	})
+}

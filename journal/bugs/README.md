@@ -92,6 +92,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [A lone reader of a large row on a slow link was told of an outage](5e2a1ea6/lone-reader-on-a-slow-link.md)
 - [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md)
 - [SL1. A deleted member still saw its rows after a change of the isolation level](5e2a1ea6/sl1-read-committed-is-forgotten.md)
+- [SL2. A large migration split the catalog's range](5e2a1ea6/sl2-large-migration-splits-the-catalog.md)
 - [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)
 - [KB38. When a subscription's parts were undone, the feed could repeat a unique value](new-undone-parts-repeat-a-unique-value.md)
 - [LD10. The feed dropped RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md)

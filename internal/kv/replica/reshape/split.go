@@ -74,7 +74,7 @@ func (l *Range) Serve(q *participant.Request) {
 		for _, it := range q.Items {
 			if it.Key == d.Span.Start {
 				next.Pinned = d.Pinned || q.Flags&rpc.Unpinned == 0
-			} else if len(keys) < l.SplitsAtOnce() {
+			} else if len(keys) < l.SplitsAtOnce() && besideDefinitions(it.Key, d.Span) == it.Key {
 				keys = append(keys, it.Key)
 			}
 		}
