@@ -39,10 +39,12 @@ const (
 	maxBatchBytes = 64 << 20
 )
 
-// Commit makes all writes visible. The leaders' rows go first, so that no range's state is ahead of its rows.
+// Commit makes all writes visible, also those that another shard has committed for a range that has since split. The
+// leaders' rows go first, so that no range's state is ahead of its rows.
 func (r *Rows) Commit() {
 	r.commitLed()
 	r.commitBatch(r.Batch)
+	r.Reader.Refresh()
 }
 
 func (r *Rows) commitLed() { r.commitBatch(r.Led) }
