@@ -155,7 +155,11 @@ func (f *frame) evaluateInto(t plpgsql.Target, q *plpgsql.Query) error {
 	if err != nil {
 		return err
 	}
-	was, err := f.givenBehind(q, v, from)
+	rowType := from
+	if from.RowOf == 0 && from.Fields != nil && t.Field == "" && t.Subscript == nil && !f.declared[t.Index].loose {
+		rowType = f.types[t.Index] // as for ROW(r.*)
+	}
+	was, err := f.givenBehind(q, v, rowType)
 	if err == nil {
 		err = f.assign(t, v, from)
 	}

@@ -68,3 +68,11 @@ func TestAHeldCursorsRowsFollowTheirTable(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+// PostgreSQL fails too, but with an internal error.
+func TestARowThatIsMadeOfAVariableLosesNoReplacedColumn(t *testing.T) {
+	const begin = `DO $$ DECLARE r rate; q rate; BEGIN SELECT * INTO r FROM rate; ALTER TABLE rate `
+	expect(t, connect(t, serve(t, memkv.New()), "admin"), rates+`
+		`+begin+`DROP cents, ADD cents bigint; q := row(r.*); UPDATE rate SET cents = q.cents; END $$ => ERROR 0A000
+		`+begin+`DROP junk; q := row(r.*); ASSERT q.cents = 250; END $$`)
+}
