@@ -1,10 +1,16 @@
 package sql
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
 )
 
 // At each step in turn, a job sets the sequence back to the highest id, draws, and has the transaction run again.
@@ -98,5 +104,35 @@ func TestANodeDrawsNothingBehindAMarkThatItHasShown(t *testing.T) {
 	writer.must("SELECT nextval('s'), nextval('s'), clock_timestamp(), nextval('s')")
 	if last := writer.number("SELECT currval('s')"); last <= mark || mark == 0 {
 		t.Errorf("%d was drawn after the mark %d", last, mark)
+	}
+}
+
+// awaitingCluster notes the timestamps that have been waited out.
+type awaitingCluster struct {
+	kv.Cluster
+	past atomic.Int64
+}
+
+func (c *awaitingCluster) AwaitPast(ctx context.Context, t base.Timestamp) error {
+	if ctx.Err() == nil {
+		c.past.Store(int64(t))
+	}
+	return ctx.Err()
+}
+
+func TestACancelledBatchShowsNoValueBeforeItsTime(t *testing.T) {
+	const tick = 12345
+	db := memkv.New()
+	cluster := &awaitingCluster{Cluster: db}
+	c := connect(t, newEngine(t, db, cluster))
+	c.must("CREATE SEQUENCE s", "BEGIN")
+	c.env.Clock = func() (time.Time, error) {
+		c.drawing.Unsettle(tick) // as the draw would have, if the sequence were busy on several nodes
+		c.Cancel()
+		return time.Now(), nil
+	}
+	c.ask("SELECT nextval('s'); SELECT clock_timestamp(), pg_sleep(60)")
+	if cluster.past.Load() != tick {
+		t.Error("the client got its value before that was past")
 	}
 }
