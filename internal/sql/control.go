@@ -96,7 +96,7 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	if err := s.returnTo(t.savepoints[i]); err != nil {
 		return "", err
 	}
-	return "ROLLBACK", s.reopenSequences()
+	return "ROLLBACK", s.reopenSequences(s.mayYetMove)
 }
 
 func (s *Session) savepoint(name string) savepoint {

@@ -6,14 +6,15 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// reopenSequences follows ROLLBACK TO. It lets others draw again from the sequences whose changes that has undone.
-func (s *Session) reopenSequences() error {
+// reopenSequences follows ROLLBACK TO, or an exception that is caught. It lets others draw again from the sequences
+// whose changes that has undone.
+func (s *Session) reopenSequences(staysClosed func(*catalog.Table) bool) error {
 	if !s.txn.tried || !s.pin.Locked() {
 		return nil
 	}
 	next := s.pin.Committed()
 	for _, closed := range next.Tried() {
-		if closed.Kind == catalog.Sequence && !s.mayYetMove(closed) {
+		if closed.Kind == catalog.Sequence && !staysClosed(closed) {
 			open := closed.Clone()
 			open.PendingElements = nil
 			next = next.With(open)

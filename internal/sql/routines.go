@@ -276,13 +276,20 @@ func (h host) Enclose(by int) { h.enclosures += by }
 func (h host) Mark() (undo func() error, release func(), bytes int) {
 	point := h.savepoint("")
 	portals := h.portalsMade
+	committed := h.pin.Committed()
 	undo = func() error {
 		for name, p := range h.txn.portals {
 			if p.number > portals {
 				h.closePortal(name)
 			}
 		}
-		return h.returnTo(point)
+		if err := h.returnTo(point); err != nil {
+			return err
+		}
+		return h.reopenSequences(func(closed *catalog.Table) bool {
+			was := catalog.Get[*catalog.Table](committed.Unnoted(), closed.ID)
+			return was != nil && was.Closed() // for the sake of something outside the block
+		})
 	}
 	release = func() { h.txn.readOnly = point.readOnly } // unlike other settings, it ends with its savepoint
 	return undo, release, point.settings.current.Bytes()

@@ -107,6 +107,23 @@ func TestANodeDrawsNothingBehindAMarkThatItHasShown(t *testing.T) {
 	}
 }
 
+func TestOthersDrawAgainOnceAnExceptionHasUndoneARestart(t *testing.T) {
+	const undone = "BEGIN ALTER SEQUENCE s %s; RAISE 'no'; EXCEPTION WHEN raise_exception THEN END"
+	migration, _ := open(t, "CREATE SEQUENCE s")
+	other := connect(t, migration.engine)
+	other.must("SET lock_timeout = '10s'")
+	migration.must("BEGIN", "DO $$"+fmt.Sprintf(undone, "RESTART WITH 7")+"$$")
+	other.expect("SELECT nextval('s')", "1; SELECT 1")
+
+	// The inner block ends with the committed limit, but the outer one goes back to the narrower.
+	nested := fmt.Sprintf(undone, "NO MAXVALUE; "+fmt.Sprintf(undone, "CACHE 2"))
+	migration.must("ALTER SEQUENCE s MAXVALUE 2", "DO $$"+nested+"$$")
+	other.must("SET lock_timeout = 1")
+	other.expectError("SELECT nextval('s')", "55P03")
+	migration.must("COMMIT")
+	migration.expect("SELECT nextval('s')", "2; SELECT 1")
+}
+
 // awaitingCluster notes the timestamps that have been waited out.
 type awaitingCluster struct {
 	kv.Cluster

@@ -20,5 +20,5 @@ We did not choose to fail the commit if the position had moved, since a migratio
 PostgreSQL. An interactive transaction that already has locks gets `40001` instead.
 
 **Leads.** `nextval` went on waiting after `ROLLBACK TO` had undone the change. That now reopens the sequence, and `TestOthersDrawAgainOnceARestartIsUndone` fails without it.
-A change that an exception handler undoes still keeps it closed. An inserter that was open before the change gets `40001`, where PostgreSQL has the migration wait.
+So does [an exception handler](sl7-undone-restart-holds-up-nextval.md). An inserter that was open before the change gets `40001`, where PostgreSQL has the migration wait.
 We left that, since a schema change here must not wait for an idle writer.
