@@ -120,7 +120,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	handlers := route.Handlers{
 		Each: func(share rpc.Footprint, reply *rpc.Reply) error {
 			heard.attestations += len(share.Attestations())
-			return heard.note(reply, terms.HearsAll)
+			return heard.note(share, reply, terms.HearsAll)
 		},
 		Check: func() error {
 			if attested && heard.attestations < len(call.Attestations()) {
@@ -179,12 +179,12 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 }
 
 // note takes one range's answer, and returns an error if the attempt is to wait for no other.
-func (a *answers) note(reply *rpc.Reply, hearsAll bool) error {
+func (a *answers) note(share rpc.Footprint, reply *rpc.Reply, hearsAll bool) error {
 	if reply.Status == rpc.OK {
 		a.at = max(a.at, reply.Time)
 		return nil
 	}
-	a.firstRefusal = cmp.Or(a.firstRefusal, refusal.Of(reply))
+	a.firstRefusal = cmp.Or(a.firstRefusal, refusalOf(share, reply))
 	if !hearsAll {
 		return a.firstRefusal
 	}

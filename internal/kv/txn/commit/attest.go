@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // Attesters picks the witnesses that take part in commits: see rpc.Attestation.
@@ -75,4 +76,15 @@ func (c *Committer) noteAwaitedAttestation(call *route.Call, sentAt time.Duratio
 func pairOf(call *route.Call) [2]rpc.Attestation {
 	items := call.Attestations()
 	return [2]rpc.Attestation{rpc.AttestationOf(items[0].Key), rpc.AttestationOf(items[1].Key)}
+}
+
+// refusalOf returns the error for a range's share of a prepare. A commit can do without a witness that has no room.
+func refusalOf(share rpc.Footprint, reply *rpc.Reply) error {
+	switch reply.Status {
+	case rpc.Overloaded, rpc.Backlogged, rpc.DiskFull, rpc.OutOfMemory:
+		if len(share.Attestations()) > 0 && share.First() >= rpc.FirstAttestationKey {
+			return refusal.ErrUnattested
+		}
+	}
+	return refusal.Of(reply)
 }

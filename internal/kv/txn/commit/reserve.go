@@ -37,7 +37,7 @@ func (c *Committer) Reserve(
 	call.Anchor = call.Footprint.First()
 	call.SetAllKeys(&r.whole)
 	var heard answers
-	each := func(_ rpc.Footprint, reply *rpc.Reply) error { return heard.note(reply, false) }
+	each := func(share rpc.Footprint, reply *rpc.Reply) error { return heard.note(share, reply, false) }
 	err = c.cfg.Router.Do(c.life, call, route.Handlers{Each: each, Check: ctx.Err})
 	if err == nil {
 		r.At = heard.at
