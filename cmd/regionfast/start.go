@@ -27,7 +27,8 @@ func startCommand() *cobra.Command {
 With --join, a node with an empty data folder joins the cluster at those addresses, or waits for
 'regionfast init' if there is none yet. A node with --certs that serves other machines waits
 even without --join. The same command line restarts it, whether its folder is
-intact, an older copy, or empty. SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
+intact, an older copy, or empty; but only other nodes can give back what a folder has lost.
+SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
 		Example: `  regionfast start
   regionfast start --region us-east --data /var/lib/regionfast --certs /etc/regionfast/certs \
       --listen 10.0.1.5:7400 --sql 10.0.1.5:5432 --http 10.0.1.5:7480 \
