@@ -126,6 +126,7 @@ Entries name code as it was called when they were written. [The models](models/R
 
 ## Testing and measuring
 - [The faults that the manual admitted](admitted-faults.md)
+- [The promises that had been weakened](weakened-promises.md)
 - [The runs of the tests](test-runs.md)
 - [The promises of a1363c0, one by one, with their verdicts](promises.md)
 - [Every run of the benchmarks, up to 85308f66](results/2027-01-01.md)

@@ -34,7 +34,10 @@ An independent review found 69 faults that the manual and the journal of 5e2a1ea
 | KB43 | A subscription's large transaction holds others up. | Partly fixed. Writers and backups still wait. |
 | KB47 | Lossy links. | Open. It has been reproduced, with 10.8 and 11.7 s. |
 | KB51 | Schema changes wait 5 s after a loss. | That is within promise 3. |
-| KB54, KB55, KB58, KB64 to KB66 | Hot rows pause, sick nodes are missed, and odd statements are unbounded. | Not tried. |
+| KB54, KB55, KB58 | Hot rows pause, and sick nodes are missed. | They stay listed, with their tests. None loses data or gives a wrong answer. |
+| KB64 | Some answers come before their transaction's error. | So they do in PostgreSQL, and the transaction commits nothing. Not tried again. |
+| [KB65](bugs/5e2a1ea6/lone-reader-on-a-slow-link.md) | Readers of large rows are told of an outage. | Fixed for slow links. Hundreds of readers on starved nodes were not tried again. |
+| KB66 | Odd statements are unbounded. | We sent 35 statements that were made to be quadratic, exponential or endless to a real node, under a timeout of 0.7 s. Each ended within 0.8 s. A shard's turn was not measured. |
 | [KB60](bugs/5e2a1ea6/kb60-small-differences.md) | Rare SQL. | Its reproduction passes. Some forms still have another code. |
 | [KB63](bugs/5e2a1ea6/kb63-refresh-failed-a-backup.md) | A DROP fails a backup. | A REFRESH no longer does. The rest fails with an error, and loses nothing. |
 
@@ -44,7 +47,4 @@ an older backup lacks the payment along with its key, as both are in one snapsho
 real fault in this row was that an outage counted towards a key's age, and that is
 [TA1](bugs/5e2a1ea6/ta1-outage-expires-keys.md). Nobody else has checked this argument.
 
-**Contradictions.** The same review listed 36 pairs of sentences that disagree. We have mended the words on lost locks,
-replica identity, emptying a lone node, a load's splits, versions of expressions, a sixth region, what an error has
-committed, whom a refresh stops and whom a schema change waits for. Many others went with their bugs. Nobody has gone
-through the list again, nor through the 38 promises that it calls weakened.
+The same review listed [promises that had been weakened, and sentences that disagreed](weakened-promises.md).
