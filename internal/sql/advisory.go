@@ -62,7 +62,7 @@ func (s *Session) unlockAdvisory(args []types.Value) (types.Value, error) {
 	return types.NewBool(held), err
 }
 
-func (e lockEnv) Writes() bool { return e.s.txn.outbox.Len() > 0 || e.s.txn.hasWrites() }
+func (e lockEnv) Writes() bool { return !e.s.onlyReads() }
 
 // lockHolders implements ordering.Sessions.
 type lockHolders struct{ e *Engine }

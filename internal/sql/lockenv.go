@@ -68,7 +68,7 @@ func (s *Session) WillShareKeys(table *catalog.Table) (bool, error) {
 func (s *Session) guardTokens() error {
 	if s.locks.Taken() {
 		return ordering.ErrLockTaken
-	} else if s.locks.Count() == 0 || s.txn.outbox.Len() == 0 && !s.txn.hasWrites() {
+	} else if s.locks.Count() == 0 || s.onlyReads() {
 		return nil
 	}
 	s.Txn()

@@ -113,3 +113,27 @@ func TestAReportUnderALockKeepsItsSnapshot(t *testing.T) {
 	reader.expect("SELECT sum(v) FROM t", before)
 	reader.expect("COMMIT", "COMMIT")
 }
+
+// Only a report counts as at its snapshot. A migration has yet to write the catalog when its locks are guarded.
+func TestAMigrationUnderALockSeesARowThatCameMeanwhile(t *testing.T) {
+	const tables = `CREATE TABLE versions (v int); CREATE TABLE t (id int PRIMARY KEY, v int);
+		CREATE TABLE parents (id int PRIMARY KEY)`
+	for _, lock := range []string{"SELECT pg_advisory_xact_lock(1)", "LOCK TABLE versions"} {
+		for _, change := range []string{
+			"ALTER TABLE t ALTER v TYPE numeric",
+			"ALTER TABLE t ADD n serial",
+			"CREATE UNIQUE INDEX ON t (v)",
+			"ALTER TABLE t ADD CHECK (v > 5)",
+			"ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES parents",
+			"DO 'BEGIN IF NOT EXISTS (SELECT FROM t) THEN DROP TABLE t; END IF; END'",
+		} {
+			t.Run(lock+"/"+change, func(t *testing.T) {
+				migration, _ := open(t, tables, "BEGIN", lock, change)
+				writer := connect(t, migration.engine)
+				writer.must("INSERT INTO t VALUES (1, 1)")
+				migration.expect("COMMIT", "ERROR 40001")
+				writer.expect("DELETE FROM t WHERE v = 1", "DELETE 1")
+			})
+		}
+	}
+}

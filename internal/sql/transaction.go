@@ -118,6 +118,12 @@ func (t *transaction) hasWrites() bool {
 	return t.kv != nil && (t.kv.Savepoint() != 0 || t.explainOccupied != nil)
 }
 
+// onlyReads reports whether the commit will change nothing that a client can see. The catalog and the notifications are
+// written only in its last steps.
+func (s *Session) onlyReads() bool {
+	return !s.txn.hasWrites() && !s.pin.Locked() && s.txn.outbox.Len() == 0
+}
+
 // open starts an implicit transaction, if there is none.
 func (s *Session) open() {
 	if !s.txn.open {

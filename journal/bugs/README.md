@@ -8,7 +8,6 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
-- [TS1. A migration under an advisory lock loses a row that is committed meanwhile](5e2a1ea6/ts1-locked-migration-forgets-its-reads.md) (open)
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed). It still can, if it restarts before it meets another node.
@@ -89,6 +88,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TS1. A migration under an advisory lock loses a row that is committed meanwhile](5e2a1ea6/ts1-locked-migration-forgets-its-reads.md)
 - [A lone reader of a large row on a slow link was told of an outage](5e2a1ea6/lone-reader-on-a-slow-link.md)
 - [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md)
 - [SL1. A deleted member still saw its rows after a change of the isolation level](5e2a1ea6/sl1-read-committed-is-forgotten.md)

@@ -71,7 +71,7 @@ type Env interface {
 	// ReadOnly reports whether the transaction cannot write, and SnapshotIsFixed whether its snapshot must not move.
 	ReadOnly() bool
 	SnapshotIsFixed() bool
-	// Writes reports whether its commit has rows to write, or notifications to send.
+	// Writes reports whether its commit has rows or definitions to write, or notifications to send.
 	Writes() bool
 	// EndDrawing comes before a wait for another transaction: see sequence.Drawing.
 	EndDrawing()

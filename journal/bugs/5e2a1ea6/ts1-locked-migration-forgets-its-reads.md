@@ -1,6 +1,6 @@
 # TS1. A migration under an advisory lock loses a row that is committed meanwhile
 
-Status: open. An independent test of the core found it at fc9ab64e. It came with 46e2da62, so 5e2a1ea6 does not have it.
+Status: fixed. An independent test of the core found it at fc9ab64e. It came with 46e2da62, so 5e2a1ea6 does not have it.
 
 It breaks promises 1 and 2, and those that a rewrite keeps every row and that indexes and constraints are true. It takes one node and no fault.
 
@@ -30,3 +30,10 @@ Without the lock, and on 5e2a1ea6, A gets `40001` and the row stays. It shows ev
 `Locks.GuardAdvisory` calls `Txn.ForgetReads` if the transaction does not write, so that a report under a lock can commit.
 It asks `lockEnv.Writes`, which counts only rows and notifications. A change of the catalog is written later, by `Pin.Prepare`.
 So the migration commits with none of its reads checked, among them the scan that found the table empty.
+
+## The fix
+
+`Session.onlyReads` now says whether a commit changes nothing, and counts the catalog's lock. The guards of both kinds of advisory lock ask it.
+The other steps that write after that guard are loads, garbage and notes for feeds, and each needs that lock or a row.
+
+`TestAMigrationUnderALockSeesARowThatCameMeanwhile` in `sql` fails without the fix, in all twelve forms. The fix costs nothing.
