@@ -1,0 +1,17 @@
+# TT5. A table is lost if a subscription's parts outlast `change_retention`
+
+Status: open. Found by an independent test of the clients and connectors.
+
+**Promise.** Queries see the rows from before a large transaction, and one that is interrupted is undone. The manual says that `change_retention` limits only slots and archives.
+
+**How it shows.**
+
+1. A node with `--memory 256MiB` and `change_retention = '1min'` subscribes to `entries` and to 300 `accounts`.
+2. One transaction of the source deletes 100 accounts, and inserts 30,000 entries of 20 KB.
+3. Once the log says "applied in parts", slow the link to the source to 128 KiB a second for 400 s, which is over `version_retention`.
+4. Kill the node, and start it again with a sound link.
+
+Queries of `accounts` get `72000` at the end of step 3. After step 4 all its reads and writes do, and the subscription stops with "snapshot too old".
+TRUNCATE gets `55006`, and `DROP SUBSCRIPTION` waits. Only `DROP TABLE` works. By the code, the default setting does the same after 12 hours of parts and undoing.
+
+**Cause (read).** `withhold` in `sql/subscription/parts.go` makes its hold `Limited`, so it lapses. That history is the only copy of the committed rows.
