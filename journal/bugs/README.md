@@ -41,6 +41,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TP2. A LOCK TABLE that waits fails a payment with a deadlock](5e2a1ea6/tp2-lock-table-deadlocks-payments.md) (open)
 - [TP4. A writer's own LOCK TABLE lets another locker fail it](5e2a1ea6/tp4-own-lock-forgets-a-writer.md) (open)
 - [TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md) (open)
+- [TU1. A later transaction of a batch drops the wait for an earlier one's number](5e2a1ea6/tu1-later-commit-drops-the-wait.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
 - [TR1. A flood still gets payments refused if many sessions pay](5e2a1ea6/tr1-flood-still-refuses-payments.md) (open).
