@@ -46,6 +46,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
 - [TR1. A flood still gets payments refused if many sessions pay](5e2a1ea6/tr1-flood-still-refuses-payments.md) (open).
   It comes from [a test of attested ids and floods](5e2a1ea6/test-of-attested-ids.md).
+- [TS2. A job that waits for a migration keeps its fence, and stops all payments](5e2a1ea6/ts2-fence-outlasts-a-wait-for-a-migration.md) (open)
+- [TS3. A deadlock through a closed table and a session's advisory lock is never found](5e2a1ea6/ts3-wait-for-a-migration-hides-a-deadlock.md) (open)
+- [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md) (open)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   That lasts for about 4 s.
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).
