@@ -80,7 +80,7 @@ func Open(path string) (*Dir, error) {
 	if err := d.readIdentity(); err != nil {
 		return nil, err
 	}
-	err := os.MkdirAll(path, 0o700)
+	err := MakeFolder(path)
 	if err == nil {
 		d.lock, err = os.OpenFile(filepath.Join(path, "LOCK"), os.O_CREATE|os.O_RDWR, 0o600)
 	}

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"regionfast/internal/disk/datadir"
 )
 
 // folder is a store in the file system, by its absolute path. Any part of it may be a symbolic link.
@@ -20,7 +22,7 @@ type folder string
 
 func openFolder(path string, create bool) (folder, error) {
 	if create {
-		return folder(path), os.MkdirAll(path, 0o700)
+		return folder(path), datadir.MakeFolder(path)
 	}
 	_, err := os.Stat(path)
 	return folder(path), err
