@@ -193,9 +193,7 @@ var errTaken = errors.New("give each cluster a folder or a path of its own")
 
 // errBetween returns errTaken for two names of clusters, with the reason if both are of one: see historyName.
 func errBetween(a, b string) error {
-	a, _, _ = strings.Cut(a, recoveredMark)
-	b, _, _ = strings.Cut(b, recoveredMark)
-	if a != b {
+	if clusterOf(a) != clusterOf(b) {
 		return errTaken
 	}
 	return fmt.Errorf("after 'regionfast recover' a cluster counts as a new one, since it may have lost commits; "+

@@ -116,8 +116,15 @@ func (r *Archiver) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
+func (r *Archiver) rotation(live []string) *rotation {
+	nodes := newRotation(r.Node, r.Fallbacks, live)
+	nodes.cluster = clusterOf(r.cluster)
+	return nodes
+}
+
 func (r *Archiver) begin(ctx context.Context) (began message, err error) {
-	nodes := newRotation(r.Node, r.Fallbacks, nil)
+	r.cluster, _ = r.Archive.archivedCluster(ctx) // checkTakes meets any error again
+	nodes := r.rotation(nil)
 	defer nodes.close()
 	warn := r.warnings("the archive cannot begin, and will try again")
 	ask := func(ctx context.Context, q message) (message, error) { return nodes.ask(ctx, q, warn) }
@@ -125,6 +132,7 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err != nil {
 		return began, err
 	}
+	nodes.cluster = clusterOf(cluster.text)
 	if err := r.Archive.checkTakes(ctx, ask, cluster.text); err != nil {
 		return began, err
 	}
@@ -205,7 +213,7 @@ func isFinal(err error) bool { return errors.Is(err, errTaken) || errors.Is(err,
 
 // ensureBackup keeps trying, through any node, until a backup leads into what this run copies.
 func (r *Archiver) ensureBackup(ctx context.Context, began message) error {
-	nodes := newRotation(r.Node, r.Fallbacks, *r.nodes.Load())
+	nodes := r.rotation(*r.nodes.Load())
 	defer nodes.close()
 	for pause := firstBackupPause; ; pause = min(2*pause, lastBackupPause) {
 		// The files of the last backup may be what an incremental one has failed on.
@@ -255,7 +263,7 @@ func (r *Archiver) backUpIfNeeded(ctx context.Context, nodes *rotation, began me
 }
 
 func (r *Archiver) keepCopying(ctx context.Context) error {
-	nodes := newRotation(r.Node, r.Fallbacks, *r.nodes.Load())
+	nodes := r.rotation(*r.nodes.Load())
 	defer nodes.close()
 	for {
 		start := time.Now()
@@ -378,7 +386,7 @@ func (r *Archiver) checkPlace(ctx context.Context) error {
 }
 
 func (r *Archiver) keepMovingHold(ctx context.Context) error {
-	nodes := newRotation(r.Node, r.Fallbacks, *r.nodes.Load())
+	nodes := r.rotation(*r.nodes.Load())
 	defer nodes.close()
 	for {
 		if err := sleep.For(ctx, r.Every); err != nil {

@@ -93,6 +93,7 @@ type message struct {
 	files    [][]File
 	receipts []Receipt
 	yes      bool
+	cluster  string // the id of the one that a request is for, if that is known; in a reply, of another that has got it
 
 	problem string
 	passing bool // the problem may go away
@@ -140,6 +141,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Slice(c, &m.files, func(files *[]File, c *codec.Coder) { codec.Slice(c, files, (*File).code) })
 	codec.Slice(c, &m.receipts, (*Receipt).code)
 	c.Bool(&m.yes)
+	codec.String(c, &m.cluster)
 	codec.String(c, &m.problem)
 	c.Bool(&m.passing)
 	c.Bool(&m.putBack)

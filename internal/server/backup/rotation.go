@@ -22,6 +22,7 @@ const (
 // rotation sends requests to one node of a cluster, and turns to another when that one fails or is slow.
 type rotation struct {
 	dialer    transport.Dialer
+	cluster   string   // its id, if that is known. A node of any other, as at a removed node's address, is passed over.
 	given     []string // the addresses that the operator gave, which may differ from those that the nodes advertise
 	addresses []string // of all the nodes, in the order in which they are to be tried
 	clients   map[string]*Client
@@ -78,6 +79,8 @@ func (r *rotation) ask(ctx context.Context, request message, failed func(error))
 	}
 	answers := make(chan answer)
 	asked := map[string]bool{} // and yet to answer
+	strangers := map[string]bool{}
+	request.cluster = r.cluster
 	send := func(node *Client) {
 		start := time.Now()
 		reply := node.try(ctx, request)
@@ -109,6 +112,12 @@ func (r *rotation) ask(ctx context.Context, request message, failed func(error))
 				return reply.message, nil
 			} else if !reply.passing {
 				return reply.message, reply.err()
+			} else if reply.cluster != "" {
+				strangers[reply.from] = true
+				reply.problem = fmt.Sprintf("that place holds the archive of cluster %s, and at %s %s", r.cluster, reply.from, reply.problem)
+			}
+			if len(strangers) == len(r.addresses) {
+				return reply.message, fmt.Errorf("%s; %w", reply.problem, errTaken)
 			}
 			if sleep.For(ctx, rotationPause) == nil {
 				failed(reply.err())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -76,7 +77,9 @@ func (s *Server) Answer(ctx context.Context, body []byte) []byte {
 
 func (s *Server) try(ctx context.Context, request message) (reply message) {
 	var err error
-	if request.to != "" {
+	if request.cluster != "" && request.cluster != s.ClusterID {
+		return message{cluster: s.ClusterID, problem: "the node is of cluster " + s.ClusterID, passing: true}
+	} else if request.to != "" {
 		return s.passOn(ctx, request)
 	} else if request.op >= opCopy {
 		reply, err = s.work(ctx, request)
@@ -229,6 +232,12 @@ func historyName(cluster string, recoveries uint64) string {
 		return cluster
 	}
 	return fmt.Sprint(cluster, recoveredMark, recoveries)
+}
+
+// clusterOf returns the id in a historyName.
+func clusterOf(history string) string {
+	id, _, _ := strings.Cut(history, recoveredMark)
+	return id
 }
 
 // history returns the present historyName.

@@ -94,3 +94,35 @@ func TestTheArchiverWaitsWhileItsPlaceIsAway(t *testing.T) {
 	ok(t, errors.Join(os.RemoveAll(folder), os.Rename(folder+".away", folder)))
 	ok(t, awaitChain(t, a, n.moment()).Verify(t.Context(), backup.Options{}))
 }
+
+func TestTheArchiverPassesOverAnAddressThatHasAnotherCluster(t *testing.T) {
+	t.Parallel()
+	own, other, a := newTestNode(t, "east").start(), newTestNode(t, "east").start().awaitReady(), openArchive(t, t.TempDir())
+	archive := func(host, fallback *testNode, meanwhile func()) {
+		archiver := backup.Archiver{Node: host.awaitReady().backups(), Fallbacks: []string{fallback.Listen}, Archive: a,
+			Every: 200 * time.Millisecond, Log: own.Log}
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan error, 1)
+		go func() { ended <- archiver.Run(ctx) }()
+		meanwhile()
+		now := own.moment()
+		eventually(t, func() (err error) {
+			if len(ended) == 0 {
+				_, err = a.ChainTo(ctx, now)
+			}
+			return err
+		})
+		cancel()
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+	}
+	archive(own, other, func() {
+		own.awaitLog("the backup has finished")
+		own.stop()
+		own.awaitLog("the archive is falling behind")
+		own.start().awaitReady()
+	})
+	archive(other, own, func() {})
+	other.expect("SELECT count(*) FROM regionfast.history_holds", "0")
+}
