@@ -1,9 +1,11 @@
 package sql
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/sql/access"
@@ -21,6 +23,13 @@ func (e *Engine) Audit(entry audit.Entry) {
 	if e.catalog.Current().Switched(catalog.AuditSwitch) {
 		e.auditQueue.Add(e.stamp(entry))
 	}
+}
+
+// FlushAuditLog is for a node that is about to stop. It waits only briefly, as the cluster may have no majority.
+func (e *Engine) FlushAuditLog(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+	defer cancel()
+	e.auditQueue.Flush(ctx, e.stamp)
 }
 
 // maxEarlyEntries bounds earlyEntries.

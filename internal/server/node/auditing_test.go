@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"regionfast/internal/server/admin"
 )
 
@@ -105,4 +107,19 @@ func TestTheEntryOfATruncatedTableSaysWhatWasDone(t *testing.T) {
 	n := auditedNode(t)
 	n.run("TRUNCATE accounts")
 	n.expect(auditQuery("command, detail", "kind = 'write'"), "TRUNCATE|public.accounts")
+}
+
+// Refusals beyond 60 a minute are only counted, and the count is written now and then.
+func TestANodeThatStopsWritesItsQueuedAuditEntries(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	const tries = 100
+	for range tries {
+		_, err := pgconn.Connect(t.Context(), "postgres://nobody@"+n.SQL+"/regionfast?sslmode=disable")
+		fails(t, err, "nobody")
+	}
+	n.stop()
+	n.start().awaitReady()
+	n.expect(`SELECT sum(CASE kind WHEN 'lost' THEN split_part(detail, ' ', 1)::int WHEN 'login refused' THEN 1 END)::int
+		FROM regionfast.audit_log`, fmt.Sprint(tries))
 }

@@ -442,6 +442,7 @@ func (m *member) dismissClients(ctx context.Context) {
 	defer cancel()
 	m.clients.Shutdown(ctx)
 	m.engine.ReleaseSequences(ctx)
+	m.engine.FlushAuditLog(ctx)
 }
 
 // close waits for the tasks, whose context has ended, and closes the files. If a task is stuck, say on a

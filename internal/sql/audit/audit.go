@@ -141,6 +141,8 @@ type Queue struct {
 	db      kv.DB
 	log     *slog.Logger
 	rows    chan kv.Pair
+	flushes chan flush
+	used    atomic.Bool  // something has been queued or counted
 	dropped atomic.Int64 // refused logins, since the last entry of the kind Lost
 
 	refusals Refusals
@@ -149,12 +151,13 @@ type Queue struct {
 
 // NewQueue returns a queue, which holds its entries until Run is called.
 func NewQueue(db kv.DB, log *slog.Logger) *Queue {
-	return &Queue{db: db, log: log, rows: make(chan kv.Pair, maxQueued)}
+	return &Queue{db: db, log: log, rows: make(chan kv.Pair, maxQueued), flushes: make(chan flush)}
 }
 
 // Add never waits.
 func (q *Queue) Add(e Entry) {
 	const maxQueuedChars = 1024 // anybody can make these entries, and they wait in memory
+	q.used.Store(true)
 	for _, field := range []*string{&e.Role, &e.Database, &e.Detail, &e.Statement} {
 		*field = types.FirstChars(Printable(*field), maxQueuedChars)
 	}
@@ -210,6 +213,7 @@ func (q *Queue) Print(e *Entry) {
 
 // leaveOut counts an entry that will not be in the table. A stranger's name is only a claim, so it is not kept.
 func (q *Queue) leaveOut(e *Entry) {
+	q.used.Store(true)
 	if e.Kind == LoginRefused {
 		q.dropped.Add(1)
 	} else {
@@ -232,27 +236,67 @@ func (q *Queue) Run(ctx context.Context, stamp func(Entry) Entry) {
 		case first := <-q.rows:
 			batch = append(batch, first)
 		case <-count.C:
-			n := q.dropped.Swap(0)
-			if n == 0 {
-				continue
-			}
-			lost := stamp(Entry{Kind: Lost, Detail: fmt.Sprintf("%d entries are not in this table", n)})
-			batch = append(batch, lost.row())
+			batch = q.rowsOf(q.takeDropped(), stamp)
 		case <-countRoles.C:
-			for _, lost := range q.shares.takeCounts(stamp(Entry{}).At) {
-				lost = stamp(lost)
-				q.Print(&lost)
-				batch = append(batch, lost.row())
+			batch = q.rowsOf(q.shares.takeCounts(stamp(Entry{}).At), stamp)
+		case f := <-q.flushes:
+			for some := range slices.Chunk(q.fill(f.counts, len(f.counts)+maxQueued), maxBatch) {
+				q.write(ctx, some)
 			}
-			if len(batch) == 0 {
-				continue
-			}
+			close(f.done)
 		}
-		for len(q.rows) > 0 && len(batch) < maxBatch {
-			batch = append(batch, <-q.rows)
+		if len(batch) > 0 {
+			q.write(ctx, q.fill(batch, maxBatch))
 		}
-		q.write(ctx, batch)
 	}
+}
+
+// flush asks Run to write all that is queued, and some counts.
+type flush struct {
+	counts []kv.Pair
+	done   chan struct{}
+}
+
+// Flush waits until the table has all that has been queued or counted, or ctx ends. The node's log has it in any case.
+func (q *Queue) Flush(ctx context.Context, stamp func(Entry) Entry) {
+	if !q.used.Load() {
+		return
+	}
+	counts := append(q.takeDropped(), q.shares.takeCounts(stamp(Entry{}).At)...)
+	f := flush{q.rowsOf(counts, stamp), make(chan struct{})}
+	select {
+	case q.flushes <- f:
+	case <-ctx.Done():
+	}
+	select {
+	case <-f.done:
+	case <-ctx.Done():
+	}
+}
+
+// fill adds queued rows to a batch, up to some length.
+func (q *Queue) fill(batch []kv.Pair, length int) []kv.Pair {
+	for len(q.rows) > 0 && len(batch) < length {
+		batch = append(batch, <-q.rows)
+	}
+	return batch
+}
+
+func (q *Queue) takeDropped() []Entry {
+	if n := q.dropped.Swap(0); n > 0 {
+		return []Entry{{Kind: Lost, Detail: fmt.Sprintf("%d entries are not in this table", n)}}
+	}
+	return nil
+}
+
+// rowsOf completes some counts, and prints them too.
+func (q *Queue) rowsOf(counts []Entry, stamp func(Entry) Entry) (rows []kv.Pair) {
+	for _, lost := range counts {
+		lost = stamp(lost)
+		q.Print(&lost)
+		rows = append(rows, lost.row())
+	}
+	return rows
 }
 
 // write keeps trying. The keys are fixed, so a commit whose outcome is unknown can be repeated.
