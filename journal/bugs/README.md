@@ -242,6 +242,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [OL1. The name of a new folder for backups was not synced](5e2a1ea6/ol1-new-folder-is-not-synced.md)
 - [OL2. The archiver exited if an old address had another cluster](5e2a1ea6/ol2-archiver-exits-at-another-cluster.md)
 - [OL3. A node that was told to stop dropped its queued audit entries](5e2a1ea6/ol3-audit-queue-is-dropped.md)
+- [OL4. A REINDEX failed a running backup](5e2a1ea6/ol4-reindex-fails-a-backup.md)
 - [N9. `pg_dump` of a restored cluster did not load if the backup had a subscription](5e2a1ea6/n9-a-restored-subscription-broke-the-dump.md)
 - [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md)
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md)

@@ -11,8 +11,8 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// A large COPY or CREATE INDEX, or a REFRESH, gives its table new keys, and must not fail a backup for that. The old keys
-// are not discarded while the backup's hold lasts. So the hold keeps a record of whether it has ever lapsed.
+// A large COPY or CREATE INDEX, a REINDEX or a REFRESH gives its table new keys, and must not fail a backup for that. The old
+// keys are not discarded while the backup's hold lasts. So the hold keeps a record of whether it has ever lapsed.
 
 // tenure is the Data of a backup's hold, once that has been renewed.
 type tenure struct {
@@ -63,9 +63,15 @@ func (s *Server) mayLack(ctx context.Context, at base.Timestamp, before, after *
 		return nil, err
 	}
 	for _, was := range catalog.All[*catalog.Table](before) {
-		if now := catalog.Get[*catalog.Table](after, was.ID); now != nil && (now.LoadedSince(was) != nil || now.IsMaterialized()) {
+		if now := catalog.Get[*catalog.Table](after, was.ID); now != nil && keepsItsData(was, now) {
 			after = after.With(was)
 		}
 	}
 	return cmp.Or(catalog.Dropped(before, held.Snapshot), catalog.Dropped(before, after)), nil
+}
+
+// keepsItsData reports whether a table has lost no keys but those whose contents it still has, or can compute.
+func keepsItsData(was, now *catalog.Table) bool {
+	return now.LoadedSince(was) != nil || now.IsMaterialized() ||
+		was.Kind == catalog.Stored && now.Space == was.Space && now.Stores(was.Primary.Number)
 }

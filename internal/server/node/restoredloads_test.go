@@ -52,3 +52,19 @@ func TestABackupOutlastsARefresh(t *testing.T) {
 	ok(t, err)
 	target.expect("SELECT sum FROM total WHERE sum = 300000", "300000")
 }
+
+func TestABackupOutlastsAReindex(t *testing.T) {
+	t.Parallel()
+	source, a := ledgerNode(t), openArchive(t, t.TempDir())
+	source.run("CREATE TABLE named (id int PRIMARY KEY, name int UNIQUE); INSERT INTO named SELECT i, -i FROM generate_series(1, 100) i")
+	_, err := backup.Take(t.Context(), source.backups(), a, nil, meanwhile("backing up", func() {
+		source.run("DELETE FROM named WHERE id = 7", "REINDEX TABLE named", "REINDEX INDEX CONCURRENTLY named_name_key")
+	}))
+	ok(t, err)
+	target := newTestNode(t, "east").start().awaitReady()
+	_, err = chainOf(t, a, 0).Restore(t.Context(), target.backups(), backup.Options{})
+	ok(t, err)
+	target.expect("SELECT id FROM named WHERE name = -7", "7")
+	_, err = target.query("INSERT INTO named VALUES (0, -7)")
+	fails(t, err, "23505")
+}
