@@ -37,6 +37,7 @@ type speculation struct {
 
 	due     time.Time     // when the run's time ends, if it is excused none
 	excused time.Duration // that it has spent waiting for sequences
+	barred  bool          // see barSpeculation
 }
 
 func (p *speculation) running() bool { return p.timer != nil }
@@ -102,7 +103,7 @@ func (r *runner) speculationOffer() *kv.Speculation {
 func (r *runner) startSpeculating() bool {
 	s := r.s
 	a := &r.attempt
-	if a.final || !a.policy.Mode.MaySpeculate() || !a.policy.Mode.Assumes() && !r.readsInSteps() {
+	if a.final || a.speculation.barred || !a.policy.Mode.MaySpeculate() || !a.policy.Mode.Assumes() && !r.readsInSteps() {
 		return false
 	}
 	limit := maxSpeculationTime
@@ -116,6 +117,12 @@ func (r *runner) startSpeculating() bool {
 	a.speculation.due = time.Now().Add(limit)
 	a.speculation.timer = time.AfterFunc(limit, func() { overdue.Store(true) })
 	return true
+}
+
+// barSpeculation has all reads of this run be at its snapshot. It is false if that comes too late.
+func (r *runner) barSpeculation() bool {
+	r.attempt.speculation.barred = true
+	return !r.attempt.speculation.running()
 }
 
 // pauseClock stops the time limit of a speculative run, and reports whether resumeClock must follow.

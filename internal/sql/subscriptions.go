@@ -70,9 +70,9 @@ func (s *Session) mustAwaitSubscription(p *exec.Plan) bool {
 	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return s.isWithheld(t) && !s.canShield(t, p) })
 }
 
-// canShield allows the plans of an ordinary transaction, which reaches the present rows only through Session.Txn.
+// canShield allows the plans of an ordinary transaction, which reaches the rows only through Session.Txn.
 func (s *Session) canShield(t *catalog.Table, p *exec.Plan) bool {
-	isOrdinary := s.member == nil && !s.pin.Locked() && len(s.txn.loads) == 0 && s.asOf() == 0
+	isOrdinary := s.member == nil && !s.pin.Locked() && len(s.txn.loads) == 0
 	return isOrdinary && t.Kind == catalog.Stored && t.Withholding.Since == 0 && (!t.IsTakingParts() || p.Targets == nil)
 }
 
@@ -83,7 +83,8 @@ func (s *Session) shielded(txn kv.Txn) kv.Txn {
 		return txn
 	}
 	tables = slices.DeleteFunc(slices.Clone(tables), func(t *catalog.Table) bool { return !s.isWithheld(t) })
-	return subscription.Shield(txn, s.engine.config.DB, s.engine.config.Cluster, tables)
+	reader := subscription.Reader{OnlyReads: s.txn.readOnly || s.txn.stale || s.asOf() != 0, BarSpeculation: s.runner.barSpeculation}
+	return subscription.Shield(txn, s.engine.config.DB, s.engine.config.Cluster, tables, reader)
 }
 
 // Subscriptions implements subscription.Host.

@@ -31,8 +31,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TT4. A deferrable key stops a transaction that is applied in parts](5e2a1ea6/tt4-deferrable-key-stops-parts.md) (open)
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
-- [TO2. A report fails with 40001 while a subscription's parts are undone](5e2a1ea6/to2-report-fails-during-undoing.md) (open).
-  It comes from [a test of the connectors' fixes](5e2a1ea6/test-of-the-connectors-fixes.md).
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [TP3. FOR KEY SHARE waits for a change of a key, and then returns the old key](5e2a1ea6/tp3-key-share-returns-the-old-row.md) (open)
@@ -243,6 +241,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [OL2. The archiver exited if an old address had another cluster](5e2a1ea6/ol2-archiver-exits-at-another-cluster.md)
 - [OL3. A node that was told to stop dropped its queued audit entries](5e2a1ea6/ol3-audit-queue-is-dropped.md)
 - [OL4. A REINDEX failed a running backup](5e2a1ea6/ol4-reindex-fails-a-backup.md)
+- [TO2. A report failed with 40001 while a subscription's parts were undone](5e2a1ea6/to2-report-fails-during-undoing.md), from [a test of the connectors' fixes](5e2a1ea6/test-of-the-connectors-fixes.md)
 - [N9. `pg_dump` of a restored cluster did not load if the backup had a subscription](5e2a1ea6/n9-a-restored-subscription-broke-the-dump.md)
 - [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md)
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md)

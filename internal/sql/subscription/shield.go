@@ -1,8 +1,10 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"regionfast/internal/base"
@@ -19,16 +21,25 @@ import (
 // conflicts with such a read.
 //
 // Once the parts have been given up, a transaction reverts each key before it uses it, and moves its snapshot past that.
-// A blind write needs neither, as it leaves a version that nobody will revert.
+// A blind write needs neither, as it leaves a version that nobody will revert. A reader whose snapshot cannot move has
+// the old rows laid over the parts instead: see overlay.go.
 
 // Shield returns a transaction that is kept from the parts in some withheld tables.
-func Shield(txn kv.Txn, db kv.DB, cluster kv.Cluster, tables []*catalog.Table) kv.Txn {
-	return &shield{txn, withheldIndexes(db, cluster, tables)}
+func Shield(txn kv.Txn, db kv.DB, cluster kv.Cluster, tables []*catalog.Table, reader Reader) kv.Txn {
+	return &shield{txn, withheldIndexes(db, cluster, tables), reader}
+}
+
+// Reader is what a shield must know of its transaction.
+type Reader struct {
+	OnlyReads bool // so it reverts nothing
+	// BarSpeculation has all reads be at the snapshot, or returns false.
+	BarSpeculation func() bool
 }
 
 type shield struct {
 	kv.Txn
 	indexes []withheldIndex
+	reader  Reader
 }
 
 func (x withheldIndex) holds(key base.Key) bool {
@@ -76,6 +87,8 @@ func (s *shield) clear(ctx context.Context, x withheldIndex, spans []base.Span) 
 		now, err := kv.View(x.db, func(txn kv.Txn) (base.Timestamp, error) { return txn.Snapshot(ctx, 0) })
 		if err != nil {
 			return err
+		} else if !s.TryAdvance(ctx) { // a failed Snapshot would fail all later reads too
+			return cmp.Or(ctx.Err(), errSnapshotStays)
 		} else if at, err = s.Snapshot(ctx, now); err != nil {
 			return err
 		}
@@ -83,47 +96,86 @@ func (s *shield) clear(ctx context.Context, x withheldIndex, spans []base.Span) 
 	return nil
 }
 
-func (s *shield) clearKeys(ctx context.Context, keys []base.Key) error {
-	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
-	for _, x := range s.indexes {
-		var spans []base.Span
-		for _, key := range keys {
-			if x.holds(key) {
-				spans = append(spans, base.Point(key))
-			}
+// clearOrOverlay is clear for a read that takes no lock. It reports whether that must be overlaid instead.
+func (s *shield) clearOrOverlay(ctx context.Context, x withheldIndex, spans []base.Span) (bool, error) {
+	if len(spans) > 0 && s.reader.OnlyReads && !x.table.IsTakingParts() {
+		if _, err := s.Snapshot(ctx, x.table.Withholding.Undoing.Until); err != nil || s.mayOverlay(x) {
+			return true, err
 		}
-		if err := s.clear(ctx, x, spans); err != nil {
+	}
+	err := s.clear(ctx, x, spans)
+	if errors.Is(err, errSnapshotStays) && s.mayOverlay(x) {
+		return true, nil
+	}
+	return false, err
+}
+
+var errSnapshotStays = fmt.Errorf("%w: the snapshot cannot move past the undoing of a subscription's parts", kv.ErrConflict)
+
+// pointsOf returns the spans of the index's keys among some.
+func (x withheldIndex) pointsOf(keys []base.Key) (spans []base.Span) {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key base.Key) bool { return !x.holds(key) })
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		spans = append(spans, base.Point(key))
+	}
+	return spans
+}
+
+func (s *shield) clearKeys(ctx context.Context, keys []base.Key) error {
+	for _, x := range s.indexes {
+		if err := s.clear(ctx, x, x.pointsOf(keys)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// doAtPresent runs operations that do not read a table which is taking parts.
+func (s *shield) doAtPresent(ctx context.Context, ops []kv.Op) (err error) {
+	keys := make([]base.Key, len(ops))
+	for i := range ops {
+		keys[i] = ops[i].Key
+	}
+	var overlaid []withheldIndex
+	for _, x := range s.indexes {
+		var overlays bool
+		if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Kind != kv.Get }) {
+			err = s.clear(ctx, x, x.pointsOf(keys))
+		} else {
+			overlays, err = s.clearOrOverlay(ctx, x, x.pointsOf(keys))
+		}
+		if err != nil {
+			return err
+		} else if overlays {
+			overlaid = append(overlaid, x)
+		}
+	}
+	err = s.Txn.Do(ctx, ops)
+	for i := 0; i < len(overlaid) && err == nil; i++ {
+		err = s.overlayGets(ctx, overlaid[i], ops, keys)
+	}
+	return err
+}
+
 func (s *shield) Do(ctx context.Context, ops []kv.Op) error {
 	const present = -1
 	places := map[int][]int{} // of the operations, by the index whose earlier rows they read
-	var keys []base.Key
 	for i, op := range ops {
 		of := slices.IndexFunc(s.indexes, func(x withheldIndex) bool {
 			return op.Kind == kv.Get && x.table.IsTakingParts() && x.holds(op.Key)
 		})
 		places[of] = append(places[of], i)
-		if of == present {
-			keys = append(keys, op.Key)
-		}
 	}
-	if err := s.clearKeys(ctx, keys); err != nil {
-		return err
-	} else if len(keys) == len(ops) {
-		return s.Txn.Do(ctx, ops)
+	if len(places[present]) == len(ops) {
+		return s.doAtPresent(ctx, ops)
 	}
 	for of, some := range places {
-		do := func(txn kv.Txn) error { return doSome(ctx, txn, ops, some) }
 		var err error
 		if of == present {
-			err = do(s.Txn)
+			err = doSome(ctx, s.doAtPresent, ops, some)
 		} else {
-			err = s.readBefore(ctx, s.indexes[of], do)
+			err = s.readBefore(ctx, s.indexes[of], func(then kv.Txn) error { return doSome(ctx, then.Do, ops, some) })
 		}
 		if err != nil {
 			return err
@@ -132,12 +184,12 @@ func (s *shield) Do(ctx context.Context, ops []kv.Op) error {
 	return nil
 }
 
-func doSome(ctx context.Context, txn kv.Txn, ops []kv.Op, places []int) error {
+func doSome(ctx context.Context, do func(context.Context, []kv.Op) error, ops []kv.Op, places []int) error {
 	some := make([]kv.Op, len(places))
 	for i, place := range places {
 		some[i] = ops[place]
 	}
-	err := txn.Do(ctx, some)
+	err := do(ctx, some)
 	for i, place := range places {
 		ops[place] = some[i]
 	}
@@ -159,14 +211,21 @@ func (s *shield) Read(ctx context.Context, q kv.Query) (page kv.Page, _ error) {
 		if len(q.Spans) == 0 || !x.overlaps(kv.KeySet{Span: q.Bounds(), Only: q.Only}) {
 			continue
 		}
-		if x.table.IsTakingParts() && q.Only == x.Member() && x.Span().Covers(q.Bounds()) {
+		isWithin := q.Only == x.Member() && x.Span().Covers(q.Bounds())
+		if !isWithin {
+			if err := s.clear(ctx, x, x.Span().Clip(q.Spans)); err != nil {
+				return page, err
+			}
+		} else if x.table.IsTakingParts() {
 			err := s.readBefore(ctx, x, func(then kv.Txn) (err error) {
 				page, err = then.Read(ctx, q)
 				return err
 			})
 			return page, err
-		} else if err := s.clear(ctx, x, x.Span().Clip(q.Spans)); err != nil {
+		} else if overlays, err := s.clearOrOverlay(ctx, x, q.Spans); err != nil {
 			return page, err
+		} else if overlays {
+			return s.overlayRead(ctx, x, q)
 		}
 	}
 	return s.Txn.Read(ctx, q)
