@@ -322,6 +322,7 @@ type pendingDelta struct {
 	op      *kv.Op // nil when the lock is only being taken again
 	delta   *row.Delta
 	shares  bool // it changes nothing, and is for Share
+	dates   bool // it takes no lock, and is to learn when the row was last written
 	granted bool
 	row     []byte
 	holds   validity // of the leaseholder's answer
@@ -379,7 +380,9 @@ func (t *Txn) hold(
 	var fresh rpc.Footprint // the keys whose rows it has not seen under a lock, so that it can give those locks up
 	request.Footprint = buffer.Items(entries, func(e *buffer.Entry) rpc.Item {
 		p := changes[e]
-		if p != nil && onlyExists(p.delta) && !p.shares {
+		if p != nil && p.dates {
+			return rpc.Item{Key: e.Key, Mode: rpc.Exists}
+		} else if p != nil && onlyExists(p.delta) && !p.shares {
 			return rpc.Item{Key: e.Key, Mode: rpc.Exists, ReadAt: consistentAt}
 		}
 		if e.LockedAt == 0 && !e.Shared && len(entries) > 1 {

@@ -93,31 +93,37 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		}
 		entries = again
 	}
-	removed, err := t.latestRemoval(ctx, kept)
+	changed, err := t.latestChange(ctx, kept)
 	if err != nil {
 		return nil, err
 	}
-	written = max(written, removed)
+	written = max(written, changed)
 	if t.view.snapshot != 0 && written > t.view.snapshot && t.inStatement && !t.view.fixed {
 		return skipped, t.restartIfEarlierReadsHold(ctx, written)
 	}
 	return skipped, nil
 }
 
-// latestRemoval returns when the last of some rows was deleted, or zero if they are all there.
-func (t *Txn) latestRemoval(ctx context.Context, rows []*buffer.Entry) (removed base.Timestamp, _ error) {
+// latestChange follows the sharing of some rows' keys. It returns when the last of those rows was deleted or written, since
+// whoever had a key's lock before leaves no other trace.
+//
+// Those locks keep no payment out, so a statement that shares many hot rows in turn could start again at each. Once it has
+// done so a few times, a row that is still there counts only after a wait.
+func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed base.Timestamp, _ error) {
+	const fewRestarts = 3
+	anyCounts := t.locks.justWaited || t.restarts < fewRestarts
 	rows = slices.DeleteFunc(rows, func(e *buffer.Entry) bool { return e.Put || e.LockedAt != 0 })
 	exist := map[*buffer.Entry]*pendingDelta{}
 	for _, e := range rows {
-		exist[e] = &pendingDelta{delta: &row.Delta{}}
+		exist[e] = &pendingDelta{delta: &row.Delta{}, dates: true}
 	}
 	_, err := t.hold(ctx, rows, exist, kv.Wait)
 	for _, e := range rows {
-		if p := exist[e]; p != nil && !p.granted {
-			removed = max(removed, p.holds.from)
+		if p := exist[e]; anyCounts || !p.granted {
+			changed = max(changed, p.holds.from)
 		}
 	}
-	return removed, err
+	return changed, err
 }
 
 // unshare gives back a shared lock that has just been taken, if the key has one.

@@ -33,8 +33,9 @@ type Txn struct {
 	mode        mode
 	inStatement bool
 	ended       bool
-	isOver      bool // its latest statement has failed, or it has begun to commit
-	sentErrand  bool // whose task may outlast it
+	isOver      bool  // its latest statement has failed, or it has begun to commit
+	sentErrand  bool  // whose task may outlast it
+	restarts    uint8 // of the running statement
 
 	buf      buffer.Set
 	key      *buffer.Entry // the idempotency key
@@ -67,8 +68,10 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	defer func() { t.inStatement = false }()
 	start := t.Savepoint()
 	claimed := len(t.claims.rows)
+	t.restarts = 0
 	err := run()
-	for restarts := 0; errors.Is(err, errRestart) && restarts < maxRestarts; restarts++ {
+	for errors.Is(err, errRestart) && t.restarts < maxRestarts {
+		t.restarts++
 		t.RollbackTo(start)
 		t.claims.keepFirst(claimed)
 		t.buf.UndoReads()

@@ -27,17 +27,6 @@ func TestAWaitingLockTableFailsNoPayment(t *testing.T) {
 	knownbug.Expect(t, "TP2", symptom)
 }
 
-func TestAKeySharerThatHasWaitedMissesTheOldKey(t *testing.T) {
-	n := nodeWithRows(t)
-	n.run("CREATE TABLE keyed (id int PRIMARY KEY, u int UNIQUE)", "INSERT INTO keyed VALUES (1, 1), (2, 2)")
-	n.openSession("BEGIN", "SELECT FROM keyed WHERE id = 2 FOR KEY SHARE", "COMMIT") // from now on, writers lock keys
-	changer := n.openSession("BEGIN", "UPDATE keyed SET u = 9 WHERE id = 1")
-	shared := n.openSession("BEGIN").later("SELECT id, u FROM keyed WHERE u = 1 FOR KEY SHARE")
-	n.awaitWaiters("1")
-	changer.ends("COMMIT", "")
-	expectKnownAnswer(t, "TP3", <-shared, "SELECT 0", "SELECT 1")
-}
-
 func TestAWriterLocksItsTableAheadOfALockerThatWaitsForIt(t *testing.T) {
 	const lock = "LOCK rows IN SHARE ROW EXCLUSIVE MODE; COMMIT"
 	n := nodeWithRows(t)

@@ -1,6 +1,6 @@
 # TP3. FOR KEY SHARE waits for a change of a key, and then returns the old key
 
-Status: open. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too, without the wait.
+Status: fixed. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too, without the wait.
 
 **Promise.** `FOR KEY SHARE` keeps out a change of a unique key, so the row that it returns still has that key.
 
@@ -10,4 +10,9 @@ A wait for `FOR UPDATE` and an UPDATE gives the old values too. The history is s
 
 **Cause** (read). `latestRemoval` in `kv/txn/share.go` starts the statement again only if the row is gone.
 
-**Test.** `TestAKeySharerThatHasWaitedMissesTheOldKey` in `server/node` is expected to fail. It covers only the change of a key.
+**Fix.** The statement starts again if the row has been written since its snapshot, as under `FOR SHARE`. A key's lock keeps no payment out, so a statement that
+shares many hot rows one by one could use up its 50 runs. After the third, it therefore starts again only for a row that is gone or for which it has waited.
+
+**Cost.** An interactive `FOR KEY SHARE` of a row that is written just then reads it twice. No transfer without that clause is affected.
+
+**Test.** `TestAKeySharerThatHasWaitedSeesTheNewRow` in `server/node`. `TestOneStatementSharesTheKeysOfManyBusyRows` guards the bound.

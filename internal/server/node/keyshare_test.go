@@ -1,0 +1,34 @@
+package node
+
+import "testing"
+
+func TestAKeySharerThatHasWaitedSeesTheNewRow(t *testing.T) {
+	const lockAndUpdate = "SELECT FROM keyed WHERE id = 1 FOR UPDATE; UPDATE keyed SET v = 7 WHERE id = 1"
+	n := nodeWithRows(t)
+	n.run("CREATE TABLE keyed (id int PRIMARY KEY, u int UNIQUE, v int)", "INSERT INTO keyed VALUES (1, 1, 0), (2, 2, 0)")
+	n.openSession("BEGIN", "SELECT FROM keyed WHERE id = 2 FOR KEY SHARE", "COMMIT") // from now on, writers lock keys
+	for _, c := range []struct{ change, where, want string }{
+		{"UPDATE keyed SET u = 9 WHERE id = 1", "u = 1", "SELECT 0"},
+		{"UPDATE keyed SET u = 9 WHERE id = 1", "id = 1 AND u = 1", "SELECT 0"},
+		{"DELETE FROM keyed WHERE id = 1; INSERT INTO keyed VALUES (1, 9, 0)", "u < 5", "SELECT 1"},
+		{lockAndUpdate, "id = 1 AND v = 0", "SELECT 0"},
+		{lockAndUpdate, "v = 0", "SELECT 1"},
+		{lockAndUpdate, "id = 1", "SELECT 1"},
+	} {
+		n.run("UPDATE keyed SET u = id, v = 0")
+		changer, sharer := n.openSession("BEGIN", c.change), n.openSession("BEGIN")
+		shared := sharer.later("SELECT u, v FROM keyed WHERE " + c.where + " FOR KEY SHARE")
+		n.awaitWaiters("1")
+		changer.ends("COMMIT", "")
+		if got := <-shared; got != c.want {
+			t.Errorf("after %s, a look-up of %s gave %s, and not %s", c.change, c.where, got, c.want)
+		}
+		sharer.ends("UPDATE rows SET v = v + 1 WHERE id = 1; COMMIT", "")
+	}
+}
+
+func TestOneStatementSharesTheKeysOfManyBusyRows(t *testing.T) {
+	n := nodeWithRows(t)
+	defer keepRunning(t, []*testNode{n}, "UPDATE rows SET v = v + 1 WHERE id = (SELECT (random() * 100)::int)")()
+	n.openSession("BEGIN", "SELECT (SELECT v FROM rows WHERE id = g FOR KEY SHARE) FROM generate_series(1, 100) g", "COMMIT")
+}
