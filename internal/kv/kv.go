@@ -377,4 +377,5 @@ type Op struct {
 	Row     []byte         // result
 	Written base.Timestamp // result of Get: as in Pair
 	Done    bool           // result: false only for a Lock that was skipped or of no use, or a Delta that was not made
+	First   bool           // result of a Lock that does not wait: nothing else rests on its lock, so the caller may Unlock it
 }

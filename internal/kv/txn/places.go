@@ -125,7 +125,9 @@ func (t *Txn) noteClaims(ops []kv.Op) {
 	before := len(t.claims.rows)
 	for i := range ops {
 		if op := &ops[i]; op.Done && (op.Kind == kv.Lock || op.Kind == kv.Delta && op.Delta.Writes()) {
-			t.WillLock(op.Key)
+			e := t.buf.Entry(op.Key)
+			op.First = op.Wait != kv.Wait && e.Claim == 0 && !e.Shared
+			t.claims.add(e)
 		}
 	}
 	added := t.claims.rows[before:]

@@ -32,3 +32,31 @@ func TestOneStatementSharesTheKeysOfManyBusyRows(t *testing.T) {
 	defer keepRunning(t, []*testNode{n}, "UPDATE rows SET v = v + 1 WHERE id = (SELECT (random() * 100)::int)")()
 	n.openSession("BEGIN", "SELECT (SELECT v FROM rows WHERE id = g FOR KEY SHARE) FROM generate_series(1, 100) g", "COMMIT")
 }
+
+func TestSkipLockedLeavesARowWithASharedKeyUnlocked(t *testing.T) {
+	const probe = "SELECT FROM rows WHERE id = 1 FOR NO KEY UPDATE"
+	n := nodeWithRows(t)
+	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR KEY SHARE")
+	worker, payer := n.openSession(), n.openSession("SET lock_timeout = '20s'")
+	for claim, want := range map[string]string{
+		"SELECT FROM rows WHERE id < 3 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED": "SELECT 1",
+		"SELECT FROM rows ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED":              "SELECT 1",
+		"SELECT FROM rows WHERE id = 1 FOR UPDATE SKIP LOCKED":                     "SELECT 0",
+		"SELECT FROM rows WHERE id IN (1, 2) FOR UPDATE SKIP LOCKED":               "SELECT 1",
+		"SELECT FROM rows WHERE id = 1 FOR UPDATE NOWAIT":                          "55P03",
+	} {
+		// A plan's second run reads spare rows. A lock from before the claim must stay.
+		for _, before := range []string{"", "", probe} {
+			worker.ends("BEGIN; "+before+"; SAVEPOINT s", "")
+			if got := <-worker.later(claim); got != want {
+				t.Fatalf("%s gave %s", claim, got)
+			}
+			if before == "" {
+				payer.ends(probe, "")
+			} else {
+				payer.ends(probe+" NOWAIT", "55P03")
+			}
+			worker.ends("ROLLBACK", "")
+		}
+	}
+}

@@ -49,19 +49,3 @@ func TestAnUndoneWriteHoldsUpNoLockTable(t *testing.T) {
 	locker.ends("ROLLBACK; RESET lock_timeout", "")
 	locker.ends(lock, "")
 }
-
-func TestSkipLockedLeavesARowWithASharedKeyUnlocked(t *testing.T) {
-	const pay = "UPDATE rows SET v = v + 1 WHERE id = 1"
-	n := nodeWithRows(t)
-	sharer := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR KEY SHARE")
-	worker := n.openSession("BEGIN")
-	if id := worker.integer("SELECT id FROM rows ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"); id != 2 {
-		t.Fatalf("the worker claimed row %d", id)
-	}
-	sharer.ends("COMMIT", "")
-	payer := n.openSession("SET lock_timeout = '500ms'")
-	expectKnownAnswer(t, "TP6", <-payer.later(pay), "UPDATE 1", "55P03")
-	worker.ends("ROLLBACK", "")
-	payer.ends("RESET lock_timeout", "")
-	payer.ends(pay, "")
-}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"errors"
 	"slices"
 
 	"regionfast/internal/base"
@@ -71,13 +72,24 @@ func (c *Context) lockKeysOf(rows []kv.Op, tables ...*catalog.Table) error {
 			of = append(of, i)
 		}
 	}
-	if err := c.do(keys); err != nil {
+	err := c.do(keys)
+	if err != nil && !errors.Is(err, kv.ErrLocked) {
 		return err
 	}
 	for i, row := range of {
-		rows[row].Done = keys[i].Done
+		if err != nil || !keys[i].Done {
+			c.passOver(&rows[row])
+		}
 	}
-	return nil
+	return err
+}
+
+// passOver follows the lock of a row that is skipped after all. It gives that back, unless the transaction had it before.
+func (c *Context) passOver(op *kv.Op) {
+	if op.First {
+		c.Session.Txn().Unlock(op.Key)
+	}
+	op.Done, op.First = false, false
 }
 
 // shareKeys is lock for FOR KEY SHARE.

@@ -197,7 +197,7 @@ func (r *rowLocker) lockSome(ops []kv.Op) (int, error) {
 	}
 	for i := range ops[:end] {
 		answer := answers[ops[i].Key]
-		ops[i].Done, ops[i].Row = answer.Done, answer.Row
+		ops[i].Done, ops[i].Row, ops[i].First = answer.Done, answer.Row, answer.First
 	}
 	return end, err
 }

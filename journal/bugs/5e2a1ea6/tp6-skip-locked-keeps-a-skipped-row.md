@@ -1,6 +1,6 @@
 # TP6. SKIP LOCKED keeps the lock of a row that it has skipped
 
-Status: open. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of KB24](kb24-locks-keep-too-few-out.md).
+Status: fixed. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of KB24](kb24-locks-keep-too-few-out.md).
 
 **Promise.** A claim locks a row that it does not return for one round trip at most.
 
@@ -9,4 +9,8 @@ and other workers skip that row. It does not wait in PostgreSQL, or if A has use
 
 **Cause** (read). `lockKeysOf` counts the row as skipped if its key is, but does not give back the row's own lock.
 
-**Test.** `TestSkipLockedLeavesARowWithASharedKeyUnlocked` in `server/node` is expected to fail.
+**Fix.** It gives the row's lock back, unless the transaction had a claim on that row before. So does a `NOWAIT` that fails at the key.
+
+**Cost.** One message for each such row, for which nobody waits.
+
+**Test.** `TestSkipLockedLeavesARowWithASharedKeyUnlocked` in `server/node`.
