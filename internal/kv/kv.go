@@ -254,6 +254,8 @@ type Txn interface {
 	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
 	// Retain follows Share. The transaction commits its writes only if it has kept those locks, whether or not it draws.
 	Retain(keys []base.Key)
+	// Unshare gives up a shared lock on which nothing rests any more, whether or not it has been retained or drawn under.
+	Unshare(key base.Key)
 	// LockedBy is Share with SkipLocked, but returns the ID of a transaction that has the lock of each row that it skips.
 	LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error)
 

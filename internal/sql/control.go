@@ -93,7 +93,7 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	}
 	t.savepoints = t.savepoints[:i+1]
 	t.failed = false
-	if err := s.returnTo(t.savepoints[i]); err != nil {
+	if err := s.rollBackTo(t.savepoints[i]); err != nil {
 		return "", err
 	}
 	return "ROLLBACK", s.reopenSequences(s.mayYetMove)
@@ -102,12 +102,18 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 func (s *Session) savepoint(name string) savepoint {
 	t := &s.txn
 	point := savepoint{name: name, catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
-		settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing,
+		settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing, uses: s.locks.MarkUses(),
 		advisory: s.locks.Mark(), notified: t.outbox.Len(), listens: t.listens, positions: maps.Clone(t.positions)}
 	if t.kv != nil { // or else zero, which is before any write
 		point.writes = t.kv.Savepoint()
 	}
 	return point
+}
+
+// rollBackTo is returnTo for work that is given up, and not just run again.
+func (s *Session) rollBackTo(point savepoint) error {
+	s.locks.UndoUses(point.uses)
+	return s.returnTo(point)
 }
 
 func (s *Session) returnTo(point savepoint) error {

@@ -283,7 +283,7 @@ func (h host) Mark() (undo func() error, release func(), bytes int) {
 				h.closePortal(name)
 			}
 		}
-		if err := h.returnTo(point); err != nil {
+		if err := h.rollBackTo(point); err != nil {
 			return err
 		}
 		return h.reopenSequences(func(closed *catalog.Table) bool {

@@ -96,6 +96,7 @@ type savepoint struct {
 	deferred      []exec.DeferredCheck
 	timing        []timing
 	advisory      int // how many advisory locks the transaction held
+	uses          ordering.UseMark
 	notified      int // the length of the outbox
 	listens       []notify.Change
 	positions     map[base.Key]ownPosition
@@ -517,7 +518,9 @@ func (s *Session) spoil() {
 		if s.txn.savepoints == nil {
 			s.release() // so that others do not wait for the client's ROLLBACK
 		} else {
-			s.locks.KeepAdvisory(s.txn.savepoints[len(s.txn.savepoints)-1].advisory)
+			latest := &s.txn.savepoints[len(s.txn.savepoints)-1]
+			s.locks.UndoUses(latest.uses)
+			s.locks.KeepAdvisory(latest.advisory)
 		}
 	}
 }

@@ -541,6 +541,8 @@ func (t *txn) Foresee(context.Context, kv.IndexedRows) error { return nil }
 
 func (t *txn) Retain([]base.Key) {}
 
+func (t *txn) Unshare(base.Key) {}
+
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {
 	return max(t.snapshot, t.lockedUntil), nil
 }

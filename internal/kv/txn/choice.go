@@ -46,7 +46,7 @@ func (t *Txn) choose(ctx context.Context, ops []kv.Op) error {
 				c.Rows--
 			} else if op.Done {
 				t.Unlock(op.Key)
-				t.unshare(op.Key)
+				t.Unshare(op.Key)
 				op.Row = nil
 				op.Done = false
 			} else {

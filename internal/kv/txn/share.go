@@ -126,10 +126,10 @@ func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed b
 	return changed, err
 }
 
-// unshare gives back a shared lock that has just been taken, if the key has one.
-func (t *Txn) unshare(key base.Key) {
+// Unshare is as in kv.Txn.
+func (t *Txn) Unshare(key base.Key) {
 	if e := t.buf.Entry(key); e.Shared {
-		e.Shared = false
+		e.Shared, e.Retained, e.MustRetain = false, false, false
 		t.shares.sinceDraw = slices.DeleteFunc(t.shares.sinceDraw, func(other *buffer.Entry) bool { return other == e })
 		t.giveBack(key)
 	}

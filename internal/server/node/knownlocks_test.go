@@ -38,14 +38,3 @@ func TestAWriterLocksItsTableAheadOfALockerThatWaitsForIt(t *testing.T) {
 		t.Errorf("the locker got %s", got)
 	}
 }
-
-func TestAnUndoneWriteHoldsUpNoLockTable(t *testing.T) {
-	const lock = "BEGIN; LOCK rows IN SHARE MODE"
-	n := nodeWithRows(t)
-	writer := n.openSession("BEGIN", "SAVEPOINT s", "INSERT INTO rows VALUES (-1, 0)", "ROLLBACK TO s")
-	locker := n.openSession("SET lock_timeout = '500ms'")
-	expectKnownAnswer(t, "TP5", <-locker.later(lock), "LOCK TABLE", "55P03")
-	writer.ends("ROLLBACK", "")
-	locker.ends("ROLLBACK; RESET lock_timeout", "")
-	locker.ends(lock, "")
-}

@@ -27,10 +27,12 @@ type Muster struct {
 type users struct {
 	mu       sync.Mutex
 	arrivals []arrival
+	count    int // of all that there have been
 }
 
 // arrival is one use of one table.
 type arrival struct {
+	number   int // of those before it
 	table    catalog.ID
 	use      Use
 	mustered bool // it is not of a provisional run, which can be run again unseen
@@ -66,7 +68,8 @@ func (l *Locks) arrive(table catalog.ID, use Use) {
 	mustered := !l.env.Provisional() && l.env.Member() == nil
 	l.users.mu.Lock()
 	defer l.users.mu.Unlock()
-	l.users.arrivals = append(l.users.arrivals, arrival{table: table, use: use, mustered: mustered})
+	l.users.arrivals = append(l.users.arrivals, arrival{number: l.users.count, table: table, use: use, mustered: mustered})
+	l.users.count++
 }
 
 func (u *users) leave(table catalog.ID, use Use) {

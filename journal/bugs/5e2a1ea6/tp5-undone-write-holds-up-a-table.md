@@ -1,6 +1,6 @@
 # TP5. LOCK TABLE waits for a write that ROLLBACK TO has undone
 
-Status: open. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of KB24](kb24-locks-keep-too-few-out.md).
+Status: fixed. An independent test of the fixes of locks, sequences and queries found it. It came with [the fix of KB24](kb24-locks-keep-too-few-out.md).
 
 **Promise.** Locks keep out those that they keep out in PostgreSQL. `ROLLBACK TO` is said to keep only the locks of rows.
 
@@ -9,4 +9,9 @@ and payments to any row of the table wait behind it. Nobody waits for the first 
 
 **Cause** (read). A return to a savepoint leaves `users.arrivals` as it is.
 
-**Test.** `TestAnUndoneWriteHoldsUpNoLockTable` in `server/node` is expected to fail.
+**Fix.** A return to a savepoint, an error after one, and a routine's exception handler end the uses of tables that have begun since (`sql/ordering/undo.go`).
+That covers the gates too. Or else the locker would wait for the share of a closed one, and its closing would fail the other's commit.
+
+**Cost.** Each statement notes four more numbers.
+
+**Test.** `TestAnUndoneWriteHoldsUpNoLockTable` and `TestAWriteBeforeOrAfterAnUndoneOneHoldsUpLockTable` in `server/node`.

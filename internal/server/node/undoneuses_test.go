@@ -1,0 +1,47 @@
+package node
+
+import "testing"
+
+const undoneInsert = "SAVEPOINT s; INSERT INTO rows VALUES (-1, 0); ROLLBACK TO s"
+
+func TestAnUndoneWriteHoldsUpNoLockTable(t *testing.T) {
+	n := nodeWithRows(t)
+	n.run("CREATE TABLE notes (id serial)")
+	writer, locker := n.openSession(), n.openSession("SET lock_timeout = '20s'")
+	for _, c := range []struct{ undone, code string }{
+		{undoneInsert, ""}, // at an open gate
+		{undoneInsert, ""}, // at a closed one
+		{"SELECT count(*) FROM rows; ROLLBACK TO first", ""},
+		{"INSERT INTO rows VALUES (-nextval('notes_id_seq'), 0); ROLLBACK TO first", ""},
+		{"INSERT INTO rows VALUES (1, 0)", "23505"},
+		{"DO $$BEGIN INSERT INTO rows VALUES (1, 0); EXCEPTION WHEN unique_violation THEN NULL; END$$", ""},
+		{"INSERT INTO rows VALUES (-1, 0); LOCK rows; ROLLBACK TO first", ""},
+		{"INSERT INTO rows VALUES (-1, 0); SAVEPOINT s; LOCK rows; ROLLBACK TO s; ROLLBACK TO first", ""},
+	} {
+		t.Log(c.undone)
+		writer.ends("BEGIN; INSERT INTO notes DEFAULT VALUES; SAVEPOINT first", "")
+		writer.ends(c.undone, c.code)
+		locker.ends("BEGIN; LOCK rows", "")
+		writer.ends("ROLLBACK TO first; COMMIT", "")
+		locker.ends("COMMIT", "")
+	}
+}
+
+func TestAWriteBeforeOrAfterAnUndoneOneHoldsUpLockTable(t *testing.T) {
+	const insert = "INSERT INTO rows VALUES (-2, 0)"
+	n := nodeWithRows(t)
+	writer, locker := n.openSession(), n.openSession()
+	for _, writes := range []string{insert + ";" + undoneInsert, undoneInsert + ";" + insert} {
+		writer.ends("BEGIN;"+writes, "")
+		locker.ends("BEGIN; LOCK rows IN SHARE MODE NOWAIT", "55P03")
+		locker.ends("ROLLBACK", "")
+		writer.ends("ROLLBACK", "")
+	}
+	for range 2 { // at an open gate, and at a closed one
+		writer.ends("BEGIN;"+undoneInsert, "")
+		locker.ends("BEGIN; LOCK rows IN SHARE MODE", "")
+		writer.ends("SET LOCAL lock_timeout = 100;"+insert, "55P03")
+		locker.ends("COMMIT", "")
+		writer.ends("ROLLBACK", "")
+	}
+}
