@@ -47,6 +47,7 @@ func TestSkipLockedLeavesARowWithASharedKeyUnlocked(t *testing.T) {
 	} {
 		// A plan's second run reads spare rows. A lock from before the claim must stay.
 		for _, before := range []string{"", "", probe} {
+			t.Log(before, claim)
 			worker.ends("BEGIN; "+before+"; SAVEPOINT s", "")
 			if got := <-worker.later(claim); got != want {
 				t.Fatalf("%s gave %s", claim, got)
