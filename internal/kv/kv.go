@@ -264,6 +264,9 @@ type Txn interface {
 	// ID is zero until the transaction has asked for a lock, or tried to commit.
 	ID() base.TxnID
 
+	// SetCourtesy holds for the transaction's waits for locks, until it is called again.
+	SetCourtesy(Courtesy)
+
 	// Unlock gives up the lock of a key that the transaction has not written, and forgets what that lock showed.
 	Unlock(key base.Key)
 

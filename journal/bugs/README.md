@@ -33,8 +33,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [TP2. A LOCK TABLE that waits fails a payment with a deadlock](5e2a1ea6/tp2-lock-table-deadlocks-payments.md) (open)
-- [TP4. A writer's own LOCK TABLE lets another locker fail it](5e2a1ea6/tp4-own-lock-forgets-a-writer.md) (open)
 - [TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md) (open)
 - [TU1. A later transaction of a batch drops the wait for an earlier one's number](5e2a1ea6/tu1-later-commit-drops-the-wait.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
@@ -117,6 +115,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TP3. FOR KEY SHARE waits for a change of a key, and then returns the old key](5e2a1ea6/tp3-key-share-returns-the-old-row.md)
 - [TP6. SKIP LOCKED keeps the lock of a row that it has skipped](5e2a1ea6/tp6-skip-locked-keeps-a-skipped-row.md)
 - [TP5. LOCK TABLE waits for a write that ROLLBACK TO has undone](5e2a1ea6/tp5-undone-write-holds-up-a-table.md)
+- [TP2. A LOCK TABLE that waits fails a payment with a deadlock](5e2a1ea6/tp2-lock-table-deadlocks-payments.md)
+- [TP4. A writer's own LOCK TABLE lets another locker fail it](5e2a1ea6/tp4-own-lock-forgets-a-writer.md)
 - [TJ1. Old idempotency keys could not be deleted in batches](5e2a1ea6/tj1-keys-pass-no-gate.md)
 - [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md)
 - [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)

@@ -543,6 +543,8 @@ func (t *txn) Retain([]base.Key) {}
 
 func (t *txn) Unshare(base.Key) {}
 
+func (t *txn) SetCourtesy(kv.Courtesy) {}
+
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {
 	return max(t.snapshot, t.lockedUntil), nil
 }

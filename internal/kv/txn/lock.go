@@ -34,6 +34,7 @@ type lockState struct {
 	endedHolders int                         // that it has found to have ended
 	justWaited   bool
 
+	courtesy     kv.Courtesy
 	hasExclusive bool          // it has been granted an exclusive lock
 	insists      bool          // it is a recall whose members starve, and so leaves a deadlock to the youngest in it
 	quietUntil   time.Duration // before which it takes no part in the search for deadlocks

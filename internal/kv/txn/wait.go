@@ -85,12 +85,28 @@ func (t *Txn) waitForLocks(
 	} else if err == kv.ErrDeadlock {
 		c.deadlocks.Add(1)
 	}
+	if t.locks.courtesy != kv.StandsFirm && (err == waits.ErrWithdrawn || err == waits.ErrRelents) {
+		return kv.ErrMadeWay
+	}
 	return err
+}
+
+// SetCourtesy is as in kv.Txn.
+func (t *Txn) SetCourtesy(courtesy kv.Courtesy) {
+	if courtesy == kv.HasMadeWay {
+		t.locks.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
+		courtesy = kv.StandsFirm
+	}
+	t.locks.courtesy = courtesy
 }
 
 // remedy returns what the transaction could do about a deadlock through the holders that a reply names.
 func (t *Txn) remedy(w waiter, share rpc.Footprint, reply *rpc.Reply) rpc.Remedy {
 	switch {
+	case t.locks.courtesy == kv.MakesWayFirst:
+		return rpc.Withdraw
+	case t.locks.courtesy == kv.MakesWayLast:
+		return rpc.Relent
 	case t.locks.insists && !reply.Shared:
 		return rpc.Prevail
 	case w.canWithdraw(reply.Key) && !t.locks.insists:

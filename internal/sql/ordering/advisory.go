@@ -30,6 +30,11 @@ type advisoryLock struct {
 
 // LockAdvisory takes a lock for the transaction or for the session. Unless it waits, it may report false.
 func (l *Locks) LockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
+	return l.lockAdvisory(key, forTxn, wait, kv.StandsFirm)
+}
+
+// lockAdvisory takes a courtesy too, which is only for a gate.
+func (l *Locks) lockAdvisory(key base.Key, forTxn, wait bool, courtesy kv.Courtesy) (bool, error) {
 	lock := l.advisory[key]
 	l.env.EndDrawing()
 	if !forTxn {
@@ -59,7 +64,9 @@ func (l *Locks) LockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 		}
 		var err error
 		if catalog.Gates.Contains(key) { // it has no token, since the table's other lock comes first
+			txn.SetCourtesy(courtesy)
 			err = txn.Do(l.env.Context(), []kv.Op{op})
+			txn.SetCourtesy(kv.StandsFirm)
 		} else if forTxn {
 			err = l.lockForTransaction(txn, op)
 		} else {

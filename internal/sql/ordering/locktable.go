@@ -23,20 +23,40 @@ func ErrTableLocked(table *catalog.Table) error {
 }
 
 // LockTables is LOCK TABLE in a mode from ShareUpdateExclusive up. Any stronger one closes the gates too.
+//
+// In PostgreSQL a locker that waits holds nothing yet, and a user of the table that wants to lock it goes ahead. Here it has
+// the table's first locks by then. So in a deadlock it gives those back, waits for the users without them, and starts again.
+// A deadlock through that wait is a real one.
 func (l *Locks) LockTables(tables []*catalog.Table, mode int32, wait bool) error {
-	return l.lockTables(tables, mode, wait, keptOutBy(mode))
+	const maxCourtesies = 8 // it may be making way for a sharer of the gate that no muster finds
+	use, mark := keptOutBy(mode), l.Mark()
+	for range maxCourtesies {
+		err := l.lockTables(tables, mode, wait, use, kv.MakesWayLast)
+		if !errors.Is(err, kv.ErrMadeWay) {
+			return err
+		}
+		l.KeepAdvisory(mark)
+		var ids []catalog.ID
+		for _, table := range tables {
+			ids = append(ids, table.ID)
+		}
+		if err := l.awaitStandIns(l.muster(ids, use), kv.HasMadeWay); err != nil {
+			return err
+		}
+	}
+	return l.lockTables(tables, mode, wait, use, kv.StandsFirm)
 }
 
 // LockAtOnce is LockTables for a job that has not asked for the lock. It refuses the writers under way, since in PostgreSQL
 // an idle one would not hold it up.
 func (l *Locks) LockAtOnce(tables []*catalog.Table, mode int32) error {
-	return l.lockTables(tables, mode, true, 0)
+	return l.lockTables(tables, mode, true, 0, kv.StandsFirm)
 }
 
 // lockTables waits for the transactions under way with some use, unless that is zero.
-func (l *Locks) lockTables(tables []*catalog.Table, mode int32, wait bool, awaited Use) error {
-	lock := func(table *catalog.Table, key base.Key) error {
-		got, err := l.LockAdvisory(key, true, wait)
+func (l *Locks) lockTables(tables []*catalog.Table, mode int32, wait bool, awaited Use, courtesy kv.Courtesy) error {
+	lock := func(table *catalog.Table, key base.Key, courtesy kv.Courtesy) error {
+		got, err := l.lockAdvisory(key, true, wait, courtesy)
 		if err == nil && !got {
 			return ErrTableLocked(table)
 		}
@@ -60,21 +80,19 @@ func (l *Locks) lockTables(tables []*catalog.Table, mode int32, wait bool, await
 		}
 	}
 	for _, table := range tables {
-		// A locker that came first must not wait for this one, which would be a deadlock that PostgreSQL avoids.
-		l.users.leaveIf(func(a arrival) bool { return a.table == table.ID && a.use <= Writes })
-		if err := lock(table, catalog.LockKey(table.ID)); err != nil {
+		if err := lock(table, catalog.LockKey(table.ID), kv.StandsFirm); err != nil {
 			return err
 		}
 		l.noteTableLock(table, mode)
 	}
 	if awaited != 0 && slices.ContainsFunc(ids, func(id catalog.ID) bool { return !l.keepsOut(id, awaited) }) {
-		if got, err := l.closeTurnstiles(ids, slices.Min(closings), awaited, wait); !got {
+		if got, err := l.closeTurnstiles(ids, slices.Min(closings), awaited, wait, courtesy); !got {
 			return cmp.Or(err, ErrTableLocked(tables[0]))
 		}
 	}
 	for _, table := range tables {
 		if gated[table.ID] {
-			if err := lock(table, catalog.GateKey(table.ID)); err != nil {
+			if err := lock(table, catalog.GateKey(table.ID), courtesy); err != nil {
 				return err
 			}
 			l.passages.noteGateLock(catalog.GateKey(table.ID))

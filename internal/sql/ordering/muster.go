@@ -138,17 +138,32 @@ func (l *Locks) muster(tables []catalog.ID, use Use) []string {
 	return l.node.sessions.Muster(l.env.Context(), Muster{Tables: tables, Use: use, Asker: l.env.ID()})
 }
 
-// awaitUsers reports whether the transactions under way that use some tables have ended.
-func (l *Locks) awaitUsers(tables []catalog.ID, use Use, wait bool) (bool, error) {
-	var ops []kv.Op
-	for _, name := range l.muster(tables, use) {
-		ops = append(ops, kv.Op{Kind: kv.Lock, Key: standInKey(name)})
+// awaitUsers reports whether the transactions under way that use some tables have ended. Others may have gone ahead of the
+// locker while it waited, so it then musters again.
+func (l *Locks) awaitUsers(tables []catalog.ID, use Use, wait bool, courtesy kv.Courtesy) (bool, error) {
+	const maxMusters = 32        // if the turnstile's lock has been lost, new users come for ever
+	awaited := map[string]bool{} // a schema change takes their locks away, and they go on
+	for range maxMusters {
+		names := slices.DeleteFunc(l.muster(tables, use), func(name string) bool { return awaited[name] })
+		if err := l.env.Context().Err(); len(names) == 0 || !wait || err != nil {
+			return len(names) == 0 && err == nil, err
+		} else if err := l.awaitStandIns(names, courtesy); err != nil {
+			return false, err
+		}
+		for _, name := range names {
+			awaited[name] = true
+		}
 	}
-	if err := l.env.Context().Err(); ops == nil || !wait || err != nil {
-		return ops == nil && err == nil, err
+	return true, nil
+}
+
+func (l *Locks) awaitStandIns(names []string, courtesy kv.Courtesy) error {
+	var ops []kv.Op
+	for _, name := range names {
+		ops = append(ops, kv.Op{Kind: kv.Lock, Key: standInKey(name)})
 	}
 	txn := l.env.Sibling()
 	defer txn.Rollback()
-	err := txn.Do(l.env.Context(), ops)
-	return err == nil, err
+	txn.SetCourtesy(courtesy)
+	return txn.Do(l.env.Context(), ops)
 }

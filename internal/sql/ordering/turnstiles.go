@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"errors"
 	"slices"
 
 	"regionfast/internal/base"
@@ -104,7 +105,7 @@ func (l *Locks) passTurnstiles(table catalog.ID, use Use, policy kv.WaitPolicy) 
 		keys = append(keys, catalog.GateKey(p.table))
 	}
 	l.users.leave(table, use)
-	return l.whileSharing(keys, policy, func() error {
+	err = l.whileSharing(keys, policy, kv.MakesWayFirst, func() error {
 		l.arrive(table, use)
 		now, err := l.node.lease.Now(l.env.Context())
 		if err != nil {
@@ -113,6 +114,14 @@ func (l *Locks) passTurnstiles(table catalog.ID, use Use, policy kv.WaitPolicy) 
 		for _, p := range closed {
 			l.node.gates.open(p, now)
 		}
+		return nil
+	})
+	if !errors.Is(err, kv.ErrMadeWay) {
+		return err
+	}
+	// The locker waits for this transaction. Unless it has got as far as the gate, this one goes ahead, as in PostgreSQL.
+	return l.whileSharing([]base.Key{catalog.GateKey(table)}, policy, kv.StandsFirm, func() error {
+		l.arrive(table, use)
 		return nil
 	})
 }
@@ -141,10 +150,11 @@ func (l *Locks) closedTurnstiles(table catalog.ID, use Use) (closed []Passage, _
 }
 
 // whileSharing waits until nobody has some gates or turnstiles locked, and keeps it so while then runs.
-func (l *Locks) whileSharing(keys []base.Key, policy kv.WaitPolicy, then func() error) error {
+func (l *Locks) whileSharing(keys []base.Key, policy kv.WaitPolicy, courtesy kv.Courtesy, then func() error) error {
 	l.env.EndDrawing()
 	txn := l.env.Sibling()
 	defer txn.Rollback()
+	txn.SetCourtesy(courtesy)
 	if _, err := txn.Share(l.env.Context(), keys, policy); err != nil {
 		return err
 	}
@@ -180,12 +190,14 @@ func (l *Locks) AwaitLockers(tables []*catalog.Table, suitsShare bool) error {
 	if keys == nil {
 		return nil
 	}
-	return l.whileSharing(keys, kv.Wait, func() error { return nil })
+	return l.whileSharing(keys, kv.Wait, kv.StandsFirm, func() error { return nil })
 }
 
 // closeTurnstiles keeps a use out of some tables that the transaction has locked, and waits for those under way.
 // All their gates have been closed at some timestamp, or since.
-func (l *Locks) closeTurnstiles(tables []catalog.ID, closedAt base.Timestamp, use Use, wait bool) (got bool, _ error) {
+func (l *Locks) closeTurnstiles(
+	tables []catalog.ID, closedAt base.Timestamp, use Use, wait bool, courtesy kv.Courtesy,
+) (got bool, _ error) {
 	ctx := l.env.Context()
 	now, err := l.node.lease.Now(ctx)
 	if err != nil {
@@ -210,5 +222,5 @@ func (l *Locks) closeTurnstiles(tables []catalog.ID, closedAt base.Timestamp, us
 	if err != nil {
 		return false, err
 	}
-	return l.awaitUsers(tables, use, wait)
+	return l.awaitUsers(tables, use, wait, courtesy)
 }

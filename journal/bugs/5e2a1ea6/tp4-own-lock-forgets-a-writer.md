@@ -1,6 +1,6 @@
 # TP4. A writer's own LOCK TABLE lets another locker fail it
 
-Status: open. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too.
+Status: fixed. An independent test of the fixes of locks, sequences and queries found it. 5e2a1ea6 has it too.
 
 **Promise.** `LOCK TABLE` waits for the writers under way, as in PostgreSQL.
 
@@ -9,4 +9,10 @@ Both commit in PostgreSQL. Nor does a locker wait for a writer whose `LOCK TABLE
 
 **Cause** (read). `lockTables` forgets the transaction's uses of the table before it has the lock, and never restores them.
 
-**Test.** `TestAWriterLocksItsTableAheadOfALockerThatWaitsForIt` in `server/node` is expected to fail. It does not cover the failed `NOWAIT`.
+**Fix.** The uses stay. In the deadlock that follows, B gives back what its statement has locked, waits for the users with nothing in hand, and starts again.
+Two writers that both lock their table now get a `40P01`, as in PostgreSQL, and not a `40001`.
+
+**Cost.** A waits for about a second. Writers that had queued behind B can get in meanwhile, and A then waits for them too, as it would have without B.
+B keeps a lock on the table from an earlier statement, so then the deadlock stands even if the modes would suit each other in PostgreSQL.
+
+**Test.** `TestAWriterLocksItsTableAheadOfALockerThatWaitsForIt`, `TestALockerWaitsForAWriterWhoseOwnLockTableHasFailed` and `TestRealDeadlocksThroughLockTableAreFound` in `server/node`.

@@ -191,7 +191,7 @@ func (p *Participant) overtake(request *Request) {
 func (p *Participant) revokeSharers(q *Request) {
 	for i := range q.Items {
 		if it := &q.Items[i]; it.Mode == rpc.Write || it.Key == q.blockedOn.Key {
-			p.table.RevokeShared(it.Key, q.Owner)
+			p.table.RevokeShared(it, q.Owner)
 		}
 	}
 }

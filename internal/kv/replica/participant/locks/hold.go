@@ -287,15 +287,15 @@ func (t *Table) Revoke(key base.Key, except base.TxnID) {
 	t.tidy(s)
 }
 
-// RevokeShared drops the shared locks that others hold on a key. Their owners have not seen the row, so they lose
-// nothing but their room in the escrow, and queue again when they commit.
-func (t *Table) RevokeShared(key base.Key, except base.TxnID) {
-	s, ok := t.keyStates.Get(key)
+// RevokeShared drops the shared locks of others that are in an item's way. Their owners have not seen the row, so they lose
+// nothing but their room in the escrow, and queue again when they commit. Two that change nothing suit each other.
+func (t *Table) RevokeShared(it *rpc.Item, except base.TxnID) {
+	s, ok := t.keyStates.Get(it.Key)
 	if !ok {
 		return
 	}
 	for _, c := range slices.Clone(s.held) {
-		if c.Mode == rpc.Delta && c.owner != except {
+		if c.Mode == rpc.Delta && c.owner != except && (c.Writes() || !it.OnlyShares()) {
 			t.drop(c)
 		}
 	}
