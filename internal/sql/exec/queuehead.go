@@ -163,8 +163,13 @@ func (a *candidates) confirm(
 // emitAll emits rows that have been locked.
 func (a *candidates) emitAll(s *Scan, locked []kv.Op) error {
 	r := a.of
+	if r.OfKeys {
+		if err := r.c.lockKeysOf(locked, r.Tables...); err != nil {
+			return err
+		}
+	}
 	for _, op := range locked {
-		if r.c.writes.touched(op.Key) {
+		if !op.Done || r.c.writes.touched(op.Key) {
 			continue
 		}
 		if _, err := s.load(r.c, op.Key, op.Row); err != nil {

@@ -11,6 +11,8 @@ and other workers skip that row. It does not wait in PostgreSQL, or if A has use
 
 **Fix.** It gives the row's lock back, unless the transaction had a claim on that row before. So does a `NOWAIT` that fails at the key.
 
-**Cost.** One message for each such row, for which nobody waits.
+**Same mistake.** The new test showed that the fast path for a busy queue locked no keys at all. From a plan's second run on, `FOR UPDATE SKIP LOCKED` returned a row that another held `FOR KEY SHARE`.
+
+**Cost.** One message for each such row, for which nobody waits. A claim from a busy queue takes a second trip if its table has ever seen `FOR KEY SHARE`.
 
 **Test.** `TestSkipLockedLeavesARowWithASharedKeyUnlocked` in `server/node`.
