@@ -27,8 +27,9 @@ var recordSchedules = flag.String("record-schedules", "", "record the schedules'
 
 const (
 	schedulesFile            = "testdata/schedules.txt"
-	schedules, scheduleSteps = 20, 24
+	schedules, scheduleSteps = 26, 24
 	firstWithTables          = 12 // from this seed on there are tableStatements, and every other schedule has two sessions
+	firstWithUndoing         = 20 // from this one on there are only undoingStatements
 	waited                   = "55P03"
 )
 
@@ -52,6 +53,20 @@ var tableStatements = []string{
 	"SELECT %d FROM lock_in('slots', 'EXCLUSIVE')",
 }
 
+// undoingStatements give some of their locks back, or wait for such locks. All three sessions have transactions open and
+// never commit, since SKIP LOCKED may skip a row for a moment after a commit.
+var undoingStatements = []string{
+	"SELECT id FROM parents WHERE id = %d FOR KEY SHARE",
+	"SELECT id FROM parents WHERE id = %d FOR NO KEY UPDATE",
+	"SELECT count(*) FROM (SELECT FROM parents WHERE id = %d FOR UPDATE SKIP LOCKED) got",
+	"SELECT coalesce((SELECT id FROM parents WHERE id >= %d ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED), -1)",
+	"INSERT INTO notes VALUES (%d) RETURNING v",
+	"SELECT undone('INSERT INTO notes VALUES (%d)')",
+	"SELECT undone('INSERT INTO notes VALUES (%d); LOCK notes')",
+	"SELECT undone('SELECT %d FROM notes')",
+	"SELECT %d FROM lock_in('notes', 'SHARE ROW EXCLUSIVE')",
+}
+
 // playSchedule returns a line for each step. Only a step that is expected to wait has a timeout, so that a slow machine
 // changes no answer.
 func playSchedule(t *testing.T, url string, seed uint64, mayWait func(step int) bool) (lines []string) {
@@ -73,13 +88,21 @@ func playSchedule(t *testing.T, url string, seed uint64, mayWait func(step int) 
 			CREATE OR REPLACE FUNCTION lock_in(name text, mode text) RETURNS int LANGUAGE plpgsql
 			AS $$BEGIN EXECUTE format('LOCK %s IN %s MODE', name, mode); RETURN 0; END$$`)
 	}
-	run(1, "BEGIN")
-	run(2, "BEGIN")
+	firstOpen, ends := 1, []string{"", "", "", "", "COMMIT", "ROLLBACK"}
+	if seed >= firstWithUndoing {
+		statements, players, firstOpen, ends[4] = undoingStatements, len(sessions), 0, ""
+		run(0, `CREATE TABLE IF NOT EXISTS notes (v int);
+			CREATE OR REPLACE FUNCTION undone(work text) RETURNS int LANGUAGE plpgsql
+			AS $$BEGIN EXECUTE work; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN 0; END$$`)
+	}
+	for who := firstOpen; who < len(sessions); who++ {
+		run(who, "BEGIN")
+	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for step := range scheduleSteps {
 		who := random.IntN(players)
 		statement := fmt.Sprintf(statements[random.IntN(len(statements))], random.IntN(3))
-		end := []string{"", "", "", "", "COMMIT", "ROLLBACK"}[random.IntN(6)]
+		end := ends[random.IntN(len(ends))]
 		run(who, "SET lock_timeout = 0")
 		if mayWait(step) {
 			run(who, "SET lock_timeout = 100")
@@ -92,15 +115,21 @@ func playSchedule(t *testing.T, url string, seed uint64, mayWait func(step int) 
 		} else {
 			ok(t, err)
 		}
-		if who != 0 && end != "" {
+		if who >= firstOpen && end != "" {
 			run(who, end)
 			run(who, "BEGIN")
 			answer += "; " + end
 		}
 		lines = append(lines, fmt.Sprintf("seed %d, session %d: %s => %s", seed, who, statement, answer))
 	}
-	run(1, "COMMIT")
-	run(2, "COMMIT")
+	for who := firstOpen; who < len(sessions); who++ {
+		run(who, "COMMIT")
+	}
+	if seed >= firstWithTables {
+		run(0, "BEGIN") // this waits until those commits have released their rows
+		run(0, "SELECT FROM parents FOR UPDATE")
+		run(0, "ROLLBACK")
+	}
 	return lines
 }
 
