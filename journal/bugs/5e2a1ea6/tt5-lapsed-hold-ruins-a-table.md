@@ -1,6 +1,6 @@
 # TT5. A table is lost if a subscription's parts outlast `change_retention`
 
-Status: open. Found by an independent test of the clients and connectors.
+Status: open. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too, where the statements wait.
 
 **Promise.** Queries see the rows from before a large transaction, and one that is interrupted is undone. The manual says that `change_retention` limits only slots and archives.
 
@@ -12,6 +12,7 @@ Status: open. Found by an independent test of the clients and connectors.
 4. Kill the node, and start it again with a sound link.
 
 Queries of `accounts` get `72000` at the end of step 3. After step 4 all its reads and writes do, and the subscription stops with "snapshot too old".
-TRUNCATE gets `55006`, and `DROP SUBSCRIPTION` waits. Only `DROP TABLE` works. By the code, the default setting does the same after 12 hours of parts and undoing.
+TRUNCATE gets `55006`, and `DROP SUBSCRIPTION` waits. Every backup fails. Only `DROP TABLE` works. That was so in two runs of two, of which one tried a backup.
+With the default setting the subscription goes on. By the code, that does the same after 12 hours of parts and undoing.
 
 **Cause (read).** `withhold` in `sql/subscription/parts.go` makes its hold `Limited`, so it lapses. That history is the only copy of the committed rows.
