@@ -14,6 +14,8 @@ type Queueing struct {
 	CanShip func() bool
 	// OneShot says that the transaction never waits for its client. While it takes locks, it is no idle holder.
 	OneShot bool
+	// Polled says that the client is rolling this run back, and keeps a mark that it has taken under its locks.
+	Polled bool
 	// Spent is the time that has gone into queues that moved, and into runs that were lost. If that and the wait which is
 	// still foreseen come to over MaxQueueing, the run ends with ErrCrowded.
 	Spent time.Duration

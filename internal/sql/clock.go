@@ -55,5 +55,18 @@ func (s *Session) orderByLocks() error {
 	if s.txn.kv == nil {
 		return nil
 	}
+	s.txn.tookMark = s.txn.locksRows
 	return s.txn.kv.ReadClock(s.env.Context)
+}
+
+// keepMarks comes before a client's ROLLBACK, with which many pollers end. No writer may then commit behind a mark that
+// the poller has taken under its lock. Only a commit would see to that for a speculative run, so the lock must be real.
+func (s *Session) keepMarks() error {
+	if t := &s.txn; t.failed || !t.tookMark || t.wrote && !t.readPosition {
+		return nil
+	} else if err := s.runner.forgoSpeculation(); err != nil {
+		return err
+	}
+	s.runner.queueing.Polled = true
+	return nil
 }

@@ -43,10 +43,11 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 	}
 	tag = "ROLLBACK"
 	if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
-		if s.runner.holdsUnvalidated() {
+		if err = s.keepMarks(); err == nil && s.runner.holdsUnvalidated() {
 			err = s.validate()
 		}
 		s.rollback()
+		s.runner.queueing.Polled = false
 	} else {
 		tag = "COMMIT"
 		err = s.commit()

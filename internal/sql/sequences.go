@@ -138,6 +138,7 @@ func (s *Session) drawInOrder(table *catalog.Table, era sequence.Era) (_ int64, 
 		return 0, err
 	}
 	txn := s.Txn() // whose commit waits for the value's time
+	s.txn.tookMark = s.txn.locksRows
 	call := sequence.Call{Pin: &s.pin, Table: table, Drawing: &s.drawing, Seen: s.locks.DrawAbove()}
 	call.Returned = s.runner.wasReturned()
 	if s.runner.isOneShot() {
@@ -335,6 +336,7 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 	} else if err := s.orderByLocks(); err != nil {
 		return 0, false, err
 	}
+	s.txn.readPosition = true
 	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table, &s.drawing)
 	s.drawing.End() // the rest of its block may lie behind that
 	return at.Last, at.Called, err

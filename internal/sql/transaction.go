@@ -31,6 +31,8 @@ type transaction struct {
 	statements    int  // that the client has run in it
 	wrote         bool
 	locksRows     bool       // it has begun a plan that writes or locks
+	tookMark      bool       // and has then drawn a value, or read the clock or a sequence's position
+	readPosition  bool       // of a sequence, at any time
 	followsCommit bool       // a procedure's COMMIT has begun it
 	usedTables    bool       // it has begun a plan that reads or writes one
 	number        int64      // for txid_current, or zero until that is called

@@ -118,7 +118,7 @@ func (c *Coordinator) leavePlaces(ctx context.Context, keys []base.Key) error {
 // transaction that way if it has written nothing.
 func (t *Txn) mayBePoller() bool {
 	queueing := t.options.Queueing
-	return !t.isOver && !t.buf.HasWrites() && queueing != nil && !queueing.OneShot
+	return !t.isOver && queueing != nil && (queueing.Polled || !queueing.OneShot && !t.buf.HasWrites())
 }
 
 // releaseAfterLeaving is leavePlaces and then a Release, for a caller that must not wait.

@@ -69,3 +69,39 @@ func TestNoRowCommitsBehindAMarkThatWasTakenUnderItsLock(t *testing.T) {
 		})
 	}
 }
+
+func TestAMarkHoldsThoughItsPollerIsSentWholeAndRollsBack(t *testing.T) {
+	const lock, update = "SELECT FROM rows WHERE id = 1 FOR UPDATE", "UPDATE rows SET v = v + 1 WHERE id = 1"
+	const clock = "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint"
+	for name, c := range map[string]struct{ lock, value, mark string }{
+		"last_value": {lock, "DEFAULT", lastEvent},
+		"shared":     {"SELECT FROM rows WHERE id = 1 FOR SHARE", "DEFAULT", lastEvent},
+		"an update":  {update, "DEFAULT", lastEvent},
+		"nextval":    {lock, "DEFAULT", nextEvent},
+		"the clock":  {lock, clock, "SELECT " + clock},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			writer := n.openSession(createEvents, "INSERT INTO events DEFAULT VALUES")
+			poller := n.openSession()
+			for range 3 {
+				before := poller.integer(lastEvent)
+				var writing sync.WaitGroup
+				writing.Go(func() {
+					writer.ends(lock+"; INSERT INTO events VALUES ("+c.value+"); "+nextEvent+
+						"; SELECT sum(i) FROM generate_series(1, 600000) i", "")
+				})
+				for poller.integer(lastEvent) < before+1 && !t.Failed() {
+				}
+				poll := "BEGIN; " + c.lock + "; " + c.mark + "; SELECT count(*) FROM events; ROLLBACK"
+				answers, err := poller.conn.PgConn().Exec(t.Context(), poll).ReadAll()
+				writing.Wait()
+				ok(t, err)
+				mark, seen := string(answers[2].Rows[0][0]), string(answers[3].Rows[0][0])
+				if missed := poller.integer("SELECT count(*) - " + seen + " FROM events WHERE id <= " + mark); missed != 0 {
+					t.Fatalf("the poller has missed %d of the events up to its mark", missed)
+				}
+			}
+		})
+	}
+}

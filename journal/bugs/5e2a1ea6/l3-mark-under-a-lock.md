@@ -16,4 +16,4 @@ reads need not hold at a commit. That happens after a ROLLBACK too, in the backg
 
 **Cost.** Such a transaction's COMMIT takes a round, where it took none, and its locks last that much longer.
 
-**Not covered.** A poller that is sent whole and ends with ROLLBACK writes no place key. This was read, and not tried.
+**A later fix.** This one missed [a poller that is sent whole and ends with ROLLBACK](sl9-poller-that-rolls-back-misses-rows.md).
