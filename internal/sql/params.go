@@ -27,7 +27,7 @@ func (s *Session) planToRun(p *portal) (*exec.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return plan, s.carryValues(p, plan)
+	return s.inKeptNotation(&p.prepared, plan), s.carryValues(p, plan)
 }
 
 // carryValues gives a portal's values the types that a plan takes them for, or fails.

@@ -314,6 +314,7 @@ func errWroteAhead() error {
 }
 
 func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
+	finish.Notation = cmp.Or(finish.Notation, new(s.env.Notation())) // it runs anew for each row
 	before := s.savepoint("").writes
 	rows, readAhead, err := s.collectAhead(first, p.values)
 	if err != nil {

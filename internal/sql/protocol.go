@@ -21,6 +21,7 @@ type prepared struct {
 	returnsRows bool
 	simple      bool // it comes from a Query, so nobody has seen its columns yet
 	checked     checkedPlan
+	notation    *keptNotation // nil unless it has literals that depend on one
 }
 
 var errTransactionFailed = sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
@@ -107,6 +108,7 @@ func (s *Session) prepare(st *statement, declared []types.OID) (p prepared, err 
 			return p, err
 		}
 		p.params = plan.Params
+		s.keepNotation(&p, plan)
 		if st.class == classQuery {
 			p.columns = plan.Columns
 			p.returnsRows = plan.ReturnsRows
@@ -226,6 +228,7 @@ func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
 	}
 	p.columns = plan.Columns
 	p.returnsRows = plan.ReturnsRows
+	s.keepNotation(p, plan)
 	return plan, nil
 }
 

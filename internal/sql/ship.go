@@ -260,7 +260,7 @@ func (s *Session) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok b
 				continue
 			}
 			p := s.preparedNamed(r.Statement)
-			if p == nil || !p.statement.isPortable() {
+			if p == nil || !p.statement.isPortable() || s.hasOtherNotation(p) {
 				return nil, nil, false
 			}
 			shipped := shippedStatement{r.Statement, p.statement.source, p.declared, p.signature()}

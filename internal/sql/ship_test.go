@@ -78,6 +78,22 @@ func TestATransactionThatGuessesWrongIsShippedIfItsStatementIsContended(t *testi
 	expectShipments(call, 1)
 }
 
+// The executor would prepare the statement again, in the session's present zone.
+func TestAStatementThatWasPreparedInAnotherZoneIsNotShipped(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE due (at timestamptz)")
+	c.send(Request{Kind: Parse, Statement: "s", SQL: "INSERT INTO due VALUES ('2024-01-02')"}, Request{Kind: Sync})
+	for zone, want := range map[string]bool{"UTC": true, "Asia/Tokyo": false} {
+		c.must("SET timezone = '" + zone + "'")
+		requests := []Request{{Kind: Bind, Statement: "s"}, {Kind: Execute}, {Kind: Sync}}
+		if _, _, packed := c.pack(c.divide(requests)); packed != want {
+			t.Errorf("in %s it may be shipped: %v", zone, packed)
+		}
+		c.steps = nil
+		c.send(requests...)
+	}
+	c.expect("SELECT count(*) FROM due WHERE at = '2024-01-02 00:00Z'", "2; SELECT 1")
+}
+
 // lonelyExecutor is a kv.Groups that runs each shipment at once, and is also its kv.Member.
 type lonelyExecutor struct {
 	absentExecutor

@@ -102,6 +102,11 @@ type Plan struct {
 	ReadsSession       bool // it ReadsPresent, and not only the time, so another session might get other results
 	ReadsStatementTime bool // it calls statement_timestamp(), or a routine or trigger whose body names that
 
+	// ReadsLiterals says that it has some whose values depend on the session. They are read by Notation, or if that is
+	// nil, by the session's as the plan begins to run.
+	ReadsLiterals bool
+	Notation      *types.Notation
+
 	// Outdated, if not nil, reports whether the statistics have changed so that another plan may be better.
 	Outdated func() bool
 
@@ -229,8 +234,9 @@ type Context struct {
 	Given []kv.Pair
 
 	slots      []types.Value
-	caches     []any         // of subqueries, CTEs and virtual tables
-	stack      []types.Value // arguments of the calls in progress
+	caches     []any          // of subqueries, CTEs and virtual tables
+	stack      []types.Value  // arguments of the calls in progress
+	notation   types.Notation // of the running plan's literals
 	scratch    []byte
 	loaded     []byte // the key and the row that are on their way to Sink
 	writes     writeSet
@@ -295,6 +301,11 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		err = c.admit(p)
 	}
 	c.plan = p
+	if p.Notation != nil {
+		c.notation = *p.Notation
+	} else if p.ReadsLiterals {
+		c.notation = c.Env.Notation()
+	}
 	c.vouching = vouching{}
 	if err == nil && p.Triggers != nil {
 		err = c.statementTriggers(p, true)

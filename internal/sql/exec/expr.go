@@ -113,7 +113,7 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 		} else if c.worker != nil {
 			return c.worker.once(int(e.Slot), e)
 		}
-		return c.once(int(e.Slot), e.Args[0].Eval)
+		return c.once(int(e.Slot), e.readLiteral)
 	case Query:
 		if c.worker != nil && e.Sub.Kind != AnyRow {
 			return c.worker.once(e.Sub.Cache, e)
@@ -521,4 +521,14 @@ func (set *rowSet) addTuple(c *Context, s *Subquery) error {
 		set.partial = append(set.partial, set.rows)
 	}
 	return set.add(c, s.Outputs)
+}
+
+// readLiteral computes a Once: see Plan.ReadsLiterals.
+func (e *Expr) readLiteral(c *Context) (types.Value, error) {
+	if env := c.Env; c.plan != nil && c.plan.ReadsLiterals && !c.notation.Equal(env.Notation()) {
+		zone, styles := env.Zone, env.Styles
+		defer func() { env.Zone, env.Styles = zone, styles }()
+		env.Zone, env.Styles = c.notation.Zone, c.notation.Styles
+	}
+	return e.Args[0].Eval(c)
 }

@@ -80,6 +80,7 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 	if _, names := namingTypes[to]; names && b.foldsNames && !e.Value.IsNull() {
 		return constant(to, v)
 	} else if cast.Stable && !e.Value.IsNull() {
+		b.plan.ReadsLiterals = true
 		return &expr{Op: exec.Once, Slot: slot(b.newCache()), Type: to, Args: []*expr{converted}}
 	}
 	return b.fold(converted)

@@ -41,6 +41,20 @@ type Styles struct {
 	DateOrder     datetime.DateOrder // the second part of DateStyle
 }
 
+// Notation is all the settings by which a date or a time is read.
+type Notation struct {
+	Zone *time.Location
+	Styles
+}
+
+// Notation returns the session's.
+func (e *Env) Notation() Notation { return Notation{e.Location(), e.Styles} }
+
+// Equal goes by the names of the zones, since each SET may load its own.
+func (n Notation) Equal(other Notation) bool {
+	return n.Styles == other.Styles && n.Zone.String() == other.Zone.String()
+}
+
 func (e *Env) dateOrder() datetime.DateOrder {
 	if e == nil {
 		return datetime.MonthFirst
