@@ -66,3 +66,10 @@ func TestOneStatementCannotHoldAPaymentAndItsRepeat(t *testing.T) {
 	c.expect(keysAndPay, "0|0; SELECT 1")
 	c.expect("INSERT INTO pay VALUES (1, "+setKeyK+")", "INSERT 0 1")
 }
+
+// Such a cursor runs its query only at the commit.
+func TestAHeldCursorCannotUseUpAKeyByItself(t *testing.T) {
+	c, _ := open(t)
+	c.expectError("DECLARE c CURSOR WITH HOLD FOR SELECT set_config('regionfast.idempotency_key', 'k', true)", "25P01")
+	c.expect("SELECT count(*) FROM regionfast.idempotency_keys", "0; SELECT 1")
+}

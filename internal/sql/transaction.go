@@ -372,8 +372,13 @@ func (s *Session) commit() error {
 	if err == nil {
 		err = s.settle(true)
 	}
+	key := t.key
 	if err == nil {
 		err = s.drainHeldPortals()
+	}
+	if err == nil && t.key != key && !t.explicit { // a held cursor has set it
+		s.refuseLoneKey()
+		err = t.doomed
 	}
 	if err == nil && len(t.deferred) > 0 { // a held cursor's function has written
 		err = s.settle(true)
