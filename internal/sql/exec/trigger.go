@@ -190,6 +190,9 @@ func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
 		} else if event != catalog.OnDelete {
 			copy(t.values(c), result.List())
 		}
+		if event == catalog.OnUpdate {
+			t.forgetGenerated(c, nil) // whatever the trigger has put there
+		}
 	}
 	return nil
 }

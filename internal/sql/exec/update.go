@@ -111,7 +111,6 @@ func (t *Target) assign(c *Context, old oldRow, set []*Expr) (err error) {
 		return t.before(c, catalog.OnUpdate, old)
 	}
 	t.forgetGenerated(c, nil)
-	defer t.forgetGenerated(c, nil) // whatever the triggers have put there
 	return t.before(c, catalog.OnUpdate, old)
 }
 
