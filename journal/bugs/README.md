@@ -108,6 +108,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [SL10. A literal in a prepared statement followed a later time zone](5e2a1ea6/sl10-prepared-literal-follows-a-later-zone.md)
 - [SL11. A cursor WITH HOLD used up an idempotency key by itself](5e2a1ea6/sl11-held-cursor-uses-up-a-key.md)
 - [SL12. A BEFORE UPDATE trigger saw another's value in a generated column](5e2a1ea6/sl12-trigger-sees-a-false-generated-value.md)
+- [SL13. `json_populate_record` widened a record that shared a column with a wider one](5e2a1ea6/sl13-populating-widens-a-record.md)
 - [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)
 - [KB38. When a subscription's parts were undone, the feed could repeat a unique value](new-undone-parts-repeat-a-unique-value.md)
 - [LD10. The feed dropped RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md)

@@ -54,8 +54,10 @@ func populate(env *env, t *types.Type, base value, object string) (_ value, err 
 		return null, err
 	}
 	fields := make([]value, len(t.Fields))
-	copy(fields, base.List())
-	for i, field := range t.Fields {
+	if own := copy(fields, base.List()); !base.IsNull() && t.RowOf == 0 && t.Composite == 0 {
+		fields = fields[:own] // it may share its column, and so its type, with wider records
+	}
+	for i, field := range t.Fields[:len(fields)] {
 		if err := env.Interrupted(); err != nil {
 			return null, err
 		}

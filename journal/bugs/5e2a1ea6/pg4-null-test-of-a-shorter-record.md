@@ -7,8 +7,8 @@ failed `IS NULL`.
 
 **Cause.** The test went by the fields of the widest record, and a missing field read as NULL.
 
-**Fix.** For a record of no named type, it goes by the fields of each value. `json_populate_record` still widens such a
-record to the common type.
+**Fix.** For a record of no named type, it goes by the fields of each value. `json_populate_record` had
+[the same mistake](sl13-populating-widens-a-record.md).
 
 **Test.** `null_tests_of_mixed_records.sql`, which fails without the fix.
 
