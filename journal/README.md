@@ -146,6 +146,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [One relay and one supervisor](one-relay.md)
 - [The check of 6634b882](check-of-6634b882.md)
 - [A second reading of changed tests](second-reading-of-tests.md)
+- [The leads on loads, locks, queries and clients](leads-of-statements.md)
 - [An audit of the tests](audit-of-the-tests.md)
 - [Attacks on read marks, the beat, relays, row blocks and upgrades](attacks-on-read-marks-and-the-beat.md)
 - [A load generator that can be believed](load-generator.md)
