@@ -133,6 +133,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Each target, and every run, at 4dcf1d8e](results/2027-01-09-targets.md)
 - [A recorded check of 5e2a1ea6](results/2027-01-09-recorded-check-of-5e2a1ea6.md)
 - [A recorded check of the fixes of 5e2a1ea6](results/2027-01-09-recorded-check-of-the-fixes.md)
+- [A recorded check of fc9ab64e](results/2027-01-09-recorded-check-of-fc9ab64e.md)
 - [What the first fixes of 5e2a1ea6 cost, and how they were checked](results/2027-01-09-fixes-of-5e2a1ea6.md)
 - [Each target, met or missed, at a1363c0 or earlier](results/targets-at-a1363c0.md)
 - [Bugs, one file each](bugs/README.md), and [those before a1363c0](bugs.md)
