@@ -9,8 +9,8 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats the worst.
 
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
+  So does a running snapshot from before the growth, whatever its `--join`.
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
-- [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed). It still can, if it restarts before it meets another node.
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
@@ -109,6 +109,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [SL11. A cursor WITH HOLD used up an idempotency key by itself](5e2a1ea6/sl11-held-cursor-uses-up-a-key.md)
 - [SL12. A BEFORE UPDATE trigger saw another's value in a generated column](5e2a1ea6/sl12-trigger-sees-a-false-generated-value.md)
 - [SL13. `json_populate_record` widened a record that shared a column with a wider one](5e2a1ea6/sl13-populating-widens-a-record.md)
+- [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md)
 - [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)
 - [KB38. When a subscription's parts were undone, the feed could repeat a unique value](new-undone-parts-repeat-a-unique-value.md)
 - [LD10. The feed dropped RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md)

@@ -20,8 +20,12 @@ nothing before it founded.
   attempts to dial. At the default address it does not wait, since only this machine can dial that.
 - `status` warns of a member whose `--join` names no other node.
 
-**What cannot be told.** A node with no `--join`, an empty folder and no stamp page, whose peers are all down or cut off,
+**What cannot be told.** A node with no `--join`, an empty folder, no stamp page and no list of peers, whose peers are all down or cut off,
 has nothing that a new one-node database lacks. With `--certs` and a public SQL address it waits for `init` anyway.
+
+**The list of peers.** An independent test of membership found that an emptied, rebooted founder still founded, although its machine now had
+[a list of its peers](5e2a1ea6/kb69-a-founders-copy-serves-alone.md). That list is now a sign too, and
+`TestAnEmptiedAndRebootedFounderKnowsItsListOfPeers` shows it. To reuse such a path for a one-node database, remove the file that the error names.
 
 **Rejected.** Keying the page by address as well as by folder would stop a new database on a laptop that had once run a
 cluster at the default address. Stopping a lone node whenever a stranger's member dials it would let a reused address stop

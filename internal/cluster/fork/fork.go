@@ -12,8 +12,7 @@
 // remembers the last start under which it served in a small cluster, and among whom. If another node was not among
 // those, it must have joined later, and so must know of that start. If it does not, the first node has forked.
 //
-// A copy that has not served since it was put back is no fork. It joins the others as any old disk does. A process
-// that is resumed from a snapshot of its machine serves on with no new start: see noteResumption.
+// A copy that is not known to have served may rejoin, but only without its data: see members.go.
 package fork
 
 import (
@@ -28,7 +27,7 @@ import (
 // maxSmall is the most members whose disks may all be older copies at once.
 const maxSmall = 2
 
-// maxStarts keeps a handshake under 2 KiB. A copy from more starts ago than this is taken for a fork, which is safe.
+// maxStarts keeps a handshake under 4 KiB. A copy from more starts ago than this is taken for a fork, which is safe.
 const maxStarts = 128
 
 // A Start is the id of one start of a node in a small cluster. It is above all that the node knew of.
@@ -40,28 +39,38 @@ type Node struct {
 	Token uint64
 }
 
+func (n *Node) code(c *codec.Coder) {
+	codec.Uint(c, &n.ID)
+	codec.Uint(c, &n.Token)
+}
+
 // History is what a node knows of the times when its cluster was small. Its slices are never modified.
 type History struct {
 	Starts []Start // in order
 	Served Start   // under which it last served in a small cluster, or zero
 	Among  []Node  // the members then
+
+	Acquaintances []Acquaintance
 }
 
 // Code is the history's binary form.
 func (h *History) Code(c *codec.Coder) {
 	codec.Uints(c, &h.Starts)
 	codec.Uint(c, &h.Served)
-	codec.Slice(c, &h.Among, func(n *Node, c *codec.Coder) {
-		codec.Uint(c, &n.ID)
-		codec.Uint(c, &n.Token)
-	})
+	codec.Slice(c, &h.Among, (*Node).code)
+	if !c.Reading() || c.More() {
+		codec.Slice(c, &h.Acquaintances, (*Acquaintance).code)
+	}
 }
 
 // Account is what a node tells another before they exchange messages.
 type Account struct {
 	History
-	Of    Node
-	Grown bool // it knows that the cluster is not small
+	Of       Node
+	Grown    bool   // it knows that the cluster is not small
+	Size     int    // how many members it knows the cluster to have, or zero if it has never been ready
+	Admitted []Node // see listed
+	Stored   Node   // the newest member that is surely on its disk, if it is one of the two oldest itself
 }
 
 // HasLeft reports whether the node has served in a history that is not another's.
@@ -71,12 +80,15 @@ func (a Account) HasLeft(other Account) bool {
 
 // Config is what a Guard needs of its node.
 type Config struct {
-	Self      Node
-	Run       uint32                 // random
-	Members   func() []Node          // those that have not been removed; it must not call the Guard
-	Removed   func(base.NodeID) bool // the same goes for this
-	Inherited []Start                // from the node that admitted this one
-	Saved     []byte                 // what an earlier run last gave to Save, or nil
+	Self     Node
+	Run      uint32        // random
+	Members  func() []Node // those that have not been removed, in order; it must not call the Guard
+	Admitted func() []Node // the same, with the removed ones
+	WasReady func() bool   // whether the node has ever been, with the data that it has now
+	// Inherited and Acquaintances are from the node that admitted this one.
+	Inherited     []Start
+	Acquaintances []Acquaintance
+	Saved         []byte // what an earlier run last gave to Save, or nil
 	// Save stores the history, no later than anything that the node writes afterwards. It must not wait.
 	Save func([]byte)
 }
@@ -89,6 +101,7 @@ type Guard struct {
 	history History
 	grown   bool // this run began in a cluster that is not small, or a peer has said that it is not
 	serving bool
+	stored  Node // see Account
 }
 
 // New returns the guard of a node that is starting.
@@ -98,6 +111,8 @@ func New(cfg Config) *Guard {
 		assert.NoError(codec.Decode(cfg.Saved, &g.history), "reading the node's history")
 	}
 	g.learn(cfg.Inherited)
+	g.learnAcquaintances(cfg.Acquaintances...)
+	g.stored = g.account().Newest()
 	if !g.grown {
 		g.takeStart()
 	}
@@ -129,7 +144,17 @@ func (g *Guard) Account() Account {
 }
 
 func (g *Guard) account() Account {
-	return Account{History: g.history, Of: g.cfg.Self, Grown: g.grown || len(g.cfg.Members()) > maxSmall}
+	members := g.cfg.Members()
+	a := Account{
+		History: g.history, Of: g.cfg.Self, Grown: g.grown || len(members) > maxSmall, Admitted: listed(g.cfg.Admitted()),
+	}
+	if g.cfg.WasReady() {
+		a.Size = len(members)
+	}
+	if slices.Contains(members[:min(len(members), maxSmall)], a.Of) {
+		a.Stored = g.stored
+	}
+	return a
 }
 
 // A Verdict says whether two nodes may exchange messages.
@@ -142,10 +167,17 @@ const (
 	SelfHasLeft
 )
 
-// Meet judges another node's account, and learns from it if both are of one history.
+// Meet judges another node's account, and learns from it if both are of one history. They must still exchange no
+// messages if either IsOutgrown.
 func (g *Guard) Meet(peer Account) Verdict {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.disputes(peer) {
+		if knew := peer.knownTo(g.cfg.Self); knew.ID != 0 && !slices.Contains(g.cfg.Admitted(), knew) {
+			return SelfHasLeft
+		}
+		return PeerHasLeft
+	}
 	g.noteResumption(peer)
 	switch own := g.account(); {
 	case own.HasLeft(peer):
@@ -154,18 +186,18 @@ func (g *Guard) Meet(peer Account) Verdict {
 		return PeerHasLeft
 	}
 	g.grown = g.grown || peer.Grown
-	if g.learn(peer.Starts) {
+	acquainted := g.learnAcquaintances(append(slices.Clip(peer.Acquaintances), Acquaintance{peer.Of, peer.Stored})...)
+	if g.learn(peer.Starts) || acquainted {
 		g.save()
 	}
 	return SameHistory
 }
 
-// noteResumption is for a node that serves alone, and so has admitted every peer of its history itself. If it meets
-// another, its machine has been put back to before it did. What it has served since is a start of which nobody knows.
+// noteResumption is for a node that serves in a small cluster. If it is outgrown, its machine has been put back. What it
+// has served since is a start of which nobody knows.
 func (g *Guard) noteResumption(peer Account) {
 	own := g.account()
-	servesAlone := g.serving && !g.grown && len(g.cfg.Members()) == 1
-	if servesAlone && !g.cfg.Removed(peer.Of.ID) && !own.HasLeft(peer) && !peer.HasLeft(own) {
+	if g.serving && !g.grown && own.IsOutgrown(peer) && !own.HasLeft(peer) && !peer.HasLeft(own) {
 		g.takeStart()
 		g.save()
 	}

@@ -12,6 +12,7 @@ import (
 type folder struct {
 	self      Node
 	members   []Node
+	everyone  []Node // as of its last admission
 	removed   base.NodeID
 	inherited []Start
 	saved     []byte
@@ -24,13 +25,21 @@ func (f *folder) start(random *rand.Rand) {
 	f.guard = New(Config{
 		Self: f.self, Run: random.Uint32(), Members: func() []Node { return f.members }, Inherited: f.inherited,
 		Saved: f.saved, Save: func(saved []byte) { f.saved = saved },
-		Removed: func(id base.NodeID) bool { return id == f.removed },
+		Admitted: f.admitted, WasReady: func() bool { return true },
 	})
+}
+
+func (f *folder) admitted() []Node {
+	if f.removed != 0 {
+		return f.everyone
+	}
+	return f.members
 }
 
 func (f *folder) admit(random *rand.Rand, id int) *folder {
 	self := Node{base.NodeID(id), random.Uint64()}
 	f.members = append(slices.Clone(f.members), self)
+	f.everyone = f.members
 	joined := &folder{self: self, members: f.members, inherited: f.guard.Account().Starts}
 	joined.start(random)
 	return joined

@@ -6,6 +6,7 @@
 //	keys.age         the data keys, if the log and the rows are encrypted
 //	ballast          space to give back when the disk is full
 //	n7/log  n7/rows  node 7's Raft log and rows
+//	outgrown-123     data from before the cluster grew, which the node has given up
 //
 // A folder without identity.json is empty, and its node must join as a new one. Data sits under the
 // node's id so that a single rename can retire a folder whose node has been replaced, deleting nothing.
@@ -59,8 +60,11 @@ type Identity struct {
 	// Members is the membership table at admission, this node included. The log has a later one, if the node got that
 	// far.
 	Members []membership.Member
-	// Starts is what the node that admitted this one knew of the time when the cluster was small.
-	Starts []fork.Start `json:",omitempty"`
+	// Starts and Acquaintances are what the node that admitted this one knew of the time when the cluster was small.
+	Starts        []fork.Start        `json:",omitempty"`
+	Acquaintances []fork.Acquaintance `json:",omitempty"`
+	// MovingTo is the folder to which StartOver has yet to move the data.
+	MovingTo string `json:",omitempty"`
 }
 
 // Dir is a locked data folder.
@@ -231,6 +235,9 @@ func (d *Dir) RaiseFormat() error {
 
 // Prepare durably makes the folders for the node's data.
 func (d *Dir) Prepare() error {
+	if err := d.finishMove(); err != nil {
+		return err
+	}
 	if err := errors.Join(os.MkdirAll(d.LogDir(), 0o700), os.MkdirAll(d.RowsDir(), 0o700)); err != nil {
 		return err
 	}

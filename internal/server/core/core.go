@@ -43,12 +43,14 @@ import (
 
 // Config is what a node's protocol needs from around it.
 type Config struct {
-	Self       base.Process
-	Founder    bool                // start a new cluster, unless the disk shows that this has been done
-	Members    []membership.Member // known at the start, this node included
-	Recovering bool                // the disk may be an older copy
-	Seeds      []string            // addresses at which other members may be; see SeedAnswered
-	Starts     []fork.Start        // see Inheritance
+	Self          base.Process
+	Founder       bool                // start a new cluster, unless the disk shows that this has been done
+	Members       []membership.Member // known at the start, this node included
+	Recovering    bool                // the disk may be an older copy
+	Seeds         []string            // addresses at which other members may be; see SeedAnswered
+	Starts        []fork.Start        // see Inheritance
+	Acquaintances []fork.Acquaintance // the same
+	WasReady      func() bool         // see fork.Config; nil means never
 
 	Host      host.Host
 	Network   host.Network

@@ -15,28 +15,32 @@ func (c *Core) newForkGuard() *fork.Guard {
 	self, _ := c.membership.View().Member(c.cfg.Self.Node)
 	return fork.New(fork.Config{
 		Self: fork.Node{ID: self.ID, Token: self.Token}, Run: c.cfg.Self.Incarnation, Inherited: c.cfg.Starts,
-		Removed: c.isRemoved,
-		Members: func() (nodes []fork.Node) {
-			for _, m := range c.membership.View().Members {
-				if m.Status != membership.Removed {
-					nodes = append(nodes, fork.Node{ID: m.ID, Token: m.Token})
-				}
-			}
-			return nodes
-		},
-		Saved: c.cfg.Log.Note(historyNote),
-		Save:  func(saved []byte) { c.cfg.Log.SetNote(historyNote, saved) },
+		Acquaintances: c.cfg.Acquaintances,
+		Members:       func() []fork.Node { return c.membersUpTo(membership.Leaving) },
+		Admitted:      func() []fork.Node { return c.membersUpTo(membership.Removed) },
+		WasReady:      func() bool { return c.cfg.WasReady != nil && c.cfg.WasReady() },
+		Saved:         c.cfg.Log.Note(historyNote),
+		Save:          func(saved []byte) { c.cfg.Log.SetNote(historyNote, saved) },
 	})
+}
+
+func (c *Core) membersUpTo(status membership.Status) (nodes []fork.Node) {
+	for _, m := range c.membership.View().Members {
+		if m.Status <= status {
+			nodes = append(nodes, fork.Node{ID: m.ID, Token: m.Token})
+		}
+	}
+	return nodes
 }
 
 // Forks returns the node's guard against a second history of its cluster.
 func (c *Core) Forks() *fork.Guard { return c.forks }
 
-// Inheritance returns Config.Starts for a node that this one has admitted. It first stores that admission, as this node
+// Inheritance returns the history for a node that this one has admitted. It first stores that admission, as this node
 // would otherwise seem to have forked if it lost power and served again without that member.
-func (c *Core) Inheritance(ctx context.Context) ([]fork.Start, error) {
+func (c *Core) Inheritance(ctx context.Context) (fork.History, error) {
 	err := c.replicas.Sync(ctx)
-	return c.forks.Account().Starts, err
+	return c.forks.Account().History, err
 }
 
 // Sync returns once all that the node has stored is durable, which includes the members that it knows.

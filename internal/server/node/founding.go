@@ -76,9 +76,10 @@ func (n *node) formerMember(ctx context.Context) string {
 	if n.dir.HasSetAside() {
 		return fmt.Sprintf("%s holds the data of a cluster's former member", n.cfg.Data)
 	}
-	if pages := syncstamp.LeftByMembers(n.cfg.SyncStampDir, n.dir.Path); len(pages) > 0 {
+	memos, _ := syncstamp.OpenMemos(n.cfg.PeersDir, "", n.dir.Path) // findSeeds warns of an error
+	if files := append(syncstamp.LeftByMembers(n.cfg.SyncStampDir, n.dir.Path), memos.ListsOfOthers()...); len(files) > 0 {
 		return fmt.Sprintf("%s has held a member of a larger cluster (if that is gone for good, remove %s)",
-			n.cfg.Data, strings.Join(pages, " "))
+			n.cfg.Data, strings.Join(files, " "))
 	}
 	if n.self.Address != DefaultListen { // only this machine can dial that, and the pages tell of its members
 		sleep(ctx, peerWait-time.Since(n.began))

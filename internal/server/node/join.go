@@ -70,7 +70,7 @@ type admission struct {
 	Cluster string
 	Self    membership.Member
 	Members []membership.Member
-	Starts  []fork.Start
+	History fork.History
 }
 
 // candidate is the state of a node that is not yet a member.
@@ -298,7 +298,8 @@ func (c *complaint) due() bool {
 
 func (n *node) adopt(a admission, regions int) error {
 	id := datadir.Identity{
-		Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members, Starts: a.Starts,
+		Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members,
+		Starts: a.History.Starts, Acquaintances: a.History.Acquaintances,
 	}
 	if err := n.dir.Save(id); err != nil {
 		return fmt.Errorf("cannot write to the data folder: %w", err)
@@ -343,11 +344,11 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 func (n *node) admissionOf(ctx context.Context, self membership.Member, all []membership.Member) (admission, error) {
 	m := n.member.Load()
 	m.savePeerList(ctx)
-	starts, err := m.core.Inheritance(ctx)
+	history, err := m.core.Inheritance(ctx)
 	if err != nil {
 		return admission{}, transport.Refuse(transport.NotYet, "%v", err)
 	}
-	return admission{Cluster: *n.cluster.Load(), Self: self, Members: all, Starts: starts}, nil
+	return admission{Cluster: *n.cluster.Load(), Self: self, Members: all, History: history}, nil
 }
 
 // checkAddress sees that it is the applicant who answers at its address, since whoever else has that is to be removed.

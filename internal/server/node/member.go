@@ -51,6 +51,7 @@ type member struct {
 	raftLog   *raftlog.Log
 	store     *mvcc.Store
 	syncStamp *syncstamp.Stamp
+	memos     syncstamp.Memos
 	peerList  peerList
 	seeds     []string // see findSeeds
 	network   *transport.Network
@@ -69,6 +70,7 @@ type member struct {
 
 	applications chan application
 	unformed     atomic.Pointer[error] // why it last waited for a new cluster to form
+	wasReady     atomic.Bool           // datadir.Identity.Served
 	serving      atomic.Bool
 	clearing     clearing
 	draining     atomic.Bool
@@ -143,7 +145,8 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	n.server.Close()
 	if err := m.close(); err != nil {
 		m.log.Warn("exiting without closing the data folder, which is safe", "why", err)
-		if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errPutBack) {
+		if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errPutBack) ||
+			errors.As(cause, new(*outgrownError)) {
 			return fmt.Errorf("%v, and must be started again", cause)
 		}
 	}
@@ -201,7 +204,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	founder := id.Node == membership.FounderID && !id.Served
+	founder := id.Node == membership.FounderID && !id.Served && len(id.Members) == 1 // and not starting over
+	m.wasReady.Store(id.Served)
 	run, syncs := m.raftLog.Stamp()
 	inDoubt := !m.syncStamp.Vouches(run, syncs) && !fresh && !(founder && syncs == 0)
 	m.raftLog.SetRun(m.syncStamp.Incarnation())
@@ -236,7 +240,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	}
 	m.core, err = core.New(core.Config{
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: m.seeds,
-		Starts: id.Starts, Beats: m.syncStamp.Beats,
+		Starts: id.Starts, Acquaintances: id.Acquaintances, WasReady: m.wasReady.Load, Beats: m.syncStamp.Beats,
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop,
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
@@ -304,6 +308,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 			return fmt.Errorf("cannot write to the data folder: %w", err)
 		}
 	}
+	m.wasReady.Store(true)
 	close(n.admitting)
 	if err := m.awaitFormed(ctx); err != nil {
 		return err

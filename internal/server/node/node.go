@@ -127,6 +127,11 @@ func Run(ctx context.Context, cfg Config) error {
 		if errors.Is(err, errPutBack) {
 			cfg.Log.Error("this machine has been put back to a snapshot; the node starts again, as after a reboot")
 			continue
+		} else if outgrown := (*outgrownError)(nil); errors.As(err, &outgrown) {
+			if err := n.startOver(outgrown); err != nil {
+				return err
+			}
+			continue
 		} else if !errors.Is(err, errReplaced) {
 			return err
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -26,9 +27,10 @@ const noPeerList = "cannot keep a list of peers outside the data folder; " +
 // findSeeds returns the addresses that the node must ask for members: those in --join, and those of the peers that it
 // has had and that its folder has forgotten.
 func (n *node) findSeeds(m *member) []string {
-	var err error
-	m.peerList.PeerList, err = syncstamp.OpenPeerList(n.cfg.PeersDir, n.dir.Identity.Cluster, n.dir.NodeDir())
-	if err != nil {
+	var unopened, unread error
+	m.memos, unopened = syncstamp.OpenMemos(n.cfg.PeersDir, n.dir.Identity.Cluster, n.dir.Path)
+	m.peerList.PeerList, unread = syncstamp.OpenPeerList(m.memos)
+	if err := errors.Join(unopened, unread); err != nil {
 		m.log.Warn(noPeerList, "error", err)
 	}
 	known := core.KnownMembers(m.raftLog, n.dir.Identity.Members)

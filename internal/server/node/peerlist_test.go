@@ -53,3 +53,19 @@ func TestAFoundersCopyWaitsForThePeersThatItsMachineHasListed(t *testing.T) {
 	ok(t, os.RemoveAll(founder.PeersDir))
 	founder.start().awaitReady().expect(allIDs, "{1}")
 }
+
+func TestAnEmptiedAndRebootedFounderKnowsItsListOfPeers(t *testing.T) {
+	t.Parallel()
+	founder, other := newTestNode(t, "a"), newTestNode(t, "b")
+	founder.PeersDir, other.Join = t.TempDir(), []string{founder.Listen}
+	founder.start()
+	other.start().awaitReady()
+	stopTogether(t, founder, other)
+	ok(t, errors.Join(os.RemoveAll(founder.Data), os.RemoveAll(founder.SyncStampDir)))
+	fails(t, founder.start().exit(), founder.PeersDir)
+
+	ok(t, os.RemoveAll(founder.PeersDir))
+	founder.start().awaitReady().stop()
+	ok(t, os.RemoveAll(founder.Data))
+	founder.start().awaitReady() // a lone node leaves no such list
+}

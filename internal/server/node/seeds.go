@@ -23,8 +23,8 @@ func (n *node) askSeed(ctx context.Context, m *member, seed string) {
 	for delay := minRetry; ctx.Err() == nil && !m.core.Ready(); delay = min(2*delay, maxSeedRetry) {
 		request := probeRequest{Cluster: cluster, Digest: m.core.Membership().View().Digest}
 		reply, err := n.probe(ctx, seed, request)
-		forked := reply.Account.HasLeft(m.core.Forks().Account())
-		if err == nil && (reply.Cluster != cluster || reply.HasMembers && !forked) {
+		if err == nil && (reply.Cluster != cluster ||
+			reply.HasMembers && n.compareHistories(m, seed, reply.Account, reply.Members...) == nil) {
 			m.core.SeedAnswered(seed, reply.Members)
 		}
 		sleep(ctx, delay)

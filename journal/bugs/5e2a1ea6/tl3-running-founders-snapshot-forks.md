@@ -1,6 +1,6 @@
 # TL3. A running founder's snapshot serves alone, and then rejoins with its own rows
 
-Status: [partly fixed](tl3-resumed-founder-rejoins.md). Found by an independent test of upgrades and the operator's tools. [The fix of KB16](kb16-a-founders-copy-destroyed-replicas.md) misses it.
+Status: [fixed](tl3-resumed-founder-rejoins.md). Found by an independent test of upgrades and the operator's tools. [The fix of KB16](kb16-a-founders-copy-destroyed-replicas.md) misses it.
 
 **The promise.** [The guarantees](../../../docs/guarantees.md) allow a machine's snapshot with its memory, and ask only that `--join` name the others.
 A founder's copy that has served by itself stops when it meets one of them.
@@ -22,4 +22,4 @@ In one run of 5e2a1ea6 the founder served alone too, and then served its own row
 a prefix of the true log. A node that has only been alone has never beaten either, so `Beats.own` is `noBeat`, and its first handshakes pass.
 It exchanged messages for up to 2.5 s before a later handshake stopped it.
 
-Step 4 may be beyond any rule, as [KB69](kb69-a-founders-copy-serves-alone.md) is. The guarantees do not say so.
+Step 4 may be beyond any rule, as [KB69](kb69-a-founders-copy-serves-alone.md) is.

@@ -1,0 +1,49 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// StartOver leaves the node its id, but no data, as if it had only just been admitted. The data moves into a new
+// folder inside this one, which is a data folder itself, but for the keys. It returns that folder's path.
+func (d *Dir) StartOver(id Identity) (aside string, err error) {
+	if aside, err = os.MkdirTemp(d.Path, "outgrown-"); err != nil {
+		return "", err
+	}
+	old, err := os.ReadFile(filepath.Join(d.Path, identityFile))
+	if err != nil {
+		return "", err
+	}
+	copied := filepath.Join(aside, identityFile)
+	if err := errors.Join(os.WriteFile(copied, old, 0o600), syncPaths(copied, aside, d.Path)); err != nil {
+		return "", err
+	}
+	id.MovingTo = filepath.Base(aside)
+	if err := d.Save(id); err != nil {
+		return "", err
+	}
+	return aside, d.finishMove()
+}
+
+// finishMove is the part of StartOver that is repeated after a crash.
+func (d *Dir) finishMove() error {
+	id := *d.Identity
+	if id.MovingTo == "" {
+		return nil
+	}
+	aside := filepath.Join(d.Path, id.MovingTo)
+	if err := os.MkdirAll(aside, 0o700); err != nil {
+		return err
+	}
+	err := os.Rename(d.NodeDir(), filepath.Join(aside, filepath.Base(d.NodeDir())))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := syncPaths(aside, d.Path); err != nil {
+		return err
+	}
+	id.MovingTo = ""
+	return d.Save(id)
+}
