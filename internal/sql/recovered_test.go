@@ -139,3 +139,12 @@ func TestAWriteDoesNotGoByAStaleUniqueIndex(t *testing.T) {
 	}
 	c.must("RESET lock_timeout", "DELETE FROM t WHERE id = 4", "REINDEX INDEX t_v", "INSERT INTO t VALUES (3, 3, 0)")
 }
+
+func TestATransactionThatOutlivesAnUnsafeRecoveryReadsNoIndexThatLags(t *testing.T) {
+	c, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int)", "CREATE UNIQUE INDEX ON t (v)", "CREATE TABLE other ()")
+	table, _ := c.engine.catalog.Current().Relation(catalog.PublicSchema, "t")
+	c.lose(db, table.Indexes[0].Span(), "INSERT INTO t VALUES (1, 7)", "BEGIN", "TABLE other")
+	c.expect("SELECT id FROM t WHERE v = 7", "ERROR 40001")
+	c.must("ROLLBACK")
+	c.expect("SELECT id FROM t WHERE v = 7", "1; SELECT 1")
+}

@@ -34,6 +34,13 @@ func (s *Store) WatchRecoveries(cluster kv.Cluster) {
 	s.mended.Store(new(retention.Heard))
 }
 
+func (s *Store) heard() retention.Heard {
+	if s.cluster == nil {
+		return retention.Heard{}
+	}
+	return retention.HeardOf(s.cluster)
+}
+
 // Mend makes sure that the catalog has been mended for every unsafe recovery that the node has heard of. Nearly always
 // that takes no trip.
 func (s *Store) Mend(ctx context.Context) error {

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 )
 
 // ErrReplan means that the running statement has read parts of the catalog that have since changed.
@@ -57,6 +58,9 @@ type Pin struct {
 	unwitnessed bool           // it has relied on this node's clock alone: see witness.go
 	minReadTime base.Timestamp // the transaction must not read rows at a timestamp below this
 	raised      bool           // floor has risen since the transaction's snapshot was last compared with it
+
+	// heard is the unsafe recoveries that at is later than. Rows that are read after another need the mended catalog.
+	heard retention.Heard
 
 	disregarded *Snapshot // see Disregard
 
@@ -317,7 +321,7 @@ func (p *Pin) Confirm(ctx context.Context, txn kv.Txn) error {
 	if reads.Empty() {
 		return nil
 	}
-	if p.at == 0 {
+	if p.at == 0 || p.heard != p.store.heard() {
 		if err := p.moveToPresent(ctx); err != nil {
 			return err
 		}
@@ -401,6 +405,7 @@ func (p *Pin) adopt(next *Cached) error {
 }
 
 func (p *Pin) moveToPresent(ctx context.Context) error {
+	heard := p.store.heard()
 	if err := p.store.Mend(ctx); err != nil {
 		return err
 	}
@@ -408,11 +413,15 @@ func (p *Pin) moveToPresent(ctx context.Context) error {
 		return err
 	}
 	now, err := p.store.lease.Now(ctx)
-	if err == nil && now > p.at {
+	if err != nil {
+		return err
+	}
+	p.heard = heard
+	if now > p.at {
 		p.at = now
 		p.sure = false
 	}
-	return err
+	return nil
 }
 
 // ConfirmNow makes sure that what the transaction has read of the catalog still holds at the present, for an effect
