@@ -2,8 +2,10 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"regionfast/internal/base"
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
@@ -42,7 +44,11 @@ func idleAndLossy(p *plan) { idle(p); p.lossy = true }
 // giveUpACommit has the row "new" committed on three disks. Of those, one is then away and two are older copies, and an
 // operator forces the rest on.
 func (c *cluster) giveUpACommit() (away *node, survivors []*node) {
-	cast := c.cast()
+	return c.giveUp(c.cast(), func() {})
+}
+
+// giveUp is giveUpACommit among five nodes, which also lose whatever more does.
+func (c *cluster) giveUp(cast []*node, more func()) (away *node, survivors []*node) {
 	old, unaware := cast[1:3], cast[3:]
 	for i := range 2 {
 		c.backUp(old[i])
@@ -50,6 +56,7 @@ func (c *cluster) giveUpACommit() (away *node, survivors []*node) {
 	}
 	c.mustRecover(cast[:3])
 	c.mustAllCommit(old[:1], overwriting("new"))
+	more()
 	c.pass(second) // until all three have stored that it is committed
 	oneOf(c.rand, c.kill, c.cutPower)(cast[0])
 	for i := range 2 {
@@ -91,5 +98,54 @@ func TestANodeThatHasAppliedWhatAnOverrideGaveUpLeaves(t *testing.T) {
 			return m.Status == membership.Removed
 		})
 		c.remove(away)
+	})
+}
+
+func TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp(t *testing.T) {
+	runScenario(t, func(p *plan) { twoInEurope(p); p.lossy = true }, func(c *cluster) {
+		gateway := c.gatewayWithoutRanges()
+		away, survivors := c.giveUp(without(c.cast(), gateway), func() {
+			for _, key := range []base.Key{"n1", "n2", "n3"} {
+				c.splitAt(gateway, key)
+				c.within(patience, "the gateway has heard of the split", func() bool {
+					return slices.ContainsFunc(rangesOfRows(gateway), func(r kv.RangeStatus) bool { return r.Span.Start == key })
+				})
+			}
+		})
+		c.mustServeAfterOverride(append(survivors, gateway))
+		c.mustAllCommit([]*node{gateway}, overwriting("new"))
+		c.remove(away)
+		c.removeForGood([]*node{away})
+		c.settle()
+	})
+}
+
+// The logs have been cut, so it is sent a snapshot, which is laid over the rows that a replica has.
+func TestASnapshotLeavesNoRowThatAnOverrideGaveUp(t *testing.T) {
+	runScenario(t, func(p *plan) { idleAndLossy(p); shortLogs(p) }, func(c *cluster) {
+		cast := c.cast()
+		away, survivors := c.giveUp(cast, func() {
+			for range oneOf(c.rand, 0, 2) { // so that it has applied less than the snapshot has, or more
+				c.fillLog(cast[1], "filler")
+			}
+		})
+		c.fillLog(survivors[0], "filler")
+		c.start(away)
+		isRemoved := func() bool {
+			m, _ := survivors[0].Membership().View().Member(away.ID)
+			return m.Status == membership.Removed
+		}
+		c.pass(recovery)
+		if isRemoved() {
+			c.remove(away)
+			return
+		}
+		c.mustAllCommit([]*node{c.pin(away.region)}, func(s *session) error {
+			ops, err := s.do(kv.Op{Key: "new"})
+			if err == nil && ops[0].Row != nil {
+				c.fail("the row that was given up is back")
+			}
+			return err
+		})
 	})
 }

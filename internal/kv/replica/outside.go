@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
 )
@@ -29,6 +30,14 @@ func (o *outside) Leads() bool { return o.lead != nil }
 func (o *outside) Wiped() bool { return (*replica)(o).wiped() }
 
 func (o *outside) GiveUpRows() { (*replica)(o).wipe(keepIfNeeded) }
+
+func (o *outside) Contradicted(by *state.State) bool {
+	return o.shard.repair.SnapshotContradicts(by, o.state)
+}
+
+func (o *outside) MissedRecovery(later *state.State) bool {
+	return repair.HasLeapt(o.state, later.AppliedTerm)
+}
 
 func (o *outside) StartYoung(young state.YoungRanges) bool { return (*replica)(o).startYoung(young) }
 

@@ -21,3 +21,7 @@ nodes at once. But one that has nothing lost can rejoin today, and `TestReplicas
 
 **Test.** `TestAnOverrideKeepsACommitThatNoSurvivorHas` in `sim` is expected to fail. `TestAnOverrideLosesNothingWhileThreeDisksAreSound`
 cuts the power under load, while only three disks have the last commits, and takes two of those away. It checks the whole history.
+
+**A third, also fixed.** An independent reading found that `Contradicts` looked only at appends. If the log has been cut, the missing node is sent
+a snapshot, which is laid over the rows that it has, so the lost ones stayed. A snapshot from after the leap now removes a node that has applied
+as far or further. One from further on cannot tell, so it replaces all the replica's rows. `TestASnapshotLeavesNoRowThatAnOverrideGaveUp` found replicas that differed without the fix.

@@ -130,17 +130,34 @@ func (s *Shard) noteWaiver() {
 // Contradicts reports whether an append shows that an unsafe recovery has given up an entry which a replica has applied.
 // Raft would take the two for one, as both are committed. So the node removes itself, and its folder keeps what was lost.
 func (s *Shard) Contradicts(m *raftpb.Message, st *state.State) bool {
-	if m.Type != raftpb.MsgApp || m.Term < st.AppliedTerm+Leap/2 {
+	if m.Type != raftpb.MsgApp || !HasLeapt(st, m.Term) {
 		return false
 	}
-	replaces := func(e raftpb.Entry) bool { return e.Index <= st.Applied && e.Term >= st.AppliedTerm+Leap/2 }
+	replaces := func(e raftpb.Entry) bool { return e.Index <= st.Applied && HasLeapt(st, e.Term) }
 	if !replaces(raftpb.Entry{Term: m.LogTerm, Index: m.Index}) && !slices.ContainsFunc(m.Entries, replaces) {
 		return false
 	}
+	s.leave()
+	return true
+}
+
+// SnapshotContradicts is Contradicts for the state of a snapshot. One from further on cannot show what was given up, so
+// it must replace all the replica's rows.
+func (s *Shard) SnapshotContradicts(sent, st *state.State) bool {
+	if !HasLeapt(st, sent.AppliedTerm) || sent.Applied > st.Applied {
+		return false
+	}
+	s.leave()
+	return true
+}
+
+// HasLeapt reports whether a term is from after an unsafe recovery that a state has not been through.
+func HasLeapt(st *state.State, term uint64) bool { return term >= st.AppliedTerm+Leap/2 }
+
+func (s *Shard) leave() {
 	if self := s.Config.Self.Node; !s.Peers.Removed(self) {
 		s.Config.Remove([]base.NodeID{self})
 	}
-	return true
 }
 
 // OnOverridden takes an operator's order, or news of a waiver.

@@ -21,6 +21,10 @@ type Replica interface {
 	Wiped() bool
 	// GiveUpRows wipes it. The rows are only old, and may stay as a leftover.
 	GiveUpRows()
+	// Contradicted reports whether a state shows that an unsafe recovery has given up entries which it has applied.
+	Contradicted(by *state.State) bool
+	// MissedRecovery reports whether there has been an unsafe recovery between its own state and a later one.
+	MissedRecovery(later *state.State) bool
 	// StartYoung applies the splits that a snapshot would skip, and reports whether that may be taken now.
 	StartYoung(state.YoungRanges) bool
 }
@@ -190,11 +194,15 @@ func (s *Receiver) admitSnapshot(r Replica, m *wire.Message, encoded []byte) *In
 		hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.State.Applied+1) {
 		return nil
 	}
+	if r != nil && r.Contradicted(in.State) {
+		return nil
+	}
 	if r != nil && !r.StartYoung(in.State.Young) {
 		return nil
 	}
 	if r != nil && !r.Leads() && !r.Wiped() &&
-		(in.State.Discarded > r.State().Descriptor.Generation || s.outweighs(r, in, m.Chunk.RangeBytes)) {
+		(in.State.Discarded > r.State().Descriptor.Generation ||
+			r.MissedRecovery(in.State) || s.outweighs(r, in, m.Chunk.RangeBytes)) {
 		r.GiveUpRows()
 	}
 	if r != nil {
