@@ -327,6 +327,7 @@ func (s *Session) Scope() catalog.Scope {
 	scope := catalog.Scope{
 		Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path, Temp: s.tempSchema, UserID: role,
 		SessionID: s.sessionRole(), Env: &s.env, Namer: access.Namer(catalog.OwnerRole),
+		Replicates: s.subscriber != nil,
 	}
 	if s.tempSchema != "" {
 		scope.Definer = s.definer

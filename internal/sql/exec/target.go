@@ -298,7 +298,7 @@ func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, row
 	} else if earlier.exists() {
 		return t.duplicate(c, index, rowKey, stored)
 	} else if earlier.state == put && index == t.Primary {
-		earlier.reinserts = true
+		earlier.reinserts = !catalog.ViewerOf(c.Env).Scope().Replicates // a subscription makes some updates in this way
 	}
 	return c.stage(key, value, put)
 }

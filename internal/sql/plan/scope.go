@@ -57,6 +57,7 @@ type relation struct {
 	noLocks      string
 	working      bool        // as in cte
 	xmax         *column     // in the RETURNING of an upsert
+	rowKey       slot        // if not zero, the statement may name it as ctid
 	tableOID     func() slot // of a stored table; it is called if the statement names that system column
 	used         *bool       // as in column, for its system columns
 	// present, on the nullable side of an outer join, returns what is NULL where the join found no row.
@@ -278,11 +279,14 @@ func (s site) hasTable(name string) bool {
 	return false
 }
 
-// systemColumn returns one of the two that there are: tableoid, which names a row's partition and which pg_dump
+// systemColumn returns one of the two that clients have: tableoid, which names a row's partition and which pg_dump
 // reads from the tables of pg_catalog, and xmax, which is how applications ask whether an upsert inserted.
 func (r *relation) systemColumn(name string) *column {
 	if name == "xmax" {
 		return r.xmax
+	}
+	if name == "ctid" && r.rowKey != 0 {
+		return &column{name: name, typ: types.Bytea, slot: r.rowKey, used: r.used}
 	}
 	if name == "tableoid" && r.tableOID != nil {
 		return &column{name: name, typ: types.Oid, slot: r.tableOID(), used: r.used}
@@ -294,6 +298,14 @@ func (r *relation) systemColumn(name string) *column {
 	id := constant(types.Oid, types.NewInt(int64(r.table.ID)))
 	oid := &expr{Op: exec.Case, Type: types.Oid, Args: []*expr{missing, constant(types.Oid, types.Null), id}}
 	return &column{name: name, typ: types.Oid, computed: copiesOf(oid)}
+}
+
+// rowKeyOf returns relation.rowKey for the rows that a scan reads.
+func (b *builder) rowKeyOf(scan *exec.Scan) slot {
+	if !b.Scope.Replicates {
+		return 0
+	}
+	return scan.Key
 }
 
 // copiesOf returns column.computed for an expression that has no subquery.

@@ -109,7 +109,8 @@ func noteDrawnKeys(target *exec.Target, drawn []row.Column) {
 
 // assigned converts a value for a column, if that may be given one.
 func (b *builder) assigned(e *expr, c *catalog.Column, override pg.OverridingKind, location int32) *expr {
-	if c.Generated != "" || c.Identity == catalog.IdentityAlways && override < pg.OverridingKind_OVERRIDING_USER_VALUE {
+	overrides := override >= pg.OverridingKind_OVERRIDING_USER_VALUE || b.Scope.Replicates
+	if c.Generated != "" || c.Identity == catalog.IdentityAlways && !overrides {
 		b.fail(nowhere, sqlerr.GeneratedAlways, "cannot assign a non-DEFAULT value to column %q", c.Name)
 	}
 	b.noteWritten(c)
@@ -548,6 +549,7 @@ func (b *builder) source(
 		s.Input = &exec.Join{Left: s.Scan, Right: b.from(from, others)}
 	}
 	r, conditions := b.through(l, s.Scan.Slots, true)
+	r.rowKey = b.rowKeyOf(s.Scan)
 	if l.table.Partitioning != nil && l.views == nil {
 		r.tableOID = b.oidOfScan(s.Scan)
 	}

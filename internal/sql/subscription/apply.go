@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 )
 
 // This file commits the source's transactions. Whatever has arrived during one commit goes into the next, so the rate
@@ -114,6 +115,7 @@ func (a *applier) commitMerged(ctx context.Context, batch []*transaction, carefu
 // translate returns the statements for a batch, and the position after them.
 func (a *applier) translate(batch []*transaction, careful bool) (_ []Statement, to position, _ error) {
 	m := merger{scope: a.scope(), members: a.def.Tables, careful: careful}
+	m.isFed = func(t *catalog.Table) bool { return m.scope.MayBeFed(t, a.FeedsAllTables()) }
 	to = a.at
 	for _, t := range batch {
 		if err := m.add(t.commit, t.changes); err != nil {

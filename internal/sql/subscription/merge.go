@@ -16,11 +16,15 @@ import (
 // This file reduces the changes of one commit to each row's net change, so that a table needs a few statements however
 // many changes it has had. Nobody sees the states in between. No trigger fires and no foreign key is checked, so the
 // order among tables matters only to a routine that reads another: see merger.keepsOrder.
+//
+// A change feed does see the states in between. So in a table that one may send, each later change of a row goes into a
+// later round of statements.
 
 // merger turns changes into statements.
 type merger struct {
 	scope   catalog.Scope
 	members map[catalog.ID]member
+	isFed   func(*catalog.Table) bool
 	// careful has a table pass only through states that it has had at the source. Otherwise rows that swap the values of
 	// a unique index may seem to conflict.
 	careful    bool
@@ -34,6 +38,7 @@ type merger struct {
 type netChange struct {
 	old, new tuple  // nil if there was no row before, or is none after
 	origin   string // the key of old
+	round    int    // how many earlier changes of the row are kept apart from this one
 }
 
 // mergedTable is the changes of one relation that are not yet statements.
@@ -44,6 +49,9 @@ type mergedTable struct {
 	origins map[string]bool
 	shape   string // of the last change, if the merger is careful
 	ordered bool   // its changes keep their places among those of other tables
+	// A table that is fed has no net changes. vacated has the keys that are deleted after the first round.
+	fed     bool
+	vacated map[string]bool
 }
 
 // add takes the changes of a transaction, but for those that the copy of their table has.
@@ -92,8 +100,8 @@ func (m *merger) tableFor(commit lsn, r *relation) (*mergedTable, error) {
 	if m.byRelation == nil {
 		m.byRelation = map[*relation]*mergedTable{}
 	}
-	t := &mergedTable{target: to, live: map[string][]*netChange{}, origins: map[string]bool{}}
-	t.ordered = m.keepsOrder(to)
+	t := &mergedTable{target: to, ordered: m.keepsOrder(to), fed: slices.ContainsFunc(m.scope.Tree(table), m.isFed)}
+	t.reset()
 	m.byRelation[r] = t
 	m.tables = append(m.tables, t)
 	return t, nil
@@ -190,7 +198,7 @@ func (t *target) keyOf(values tuple) string {
 func (m *merger) merge(t *mergedTable, c change) {
 	from, to := t.keyOf(c.old), t.keyOf(c.new)
 	if m.careful {
-		if shape := t.shapeOf(&netChange{c.old, c.new, from}); shape != t.shape {
+		if shape := t.shapeOf(&netChange{old: c.old, new: c.new, origin: from}); shape != t.shape {
 			m.flush(t)
 			t.shape = shape
 		}
@@ -201,14 +209,18 @@ func (m *merger) merge(t *mergedTable, c change) {
 		m.flush(t)
 	} else if reused && c.lacksOld { // the row that has left that origin must not pass for this one
 		m.flush(t)
+	} else if t.fed && !m.fitsRounds(t, c, from, to) {
+		m.flush(t)
 	}
-	var row *netChange
-	if known := t.live[from]; len(known) > 0 {
-		row = known[len(known)-1]
-		t.live[from] = known[:len(known)-1]
-	} else {
-		row = &netChange{old: c.old, origin: from}
+	row := &netChange{old: c.old, origin: from}
+	if known := t.live[from]; len(known) == 0 {
 		t.rows = append(t.rows, row)
+	} else if t.live[from] = known[:len(known)-1]; t.fed {
+		row.round = known[len(known)-1].round + 1
+		t.rows = append(t.rows, row)
+		t.vacated[from] = c.new == nil
+	} else {
+		row = known[len(known)-1]
 	}
 	if row.old != nil {
 		t.origins[row.origin] = true
@@ -217,6 +229,16 @@ func (m *merger) merge(t *mergedTable, c change) {
 	if to != "" {
 		t.live[to] = append(t.live[to], row)
 	}
+}
+
+// fitsRounds reports whether a change may join those of a fed table so far. Only the first round brings rows to keys.
+// A careful merger has no other, and moves one row at a time.
+func (m *merger) fitsRounds(t *mergedTable, c change, from, to string) bool {
+	arrives := c.new != nil && from != to
+	if len(t.live[from]) > 0 {
+		return !m.careful && !arrives
+	}
+	return !arrives || !t.vacated[to] && !(m.careful && c.old != nil)
 }
 
 // hasNamesake reports whether the row that has come to a key is not the one that a change names. Our key need not be
@@ -273,11 +295,30 @@ func (t *target) shapeOf(row *netChange) string {
 	return string(marks)
 }
 
-// flush deletes first and inserts last, so that keys are free before they are used again.
 func (m *merger) flush(t *mergedTable) {
+	var rounds [][]*netChange
+	for _, row := range t.rows {
+		if row.round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[row.round] = append(rounds[row.round], row)
+	}
+	for _, round := range rounds {
+		m.writeRound(t, round)
+	}
+	t.reset()
+}
+
+func (t *mergedTable) reset() {
+	t.rows = nil
+	t.live, t.origins, t.vacated = map[string][]*netChange{}, map[string]bool{}, map[string]bool{}
+}
+
+// writeRound deletes first and inserts last, so that keys are free before they are used again.
+func (m *merger) writeRound(t *mergedTable, round []*netChange) {
 	byShape := map[string][]*netChange{shapeDelete: {}, shapeInsert: {}}
 	order := []string{shapeDelete}
-	for _, row := range t.rows {
+	for _, row := range round {
 		if row.old == nil && row.new == nil {
 			continue
 		}
@@ -299,8 +340,6 @@ func (m *merger) flush(t *mergedTable) {
 			rows = rows[n:]
 		}
 	}
-	t.rows = nil
-	t.live, t.origins = map[string][]*netChange{}, map[string]bool{}
 }
 
 // statementRows returns how many of some rows one statement takes. That keeps its arrays well below the largest value.

@@ -37,6 +37,8 @@ type Node struct {
 	Send   func(context.Context, base.NodeID, Lane) error
 	// Contain turns a panic into an error, since another node would take the same work over.
 	Contain func(what string, work func() error) error
+	// FeedsAllTables reports whether a replication slot may send tables that are not published.
+	FeedsAllTables func() bool
 	// CommitBytes is more than the text of the rows of any one commit.
 	CommitBytes int
 }

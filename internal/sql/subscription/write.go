@@ -29,7 +29,7 @@ func (t *target) write(shape string, rows []*netChange, careful bool) Statement 
 	case shape == shapeInsert:
 		sql = b.insert()
 	case !t.unique:
-		sql = b.rewriteByValue(shape == shapeDelete)
+		sql = b.changeByValue(shape == shapeDelete)
 	case shape == shapeDelete:
 		match := b.matchKey()
 		sql = fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.name().quoted(), b.from(), match)
@@ -166,21 +166,23 @@ func (b *builder) update(shape string, careful bool) string {
 	if set == nil {
 		return ""
 	}
-	if careful || slices.ContainsFunc(set, func(i int) bool { return b.columns[i].Identity == catalog.IdentityAlways }) {
+	if careful && len(b.rows) > 1 {
 		return b.rewriteByKey(set)
 	}
-	assignments := list(set, func(i int) string { return quotedName(b.columns[i]) + " = " + b.newValue(i) })
+	assignments := list(set, b.assignment)
 	match := b.matchKey()
 	return fmt.Sprintf("UPDATE %s t SET %s FROM %s WHERE %s", b.name().quoted(), assignments, b.from(), match)
 }
+
+func (b *builder) assignment(i int) string { return quotedName(b.columns[i]) + " = " + b.newValue(i) }
 
 // stored returns the local columns that an insert can name.
 func (b *builder) stored() []*catalog.Column {
 	return slices.DeleteFunc(slices.Clone(b.table.Columns), func(c *catalog.Column) bool { return c.Generated != "" })
 }
 
-// rewriteByKey updates rows by deleting them all, and inserting them again. Unlike UPDATE, that can set a column that
-// is GENERATED ALWAYS AS IDENTITY, and lets rows swap their unique values.
+// rewriteByKey updates rows by deleting them all, and inserting them again. Unlike UPDATE, that lets rows swap their
+// unique values. A feed sends them as updates, if they keep their keys.
 func (b *builder) rewriteByKey(set []int) string {
 	values := list(b.stored(), func(c *catalog.Column) string {
 		if i := slices.Index(b.columns, c); slices.Contains(set, i) {
@@ -199,23 +201,18 @@ func (b *builder) images() (present, sought string) {
 	return present, "ROW(" + list(b.key, b.oldValue) + ")::text"
 }
 
-// rewriteByValue updates or deletes in a table with no key, in one scan. Rows are compared as text, since not every type
-// has an equality. A change applies to just one of several equal rows, and nothing tells those apart. So all of them
-// are deleted, numbered and paired with the changes, and those that are to stay are inserted again.
-func (b *builder) rewriteByValue(deletes bool) string {
+// changeByValue updates or deletes in a table with no key. Rows are compared as text, since not every type has an
+// equality. A change applies to just one of several equal rows, so both are numbered, and then paired.
+func (b *builder) changeByValue(deletes bool) string {
 	present, sought := b.images()
-	returned := list(b.stored(), func(c *catalog.Column) string { return fmt.Sprintf("t.%s AS c%d", quotedName(c), c.ID) })
-	values := list(b.stored(), func(c *catalog.Column) string {
-		if i := slices.Index(b.columns, c); i >= 0 && !deletes {
-			return fmt.Sprintf("CASE WHEN v.n IS NULL THEN g.c%d ELSE %s END", c.ID, b.newValue(i))
-		}
-		return fmt.Sprintf("g.c%d", c.ID)
-	})
+	change := fmt.Sprintf("DELETE FROM %s t USING", b.name().quoted())
+	if !deletes {
+		change = fmt.Sprintf("UPDATE %s t SET %s FROM", b.name().quoted(), list(b.key, b.assignment))
+	}
 	const numbered = "SELECT *, row_number() OVER (PARTITION BY image) AS n FROM"
 	return fmt.Sprintf(`
 		WITH changes AS (SELECT v.*, %[1]s AS image FROM %[2]s),
-			gone AS (DELETE FROM %[3]s t WHERE %[4]s IN (SELECT image FROM changes) RETURNING %[5]s, %[4]s AS image)
-		%[6]s SELECT %[7]s FROM (%[8]s gone) g LEFT JOIN (%[8]s changes) v ON v.image = g.image AND v.n = g.n
-		WHERE v.n IS NULL OR %[9]t`,
-		sought, b.from(), b.name().quoted(), present, returned, b.insertInto(b.stored()), values, numbered, !deletes)
+			found AS (SELECT t.ctid AS key, %[4]s AS image FROM %[3]s t WHERE %[4]s IN (SELECT image FROM changes))
+		%[5]s (%[6]s found) f JOIN (%[6]s changes) v ON v.image = f.image AND v.n = f.n WHERE t.ctid = f.key`,
+		sought, b.from(), b.name().quoted(), present, change, numbered)
 }
