@@ -252,6 +252,11 @@ func (c *subscriber) runStep(st *step) error {
 		}
 		return err
 	})
+	if statement.IsPart {
+		unique = slices.DeleteFunc(unique, func(o exec.DeferredCheck) bool {
+			return slices.ContainsFunc(in.Tree(table), func(t *catalog.Table) bool { return t.ID == o.Timing().Table })
+		})
+	}
 	s.txn.deferred = append(s.txn.deferred, unique...)
 	if err == nil && c.rows > rows {
 		return statement.IfAnyRow

@@ -21,14 +21,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
-- [TT5. A table is lost if a subscription's parts outlast `change_retention`](5e2a1ea6/tt5-lapsed-hold-ruins-a-table.md) (open)
-- [TT8. The feed of a subscribed table has other operations than the source made](5e2a1ea6/tt8-subscription-changes-the-feeds-operations.md) (open)
-- [TT7. A TRUNCATE that is applied in parts reaches the feed as deletions](5e2a1ea6/tt7-truncate-in-parts-is-sent-as-deletes.md) (open)
 - [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md) (open)
 - [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md) (open)
 - [TT6. A second reader that reconnects hides a lost history every time](5e2a1ea6/tt6-reconnecting-reader-hides-the-gap.md) (open)
 - [TT2. After a plain restart, a sound subscriber is refused for good](5e2a1ea6/tt2-sound-subscriber-is-refused.md) (open)
-- [TT4. A deferrable key stops a transaction that is applied in parts](5e2a1ea6/tt4-deferrable-key-stops-parts.md) (open)
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
@@ -92,6 +88,10 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TT4. A deferrable key stops a transaction that is applied in parts](5e2a1ea6/tt4-deferrable-key-stops-parts.md)
+- [TT5. A table is lost if a subscription's parts outlast `change_retention`](5e2a1ea6/tt5-lapsed-hold-ruins-a-table.md)
+- [TT7. A TRUNCATE that is applied in parts reaches the feed as deletions](5e2a1ea6/tt7-truncate-in-parts-is-sent-as-deletes.md)
+- [TT8. The feed of a subscribed table has other operations than the source made](5e2a1ea6/tt8-subscription-changes-the-feeds-operations.md)
 - [TS1. A migration under an advisory lock loses a row that is committed meanwhile](5e2a1ea6/ts1-locked-migration-forgets-its-reads.md)
 - [A lone reader of a large row on a slow link was told of an outage](5e2a1ea6/lone-reader-on-a-slow-link.md)
 - [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md)

@@ -35,7 +35,8 @@ type Hold struct {
 	At   base.Timestamp
 	// Life, unless it is zero, is how long the hold lasts after it was last written, or Ended.
 	Life time.Duration
-	// Limited says that the hold is Ended once At is older than the cluster's limit. One with no Life must be Limited.
+	// Limited says that the hold is Ended once At is older than the cluster's limit. One with neither lasts until
+	// its owner releases it.
 	Limited bool
 	Data    []byte // its owner's
 

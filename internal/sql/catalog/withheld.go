@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -22,8 +23,15 @@ type Withholding struct {
 // Undoing says that a table's versions after Since, and up to Until, are parts of a transaction that has been given up.
 type Undoing struct{ Since, Until base.Timestamp }
 
-// UndoMarks has a deletion by each commit that undoes such parts, so that change feeds can leave it out.
+// UndoMarks has a deletion by each commit that undoes such parts, or empties a table for their TRUNCATE. Change feeds
+// leave those out.
 var UndoMarks = base.Prefix("\x02undone ")
+
+// TruncationMark returns the one of UndoMarks that says that a table has been emptied. The table's definition cannot say
+// so, as it must not change while it takes parts.
+func TruncationMark(table ID, restartsIdentity bool) base.Key {
+	return UndoMarks.Start + base.Key(fmt.Sprint("truncated ", table, restartsIdentity))
+}
 
 // IsTakingParts reports whether a table is withheld for a transaction that may yet commit.
 func (t *Table) IsTakingParts() bool { return t.Withholding != nil && t.Withholding.Undoing == nil }

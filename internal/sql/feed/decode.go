@@ -322,7 +322,7 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 // decodeCommit returns the events of one commit.
 func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) ([]event, error) {
 	if undoesParts(commit) {
-		return nil, nil
+		return d.markedTruncations(commit)
 	}
 	before := d.catalog
 	next, err := before.Apply(commit)

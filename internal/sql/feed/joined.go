@@ -104,8 +104,28 @@ func (d *decoder) noteGivenUp(before *catalog.Snapshot) (wentBack bool) {
 	return wentBack
 }
 
-// undoesParts reports whether a commit does only that. Its mark is the lowest key that a decoder reads.
+// undoesParts reports whether a commit does only that, or empties a table for a part.
+// Its mark is the lowest key that a decoder reads.
 func undoesParts(commit []kv.Change) bool { return catalog.UndoMarks.Contains(commit[0].Key) }
+
+// markedTruncations returns the only events of such a commit: those for its catalog.TruncationMarks.
+func (d *decoder) markedTruncations(commit []kv.Change) ([]event, error) {
+	marks := map[base.Key]bool{}
+	for _, mark := range prefix(commit, func(c *kv.Change) bool { return catalog.UndoMarks.Contains(c.Key) }) {
+		marks[mark.Key] = true
+	}
+	var events []event
+	for _, withheld := range d.catalog.Withheld() {
+		t, isPublished := d.byID[withheld.ID]
+		restarts := marks[catalog.TruncationMark(withheld.ID, true)]
+		if isPublished && !d.isGivenUp(t) && (restarts || marks[catalog.TruncationMark(t.ID, false)]) {
+			truncation := t.event(catalog.Truncate, nil, nil)
+			truncation.restarts = restarts
+			events = append(events, truncation)
+		}
+	}
+	return d.finish(events, nil)
+}
 
 // endJoined is called after the tick that releases the last table. It reports whether the decoder has gone back.
 func (d *decoder) endJoined(end base.Timestamp) (wentBack bool, _ error) {

@@ -104,6 +104,7 @@ func (a *applier) commit(ctx context.Context, batch []*transaction) error {
 func (a *applier) commitMerged(ctx context.Context, batch []*transaction, careful bool) error {
 	work, to, err := a.translate(batch, careful)
 	for i := 0; i < len(work) && to.Partial != 0 && err == nil; i++ {
+		work[i].IsPart = true
 		err = a.withhold(ctx, work[i].Table)
 	}
 	if err != nil {

@@ -212,15 +212,18 @@ func (m *merger) merge(t *mergedTable, c change) {
 	} else if t.fed && !m.fitsRounds(t, c, from, to) {
 		m.flush(t)
 	}
-	row := &netChange{old: c.old, origin: from}
-	if known := t.live[from]; len(known) == 0 {
+	var row *netChange
+	if known := t.live[from]; len(known) > 0 {
+		row = known[len(known)-1]
+		t.live[from] = known[:len(known)-1]
+	}
+	if row == nil {
+		row = &netChange{old: c.old, origin: from}
 		t.rows = append(t.rows, row)
-	} else if t.live[from] = known[:len(known)-1]; t.fed {
-		row.round = known[len(known)-1].round + 1
+	} else if t.fed {
+		row = &netChange{old: c.old, origin: from, round: row.round + 1}
 		t.rows = append(t.rows, row)
 		t.vacated[from] = c.new == nil
-	} else {
-		row = known[len(known)-1]
 	}
 	if row.old != nil {
 		t.origins[row.origin] = true

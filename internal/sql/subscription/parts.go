@@ -25,7 +25,8 @@ func withheldBy(subscription catalog.ID, in *catalog.Snapshot) []*catalog.Table 
 	return slices.DeleteFunc(in.Withheld(), isOfOther)
 }
 
-// holdName names the hold on the history from which the parts can be undone.
+// holdName names the hold on the history from which the parts can be undone. That has the only copy of committed rows,
+// so no limit ends it.
 func (w *worker) holdName() string { return fmt.Sprint("subscription/", w.meta.ID) }
 
 func (a *applier) applyPart(ctx context.Context, part *transaction) error {
@@ -35,6 +36,11 @@ func (a *applier) applyPart(ctx context.Context, part *transaction) error {
 		return failedAt(part, err)
 	} else if part.end == 0 {
 		return nil
+	}
+	if checks := a.checksOfDeferrableKeys(); checks != nil {
+		if err := persist(ctx, func() error { return a.session.Commit(ctx, checks, nil) }); err != nil {
+			return failedAt(part, err)
+		}
 	}
 	to := a.at.after(part)
 	if err := a.release(ctx, to, func(*catalog.Table) {}); err != nil {
@@ -80,7 +86,7 @@ func (w *worker) withhold(ctx context.Context, id catalog.ID) error {
 		} else if mark.Whole, err = kv.ConfirmedNow(ctx, w.DB); err != nil {
 			return nil, err
 		}
-		retention.Put(txn, retention.Hold{Name: w.holdName(), At: mark.Whole, Limited: true})
+		retention.Put(txn, retention.Hold{Name: w.holdName(), At: mark.Whole})
 		root := catalog.Get[*catalog.Table](in, id)
 		if root == nil {
 			return nil, notNow("a table of the subscription has been dropped")
@@ -141,9 +147,11 @@ func (w *worker) editCatalog(ctx context.Context, edit CatalogEdit) error {
 	})
 }
 
-// truncateWithheld deletes the rows one by one, since TRUNCATE would discard their history.
+// truncateWithheld deletes the rows one by one, since TRUNCATE would discard their history. Feeds are told of the
+// truncation, and not of the deletions.
 func (a *applier) truncateWithheld(ctx context.Context, commit lsn, c change) error {
 	m := merger{scope: a.scope(), members: a.def.Tables}
+	var emptied []catalog.ID
 	for _, r := range c.truncated {
 		table, err := m.subscribed(commit, r)
 		if err != nil {
@@ -159,6 +167,7 @@ func (a *applier) truncateWithheld(ctx context.Context, commit lsn, c change) er
 			return errReplaced(r.name())
 		}
 		for _, t := range in.Tree(table) {
+			emptied = append(emptied, t.ID)
 			err := a.deleteAll(ctx, t)
 			if err == nil && c.restart {
 				err = a.restartSequencesOf(ctx, t)
@@ -168,7 +177,12 @@ func (a *applier) truncateWithheld(ctx context.Context, commit lsn, c change) er
 			}
 		}
 	}
-	return nil
+	return a.update(ctx, func(txn kv.Txn) error {
+		for _, id := range emptied {
+			txn.Put(catalog.TruncationMark(id, c.restart), nil)
+		}
+		return nil
+	})
 }
 
 // indexesOf returns those that have the keys of a table, the primary one too.
@@ -189,6 +203,7 @@ func (w *worker) deleteAll(ctx context.Context, t *catalog.Table) error {
 				for _, row := range rows {
 					txn.Put(row.Key, nil)
 				}
+				hideFromFeeds(txn)
 				return err
 			})
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -33,8 +34,13 @@ func (w *worker) revert(ctx context.Context) error {
 		return err
 	}
 	var at position
-	err = w.update(ctx, func(txn kv.Txn) error { return read(ctx, txn, slot{w.keys.position(), &at}) })
 	tables := withheldBy(w.meta.ID, w.scope().Snapshot)
+	err = w.update(ctx, func(txn kv.Txn) error {
+		if len(tables) == 0 && retention.HeardOf(w.Cluster) != (retention.Heard{}) { // a recovery may have lost its release
+			retention.Release(txn, w.holdName())
+		}
+		return read(ctx, txn, slot{w.keys.position(), &at})
+	})
 	if err != nil || len(tables) == 0 && at.Partial == 0 {
 		return err
 	}
@@ -181,9 +187,11 @@ func (x withheldIndex) commitOldRows(ctx context.Context, gets []kv.Op, foundAt 
 		txn.Put(get.Key, get.Row)
 		bytes += len(get.Key) + len(get.Row)
 	}
-	txn.Put(catalog.UndoMarks.Start+base.Key(rand.Text()), nil)
+	hideFromFeeds(txn)
 	return bytes, txn.Commit(ctx)
 }
+
+func hideFromFeeds(txn kv.Txn) { txn.Put(catalog.UndoMarks.Start+base.Key(rand.Text()), nil) }
 
 // before returns a transaction that reads the table as it was before the first part.
 func (x withheldIndex) before() kv.Txn { return x.db.Begin(kv.Options{At: x.table.WithheldSince()}) }

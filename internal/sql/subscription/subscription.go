@@ -69,6 +69,8 @@ type Statement struct {
 	Check func(kv.Txn, []*catalog.Table) error
 	// IfAnyRow, if not nil, is the error with which it fails if it returns a row.
 	IfAnyRow error
+	// IsPart says that its commit has only a part of a transaction, and so does not check deferrable unique constraints.
+	IsPart bool
 	// IgnoresReferences lets TRUNCATE empty a table that foreign keys refer to.
 	IgnoresReferences bool
 }

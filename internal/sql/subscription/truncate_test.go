@@ -19,8 +19,7 @@ func TestASkippedTransactionTruncatesNothing(t *testing.T) {
 	p.from.must("SELECT pg_create_logical_replication_slot('look', 'pgoutput')")
 	p.from.must(`TRUNCATE kept RESTART IDENTITY;
 		INSERT INTO padded SELECT lpad(i::text, 100000) FROM generate_series(1, 150) i; INSERT INTO last VALUES (1)`)
-	commit := p.from.must(`SELECT '0/0'::pg_lsn + ('x' || encode(substr(data, 2, 8), 'hex'))::bit(64)::bigint
-		FROM pg_logical_slot_peek_binary_changes('look', NULL, NULL, 'proto_version', '1', 'publication_names', 'p') LIMIT 1`)
+	commit := p.nextCommit("look")
 	p.to.await("SELECT bool_and(srsubstate = 's') FROM pg_subscription_rel")
 	p.to.must("ALTER SUBSCRIPTION s SKIP (lsn = '" + commit + "')")
 	p.compare()

@@ -1,6 +1,6 @@
 # TT5. A table is lost if a subscription's parts outlast `change_retention`
 
-Status: open. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too, where the statements wait.
+Status: fixed. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too, where the statements wait.
 
 **Promise.** Queries see the rows from before a large transaction, and one that is interrupted is undone. The manual says that `change_retention` limits only slots and archives.
 
@@ -16,3 +16,10 @@ TRUNCATE gets `55006`, and `DROP SUBSCRIPTION` waits. Every backup fails. Only `
 With the default setting the subscription goes on. By the code, that does the same after 12 hours of parts and undoing.
 
 **Cause (read).** `withhold` in `sql/subscription/parts.go` makes its hold `Limited`, so it lapses. That history is the only copy of the committed rows.
+
+**Fix.** No limit ends that hold. The commit that gives the tables back releases it, and so does a worker that finds no table withheld after a `recover`.
+The other holds with that limit are those of slots and archives, whose history is nobody's only copy.
+
+**Test.** `TestNoLimitEndsTheHoldOnTheRowsFromBeforeTheParts` fails without the fix.
+
+**Cost.** All nodes keep old versions for as long as such a transaction takes.

@@ -1,6 +1,6 @@
 # TT8. The feed of a subscribed table has other operations than the source made
 
-Status: open. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too.
+Status: fixed. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too.
 
 **Promise.** A subscription applies each change exactly once. A feed has every change, so an outbox can insert a row and delete it at once.
 
@@ -19,3 +19,14 @@ That was so in two runs of two. All three are right with PostgreSQL in the node'
 
 The merging also loses a deletion in a table with no key, which was seen once. The source changed a row that the node lacked into the twin of another, and
 then deleted one of the twins. PostgreSQL's subscriber ended with no row, and the node with one.
+
+**Fix.** In a table that a feed may send, a row's later changes go into later rounds of statements. So the first round takes all the locks, in one trip, and the rest need none.
+A subscription's session may now set an identity column, and may name a row by its key. So it changes just one of several equal rows, with a plain UPDATE or DELETE.
+Rows that swap unique values are still deleted and inserted, but within one step of the commit, which a feed sends as updates.
+
+**Test.** `TestTheFeedOfASubscribedTableHasEveryChangeAsItWasMade` logs each change of a random workload at both ends, and fails without the fix.
+
+**Cost.** A published table needs a statement for each change of its busiest row. A table with no key is scanned twice. Neither was measured.
+
+**What is left.** Changes of different rows may still come in another order, inside one transaction of the feed. The twin above is still lost in a table that no feed
+sends. That takes a copy which already lacks a row of its source.
