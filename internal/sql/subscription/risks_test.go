@@ -210,7 +210,7 @@ func (p *pair) expectWholeFeed() {
 		}
 		return nil
 	})
-	if !errors.Is(err, io.EOF) || changes["untouched"] != 1 || changes["accounts"] != 1900 {
+	if !errors.Is(err, io.EOF) || changes["untouched"] != 1 || changes["accounts"] != 1000+100+1+900 {
 		p.Errorf("after the changes %v: %v", changes, err)
 	}
 }
