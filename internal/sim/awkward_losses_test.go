@@ -3,6 +3,7 @@ package sim
 // These lose a region at awkward moments, and demand promise 3 all the same.
 
 import (
+	"regionfast/internal/base"
 	"fmt"
 	"slices"
 	"testing"
@@ -167,6 +168,31 @@ func TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages(t *testi
 	runScenario(t, idle, func(c *cluster) {
 		if err := c.changeSchemaBesideFlaps(280*ms, 780*ms); err != nil {
 			c.fail("%v", err)
+		}
+	})
+}
+
+// Under TCP a break loses no probe, and only holds it back.
+func TestANodeWhoseLinksStopForPartOfEachSecondGivesUpItsLeases(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		east, west, _ := c.leaseEverywhere()
+		one, others := []base.NodeID{east.ID}, ids(without(c.nodes, east))
+		stutter := func(seconds int) {
+			for range seconds {
+				c.Partition(one, others, world.Hold)
+				c.pass(600 * ms)
+				c.Heal()
+				c.pass(400 * ms)
+			}
+		}
+		stutter(10)
+		waits := c.keepSending(west, 1, c.Now()+10*second, using("v0", adding("b0")))
+		stutter(10)
+		if !east.Health().Report().Sick {
+			c.fail("the node does not count as sick")
+		}
+		if len(*waits) < 30 {
+			c.fail("another node's client has waited %v", *waits)
 		}
 	})
 }

@@ -55,7 +55,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   can run into that, and then calls promise 1 broken because it cannot read the rows.
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
-  A node whose network links break every second or so, but work most of the time, sometimes keeps its leases. Schema
+  A node whose links lose messages for part of every second can keep its leases for too long. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.

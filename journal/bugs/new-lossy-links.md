@@ -32,8 +32,35 @@ seem slower than it is.
 **Cost.** After three such breaks on most of its links a node gives up its leases. It takes none for up to 12 s after the last,
 and for its probation.
 
-**Known issue.** A node whose network links break every second or so, but work most of the time, sometimes keeps its leases.
+**Known issue.** A node whose links lose messages for part of every second can keep its leases for too long.
 Schema changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
 
-**On real processes.** At 21dc8bb1, all links of the catalog's leaseholder were cut for 600 ms of each second. A CREATE INDEX took 10.8 s
-and 11.7 s in two runs. With no cuts, the longest statement took 4.5 s. The cause has not been traced.
+## KB47. Links that only hold messages back
+
+This part is fixed. An independent test on real processes found it.
+
+**How it showed.** All links of the catalog's leaseholder were cut for 600 ms of each second. At 21dc8bb1 a CREATE INDEX took 10.8 s
+and 11.7 s in two runs. With no cuts it took 4.5 s. Side by side, fc9ab64e took 10.2 to 10.8 s for each, and 5e2a1ea6 took 6.0 to 7.0 s.
+
+**Cause.** Under TCP such a cut loses no probe, and one probe in two is hardly late. So neither build ever found the node sick, and each trip through
+it could wait for a cut. The newer build's schema changes are slower there. We take that for the trips to the clock's witnesses, and did not count them.
+
+**Fix.** The pings, five a second, now count a break whenever an answer is 175 ms late after a prompt one (`cluster/liveness/breaks.go`).
+Three in 12 s make a link count as slow, unless either end is short of CPU (`cluster/health/stutters.go`). The node was then sick after 6 s,
+and transferred its leases. The longest statement took 8.2, 8.0 and 9.0 s in three runs on a crowded machine. In the first of them, each later CREATE INDEX took at most 5.7 s.
+
+It does little where the breaks lose messages. These are the seeds of 64 in which a schema change waited over 10 s:
+
+| Messages are lost for, ms | Before | After |
+| --- | --- | --- |
+| 250 of 500 | 14 | 2 |
+| 300 of 1,000 | 6 | 2 |
+| 600 of 1,000 | 19 | 19 |
+| 100 of 250 | 14 | 15 |
+| 100 of 200 | 44 | 44 |
+
+In most of the failures that we read, only the first change was late. So what is left to try is a quicker verdict, or quicker resends until it comes.
+
+**Test.** `TestANodeWhoseLinksStopForPartOfEachSecondGivesUpItsLeases` in `sim` fails without the fix.
+
+**Cost.** A node whose links mostly stall three times in 12 s gives up its leases, although they lose nothing.

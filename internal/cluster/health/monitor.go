@@ -20,6 +20,7 @@ type Peer struct {
 	ID        base.NodeID
 	Live      bool          // it answers pings
 	RoundTrip time.Duration // the bare one, with no queue
+	Breaks    uint32        // how often its answers to pings have stopped for a moment
 	Report    Report        // as it last published
 }
 

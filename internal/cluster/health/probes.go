@@ -66,6 +66,8 @@ type link struct {
 	heard  time.Duration         // when the newest probe that has been answered was sent
 	lossy  bool                  // gateways go round it: it has lost several probes, and goes on losing some
 
+	stutters stutters
+
 	excused   time.Duration // how long a large message may hold the probes up, or zero
 	excusedAt time.Duration // when that message was sent
 	breaks    uint64        // of the connection, at that time
@@ -203,7 +205,7 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 			l.excused = 0
 		}
 		if i < len(live) {
-			delays = append(delays, l.delay(peer.RoundTrip))
+			delays = append(delays, max(l.delay(peer.RoundTrip), l.stutters.note(peer, m.measures.Queueing)))
 		}
 		l.lossy = l.lost() >= detourAfter || l.keepsBreaking() || l.lossy && l.lost() > 0
 		if l.silence() >= brokenAfter || l.lossy {

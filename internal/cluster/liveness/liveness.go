@@ -54,6 +54,7 @@ type Peer struct {
 	LastLive    time.Duration // on the host's clock
 	RoundTrip   time.Duration // the lowest of late
 	Queueing    time.Duration // how much longer the last round trip took
+	Breaks      uint32        // how often its answers have stopped for a moment: see breaks.go
 	Given       uint64        // the epoch of this node's promise to it, or zero once that has lapsed
 	GivenTo     uint32        // the run that holds that promise
 	Received    Support
@@ -99,8 +100,9 @@ type Tracker struct {
 	stale     []*peer       // the view lacks something of these
 	changed   bool          // ... that is worth a rise of Changes
 	// In a large cluster, such changes of passive peers gather until a time.
-	passiveChanged  bool
-	passiveChangeAt time.Duration
+	passiveChanged      bool
+	passiveChangeAt     time.Duration
+	tickedAt, stalledAt time.Duration // see noteStall
 	schedule
 	posting
 }
@@ -112,6 +114,7 @@ type peer struct {
 	sharing int // calls of Partner, less those of Part
 	pinging
 	flaps      flaps
+	prompt     bool          // it has answered promptly since its last break
 	answered   time.Duration // when the newest ping that it has answered was sent
 	echo       time.Duration // its clock, in that answer
 	lowest     time.Duration // round trip since RoundTrip was last renewed
@@ -231,6 +234,8 @@ func (t *Tracker) tick() {
 	gossip := t.cfg.Gossip()
 	t.mu.Lock()
 	now := t.cfg.Host.Now()
+	t.noteStall(now)
+	t.tickedAt = now
 	t.meet(nodes)
 	t.endLapsedPromises()
 	t.unreached = nil
@@ -389,6 +394,7 @@ func (t *Tracker) onPong(p *peer, m *message, now time.Duration) {
 	if m.EchoRun != t.cfg.Self.Incarnation || m.Echo <= p.answered || took > silence {
 		return
 	}
+	t.countBreak(p, took-p.RoundTrip, now)
 	t.noteChangeIf(!p.Live || m.Support.Epoch != p.Received.Epoch, p)
 	if p.echo == 0 || p.Watched && m.Sent-p.echo > silence {
 		p.atOnce = true // that ping had nothing recent to echo, so earned nothing
