@@ -199,7 +199,7 @@ func TestANodeWhoseLinksStopForPartOfEachSecondGivesUpItsLeases(t *testing.T) {
 
 // The probes, two a second, can miss these breaks for a long time.
 func TestASchemaChangesWithin10sBesideLinksThatBreakInStepWithTheProbes(t *testing.T) {
-	knownbug.Expect(t, "lossy-links", searchFor(t, 160, idle, func(c *cluster) error {
+	knownbug.Expect(t, "lossy-links", searchFor(t, 400, idle, func(c *cluster) error {
 		return c.changeSchemaBesideFlaps(250*ms, 500*ms)
 	}))
 }
