@@ -45,7 +45,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [Z1, KB36. Transfers with serial ids collapsed after a loss, a return or a cold start](5e2a1ea6/z1-serial-ids-collapse.md) (partly fixed).
   While a host took much of the CPU, such a load collapsed from its cold start, with waits of 58 and 64 s.
 - [Z2, AU2. Logins that were given up kept an overload going](5e2a1ea6/z2-logins-after-a-loss.md) (partly fixed).
-  Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 19 s.
+  Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 25 s, and 14 s without TLS.
+- [KB46. A schema change waits for the rewrite of any table](new-schema-change-slow-after-a-loss.md) (partly fixed).
+  After a region's loss that has taken 16 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
 - [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
 - [K33, K35, KB31. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
@@ -260,7 +262,6 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TH4. A pipeline keeps an encoding that its COMMIT or ROLLBACK has ended](5e2a1ea6/th4-pipeline-ignores-a-restored-encoding.md)
 - [TH5. In a pipeline, `COMMIT AND CHAIN` keeps the last transaction's `now()`](5e2a1ea6/th5-chained-transaction-keeps-the-batchs-time.md)
 - [Z3. An undone migration's table stays closed while the next schema change lasts](5e2a1ea6/z3-dead-migration-keeps-its-table-closed.md)
-- [KB46. A schema change took 15.5 s after a region's loss](new-schema-change-slow-after-a-loss.md)
 - [TK1. The Go example pays the wrong account if a number begins with a zero](5e2a1ea6/tk1-go-example-reads-octal.md)
 - [TK2. A `%ROWTYPE` variable still loses a replaced column](5e2a1ea6/tk2-kept-row-still-loses-a-field.md)
 - [TK8. In a pipeline, a session's advisory lock does not order `statement_timestamp()`](5e2a1ea6/tk8-statement-time-stands-still.md)

@@ -1,6 +1,6 @@
 # KB46. A schema change took 15.5 s after a region's loss
 
-Status: fixed.
+Status: partly fixed. A REINDEX no longer causes it, but a rewrite does.
 
 **How it showed.** `regionfast verify --with all --seed 8211766` at 6634b882 called promise 3 broken.
 us-east was cut off at 77.6 s. Rows took writes within 2 s, but the probe's schema change ended at 93.1 s.
@@ -41,3 +41,14 @@ With the fix it took 3.8 s.
 **Seen on the way.** Before `TestWorkAheadIsRightWhateverHappensAtAnyStep` let its tables rest, it took the
 stepwise CREATE INDEX, and once reported a key that was left behind. A backfill that races a rewrite's discard would leak space so.
 It turned out to be [a fault of the store in memory](5e2a1ea6/kb52-keys-left-in-a-test.md).
+
+## A rewrite still holds the turn
+
+At fc9ab64e that seed gave [16.0, 9.8, 5.3 and 3.9 s](../results/2027-01-09-promise-3.md). The last three runs logged who had the turn.
+In that of 9.8 s, an `ALTER TABLE ... TYPE` had it from 2.4 to 8.6 s after the cut, and the probe was next. In the two quick ones no rewrite was ahead of the probe.
+Other rewrites held it for 6 to 7 s. In the run of 16.0 s no load began for 11 s, which fits rewrites too.
+
+A rewrite would have to give the turn back between its steps, as a REINDEX does. That has not been tried.
+`TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable` in `sql` is expected to fail.
+
+**Known issue.** A schema change waits for the rewrite of any table that is ahead of it. After a region's loss that has taken 16 s.

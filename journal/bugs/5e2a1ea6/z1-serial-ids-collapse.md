@@ -22,3 +22,4 @@ an altered sequence waits for its end. If over 128 calls on a node wait for a sc
 `TestAnAttestedExactCommitOfAWokenGatewayIsRefusedAsLate` checks the order of commits, but passes even if a witness raises no timestamp.
 
 **Known issue.** While a host took much of the CPU, such a load collapsed from its cold start, with waits of 58 and 64 s.
+After [a theft of 12 s](../../results/2027-01-09-promise-3.md#serial-ids-after-a-theft-of-cpu) none of those loops showed, but the backlog drained slowly.
