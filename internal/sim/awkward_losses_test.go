@@ -3,12 +3,13 @@ package sim
 // These lose a region at awkward moments, and demand promise 3 all the same.
 
 import (
-	"regionfast/internal/base"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/sim/world"
 )
@@ -168,6 +169,21 @@ func TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages(t *testi
 	runScenario(t, idle, func(c *cluster) {
 		if err := c.changeSchemaBesideFlaps(280*ms, 780*ms); err != nil {
 			c.fail("%v", err)
+		}
+	})
+}
+
+// The pings pass here, so only the lost probes tell.
+func TestANodeWhoseLinksKeepBreakingForAllButPingsGivesUpItsLeases(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		flapping, began := c.pin(world.USEast), c.Now()
+		defer c.drop(func(m world.Message) bool {
+			itsLink := (m.From.Node == flapping.ID) != (m.To == flapping.ID)
+			return itsLink && m.Class != host.Control && (c.Now()-began)%(1200*ms) < 850*ms
+		})()
+		c.pass(7200 * ms)
+		if !c.othersHaveAllLeases(flapping) {
+			c.fail("it has kept its leases\n%s", c.describe())
 		}
 	})
 }
