@@ -153,3 +153,23 @@ func TestACancelledBatchShowsNoValueBeforeItsTime(t *testing.T) {
 		t.Error("the client got its value before that was past")
 	}
 }
+
+func TestALaterCommitKeepsTheWaitForAnEarlierNumber(t *testing.T) {
+	for _, batch := range []string{
+		"BEGIN; SELECT clock_timestamp(); ROLLBACK; SELECT 1",
+		"BEGIN; SELECT txid_current(), clock_timestamp(); COMMIT; RESET application_name",
+		"DO 'BEGIN PERFORM clock_timestamp(); ROLLBACK; END'",
+	} {
+		db := memkv.New()
+		cluster := &awaitingCluster{Cluster: db}
+		c := connect(t, newEngine(t, db, cluster))
+		c.env.Clock = func() (time.Time, error) {
+			c.drawing.Unsettle(base.MaxTimestamp) // it stands for a number from ahead
+			return time.Now(), nil
+		}
+		c.must(batch)
+		if cluster.past.Load() != int64(base.MaxTimestamp) {
+			t.Errorf("%s was answered before its number was past", batch)
+		}
+	}
+}

@@ -195,7 +195,8 @@ const maxSettling = 3 * time.Second
 
 // settleDraws comes before a batch's answers, so that whatever another client draws after those is higher.
 func (s *Session) settleDraws() {
-	if until := s.drawing.TakeUnsettled(); until != 0 {
+	if until := max(s.unsettled, s.drawing.TakeUnsettled()); until != 0 {
+		s.unsettled = 0
 		ctx, cancel := context.WithTimeout(s.parent, maxSettling) // a batch that is cancelled has answers too
 		defer cancel()
 		_ = s.engine.config.Cluster.AwaitPast(ctx, until) // after maxSettling it is past, though this node cannot tell

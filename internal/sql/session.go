@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
@@ -58,6 +59,7 @@ type Session struct {
 	locks       ordering.Locks
 	drawn       sequence.Drawn
 	drawing     sequence.Drawing
+	unsettled   base.Timestamp   // for settleDraws, from the transactions that have ended
 	listener    *notify.Listener // nil until its first LISTEN
 	onListen    func(*notify.Listener)
 	warmClient  func() // or nil

@@ -463,7 +463,7 @@ func (s *Session) commit() error {
 			go s.engine.deleteStranded(key)
 		}
 	}
-	if t.number == 0 { // the commit has waited for all else
+	if t.number == 0 { // the commit has waited for its own draws
 		s.drawing.TakeUnsettled()
 	}
 	s.finishNotifications()
@@ -481,6 +481,7 @@ func (s *Session) rollback() {
 }
 
 func (s *Session) end() {
+	s.unsettled = max(s.unsettled, s.drawing.TakeUnsettled())
 	s.release()
 	if s.txn.listens != nil { // if the commit failed, it may have subscribed to more
 		s.listener.Keep(s.listener.Channels())

@@ -29,7 +29,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [TU1. A later transaction of a batch drops the wait for an earlier one's number](5e2a1ea6/tu1-later-commit-drops-the-wait.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
 - [TR1. A flood still gets payments refused if many sessions pay](5e2a1ea6/tr1-flood-still-refuses-payments.md) (open).
@@ -97,6 +96,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TS1. A migration under an advisory lock loses a row that is committed meanwhile](5e2a1ea6/ts1-locked-migration-forgets-its-reads.md)
 - [A lone reader of a large row on a slow link was told of an outage](5e2a1ea6/lone-reader-on-a-slow-link.md)
 - [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md)
+- [TU1. A later transaction of a batch drops the wait for an earlier one's number](5e2a1ea6/tu1-later-commit-drops-the-wait.md)
 - [SL1. A deleted member still saw its rows after a change of the isolation level](5e2a1ea6/sl1-read-committed-is-forgotten.md)
 - [SL2. A large migration split the catalog's range](5e2a1ea6/sl2-large-migration-splits-the-catalog.md)
 - [SL3. A shard could miss the newest rows of a range that had just split off](5e2a1ea6/sl3-shard-misses-a-split-ranges-rows.md)

@@ -1,7 +1,7 @@
 # TU1. A later transaction of a batch drops the wait for an earlier one's number
 
-Status: open. An independent test of the operator's tools found it, at fc9ab64e. The fixes of [TN1](tn1-txid-falls-after-a-cut.md) and
-[TN2](tn2-failed-batch-shows-an-id-from-ahead.md) miss it. It needs no fault, and 5e2a1ea6 has it too.
+Status: fixed. An independent test of the operator's tools found it, at fc9ab64e. The fixes of [TN1](tn1-txid-falls-after-a-cut.md) and
+[TN2](tn2-failed-batch-shows-an-id-from-ahead.md) missed it. It needs no fault, and 5e2a1ea6 has it too.
 
 **The promise.** A transaction's number rises with time. A sequence's value is above those of every statement that had been answered before its own began (`docs/sql.md`).
 
@@ -21,4 +21,8 @@ A run with one node in a region, and nothing after the COMMIT or the ROLLBACK, h
 **Cause, from reading.** The time to wait for is the session's, and `settleDraws` waits only at the end of the batch. `Session.commit` throws that time away if its own
 transaction has no number, as "the commit has waited for all else". But a commit has waited only for its own draws, and an empty one for nothing.
 
-**Test.** There is none in the project yet.
+**Fix.** As a transaction ends, the session sets aside the time that it has yet to wait for. A commit discards only its own.
+
+**Cost.** One comparison for each transaction. Such a batch waits as it would have without its last transaction.
+
+**Test.** All three cases of `TestALaterCommitKeepsTheWaitForAnEarlierNumber` in `sql` fail without the fix. One is a ROLLBACK inside a DO block.
