@@ -42,11 +42,15 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 		if err := s.engine.lease.Witness(s.env.Context, s.runner.Asked()); err != nil {
 			return err
 		}
+		canMove, err := s.pin.CanCatchUp(s.env.Context)
+		if err != nil {
+			return err
+		}
 		snapshot, _ := s.txn.kv.Observed()
 		outer := s.execution.plan
 		isScanning := len(s.txn.portals) > 0 || outer != nil && outer != p && outer.Stored()
 		l.hasTried = true
-		l.isBehind = snapshot != 0 && (isScanning || !s.txn.kv.TryAdvance(s.env.Context))
+		l.isBehind = snapshot != 0 && (isScanning || !canMove || !s.txn.kv.TryAdvance(s.env.Context))
 	}
 	if !l.isBehind {
 		return nil
@@ -90,6 +94,8 @@ func (s *Session) confirmLookups() error {
 		}
 	}
 	if sets != nil && !s.txn.kv.ReadsHoldIn(s.env.Context, sets) {
+		return errLookupChanged
+	} else if slices.ContainsFunc(s.txn.lookups.tables, s.pin.ReadsOldRows) { // no later write shows in those
 		return errLookupChanged
 	}
 	if s.execution.plan == nil { // or else it is streaming, and may look up more

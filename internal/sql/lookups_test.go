@@ -70,3 +70,21 @@ func TestAResetGivesBackTheRolesIsolationLevel(t *testing.T) {
 	admin.must("DELETE FROM members")
 	app.expect("TABLE notes", "SELECT 0")
 }
+
+func TestAnIndexOnAnotherTableFailsNoReportWithAPolicy(t *testing.T) {
+	for _, begin := range []string{"BEGIN", "BEGIN READ ONLY"} {
+		for _, change := range []string{"CREATE INDEX ON other (id)", "CREATE INDEX CONCURRENTLY ON other (id)", "COMMENT ON TABLE other IS 'x'"} {
+			admin, _ := open(t, "CREATE USER app; CREATE TABLE members AS SELECT; CREATE TABLE notes AS SELECT 1",
+				"CREATE TABLE other AS SELECT 1 AS id; GRANT SELECT ON members, notes, other TO app",
+				"ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY of_members ON notes USING (EXISTS (TABLE members))")
+			app := connectAs(t, admin.engine, "app")
+			app.must(begin+" ISOLATION LEVEL READ COMMITTED", "TABLE other")
+			admin.must(change)
+			if got := app.ask("TABLE notes"); got != "1; SELECT 1" {
+				t.Errorf("%s, %s: got %s", begin, change, got)
+			}
+			admin.must("DELETE FROM members")
+			app.expectError("TABLE notes", "40001")
+		}
+	}
+}

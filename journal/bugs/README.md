@@ -113,6 +113,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md)
 - [TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)
+- [SL14, SL15. After a schema change, a policy found a deleted member, or failed a report](5e2a1ea6/sl14-policy-beside-a-schema-change.md)
 - [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)
 - [KB38. When a subscription's parts were undone, the feed could repeat a unique value](new-undone-parts-repeat-a-unique-value.md)
 - [LD10. The feed dropped RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md)

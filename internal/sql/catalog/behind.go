@@ -108,6 +108,25 @@ func (p *Pin) isBehind() bool {
 	return p.behind.present != nil && p.behind.present.ReadAt > p.cached.ReadAt
 }
 
+// CanCatchUp reports whether the transaction's earlier statements would be the same with the present catalog. If not,
+// its snapshot cannot move up.
+func (p *Pin) CanCatchUp(ctx context.Context) (bool, error) {
+	if p.private != nil {
+		return true, nil
+	}
+	current, err := p.store.confirmed(ctx, p.asked(), p.watched())
+	return err == nil && p.canAdopt(current), err
+}
+
+// ReadsOldRows reports whether the pin has stayed behind a change that gave a table or one of its indexes other keys.
+func (p *Pin) ReadsOldRows(t *Table) bool {
+	if !p.isBehind() {
+		return false
+	}
+	now := Get[*Table](p.behind.present.Snapshot, t.ID)
+	return now == nil || retiredSpans(t, now) != nil
+}
+
 // CatchUp comes before the transaction writes or locks. If the pin has stayed behind, it fails as Refresh would have.
 func (p *Pin) CatchUp() error {
 	if !p.isBehind() {
