@@ -51,8 +51,8 @@ The nodes were built at fc9ab64e, or at that commit with the fixes below.
 | A report with a key never ends. A job under a session's lock locks what it reads. | Their pages | Fixed with [KB41](bugs/5e2a1ea6/kb41-jobs-that-never-commit.md) and [L5](bugs/5e2a1ea6/l5-job-locks-what-it-reads.md). |
 | REINDEX and OWNER TO fail reports. | Its page | Fixed with [E7](bugs/5e2a1ea6/e7-schema-changes-fail-reports.md). |
 | A deleted member sees its rows after an export, a RESET of the level or a new default. | Compared | The last two were real: [SL1](bugs/5e2a1ea6/sl1-read-committed-is-forgotten.md). |
-| Under READ COMMITTED, a report with a policy fails after an index on another table, or a new table. | Compared | It still gets `40001` after the index. |
-| A schema change gets `40001` after `pg_export_snapshot`. | Twelve statements were compared. | Eight still get it at every try. None gives a wrong answer. |
+| Under READ COMMITTED, a report with a policy fails after an index on another table, or a new table. | Compared | The first was real, and led to a deleted member that saw its rows: [SL14](bugs/5e2a1ea6/sl14-policy-beside-a-schema-change.md). The second did not repeat. |
+| A schema change gets `40001` after `pg_export_snapshot`. | Twelve statements were compared. | Eight still get it, and none gives a wrong answer. It is open as [SL16](bugs/5e2a1ea6/sl16-schema-change-after-an-export.md). |
 | Jobs of 20 s, slow `FOR SHARE` and `pg_current_wal_lsn`, an interactive DELETE or TRUNCATE that always conflicts, and a hold that ends early. | Not tried | Each is a wait or an error. |
 | **Queries** | | |
 | E11 on tiny tables across regions, with a correlated subquery, or in a partition's key. | Four statements from each of five regions. The rest was compared. | All were right. |
@@ -83,6 +83,7 @@ The nodes were built at fc9ab64e, or at that commit with the fixes below.
 | `statement_timestamp()` stands still in a batch. | Its page | Fixed as [TK8](bugs/5e2a1ea6/tk8-statement-time-stands-still.md). |
 | A cancel request that is passed on hits a later statement. | Read, and not tried | Its connection stays open until it has been delivered or has timed out. A later one would give `57014`. |
 | Rails, Hibernate, Postgrex, PgBouncer and other tools. | Not tried | |
+| A subscription stops for the three changes that [TB2](bugs/5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md) left. | One node, with PostgreSQL as the source | At fc9ab64e the equal rows stopped it with `23514`, and the row that moves between partitions arrived. At c5c990a7 the equal rows arrived, and the move stopped it with `0A000`. In both, the update of 1,001 columns had not arrived after 6 s. |
 | **Below SQL** | | |
 | `Txn.divide` splits the catalog's range. | The simulator | It was real: [SL2](bugs/5e2a1ea6/sl2-large-migration-splits-the-catalog.md). |
 | A shard's reader is stale after a split. | A unit test | It was real there: [SL3](bugs/5e2a1ea6/sl3-shard-misses-a-split-ranges-rows.md). |

@@ -26,3 +26,4 @@ transaction has no number, as "the commit has waited for all else". But a commit
 **Cost.** One comparison for each transaction. Such a batch waits as it would have without its last transaction.
 
 **Test.** All three cases of `TestALaterCommitKeepsTheWaitForAnEarlierNumber` in `sql` fail without the fix. One is a ROLLBACK inside a DO block.
+With two nodes in each region, the steps above then gave no such answer in 21,163. Without the fix they gave 152.
