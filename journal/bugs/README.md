@@ -11,6 +11,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
   So does a running snapshot from before the growth, whatever its `--join`.
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
+- [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md) (open)
+- [TW2. A founder sets the only copy of its rows aside, and says to delete it](5e2a1ea6/tw2-only-copy-is-set-aside.md) (open).
+  It comes from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md).
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
@@ -25,6 +28,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md) (open)
 - [TT6. A second reader that reconnects hides a lost history every time](5e2a1ea6/tt6-reconnecting-reader-hides-the-gap.md) (open)
 - [TT2. After a plain restart, a sound subscriber is refused for good](5e2a1ea6/tt2-sound-subscriber-is-refused.md) (open)
+- [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md) (open)
+- [TW3. Reading the outgrown folder of one of two nodes ends the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md) (open)
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
