@@ -36,8 +36,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
-- [TR1. A flood still gets payments refused if many sessions pay](5e2a1ea6/tr1-flood-still-refuses-payments.md) (open).
-  It comes from [a test of attested ids and floods](5e2a1ea6/test-of-attested-ids.md).
 - [TS2. A job that waits for a migration keeps its fence, and stops all payments](5e2a1ea6/ts2-fence-outlasts-a-wait-for-a-migration.md) (open)
 - [TS3. A deadlock through a closed table and a session's advisory lock is never found](5e2a1ea6/ts3-wait-for-a-migration-hides-a-deadlock.md) (open)
 - [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md) (open)
@@ -140,6 +138,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TP5. LOCK TABLE waits for a write that ROLLBACK TO has undone](5e2a1ea6/tp5-undone-write-holds-up-a-table.md)
 - [TP2. A LOCK TABLE that waits fails a payment with a deadlock](5e2a1ea6/tp2-lock-table-deadlocks-payments.md)
 - [TP4. A writer's own LOCK TABLE lets another locker fail it](5e2a1ea6/tp4-own-lock-forgets-a-writer.md)
+- [TR1. A flood still gets payments refused if many sessions pay](5e2a1ea6/tr1-flood-still-refuses-payments.md)
 - [TJ1. Old idempotency keys could not be deleted in batches](5e2a1ea6/tj1-keys-pass-no-gate.md)
 - [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md)
 - [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)

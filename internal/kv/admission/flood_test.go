@@ -9,7 +9,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
-	"regionfast/internal/check/knownbug"
 )
 
 func TestAFloodDoesNotGetAnotherRolesPaymentRefused(t *testing.T) {
@@ -74,8 +73,19 @@ func TestAPaymentOutwaitsAFloodThatKeepsItsCreditsForSeconds(t *testing.T) {
 	})
 }
 
-func TestAFloodDoesNotGetThePaymentsOfManyRolesRefused(t *testing.T) {
-	var answers [fewWaiters + 1]error
+func TestAFloodDoesNotGetThePaymentsOfManySessionsRefused(t *testing.T) {
+	for _, c := range []struct {
+		sessions, roles int
+		refused         bool
+	}{{60, 60, false}, {60, 1, false}, {idleWindow, 1, true}} { // the last is a second flood
+		if err := payBesideAFlood(t, c.sessions, c.roles); (err != nil) != c.refused {
+			t.Errorf("%+v got %v", c, err)
+		}
+	}
+}
+
+func payBesideAFlood(t *testing.T, sessions, roles int) error {
+	answers := make([]error, sessions)
 	inBubble(t, func(t *testing.T, h host.Host) {
 		g := NewLimiter(1, h)
 		enter := func(role int) (*Ticket, error) {
@@ -95,14 +105,9 @@ func TestAFloodDoesNotGetThePaymentsOfManyRolesRefused(t *testing.T) {
 				ticket.Release()
 			})
 		}
-		for role := range answers {
-			all.Go(func() { _, answers[role] = enter(role) })
+		for i := range answers {
+			all.Go(func() { _, answers[i] = enter(i % roles) })
 		}
 	})
-	for _, err := range answers {
-		if err != nil && !errors.Is(err, ErrRefused) {
-			t.Fatal(err)
-		}
-	}
-	knownbug.Expect(t, "TR1", errors.Join(answers[:]...))
+	return errors.Join(answers...)
 }

@@ -40,6 +40,7 @@ type Limiter struct {
 	roles        map[uint64]*role // all that have logged in here
 	noRole       role             // of the tickets that name none
 	heaviest     *role            // which had the most credits when it last took one
+	busiest      *role            // which had the highest load when that last rose
 	waitingRoles int
 
 	// unread has each node's latest grant that came while mu was held. The clients' tasks never take unreadMu.
@@ -85,7 +86,7 @@ func (a *account) hasRoom(now time.Duration) bool {
 func NewLimiter(self base.NodeID, h host.Host) *Limiter {
 	g := &Limiter{self: self, host: h, own: account{limit: idleWindow}, nodes: map[base.NodeID]*account{}}
 	g.roles = map[uint64]*role{}
-	g.heaviest = &g.noRole
+	g.heaviest, g.busiest = &g.noRole, &g.noRole
 	for i := range g.lanes {
 		g.lanes[i].limit = unlimited
 	}

@@ -7,12 +7,31 @@ import (
 )
 
 // One role's flood must not get another's payments refused. So a free credit goes to the waiting role that holds the
-// fewest, and only within a role to the oldest transaction. Each role also has its share of the long waits.
+// fewest, and only within a role to the oldest transaction. Each role also has its share of the long waits. A role that
+// is far less busy than another is not the cause of the overload, so all its transactions may wait for long.
+
+// maxSparedWaiters bounds those of one role, which may be a lesser flood.
+const maxSparedWaiters = 8 * fewWaiters
 
 // role counts one role's transactions at a gateway. The limiter's mutex guards it.
 type role struct {
 	inUse   int // of the gateway's own credits
 	waiting int
+}
+
+func (r *role) load() int { return r.inUse + r.waiting }
+
+// noteLoad follows a rise of a role's load.
+func (g *Limiter) noteLoad(r *role) {
+	if r.load() > g.busiest.load() {
+		g.busiest = r
+	}
+}
+
+// isSpared reports whether another role floods the gateway, with at least twice as many transactions as one has.
+func (g *Limiter) isSpared(r *role) bool {
+	flood := g.busiest.load()
+	return flood > fewWaiters && flood >= 2*r.load() && r.waiting <= maxSparedWaiters
 }
 
 // SetRole says whose transactions the ticket is for. It comes before the first of them.
@@ -26,22 +45,24 @@ func (t *Ticket) SetRole(id uint64) {
 	t.role = g.roles[id]
 }
 
-// IsBystander reports whether the ticket's role had few credits when it last took some, while another had most.
+// IsBystander reports whether the ticket's role was far less busy than another when it last took credits.
 func (t *Ticket) IsBystander() bool { return t.bystander }
 
 // countCredit follows a ticket's taking one of the gateway's own credits.
 func (g *Limiter) countCredit(t *Ticket) {
 	t.role.inUse++
+	g.noteLoad(t.role)
 	if t.role.inUse > g.heaviest.inUse {
 		g.heaviest = t.role
 	}
-	t.bystander = t.role != g.heaviest && t.role.inUse <= fewWaiters && 2*g.heaviest.inUse > g.own.inUse
+	t.bystander = t.role != g.heaviest && t.role.inUse <= fewWaiters && 2*g.heaviest.inUse > g.own.inUse || g.isSpared(t.role)
 }
 
 func (g *Limiter) beginWait(r *role) {
 	g.stats.AdmissionWaits++
 	g.stats.AdmissionWaiting++
 	r.waiting++
+	g.noteLoad(r)
 	if r.waiting == 1 {
 		g.waitingRoles++
 	}
@@ -57,7 +78,7 @@ func (g *Limiter) endWait(r *role) {
 
 // hasFewWaiters reports whether a role's waiting transactions may wait for longWait.
 func (g *Limiter) hasFewWaiters(r *role) bool {
-	return g.stats.AdmissionWaiting <= fewWaiters || r.waiting <= fewWaiters/g.waitingRoles
+	return g.stats.AdmissionWaiting <= fewWaiters || r.waiting <= fewWaiters/g.waitingRoles || g.isSpared(r)
 }
 
 // queues is the tickets that wait at one account, in a queue for each role that has any.

@@ -1,6 +1,6 @@
 # KB29. One role's flood got others' payments refused
 
-Status: fixed, but for [TR1](tr1-flood-still-refuses-payments.md). It was [a known issue](../new-floods-crowd-others-out.md), which an independent test reproduced.
+Status: fixed. [TR1](tr1-flood-still-refuses-payments.md) is what the first fix left. It was [a known issue](../new-floods-crowd-others-out.md), which an independent test reproduced.
 
 **How it showed.** Beside one role's 300 writers of 100 kB rows, 2 of another role's 128 payments got `53000`.
 

@@ -1,6 +1,6 @@
 # TR1. A flood still gets payments refused if many sessions pay
 
-Status: open.
+Status: fixed.
 
 An independent test of [KB29's fix](kb29-flood-refuses-payments.md) found it. It needs no fault, and a refused payment can be sent again.
 
@@ -21,4 +21,9 @@ With 60 roles, 5e2a1ea6 refused 611 of 4,323.
 **Cause.** `hasFewWaiters` lets a role wait for 5 s only if its waiters number at most 32 divided by the waiting roles.
 That is 16 for one role beside the flood, and none from 33 roles on. The others are refused after about 0.7 s, while the flood keeps its credits.
 
-**Test.** `TestAFloodDoesNotGetThePaymentsOfManyRolesRefused` in `kv/admission` is expected to fail.
+**Fix.** A role is spared if another has over 32 transactions at the gateway, and at least twice as many as it has. Up to 256 of its transactions may then wait for 5 s, and its late reads are not refused.
+Roles that are about equally busy are still refused early, since nothing tells which of them floods.
+
+**Cost.** Each transaction that takes a credit makes a few more comparisons.
+
+**Test.** `TestAFloodDoesNotGetThePaymentsOfManySessionsRefused` in `kv/admission`.
