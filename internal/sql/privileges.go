@@ -384,6 +384,9 @@ func (s *Session) changeAccess(n *pg.Node) error {
 		}
 	}
 	s.txn.revokes = access.MayRevoke(n) && !s.clientIsOrdinary()
+	if s.txn.revokes && !access.OnlySetsPassword(n) {
+		s.txn.revokesFrom = s.topicToRevoke(n)
+	}
 	return s.changeCatalogBy(n, access.Tag(n), func() error {
 		outcome, err := access.Apply(s.Scope(), s.role(), n, ddl.FindRoutine)
 		if err == nil && access.SetsPassword(n) {

@@ -35,6 +35,8 @@ func (e *Engine) Report(topic monitor.Topic) monitor.Report {
 		e.usage.Reset()
 	case monitor.TopicTurnWanted, monitor.TopicTurnOverdue, monitor.TopicTurnToRevoke:
 		e.recallTurn(topic)
+	default:
+		e.recallTurnOfRevoked(topic)
 	}
 	return report
 }

@@ -70,6 +70,7 @@ type transaction struct {
 	timing     []timing // from SET CONSTRAINTS, the latest last
 
 	revokes      bool           // a superuser is taking rights away in it
+	revokesFrom  string         // see topicToRevoke
 	awaitsTurn   bool           // it is a borrower that is in the queue for the catalog's lock
 	borrowedTurn bool           // it has asked for the catalog's lock, and its client is no superuser: see turn.go
 	truncated    []catalog.ID   // see lockPolicy.Preempts

@@ -25,6 +25,7 @@ import (
 //   - in any case, once a superuser has waited for maxBorrowedTurn.
 //
 // A superuser who takes rights away goes first in the queue, and the first kind of borrower gives way after asksToRevoke.
+// One who is to lose those rights gives way sooner still: see revokewait.go.
 //
 // A node's own work may run an ordinary owner's code while it has the turn. Only the last rule applies to that.
 //
@@ -47,7 +48,8 @@ const (
 // loan is a session's borrowed turn. The zero loan is none.
 type loan struct {
 	since    time.Time
-	migrates bool // see access.Migrates
+	login    catalog.ID // the borrower's role
+	migrates bool       // see access.Migrates
 	// idleSince is when recallTurn first found the session idle after the batch that began at idleAfter.
 	idleSince, idleAfter time.Time
 }
@@ -145,13 +147,16 @@ func (s *Session) queueForTurn(lock func() error) error {
 }
 
 func (s *Session) newLoan() loan {
-	return loan{since: time.Now(), migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())}
+	return loan{since: time.Now(), login: s.loginRole, migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())}
 }
 
 // startAskingForTurn has askForTurn run for the session.
 func (s *Session) startAskingForTurn() (stop context.CancelFunc) {
 	waiting, stop := context.WithCancel(s.env.Context)
 	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !s.clientIsOrdinary() && !s.internal, s.txn.revokes)
+	if topic := s.txn.revokesFrom; topic != "" {
+		go s.engine.askRevokedForTurn(waiting, monitor.Topic(topic))
+	}
 	return stop
 }
 
@@ -203,12 +208,16 @@ func (e *Engine) askForTurn(ctx context.Context, every time.Duration, forSuperus
 		} else if toRevoke && asks >= asksToRevoke {
 			topic = monitor.TopicTurnToRevoke
 		}
-		e.Report(topic)
-		if peers := e.config.Peers; peers != nil {
-			survey, cancel := context.WithTimeout(ctx, every)
-			peers.Survey(survey, topic)
-			cancel()
-		}
+		e.tellAllNodes(ctx, topic, every)
+	}
+}
+
+func (e *Engine) tellAllNodes(ctx context.Context, topic monitor.Topic, within time.Duration) {
+	e.Report(topic)
+	if peers := e.config.Peers; peers != nil {
+		survey, cancel := context.WithTimeout(ctx, within)
+		defer cancel()
+		peers.Survey(survey, topic)
 	}
 }
 

@@ -35,7 +35,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
-  An open transaction that has made a temporary table holds a REVOKE up for some 6 s.
+  An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TS2. A job that waits for a migration keeps its fence, and stops all payments](5e2a1ea6/ts2-fence-outlasts-a-wait-for-a-migration.md) (open)
 - [TS3. A deadlock through a closed table and a session's advisory lock is never found](5e2a1ea6/ts3-wait-for-a-migration-hides-a-deadlock.md) (open)
 - [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md) (open)

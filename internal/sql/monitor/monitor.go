@@ -35,6 +35,8 @@ const (
 	TopicTurnOverdue Topic = "turn overdue"
 	// TopicTurnToRevoke says that a superuser has waited for a few seconds to take rights away.
 	TopicTurnToRevoke Topic = "turn to revoke"
+	// TopicTurnToRevokeFrom is followed by the ids of the roles that are to lose those rights, each between two spaces.
+	TopicTurnToRevokeFrom Topic = "turn to revoke from "
 )
 
 // Report is a node's answer. Only the fields of its topic are set.

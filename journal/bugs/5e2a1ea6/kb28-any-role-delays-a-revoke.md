@@ -14,8 +14,12 @@ migration keeps its 15 s. To wait for nobody, temporary objects would have to le
 have to carry its changes over to a catalog that has changed. It takes no notes of what it reads there, so it could not tell
 whether the REVOKE was meant for it.
 
-**Cost.** Such a holder loses its connection up to 10 s sooner.
+**A second part.** The statement now names the roles that are to lose rights. A holder that is one of them, or a member of one, is ended after half a second whatever it owns,
+unless it is committing (`sql/revokewait.go`). So no role keeps its own rights that way, but another role can still keep them for it. We did not end every holder at once, since each
+`REVOKE` would then cut off other roles' migrations, which commit today and in PostgreSQL.
 
-**Test.** `TestARevokeGoesFirstInTheQueueForTheCatalog` and `TestOnlyARevokeEndsATemporaryTablesTurnEarly` fail without the fix.
-`TestATemporaryTableHoldsUpNoRevoke` is expected to fail. It does not cover what [an owner can
+**Cost.** Such holders lose their connections sooner. `REVOKE ... FROM PUBLIC` counts for every ordinary role.
+
+**Test.** `TestARevokeGoesFirstInTheQueueForTheCatalog`, `TestOnlyARevokeEndsATemporaryTablesTurnEarly` and `TestARoleCannotHoldUpTheLossOfItsOwnRights` fail without the fixes.
+`TestAnotherRolesTemporaryTableHoldsUpNoRevoke` is expected to fail. It does not cover what [an owner can
 do](../../../SECURITY.md#what-is-not) besides.
