@@ -365,6 +365,8 @@ type Op struct {
 	// If it has none, the transaction may read that at its snapshot, and not wait for another's lock. Row is then nil,
 	// and Done false.
 	Selects *row.Pushdown
+	// Rejects, if not nil, adds conditions to Selects. It is called only for a row whose lock another has, and has no effect.
+	Rejects func(key base.Key, stored []byte) bool
 	// Choice, if not nil, is the same for all the operations of a Do.
 	Choice *Choice
 	// After, if not nil, is given the row as a Delta that writes, and is Done, leaves it, by the time that Commit

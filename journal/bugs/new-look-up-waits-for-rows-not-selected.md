@@ -12,14 +12,16 @@ apply, the look-up leaves the queue and reads the row at its snapshot. It does s
 at work would make that read fail, and at once under `lock_timeout`. A speculative run claims only the rows that it has
 selected. So a look-up that does select its row makes no further trip.
 
-Other conditions can be evaluated only by the statement itself, which would have to leave the queue for that, and might
-call a function twice. That was not built. Since [KB24](5e2a1ea6/kb24-locks-keep-too-few-out.md), a SELECT with such a condition reads before it locks.
+Since [KB24](5e2a1ea6/kb24-locks-keep-too-few-out.md), a SELECT with any other condition reads before it locks. An UPDATE or a DELETE that waits evaluates its filter
+on the row that it is shown, if that is a pure function of the row and the parameters (`kv.Op.Rejects`). If the row is too large to be shown,
+it leaves the queue, reads it, and comes back if it needs it.
 
 **Test.** `TestALookUpWaitsOnlyForARowThatItSelects` and `TestARowThatALookUpHasNotWaitedForMustStayAsItWas` in
-`server/node`. `TestALookUpDoesNotWaitForARowThatFailsAnExpression` is for a SELECT. `TestAnUpdateDoesNotWaitForARowThatFailsAnExpression` is expected to fail.
+`server/node`. `TestALookUpDoesNotWaitForARowThatFailsAnExpression` is for a SELECT. `TestAnUpdateDoesNotWaitForARowThatFailsAnExpression` is for an UPDATE and a DELETE.
+`TestAnUpdateDoesNotWaitForARowThatFailsASubquery` is expected to fail.
 
 **Cost.** A transaction that has stopped waiting and also writes gets `40001` if the holder then changes the row, as
-under PostgreSQL's SERIALIZABLE. Protocol: the flag `ShowRow`.
+under PostgreSQL's SERIALIZABLE. Protocol: the flag `ShowRow`. Each operation has eight more bytes.
 
 **Known issue.** An UPDATE or a DELETE by key still waits for a locked row that fails only a condition
-such as `lower(name) = 'x'`, or that has over 4 KiB. Under `lock_timeout` it then fails with `55P03`.
+with a subquery, a routine, a function that is not immutable, or another table's column. Under `lock_timeout` it then fails with `55P03`.

@@ -46,21 +46,32 @@ func selects(op *kv.Op, stored []byte) bool {
 
 // needs reports whether any of the operations has a use for a row.
 func (l *lookUps) needs(key base.Key, stored []byte) bool {
-	return slices.ContainsFunc(l.ops, func(op *kv.Op) bool { return op.Key == key && selects(op, stored) })
+	return slices.ContainsFunc(l.ops, func(op *kv.Op) bool {
+		return op.Key == key && selects(op, stored) && (op.Selects == nil || op.Rejects == nil || !op.Rejects(key, stored))
+	})
 }
 
-// noteShownRow takes an answer that says that the request waits.
+// hasConditions reports whether the operations may have no use for a row, although it exists.
+func (l *lookUps) hasConditions(key base.Key) bool {
+	return !slices.ContainsFunc(l.ops, func(op *kv.Op) bool {
+		return op.Key == key && (op.Selects == nil || op.Selects.Clauses == nil && op.Rejects == nil)
+	})
+}
+
+// noteShownRow takes an answer that says that the request waits. A row that is too large to be shown may be of no use
+// either, which readInsteadOfLocking will find out.
 func (t *Txn) noteShownRow(reply *rpc.Reply) {
-	if t.locks.lookUps == nil || len(reply.Rows) == 0 {
+	l := t.locks.lookUps
+	if l == nil || reply.Key == "" {
 		return
 	}
-	shown := reply.Rows[0]
-	e := t.buf.Entry(shown.Key)
+	e := t.buf.Entry(reply.Key)
 	untouched := e.LockedAt == 0 && !e.Put && e.Delta == nil
-	if untouched && !t.locks.lookUps.needs(shown.Key, shown.Row) {
-		t.locks.lookUps.useless = shown.Key
-	} else if t.locks.lookUps.useless == shown.Key {
-		t.locks.lookUps.useless = ""
+	isShown := len(reply.Rows) > 0
+	if untouched && (isShown && !l.needs(e.Key, reply.Rows[0].Row) || !isShown && l.hasConditions(e.Key)) {
+		l.useless = e.Key
+	} else if l.useless == e.Key {
+		l.useless = ""
 	}
 }
 

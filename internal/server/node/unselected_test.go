@@ -49,10 +49,42 @@ func TestALookUpDoesNotWaitForARowThatFailsAnExpression(t *testing.T) {
 
 func TestAnUpdateDoesNotWaitForARowThatFailsAnExpression(t *testing.T) {
 	n := nodeWithRows(t)
+	n.run("ALTER TABLE rows ADD note text", "UPDATE rows SET note = repeat('x', 9000) WHERE id = 2")
+	holder := n.openSession("BEGIN", "SELECT FROM rows WHERE id < 3 FOR UPDATE")
+	s := n.openSession()
+	for statement, want := range map[string]string{
+		"UPDATE rows SET v = 0 WHERE id = 1 AND abs(v) = 7":                                 "UPDATE 0",
+		"UPDATE rows SET v = v + 1 WHERE id IN (1, 2, 7) AND abs(v) IN (7, 8)":              "UPDATE 1",
+		"DELETE FROM rows WHERE id = 1 AND v = 1 AND lower(note) = 'x'":                     "DELETE 0",
+		"DELETE FROM rows WHERE id = 2 AND v = 7":                                           "DELETE 0",
+		"UPDATE rows SET v = 0 WHERE id = 1 AND abs(v) = 1":                                 waited,
+		"UPDATE rows SET v = 0 WHERE id = 1 AND 1 / (v - 1) = 7":                            waited,
+		"DELETE FROM rows WHERE id = 2 AND v = 2":                                           waited,
+		"UPDATE rows SET v = 0 FROM (VALUES (1), (7)) AS o (k) WHERE id = k AND abs(v) = k": waited,
+	} {
+		s.ends("BEGIN; SET LOCAL lock_timeout = '20s'", "")
+		if want == waited {
+			s.ends("SET LOCAL lock_timeout = '200ms'", "")
+		}
+		if got := <-s.later(statement); got != want {
+			t.Errorf("%s gave %s", statement, got)
+		}
+		s.ends("ROLLBACK", "")
+	}
+	s.ends("BEGIN; SET LOCAL lock_timeout = '60s'", "")
+	paid := s.later("UPDATE rows SET v = v - 1 WHERE id = 2 AND v >= 1; COMMIT") // which reads the large row, and waits again
+	n.awaitWaiters("1")
+	holder.ends("UPDATE rows SET v = 50 WHERE id = 2; COMMIT", "")
+	expectCommits(t, paid)
+	n.awaitValue("SELECT v FROM rows WHERE id = 2", "49")
+}
+
+func TestAnUpdateDoesNotWaitForARowThatFailsASubquery(t *testing.T) {
+	n := nodeWithRows(t)
 	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
 	s := n.openSession("BEGIN", "SET LOCAL lock_timeout = '500ms'")
 	var symptom error
-	if tag, code := s.try("UPDATE rows SET v = 0 WHERE id = 1 AND abs(v) = 7"); code == "55P03" {
+	if tag, code := s.try("UPDATE rows SET v = 0 WHERE id = 1 AND (SELECT sum(g) FROM generate_series(1, v) g) = 7"); code == waited {
 		symptom = errors.New("it waited until its lock_timeout")
 	} else if tag != "UPDATE 0" {
 		t.Fatalf("it gave %q %s", tag, code)

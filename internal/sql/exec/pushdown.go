@@ -1,11 +1,13 @@
 package exec
 
 import (
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
+	"slices"
 )
 
 // Condition is a row.Condition whose operand is known only when the statement runs.
@@ -55,6 +57,51 @@ func (s *Scan) selects(c *Context) *row.Pushdown {
 		return anyRow
 	}
 	return s.evalClauses(c, nil)
+}
+
+// rejects returns kv.Op.Rejects, if the filter has conditions beyond the clauses, and needs nothing but the row. An error is
+// for the statement to report, once it has the lock.
+func (s *Scan) rejects(c *Context) func(base.Key, []byte) bool {
+	f := s.Filter
+	if f == nil || len(s.Clauses) >= f.conjuncts() || s.Barriers > 0 || s.Table.RowSecurity || !f.dependsOnlyOn(s.Slots) {
+		return nil
+	}
+	return func(key base.Key, stored []byte) bool {
+		defer copy(c.slots, slices.Clone(c.slots))
+		if s.Table.Decode(key, stored, s.Slots, c.slots) != nil {
+			return false
+		}
+		passes, err := f.Passes(c)
+		return !passes && err == nil
+	}
+}
+
+func (e *Expr) conjuncts() (count int) {
+	if e.Op != And {
+		return 1
+	}
+	for _, arg := range e.Args {
+		count += arg.conjuncts()
+	}
+	return count
+}
+
+// dependsOnlyOn reports whether an expression is a pure function of some slots and of the statement's parameters.
+func (e *Expr) dependsOnlyOn(slots []Slot) bool {
+	switch e.Op {
+	case Column:
+		return slices.Contains(slots, e.Slot)
+	case Call:
+		if e.Routine != nil || e.Func.Volatility != builtin.Immutable {
+			return false
+		}
+	case Let, Any:
+		slots = append(slices.Clip(slots), e.Slot)
+	case Const, Param, Convert, And, Or, Not, IsNull, IsTrue, Case, Coalesce, Greatest, Least, List, Element, Once:
+	default:
+		return false
+	}
+	return !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !arg.dependsOnlyOn(slots) })
 }
 
 // evalClause gives up at an error, which is the filter's to report if any row comes to it.

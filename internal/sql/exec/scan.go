@@ -327,7 +327,7 @@ func (s *Scan) readPage(c *Context, q kv.Query, rows int) (page kv.Page, err err
 
 func (s *Scan) rowOp(c *Context, key base.Key, selects *row.Pushdown) kv.Op {
 	if s.Lock {
-		return kv.Op{Kind: kv.Lock, Wait: s.Wait, Key: key, Selects: selects}
+		return kv.Op{Kind: kv.Lock, Wait: s.Wait, Key: key, Selects: selects, Rejects: s.rejects(c)}
 	}
 	op := s.Table.Primary.Get(key)
 	if c.plan != nil && c.plan.Writes == "" { // one that locks the row itself just starts again if it has changed

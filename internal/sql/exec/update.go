@@ -206,7 +206,7 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 	if err != nil {
 		return err
 	}
-	selects := u.Scan.selects(c)
+	selects, rejects := u.Scan.selects(c), u.Scan.rejects(c)
 	for _, span := range spans {
 		if c.changedByStatement(span.Start) {
 			continue
@@ -216,7 +216,7 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 		if m := u.Commute; m != nil && (len(m.Adds) > 0 || c.Session.Optimistic()) && !b.repeats(op.Key) {
 			op = m.op(c, u, op.Key, m.Pinned.recall(op.Key))
 		}
-		op.Selects = selects
+		op.Selects, op.Rejects = selects, rejects
 		if err := b.countChange(c, op.Delta.Size()); err != nil {
 			return err
 		}
@@ -322,7 +322,7 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 		}
 	}
 	if u.declinedForLack(op) {
-		return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key, Selects: op.Selects}, emit)
+		return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key, Selects: op.Selects, Rejects: op.Rejects}, emit)
 	}
 	if ok, err := u.Scan.load(c, op.Key, op.Row); !ok {
 		return err
