@@ -8,6 +8,11 @@ import (
 )
 
 func TestATruncateFinishesBesideSteadyInserts(t *testing.T) {
+	truncateBesideInserts(t, "TRUNCATE log")
+	truncateBesideInserts(t, "BEGIN", "TRUNCATE log", "COMMIT")
+}
+
+func truncateBesideInserts(t *testing.T, statements ...string) {
 	db := memkv.New()
 	writer := connect(t, newEngine(t, db, db))
 	writer.must("CREATE TABLE log (id int PRIMARY KEY)")
@@ -16,7 +21,10 @@ func TestATruncateFinishesBesideSteadyInserts(t *testing.T) {
 	m.mu.Lock()
 	m.meddle = func() { writer.must(fmt.Sprintf("INSERT INTO log VALUES (%d)", m.calls)) }
 	m.mu.Unlock()
-	c.must("TRUNCATE log")
+	for i, statement := range statements {
+		writer.must(fmt.Sprintf("INSERT INTO log VALUES (%d)", -1-i))
+		c.must(statement)
+	}
 	m.mu.Lock()
 	m.meddle = nil
 	m.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -109,4 +110,16 @@ func (s *Session) endFencedIdle() {
 		l.lift = nil
 		l.idle += time.Since(l.idleSince)
 	}
+}
+
+// WouldLoseScanOf implements ddl.Session. A transaction that cannot learn that by losing runs watches the table for a moment.
+// One that has only just been filled must not count, as to replace its keys fails the reports that read it.
+func (c changer) WouldLoseScanOf(table *catalog.Table) bool {
+	const watchFor = 50 * time.Millisecond
+	if c.runner.holdsBack() || !c.pin.Committed().Has(table) || (lockEnv{c.Session}).IsTemporary(table) {
+		return c.runner.keepsLosing()
+	}
+	now, err := kv.ConfirmedNow(c.env.Context, c.engine.config.DB)
+	return err == nil && c.isWrittenSince(table, max(now.Add(-busyWithin), 1)) &&
+		sleep.For(c.env.Context, watchFor) == nil && c.isWrittenSince(table, now)
 }

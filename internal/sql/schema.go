@@ -238,6 +238,3 @@ func (s *Session) ownTransaction(work func() error) (err error) {
 
 // Alone implements ddl.Session.
 func (c changer) Alone() bool { return c.runner.isLone() }
-
-// KeepsLosing implements ddl.Session.
-func (c changer) KeepsLosing() bool { return c.runner.keepsLosing() }

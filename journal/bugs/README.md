@@ -139,6 +139,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TP2. A LOCK TABLE that waits fails a payment with a deadlock](5e2a1ea6/tp2-lock-table-deadlocks-payments.md)
 - [TP4. A writer's own LOCK TABLE lets another locker fail it](5e2a1ea6/tp4-own-lock-forgets-a-writer.md)
 - [TR1. A flood still gets payments refused if many sessions pay](5e2a1ea6/tr1-flood-still-refuses-payments.md)
+- [An interactive TRUNCATE never committed on a busy table](5e2a1ea6/interactive-truncate-never-commits.md)
 - [TJ1. Old idempotency keys could not be deleted in batches](5e2a1ea6/tj1-keys-pass-no-gate.md)
 - [E4. A GROUP BY of plain columns does not spill](5e2a1ea6/e4-plain-grouping-does-not-spill.md)
 - [E5. A join on a hot key does not spill](5e2a1ea6/e5-join-on-a-hot-key-does-not-spill.md)

@@ -55,8 +55,8 @@ type Session interface {
 	TempSchema() (string, error)
 	// Alone reports whether the statement is all of its transaction, so that another one sees the same rows.
 	Alone() bool
-	// KeepsLosing reports whether earlier runs of the transaction have lost to others, again and again.
-	KeepsLosing() bool
+	// WouldLoseScanOf reports whether the transaction is unlikely to commit if it reads the whole of a table.
+	WouldLoseScanOf(*catalog.Table) bool
 	// IgnoresReferences reports whether TRUNCATE may leave rows that refer to its tables, for a subscription to mend.
 	IgnoresReferences() bool
 	Migration

@@ -441,7 +441,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 		case d.table(id).Withholding != nil:
 			check(catalog.ErrWithheld(d.table(id)))
 		case slices.Contains(replaced, id):
-		case !d.KeepsLosing() && d.deleteAll(d.table(id), truncateInPlace):
+		case !d.WouldLoseScanOf(d.table(id)) && d.deleteAll(d.table(id), truncateInPlace):
 			d.cutOffBuilds(d.table(id))
 		default:
 			replaced = append(replaced, d.replaceKeys(d.table(id), tables)...)
