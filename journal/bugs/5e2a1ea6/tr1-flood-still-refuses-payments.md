@@ -24,6 +24,8 @@ That is 16 for one role beside the flood, and none from 33 roles on. The others 
 **Fix.** A role is spared if another has over 32 transactions at the gateway, and at least twice as many as it has. Up to 256 of its transactions may then wait for 5 s, and its late reads are not refused.
 Roles that are about equally busy are still refused early, since nothing tells which of them floods.
 
+With 60 sessions of one role, one run then refused none of 9,595 payments. One without the fix refused 322 of 7,836.
+
 **Cost.** Each transaction that takes a credit makes a few more comparisons.
 
 **Test.** `TestAFloodDoesNotGetThePaymentsOfManySessionsRefused` in `kv/admission`.
