@@ -30,6 +30,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TT2. After a plain restart, a sound subscriber is refused for good](5e2a1ea6/tt2-sound-subscriber-is-refused.md) (open)
 - [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md) (open)
 - [TW3. Reading the outgrown folder of one of two nodes ends the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md) (open)
+- [TW5. A busy row in a published table with no key stalls its subscription](5e2a1ea6/tw5-published-keyless-table-stalls.md) (open)
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
