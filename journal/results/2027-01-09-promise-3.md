@@ -5,15 +5,18 @@ Each row is one run. Every ledger passed its check.
 
 ## On 25 small nodes
 
-This is [the command under TLS](../login-storms.md), with 25 s of load, or 20 s in the last row, and no wait for the region's return.
+This is [the command under TLS](../login-storms.md), with 25 s of load, or 20 s in the third row, and no wait for the region's return.
 
 | Nodes | Longest wait, s | Every range written, s |
 | --- | --- | --- |
 | fc9ab64e, under TLS and a profile | 25.4 | never |
 | fc9ab64e, **without TLS** | 13.9 | 14.3 |
 | 5e2a1ea6, without TLS or counters | 9.7 | 10.3 |
+| The same, in turn with the next | 8.9 | 9.3 |
+| d7a548f1, without TLS or counters | 8.3 | 8.7 |
 
-**We had taken this miss for one of TLS, but the load misses without it too.** Single runs on separate occasions cannot show whether the newer build is worse.
+**Even without TLS, this load leaves about a second to spare at best.** We suspected from the second row that the newer build was worse, and the last two rows
+do not bear that out. The counters or the host may have slowed the first two runs, from which the figures below come.
 
 us-central serves two regions' clients. In 10 s it must commit 6,000 transfers of the sweep and 10,000 of the load. Its best second had 1,934 under TLS and
 2,272 without, and it was below 1,300 for the first six seconds of both runs. Without TLS it had done about 10,000 after 10 s. Europe's backlog was gone after 11 s in both.

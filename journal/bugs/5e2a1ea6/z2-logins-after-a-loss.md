@@ -13,4 +13,4 @@ A node now [accepts no more than it can log in](../../login-storms.md). [A secon
 **Cost.** During a storm, any new SQL connection may wait a second or more for its SYN to be sent again. That includes a request to cancel.
 
 **Known issue.** Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 25 s.
-It took [14 s without TLS](../../results/2027-01-09-promise-3.md), so logins are only a part of the cause.
+It took [8 to 14 s without TLS](../../results/2027-01-09-promise-3.md), so that load leaves hardly any time for logins.
