@@ -75,6 +75,8 @@ type Config struct {
 	LeastLoads bool
 	// Way, if not nil, is for tests too. A one-shot transaction first runs in that mode, if it can.
 	Way *run.Mode
+	// Memos, which may be nil, are kept outside the data folder.
+	Memos feed.Memos
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
@@ -202,6 +204,7 @@ func (e *Engine) Start(ctx context.Context) error {
 			go e.sampleTables(ctx)
 		}
 		go e.followCatalog(ctx)
+		go e.persist(retry.Forever, e.feeds().ReportGaps)
 		go e.dropLeftoverTempSchemas()
 		go e.watchRemovedNodes(ctx)
 		go e.watchForOrphans(ctx)

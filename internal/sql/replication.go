@@ -21,7 +21,7 @@ import (
 func (e *Engine) feeds() feed.Source {
 	return feed.Source{
 		DB: e.config.DB, Cluster: e.config.Cluster, WallClock: e.config.WallClock, LargePage: &e.largePage,
-		Issued: &e.issuedLSNs,
+		Issued: &e.issuedLSNs, Memos: e.config.Memos, Log: e.config.Log,
 	}
 }
 

@@ -16,9 +16,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It comes from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md).
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
-  If all folders are put back to earlier copies, and a second reader uses a slot before its consumer does, that consumer is
-  not told by a chance of about one in 250,000. Drop the slots when you put folders back.
-- [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (open)
+  If all machines are put back to earlier images, and a second reader uses a slot before its consumer does, that consumer is
+  not told by a chance of about one in 250,000, or one in 255 once that history is collected. Drop the slots when you put folders back.
+- [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (partly fixed), if whole machines are put back, or it had confirmed none of them.
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (open), if an IMMUTABLE function depends on it.
@@ -26,8 +26,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md) (open)
 - [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md) (open)
-- [TT6. A second reader that reconnects hides a lost history every time](5e2a1ea6/tt6-reconnecting-reader-hides-the-gap.md) (open)
-- [TT2. After a plain restart, a sound subscriber is refused for good](5e2a1ea6/tt2-sound-subscriber-is-refused.md) (open)
 - [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md) (open)
 - [TW3. Reading the outgrown folder of one of two nodes ends the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md) (open)
 - [TW5. A busy row in a published table with no key stalls its subscription](5e2a1ea6/tw5-published-keyless-table-stalls.md) (open)
@@ -126,6 +124,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)
 - [SL14, SL15. After a schema change, a policy found a deleted member, or failed a report](5e2a1ea6/sl14-policy-beside-a-schema-change.md)
+- [TT2. A subscriber was refused for good after a plain restart](5e2a1ea6/tt2-sound-subscriber-is-refused.md)
+- [TT6. A second reader that reconnected hid a lost history](5e2a1ea6/tt6-reconnecting-reader-hides-the-gap.md)
 - [F4. Notifications of payments to one account came out of order](5e2a1ea6/f4-notifications-out-of-commit-order.md)
 - [KB38. When a subscription's parts were undone, the feed could repeat a unique value](new-undone-parts-repeat-a-unique-value.md)
 - [LD10. The feed dropped RESTART IDENTITY from a TRUNCATE](5e2a1ea6/ld10-feed-drops-restart-identity.md)

@@ -1,6 +1,6 @@
 # KB14. After folders were put back, a subscriber skipped commits
 
-Status: fixed, but for a small chance after a second reader has used the slot.
+Status: fixed, but for a small chance if whole machines are put back and a second reader has used the slot.
 
 **How it showed.** A node's folder was put back to a copy that was 25 s old. Its PostgreSQL subscriber was refused for some
 seconds, and then went on by itself. It kept a row that was gone, and never got one that had been committed meanwhile.
@@ -35,8 +35,8 @@ A reader that streamed from the slot first moved the mark over the lost position
 
 **Fix** (`sql/feed/fork.go`). The slot keeps the mark that it had at each cold start. A position above that must be one that
 this history could have sent: a commit, which is looked up, or a keepalive's. Keepalives then keep to a grid of 67 ms, whose
-offset differs between histories. The doubt ends when a reader brings a position of its own from before the mark, since that
-is the slot's consumer. It covers a week of positions.
+offset differs between histories. The doubt [used to end](5e2a1ea6/tt6-reconnecting-reader-hides-the-gap.md) when a reader brings a position of its own from before the mark, since that
+seemed to be the slot's consumer. It covers a week of positions.
 
 We did not tell readers apart by role or `application_name`, which two may share. Nor did we refuse all that follows the mark
 until the consumer returns: `pg_recvlogical` names no position at first, and does when it reconnects.
@@ -69,3 +69,13 @@ That test then had 11,822 and 8,680 positions refused, and none passed.
 **What is left.** By calculation, a lost position passes once in 250,000 at 1,000 commits a second: both its tick and its tag must be the same.
 The chance cannot be zero while an LSN is a time, since the second reader would then send the very same request. A position inside a subscription's
 transaction in parts, or among the LSNs of a very large transaction, passes under any tag.
+
+## No chance is left while the machine remembers
+
+With [the memos of KB15](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md), a slot knows which positions a lost history has sent, and under which
+tag. It draws another tag, and refuses every position there that lacks its own. `TestAMemoShowsEveryLostPositionAndNoOther` in `sql/feed` plays 1,000
+pairs of histories that use the very same ticks. A sound consumer that resumes from a change's LSN inside a gap is refused too.
+
+If the memo is put back with the folder, the argument above holds, and the expected failure stays. By reading, the LSN of a change has no tag, so
+for a consumer that resumes from one, the tick alone decides: one in 1,000 at that rate. See also [TT2](5e2a1ea6/tt2-sound-subscriber-is-refused.md).
+Not tried: an offset between all of a cluster's LSNs and its timestamps, which rises with the wall clock at each cold start.

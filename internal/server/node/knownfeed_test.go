@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"regionfast/internal/check/knownbug"
+	"regionfast/internal/disk/syncstamp"
 )
 
 // expectKnownAnswer fails unless an answer is the one that an open bug is known for.
@@ -27,7 +28,14 @@ func expectKnownAnswer(t *testing.T, bug, got, right, wrong string) {
 
 // copiedWithASlot returns a node that publishes t through the slot s, and a function that restarts it from a copy.
 func copiedWithASlot(t *testing.T) (n *testNode, goBack func()) {
-	n = newTestNode(t, "east").start().awaitReady()
+	return copiedOnAMachineWith(t, syncstamp.Off)
+}
+
+// copiedOnAMachineWith is copiedWithASlot, given the folder for the machine's memos. That is not put back.
+func copiedOnAMachineWith(t *testing.T, memos string) (n *testNode, goBack func()) {
+	n = newTestNode(t, "east")
+	n.PeersDir = memos
+	n.start().awaitReady()
 	n.run("CREATE TABLE t (name text); CREATE PUBLICATION p FOR TABLE t",
 		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
 	n.stop()

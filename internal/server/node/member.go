@@ -260,7 +260,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
 		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes,
-		RangeRates: m.core.RangeRates, Way: n.cfg.way,
+		RangeRates: m.core.RangeRates, Way: n.cfg.way, Memos: m.memos,
 		Spilling: exec.Spilling{Folder: &spill.Folder{Path: n.dir.NodeDir(), Room: n.roomForBacklogs}}})
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{

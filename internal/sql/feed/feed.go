@@ -14,6 +14,7 @@
 package feed
 
 import (
+	"log/slog"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type Source struct {
 	WallClock func() time.Time
 	LargePage *LargePage
 	Issued    *IssuedLSNs
+	Memos     Memos // or nil
+	Log       *slog.Logger
 }
 
 // LargePage is the memory that a node lends to one feed at a time, if that is far behind.

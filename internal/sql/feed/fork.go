@@ -66,11 +66,13 @@ func (list forks) avoidTag(lsn base.Timestamp) base.Timestamp {
 	return lsn
 }
 
-// drawTag returns an even number. It is not the tag with which the slot would have gone on without a cold start.
-func (list forks) drawTag() base.Timestamp {
+// drawTag returns an even number. It is not the tag with which the slot would have gone on without a cold start, nor
+// that of a gap.
+func (s *Slot) drawTag() base.Timestamp {
 	for {
 		tag := 2 + 2*rand.N(halfTick/2-1)
-		if len(list) == 0 || tag != list[len(list)-1].Tag {
+		taken := len(s.Forks) > 0 && tag == s.Forks[len(s.Forks)-1].Tag
+		if !taken && !slices.ContainsFunc(s.Gaps, func(g stretch) bool { return g.Tag == tag }) {
 			return tag
 		}
 	}
@@ -88,7 +90,7 @@ const (
 // noteFork is called before Vouched first moves in a new clock epoch.
 func (s *Slot) noteFork(now base.Timestamp) {
 	if s.Vouched != 0 {
-		latest := fork{After: max(s.Vouched, s.Confirmed), Met: kv.FloorTick(now), Tag: s.Forks.drawTag()}
+		latest := fork{After: max(s.Vouched, s.Confirmed), Met: kv.FloorTick(now), Tag: s.drawTag()}
 		s.Forks = appendLatest(s.Forks, latest, maxForks)
 	}
 }
@@ -123,15 +125,6 @@ func (s *Slot) noteProven(position base.Timestamp) {
 	if s.Forks.at(position) != nil && !slices.Contains(s.Proven, position) {
 		s.Proven = appendLatest(s.Proven, position, maxProven)
 	}
-}
-
-// noteStart is called with a starting point that has been accepted. A reader that has a position of its own from before
-// a fork is the slot's consumer, and has nothing of a lost history.
-func (s *Slot) noteStart(from base.Timestamp) {
-	if from > s.Created && from != s.Confirmed && from != s.RestartLSN() {
-		s.Forks = slices.DeleteFunc(s.Forks, func(f fork) bool { return from <= f.After })
-	}
-	s.noteProven(from)
 }
 
 // hasCommitAt reports whether a starting point is the end of a transaction, or the LSN of its commit or of a change.
@@ -174,8 +167,11 @@ func (s Source) hasCommitAt(
 			return true, nil
 		}
 	}
-	if errors.Is(err, found) || errors.Is(err, kv.ErrTooOld) {
-		return errors.Is(err, found), nil
+	if errors.Is(err, found) {
+		return true, nil
+	} else if errors.Is(err, kv.ErrTooOld) {
+		// A subscriber resumes from the last transaction that changed something there, however old. Only the tag is left.
+		return slot.Forks.isTagged(lsn) && from <= slot.Confirmed, nil
 	}
 	return false, err
 }

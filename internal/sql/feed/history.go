@@ -22,7 +22,10 @@ import (
 func (s Source) vouch(slot *Slot, through base.Timestamp) {
 	if epoch := s.Cluster.ClockEpoch(); epoch != slot.Epoch {
 		slot.noteFork(through)
+		slot.beginEra()
 		slot.Epoch = epoch
+	} else if len(slot.Eras) == 0 {
+		slot.beginEra()
 	}
 	slot.Vouched = max(slot.Vouched, through)
 }

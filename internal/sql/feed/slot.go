@@ -55,6 +55,11 @@ type Slot struct {
 	// them that are known to be of this history: see fork.go.
 	Forks  forks            `json:",omitempty"`
 	Proven []base.Timestamp `json:",omitempty"`
+	// Eras are the latest of its history, and Gaps what lost histories have sent. Undone says that its consumer has
+	// confirmed a transaction of one: see memo.go.
+	Eras   []era     `json:",omitempty"`
+	Gaps   []stretch `json:",omitempty"`
+	Undone bool      `json:",omitempty"`
 	// Followed is the publications that its streams have named, the latest last.
 	Followed []followed `json:",omitempty"`
 	// Taken is the spare LSNs of the transactions up to Confirmed: see lsn.go.
@@ -298,6 +303,8 @@ func (s Source) AdvanceSlot(ctx context.Context, name string, session uint32, to
 		if to >= slot.Foreign && slot.Confirmed >= slot.Foreign {
 			slot.Foreign = 0
 		}
+		slot.noteGaps(s.memoOf(slot))
+		slot.acceptGaps()
 		slot.put(txn)
 		return err
 	})

@@ -104,6 +104,9 @@ type stream struct {
 	decoder *decoder
 	start   base.Timestamp // the consumer has asked for nothing up to here
 
+	startsAtIssued bool // this process has given start out as the current LSN
+	warnOnce       sync.Once
+
 	heard        retention.Heard // the unsafe recoveries that the slot is known to be later than
 	timeline     walltime.Timeline
 	timelineAt   time.Time
@@ -153,6 +156,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 	from := kv.FloorTick(request.From)
 	var at base.Timestamp
 	var refused bool
+	st.startsAtIssued = from != 0 && st.Issued.has(from)
 	st.slot, err = st.editWhenFree(ctx, request.Slot, request.Session, false, func(txn kv.Txn, slot *Slot) (err error) {
 		if slot.Database != request.Database {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
@@ -169,8 +173,12 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		if selects, err = st.plugin.start(request); err != nil {
 			return err
 		}
+		slot.noteGaps(st.memoOf(slot))
+		if err := st.checkGaps(slot); err != nil {
+			return err
+		}
 		known := st.knowsPosition(slot, from, at)
-		if known && slot.doubts(request.From) && !st.Issued.has(from) {
+		if known && slot.doubts(request.From) && !st.startsAtIssued {
 			if known, err = st.hasCommitAt(ctx, slot, request.From, at, selects); err != nil {
 				return err
 			}
@@ -182,7 +190,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 			return nil
 		}
 		st.vouch(slot, max(at, from))
-		slot.noteStart(from)
+		slot.noteProven(from)
 		err = slot.follow(ctx, txn, request.publications)
 		slot.Reader = request.Session
 		slot.put(txn)
@@ -190,9 +198,22 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 	})
 	if err == nil && refused {
 		return nil, errForeign(request.From)
+	} else if err != nil {
+		return nil, err
 	}
+	st.remember(st.slot)
 	st.claimedAt.Store(int64(at))
-	return selects, err
+	return selects, nil
+}
+
+// checkGaps refuses a consumer that may have something of a lost history.
+func (st *stream) checkGaps(slot *Slot) error {
+	if from := st.request.From; from == 0 && slot.Undone {
+		return slot.errUndone()
+	} else if slot.mayBeOfGap(from) && !st.startsAtIssued {
+		return errForeign(from)
+	}
+	return nil
 }
 
 func (st *stream) explain(err error) error {
@@ -421,12 +442,14 @@ func (st *stream) release(ctx context.Context) {
 func (st *stream) store(ctx context.Context, reader uint32) error {
 	var at base.Timestamp
 	confirmed := min(base.Timestamp(st.confirmed.Load()), base.Timestamp(st.sent.Load()))
-	_, err := st.edit(ctx, st.slot.Name, func(txn kv.Txn, slot *Slot) (err error) {
+	stored, err := st.edit(ctx, st.slot.Name, func(txn kv.Txn, slot *Slot) (err error) {
 		if slot.Created != st.slot.Created || slot.Reader != 0 && slot.Reader != st.request.Session {
 			return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q has been taken over by another session",
 				slot.Name)
 		} else if slot.Lost {
 			return slot.errLost()
+		} else if err := st.checkGaps(slot); err != nil { // another node may have reported one since
+			return err
 		}
 		if at, err = txn.Snapshot(ctx, 0); err != nil {
 			return err
@@ -442,6 +465,7 @@ func (st *stream) store(ctx context.Context, reader uint32) error {
 		return nil
 	})
 	if err == nil {
+		st.remember(stored)
 		st.claimedAt.Store(int64(at))
 	}
 	return err

@@ -1,6 +1,6 @@
 # TT2. After a plain restart, a sound subscriber is refused for good
 
-Status: open. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too. It comes of the fix of KB14.
+Status: fixed. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too. It comes of the fix of KB14.
 
 **Promise.** A consumer can reconnect to any node, after any fault. Only a position of a lost history gets `22023`.
 
@@ -16,3 +16,9 @@ The slot is `reserved`, and no folder was put back. That was so in two runs of t
 **Cause (read).** PostgreSQL resumes from the last transaction that changed something there. That position is in doubt, since the subscriber had none of its own at the restart.
 `Slot.Proven` has only the last end of each second, and only eight of those. So `hasCommitAt` in `sql/feed/fork.go` looks the commit up, and takes `kv.ErrTooOld` for a no.
 A published table that the subscriber has not refreshed into its subscription should do the same as the deletion.
+
+**Fix.** A confirmed position that can no longer be looked up passes if it has this history's tag.
+
+**Test.** `TestASubscriberResumesFromATransactionWhoseHistoryIsCollected` in `sql/feed`.
+
+**Cost.** If whole machines were put back, and a second reader has confirmed past a lost position so long ago, that position passes once in 255.

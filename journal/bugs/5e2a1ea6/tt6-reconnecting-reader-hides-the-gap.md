@@ -1,6 +1,6 @@
 # TT6. A second reader that reconnects hides a lost history every time
 
-Status: open. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too. The fix of [KB14](../new-consumer-skips-after-folders-are-put-back.md) misses it.
+Status: fixed. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too. The fix of [KB14](../new-consumer-skips-after-folders-are-put-back.md) misses it.
 
 **Promise.** If another reader has used the slot after folders were put back, a lost position passes by a chance of about one in 250,000.
 
@@ -15,3 +15,9 @@ The consumer is then let in, and gets only row 4. It keeps row 2, and never has 
 If the second reader does not reconnect, the consumer gets `22023`.
 
 **Cause (read).** `noteStart` in `sql/feed/fork.go` takes any reader with a position from before the fork for the slot's consumer, even if it was sent that position after the fork.
+
+**Fix.** No reader ends the doubt.
+
+**Test.** `TestASecondReaderFromBeforeTheCopyDoesNotHideALostHistory` in `server/node`.
+
+**Cost.** For a week after each cold start, every consumer must bring a position that it was sent, the slot's own, or a recent current LSN of its node.
