@@ -28,5 +28,16 @@ func TestARebuildHasTheZoneOfItsOnlyWriter(t *testing.T) {
 	c := upgraded(t, db, unnumbered)
 	c.settle()
 	c.must("SET TimeZone = 'America/New_York'")
+	c.expect("INSERT INTO fees VALUES (2, '2026-01-02 03:00Z')", "ERROR 23505 daily")
+}
+
+func TestARebuildHasAZoneThatOnlyASessionHasSet(t *testing.T) {
+	_, db := open(t,
+		"CREATE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END'",
+		"CREATE TABLE fees (id int PRIMARY KEY, at timestamptz); CREATE UNIQUE INDEX daily ON fees (day_of(at))",
+		"SET TimeZone = 'America/New_York'", "INSERT INTO fees VALUES (1, '2026-01-02 03:00Z')")
+	c := upgraded(t, db, unnumbered)
+	c.settle()
+	c.must("SET TimeZone = 'America/New_York'")
 	c.expectKnownAnswer("N11", "INSERT INTO fees VALUES (2, '2026-01-02 03:00Z')", "ERROR 23505 daily", "INSERT 0 1")
 }

@@ -158,6 +158,9 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 	err := step(func(s *Session, t *catalog.Table) error {
 		if ddl.CallsRoutines(changer{s}.Scope(), t, t.Index(index)) {
 			s.yieldTurn(t.OwnerID(), stop)
+			if err := s.adoptTimeStyle(t, t.Index(index)); err != nil {
+				return err
+			}
 		}
 		return ddl.Reindex(changer{s}, t.ID, t.Index(index))
 	})
