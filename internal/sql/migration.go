@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
-	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
-	"regionfast/internal/sql/ordering"
 )
 
 // This file is ddl.Migration, and how a migration's pending elements end.
@@ -100,10 +97,14 @@ func (s *Session) twin(ctx context.Context) *Session {
 // died. If another schema change has the turn, that one either is the migration or has lifted them.
 func (e *Engine) endPendingElements() {
 	_ = e.persist(1, func(ctx context.Context) error { // each node tries again for as long as there are any
-		s := e.internalSession(ctx, 0)
-		defer s.closeInternal()
-		return s.ownTransaction(func() error { return s.pin.Lock(ctx, s.Txn(), kv.NoWait) })
+		return e.removePendingElements(ctx, kv.NoWait)
 	})
+}
+
+func (e *Engine) removePendingElements(ctx context.Context, wait kv.WaitPolicy) error {
+	s := e.internalSession(ctx, 0)
+	defer s.closeInternal()
+	return s.ownTransaction(func() error { return s.pin.Lock(ctx, s.Txn(), wait) })
 }
 
 func (e *Engine) watchPendingElements(ctx context.Context) {
@@ -112,21 +113,4 @@ func (e *Engine) watchPendingElements(ctx context.Context) {
 			e.contained("cleaning up after a migration", e.endPendingElements)
 		}
 	}
-}
-
-// mayAwaitMigration reports whether the transaction has no lock that a migration could be waiting for.
-func (s *Session) mayAwaitMigration() bool {
-	tables := base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey}
-	return !s.locks.TxnHasLocked() && !s.pin.Locked() && (s.txn.kv == nil || !s.txn.kv.Holds(tables))
-}
-
-// awaitMigration waits until the node has a newer catalog than one in which a table is closed.
-func (s *Session) awaitMigration(ctx context.Context, closed *catalog.Snapshot, timeout time.Duration) (err error) {
-	for began := time.Now(); s.engine.catalog.Current().Same(closed) && err == nil; {
-		if timeout > 0 && time.Since(began) > timeout {
-			return ordering.ErrLockTimeout()
-		}
-		err = sleep.For(ctx, 20*time.Millisecond)
-	}
-	return err
 }

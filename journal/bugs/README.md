@@ -35,8 +35,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
-- [TS2. A job that waits for a migration keeps its fence, and stops all payments](5e2a1ea6/ts2-fence-outlasts-a-wait-for-a-migration.md) (open)
-- [TS3. A deadlock through a closed table and a session's advisory lock is never found](5e2a1ea6/ts3-wait-for-a-migration-hides-a-deadlock.md) (open)
 - [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md) (open)
 - [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md) (open)
 - [TV7. A COMMIT in a DO block uses up a lone idempotency key](5e2a1ea6/tv7-procedures-commit-uses-up-a-key.md) (open)
@@ -103,6 +101,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TT5. A table is lost if a subscription's parts outlast `change_retention`](5e2a1ea6/tt5-lapsed-hold-ruins-a-table.md)
 - [TT7. A TRUNCATE that is applied in parts reaches the feed as deletions](5e2a1ea6/tt7-truncate-in-parts-is-sent-as-deletes.md)
 - [TT8. The feed of a subscribed table has other operations than the source made](5e2a1ea6/tt8-subscription-changes-the-feeds-operations.md)
+- [TS2. A job that waits for a migration keeps its fence, and stops all payments](5e2a1ea6/ts2-fence-outlasts-a-wait-for-a-migration.md)
+- [TS3. A deadlock through a closed table and a session's advisory lock is never found](5e2a1ea6/ts3-wait-for-a-migration-hides-a-deadlock.md)
 - [TS1. A migration under an advisory lock loses a row that is committed meanwhile](5e2a1ea6/ts1-locked-migration-forgets-its-reads.md)
 - [A lone reader of a large row on a slow link was told of an outage](5e2a1ea6/lone-reader-on-a-slow-link.md)
 - [KB29. One role's flood got others' payments refused](5e2a1ea6/kb29-flood-refuses-payments.md)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"regionfast/internal/base/assert"
-	"regionfast/internal/base/sleep"
-	"regionfast/internal/kv"
 )
 
 // A lone statement that fills a materialized view reads at a snapshot, and commits later. Whoever learned in between that
@@ -80,12 +78,12 @@ func (p *Pin) awaitForthcoming(ctx context.Context, in *Cached) error {
 	if in.future() == nil || in.future().Snapshot == p.disregarded || !p.isAffectedByForthcoming(in) {
 		return nil
 	}
-	for began := time.Now(); p.store.Current().Same(in.Snapshot); {
-		if p.Client != nil && p.Client.LockTimeout() > 0 && time.Since(began) > p.Client.LockTimeout() {
-			return kv.ErrLockTimeout
-		} else if err := sleep.For(ctx, 20*time.Millisecond); err != nil {
-			return err
-		}
+	var timeout time.Duration
+	if p.Client != nil {
+		timeout = p.Client.LockTimeout()
+	}
+	if err := p.store.AwaitNewer(ctx, in.Snapshot, p.Client, timeout); err != nil {
+		return err
 	}
 	if err := p.adopt(p.store.Current()); err != nil {
 		return err

@@ -18,6 +18,8 @@ import (
 type Client interface {
 	// LockTimeout returns how long the transaction waits for another, or zero for no limit.
 	LockTimeout() time.Duration
+	// BeginWait says that the statement waits for a newer catalog until the context ends. The channel tells of a deadlock.
+	BeginWait(context.Context) <-chan error
 	// Asked returns a moment after the client asked for the running statement.
 	Asked() base.Moment
 	// CountsOnCommit reports whether the client gets none of the run's answers until an attempt to commit has

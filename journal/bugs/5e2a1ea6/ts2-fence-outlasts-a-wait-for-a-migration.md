@@ -1,6 +1,6 @@
 # TS2. A job that waits for a migration keeps its fence, and stops all payments
 
-Status: open. An independent test of the core found it at fc9ab64e, among random transactions. On 5e2a1ea6 the job gets `40001`, and nobody hangs.
+Status: fixed. An independent test of the core found it at fc9ab64e, among random transactions. On 5e2a1ea6 the job gets `40001`, and nobody hangs.
 
 It breaks the promises that no statement hangs without a fault, and that deadlocks are found. It takes one node.
 
@@ -24,3 +24,8 @@ All three still waited after 100 s. Without B's INSERT, all commit at once.
 B's scan of a busy table puts up a fence (`sql/lastrun.go`), which is lifted only while the session waits for its client.
 `mayAwaitMigration` lets a transaction wait for a closed table if it holds no lock, but `Txn.Holds` does not count fences.
 `awaitMigration` polls the catalog, so the search for deadlocks does not see that wait.
+
+## The fix
+
+Both polls for a newer catalog are now `Store.AwaitNewer`, which has the session take its fences down first (`sql/catalogwait.go`).
+The job gets `40001` if what it has read then changes. The test is `TestAJobThatWaitsForAMigrationDoesNotKeepItsFence`.
