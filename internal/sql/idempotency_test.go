@@ -73,3 +73,13 @@ func TestAHeldCursorCannotUseUpAKeyByItself(t *testing.T) {
 	c.expectError("DECLARE c CURSOR WITH HOLD FOR SELECT set_config('regionfast.idempotency_key', 'k', true)", "25P01")
 	c.expect("SELECT count(*) FROM regionfast.idempotency_keys", "0; SELECT 1")
 }
+
+func TestARoutinesCommitCannotUseUpAKeyByItself(t *testing.T) {
+	const begin = "DO $$BEGIN PERFORM set_config('regionfast.idempotency_key', 'k', true); "
+	c, _ := open(t, "CREATE TABLE payments (amount int)")
+	c.expectError(begin+"COMMIT; END$$", "25P01")
+	c.expectError(begin+"COMMIT AND CHAIN; INSERT INTO payments VALUES (1); END$$", "25P01")
+	c.must(begin + "INSERT INTO payments VALUES (2); COMMIT; END$$")
+	c.expectError(begin+"INSERT INTO payments VALUES (3); COMMIT; END$$", "23505")
+	c.expect("TABLE payments", "2; SELECT 1")
+}

@@ -113,6 +113,7 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	maps.DeleteFunc(s.txn.portals, func(name string, _ *portal) bool { return running[name] != nil })
 	readOnly := s.txn.readOnly
 	if commit {
+		s.refuseLoneKey()
 		err = s.commit()
 	} else {
 		s.rollback()
