@@ -85,6 +85,14 @@ func (s *Session) asksForReadCommitted() bool {
 		cmp.Or(s.txn.level, s.settings.current.DefaultIsolation) == settings.SnapshotPerStatement
 }
 
+// chainedLevel is the level that AND CHAIN hands on, whatever becomes of the default.
+func (s *Session) chainedLevel() settings.Level {
+	if s.asksForReadCommitted() {
+		return settings.SnapshotPerStatement
+	}
+	return settings.OneSnapshot
+}
+
 // confirmLookups is a part of validate.
 func (s *Session) confirmLookups() error {
 	var sets []kv.KeySet

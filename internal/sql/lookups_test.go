@@ -88,3 +88,16 @@ func TestAnIndexOnAnotherTableFailsNoReportWithAPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainKeepsReadCommitted(t *testing.T) {
+	for _, end := range []string{"COMMIT AND CHAIN", "COMMIT AND CHAIN; ROLLBACK AND CHAIN"} {
+		admin, _ := open(t, "CREATE USER app; CREATE TABLE members AS SELECT 1 AS id",
+			"CREATE TABLE notes AS SELECT 1 AS id; CREATE TABLE other (); GRANT SELECT ON members, notes, other TO app",
+			"ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY of_members ON notes USING (id IN (TABLE members))")
+		app := connectAs(t, admin.engine, "app")
+		app.must("SET default_transaction_isolation = 'read committed'", "BEGIN",
+			"SET default_transaction_isolation = serializable", end, "TABLE other")
+		admin.must("DELETE FROM members")
+		app.expect("TABLE notes", "SELECT 0")
+	}
+}

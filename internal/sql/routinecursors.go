@@ -111,7 +111,7 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	running := maps.Clone(s.txn.portals)
 	maps.DeleteFunc(running, func(_ string, p *portal) bool { return p.cursor != nil })
 	maps.DeleteFunc(s.txn.portals, func(name string, _ *portal) bool { return running[name] != nil })
-	readOnly := s.txn.readOnly
+	readOnly, level := s.txn.readOnly, s.chainedLevel()
 	if commit {
 		s.refuseLoneKey()
 		err = s.commit()
@@ -128,7 +128,9 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	s.txn.portals = running
 	s.txn.queried = true
 	s.txn.statements = 1
-	s.txn.readOnly = s.txn.readOnly || chain && readOnly
+	if chain {
+		s.txn.readOnly, s.txn.level = s.txn.readOnly || readOnly, level
+	}
 	s.restoreSettings(s.settings)
 	return err
 }
