@@ -66,6 +66,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
+- [With one node in a region, the witnesses make a transfer miss its time](5e2a1ea6/witnesses-slow-a-region-of-one.md) (the cost of a fix)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed).
   A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
