@@ -98,6 +98,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 
 - [TV6. A deleted member still passes a policy after a plain BEGIN, or a chain](5e2a1ea6/tv6-deleted-member-after-a-plain-begin.md)
 - [TV7. A COMMIT in a DO block uses up a lone idempotency key](5e2a1ea6/tv7-procedures-commit-uses-up-a-key.md)
+- [A lock that had waited long read beyond the lease](5e2a1ea6/old-lock-read-beyond-the-lease.md)
 - [TT4. A deferrable key stops a transaction that is applied in parts](5e2a1ea6/tt4-deferrable-key-stops-parts.md)
 - [TT5. A table is lost if a subscription's parts outlast `change_retention`](5e2a1ea6/tt5-lapsed-hold-ruins-a-table.md)
 - [TT7. A TRUNCATE that is applied in parts reaches the feed as deletions](5e2a1ea6/tt7-truncate-in-parts-is-sent-as-deletes.md)

@@ -39,8 +39,12 @@ func (p *Participant) lock(q *Request) {
 		it := &q.Items[i]
 		answer, row, written := p.table.Hold(q.Owner, it, q.Time, wait)
 		if answer == locks.Declined && q.Time < p.lease.MaxUsed() && p.server.collected(q.Time, rpc.Footprint{}) {
-			// It has waited for so long that the row of its time may be gone. Any later one will do.
+			// It has waited for so long that the row of its time may be gone. Any later one within the lease will do.
 			q.Time = p.lease.MaxUsed()
+			if !p.leader.Covers(q.Time) {
+				p.Park(q)
+				return
+			}
 			p.ServeRead(q.Time)
 			answer, row, written = p.table.Hold(q.Owner, it, q.Time, wait)
 		}
