@@ -26,9 +26,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md) (open)
 - [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md) (open)
-- [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md) (open)
 - [TW3. Reading the outgrown folder of one of two nodes ends the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md) (open)
-- [TW5. A busy row in a published table with no key stalls its subscription](5e2a1ea6/tw5-published-keyless-table-stalls.md) (open)
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
@@ -98,6 +96,8 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 
 - [TV6. A deleted member still passes a policy after a plain BEGIN, or a chain](5e2a1ea6/tv6-deleted-member-after-a-plain-begin.md)
 - [TV7. A COMMIT in a DO block uses up a lone idempotency key](5e2a1ea6/tv7-procedures-commit-uses-up-a-key.md)
+- [TW5. A busy row in a published table with no key stalls its subscription](5e2a1ea6/tw5-published-keyless-table-stalls.md)
+- [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md)
 - [A lock that had waited long read beyond the lease](5e2a1ea6/old-lock-read-beyond-the-lease.md)
 - [TT4. A deferrable key stops a transaction that is applied in parts](5e2a1ea6/tt4-deferrable-key-stops-parts.md)
 - [TT5. A table is lost if a subscription's parts outlast `change_retention`](5e2a1ea6/tt5-lapsed-hold-ruins-a-table.md)

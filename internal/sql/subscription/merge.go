@@ -241,7 +241,8 @@ func (m *merger) fitsRounds(t *mergedTable, c change, from, to string) bool {
 	if len(t.live[from]) > 0 {
 		return !m.careful && !arrives
 	}
-	return !arrives || !t.vacated[to] && !(m.careful && c.old != nil)
+	moves := c.old != nil && c.new != nil && (arrives || !t.unique)
+	return !(arrives && t.vacated[to]) && !(m.careful && moves)
 }
 
 // hasNamesake reports whether the row that has come to a key is not the one that a change names. Our key need not be

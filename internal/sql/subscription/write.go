@@ -29,7 +29,7 @@ func (t *target) write(shape string, rows []*netChange, careful bool) Statement 
 	case shape == shapeInsert:
 		sql = b.insert()
 	case !t.unique:
-		sql = b.changeByValue(shape == shapeDelete)
+		sql = b.changeByValue(shape == shapeDelete, careful)
 	case shape == shapeDelete:
 		match := b.matchKey()
 		sql = fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.name().quoted(), b.from(), match)
@@ -166,7 +166,7 @@ func (b *builder) update(shape string, careful bool) string {
 	if set == nil {
 		return ""
 	}
-	if careful && len(b.rows) > 1 {
+	if b.rewrites(careful) {
 		return b.rewriteByKey(set)
 	}
 	assignments := list(set, b.assignment)
@@ -184,15 +184,29 @@ func (b *builder) stored() []*catalog.Column {
 // rewriteByKey updates rows by deleting them all, and inserting them again. Unlike UPDATE, that lets rows swap their
 // unique values. A feed sends them as updates, if they keep their keys.
 func (b *builder) rewriteByKey(set []int) string {
-	values := list(b.stored(), func(c *catalog.Column) string {
+	values, match := b.newRow(set), b.matchKey()
+	deletion := fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", b.name().quoted(), b.from(), match)
+	return "WITH " + b.insertingAgain(deletion, values)
+}
+
+// rewrites reports whether the rows are updated in that way.
+func (b *builder) rewrites(careful bool) bool {
+	return careful && (len(b.rows) > 1 || b.table.Partitioning != nil)
+}
+
+// newRow returns a select list for the row t, with new values in some of the source's columns.
+func (b *builder) newRow(set []int) string {
+	return list(b.stored(), func(c *catalog.Column) string {
 		if i := slices.Index(b.columns, c); slices.Contains(set, i) {
 			return b.newValue(i) + " AS " + quotedName(c)
 		}
 		return "t." + quotedName(c)
 	})
-	match := b.matchKey()
-	return fmt.Sprintf("WITH gone AS (DELETE FROM %s t USING %s WHERE %s RETURNING %s) %s SELECT * FROM gone",
-		b.name().quoted(), b.from(), match, values, b.insertInto(b.stored()))
+}
+
+// insertingAgain returns the end of a WITH list, and the statement that follows it.
+func (b *builder) insertingAgain(deletion, values string) string {
+	return fmt.Sprintf("gone AS (%s RETURNING %s) %s SELECT * FROM gone", deletion, values, b.insertInto(b.stored()))
 }
 
 // images returns the text of a row t, and that of an old row, for a table with no key.
@@ -203,16 +217,35 @@ func (b *builder) images() (present, sought string) {
 
 // changeByValue updates or deletes in a table with no key. Rows are compared as text, since not every type has an
 // equality. A change applies to just one of several equal rows, so both are numbered, and then paired.
-func (b *builder) changeByValue(deletes bool) string {
+func (b *builder) changeByValue(deletes, careful bool) string {
 	present, sought := b.images()
-	change := fmt.Sprintf("DELETE FROM %s t USING", b.name().quoted())
-	if !deletes {
-		change = fmt.Sprintf("UPDATE %s t SET %s FROM", b.name().quoted(), list(b.key, b.assignment))
-	}
+	narrowed := b.narrowing()
 	const numbered = "SELECT *, row_number() OVER (PARTITION BY image) AS n FROM"
-	return fmt.Sprintf(`
-		WITH changes AS (SELECT v.*, %[1]s AS image FROM %[2]s),
-			found AS (SELECT t.ctid AS key, %[4]s AS image FROM %[3]s t WHERE %[4]s IN (SELECT image FROM changes))
-		%[5]s (%[6]s found) f JOIN (%[6]s changes) v ON v.image = f.image AND v.n = f.n WHERE t.ctid = f.key`,
-		sought, b.from(), b.name().quoted(), present, change, numbered)
+	pairs := fmt.Sprintf("(%[1]s found) f JOIN (%[1]s changes) v USING (image, n) WHERE t.ctid = f.key AND %[2]s",
+		numbered, narrowed)
+	change := fmt.Sprintf("DELETE FROM %s t USING %s", b.name().quoted(), pairs)
+	if !deletes && b.rewrites(careful) {
+		change = ", " + b.insertingAgain(change, b.newRow(b.key))
+	} else if !deletes {
+		change = fmt.Sprintf("UPDATE %s t SET %s FROM %s", b.name().quoted(), list(b.key, b.assignment), pairs)
+	}
+	return fmt.Sprintf(`WITH changes AS (SELECT v.*, %[1]s AS image FROM %[2]s), found AS (
+		SELECT t.ctid AS key, %[4]s AS image FROM %[3]s t WHERE %[5]s AND %[4]s IN (SELECT image FROM changes)) %[6]s`,
+		sought, b.from(), b.name().quoted(), present, narrowed, change)
+}
+
+// narrowing returns a condition that each of the old rows meets, and that an index or the ranges can apply.
+func (b *builder) narrowing() string {
+	const mostColumns = 8
+	plain := []*types.Type{types.Int2, types.Int4, types.Int8, types.Text, types.UUID}
+	conditions := []string{"true"}
+	for i, c := range b.columns {
+		isNull := func(row *netChange) bool { return row.old[i].DataType == pglogrepl.TupleDataTypeNull }
+		if slices.Contains(plain, c.Type) && !slices.ContainsFunc(b.rows, isNull) && len(conditions) <= mostColumns {
+			b.param(func(row *netChange) *pglogrepl.TupleDataColumn { return row.old[i] })
+			values := fmt.Sprintf("$%d::text[]::%s[]", len(b.params), c.Type.Plain())
+			conditions = append(conditions, "t."+quotedName(c)+" = ANY ("+values+")")
+		}
+	}
+	return strings.Join(conditions, " AND ")
 }
