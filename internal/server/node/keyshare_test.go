@@ -61,3 +61,13 @@ func TestSkipLockedLeavesARowWithASharedKeyUnlocked(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerClaimsTheRowAfterASharedKeyAndStopsNoPayment(t *testing.T) {
+	n := nodeWithRows(t)
+	sharer := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR KEY SHARE")
+	if id := n.openSession("BEGIN").integer("SELECT id FROM rows ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"); id != 2 {
+		t.Fatalf("the worker claimed row %d", id)
+	}
+	sharer.ends("COMMIT", "")
+	n.openSession("SET lock_timeout = '20s'").ends("UPDATE rows SET v = v + 1 WHERE id = 1", "")
+}
