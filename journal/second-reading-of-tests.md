@@ -112,3 +112,33 @@ We ran twelve of the thirteen with the ranges for attestations, and ten failed. 
 more ranges would explain. We did not trace those. **The tenth is a real failure.** In `TestReadersOfALargeRowOnASlowLink...` a lone reader of a row that takes 5 s to cross
 its link was told after 10 s that the cluster cannot serve it. The leaseholder had called itself sick, as unable to replicate. At 447b9407 that showed in seed 2, and in 1 of
 60 seeds. Without those ranges it showed in none of 60. It has been [fixed since](bugs/5e2a1ea6/lone-reader-on-a-slow-link.md).
+
+## From 9ea81aa1 to a9c128c8
+
+Changes that only add tests, cases or assertions, or move code, are left out. The reader made the one repair, and nobody else has read that.
+
+| Change | As strict as before? |
+| --- | --- |
+| The expected failure beside lossy links searches 400 seeds, where it searched 160 (554b44a4). | Yes. The first 160 are the same, as are the faults and the 10 s, and any other failure in a seed that is run still fails it. At 35393b47 the stall showed in 7 of those 160, first among seeds 17 to 32, so the test passes there without the change. More seeds only make it harder to call the bug mended. |
+| The planted bug that counts no lost probes had come to be hidden by the pings' breaks (d7a548f1). | Yes. The old test is unchanged, and a new one lets the pings pass. We did not run the planted bugs. |
+| The readers of a large row run with the ranges for attestations again. Their planted bug is in another line. | Stricter. That bug still makes `sentLargeReplies` always false. |
+| The expected failures of TP2 to TP5, TO2 and TR1 are ordinary tests. | Stricter. Each demands the right answer, in more cases. TP5's locker may wait 20 s in place of 0.5, but the writer stays open all that time. |
+| So is that of TP6. | No. It counted the claimed rows without naming them, and sent no payment. `TestAWorkerClaimsTheRowAfterASharedKeyAndStopsNoPayment` has the old case. |
+| The expected failures of a look-up with an expression, and of N11, demand the right answer. | Stricter. What is still open of each has a new expected failure. |
+| The expected failures of KB14 and KB15 run with the machine's memos off. | Yes. That is the part that is still open, and the answers are the same. |
+| `ship`'s test network keeps each sender's messages in order. | Not quite, but the old test was wrong: it demanded a reply where an unknown outcome is right. The assertions are the same. All those messages are of one class, and the simulator still reorders them. |
+| `TestAWithheldTableAnswers...` gives its reads a `lock_timeout` of 20 s in place of 1 ms. | Yes, for a wait on the parts, as nothing ends that meanwhile. A short wait that ends by itself would now pass. |
+| `holdTurn` repeats its ROLLBACK. | Yes. It does so only once the holder has been ended, and stands for the closing of its connection. |
+| A subscription's feed must have 2,001 changes, where it had 1,900. | Yes. The count is exact, and is that of the source's four statements. |
+| The schedules of locks have six more seeds, and wait for their last commits. | Stricter. The old recorded answers are untouched. |
+| `fork`'s model gives the list of admitted nodes, where it said who was removed. | Yes. It follows the interface, with the same assertions. All its nodes count as having been ready. |
+
+This reader also read all that has changed in these since 5e2a1ea6.
+
+| Change | As strict as before? |
+| --- | --- |
+| `sim/wire.go` lets a late copy of a committed job's read see the job's writes. | Looser only by that one exact state, in an answer that nobody waits for. |
+| There, a node's time is judged by what it would attest, and an attestation's prepare is not a client's attempt. | Yes. The attested time is never above `Latest`, and those keys have no rows. |
+| `sim/migrations.go` excuses no transaction, and allows for a cold start only if another node had no time. | Stricter. Its new allowances are for a bare `Latest` alone. Stops of exactly 300 ms were half of the random ones, which now have any length. |
+| `verify` draws from the lone sequence through other nodes for 3 s in every 25, where one draw in 500 did. | Yes, in a run of the usual length. The checks are the same, and such draws are 15 times as many. A run of under 22 s has none. |
+| `ledgercheck` fails a late recovery on a starved machine, and a hung payment whose node was not out throughout. | Stricter. Nothing that failed before can pass now. |
