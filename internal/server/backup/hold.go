@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
@@ -70,8 +71,13 @@ func (s *Server) mayLack(ctx context.Context, at base.Timestamp, before, after *
 	return cmp.Or(catalog.Dropped(before, held.Snapshot), catalog.Dropped(before, after)), nil
 }
 
-// keepsItsData reports whether a table has lost no keys but those whose contents it still has, or can compute.
+// keepsItsData reports whether a table has new keys because it has been loaded, refreshed or reindexed.
 func keepsItsData(was, now *catalog.Table) bool {
-	return now.LoadedSince(was) != nil || now.IsMaterialized() ||
-		was.Kind == catalog.Stored && now.Space == was.Space && now.Stores(was.Primary.Number)
+	isRebuilt := func(x *catalog.Index) bool {
+		return slices.ContainsFunc(was.Indexes, func(old *catalog.Index) bool {
+			return old.ID == x.ID && old.EntriesOf != x.EntriesOf
+		})
+	}
+	keepsRows := was.Kind == catalog.Stored && now.Space == was.Space && now.Stores(was.Primary.Number)
+	return now.LoadedSince(was) != nil || now.IsMaterialized() || keepsRows && slices.ContainsFunc(now.Indexes, isRebuilt)
 }

@@ -6,6 +6,7 @@ Status: fixed. An independent test of the connectors' fixes saw it. It is the re
 
 **Cause.** The loss of any index's keys failed a backup, though the backup's hold keeps them.
 
-**Fix.** If the hold has lasted, a table that keeps the keys of its rows is excused, whatever has become of its other indexes.
+**Fix.** If the hold has lasted, a table that keeps the keys of its rows is excused once one of its indexes has been rebuilt.
+Our first rule excused a dropped index too. Two older tests demand that this fails the backup, so we narrowed it.
 
 **Test.** `TestABackupOutlastsAReindex`.
