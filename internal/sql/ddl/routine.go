@@ -82,7 +82,26 @@ func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
 	}
 	if checks, _ := catalog.ViewerOf(d.Env()).Setting("check_function_bodies"); checks == "on" {
 		check(routine.Check(d.routineScope(r), r))
+	} else if !isSettled {
+		d.checkSchemasExist(s.SqlBody)
 	}
+}
+
+// checkSchemasExist is for RETURN or BEGIN ATOMIC. Nobody would ask for USAGE on a schema that is made later.
+func (d *change) checkSchemasExist(body *pg.Node) {
+	isMissing := func(schema string) bool { return schema != "" && len(d.Scope().Searched(schema)) == 0 }
+	checkName := func(names []*pg.Node) {
+		if schema, _ := d.split(plan.Strings(names)); isMissing(schema) {
+			fail(sqlerr.InvalidSchemaName, "schema %q does not exist", schema)
+		}
+	}
+	parse.Each(body, func(call *pg.FuncCall) { checkName(call.Funcname) })
+	parse.Each(body, func(t *pg.TypeName) { checkName(t.Names) })
+	parse.Each(body, func(name *pg.RangeVar) {
+		if isMissing(name.Schemaname) {
+			fail(sqlerr.UndefinedTable, "relation %q does not exist", name.Schemaname+"."+name.Relname)
+		}
+	})
 }
 
 func (d *change) putRoutine(r *catalog.Routine, mayReplace bool) {

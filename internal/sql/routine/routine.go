@@ -145,15 +145,16 @@ func Check(in catalog.Scope, r *catalog.Routine) error {
 }
 
 // asSettled binds a stored body with BEGIN ATOMIC or RETURN. That names the schemas of its objects, so no search path
-// may take a call from a built-in function. Only one that could not be bound when it was made still needs the path.
+// may take a call from a built-in function. Only one that could not be bound when it was made still needs the path,
+// of which it gets the schemas that the caller may use.
 func asSettled[T any](in catalog.Scope, bind func(catalog.Scope) (T, error)) (T, error) {
-	in = in.Unchecked()
-	pathless := in
+	pathless := in.Unchecked()
 	pathless.Path = nil
 	bound, err := bind(pathless)
 	undefined := []sqlerr.Code{sqlerr.UndefinedFunction, sqlerr.UndefinedObject, sqlerr.UndefinedTable}
 	if err != nil && slices.Contains(undefined, sqlerr.From(err).Code) {
-		return bind(in)
+		in.Path = slices.DeleteFunc(slices.Clone(in.Path), func(name string) bool { return in.CheckUsage(name) != nil })
+		return bind(in.Unchecked())
 	}
 	return bound, err
 }
