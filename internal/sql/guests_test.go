@@ -46,6 +46,8 @@ func TestAnOIDOfAnotherDatabaseNamesNothing(t *testing.T) {
 			here.expect(query, "f; SELECT 1")
 		}
 	}
+	here.expect(strings.ReplaceAll("SELECT num_nulls(has_column_privilege(@, 'b', 'select'), has_sequence_privilege(@, 'usage'))",
+		"@", oidOf("'hidden_t'::regclass")+"::oid"), "2; SELECT 1")
 	here.expect("SELECT setval("+oidOf("'ids'::regclass")+"::oid::regclass, 5)", "ERROR 42809")
 }
 

@@ -148,6 +148,9 @@ func inquiry(name string, kind *types.Type, known string, ask func(scope, questi
 		if err != nil {
 			return types.Null, err
 		}
+		if s.IsElsewhere(q.object) {
+			return types.Null, nil
+		}
 		for text := range strings.SplitSeq(a[1].Str(), ",") {
 			text = strings.TrimSpace(text)
 			q.privilege, q.toGrant = strings.CutSuffix(strings.ToLower(text), " with grant option")
@@ -202,7 +205,7 @@ func (s scope) hasColumn(table, column types.Value) (_ bool, err error) {
 		id, err = s.OIDOf(types.RegClass, table.Str())
 	}
 	switch t := s.table(id); {
-	case err != nil || t == nil:
+	case err != nil || t == nil || s.IsElsewhere(id):
 		return false, err
 	case column.Kind() == types.KindInt:
 		return column.Int() > 0 && t.Column(row.Column(column.Int())) != nil, nil
