@@ -236,6 +236,11 @@ func (s *Session) setInitial(name, value string) (err error) {
 	if err := s.permitSetting(name, value); err != nil {
 		return err
 	}
+	if settings.Fold(name) == "role" && value != "none" {
+		if _, err := resolved(s, func() (*catalog.Role, error) { return access.Assume(s.pin.Snapshot(), s.loginRole, value) }); err != nil {
+			return err
+		}
+	}
 	return s.initial.Set(name, value)
 }
 
