@@ -4,6 +4,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
+	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/feed"
@@ -37,6 +38,7 @@ func slotFunction(
 		if err := s.permitSlots(); err != nil {
 			return nil, err
 		}
+		s.auditAside(audit.Operator, name, args[0].Str())
 		slot, err := act(s, args)
 		return func() (row []types.Value, _ error) {
 			if slot != nil {
@@ -61,6 +63,7 @@ func init() {
 		if err := s.permitSlots(); err != nil {
 			return void, err
 		}
+		s.auditAside(audit.Operator, "pg_drop_replication_slot", args[0].Str())
 		return void, s.engine.feeds().DropSlot(s.env.Context, args[0].Str(), s.id, false)
 	}
 	difference := func(_ *Session, args []types.Value) (types.Value, error) {
