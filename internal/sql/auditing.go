@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"regionfast/internal/base"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/audit"
@@ -198,18 +200,27 @@ func (s *Session) isAuditedGuest() bool {
 	return role != nil && !role.CreateDB && !access.Migrates(s.pin.Snapshot().Unnoted(), role)
 }
 
-// onlyCounts reports whether a schema change that is about to be made has been counted in place of its entry. That is
-// for a guest who has used up its share. But for two commands, its changes are to temporary objects or to nothing.
+// onlyCounts reports whether a change has been counted in place of its entry, as a guest has used up its share.
 func (s *Session) onlyCounts(command string) bool {
-	if command == "TRUNCATE TABLE" || command == "CREATE TRIGGER" || s.internal || !s.isAuditedGuest() {
-		return false
-	}
-	return !s.engine.auditQueue.ChargeOrCount(s.likelyEntry(audit.Schema, command))
+	return !s.internal && s.isAuditedGuest() && !s.engine.auditQueue.ChargeOrCount(s.likelyEntry(audit.Schema, command))
 }
 
-// auditSchemaChange comes before the change.
-func (s *Session) auditSchemaChange(command string) {
-	if !s.onlyCounts(command) {
+// namesOnlyTemporary reports whether all the tables that a statement names are temporary. The statement may be nil.
+func (s *Session) namesOnlyTemporary(n *pg.Node) bool {
+	only := n != nil
+	if only {
+		parse.Each(n, func(name *pg.RangeVar) {
+			t, _ := s.Scope().FindRelation(name.Schemaname, name.Relname)
+			only = only && t != nil && s.allTemporary(t)
+		})
+	}
+	return only
+}
+
+// auditSchemaChange comes before the change. But for two commands, a guest's are to temporary objects or to nothing.
+func (s *Session) auditSchemaChange(command string, n *pg.Node) {
+	mayBePermanent := (command == "TRUNCATE TABLE" || command == "CREATE TRIGGER") && !s.namesOnlyTemporary(n)
+	if mayBePermanent || !s.onlyCounts(command) {
 		s.auditChange(s.pin.Snapshot(), audit.Schema, command, "")
 	}
 }
@@ -259,6 +270,8 @@ func (s *Session) AuditWrites(p *exec.Plan) {
 		return
 	}
 	for _, w := range p.Audited {
-		s.auditInTransaction(audit.Write, w.Command, w.Table, p == s.execution.plan)
+		if !w.Temporary || !s.onlyCounts(w.Command) {
+			s.auditInTransaction(audit.Write, w.Command, w.Table, p == s.execution.plan)
+		}
 	}
 }

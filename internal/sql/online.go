@@ -32,7 +32,7 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 	s.runner.letAnswersStand()
 	var jobs []ddl.Job
 	err := s.alterBy(n, tag, func() (err error) {
-		s.auditSchemaChange(tag)
+		s.auditSchemaChange(tag, n)
 		if jobs, err = ddl.Begin(changer{s}, n); jobs != nil {
 			s.gentlyUnlessKeysRetire()
 		}

@@ -124,17 +124,17 @@ func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) 
 
 // asSchemaChange is changeCatalog for a change that the audit log shows.
 func (s *Session) asSchemaChange(command string, change func() error) error {
-	return s.changeCatalog(command, s.withAuditEntry(command, change))
+	return s.changeCatalog(command, s.withAuditEntry(command, nil, change))
 }
 
 // asSchemaStatement is asSchemaChange for a statement of package ddl.
 func (s *Session) asSchemaStatement(n *pg.Node, change func() error) error {
-	return s.changeCatalogBy(n, ddl.Command(n), s.withAuditEntry(ddl.Command(n), change))
+	return s.changeCatalogBy(n, ddl.Command(n), s.withAuditEntry(ddl.Command(n), n, change))
 }
 
-func (s *Session) withAuditEntry(command string, change func() error) func() error {
+func (s *Session) withAuditEntry(command string, n *pg.Node, change func() error) func() error {
 	return func() error {
-		s.auditSchemaChange(command) // if the change fails, this is undone with it
+		s.auditSchemaChange(command, n) // if the change fails, this is undone with it
 		return change()
 	}
 }

@@ -125,7 +125,10 @@ type Plan struct {
 }
 
 // AuditedWrite is something that a plan may do to a table whose writes go into the audit log.
-type AuditedWrite struct{ Command, Table string }
+type AuditedWrite struct {
+	Command, Table string
+	Temporary      bool
+}
 
 // Stored reports whether the plan uses a table that has rows of its own.
 func (p *Plan) Stored() bool {

@@ -115,7 +115,7 @@ func (b *builder) audit(leaf *catalog.Table, event catalog.Event) {
 			continue
 		}
 		schema := catalog.Get[*catalog.Schema](b.Scope.Snapshot, t.Parent)
-		write := exec.AuditedWrite{Command: event.Commands()[0], Table: schema.Name + "." + t.Name}
+		write := exec.AuditedWrite{Command: event.Commands()[0], Table: schema.Name + "." + t.Name, Temporary: schema.IsTemporary()}
 		if !slices.Contains(b.plan.Audited, write) {
 			b.plan.Audited = append(b.plan.Audited, write)
 		}
