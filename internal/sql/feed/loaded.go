@@ -25,7 +25,7 @@ func (d *decoder) explainLoad(ctx context.Context, was *catalog.Table, t publish
 	switch {
 	case err != nil:
 		return nil, err
-	case hadRows && t.operations&catalog.Insert != 0 && (t.operations&catalog.Delete != 0 || d.mayTruncate(was, t)):
+	case hadRows && t.operations&catalog.Insert != 0 && t.operations&catalog.Delete != 0:
 		insertions.rewritten = true
 		return []event{d.removeAllRows(was, t, at), insertions}, nil
 	case hadRows && !how.NewRows: // the consumer would have each twice

@@ -270,7 +270,7 @@ func (d *decoder) mayRefillReferrers(t *catalog.Table) bool {
 }
 
 func (d *decoder) mayRefill(table catalog.ID) bool {
-	const needed = catalog.Truncate | catalog.Insert
+	const needed = catalog.Truncate | catalog.Insert | catalog.Delete // without the last, a consumer has more rows than come again
 	return d.byID[table].operations&needed == needed
 }
 
