@@ -56,6 +56,7 @@ type Change struct {
 	PreviousOmitted bool
 	Trail           Trail       // see InSteps
 	unapplied       *stepDeltas // only in a change from InSteps: see Applied
+	place           uint32
 }
 
 // Code is the change's form between nodes.

@@ -20,7 +20,7 @@ import (
 //	key c                           row 4            version: row 4    no trail
 //
 // Only the keys that Window.Traced picks have trails, and only if one of them is written in several steps, if several
-// statements write them, or if the commit is a group's.
+// statements write them, if a step writes them out of the keys' order, or if the commit is a group's.
 // Ranges store a trail beside its version without reading it, and collect it with the old versions.
 
 // Step numbers the parts of a commit in their order. Some numbers may be left out.
@@ -35,7 +35,9 @@ type Trail string
 // StepWrite is a write that a later step has replaced.
 type StepWrite struct {
 	Step Step
-	Row  []byte // nil for a deletion
+	// Place orders the writes of one step. It is zero if they were made in the order of their keys.
+	Place uint32
+	Row   []byte // nil for a deletion
 	// Delta, if not nil, makes the row from the one that the commit found.
 	Delta *row.Delta
 }
@@ -43,6 +45,7 @@ type StepWrite struct {
 type trail struct {
 	earlier []StepWrite
 	last    Step
+	place   uint32 // of the last
 }
 
 func (t *trail) Code(c *codec.Coder) {
@@ -52,14 +55,21 @@ func (t *trail) Code(c *codec.Coder) {
 		codec.Optional(c, &w.Delta, (*row.Delta).Code)
 	})
 	codec.Uint(c, &t.last)
+	hasPlace := func(w StepWrite) bool { return w.Place != 0 }
+	if c.Reading() && c.More() || t.place != 0 || slices.ContainsFunc(t.earlier, hasPlace) { // 5e2a1ea6 has stored no places
+		codec.Uint(c, &t.place)
+		for i := range t.earlier {
+			codec.Uint(c, &t.earlier[i].Place)
+		}
+	}
 }
 
 // NewTrail returns the trail of a version that one step has written, after some earlier ones.
-func NewTrail(earlier []StepWrite, last Step) Trail {
-	if len(earlier) == 0 && last == LastStep {
+func NewTrail(earlier []StepWrite, last Step, place uint32) Trail {
+	if len(earlier) == 0 && last == LastStep && place == 0 {
 		return ""
 	}
-	return Trail(codec.Append(nil, &trail{earlier, last}))
+	return Trail(codec.Append(nil, &trail{earlier, last, place}))
 }
 
 // StepChanges are the changes of one step, in order of key, as if that had been a commit of its own.
@@ -74,6 +84,9 @@ const narrowRow = 512
 
 // stepDeltas are still to be applied to a change's rows. Either may be nil.
 type stepDeltas struct{ row, previous *row.Delta }
+
+// Place is StepWrite.Place, for a change from InSteps.
+func (c *Change) Place() uint32 { return c.place }
 
 // Deferred reports whether Applied has to make the change's rows.
 func (c *Change) Deferred() bool { return c.unapplied != nil }
@@ -115,13 +128,13 @@ func InSteps(commit []Change) (steps []StepChanges, _ error) {
 			}
 		}
 		previous := StepWrite{Row: change.Previous}
-		for _, w := range append(t.earlier, StepWrite{Step: t.last, Row: change.Row}) {
+		for _, w := range append(t.earlier, StepWrite{Step: t.last, Place: t.place, Row: change.Row}) {
 			if w.Delta != nil && len(change.Previous) <= narrowRow {
-				w = StepWrite{Step: w.Step, Row: w.Delta.Apply(change.Previous)}
+				w = StepWrite{Step: w.Step, Place: w.Place, Row: w.Delta.Apply(change.Previous)}
 			} else if w.Delta != nil {
 				w.Row = change.Previous
 			}
-			next := Change{Key: change.Key, Version: change.Version, Row: w.Row, Previous: previous.Row}
+			next := Change{Key: change.Key, Version: change.Version, Row: w.Row, Previous: previous.Row, place: w.Place}
 			if w.Delta != nil || previous.Delta != nil {
 				next.unapplied = &stepDeltas{w.Delta, previous.Delta}
 			}

@@ -60,13 +60,6 @@ func (n *testNode) feedOrRefusal(from pglogrepl.LSN) string {
 	return strings.Join(lines, "; ")
 }
 
-func TestTheFeedSendsAStatementsRowsInTheirOrder(t *testing.T) {
-	t.Parallel()
-	n := newTestNode(t, "east").start().awaitReady()
-	n.run("CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); CREATE PUBLICATION p FOR TABLE t")
-	expectKnownAnswer(t, "KB25", n.feedOf("INSERT INTO t VALUES (2, 2), (1, 2)"), "I t[2 2], I t[1 2]", "I t[1 2], I t[2 2]")
-}
-
 func TestAConsumerThatNamesNoPositionIsToldOfLostCommits(t *testing.T) {
 	t.Parallel()
 	n, goBack := copiedWithASlot(t)

@@ -34,6 +34,7 @@ type event struct {
 	table     *catalog.Table
 	catalog   *catalog.Snapshot // that has the table
 	key       base.Key          // of the row that has been written, if there is one
+	place     uint32            // see kv.StepWrite
 	movedFrom base.Key          // of an update that has changed key: see moved.go
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
 	rewritten bool              // no statement made it: it says how a rewrite has changed the rows
@@ -125,7 +126,7 @@ func (s Source) newDecoder(ctx context.Context, from base.Timestamp, selects sel
 	d := &decoder{source: s, selects: selects, position: from}
 	d.adopt(replayed)
 	if d.withholds() {
-		d.joined = newJoined(from, replayed)
+		d.join(from, replayed)
 	}
 	return d, nil
 }
@@ -207,7 +208,7 @@ func (d *decoder) decode(
 			return err
 		}
 		if d.catalog != before && d.joined == nil && d.withholds() {
-			d.joined = newJoined(d.position, before)
+			d.join(d.position, before)
 		}
 		if d.catalog != before && d.joined != nil && d.noteGivenUp(before.Snapshot) {
 			return nil
@@ -221,7 +222,7 @@ func (d *decoder) decode(
 		if err != nil {
 			return err
 		}
-		if d.catalog != before && d.joined != nil && !d.withholds() {
+		if d.catalog != before && d.joined != nil && !d.awaitsParts() {
 			if wentBack, err := d.endJoined(end); wentBack || err != nil {
 				return err
 			}
@@ -403,6 +404,7 @@ func (d *decoder) finish(events []event, changes []kv.Change) ([]event, error) {
 func decodeChange(change *kv.Change, was *catalog.Table, table published) (e event, err error) {
 	e = table.event(0, nil, nil)
 	e.key = change.Key
+	e.place = change.Place()
 	if change.Deferred() {
 		e.deferred = change
 		change = new(change.Applied())

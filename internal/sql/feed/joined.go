@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -27,11 +28,26 @@ type joined struct {
 	end     base.Timestamp    // zero while its events are counted
 	unsent  int               // events
 	begun   bool
-	givenUp map[base.Timestamp]bool // by catalog.Withholding.Whole
+	// These are by catalog.Withholding.Whole. A transaction is awaited once a published table has taken its parts.
+	awaited, givenUp map[base.Timestamp]bool
 }
 
-func newJoined(after base.Timestamp, then *catalog.Replayed) *joined {
-	return &joined{after: after, catalog: then, givenUp: map[base.Timestamp]bool{}}
+// join begins such a transaction.
+func (d *decoder) join(after base.Timestamp, then *catalog.Replayed) {
+	d.joined = &joined{after: after, catalog: then, awaited: map[base.Timestamp]bool{}, givenUp: map[base.Timestamp]bool{}}
+	d.awaitsParts()
+}
+
+// awaitsParts reports whether the joined transaction goes on. It does even if the tables have left their publications.
+func (d *decoder) awaitsParts() bool {
+	for _, t := range d.byID {
+		if t.IsTakingParts() {
+			d.joined.awaited[t.Withholding.Whole] = true
+		}
+	}
+	return slices.ContainsFunc(d.catalog.Withheld(), func(t *catalog.Table) bool {
+		return t.IsTakingParts() && d.joined.awaited[t.Withholding.Whole]
+	})
 }
 
 var errMiscounted = errors.New("a subscription's transaction had other changes when it was read again")

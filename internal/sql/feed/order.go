@@ -10,7 +10,7 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// The order of a commit's statements is not known, but a subscriber checks its unique indexes after each row. So this
+// A statement's unique values are checked at its end, but a subscriber checks them after each row. So this
 // file puts the events in an order that frees each unique value before it is taken again: truncations, deletions,
 // updates, and then insertions. Among the updates, the entries of the unique indexes show which row has taken a value
 // from which. That needs no index's expression or predicate to be evaluated.
@@ -66,6 +66,7 @@ func (d *decoder) handovers(commit []kv.Change) (from map[base.Key][]base.Key) {
 
 // inOrder sorts the events of a commit.
 func (d *decoder) inOrder(events []event, commit []kv.Change) []event {
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.place, b.place) })
 	events = d.splitUntraced(events)
 	if from := withMoves(d.handovers(commit), events); from != nil {
 		events = d.giversFirst(events, from)

@@ -40,7 +40,7 @@ func TestManyAdditionsToAWideRowAreNotAllInMemoryAtOnce(t *testing.T) {
 		earlier = append(earlier, kv.StepWrite{Step: kv.Step(n), Delta: &row.Delta{Adds: []row.Add{counted(n)}}})
 	}
 	commit := []kv.Change{{Key: table.Primary.Span().Start, Previous: rowOf(0), Row: rowOf(additions),
-		Trail: kv.NewTrail(earlier, kv.LastStep)}}
+		Trail: kv.NewTrail(earlier, kv.LastStep, 0)}}
 
 	before := liveHeap()
 	steps, err := kv.InSteps(commit)

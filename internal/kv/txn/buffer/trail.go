@@ -42,6 +42,27 @@ func (s *Set) SpansStatements(traced func(base.Key) bool) bool {
 	return false
 }
 
+// isOutOfOrder is false only if each step has written its traced keys in their order.
+func (s *Set) isOutOfOrder(traced func(base.Key) bool) bool {
+	if traced == nil {
+		return false
+	}
+	var last *Entry
+	var descends, rewrites bool // an entry has only the step of its last write
+	for _, u := range s.undo {
+		if e := u.entry; traced(e.Key) {
+			isBelow := last != nil && e.Key < last.Key
+			if isBelow && e.Step == last.Step {
+				return true
+			}
+			descends = descends || isBelow
+			rewrites = rewrites || u.isWrite()
+			last = e
+		}
+	}
+	return descends && rewrites
+}
+
 // Overwrites is as in kv.Txn.
 func (s *Set) Overwrites() bool { return s.overwrites }
 
@@ -66,11 +87,14 @@ func (s *Set) eachWrite(traced func(base.Key) bool, visit func(key base.Key, w W
 // stepWrites is what some steps have written to one key. Of one step's writes only the last counts.
 type stepWrites []kv.StepWrite
 
-func (list stepWrites) with(w Write) stepWrites {
+func (list stepWrites) with(w Write, placed bool) stepWrites {
 	if n := len(list); n > 0 && list[n-1].Step == w.Step {
 		list = list[:n-1]
 	}
 	next := kv.StepWrite{Step: w.Step, Row: w.Row}
+	if placed {
+		next.Place = uint32(w.after)
+	}
 	if w.Delta != nil {
 		next.Delta = &row.Delta{Adds: w.Delta.Adds, Sets: w.Delta.Sets}
 	}
@@ -81,33 +105,34 @@ func (list stepWrites) with(w Write) stepWrites {
 func (list stepWrites) trail(lastStep kv.Step) kv.Trail {
 	last := len(list) - 1
 	if list[last].Step == lastStep {
-		return kv.NewTrail(list[:last], kv.LastStep)
+		return kv.NewTrail(list[:last], kv.LastStep, list[last].Place)
 	}
-	return kv.NewTrail(list[:last], list[last].Step)
+	return kv.NewTrail(list[:last], list[last].Step, list[last].Place)
 }
 
 // AddTrails is for the items of a transaction that commits alone. It needs no trails unless it has overwritten a
-// traced key, or has written those in several statements.
+// traced key, or has written those in several statements or out of order.
 func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
 	if traced == nil {
 		return
 	}
+	placed := s.isOutOfOrder(traced)
 	replaced := map[base.Key]stepWrites{}
 	var lastStep kv.Step
 	for _, u := range s.undo {
 		if e := u.entry; traced(e.Key) {
 			lastStep = max(lastStep, e.Step)
 			if u.isWrite() && u.Step != e.Step {
-				replaced[e.Key] = replaced[e.Key].with(u.Write)
+				replaced[e.Key] = replaced[e.Key].with(u.Write, placed)
 			}
 		}
 	}
-	if len(replaced) == 0 && !s.SpansStatements(traced) {
+	if len(replaced) == 0 && !placed && !s.SpansStatements(traced) {
 		return
 	}
 	for i := range items {
 		if it := &items[i]; it.Writes() && traced(it.Key) {
-			it.Trail = string(replaced[it.Key].with(s.Entry(it.Key).Write).trail(lastStep))
+			it.Trail = string(replaced[it.Key].with(s.Entry(it.Key).Write, placed).trail(lastStep))
 		}
 	}
 }
@@ -122,11 +147,12 @@ func AddJointTrails(items []rpc.Item, members int, member func(i int) (*Set, fun
 	for i := range members {
 		set, traced := member(i)
 		followsWriter := len(writes) > 0
-		needed = needed || set.SpansStatements(traced)
+		placed := set.isOutOfOrder(traced)
+		needed = needed || placed || set.SpansStatements(traced)
 		set.eachWrite(traced, func(key base.Key, w Write) {
 			w.Step += firstStep
 			lastStep = max(lastStep, w.Step)
-			writes[key] = writes[key].with(w)
+			writes[key] = writes[key].with(w, placed)
 			needed = needed || followsWriter || len(writes[key]) > 1
 		})
 		firstStep += set.step + 1
