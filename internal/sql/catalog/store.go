@@ -432,8 +432,10 @@ func write(
 			txn.Put(objectKey(id), nil)
 		}
 		if table, ok := object.(*Table); ok && !after.Has(table) {
-			if now := Get[*Table](after, id); table.Kind == Sequence && (now == nil || now.SequenceKey() != table.SequenceKey()) {
-				txn.Put(table.SequenceKey(), nil)
+			for _, key := range table.positionKeys() {
+				if !slices.Contains(Get[*Table](after, id).positionKeys(), key) {
+					txn.Put(key, nil)
+				}
 			}
 		}
 	}

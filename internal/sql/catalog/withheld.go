@@ -18,6 +18,7 @@ type Withholding struct {
 	Whole        base.Timestamp // a moment just before the transaction's first commit
 	Since        base.Timestamp `json:",omitempty"` // the table's Written, once mending has changed that
 	Undoing      *Undoing       `json:",omitempty"` // nil unless the transaction has been given up
+	Sequence     *SequenceDef   `json:",omitempty"` // as it was before the transaction restarted it
 }
 
 // Undoing says that a table's versions after Since, and up to Until, are parts of a transaction that has been given up.
@@ -42,6 +43,18 @@ func (t *Table) WithheldSince() base.Timestamp {
 		return undoing.Since
 	}
 	return cmp.Or(t.Withholding.Since, t.Written)
+}
+
+// positionKeys returns where a sequence's position is stored, and the one that it gets back if a transaction is undone.
+func (t *Table) positionKeys() []base.Key {
+	if t == nil || t.Kind != Sequence {
+		return nil
+	} else if t.Withholding == nil || t.Withholding.Sequence == nil {
+		return []base.Key{t.SequenceKey()}
+	}
+	was := t.Clone()
+	was.Sequence = t.Withholding.Sequence
+	return []base.Key{t.SequenceKey(), was.SequenceKey()}
 }
 
 // checkWithheld fails if a transaction's catalog has another definition of a table that stays withheld.

@@ -1,9 +1,13 @@
 package subscription_test
 
 import (
+	"errors"
 	"os/exec"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/lab/localcluster"
 )
 
@@ -54,4 +58,31 @@ func TestASubscriptionStopsIfItsSourceHasLostCommits(t *testing.T) {
 		p.to.must("DROP SUBSCRIPTION s")
 		p.both("TRUNCATE t")
 	}
+}
+
+// The copy of a second table keeps the stream from beginning, so no transaction marks the history that the first has.
+func TestASubscriptionStopsIfItsSourceHasLostCopiedRows(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE slow (id int PRIMARY KEY)")
+	p.from.must("INSERT INTO slow VALUES (1); CREATE PUBLICATION p FOR TABLE t, slow; CREATE TABLE other (id int)")
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (enabled = false, disable_on_error)")
+	p.whileStopped(`cp -a "$1" "$1.copy"`)
+	p.from.must("INSERT INTO t VALUES (1)")
+	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
+	p.check(err)
+	p.check(blocker.Exec(t.Context(), "BEGIN; INSERT INTO slow VALUES (1)").Close())
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.to.await("SELECT bool_or(srsubstate = 's') FROM pg_subscription_rel")
+	p.to.must("ALTER SUBSCRIPTION s DISABLE")
+	p.check(blocker.Close(t.Context()))
+	p.whileStopped(`rm -r "$1"; mv "$1.copy" "$1"`)
+	p.from.must("INSERT INTO other SELECT generate_series(1, 50000)")
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.to.await("SELECT bool_and(srsubstate = 'r' OR NOT subenabled) FROM pg_subscription_rel, pg_subscription")
+	var problem error
+	if p.to.must("SELECT subenabled AND EXISTS (TABLE t) FROM pg_subscription") == "t" {
+		problem = errors.New("it goes on with a row that the source has lost")
+	}
+	knownbug.Expect(t, "C7", problem)
 }

@@ -82,7 +82,7 @@ func (w *worker) withhold(ctx context.Context, id catalog.ID) error {
 	return w.editCatalog(ctx, func(txn kv.Txn, in *catalog.Snapshot) (_ *catalog.Snapshot, err error) {
 		mark := &catalog.Withholding{Subscription: w.meta.ID}
 		if earlier := withheldBy(w.meta.ID, in); len(earlier) > 0 {
-			mark = earlier[0].Withholding
+			mark.Whole = earlier[0].Withholding.Whole
 		} else if mark.Whole, err = kv.ConfirmedNow(ctx, w.DB); err != nil {
 			return nil, err
 		}
@@ -119,8 +119,8 @@ func (w *worker) release(ctx context.Context, to position, change func(*catalog.
 	err := w.editCatalog(ctx, func(txn kv.Txn, in *catalog.Snapshot) (*catalog.Snapshot, error) {
 		for _, t := range withheldBy(w.meta.ID, in) {
 			t = t.Clone()
-			t.Withholding = nil
 			change(t)
+			t.Withholding = nil
 			in = in.With(t)
 		}
 		retention.Release(txn, w.holdName())
@@ -220,7 +220,10 @@ func (w *worker) restartSequencesOf(ctx context.Context, owner *catalog.Table) e
 		for _, t := range catalog.All[*catalog.Table](in) {
 			if t.Kind == catalog.Sequence && t.Sequence.OwnerTable == owner.ID {
 				t = t.Clone()
-				t.Withholding = owner.Withholding
+				if t.Withholding == nil {
+					t.Withholding = new(*owner.Withholding)
+					t.Withholding.Sequence = new(*t.Sequence)
+				}
 				t.Sequence.Restart(t.Sequence.Start)
 				in = in.With(t)
 			}

@@ -53,7 +53,11 @@ func (w *worker) revert(ctx context.Context) error {
 	w.large = largeTries{commit: at.Partial, tooLarge: triesAtWhole}
 	at.Partial, at.Changes = 0, 0
 	err = w.release(ctx, at, func(t *catalog.Table) {
-		if t.Kind == catalog.Sequence { // it has been restarted, and must move past the rows that are back
+		if was := t.Withholding.Sequence; was != nil { // the old generation's position is still stored
+			t.Sequence.Generation = was.Generation
+			t.Sequence.First = was.First
+			t.Sequence.Doubted = t.Sequence.Doubted || was.Doubted
+		} else if t.Kind == catalog.Sequence { // 5e2a1ea6 has restarted it, and it must move past the rows that are back
 			t.Sequence.Doubted = true
 		}
 	})
