@@ -55,6 +55,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Results and errors of a transaction that never commits](validating-errors.md)
 
 ## Speed
+- [The leads on connectors, the operator's tools, disks and rights](leads-of-operations.md)
 - [Go, and which libraries](libraries.md)
 - [Where a transfer's CPU goes](speed.md)
 - [An account's rows share a range](table-groups.md)

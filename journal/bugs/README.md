@@ -23,10 +23,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
-  It sends one statement's rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
-- [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md) (open)
-- [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md) (open)
+  It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [TW3. Reading the outgrown folder of one of two nodes ends the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md) (open)
+- [C7. A subscription keeps copied rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back before the stream has passed the copy.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
@@ -268,6 +267,15 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [OL3. A node that was told to stop dropped its queued audit entries](5e2a1ea6/ol3-audit-queue-is-dropped.md)
 - [OL4. A REINDEX failed a running backup](5e2a1ea6/ol4-reindex-fails-a-backup.md)
 - [TO2. A report failed with 40001 while a subscription's parts were undone](5e2a1ea6/to2-report-fails-during-undoing.md), from [a test of the connectors' fixes](5e2a1ea6/test-of-the-connectors-fixes.md)
+- [OL5. An unchecked body reached a schema without USAGE](5e2a1ea6/ol5-unchecked-body-needs-no-usage.md)
+- [OL6. Questions about privileges named the tables of a closed database](5e2a1ea6/ol6-inquiries-name-closed-tables.md)
+- [OL7. A login could ask for any role](5e2a1ea6/ol7-login-asks-for-any-role.md)
+- [OL8. Temporary tables still filled the audit log](5e2a1ea6/ol8-temporary-tables-fill-the-audit-log.md)
+- [OL9. The functions of slots left no audit entry](5e2a1ea6/ol9-slot-functions-are-not-audited.md)
+- [OL10. A rewrite truncated a consumer that keeps deleted rows](5e2a1ea6/ol10-rewrite-truncates-kept-rows.md)
+- [OL11. An insert into a table with no columns stopped a subscription](5e2a1ea6/ol11-table-with-no-columns.md)
+- [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md)
+- [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md)
 - [N9. `pg_dump` of a restored cluster did not load if the backup had a subscription](5e2a1ea6/n9-a-restored-subscription-broke-the-dump.md)
 - [TE4. After a large REINDEX, a deferred foreign key checks a row's old values](5e2a1ea6/te4-reindex-checks-old-values.md)
 - [TH2. A machine's snapshot from before the upgrade still votes at once](5e2a1ea6/th2-snapshot-from-before-the-upgrade-votes.md)

@@ -21,3 +21,5 @@ From reading: a subscription that was given a slot of another system kept its ta
 **Cost.** One transaction may be read twice after a reconnection. The position has three more fields. One from 5e2a1ea6 takes the source as it first finds it.
 One case stays unseen: the source's folder is put back to before a table's copy, with no new timeline and no loss of a streamed transaction, and its log has outgrown the copy before the worker connects.
 That is possible only until the stream has caught up with the copy. To tell it from a crash we would have to write a mark to the source, or copy again after each of its restarts.
+A third way has not been built: to peek at the slot during the copy, and note the last transaction before its snapshot.
+`TestASubscriptionStopsIfItsSourceHasLostCopiedRows` is expected to fail.

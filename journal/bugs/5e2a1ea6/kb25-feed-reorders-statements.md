@@ -17,9 +17,12 @@ written published keys. That holds for the members of a group, for batch jobs an
 Such a batch job commits row by row. Every commit now waits for a new slot or publication, as the members of groups did.
 With no publication, `BenchmarkTransfer` in `sql` took 32.3 to 33.8 µs, and 32.1 to 34.4 µs without the new calls in that package. The trails' cost was not measured.
 
-**What is left.** We built nothing for these.
+**The rows of one statement** went by key too. If a step writes published keys out of their order, each trail now has its write's place, and the feed sorts by that.
+That costs a few bytes for each such row and unique entry. `TestTheFeedSendsAStatementsRowsInTheirOrder` failed before.
 
-- The rows of one statement still go by key, so a child can come before its parent there. `TestTheFeedSendsAStatementsRowsInTheirOrder` is expected to fail.
+**What is left.** We built nothing for these. `TestTheFeedSendsACascadeInItsOrder` and the two tests of `feed/known_test.go` are expected to fail.
+
+- A statement's deletions still come before its updates and insertions. Rows that commit in blocks have no trails, and go by key. So may a lone statement's cascade.
 - Transactions of one microsecond or one group arrive as one. A position is a microsecond, and any node must be able to go on from it. The consumer
   still gets every change in order, and commits only states that the database has had.
 - An id has 32 bits, and must be the same in every slot and whenever a transaction is sent again. Only the commit's time is known everywhere. A count

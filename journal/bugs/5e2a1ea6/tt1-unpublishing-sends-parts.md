@@ -1,6 +1,6 @@
 # TT1. A table that leaves its publication sends half of a subscription's transaction
 
-Status: open. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too.
+Status: fixed. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too.
 
 **Promise.** A feed has whole transactions, and nothing that was rolled back.
 
@@ -14,3 +14,7 @@ The node keeps its 300 accounts. Its subscriber has 200 with no money, a state t
 The two are equal if the ALTER comes after the undoing, or if another withheld table stays published.
 
 **Cause (read).** `decoder.decode` in `sql/feed` ends the joined transaction as soon as no published table is taking parts, and takes that for its commit.
+
+**Fix.** The feed awaits the end of each transaction of which it has seen a part, whatever is published by then.
+
+**Test.** `TestPartsThatAreGivenUpLeaveNothingInAFeedOrASequence`.

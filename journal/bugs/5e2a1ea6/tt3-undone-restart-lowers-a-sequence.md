@@ -1,6 +1,6 @@
 # TT3. An undone RESTART IDENTITY leaves its sequence lower
 
-Status: open. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too.
+Status: fixed. Found by an independent test of the clients and connectors. 5e2a1ea6 has it too.
 
 **Promise.** What is undone leaves no trace. A sequence's values are unique, and its `last_value` never falls.
 
@@ -15,3 +15,7 @@ The job after 50,000,001 gets 16,777,218, and the log speaks of an unsafe recove
 
 **Cause (read).** `restartSequencesOf` in `sql/subscription/parts.go` keeps no note of the old position. The undoing only marks the sequence as doubted,
 so it leaps from the highest id that is still in the table.
+
+**Fix.** The withheld sequence notes its old generation, whose position stays stored until the release. The undoing returns to that.
+
+**Test.** `TestPartsThatAreGivenUpLeaveNothingInAFeedOrASequence`.
