@@ -144,6 +144,7 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 		(SELECT id FROM accounts WHERE name = 'new5'), (SELECT count(*) FROM entries), (SELECT sum(day) FROM days),
 		(SELECT count(*) FROM padded)`
 	before := p.to.must(state)
+	p.to.must("SELECT setval('days_id_seq', 7)")
 	p.to.must("CREATE PUBLICATION onward FOR TABLE accounts, untouched")
 	p.to.must("SELECT pg_create_logical_replication_slot('onward', 'pgoutput')")
 	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
@@ -168,7 +169,7 @@ func TestNobodySeesAPartOfATransactionThatExceedsOneCommit(t *testing.T) {
 	p.to.must("SELECT pg_replication_slot_advance('onward', pg_current_wal_lsn())") // which stops before the parts
 	p.check(blocker.Close(t.Context()))
 	p.to.expect(state, before)
-	p.to.expect("SELECT nextval('days_id_seq') > 7", "t")
+	p.to.expect("SELECT nextval('days_id_seq')", "8")
 
 	p.to.must("ALTER TABLE last DROP CONSTRAINT refusal; ALTER SUBSCRIPTION s ENABLE")
 	seen := before
