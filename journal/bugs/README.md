@@ -26,6 +26,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [TW3. Reading the outgrown folder of one of two nodes ends the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md) (open)
 - [C7. A subscription keeps copied rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back before the stream has passed the copy.
+- [OL11. An insert into a table with no columns stops a subscription](5e2a1ea6/ol11-table-with-no-columns.md) (open)
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
@@ -273,7 +274,6 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [OL8. Temporary tables still filled the audit log](5e2a1ea6/ol8-temporary-tables-fill-the-audit-log.md)
 - [OL9. The functions of slots left no audit entry](5e2a1ea6/ol9-slot-functions-are-not-audited.md)
 - [OL10. A rewrite truncated a consumer that keeps deleted rows](5e2a1ea6/ol10-rewrite-truncates-kept-rows.md)
-- [OL11. An insert into a table with no columns stopped a subscription](5e2a1ea6/ol11-table-with-no-columns.md)
 - [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md)
 - [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md)
 - [N9. `pg_dump` of a restored cluster did not load if the backup had a subscription](5e2a1ea6/n9-a-restored-subscription-broke-the-dump.md)

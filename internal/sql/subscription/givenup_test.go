@@ -3,10 +3,12 @@ package subscription_test
 import (
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/lab/client"
 )
 
@@ -60,5 +62,10 @@ func TestATableWithNoColumnsIsFollowed(t *testing.T) {
 	p.from.must("ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t DEFAULT VALUES; CREATE PUBLICATION p FOR ALL TABLES")
 	p.subscribe()
 	p.from.must("INSERT INTO t SELECT FROM generate_series(1, 3)")
-	p.compare("(SELECT count(*) FROM t)")
+	p.to.await("SELECT last_error IS NOT NULL OR (SELECT count(*) FROM t) = 4 FROM regionfast.subscriptions")
+	var symptom error
+	if said := p.to.must("SELECT last_error FROM regionfast.subscriptions"); strings.Contains(said, "must have 8 bytes") {
+		symptom = errors.New(said)
+	}
+	knownbug.Expect(t, "OL11", symptom)
 }
