@@ -261,6 +261,8 @@ type Txn interface {
 
 	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
 	Holds(span base.Span) bool
+	// MayLockRows is false only if the transaction has the lock of no stored row among some keys.
+	MayLockRows(KeySet) bool
 	// ID is zero until the transaction has asked for a lock, or tried to commit.
 	ID() base.TxnID
 

@@ -107,6 +107,8 @@ func (t *txn) Holds(span base.Span) bool {
 	return slices.ContainsFunc(t.held, span.Contains) || slices.ContainsFunc(t.log, func(w write) bool { return span.Contains(w.key) })
 }
 
+func (t *txn) MayLockRows(keys kv.KeySet) bool { return t.Holds(keys.Span) }
+
 func (t *txn) RollbackTo(s kv.Savepoint) {
 	for _, w := range t.log[s:] {
 		t.undidAssumption = t.undidAssumption || w.delta != nil && !slices.Contains(t.forUpdate, w.key)

@@ -126,6 +126,9 @@ func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed b
 	return changed, err
 }
 
+// MayLockRows is as in kv.Txn.
+func (t *Txn) MayLockRows(keys kv.KeySet) bool { return t.buf.MayLockRows(keys) }
+
 // Unshare is as in kv.Txn.
 func (t *Txn) Unshare(key base.Key) {
 	if e := t.buf.Entry(key); e.Shared {

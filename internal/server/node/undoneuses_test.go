@@ -13,8 +13,8 @@ func TestAnUndoneWriteHoldsUpNoLockTable(t *testing.T) {
 		{undoneInsert, ""}, // at a closed one
 		{"SELECT count(*) FROM rows; ROLLBACK TO first", ""},
 		{"INSERT INTO rows VALUES (-nextval('notes_id_seq'), 0); ROLLBACK TO first", ""},
-		{"INSERT INTO rows VALUES (1, 0)", "23505"},
-		{"DO $$BEGIN INSERT INTO rows VALUES (1, 0); EXCEPTION WHEN unique_violation THEN NULL; END$$", ""},
+		{"INSERT INTO rows VALUES (-1, 0), (-1, 0)", "23505"},
+		{"DO $$BEGIN INSERT INTO rows VALUES (-1, 0), (-1, 0); EXCEPTION WHEN unique_violation THEN NULL; END$$", ""},
 		{"INSERT INTO rows VALUES (-1, 0); LOCK rows; ROLLBACK TO first", ""},
 		{"INSERT INTO rows VALUES (-1, 0); SAVEPOINT s; LOCK rows; ROLLBACK TO s; ROLLBACK TO first", ""},
 	} {
@@ -43,5 +43,31 @@ func TestAWriteBeforeOrAfterAnUndoneOneHoldsUpLockTable(t *testing.T) {
 		writer.ends("SET LOCAL lock_timeout = 100;"+insert, "55P03")
 		locker.ends("COMMIT", "")
 		writer.ends("ROLLBACK", "")
+	}
+}
+
+// Or else the locker would wait for the row, and its holder for the table.
+func TestATableStaysInUseWhileAnUndoneWriteKeepsItsRow(t *testing.T) {
+	for name, c := range map[string]struct{ undone, code string }{
+		"duplicate": {"INSERT INTO rows VALUES (1, 0)", "23505"},
+		"handler":   {"DO $$BEGIN INSERT INTO rows VALUES (1, 0); EXCEPTION WHEN unique_violation THEN NULL; END$$", ""},
+		"update":    {"UPDATE rows SET v = 0 WHERE id = 1", ""},
+		"addition":  {"UPDATE rows SET v = v + 1 WHERE id = 1", ""},
+		"share":     {"SELECT FROM rows WHERE id = 1 FOR SHARE", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			writer, locker := n.openSession(), n.openSession()
+			for range 2 { // at an open gate, and at a closed one
+				writer.ends("BEGIN; SAVEPOINT s", "")
+				writer.ends(c.undone, c.code)
+				writer.ends("ROLLBACK TO s", "")
+				locker.ends("BEGIN; LOCK rows IN EXCLUSIVE MODE NOWAIT", "55P03")
+				locker.ends("ROLLBACK; BEGIN", "")
+				locked := locker.later("LOCK rows IN EXCLUSIVE MODE; UPDATE rows SET v = v + 8; COMMIT")
+				n.awaitWaiters("1")
+				expectCommits(t, writer.later("UPDATE rows SET v = v + 9 WHERE id = 1; COMMIT"), locked)
+			}
+		})
 	}
 }

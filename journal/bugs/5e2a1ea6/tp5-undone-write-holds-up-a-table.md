@@ -11,6 +11,7 @@ and payments to any row of the table wait behind it. Nobody waits for the first 
 
 **Fix.** A return to a savepoint, an error after one, and a routine's exception handler end the uses of tables that have begun since (`sql/ordering/undo.go`).
 That covers the gates too. Or else the locker would wait for the share of a closed one, and its closing would fail the other's commit.
+A table [stays in use](tv2-undone-write-deadlocks-a-locker.md) if one of its stored rows stays locked.
 
 **Cost.** Each statement notes four more numbers.
 

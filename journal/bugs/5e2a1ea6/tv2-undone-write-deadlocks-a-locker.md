@@ -1,6 +1,6 @@
 # TV2. An undone write deadlocks with the holder of LOCK TABLE
 
-Status: open. [An independent test of the fixes of statements and locks](test-of-statements-and-locks.md) found it, on one node with no fault.
+Status: partly fixed. [An independent test of the fixes of statements and locks](test-of-statements-and-locks.md) found it, on one node with no fault.
 It came with [the fix of TP5](tp5-undone-write-holds-up-a-table.md). 5e2a1ea6 can give `40001` instead.
 
 **Promise.** Few deadlocks come that PostgreSQL would not have.
@@ -10,4 +10,12 @@ and updates all rows in its next message. A updates row 1. One of them gets `40P
 
 **Cause** (read). The return ends A's use of the table, but keeps its lock of the row. So B gets the table and waits for the row, and A then waits for the table.
 
-**Test.** There is none in the project yet.
+**Fix.** A table stays in use if the transaction keeps the lock of one of its stored rows or index entries (`keepsRowsOf` in `sql/ordering/undo.go`).
+
+**Cost.** LOCK TABLE waits for such a transaction, as it did before TP5's fix, and as it would not in PostgreSQL. A return looks at up to 1,000 keys of each index, and keeps the table if there are more.
+
+**What is left.** An undone insert of a new key frees the table, and keeps that key's lock. If the locker inserts that very key, and the first writes the table again, one gets `40P01`.
+To keep the table then would bring all of TP5 back. To give the lock up was not tried: `Unlock` forgets that the key was seen to be absent.
+
+**Test.** `TestATableStaysInUseWhileAnUndoneWriteKeepsItsRow` in `server/node` fails without the fix. `TestALockerInsertsTheKeyOfAnUndoneInsert` is expected to fail.
+Two cases of `TestAnUndoneWriteHoldsUpNoLockTable` asked for the table while a stored row stayed locked. They now fail on a new key.

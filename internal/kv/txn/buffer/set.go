@@ -143,6 +143,20 @@ func (s *Set) Holds(span base.Span) (holds bool) {
 	return holds
 }
 
+// MayLockRows is as in kv.Txn.
+func (s *Set) MayLockRows(keys kv.KeySet) (may bool) {
+	left := 1000 // a routine's loop may ask after each of its keys
+	s.entries.Ascend(keys.Span.Start, func(key base.Key, e *Entry) bool {
+		if key >= keys.Span.End {
+			return false
+		}
+		left--
+		may = left == 0 || keys.Only.Holds(key) && (e.Shared || e.Asked && (e.Stored != nil || e.Exists))
+		return !may
+	})
+	return may
+}
+
 // HasLocked reports whether exclusive locks have shown the rows of all of some keys.
 func (s *Set) HasLocked(keys []base.Key) bool {
 	return !slices.ContainsFunc(keys, func(key base.Key) bool {
