@@ -36,7 +36,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md) (open)
 - [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md) (open)
 - [TV5. Two more casts to a domain cut a parameter](5e2a1ea6/tv5-domain-still-cuts-a-parameter.md) (open)
-- [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (open)
+- [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
+- [TV8. An interactive DELETE by a key's pattern never commits on a busy table](5e2a1ea6/tv8-delete-by-pattern-never-commits.md) (open)
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
 - [TV3. A schema change that changes nothing fails a locked report](5e2a1ea6/tv3-idle-ddl-fails-a-locked-report.md) (open)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).

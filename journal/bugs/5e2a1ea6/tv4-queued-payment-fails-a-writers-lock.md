@@ -10,4 +10,4 @@ A got `40P01` in six runs of eight. All commit in PostgreSQL, and here without C
 
 **Cause** (read). When B makes way, C gets through the turnstile and waits for A's row. A then waits for C as a user of the table.
 
-**Test.** There is none in the project yet.
+**Test.** `TestAQueuedPaymentDoesNotFailAWritersLockTable` in `server/node` is expected to fail. No fix has been tried. B would have to hand the turnstile to A ahead of C.
