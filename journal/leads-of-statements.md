@@ -83,7 +83,7 @@ The nodes were built at fc9ab64e, or at that commit with the fixes below.
 | `statement_timestamp()` stands still in a batch. | Its page | Fixed as [TK8](bugs/5e2a1ea6/tk8-statement-time-stands-still.md). |
 | A cancel request that is passed on hits a later statement. | Read, and not tried | Its connection stays open until it has been delivered or has timed out. A later one would give `57014`. |
 | Rails, Hibernate, Postgrex, PgBouncer and other tools. | Not tried | |
-| A subscription stops for the three changes that [TB2](bugs/5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md) left. | One node, with PostgreSQL as the source | At fc9ab64e the equal rows stopped it with `23514`, and the row that moves between partitions arrived. At c5c990a7 the equal rows arrived, and the move stopped it with `0A000`. In both, the update of 1,001 columns had not arrived after 6 s. |
+| A subscription stops for the three changes that [TB2](bugs/5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md) left. | One node, with PostgreSQL as the source | At fc9ab64e the equal rows stopped it with `23514`, and the row that moves between partitions arrived. At c5c990a7 the equal rows arrived, and the move stopped it with `0A000`, which came with the fix of TT8 and has been mended. At both commits, the update of 1,001 columns had not arrived after 6 s. |
 | **Below SQL** | | |
 | `Txn.divide` splits the catalog's range. | The simulator | It was real: [SL2](bugs/5e2a1ea6/sl2-large-migration-splits-the-catalog.md). |
 | A shard's reader is stale after a split. | A unit test | It was real there: [SL3](bugs/5e2a1ea6/sl3-shard-misses-a-split-ranges-rows.md). |

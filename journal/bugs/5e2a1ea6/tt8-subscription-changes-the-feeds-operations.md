@@ -28,5 +28,8 @@ Rows that swap unique values are still deleted and inserted, but within one step
 
 **Cost.** A published table needs a statement for each change of its busiest row. A table with no key is scanned twice. Neither was measured.
 
+**A regression.** With this fix, the careful retry of a single row was an UPDATE too. That cannot move a row between the partitions of a table that a foreign key refers to,
+so the subscription stopped with `0A000`. The retry now deletes and inserts in a partitioned table again. `TestARowMovesBetweenPartitionsThatAForeignKeyRefersTo` tests it.
+
 **What is left.** Changes of different rows may still come in another order, inside one transaction of the feed. The twin above is still lost in a table that no feed
 sends. That takes a copy which already lacks a row of its source.
