@@ -125,7 +125,9 @@ func (t *transaction) hasWrites() bool {
 // onlyReads reports whether the commit will change nothing that a client can see. The catalog and the notifications are
 // written only in its last steps.
 func (s *Session) onlyReads() bool {
-	return !s.txn.hasWrites() && !s.pin.Locked() && s.txn.outbox.Len() == 0
+	t := &s.txn
+	keepsCatalog := !s.pin.Locked() || s.pin.Snapshot().Same(s.pin.Committed()) && len(t.loads)+len(t.othersLoads) == 0
+	return !t.hasWrites() && keepsCatalog && t.outbox.Len() == 0
 }
 
 // open starts an implicit transaction, if there is none.

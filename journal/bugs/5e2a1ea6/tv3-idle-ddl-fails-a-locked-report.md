@@ -1,6 +1,6 @@
 # TV3. A schema change that changes nothing fails a locked report
 
-Status: open. [An independent test of the fixes of statements and locks](test-of-statements-and-locks.md) found it, on one node with no fault.
+Status: fixed. [An independent test of the fixes of statements and locks](test-of-statements-and-locks.md) found it, on one node with no fault.
 It came back with [the fix of TS1](ts1-locked-migration-forgets-its-reads.md). 5e2a1ea6 has it too.
 
 **Promise.** A transaction that only reads keeps its snapshot.
@@ -10,4 +10,6 @@ It came back with [the fix of TS1](ts1-locked-migration-forgets-its-reads.md). 5
 
 **Cause** (read). `onlyReads` asks whether the catalog is locked, and not whether it has changed.
 
-**Test.** There is none in the project yet.
+**Fix.** A transaction that has locked the catalog counts as a writer only if its catalog is not the committed one, or it has a load.
+
+**Test.** `TestAReportUnderALockOutlastsASchemaChangeThatChangesNothing`.
