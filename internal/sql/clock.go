@@ -55,9 +55,11 @@ func (s *Session) orderByLocks() error {
 	if s.txn.kv == nil {
 		return nil
 	}
-	s.txn.tookMark = s.txn.locksRows
+	s.noteMark()
 	return s.txn.kv.ReadClock(s.env.Context)
 }
+
+func (s *Session) noteMark() { s.txn.tookMark = s.txn.locksRows || s.locks.TxnHasLocked() }
 
 // keepMarks comes before a client's ROLLBACK, with which many pollers end. No writer may then commit behind a mark that
 // the poller has taken under its lock. Only a commit would see to that for a speculative run, so the lock must be real.

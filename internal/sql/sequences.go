@@ -138,7 +138,7 @@ func (s *Session) drawInOrder(table *catalog.Table, era sequence.Era) (_ int64, 
 		return 0, err
 	}
 	txn := s.Txn() // whose commit waits for the value's time
-	s.txn.tookMark = s.txn.locksRows
+	s.noteMark()
 	call := sequence.Call{Pin: &s.pin, Table: table, Drawing: &s.drawing, Seen: s.locks.DrawAbove()}
 	call.Returned = s.runner.wasReturned()
 	if s.runner.isOneShot() {

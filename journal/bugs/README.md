@@ -34,7 +34,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md) (open)
-- [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md) (open)
+- [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md) (partly fixed)
 - [TV5. Two more casts to a domain cut a parameter](5e2a1ea6/tv5-domain-still-cuts-a-parameter.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV8. An interactive DELETE by a key's pattern never commits on a busy table](5e2a1ea6/tv8-delete-by-pattern-never-commits.md) (open)

@@ -1,8 +1,14 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/check/knownbug"
 )
 
 // The poller has a snapshot in which the second id has committed, and the first has not.
@@ -81,27 +87,44 @@ func TestAMarkHoldsThoughItsPollerIsSentWholeAndRollsBack(t *testing.T) {
 		"the clock":  {lock, clock, "SELECT " + clock},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := nodeWithRows(t)
-			writer := n.openSession(createEvents, "INSERT INTO events DEFAULT VALUES")
-			poller := n.openSession()
-			for range 3 {
-				before := poller.integer(lastEvent)
-				var writing sync.WaitGroup
-				writing.Go(func() {
-					writer.ends(lock+"; INSERT INTO events VALUES ("+c.value+"); "+nextEvent+
-						"; SELECT sum(i) FROM generate_series(1, 600000) i", "")
-				})
-				for poller.integer(lastEvent) < before+1 && !t.Failed() {
-				}
-				poll := "BEGIN; " + c.lock + "; " + c.mark + "; SELECT count(*) FROM events; ROLLBACK"
-				answers, err := poller.conn.PgConn().Exec(t.Context(), poll).ReadAll()
-				writing.Wait()
-				ok(t, err)
-				mark, seen := string(answers[2].Rows[0][0]), string(answers[3].Rows[0][0])
-				if missed := poller.integer("SELECT count(*) - " + seen + " FROM events WHERE id <= " + mark); missed != 0 {
-					t.Fatalf("the poller has missed %d of the events up to its mark", missed)
-				}
-			}
+			ok(t, pollBesideAWriter(t, 3, lock, c.lock, c.value, c.mark, "BEGIN; %s; ROLLBACK"))
 		})
 	}
+}
+
+func TestAMarkHoldsThoughItsAdvisoryLockIsUndone(t *testing.T) {
+	const lock, poll = "SELECT pg_advisory_xact_lock(1)", "BEGIN; SAVEPOINT s; %s; ROLLBACK TO s; COMMIT"
+	t.Run("ROLLBACK", func(t *testing.T) {
+		ok(t, pollBesideAWriter(t, 3, lock, lock, "DEFAULT", lastEvent, "BEGIN; %s; ROLLBACK"))
+	})
+	t.Run("ROLLBACK TO", func(t *testing.T) {
+		knownbug.Expect(t, "TV1", pollBesideAWriter(t, 30, lock, lock, "DEFAULT", lastEvent, poll))
+	})
+}
+
+// pollBesideAWriter takes a mark under a lock, while a slow writer has drawn a value under it. It reports a missed event.
+func pollBesideAWriter(t *testing.T, rounds int, lock, pollersLock, value, mark, transaction string) error {
+	n := nodeWithRows(t)
+	writer := n.openSession(createEvents, "INSERT INTO events DEFAULT VALUES")
+	poller := n.openSession()
+	for range rounds {
+		before := poller.integer(lastEvent)
+		var writing sync.WaitGroup
+		writing.Go(func() {
+			writer.ends(lock+"; INSERT INTO events VALUES ("+value+"); "+nextEvent+
+				"; SELECT sum(i) FROM generate_series(1, 600000) i", "")
+		})
+		for poller.integer(lastEvent) < before+1 && !t.Failed() {
+		}
+		poll := fmt.Sprintf(transaction, pollersLock+"; "+mark+"; SELECT count(*) FROM events")
+		answers, err := poller.conn.PgConn().Exec(t.Context(), poll).ReadAll()
+		writing.Wait()
+		ok(t, err)
+		answers = slices.DeleteFunc(answers, func(r *pgconn.Result) bool { return len(r.Rows) == 0 })
+		taken, seen := string(answers[len(answers)-2].Rows[0][0]), string(answers[len(answers)-1].Rows[0][0])
+		if missed := poller.integer("SELECT count(*) - " + seen + " FROM events WHERE id <= " + taken); missed != 0 {
+			return fmt.Errorf("the poller has missed %d of the events up to its mark", missed)
+		}
+	}
+	return nil
 }

@@ -11,3 +11,5 @@ Status: open. [An independent test of the fixes of statements and locks](test-of
 **Cause** (read). The rule is only in `typeCast`, for an operand that is the parameter itself.
 
 **Test.** There is none in the project yet.
+
+**Test.** `TestEveryCastRefusesAParameterThatIsTooLongForItsDomain` in `sql` is expected to fail. No fix has been tried.
