@@ -16,6 +16,8 @@ type Queueing struct {
 	OneShot bool
 	// Polled says that the client is rolling this run back, and keeps a mark that it has taken under its locks.
 	Polled bool
+	// CountsOnLocks says that the client has locked rows in earlier statements, and may have acted on that.
+	CountsOnLocks bool
 	// Spent is the time that has gone into queues that moved, and into runs that were lost. If that and the wait which is
 	// still foreseen come to over MaxQueueing, the run ends with ErrCrowded.
 	Spent time.Duration

@@ -433,6 +433,7 @@ func (s *Session) commit() error {
 		err = s.prepareNotifications()
 	}
 	if err == nil && t.kv != nil {
+		s.runner.queueing.CountsOnLocks = t.locksRows && !s.runner.isOneShot()
 		s.committing.Store(true)
 		if s.pin.Locked() {
 			err = s.commitSchemaChange()

@@ -33,7 +33,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
-- [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md) (open)
 - [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md) (partly fixed)
 - [TV5. Two more casts to a domain cut a parameter](5e2a1ea6/tv5-domain-still-cuts-a-parameter.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
@@ -96,6 +95,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 
 - [TV6. A deleted member still passes a policy after a plain BEGIN, or a chain](5e2a1ea6/tv6-deleted-member-after-a-plain-begin.md)
 - [TV7. A COMMIT in a DO block uses up a lone idempotency key](5e2a1ea6/tv7-procedures-commit-uses-up-a-key.md)
+- [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md)
 - [TW5. A busy row in a published table with no key stalls its subscription](5e2a1ea6/tw5-published-keyless-table-stalls.md)
 - [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md)
 - [A lock that had waited long read beyond the lease](5e2a1ea6/old-lock-read-beyond-the-lease.md)

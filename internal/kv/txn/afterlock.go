@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // In PostgreSQL a lock puts its holders in order, even those that write nothing. A poller relies on that: it takes the
@@ -86,7 +87,30 @@ func (t *Txn) commitWithoutWrites(ctx context.Context) error {
 	if err := t.Validate(ctx); err != nil {
 		return err
 	}
+	if err := t.confirmLocks(ctx); err != nil {
+		return err
+	}
 	return t.c.leavePlaces(ctx, t.placesToLeave())
+}
+
+// confirmLocks asks again for the exclusive locks that a client counts on. It fails if another transaction has one of
+// them, or has changed its row. Unlike a recheck, that needs no old version, however long the locks have been held.
+func (t *Txn) confirmLocks(ctx context.Context) error {
+	if queueing := t.options.Queueing; queueing == nil || !queueing.CountsOnLocks {
+		return nil
+	}
+	var locked []*buffer.Entry
+	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
+		if e.LockedAt != 0 {
+			locked = append(locked, e)
+		}
+		return true
+	})
+	taken, err := t.lock(ctx, locked, kv.NoWait)
+	if len(taken) > 0 {
+		return errLockLost
+	}
+	return err
 }
 
 // placesToLeave returns the place keys of the rows under whose real locks the transaction has drawn.
