@@ -27,19 +27,32 @@ func (h *Hub) sortByCommit(ctx context.Context, found []committed) error {
 		return nil
 	}
 	query := kv.ChangeQuery{After: found[0].version.Time - 1, Through: found[len(found)-1].version.Time, Mode: kv.NewestChange}
-	for _, key := range slices.Sorted(maps.Keys(tied)) {
-		query.Spans = append(query.Spans, base.Point(key))
-	}
+	query.Spans = spansAround(slices.Sorted(maps.Keys(tied)))
 	for len(query.Spans) > 0 {
 		page, err := h.cluster.Changes(ctx, query)
 		if err != nil {
 			return err
 		}
 		for _, c := range page.Changes {
-			tied[c.Key].version = c.Version
+			if row := tied[c.Key]; row != nil {
+				row.version = c.Version
+			}
 		}
 		query.Spans = page.Rest
 	}
 	slices.SortFunc(found, inOrder)
 	return nil
+}
+
+// spansAround returns one span for each shard's share of some sorted keys. All the members of a group are tied, and a query
+// with a span for each of thousands could outlast its poll. The next poll would then have yet more.
+func spansAround(keys []base.Key) (spans []base.Span) {
+	for shard := range shards {
+		n, _ := slices.BinarySearch(keys, keyAt(shard+1, 0))
+		if n > 0 {
+			spans = append(spans, base.Span{Start: keys[0], End: keys[n-1].Next()})
+		}
+		keys = keys[n:]
+	}
+	return spans
 }

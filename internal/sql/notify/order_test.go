@@ -12,7 +12,8 @@ import (
 // tied is a store whose rows all seem committed at one timestamp, as those of additions to one account can be.
 type tied struct {
 	*memkv.DB
-	at base.Timestamp
+	at        base.Timestamp
+	mostSpans int // of any query for changes
 }
 
 type tiedTxn struct {
@@ -33,6 +34,7 @@ func (t tiedTxn) Read(ctx context.Context, query kv.Query) (kv.Page, error) {
 // Changes gives the transactions ids in the order in which they have really committed.
 func (db *tied) Changes(ctx context.Context, query kv.ChangeQuery) (kv.ChangePage, error) {
 	query.After = 0
+	db.mostSpans = max(db.mostSpans, len(query.Spans))
 	page, err := db.DB.Changes(ctx, query)
 	for i, c := range page.Changes {
 		page.Changes[i].Version = base.Version{Time: db.at, Txn: base.TxnID{Time: c.Version.Time}}
@@ -59,12 +61,19 @@ func TestNotificationsOfOneTimestampComeInTheOrderOfTheirCommits(t *testing.T) {
 	}
 	send(3, "1")
 	send(2, "2")
+	const more = 500
+	for range more {
+		send(2, "later")
+	}
 	db.at, err = h.now(t.Context())
 	must(t, err)
 	_, err = h.poll(cursor)
 	must(t, err)
 	heard := l.Take()
-	if len(heard) != 2 || heard[0].Payload != "1" || heard[1].Payload != "2" {
+	if len(heard) != 2+more || heard[0].Payload != "1" || heard[1].Payload != "2" {
 		t.Fatalf("the listener heard %v", heard)
+	}
+	if db.mostSpans > 2 {
+		t.Errorf("the rows of two nodes were looked up by %d spans", db.mostSpans)
 	}
 }
