@@ -102,7 +102,7 @@ func TestANodeThatHasAppliedWhatAnOverrideGaveUpLeaves(t *testing.T) {
 }
 
 func TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp(t *testing.T) {
-	runScenario(t, func(p *plan) { twoInEurope(p); p.lossy = true }, func(c *cluster) {
+	knownbug.Expect(t, "TQ1", symptomOf(t, func(p *plan) { twoInEurope(p); p.lossy = true }, func(c *cluster) (symptom error) {
 		gateway := c.gatewayWithoutRanges()
 		away, survivors := c.giveUp(without(c.cast(), gateway), func() {
 			for _, key := range []base.Key{"n1", "n2", "n3"} {
@@ -112,12 +112,19 @@ func TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp(t *testing.T) {
 				})
 			}
 		})
+		c.pass(40 * second)
+		if slices.ContainsFunc(rangesOfRows(gateway), func(r kv.RangeStatus) bool { return r.Leaseholder == 0 }) {
+			symptom = errors.New("a survivor still looks for the ranges of lost splits")
+			c.kill(gateway)
+			c.start(gateway)
+		}
 		c.mustServeAfterOverride(append(survivors, gateway))
 		c.mustAllCommit([]*node{gateway}, overwriting("new"))
 		c.remove(away)
 		c.removeForGood([]*node{away})
 		c.settle()
-	})
+		return symptom
+	}))
 }
 
 // The logs have been cut, so it is sent a snapshot, which is laid over the rows that a replica has.

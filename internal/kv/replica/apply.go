@@ -10,7 +10,6 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant/locks"
-	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
@@ -56,9 +55,6 @@ func (s *shard) encode(command *state.Command) []byte {
 }
 
 func (r *replica) apply(e *raftpb.Entry) {
-	if repair.LeapsGeneration(r.state.AppliedTerm, e.Term) && r.state.Into == nil { // or it would outrank its merge
-		r.describe(repair.AfterWaiver(r.state.Descriptor))
-	}
 	r.state.Applied = e.Index
 	r.state.AppliedTerm = e.Term
 	switch {

@@ -1,6 +1,6 @@
 # TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys
 
-Status: fixed. Found by an independent test of the fixes of membership. Release 5e2a1ea6 has it too.
+Status: open. Found by an independent test of the fixes of membership. Release 5e2a1ea6 has it too.
 
 **The promise.** [The manual](../../../docs/operations.md) says that ranges carry on within a minute of `recover`, even if
 rebooted nodes only had to do without a missing one's word.
@@ -23,13 +23,11 @@ After one lost split, the removal of A ended it. After eight in a row it outlast
 `directory.Entry.newerThan` compares generations first. So the lost entries stay in that node's directory until the real range's
 generation has caught up with theirs.
 
-**Fix.** Every replica raises the range's generation by 16,384 when it applies the first entry after such a leap (`repair.AfterWaiver`).
-That takes no proposal, and reaches a node that was away during `recover` too. A frozen range does not leap, or it would outrank its own merge.
-Nor does one whose poll finds that a survivor has a half which it does not know of: the leap would end that half, and its commits.
-By reading, such a range's keys then stay out of reach, as they did before.
+**An attempt that failed.** In c5068ad5 every replica raised the range's generation by 16,384 when it applied the first entry after such a leap.
+A frozen range did not, nor one whose poll found that a survivor had a half which it did not know of. That passed the test below.
+But the poll asks only the range's voters, so the old range outranked sound halves on other nodes, and [their commits were lost](tw1-leap-overrides-a-sound-range.md).
+That is worse than this bug, so we undid it. A sound leap would need the word of every node.
 
 We did not have nodes forget the entries of dead publishers. The missing node would bring them back if it had only been cut off.
 
-**Test.** `TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp` in `sim` fails without the fix.
-
-**Cost.** One comparison for each entry that is applied. If the missing node is started again, it may drop the halves of lost splits before it removes itself.
+**Test.** `TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp` in `sim` is expected to fail.

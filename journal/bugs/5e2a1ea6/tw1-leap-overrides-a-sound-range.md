@@ -1,6 +1,6 @@
 # TW1. After `recover`, an old range takes the keys of sound ranges that had split off
 
-Status: open. Found by an independent test of the fixes of old folders and connectors. [The fix of TQ1](tq1-survivor-keeps-a-lost-split.md) brought it.
+Status: fixed. Found by an independent test of the fixes of old folders and connectors. [The fix of TQ1](tq1-survivor-keeps-a-lost-split.md) brought it.
 
 **The promise.** [The manual](../../../docs/operations.md) says that ranges which have a majority keep it through `recover`, and that commits are lost
 only where three of a range's disks are missing or old.
@@ -18,3 +18,7 @@ A run whose copies were taken after the splits passed. On fc9ab64e those rows ke
 
 **Cause** (read). The old range leaps in generation unless its poll finds a newer half. But only its voters are polled, and each looks only at its own
 disk (`Shard.hasNewer`). Ranges in different buckets share no node, so the old descriptor outranks the halves that have moved.
+
+**Fix.** The leap of the generation is undone, so TQ1 is open again. No release had the leap.
+
+**Test.** The steps above were repeated on real processes. The project has no test of them.

@@ -106,38 +106,15 @@ type recovery struct {
 	term    uint64
 	best    raftlog.Position
 	waived  bool // it does without a voter, on an operator's word
-	// overtaken says that some node has a range which has split off without this replica's knowing.
-	overtaken bool
 }
 
 // clearedTerm returns the term that a finished poll gives. After a waiver, that is far above any that the missing voters
 // can have reached, so they can tell the range's new log from their own: see Contradicts.
 func (d *recovery) clearedTerm() uint64 {
-	switch {
-	case !d.waived:
-		return d.term
-	case d.overtaken: // a leap of the generation would end that range, which may have commits that no other has
+	if d.waived {
 		return d.term + Leap
 	}
-	return d.term + longLeap
-}
-
-const (
-	// longLeap is far more than the leaps of all a range's replicas, each of which may start from the last one's term.
-	longLeap = 64 * Leap
-	// generationLeap is more splits, merges and moves than a waiver can have given up.
-	generationLeap = 1 << 14
-)
-
-// LeapsGeneration reports whether an entry is the first since a waiver, given its term and that of the entry before.
-func LeapsGeneration(before, term uint64) bool { return term >= before+longLeap/2 }
-
-// AfterWaiver returns the descriptor that such an entry gives its range. It is newer than any that were given up, which
-// the directories of other nodes may still hold.
-func AfterWaiver(d *directory.Descriptor) *directory.Descriptor {
-	next := d.Next()
-	next.Generation += generationLeap
-	return next
+	return d.term
 }
 
 // BeginRecovery puts a range's replica in recovery. Its Raft group must not be running.
@@ -448,7 +425,6 @@ func (s *Shard) OnPoll(m *wire.Message) {
 	// was committed is still in some log, as at most a minority has lost state.
 	answer.Term, answer.Index = hard.Term, log.LastIndex()
 	answer.LogTerm, _ = log.Term(answer.Index)
-	answer.Reject = s.hasNewer(m.Descriptor, m.Descriptor.Span)
 	if r != nil && onlyLearns(r, answer.Descriptor) {
 		answer.LogTerm = 0
 		answer.Index = 0
@@ -476,7 +452,6 @@ func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
 		return
 	}
 	d.runs[m.Sender()], d.term = from.Incarnation, max(d.term, m.Term)
-	d.overtaken = d.overtaken || m.Reject
 	if theirs := (raftlog.Position{Term: m.LogTerm, Index: m.Index}); theirs.Compare(d.best) > 0 {
 		d.best = theirs
 	}
@@ -497,12 +472,8 @@ const RangeEnded = math.MaxUint64
 
 // hasEnded reports whether this node knows that a range is no more. The caller has no replica of it.
 func (s *Shard) hasEnded(d *directory.Descriptor) bool {
-	return s.Config.Log.Group(d.ID).State().MinElectableTerm == RangeEnded || s.hasNewer(d, base.Point(d.Span.Start))
-}
-
-// hasNewer reports whether another range, which is newer than a descriptor, holds some keys on this node.
-func (s *Shard) hasNewer(d *directory.Descriptor, keys base.Span) bool {
-	return slices.ContainsFunc(s.Storage.Spans.Within(keys), func(h storage.HeldSpan) bool {
-		return h.By != d.ID && h.Generation > d.Generation
-	})
+	return s.Config.Log.Group(d.ID).State().MinElectableTerm == RangeEnded ||
+		slices.ContainsFunc(s.Storage.Spans.Within(base.Point(d.Span.Start)), func(h storage.HeldSpan) bool {
+			return h.By != d.ID && h.Generation > d.Generation
+		})
 }
