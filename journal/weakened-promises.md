@@ -36,7 +36,7 @@ those of WK1, WK11, WK17, WK28, WK33, WK36, WK38, CD5, CD12, CD15, CD20, CD23, C
 | WK33, WK34 | An ordinary role can delay others, and add to the audit log. | See [KB28](bugs/5e2a1ea6/kb28-any-role-delays-a-revoke.md) and [MN6](bugs/5e2a1ea6/mn6-any-role-fills-the-audit-log.md). Each leaves a part, which its page lists. Triggers and search paths are as in PostgreSQL. Unlike there, an owner can still fail others' transactions with a GRANT, split without limit, and [fail a backup](bugs/5e2a1ea6/kb63-refresh-failed-a-backup.md). |
 | WK35 | `SET ROLE` lost a superuser's rights, with no step in the changelog. | The changelog has the step: see [N7](bugs/5e2a1ea6/n7-wrong-steps-for-owners.md). |
 | WK36, WK37 | Sentences were cut as repetition. | We know of no behaviour that went with them, but did not try each. `clients/run.sh` still tests the dumps and a killed Debezium. |
-| WK38 | The README lists only the worst issues. | It still has only the worst, though more of them, and links to [the full list](bugs/README.md#open). |
+| WK38 | The README lists only the worst issues. | It has a line for each again. Those of speed and size are under "Not there yet". |
 
 ## Sentences that disagreed
 

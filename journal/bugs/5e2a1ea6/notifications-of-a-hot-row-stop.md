@@ -10,6 +10,7 @@ later still. Once it outlasts its 10 s, its cursor never moves again.
 
 **Fix.** It asks with one span for each sender's shard.
 
-**Test.** `TestNotificationsOfOneTimestampComeInTheOrderOfTheirCommits` in `sql/notify` counts the spans.
+**Test.** `TestNotificationsOfOneTimestampComeInTheOrderOfTheirCommits` in `sql/notify` counts the spans. Side by side on a crowded machine, the reproduction
+failed four times of four without the fix, and never with it. On a quieter one both builds passed four of four.
 
 **Cost.** None.

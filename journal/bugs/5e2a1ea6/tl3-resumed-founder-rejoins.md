@@ -1,6 +1,7 @@
 # TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own
 
-Status: fixed. An independent test of the operator's tools found it, on a real virtual machine.
+Status: fixed, though such a node still serves alone until it meets another, as in [KB69](kb69-a-founders-copy-serves-alone.md).
+An independent test of the operator's tools found it, on a real virtual machine.
 
 **How it showed.** A snapshot was taken of a running machine whose node was the only one. The cluster grew to five, and the snapshot
 was resumed. The node served the old rows, and acknowledged new ones. It then joined the others, and its replicas kept those rows.
