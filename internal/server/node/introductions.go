@@ -90,7 +90,9 @@ func (n *node) startOver(outgrown *outgrownError) error {
 	if err != nil {
 		return fmt.Errorf("%v, and cannot be set aside: %w", outgrown, err)
 	}
-	n.log.Error(outgrown.Error()+"; the node has set its data aside, and catches up from the others. If it has served "+
-		"clients since it was put back, only that data has their commits; otherwise delete it", "old_data", aside)
+	n.log.Error(outgrown.Error()+"; the node has set its data aside, and catches up from the others. Keep that data "+
+		"until 'regionfast status' shows every range healthy, and do not run 'regionfast recover', as it may be the only "+
+		"copy of some rows: see 'A disk is an old copy' in the manual. If it has served clients since it was put back, "+
+		"only that data has their commits", "old_data", aside)
 	return nil
 }

@@ -11,3 +11,8 @@ It answers with the cluster's rows, and not with its own. The cluster now has th
 The copy of a lone node is read as the manual says. With the running node's folder for stamp pages, either is refused, since the page is in use.
 
 **Cause** (read). The folder knows its partner, and dials it. It is found outgrown once more, starts over under the same id, and joins.
+
+**What has changed.** The manual now says to read a copy where it cannot reach the cluster, and to run `recover` on one from a cluster of two.
+That gave the folder's own row in one run, in which the cluster was stopped in place of being out of reach. Nothing yet keeps such a folder from joining.
+
+**Test.** There is none in the project yet.
