@@ -98,7 +98,7 @@ func TestAMarkHoldsThoughItsAdvisoryLockIsUndone(t *testing.T) {
 		ok(t, pollBesideAWriter(t, 3, lock, lock, "DEFAULT", lastEvent, "BEGIN; %s; ROLLBACK"))
 	})
 	t.Run("ROLLBACK TO", func(t *testing.T) {
-		knownbug.Expect(t, "TV1", pollBesideAWriter(t, 30, lock, lock, "DEFAULT", lastEvent, poll))
+		knownbug.Expect(t, "TV1", pollBesideAWriter(t, 300, lock, lock, "DEFAULT", lastEvent, poll))
 	})
 }
 
@@ -107,12 +107,13 @@ func pollBesideAWriter(t *testing.T, rounds int, lock, pollersLock, value, mark,
 	n := nodeWithRows(t)
 	writer := n.openSession(createEvents, "INSERT INTO events DEFAULT VALUES")
 	poller := n.openSession()
-	for range rounds {
+	for round := range rounds {
+		work := 600000 >> (round / 3 % 7) // on a slow machine, a writer with more does not speculate
 		before := poller.integer(lastEvent)
 		var writing sync.WaitGroup
 		writing.Go(func() {
 			writer.ends(lock+"; INSERT INTO events VALUES ("+value+"); "+nextEvent+
-				"; SELECT sum(i) FROM generate_series(1, 600000) i", "")
+				fmt.Sprintf("; SELECT sum(i) FROM generate_series(1, %d) i", work), "")
 		})
 		for poller.integer(lastEvent) < before+1 && !t.Failed() {
 		}
