@@ -142,3 +142,20 @@ This reader also read all that has changed in these since 5e2a1ea6.
 | `sim/migrations.go` excuses no transaction, and allows for a cold start only if another node had no time. | Stricter. Its new allowances are for a bare `Latest` alone. Stops of exactly 300 ms were half of the random ones, which now have any length. |
 | `verify` draws from the lone sequence through other nodes for 3 s in every 25, where one draw in 500 did. | Yes, in a run of the usual length. The checks are the same, and such draws are 15 times as many. A run of under 22 s has none. |
 | `ledgercheck` fails a late recovery on a starved machine, and a hung payment whose node was not out throughout. | Stricter. Nothing that failed before can pass now. |
+
+## From a9c128c8 to 706579ef
+
+The reader ran nothing, and made no repair. 99184b57 and df6768fa only add a test and an assertion.
+
+| Change | As strict as before? |
+| --- | --- |
+| Two cases of `TestAnUndoneWriteHoldsUpNoLockTable` fail on a new key, where they failed on a stored row (b1e5a09d). | No, as [TV2's fix](bugs/5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) gave that part of TP5's up. The old cases were right for PostgreSQL. A new test has them, and demands that the locker waits and that both commit. No expected failure shows that wait. |
+| `TestNobodySeesAPart...` sets its sequence to 7 and demands 8, where it demanded more than 7 (5826ec5a). | Stricter, and the old test was wrong. Nothing had drawn from that sequence, so only TT3's leap took it past 7. Now a leap fails, and so does a restart that is not undone. |
+| The rounds of `TestAMarkHoldsThoughItsPoller...` have moved to `pollBesideAWriter` (cbd163e0). | Yes. The five cases, three rounds and statements are the same, and so are the two answers that it reads. |
+| There, the writer has less work in later rounds, and TV1's expected failure tries 300 rounds in place of 30 (706579ef). | Yes. The ordinary tests run only the first three, which are unchanged. More rounds only make it harder to call the bug mended. |
+| `TestASurvivorForgetsTheSplits...` is expected to fail (90318de3). | No. TQ1 is open again, as its fix [lost commits](bugs/5e2a1ea6/tw1-leap-overrides-a-sound-range.md). All the old demands follow a restart of the gateway. But they also follow a new wait of 40 s, so the other survivors have 80 s in place of 40, which TQ1 does not call for. No test would notice if the leap came back. |
+| `TestAWorkerClaimsTheRowAfterASharedKey...` is the last reader's repair (2b342ed4). | Stricter. It only adds a test, which names the row. The payment may wait 20 s, but the worker stays open all that time. |
+| `TestATableWithNoColumnsIsFollowed` is expected to fail (1339352b). | No, as OL11 is open. It demands that bug's very message. Another error fails it, and so do rows that are left out with none. |
+| `TestNotificationsOfOneTimestamp...` sends 500 more, and limits the spans (d9ae1973). | Stricter. The count is exact, and the first two must come in the same order. |
+| `TestTheFeedSendsAStatementsRowsInTheirOrder` has moved, and is an ordinary test (e1554284). | Stricter. It has a second case, and a cascade's order has a new expected failure. |
+| There, `TestManyAdditionsToAWideRow...` gives `NewTrail` a further argument. | Yes. It follows the interface, with the same limit. |
