@@ -113,7 +113,7 @@ func pollBesideAWriter(t *testing.T, rounds int, lock, pollersLock, value, mark,
 		var writing sync.WaitGroup
 		writing.Go(func() {
 			writer.ends(lock+"; INSERT INTO events VALUES ("+value+"); "+nextEvent+
-				fmt.Sprintf("; SELECT sum(i) FROM generate_series(1, %d) i", work), "")
+				fmt.Sprintf("; SELECT sum(i) AS s%d FROM generate_series(1, %d) i", round/3, work), "")
 		})
 		for poller.integer(lastEvent) < before+1 && !t.Failed() {
 		}
