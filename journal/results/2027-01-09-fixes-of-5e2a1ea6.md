@@ -57,3 +57,34 @@ Two runs of CI did not build the simulator. A third failed `TestATransferAllocat
 much. A fourth failed `TestAWithheldTableAnswersAsIfItHadNoParts`, which gave every statement a lock timeout of 1 ms. Nobody
 else has read the change of that test. The reproductions of E4 to E6 failed while under a tenth of the disk was free, when
 no node spills, and passed afterwards.
+
+## From fc9ab64e to 49320824
+
+**Cost.** `regionfast bench ledger --cores-per-region 4 --accounts 200000 --ranges 500 --memory 3GiB --rate 5000 --duration 20s`, on a quiet machine
+of 32 cores. The builds took turns, and every answer was right. The host took some CPU in the first two pairs, and most from the newer build.
+
+| Each run | fc9ab64e | 49320824 |
+| --- | --- | --- |
+| A transfer, p50 in ms | 102.9, 101.9, 101.8 | 104.7, 102.7, 101.6 |
+| The same, p99 | 163.3, 160.3, 160.0 | 164.9, 161.5, 159.7 |
+| A payment to the merchant, p99 | 134.9, 126.7, 126.8 | 132.1, 173.8, 173.6 |
+| CPU for a transfer and its read, µs | 1,281, 1,205, 1,180 | 1,308, 1,271, 1,131 |
+
+The merchant's higher p99 in two runs is not explained. No table was published, so this leaves out what the order of a statement's rows costs a feed.
+
+**A region's loss with serial ids.** Six runs of [that benchmark](2027-01-09-promise-3.md) had longest waits of 4.5, 4.7, 4.0, 5.3, 4.3 and 4.8 s. Five met every target.
+The second was normal again only after 19 s, where its target was 14.7.
+
+| Commit | Check | Result |
+| --- | --- | --- |
+| fc9ab64e | 100,000 fresh seeds, from 930000001 | One failed, and showed [a bug](../bugs/5e2a1ea6/old-lock-read-beyond-the-lease.md) that is now fixed. |
+| 49320824 | 10,000 fresh seeds, from 940000001 | One failed: see below. |
+| 49320824 | `regionfast verify` | It kept every promise. |
+| Shortly before 41bb3ef2 | The independent reproductions, on a crowded machine | 367 of 371 passed. KB30, KB31 and KB40 are open, and P4 showed [a bug](../bugs/5e2a1ea6/notifications-of-a-hot-row-stop.md) that is now fixed. Those of clocks and failovers were not run. |
+
+**Seed 940009307** fails at fc9ab64e too. A node that had stood still for 12.4 s woke cut off, with a bare `Latest` that was 94 µs lower than the simulator allows.
+That allowance is the length of the stop and 1 ms. It leaves out that the other clocks may run 200 parts in a million fast meanwhile, which is 2.5 ms here. With that added,
+the seed passes, and so does the check of its history. So we take the allowance to be wrong. It is unchanged until somebody else has checked that.
+
+**Tests that fail by chance.** We repeated the quick tests of some fifty packages up to 2,000 times each, on a crowded machine. None failed but one in `kv/ship`,
+124 times in 20,000, whose own network reordered messages.
