@@ -105,7 +105,7 @@ func (c *cluster) freezeAll(nodes []*node, d time.Duration) {
 		p := n.process
 		next := frozen{from: c.Now(), length: d, run: p, pauses: n.Clock().Pauses(), keptTime: n.seats() > 0}
 		next.setBack = len(nodes) > 1 || seats > clock.Seats/2
-		next.lost = c.lostTime(n) + d
+		next.lost = c.lostTime(n) + d + d*clock.MaxRateError/1e6 // the others may run fast meanwhile
 		if n.unaware() {
 			next.unnoticed = n.frozen.unnoticed
 		}
