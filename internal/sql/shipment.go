@@ -70,7 +70,7 @@ const (
 func (p *prepared) signature() string {
 	var b strings.Builder
 	for _, param := range p.params {
-		fmt.Fprint(&b, param.Declared(), ",")
+		fmt.Fprint(&b, param.Declared(), ",", param.Mod, ";")
 	}
 	for _, column := range p.columns {
 		fmt.Fprint(&b, len(column.Name), column.Name, column.Type.Declared(), ",", column.Type.Mod, ";")

@@ -34,7 +34,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md) (partly fixed)
-- [TV5. Two more casts to a domain cut a parameter](5e2a1ea6/tv5-domain-still-cuts-a-parameter.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV8. An interactive DELETE by a key's pattern never commits on a busy table](5e2a1ea6/tv8-delete-by-pattern-never-commits.md) (open)
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
@@ -116,6 +115,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [SL3. A shard could miss the newest rows of a range that had just split off](5e2a1ea6/sl3-shard-misses-a-split-ranges-rows.md)
 - [SL4. `q := row(r.*)` lost a replaced column](5e2a1ea6/sl4-row-of-a-variable-loses-a-column.md)
 - [SL5. A cast to a domain cut a parameter that was too long](5e2a1ea6/sl5-cast-to-a-domain-cuts-a-parameter.md)
+- [TV5. Two more casts to a domain cut a parameter](5e2a1ea6/tv5-domain-still-cuts-a-parameter.md)
 - [SL6. A cancelled batch showed an id before its time](5e2a1ea6/sl6-cancelled-batch-shows-an-id-early.md)
 - [SL7. A restart that an EXCEPTION block had undone held up `nextval`](5e2a1ea6/sl7-undone-restart-holds-up-nextval.md)
 - [SL8. A witness that had no room failed commits with no row there](5e2a1ea6/sl8-witness-with-no-room-fails-commits.md)

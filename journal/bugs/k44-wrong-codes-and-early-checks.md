@@ -31,6 +31,7 @@ accepted. They are listed below.
   an enum's new value before the commit, a change to a table that has deferred checks pending, a fetch after one that
   failed, a zone such as `MSK` before a date, regular expressions such as `a{256}`, `a{1`, `^*` and `a(?i)b`, and some syntax
   of later versions, such as a subquery without an alias.
+- A literal or a parameter beside a domain's values, as in `array_append(ARRAY[code], $1)` or `lag(code, 1, $1)`, is not checked against that domain until it is stored or cast. It keeps its whole value.
 
 ## Refused with another code
 

@@ -217,10 +217,8 @@ func typesOf(exprs []*expr) []*types.Type {
 func (s site) typeCast(n *pg.TypeCast) *expr {
 	t, oid := s.namedType(n.TypeName)
 	value, operand := s.castTo(n.Arg, t, n.Location)
-	if operand != nil && operand.Op == exec.Param && operand.Type == types.Unknown && t.Mod >= 0 && s.Scope.HasDomain(oid) {
-		// The parameter is of the domain, so its value must fit. A literal in its place is cut.
-		s.plan.ReusesParam = true
-		value = s.asType(operand, t, types.Assignment, n.Location)
+	if operand != nil {
+		s.inferDomain(operand, oid)
 	}
 	if operand != nil && t.Collation() != types.NoCollation && operand.Domain == s.Scope.IfDomain(oid) {
 		s.idleCasts[n] = operand.Type == types.Unknown && t.Mod < 0 || operand.Type.Is(t) && (t.Mod < 0 || t.Mod == operand.Type.Mod)

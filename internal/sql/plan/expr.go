@@ -357,7 +357,11 @@ func (s site) rowItems(n *pg.RowExpr) (items []*expr) {
 func (b *builder) record(items []*expr) *expr {
 	fields := make([]types.Field, len(items))
 	for i := range items {
+		untyped := items[i].Op == exec.Param && b.Params[items[i].Slot] == types.Unknown
 		items[i] = b.known(items[i])
+		if untyped {
+			b.takenForText[items[i]] = true
+		}
 		fields[i] = types.Field{Name: "f" + itoa(i+1), Type: items[i].Type, Domain: items[i].Domain}
 		fields[i].Collation = collationOf(items[i]).Implicit()
 	}

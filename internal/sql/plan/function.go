@@ -160,6 +160,7 @@ func (s site) userCastCall(n *pg.FuncCall, routines []*catalog.Routine, args []*
 		s.noteBinding(BoundType, oid)
 		s.spellCallee(n, oid, args)
 	}
+	s.inferDomain(args[0], oid)
 	value := s.constrained(s.explicit(args[0], s.Scope.Type(oid), n.Location), oid)
 	return collated(s.declaredAs(value, oid), s.castCollation(args[0], oid))
 }

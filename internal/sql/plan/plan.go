@@ -102,6 +102,8 @@ type builder struct {
 	idleCasts      map[*pg.TypeCast]bool          // casts of text that PostgreSQL drops, as they change nothing
 	arrayed        map[catalog.ID]types.Collation // see noteArrayOf
 	elementDomains map[*expr]catalog.ID           // of each ARRAY[...] whose elements have one
+	paramsReadAs   map[slot]*types.Type           // see inferDomain
+	takenForText   map[*expr]bool                 // parameters that had no type when ROW(...) took them
 
 	// See limits.go.
 	share            budget.Share // covers plan.Bytes while the plan is being built
@@ -136,6 +138,8 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	b.idleCasts = map[*pg.TypeCast]bool{}
 	b.arrayed = map[catalog.ID]types.Collation{}
 	b.elementDomains = map[*expr]catalog.ID{}
+	b.takenForText = map[*expr]bool{}
+	b.paramsReadAs = map[slot]*types.Type{}
 	b.env = &types.Env{Names: literalNames{o.Scope.Unchecked(), b}}
 	if session := o.Scope.Env; session != nil {
 		b.env.Context = session.Context
@@ -317,6 +321,8 @@ func (b *builder) finish(q *query) *exec.Plan {
 			b.fail(nowhere, sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 		} else if t == types.Unknown {
 			p.Params[i] = types.Text
+		} else if domain := b.paramsReadAs[slot(i)]; domain != nil && domain.Base() == t {
+			p.Params[i] = domain
 		}
 	}
 	p.LockedKeys = q.lockedKeys

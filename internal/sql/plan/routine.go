@@ -223,7 +223,12 @@ func (s site) routineCall(
 		isOfType := false
 		for j, arg := range args {
 			if m.places[j] == i {
-				given = append(given, s.asType(arg, m.argumentType(s.Scope, j), types.Implicit, n.Location))
+				s.inferDomain(arg, p.DeclaredType())
+				to := m.argumentType(s.Scope, j)
+				if to == types.Interval && arg.Op == exec.Const && arg.Type == types.Unknown && s.Scope.IfDomain(p.TypeOID) != 0 {
+					to = s.Scope.TypeOf(p) // whose modifier says what a bare number means
+				}
+				given = append(given, s.asType(arg, to, types.Implicit, n.Location))
 				isOfType = namedType(arg) == p.DeclaredType()
 			}
 		}

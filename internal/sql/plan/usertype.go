@@ -126,6 +126,18 @@ func inDomain(e *expr, domain catalog.ID) *expr {
 	return &declared
 }
 
+// inferDomain notes that e is wanted as a type, which may be a domain. A parameter that had no type is then of that
+// domain, as in PostgreSQL, and is read with its modifier: one that is too long is refused, where a cast would cut it,
+// and all of its uses see it rounded. The first use decides.
+func (b *builder) inferDomain(e *expr, oid types.OID) {
+	if e.Op != exec.Param || e.Type != types.Unknown || b.Scope.IfDomain(oid) == 0 || b.paramsReadAs[e.Slot] != nil {
+		return
+	}
+	if t := b.Scope.Type(oid); t.Mod >= 0 {
+		b.paramsReadAs[e.Slot] = t
+	}
+}
+
 // commonDomain returns the domain that all of a construct's branches are of, or 0.
 func commonDomain(branches ...*expr) catalog.ID {
 	if slices.ContainsFunc(branches, func(e *expr) bool { return e.Domain != branches[0].Domain }) {
@@ -224,8 +236,14 @@ func (b *builder) asRow(items []*expr, to *types.Type, context types.Coercion, l
 		if item.Op == exec.Const && item.Type == types.Text {
 			item = b.passLiteral(item, relabel(item, types.Unknown))
 		} else if item.Op == exec.Param && item.Type == types.Text {
+			isOfDomain := b.takenForText[item] && field.Domain != 0 && field.Type.Mod >= 0
 			item = b.asType(item, field.Type.Base(), types.Explicit, location)
+			if isOfDomain { // it is too late for inferDomain, but the value must still fit
+				b.plan.ReusesParam = true
+				item = b.asType(item, field.Type, types.Assignment, location)
+			}
 		}
+		b.inferDomain(item, field.Domain)
 		row.Args = append(row.Args, b.asType(item, field.Type, context, location))
 	}
 	return row

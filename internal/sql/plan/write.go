@@ -114,6 +114,7 @@ func (b *builder) assigned(e *expr, c *catalog.Column, override pg.OverridingKin
 		b.fail(nowhere, sqlerr.GeneratedAlways, "cannot assign a non-DEFAULT value to column %q", c.Name)
 	}
 	b.noteWritten(c)
+	b.inferDomain(e, c.DeclaredType())
 	return b.assign(e, c.Type, c.Name, location)
 }
 
@@ -184,6 +185,9 @@ func (b *builder) insertSource(n *exec.Insert, s *pg.InsertStmt, l lens, outer *
 		count(len(q.outputs))
 		for i, output := range q.outputs {
 			c := table.Columns[ordinals[i]]
+			if output.untyped != nil {
+				b.inferDomain(*output.untyped, c.DeclaredType())
+			}
 			b.resolve(output, c.Type)
 			n.Columns[ordinals[i]] = b.assigned(output.ref(), c, s.Override, nowhere)
 		}

@@ -10,4 +10,4 @@ Status: fixed. An independent test of drivers saw it once.
 
 **Test.** `parameters_of_domains.sql` in `sql/sqltest` fails without the fix.
 
-**Cost.** A query string that casts a literal to such a domain is planned as it was written, and shares no template.
+**Cost.** None, since [the fix of TV5](tv5-domain-still-cuts-a-parameter.md) has replaced this one.
