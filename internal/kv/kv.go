@@ -269,6 +269,10 @@ type Txn interface {
 	// SetCourtesy holds for the transaction's waits for locks, until it is called again.
 	SetCourtesy(Courtesy)
 
+	// LeavePlaces comes before some exclusive locks are given up without a commit. No transaction that has drawn under one of
+	// them by now can then commit. It fails with ErrConflict if one has been lost, and its key written. It skips the keys that a
+	// speculative run has not really locked, since that run's commit does the same.
+	LeavePlaces(ctx context.Context, keys []base.Key) error
 	// Unlock gives up the lock of a key that the transaction has not written, and forgets what that lock showed.
 	Unlock(key base.Key)
 

@@ -52,14 +52,17 @@ func (s *Session) readClock() (time.Time, error) {
 // orderByLocks goes with the use of anything that moves outside transactions, as the clock and a sequence's position do.
 // The locks that the transaction has by now order that use among those of their other holders.
 func (s *Session) orderByLocks() error {
+	s.noteMark()
 	if s.txn.kv == nil {
 		return nil
 	}
-	s.noteMark()
 	return s.txn.kv.ReadClock(s.env.Context)
 }
 
-func (s *Session) noteMark() { s.txn.tookMark = s.txn.locksRows || s.locks.TxnHasLocked() }
+func (s *Session) noteMark() {
+	s.txn.tookMark = s.txn.locksRows || s.locks.TxnHasLocked()
+	s.locks.NoteMark()
+}
 
 // keepMarks comes before a client's ROLLBACK, with which many pollers end. No writer may then commit behind a mark that
 // the poller has taken under its lock. Only a commit would see to that for a speculative run, so the lock must be real.
@@ -69,6 +72,7 @@ func (s *Session) keepMarks() error {
 	} else if err := s.runner.forgoSpeculation(); err != nil {
 		return err
 	}
+	s.locks.KeepMarks()
 	s.runner.queueing.Polled = true
 	return nil
 }

@@ -116,7 +116,9 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 		s.refuseLoneKey()
 		err = s.commit()
 	} else {
+		err = s.keepMarks()
 		s.rollback()
+		s.runner.queueing.Polled = false
 	}
 	if err == nil && commit {
 		s.keepAnswers()

@@ -38,7 +38,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
-- [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md) (partly fixed)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV8. An interactive DELETE by a key's pattern never commits on a busy table](5e2a1ea6/tv8-delete-by-pattern-never-commits.md) (open)
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
@@ -100,6 +99,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [The notifications of a hot row stopped coming](5e2a1ea6/notifications-of-a-hot-row-stop.md)
 - [TV6. A deleted member still passes a policy after a plain BEGIN, or a chain](5e2a1ea6/tv6-deleted-member-after-a-plain-begin.md)
 - [TV7. A COMMIT in a DO block uses up a lone idempotency key](5e2a1ea6/tv7-procedures-commit-uses-up-a-key.md)
+- [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md)
 - [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md)
 - [TW5. A busy row in a published table with no key stalls its subscription](5e2a1ea6/tw5-published-keyless-table-stalls.md)
 - [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md)

@@ -545,6 +545,8 @@ func (t *txn) Retain([]base.Key) {}
 
 func (t *txn) Unshare(base.Key) {}
 
+func (t *txn) LeavePlaces(context.Context, []base.Key) error { return nil }
+
 func (t *txn) SetCourtesy(kv.Courtesy) {}
 
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {

@@ -123,6 +123,31 @@ func (t *Txn) placesToLeave() (keys []base.Key) {
 	return keys
 }
 
+// LeavePlaces is as in kv.Txn.
+func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key) error {
+	var locked []*buffer.Entry
+	var places []base.Key
+	for _, key := range keys {
+		if e := t.buf.Entry(key); e.LockedAt != 0 {
+			locked, places = append(locked, e), append(places, placeKey(key))
+		}
+	}
+	if locked == nil {
+		return nil
+	} else if err := t.c.leavePlaces(ctx, places); err != nil {
+		return err
+	}
+	now, err := t.c.committer.WitnessedNow(ctx, t.c.cfg.Clock.Moment())
+	if err != nil {
+		return err
+	} else if err := t.recheck(ctx, now.Latest, rpc.Footprint{}, locked); err != nil {
+		return err
+	}
+	// If it takes one of the locks again, what it draws then must not be refused for these places.
+	t.claims.above = max(t.claims.above, now.Latest)
+	return t.c.committer.WaitPast(ctx, t.taskSignal(), now.Latest)
+}
+
 // leavePlaces returns once some place keys have been written, after it was called.
 func (c *Coordinator) leavePlaces(ctx context.Context, keys []base.Key) error {
 	calledAt := c.cfg.Clock.Moment()
@@ -142,7 +167,7 @@ func (c *Coordinator) leavePlaces(ctx context.Context, keys []base.Key) error {
 // transaction that way if it has written nothing.
 func (t *Txn) mayBePoller() bool {
 	queueing := t.options.Queueing
-	return !t.isOver && queueing != nil && (queueing.Polled || !queueing.OneShot && !t.buf.HasWrites())
+	return queueing != nil && (queueing.Polled || !t.isOver && !queueing.OneShot && !t.buf.HasWrites())
 }
 
 // releaseAfterLeaving is leavePlaces and then a Release, for a caller that must not wait.

@@ -103,6 +103,17 @@ func (c *claims) keepFirst(count int) {
 	}
 }
 
+// keepMarked is keepFirst for a statement that has failed. Its error may have shown a mark, so the locks
+// that it has drawn under still count.
+func (c *claims) keepMarked(count int) {
+	c.keepFirst(max(count, c.drawnUnder()))
+	for _, e := range c.rows[count:] {
+		if e != nil && !e.ClaimsWrite() {
+			c.remove(e)
+		}
+	}
+}
+
 // drewBeforeLocking reports whether the transaction has drawn under a row whose lock it has yet to take.
 func (t *Txn) drewBeforeLocking(op *kv.Op) bool {
 	if op.Kind != kv.Lock || len(t.claims.draws) == 0 {

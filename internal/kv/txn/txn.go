@@ -88,9 +88,11 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	t.isOver = err != nil
 	if err != nil {
 		t.RollbackTo(start)
-		t.claims.keepFirst(claimed)
 		if errors.Is(err, kv.ErrReplan) {
+			t.claims.keepFirst(claimed)
 			t.buf.UndoReads()
+		} else {
+			t.claims.keepMarked(claimed)
 		}
 		return t.explain(ctx, err)
 	}

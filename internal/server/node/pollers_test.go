@@ -1,14 +1,14 @@
 package node
 
 import (
+	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"regionfast/internal/check/knownbug"
 )
 
 // The poller has a snapshot in which the second id has committed, and the first has not.
@@ -87,45 +87,87 @@ func TestAMarkHoldsThoughItsPollerIsSentWholeAndRollsBack(t *testing.T) {
 		"the clock":  {lock, clock, "SELECT " + clock},
 	} {
 		t.Run(name, func(t *testing.T) {
-			ok(t, pollBesideAWriter(t, 3, lock, c.lock, c.value, c.mark, "BEGIN; %s; ROLLBACK"))
+			pollBesideAWriter(t, lock, c.value, c.mark, "BEGIN; "+c.lock+"; SELECT poll(); ROLLBACK")
 		})
 	}
 }
 
-func TestAMarkHoldsThoughItsAdvisoryLockIsUndone(t *testing.T) {
-	const lock, poll = "SELECT pg_advisory_xact_lock(1)", "BEGIN; SAVEPOINT s; %s; ROLLBACK TO s; COMMIT"
-	t.Run("ROLLBACK", func(t *testing.T) {
-		ok(t, pollBesideAWriter(t, 3, lock, lock, "DEFAULT", lastEvent, "BEGIN; %s; ROLLBACK"))
-	})
-	t.Run("ROLLBACK TO", func(t *testing.T) {
-		knownbug.Expect(t, "TV1", pollBesideAWriter(t, 300, lock, lock, "DEFAULT", lastEvent, poll))
-	})
+func TestAMarkHoldsThoughItsLockIsGivenUpEarly(t *testing.T) {
+	const advisory, row = "SELECT pg_advisory_xact_lock(1)", "SELECT FROM rows WHERE id = 1 FOR UPDATE"
+	const undone = "SAVEPOINT s; %s; SELECT poll(); ROLLBACK TO s; "
+	for name, c := range map[string]struct{ lock, poll string }{
+		"ROLLBACK":                {advisory, "BEGIN; %s; SELECT poll(); ROLLBACK"},
+		"ROLLBACK TO":             {advisory, "BEGIN; " + undone + "COMMIT"},
+		"both":                    {advisory, "BEGIN; " + undone + "ROLLBACK"},
+		"in pieces":               {advisory, "BEGIN|SAVEPOINT s|%s|SELECT poll()|ROLLBACK TO s|COMMIT"},
+		"and then a write":        {advisory, "BEGIN|" + undone + "UPDATE rows SET v = 0 WHERE id = 2|COMMIT"},
+		"read only":               {advisory, "BEGIN READ ONLY|" + undone + "COMMIT"},
+		"read only, ROLLBACK":     {advisory, "BEGIN READ ONLY|%s|SELECT poll()|ROLLBACK"},
+		"an error":                {advisory, "BEGIN|SAVEPOINT s|%s|SELECT poll()|SELECT fail()|ROLLBACK TO s|COMMIT"},
+		"an error, ROLLBACK":      {row, "BEGIN|%s|SELECT poll()|SAVEPOINT s|SELECT fail() FROM rows|ROLLBACK TO s|ROLLBACK"},
+		"a failed statement":      {row, "BEGIN|SAVEPOINT s|SELECT poll(true) FROM (%s) r|ROLLBACK TO s|COMMIT"},
+		"a handler":               {advisory, "BEGIN|DO $d$BEGIN PERFORM run($$%s$$), poll(), fail(); EXCEPTION WHEN raise_exception THEN END$d$|COMMIT"},
+		"a procedure's ROLLBACK":  {advisory, "DO $d$BEGIN PERFORM run($$%s$$), poll(); ROLLBACK; END$d$"},
+		"the session's lock ends": {advisory, "SELECT pg_advisory_lock(1)%.0s|SELECT poll()|SELECT pg_advisory_unlock(1)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pollBesideAWriter(t, c.lock, "DEFAULT", lastEvent, fmt.Sprintf(c.poll, c.lock))
+		})
+	}
 }
 
-// pollBesideAWriter takes a mark under a lock, while a slow writer has drawn a value under it. It reports a missed event.
-func pollBesideAWriter(t *testing.T, rounds int, lock, pollersLock, value, mark, transaction string) error {
+// Each return leaves the lock's place behind, and that must not refuse the values that are drawn afterwards.
+func TestAWriterCommitsUnderALockThatItHasOftenUndone(t *testing.T) {
 	n := nodeWithRows(t)
-	writer := n.openSession(createEvents, "INSERT INTO events DEFAULT VALUES")
-	poller := n.openSession()
-	for round := range rounds {
-		work := 600000 >> (round / 3 % 7) // on a slow machine, a writer with more does not speculate
+	writer := n.openSession(createEvents, "BEGIN")
+	writer.ends(`DO $$BEGIN FOR i IN 1..20 LOOP BEGIN
+		PERFORM pg_advisory_xact_lock(1);
+		INSERT INTO events (note) VALUES (clock_timestamp());
+		IF i < 20 THEN RAISE 'again'; END IF;
+	EXCEPTION WHEN raise_exception THEN END; END LOOP; END$$`, "")
+	writer.ends("COMMIT", "")
+	if count := writer.integer("SELECT count(*) FROM events"); count != 1 {
+		t.Fatalf("there are %d events", count)
+	}
+}
+
+// pollBesideAWriter has a poller call poll(), while a slow writer has drawn a value under its lock. Bars divide the
+// poller's messages. The mark and the count come as a notice, or as the text of an error.
+func pollBesideAWriter(t *testing.T, lock, value, mark, poll string) {
+	n := nodeWithRows(t)
+	writer := n.openSession(createEvents, "INSERT INTO events DEFAULT VALUES",
+		"CREATE FUNCTION run(s text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE s; END$$",
+		"CREATE FUNCTION fail() RETURNS void LANGUAGE plpgsql AS $$BEGIN RAISE 'failed'; END$$",
+		`CREATE FUNCTION poll(fails bool = false) RETURNS void LANGUAGE plpgsql AS $$
+		DECLARE mark bigint := (`+mark+`); polled text := mark || ' ' || (SELECT count(*) FROM events);
+		BEGIN IF fails THEN RAISE no_data_found USING MESSAGE = polled; END IF; RAISE NOTICE '%', polled; END$$`)
+	var polled string
+	config := writer.conn.Config()
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { polled = notice.Message }
+	conn, err := pgx.ConnectConfig(t.Context(), config)
+	ok(t, err)
+	defer conn.Close(t.Context())
+	poller := openSession{t, conn}
+	for round := range 3 {
+		work := 600000 >> (2 * round) // on a slow machine, a writer with more does not speculate
 		before := poller.integer(lastEvent)
-		var writing sync.WaitGroup
-		writing.Go(func() {
-			writer.ends(lock+"; INSERT INTO events VALUES ("+value+"); "+nextEvent+
-				fmt.Sprintf("; SELECT sum(i) AS s%d FROM generate_series(1, %d) i", round/3, work), "")
-		})
-		for poller.integer(lastEvent) < before+1 && !t.Failed() {
+		written := writer.later("BEGIN; " + lock + "; INSERT INTO events VALUES (" + value + "); " + nextEvent +
+			fmt.Sprintf("; SELECT sum(i) AS s%d FROM generate_series(1, %d) i; COMMIT", round, work))
+		for poller.integer(lastEvent) == before && len(written) == 0 {
 		}
-		poll := fmt.Sprintf(transaction, pollersLock+"; "+mark+"; SELECT count(*) FROM events")
-		answers, err := poller.conn.PgConn().Exec(t.Context(), poll).ReadAll()
-		writing.Wait()
-		ok(t, err)
-		answers = slices.DeleteFunc(answers, func(r *pgconn.Result) bool { return len(r.Rows) == 0 })
-		taken, seen := string(answers[len(answers)-2].Rows[0][0]), string(answers[len(answers)-1].Rows[0][0])
+		polled = ""
+		for message := range strings.SplitSeq(poll, "|") {
+			_, err := conn.Exec(t.Context(), message)
+			if raised, is := errors.AsType[*pgconn.PgError](err); is && raised.Code == "P0002" {
+				polled = raised.Message
+			} else if err != nil && (!is || raised.Code != "P0001") {
+				t.Errorf("%s: %v", message, err)
+			}
+		}
+		expectCommits(t, written)
+		taken, seen, _ := strings.Cut(polled, " ")
 		if missed := poller.integer("SELECT count(*) - " + seen + " FROM events WHERE id <= " + taken); missed != 0 {
-			return fmt.Errorf("the poller has missed %d of the events up to its mark", missed)
+			t.Fatalf("the poller has missed %d of the events up to its mark", missed)
 		}
 	}
-	return nil
 }

@@ -97,6 +97,9 @@ func (l *Locks) lockAdvisory(key base.Key, forTxn, wait bool, courtesy kv.Courte
 		lock.count++
 	} else if !slices.Contains(l.forTxn, key) {
 		l.forTxn = append(l.forTxn, key)
+		if lock.holder == nil { // a statement that starts again has kept the lock, but not its claim
+			l.env.Begun().WillLock(key)
+		}
 	}
 	return true, nil
 }
@@ -106,6 +109,9 @@ func (l *Locks) lockAdvisory(key base.Key, forTxn, wait bool, courtesy kv.Courte
 // write also moves the next holder's snapshot past this commit. It is not made when the lock is taken, because a
 // savepoint or a statement that starts again would undo it.
 func (l *Locks) GuardAdvisory() error {
+	if l.marks.broken != nil {
+		return l.marks.broken
+	}
 	writes := len(l.forTxn) > 0 && l.env.Writes()
 	holdsItself := func(key base.Key) bool { return l.advisory[key].holder == nil }
 	if !writes && slices.ContainsFunc(l.forTxn, holdsItself) { // a report's reads need not hold at its commit
@@ -138,6 +144,10 @@ func (l *Locks) GuardAdvisory() error {
 
 // KeepAdvisory releases all but the first of the transaction's advisory locks, as a return to a savepoint does.
 func (l *Locks) KeepAdvisory(count int) {
+	if count < l.marks.under {
+		l.keepMarksUnder(l.forTxn[count:l.marks.under])
+		l.marks.under = count
+	}
 	for len(l.forTxn) > count {
 		key := l.forTxn[len(l.forTxn)-1]
 		l.forTxn = l.forTxn[:len(l.forTxn)-1]
@@ -157,6 +167,7 @@ func (l *Locks) SetAdvisoryAside(count int) {
 	count = min(count, len(l.forTxn))
 	l.aside = append(l.aside, l.forTxn[count:]...)
 	l.forTxn = l.forTxn[:count]
+	l.marks.under = min(l.marks.under, count)
 }
 
 // ReleaseAdvisoryAside releases the locks that only discarded runs have asked for.

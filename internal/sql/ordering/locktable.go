@@ -223,13 +223,15 @@ func (l *Locks) ConfirmGateLocks() error {
 }
 
 // ProbeGateLocks asks the leaseholders whether the transaction still has the gates that it has locked.
-func (l *Locks) ProbeGateLocks() error {
+func (l *Locks) ProbeGateLocks() error { return l.probeGateLocks(l.env.Context()) }
+
+func (l *Locks) probeGateLocks(ctx context.Context) error {
 	p := &l.passages
 	if len(p.locked) == 0 {
 		return nil
 	}
 	holders, err := kv.View(l.node.db, func(txn kv.Txn) (map[base.Key]base.TxnID, error) {
-		return txn.LockedBy(l.env.Context(), slices.Sorted(maps.Keys(p.locked)))
+		return txn.LockedBy(ctx, slices.Sorted(maps.Keys(p.locked)))
 	})
 	if err != nil {
 		return err

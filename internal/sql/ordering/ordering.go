@@ -102,6 +102,7 @@ type Locks struct {
 
 	forTxn   []base.Key // those of advisory that the transaction holds, in the order of their taking
 	aside    []base.Key // those that a discarded run of the running statement has asked for
+	marks    marks
 	passages passages
 	users    users
 }
@@ -133,6 +134,7 @@ func (l *Locks) EndTxn() {
 	l.passages.reset()
 	l.users.leaveIf(func(arrival) bool { return true })
 	l.forTxn = nil
+	l.marks = marks{}
 }
 
 // AdvisoryHold is an advisory lock that a session holds.

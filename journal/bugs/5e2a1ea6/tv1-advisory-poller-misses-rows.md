@@ -1,6 +1,6 @@
 # TV1. A poller that undoes its advisory lock misses rows
 
-Status: partly fixed. [An independent test of the fixes of statements and locks](test-of-statements-and-locks.md) found it, on one node with no fault.
+Status: fixed. [An independent test of the fixes of statements and locks](test-of-statements-and-locks.md) found it, on one node with no fault.
 [The fix of SL9](sl9-poller-that-rolls-back-misses-rows.md) misses it, and 5e2a1ea6 has it too.
 
 **Promise.** If a poller reads `last_value` under the writers' lock and then commits, no value up to that mark commits later.
@@ -13,9 +13,22 @@ takes the same lock, and reads `last_value` and the table. The writer's row then
 
 **Cause** (read). The writer speculates, and has no real lock. `KeepAdvisory` gives the poller's lock up and leaves no key behind. And `tookMark` needs `locksRows`, which an advisory lock does not set.
 
-**Test.** There is none in the project yet.
+**A first fix.** An advisory lock now counts as a row's does, so the form with ROLLBACK misses nothing. That left the savepoint, as `Txn.Unlock` removes the claim.
 
-**Fix.** An advisory lock now counts as a row's does, so the form with ROLLBACK misses nothing. The form with a savepoint is open, and no fix has been tried:
-`Txn.Unlock` removes the claim, so the commit leaves no mark for it.
+**Fix.** The commit is too late for the place key, since the writer could commit as soon as the lock has gone. So `KeepAdvisory` first has the places written for the locks
+under which a mark was taken (`sql/ordering/marks.go`). If that fails, or a lock was lost and used by another, the commit gets `40001`.
 
-**Test.** `TestAMarkHoldsThoughItsAdvisoryLockIsUndone` in `server/node` demands the first, and expects the second to fail.
+**The same mistake** was in four more places, and each missed a row in the test.
+
+- A `READ ONLY` transaction's lock is held by a transaction apart, which left nothing behind at a ROLLBACK.
+- A procedure's ROLLBACK did not count as a client's.
+- A failed statement forgot the row locks that it had drawn under, although its error may have shown its mark.
+- A ROLLBACK left nothing if the last statement had failed, even after a return to a savepoint.
+
+A statement that started again also kept its advisory lock without the claim. That was read, and has no test.
+`pg_advisory_unlock` was right already, since it deletes a token that the writer has looked at.
+
+**Test.** `TestAMarkHoldsThoughItsLockIsGivenUpEarly` in `server/node`. Eleven of its 13 forms fail without the fix.
+
+**Cost.** A return to a savepoint takes a commit and one more trip, if it releases a lock under which the transaction has drawn or read the clock.
+In an outage it may wait for 15 s, even past `statement_timeout`. A transfer that draws an id stores one more integer.
