@@ -52,7 +52,7 @@ The nodes were built at fc9ab64e, or at that commit with the fixes below.
 | REINDEX and OWNER TO fail reports. | Its page | Fixed with [E7](bugs/5e2a1ea6/e7-schema-changes-fail-reports.md). |
 | A deleted member sees its rows after an export, a RESET of the level or a new default. | Compared | The last two were real: [SL1](bugs/5e2a1ea6/sl1-read-committed-is-forgotten.md). |
 | Under READ COMMITTED, a report with a policy fails after an index on another table, or a new table. | Compared | The first was real, and led to a deleted member that saw its rows: [SL14](bugs/5e2a1ea6/sl14-policy-beside-a-schema-change.md). The second did not repeat. |
-| A schema change gets `40001` after `pg_export_snapshot`. | Twelve statements were compared. | Eight still get it, and none gives a wrong answer. It is open as [SL16](bugs/5e2a1ea6/sl16-schema-change-after-an-export.md). |
+| A schema change gets `40001` after `pg_export_snapshot`. | Twelve statements were compared. | Eight got it, and none gave a wrong answer. [SL16](bugs/5e2a1ea6/sl16-schema-change-after-an-export.md) has the fix of most. |
 | Jobs of 20 s, slow `FOR SHARE` and `pg_current_wal_lsn`, an interactive DELETE or TRUNCATE that always conflicts, and a hold that ends early. | Not tried | Each is a wait or an error. |
 | **Queries** | | |
 | E11 on tiny tables across regions, with a correlated subquery, or in a partition's key. | Four statements from each of five regions. The rest was compared. | All were right. |

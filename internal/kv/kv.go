@@ -209,8 +209,8 @@ type Txn interface {
 	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
 
 	// FixSnapshot keeps the snapshot, which must have been taken, where it is. Whatever would move it up fails with
-	// ErrConflict instead.
-	FixSnapshot()
+	// ErrConflict instead. False lets it move again.
+	FixSnapshot(fixed bool)
 	// DefersSnapshot reports whether all reads will be at or above a timestamp with no call of Snapshot, which would wait
 	// for the clock's witnesses. A run that peeks and then writes leaves those to its commit.
 	DefersSnapshot(atLeast base.Timestamp) bool

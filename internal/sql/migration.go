@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
@@ -15,6 +16,8 @@ import (
 
 func (c changer) Committed() *catalog.Snapshot { return c.pin.Committed() }
 
+func (c changer) KeepsSnapshot() bool { return c.txn.exported }
+
 func (c changer) Announce(next *catalog.Snapshot) error {
 	var tables []catalog.ID
 	for _, t := range next.Tried() {
@@ -23,6 +26,9 @@ func (c changer) Announce(next *catalog.Snapshot) error {
 		}
 	}
 	c.txn.tried = true
+	if c.txn.exported && changesOnlySequences(c.pin.Committed(), next) {
+		return c.pin.AnnounceInPlace(c.env.Context, next)
+	}
 	if err := c.pin.Announce(c.env.Context, next); err != nil {
 		return err
 	}
@@ -31,6 +37,14 @@ func (c changer) Announce(next *catalog.Snapshot) error {
 		return err
 	}
 	return c.catchUp()
+}
+
+// changesOnlySequences takes snapshots that differ in pending elements. A sequence's position is never read at the
+// transaction's snapshot, so that need not move.
+func changesOnlySequences(before, after *catalog.Snapshot) bool {
+	return !slices.ContainsFunc(catalog.All[*catalog.Table](after), func(t *catalog.Table) bool {
+		return !before.Has(t) && t.Kind != catalog.Sequence
+	})
 }
 
 func (c changer) AnnounceView(view *catalog.Table) error {

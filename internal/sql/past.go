@@ -280,7 +280,7 @@ func (s *Session) exportSnapshot([]types.Value) (types.Value, error) {
 	}
 	if s.asOf() == 0 {
 		s.txn.exported = true
-		s.txn.kv.FixSnapshot()
+		s.txn.kv.FixSnapshot(true)
 		s.pin.Fix()
 	}
 	return types.NewString(snapshotName(at)), nil

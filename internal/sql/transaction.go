@@ -419,6 +419,9 @@ func (s *Session) commit() error {
 	if s.pin.Locked() && s.runner.isOneShot() && s.runner.holdsBack() {
 		s.pin.Yield()
 	}
+	if err == nil && t.exported && t.tried {
+		t.kv.FixSnapshot(false) // the client has read all that it will, and the commit must follow its announcements
+	}
 	if err == nil && t.kv != nil {
 		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.wideSlots.mayExist())
 	}

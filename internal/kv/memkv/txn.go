@@ -182,7 +182,7 @@ func (t *txn) KeepReads() { t.statementReads = len(t.reads) }
 
 func (t *txn) WillPrepare() bool { return t.Savepoint() > 0 }
 
-func (t *txn) FixSnapshot() { t.fixed = true }
+func (t *txn) FixSnapshot(fixed bool) { t.fixed = fixed }
 
 func (t *txn) Validated() bool { return !t.ahead && !t.speculating }
 

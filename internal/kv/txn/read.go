@@ -79,8 +79,8 @@ func (t *Txn) Observed() (snapshot, latest base.Timestamp) {
 	return t.view.snapshot, max(t.view.snapshot, t.view.newest, t.view.seen.from)
 }
 
-// FixSnapshot keeps the snapshot where it is.
-func (t *Txn) FixSnapshot() { t.view.fixed = true }
+// FixSnapshot keeps the snapshot where it is, or lets it move again.
+func (t *Txn) FixSnapshot(fixed bool) { t.view.fixed = fixed }
 
 var errSnapshotFixed = fmt.Errorf("%w: a row has changed since the snapshot that was exported", kv.ErrConflict)
 

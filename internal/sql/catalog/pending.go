@@ -84,6 +84,15 @@ func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
 	return p.commitApart(ctx, next, p.store.lease.Define(writesBetween(p.cached.Snapshot, next, announcesGently)))
 }
 
+// AnnounceInPlace is Announce for a transaction that goes on reading rows at its snapshot, and so must not rely on
+// what others do to rows once they have been told.
+func (p *Pin) AnnounceInPlace(ctx context.Context, next *Snapshot) error {
+	minReadTime, raised := p.minReadTime, p.raised
+	err := p.Announce(ctx, next)
+	p.minReadTime, p.raised = minReadTime, raised
+	return err
+}
+
 // announcesGently is false where only the catalog's lease can stop the others. A barrier waits only for a table's writers,
 // and not for the readers of a materialized view, nor for the draws from a sequence.
 func announcesGently(was, _ *Table) bool { return !was.IsMaterialized() && was.Kind != Sequence }

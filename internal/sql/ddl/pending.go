@@ -24,6 +24,8 @@ type Migration interface {
 	Announce(*catalog.Snapshot) error
 	// AnnounceView has other transactions wait if they would be told otherwise once a view has some definition.
 	AnnounceView(*catalog.Table) error
+	// KeepsSnapshot reports whether the transaction cannot move on to see what others do once they have been told.
+	KeepsSnapshot() bool
 	// Empty reports whether a table has no committed row, without making the transaction rely on that.
 	Empty(*catalog.Table) (bool, error)
 	// Backfill gives the committed rows their entries in an index that every writer keeps up.
@@ -38,6 +40,8 @@ type Migration interface {
 func (d *change) shared(t *catalog.Table) *catalog.Table {
 	if d.ahead != nil {
 		d.expectAtRest(t)
+		return nil
+	} else if d.KeepsSnapshot() { // it reads the rows itself, and commits only if nobody has written them
 		return nil
 	}
 	theirs := catalog.Get[*catalog.Table](d.Committed(), t.ID)
