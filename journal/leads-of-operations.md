@@ -25,7 +25,7 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | The copy refuses a `bytea` of 34 MB. | The same | **It still does,** with `54000`. Nothing is lost. |
 | The copy refuses old rows that break a NOT VALID check. | The same | **It still does,** with `23514`. |
 | A table's owner lacks USAGE on its schema, or its own DELETE. | The same | **Each stopped the subscription,** with `42501`. |
-| A LATIN1 listener gets `?` for a character that it lacks. | A node | **It still does.** PostgreSQL ends the connection. |
+| A LATIN1 listener gets `?` for a character that it lacks. | A node | Real, and fixed: SL17. |
 | A slot keeps a fork, and refuses a sound consumer. | An independent test | It found a case of that: TT2. |
 | A commit amid a subscription's parts has another LSN in another feed. | Read | It does, since one feed joins all of that time. No change is missing. |
 | A query gave no rows or failed for 60 s after faults. | Eleven more runs by its finder | It did not come again, and is not explained. |

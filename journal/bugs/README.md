@@ -129,6 +129,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [SL11. A cursor WITH HOLD used up an idempotency key by itself](5e2a1ea6/sl11-held-cursor-uses-up-a-key.md)
 - [SL12. A BEFORE UPDATE trigger saw another's value in a generated column](5e2a1ea6/sl12-trigger-sees-a-false-generated-value.md)
 - [SL13. `json_populate_record` widened a record that shared a column with a wider one](5e2a1ea6/sl13-populating-widens-a-record.md)
+- [SL17. A listener got `?` for a character that its encoding lacks](5e2a1ea6/sl17-listener-gets-a-question-mark.md)
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)

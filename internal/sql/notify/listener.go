@@ -168,6 +168,14 @@ func (l *Listener) drop(why string) {
 		WithDetail("%s", why).WithHint("Connect and LISTEN again, and then look for what has changed."))
 }
 
+// Abandon says why a notification that was taken cannot be sent. The listener has then missed it, and gets no more.
+func (l *Listener) Abandon(why error) {
+	l.hub.mu.Lock()
+	defer l.hub.mu.Unlock()
+	l.emptyQueue()
+	l.lose(why)
+}
+
 // emptyQueue returns what was in the queue. The caller holds hub.mu.
 func (l *Listener) emptyQueue() []*Notification {
 	queue := l.queue

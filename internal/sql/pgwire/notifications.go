@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionfast/internal/sql/notify"
@@ -32,7 +34,7 @@ func (c *conn) pushNotifications() {
 		return
 	}
 	out := output{to: c.to, encoding: c.encoding}
-	out.notifications(c.listener.Take())
+	out.notifications(c.listener)
 	if out.Flush() != nil {
 		c.interrupt()
 	}
@@ -41,14 +43,21 @@ func (c *conn) pushNotifications() {
 // ReadyForQuery implements sql.Client.
 func (c *conn) ReadyForQuery(status byte) {
 	if c.listener != nil && status == 'I' {
-		c.notifications(c.listener.Take())
+		c.notifications(c.listener)
 	}
 	c.output.ReadyForQuery(status)
 }
 
-func (o *output) notifications(list []*notify.Notification) {
-	for _, n := range list {
-		m := pgproto3.NotificationResponse{PID: n.Sender, Channel: o.text(n.Channel.Name), Payload: o.text(n.Payload)}
+// notifications writes those that wait. As in PostgreSQL, one that the client's encoding cannot hold ends the connection.
+func (o *output) notifications(l *notify.Listener) {
+	for _, n := range l.Take() {
+		channel, channelErr := o.exactText(n.Channel.Name)
+		payload, payloadErr := o.exactText(n.Payload)
+		if err := cmp.Or(channelErr, payloadErr); err != nil {
+			l.Abandon(err)
+			return
+		}
+		m := pgproto3.NotificationResponse{PID: n.Sender, Channel: channel, Payload: payload}
 		o.keep(m.Encode(o.buf))
 	}
 }

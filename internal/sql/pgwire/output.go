@@ -27,11 +27,17 @@ type output struct {
 
 // text converts a name or a message for the client. A character that its encoding lacks becomes a question mark.
 func (o *output) text(s string) string {
+	converted, _ := o.exactText(s)
+	return converted
+}
+
+// exactText is text, with an error if that has replaced a character.
+func (o *output) exactText(s string) (string, error) {
 	if o.encoding == 0 {
-		return s
+		return s, nil
 	}
-	converted, _ := o.encoding.Encode(nil, []byte(s))
-	return string(converted)
+	converted, err := o.encoding.Encode(nil, []byte(s))
+	return string(converted), err
 }
 
 func (o *output) converted(e *pgproto3.ErrorResponse) *pgproto3.ErrorResponse {

@@ -1,11 +1,13 @@
 package sqltest
 
 import (
+	"errors"
 	"strconv"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionfast/internal/kv/memkv"
 )
@@ -46,5 +48,28 @@ func TestAnIdleListenerGetsEveryNodesNotificationsInOrder(t *testing.T) {
 		if err != nil || n.Payload != strconv.Itoa(want) {
 			t.Fatalf("got %+v, %v; want %d", n, err, want)
 		}
+	}
+}
+
+func TestAListenerGetsNoNotificationThatItsEncodingWouldGarble(t *testing.T) {
+	node := serve(t, memkv.New())
+	run := func(statements string) *pgx.Conn {
+		conn, err := pgx.Connect(t.Context(), node.URL("admin"))
+		if err == nil {
+			_, err = conn.PgConn().Exec(t.Context(), statements).ReadAll()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return conn
+	}
+	listener := run("SET client_encoding = LATIN1; LISTEN c")
+	run("NOTIFY c, 'é'; NOTIFY c, '5 €'; NOTIFY c, 'later'")
+	if n, err := listener.WaitForNotification(t.Context()); err != nil || n.Payload != "\xe9" {
+		t.Fatalf("the first gave %+v, %v", n, err)
+	}
+	n, err := listener.WaitForNotification(t.Context())
+	if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != "22P05" {
+		t.Errorf("the second gave %+v, %v", n, err)
 	}
 }
