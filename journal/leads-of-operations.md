@@ -13,7 +13,7 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | C4: a column list names a generated column. | Read | The same fix covers it. |
 | C5: the referring table is unlogged or unpublished. | Its test | Fixed with C5. |
 | C6: other exclusive locks, and locks on finished tables. | Its test, with TRUNCATE only | Only a table that is being read has a lock. |
-| C7: the source goes back to before a table's copy. | An expected failure | **Real, and open.** |
+| C7: the source goes back to before a table's copy. | Its test | Real, and fixed, **but for just after a change of the subscription's publications.** |
 | C8: views are not refreshed, and a late RESTART sets a sequence back. | The guide's test for the first, and read | The guide has both steps in order. |
 | C9, C10: a small table's identity changes, or a feed has no deletions. | Their tests | Fixed, as were TF1 and OL10. |
 | LD8: a table is unpublished after a load. | BL2's test | Fixed with BL2. |

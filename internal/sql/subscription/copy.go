@@ -212,7 +212,15 @@ func (w *worker) copyAlone(ctx context.Context, session Session, t *tableCopy) e
 }
 
 func (c *copier) storePlans(ctx context.Context, tables ...*tableCopy) error {
-	return c.setState(ctx, stateCopying, tables, func(txn kv.Txn, t *tableCopy) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	last, err := c.lastBeforeSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	begin := func(m *member) { m.State, m.Since, m.Last = stateCopying, c.snapshot.Since, last }
+	return c.editMembers(ctx, begin, tables, func(txn kv.Txn, t *tableCopy) error {
 		keys := c.keys.copyOf(t.id)
 		put(txn, keys.plan(), t.plan)
 		rows, err := copiedRows(ctx, txn, keys.lanes())
@@ -223,13 +231,15 @@ func (c *copier) storePlans(ctx context.Context, tables ...*tableCopy) error {
 	})
 }
 
-// setState also calls a function for each of the tables, in the same transaction.
-func (c *copier) setState(
-	ctx context.Context, state string, tables []*tableCopy, also func(kv.Txn, *tableCopy) error,
+// editMembers also calls a function for each of the tables, in the same transaction.
+func (c *copier) editMembers(
+	ctx context.Context, edit func(*member), tables []*tableCopy, also func(kv.Txn, *tableCopy) error,
 ) error {
 	change := func(d *definition) {
 		for _, t := range tables {
-			d.Tables[t.id] = member{Source: t.tableName, State: state, Since: c.snapshot.Since}
+			m := d.Tables[t.id]
+			edit(&m)
+			d.Tables[t.id] = m
 		}
 	}
 	change(&c.def)
@@ -359,7 +369,8 @@ func (c *copier) finish(ctx context.Context, t *tableCopy) error {
 	c.finishing.Lock()
 	defer c.finishing.Unlock()
 	c.log.Info("a table is copied", "table", t.tableName)
-	return c.setState(ctx, stateCopied, []*tableCopy{t}, func(txn kv.Txn, t *tableCopy) error {
+	end := func(m *member) { m.State = stateCopied }
+	return c.editMembers(ctx, end, []*tableCopy{t}, func(txn kv.Txn, t *tableCopy) error {
 		return erase(ctx, txn, base.Key(c.keys.copyOf(t.id)))
 	})
 }

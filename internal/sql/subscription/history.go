@@ -17,7 +17,8 @@ import (
 //	                      `---------- commits ------------------------->       the new one
 //
 // A fork shows in the history of the source's timeline, or in a log that is too short. Failing both, it shows in the
-// stream, which begins with the last transaction once more, unless the slot has been told of that.
+// stream, which begins with the last transaction once more, unless the slot has been told of that. A table's copy is
+// ahead of the position, so the stream must also have the last transaction before each snapshot (lookahead.go).
 
 // mark tells a transaction from those of another history. Only its End is set if no more is known.
 type mark struct {
@@ -107,7 +108,7 @@ func startOf(system pglogrepl.IdentifySystemResult, slot string, start lsn) posi
 func (w *worker) storePosition(ctx context.Context, at position, isOther bool) error {
 	forget := func(d *definition) {
 		for id, m := range d.Tables {
-			m.Since = 0
+			m.Since, m.Last = 0, mark{}
 			d.Tables[id] = m
 		}
 	}
@@ -147,7 +148,7 @@ func (s source) endOfTimeline(ctx context.Context, now pglogrepl.IdentifySystemR
 	return 0, sourceError(ctx, "could not read the publisher's timeline history", err)
 }
 
-// overlap checks the part of a stream that lies before the position.
+// overlap checks the part of a stream that lies before the position, or before a copy's snapshot.
 type overlap struct {
 	start, end lsn
 	awaited    mark // the one transaction that belongs there, until it has come
@@ -162,9 +163,37 @@ func overlapOf(at position, confirmed lsn) *overlap {
 	return &overlap{start: start, end: at.LSN, passed: start >= at.LSN}
 }
 
+// overlapsAfter returns an overlap for each snapshot that is ahead of a position, and from which a table has been copied.
+func (d *definition) overlapsAfter(at lsn) (overlaps []*overlap) {
+	seen := map[lsn]bool{}
+	for _, m := range d.Tables {
+		if m.State != stateCopied || m.Since <= at || m.Last.End == 0 || seen[m.Since] {
+			continue
+		}
+		seen[m.Since] = true
+		o := &overlap{start: m.Last.End, end: m.Since}
+		if m.Last.Commit != 0 && m.Last.End > at {
+			o.start, o.awaited = m.Last.Commit, m.Last
+		}
+		overlaps = append(overlaps, o)
+	}
+	return overlaps
+}
+
+// forgetMarks is for a stream that will not have the same transactions again.
+func (d *definition) forgetMarks(at *position) {
+	at.Last = mark{End: at.LSN}
+	for id, m := range d.Tables {
+		m.Last = mark{}
+		d.Tables[id] = m
+	}
+}
+
 // begin takes the start of each transaction.
 func (o *overlap) begin(m *pglogrepl.BeginMessage) error {
-	if m.FinalLSN >= o.end {
+	if m.FinalLSN < o.start {
+		return nil
+	} else if m.FinalLSN >= o.end {
 		return o.reach(m.FinalLSN)
 	} else if m.FinalLSN != o.awaited.Commit || m.CommitTime.UnixMicro() != o.awaited.Time {
 		return errWentBack("it has a commit at %s that it did not have before", m.FinalLSN)

@@ -60,29 +60,68 @@ func TestASubscriptionStopsIfItsSourceHasLostCommits(t *testing.T) {
 	}
 }
 
-// The copy of a second table keeps the stream from beginning, so no transaction marks the history that the first has.
+// copyOnlyT has the subscription copy t and stop. The copy of a second table keeps the stream from beginning.
+func (p *pair) copyOnlyT() {
+	p.Helper()
+	blocker, err := pgconn.Connect(p.Context(), p.to.dsn)
+	p.check(err)
+	p.check(blocker.Exec(p.Context(), "BEGIN; INSERT INTO slow VALUES (1)").Close())
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.to.await("SELECT bool_or(srsubstate = 's') FROM pg_subscription_rel")
+	p.to.must("ALTER SUBSCRIPTION s DISABLE")
+	p.check(blocker.Exec(p.Context(), "ROLLBACK").Close())
+	p.check(blocker.Close(p.Context()))
+}
+
 func TestASubscriptionStopsIfItsSourceHasLostCopiedRows(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
 	p.both("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE slow (id int PRIMARY KEY)")
-	p.from.must("INSERT INTO slow VALUES (1); CREATE PUBLICATION p FOR TABLE t, slow; CREATE TABLE other (id int)")
-	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (enabled = false, disable_on_error)")
-	p.whileStopped(`cp -a "$1" "$1.copy"`)
-	p.from.must("INSERT INTO t VALUES (1)")
-	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
-	p.check(err)
-	p.check(blocker.Exec(t.Context(), "BEGIN; INSERT INTO slow VALUES (1)").Close())
-	p.to.must("ALTER SUBSCRIPTION s ENABLE")
-	p.to.await("SELECT bool_or(srsubstate = 's') FROM pg_subscription_rel")
-	p.to.must("ALTER SUBSCRIPTION s DISABLE")
-	p.check(blocker.Close(t.Context()))
-	p.whileStopped(`rm -r "$1"; mv "$1.copy" "$1"`)
-	p.from.must("INSERT INTO other SELECT generate_series(1, 50000)")
-	p.to.must("ALTER SUBSCRIPTION s ENABLE")
-	p.to.await("SELECT bool_and(srsubstate = 'r' OR NOT subenabled) FROM pg_subscription_rel, pg_subscription")
-	var problem error
-	if p.to.must("SELECT subenabled AND EXISTS (TABLE t) FROM pg_subscription") == "t" {
-		problem = errors.New("it goes on with a row that the source has lost")
+	p.from.must(`INSERT INTO slow VALUES (1); CREATE TABLE other (id int);
+		CREATE PUBLICATION p FOR TABLE t, slow; CREATE PUBLICATION q FOR TABLE t, slow`)
+	const putBack, crash = `rm -r "$1"; mv "$1.copy" "$1"`, `rm -r "$1.copy"`
+	const insert, filler = "INSERT INTO t VALUES (1)", "INSERT INTO other SELECT generate_series(1, 1000)"
+	for _, test := range []struct {
+		before, fault, after string // the copy
+		stops, republishes   bool
+	}{
+		{before: insert, fault: putBack, after: filler, stops: true},
+		{before: filler, fault: putBack, after: insert, stops: true}, // at a position that the copy seems to have
+		{before: insert, fault: crash, after: "INSERT INTO t VALUES (2)"},
+		{before: insert, fault: putBack, after: filler, republishes: true},
+	} {
+		p.Logf("%+v", test)
+		p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (enabled = false, disable_on_error)")
+		p.whileStopped(`cp -a "$1" "$1.copy"`)
+		p.from.must(test.before)
+		p.copyOnlyT()
+		if test.republishes {
+			p.to.must("ALTER SUBSCRIPTION s SET PUBLICATION q WITH (refresh = false)")
+		}
+		p.whileStopped(test.fault)
+		p.from.must(test.after)
+		p.from.must("INSERT INTO other SELECT generate_series(1, 50000)")
+		p.to.must("ALTER SUBSCRIPTION s ENABLE")
+		p.to.await("SELECT bool_and(srsubstate = 'r' OR NOT subenabled) FROM pg_subscription_rel, pg_subscription")
+		goesOn := p.to.must("SELECT subenabled FROM pg_subscription") == "t"
+		switch {
+		case test.republishes:
+			var symptom error
+			if goesOn && p.to.must("TABLE t") == "1" {
+				symptom = errors.New("it goes on with a row that the source has lost")
+			}
+			knownbug.Expect(t, "C7", symptom)
+		case goesOn == test.stops:
+			t.Fatalf("the subscription goes on: %t", goesOn)
+		case goesOn:
+			p.compare("t", "slow")
+		default:
+			p.awaitError("has gone back")
+			p.to.must("ALTER SUBSCRIPTION s ENABLE")
+			p.awaitError("has gone back")
+		}
+		p.to.must("DROP SUBSCRIPTION s")
+		p.to.must("TRUNCATE t, slow")
+		p.from.must("TRUNCATE t")
 	}
-	knownbug.Expect(t, "C7", problem)
 }

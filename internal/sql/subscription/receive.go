@@ -39,13 +39,9 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	if err != nil {
 		return err
 	}
-	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{
-		"proto_version '1'", "publication_names " + literal(list(w.def.Publications, catalog.QuoteAlways)),
-	}}
 	again := overlapOf(at, confirmed)
-	err = pglogrepl.StartReplication(ctx, from.PgConn, catalog.QuoteAlways(w.def.Slot), again.start, options)
-	if err != nil {
-		return sourceError(ctx, "could not start WAL streaming", err)
+	if err := from.startStream(ctx, &w.def, again.start); err != nil {
+		return err
 	}
 	session, err := w.openSession(ctx)
 	if err != nil {
@@ -58,7 +54,7 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	q := &queue{waiting: make(chan *transaction, queueLength)}
 	q.committed.Store(uint64(at.LSN))
 	r := &receiver{
-		worker: w, from: from, queue: q, queued: at.LSN, overlap: again,
+		worker: w, from: from, queue: q, queued: at.LSN, overlap: again, copies: w.def.overlapsAfter(at.LSN),
 		roots: roots, relations: map[uint32]*relation{}, heard: time.Now(),
 	}
 	a := &applier{worker: w, session: session, queue: q, at: at}
@@ -68,6 +64,26 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	}
 	return group.Wait()
 }
+
+func (s source) startStream(ctx context.Context, d *definition, start lsn) error {
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{
+		"proto_version '1'", "publication_names " + literal(list(d.Publications, catalog.QuoteAlways)),
+	}}
+	err := pglogrepl.StartReplication(ctx, s.PgConn, catalog.QuoteAlways(d.Slot), start, options)
+	return sourceError(ctx, "could not start WAL streaming", err)
+}
+
+// sendStatus also has reading end when the next status is due.
+func (s source) sendStatus(ctx context.Context, status pglogrepl.StandbyStatusUpdate) error {
+	now, socket := time.Now(), s.Conn()
+	err := errors.Join(socket.SetWriteDeadline(now.Add(sourceTimeout)), socket.SetReadDeadline(now.Add(confirmEvery)))
+	if err != nil {
+		return err
+	}
+	return pglogrepl.SendStandbyStatusUpdate(ctx, s.PgConn, status)
+}
+
+var errStreamEnded = errors.New("the publisher has ended the stream")
 
 // queue is all that the receiver and the applier share.
 type queue struct {
@@ -105,6 +121,7 @@ type receiver struct {
 	from      source
 	queue     *queue
 	overlap   *overlap
+	copies    []*overlap
 	roots     map[uint32]*root
 	relations map[uint32]*relation
 	open      *transaction
@@ -137,7 +154,7 @@ func (r *receiver) run(ctx context.Context) error {
 				return sqlerr.New(sqlerr.UndefinedObject, "the publisher would leave changes out: %s", m.Message)
 			}
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
-			err = errors.New("the publisher has ended the stream")
+			err = errStreamEnded
 		}
 		if err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || time.Since(r.heard) > sourceTimeout) {
 			return sourceError(ctx, what, err)
@@ -159,12 +176,7 @@ func (r *receiver) confirm(ctx context.Context) error {
 	if r.overlap.passed { // or else the slot might move past a fork
 		status.WALWritePosition = lsn(r.queue.committed.Load())
 	}
-	socket := r.from.Conn()
-	err := errors.Join(socket.SetWriteDeadline(now.Add(sourceTimeout)), socket.SetReadDeadline(now.Add(confirmEvery)))
-	if err == nil {
-		err = pglogrepl.SendStandbyStatusUpdate(ctx, r.from.PgConn, status)
-	}
-	return sourceError(ctx, "could not send data to WAL stream", err)
+	return sourceError(ctx, "could not send data to WAL stream", r.from.sendStatus(ctx, status))
 }
 
 // passIdle moves the position past log that has nothing for the subscription, so that the source can discard it.
@@ -198,7 +210,7 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 			return err
 		}
 		r.reached = keepalive.ServerWALEnd
-		return r.overlap.reach(r.reached)
+		return r.checkHistory(func(o *overlap) error { return o.reach(r.reached) })
 	}
 	record, err := pglogrepl.ParseXLogData(data[1:])
 	if err != nil {
@@ -213,7 +225,7 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
 		r.open = &transaction{commit: m.FinalLSN, committed: m.CommitTime}
-		return r.overlap.begin(m)
+		return r.checkHistory(func(o *overlap) error { return o.begin(m) })
 	case *pglogrepl.CommitMessage:
 		return r.commit(ctx, m.TransactionEndLSN)
 	case *pglogrepl.RelationMessage:
@@ -234,6 +246,15 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 		return nil
 	}
 	return r.add(ctx, c)
+}
+
+func (r *receiver) checkHistory(check func(*overlap) error) error {
+	for _, o := range r.copies {
+		if err := check(o); err != nil {
+			return err
+		}
+	}
+	return check(r.overlap)
 }
 
 var errOutOfOrder = sqlerr.New(sqlerr.ProtocolViolation, "the publisher has sent a message out of order")

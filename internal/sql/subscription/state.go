@@ -80,6 +80,7 @@ type member struct {
 	State  string
 	// Since is where the snapshot of its copy ends. It has the transactions that committed below that already.
 	Since lsn
+	Last  mark `json:",omitzero"` // the last of those that the stream has, if that is known
 }
 
 // The states of a member, as in pg_subscription_rel. The last is never stored, as it follows from the position.

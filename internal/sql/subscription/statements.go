@@ -390,8 +390,8 @@ func (c command) edit(name string, change func(*definition, position) error) err
 		}
 		followed := d.Publications
 		err = change(d, at)
-		if !slices.Equal(followed, d.Publications) { // so the stream would not be the same again
-			at.Last = mark{End: at.LSN}
+		if !slices.Equal(followed, d.Publications) {
+			d.forgetMarks(&at)
 			put(txn, k.position(), at)
 		}
 		put(txn, k.definition(), d)

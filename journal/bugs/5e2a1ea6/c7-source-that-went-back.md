@@ -19,7 +19,26 @@ From reading: a subscription that was given a slot of another system kept its ta
 **Test.** `TestASubscriptionStopsIfItsSourceHasLostCommits`, which was seen to fail without the fix.
 
 **Cost.** One transaction may be read twice after a reconnection. The position has three more fields. One from 5e2a1ea6 takes the source as it first finds it.
-One case stays unseen: the source's folder is put back to before a table's copy, with no new timeline and no loss of a streamed transaction, and its log has outgrown the copy before the worker connects.
-That is possible only until the stream has caught up with the copy. To tell it from a crash we would have to write a mark to the source, or copy again after each of its restarts.
-A third way has not been built: to peek at the slot during the copy, and note the last transaction before its snapshot.
-`TestASubscriptionStopsIfItsSourceHasLostCopiedRows` is expected to fail.
+
+## Copied rows
+
+**How it showed.** The source's folder was put back to before a table's copy, with no new timeline and no loss of a streamed transaction. Its log
+had outgrown the copy before the worker connected. The subscription kept rows that the source had lost, and dropped new commits that lay below the copy's snapshot.
+
+**Fix** (`subscription/lookahead.go`). Before it copies from a snapshot, the worker reads the slot up to there, and tells it nothing. Each table keeps the
+place and time of the last transaction. The stream must later have that one, and no other between it and the snapshot.
+
+| Option | Why not |
+| --- | --- |
+| Write a message to the source's log | Its other consumers would get it, and only version 14 and later can send it to us. |
+| Keep a second slot as a mark | It could be left behind, and the source has few. |
+| Copy again after each restart of the source | A crash would cost the whole copy, and a machine's snapshot does not restart it. |
+| `pg_logical_slot_peek_binary_changes` | The source would spool the whole backlog to its disk. |
+
+**Test.** `TestASubscriptionStopsIfItsSourceHasLostCopiedRows`, whose first case was seen to fail without the fix. A crash that loses nothing does not stop the subscription.
+
+**Cost.** The source decodes the slot's backlog once more for each snapshot, and the copy waits for that and for the slot to be free.
+
+**What is left.** The marks are transactions of the stream, so a change of the subscription's publications forgets them. If the folder is put back
+to before that change, and no transaction has been streamed since, the loss stays unseen. The test's last case is expected to fail for that.
+From reading, nor does a mark cover the rows that a table had before it was published. But a folder from then does not publish that table either.
