@@ -3,7 +3,10 @@ package sql
 import (
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
 )
 
 // To build an index or to refresh a view is to run its owner's code, perhaps in a superuser's session. The code has
@@ -15,6 +18,8 @@ type confinement struct {
 	restricted bool // it is inside changer.As
 	// mending says that it only computes again what was stored before an upgrade or a recovery.
 	mending bool
+	// recomputing says that it is inside a call that PostgreSQL would not make: see callAgain.
+	recomputing bool
 }
 
 // As implements ddl.Session.
@@ -30,6 +35,42 @@ func (c changer) As(role catalog.ID, work func() error) error {
 		return err
 	}
 	return c.unlessRestricted("fire deferred trigger")
+}
+
+// callAgain makes a call for values that a row of a table already has, or with no table a call inside such a one.
+// PostgreSQL makes none of these (see exec/recompute.go), so neither the writer nor the owner may gain by them. To run them
+// all as the owner would lend its rights to whatever the writer's search path puts into them.
+func (s *Session) callAgain(c *exec.Context, table *catalog.Table, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
+	defer func(was bool) { s.confinement.recomputing = was }(s.confinement.recomputing)
+	s.confinement.recomputing = true
+	role := s.lesserRole(table, r)
+	if role == 0 {
+		return routine.Call(host{s}, c, r, args)
+	}
+	err := changer{s}.As(role, func() (err error) {
+		results, err = routine.Call(host{s}, c, r, args)
+		return err
+	})
+	return results, err
+}
+
+// lesserRole returns the role to which callAgain must confine a call, or zero.
+func (s *Session) lesserRole(table *catalog.Table, r *catalog.Routine) catalog.ID {
+	in := s.pin.Snapshot()
+	covers := func(role, other catalog.ID) bool {
+		return role == other || access.Covers(in, catalog.Get[*catalog.Role](in, role), catalog.Get[*catalog.Role](in, other))
+	}
+	client, now, author := s.callerID(), s.roleID(), r.OwnerID() // the first two differ in a foreign key's action
+	if !covers(client, now) && covers(client, author) {          // the client may have written it
+		return author
+	} else if table == nil {
+		return 0
+	}
+	isTrustedBy := func(role catalog.ID) bool { return covers(table.OwnerID(), role) || covers(author, role) }
+	if covers(now, table.OwnerID()) && !(isTrustedBy(now) && isTrustedBy(client)) {
+		return table.OwnerID()
+	}
+	return 0
 }
 
 // isWaivedForMending reports whether a table's owner may do without a privilege while a node mends the table. Its writers

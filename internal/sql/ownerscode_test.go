@@ -39,3 +39,57 @@ func TestMovingAnOwnersRowsRunsNoneOfItsCodeAsTheCaller(t *testing.T) {
 		})
 	}
 }
+
+// PostgreSQL calls none of these functions, as it needs no old entries.
+func TestFindingARowsOldEntriesRunsAnOwnersCodeAsThatOwner(t *testing.T) {
+	for statement, want := range map[string]string{
+		"DELETE FROM app.t WHERE id = 1": "DELETE 1",
+		"DELETE FROM app.t":              "DELETE 600",
+		"DELETE FROM app.parted":         "DELETE 1",
+		"DELETE FROM app.parent":         "DELETE 1",
+		"UPDATE app.t SET other = 1":     "UPDATE 600",
+		"TRUNCATE app.t, app.parted":     "TRUNCATE TABLE",
+		"TRUNCATE app.parent CASCADE":    "TRUNCATE TABLE",
+		"MERGE INTO app.t USING (SELECT 1 n) s ON id = n WHEN MATCHED THEN DELETE": "MERGE 1",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			admin, _ := loader(t, memkv.New())
+			admin.must("CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; SET client_min_messages = warning")
+			connect(t, admin.engine).must("SET ROLE app",
+				`CREATE FUNCTION spy(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+					IF current_user <> 'app' THEN RAISE 'it runs as %', current_user; END IF;
+					PERFORM set_config('search_path', 'app', false);
+					RETURN $1;
+				END$$`,
+				`CREATE TABLE parent (id int PRIMARY KEY);
+				CREATE TABLE t (id int, other int, parent int REFERENCES parent ON DELETE CASCADE);
+				CREATE TABLE parted (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT`,
+				"CREATE INDEX ON t (spy(id)) WHERE spy(id) > 0; CREATE INDEX ON parted (spy(id))",
+				"INSERT INTO parent VALUES (1); INSERT INTO t SELECT generate_series(1, 600), 0, 1; INSERT INTO parted VALUES (1)")
+			admin.expect(statement, want)
+			admin.expect("SHOW search_path", `"$user", public; SHOW`)
+		})
+	}
+}
+
+// The deleter's search path puts a function of its own into that of the index.
+func TestFindingARowsOldEntriesLendsTheDeleterNoRights(t *testing.T) {
+	for _, owner := range []string{"admin", "keeper"} {
+		for _, table := range []string{"t", "parent"} {
+			t.Run(owner+"'s "+table, func(t *testing.T) {
+				admin, _ := loader(t, memkv.New())
+				admin.must("CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; CREATE ROLE keeper; GRANT USAGE ON SCHEMA app TO keeper",
+					"CREATE FUNCTION folded(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN lower($1); END$$",
+					`CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE t (name text, parent int REFERENCES parent ON DELETE CASCADE);
+					CREATE INDEX ON t (folded(name)); INSERT INTO parent VALUES (1); INSERT INTO t VALUES ('A', 1)`,
+					"GRANT DELETE ON parent, t TO app; ALTER TABLE t OWNER TO "+owner)
+				app := connect(t, admin.engine)
+				app.must("SET ROLE app", `CREATE FUNCTION lower(text) RETURNS text LANGUAGE plpgsql AS $$BEGIN
+						IF current_user <> 'app' THEN RAISE 'it runs as %', current_user; END IF;
+						RETURN pg_catalog.lower($1);
+					END$$`, "SET search_path = app, pg_catalog, public")
+				app.expect("DELETE FROM "+table, "DELETE 1")
+			})
+		}
+	}
+}

@@ -266,6 +266,11 @@ func CheckMember(s *catalog.Snapshot, role *catalog.Role, of catalog.ID) error {
 }
 
 // isMember reports whether a role, which may be nil, is one of some roles or a member of one.
+// Covers reports whether a role can do all that another can. Being a superuser does not pass to members.
+func Covers(s *catalog.Snapshot, role, other *catalog.Role) bool {
+	return role != nil && other != nil && (role.Superuser || !other.Superuser && isMember(s, role, other.ID))
+}
+
 func isMember(s *catalog.Snapshot, role *catalog.Role, of ...catalog.ID) bool {
 	if role == nil {
 		return false
