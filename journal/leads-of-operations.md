@@ -21,7 +21,7 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | `transaction_timeout` ends the copy. | Read | It is turned off. It has no test. |
 | A paused node keeps a transaction open at the source. | Read | It keeps no lock, but still holds back VACUUM. |
 | The feed drops RESTART IDENTITY. | Its test | Real, and fixed: LD10. |
-| An insert into a table with no columns stops a subscription. | A node and PostgreSQL 15 | **Real, and open:** OL11. Nothing is lost. |
+| An insert into a table with no columns stops a subscription. | A node and PostgreSQL 15 | Real, and fixed: OL11. |
 | The copy refuses a `bytea` of 34 MB. | The same | **It still does,** with `54000`. Nothing is lost. |
 | The copy refuses old rows that break a NOT VALID check. | The same | **It still does,** with `23514`. |
 | A table's owner lacks USAGE on its schema, or its own DELETE. | The same | **Each stopped the subscription,** with `42501`. |

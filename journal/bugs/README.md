@@ -31,7 +31,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TY1. After a restart, a subscriber that changes its publications is refused for good](5e2a1ea6/ty1-changed-publications-refuse-a-subscriber.md) (open)
 - [TY2. A subscription that is dropped after its table holds history for ever](5e2a1ea6/ty2-dropped-table-leaves-a-hold.md) (open)
 - [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back between a change of the subscription's publications and the next transaction.
-- [OL11. An insert into a table with no columns stops a subscription](5e2a1ea6/ol11-table-with-no-columns.md) (open)
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
@@ -281,6 +280,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [OL7. A login could ask for any role](5e2a1ea6/ol7-login-asks-for-any-role.md)
 - [OL8. Temporary tables still filled the audit log](5e2a1ea6/ol8-temporary-tables-fill-the-audit-log.md)
 - [OL9. The functions of slots left no audit entry](5e2a1ea6/ol9-slot-functions-are-not-audited.md)
+- [OL11. An insert into a table with no columns stopped a subscription](5e2a1ea6/ol11-table-with-no-columns.md)
 - [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md)
 - [OL10. A rewrite truncated a consumer that keeps deleted rows](5e2a1ea6/ol10-rewrite-truncates-kept-rows.md)
 - [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md)

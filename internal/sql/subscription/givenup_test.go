@@ -3,12 +3,10 @@ package subscription_test
 import (
 	"errors"
 	"io"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/lab/client"
 )
 
@@ -61,11 +59,12 @@ func TestATableWithNoColumnsIsFollowed(t *testing.T) {
 	p.both("CREATE TABLE t ()")
 	p.from.must("ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t DEFAULT VALUES; CREATE PUBLICATION p FOR ALL TABLES")
 	p.subscribe()
-	p.from.must("INSERT INTO t SELECT FROM generate_series(1, 3)")
-	p.to.await("SELECT last_error IS NOT NULL OR (SELECT count(*) FROM t) = 4 FROM regionfast.subscriptions")
-	var symptom error
-	if said := p.to.must("SELECT last_error FROM regionfast.subscriptions"); strings.Contains(said, "must have 8 bytes") {
-		symptom = errors.New(said)
+	for _, change := range []string{
+		"INSERT INTO t SELECT FROM generate_series(1, 3)",
+		"DELETE FROM t WHERE ctid IN (SELECT ctid FROM t LIMIT 2)",
+		"INSERT INTO t SELECT FROM generate_series(1, 5); DELETE FROM t; INSERT INTO t DEFAULT VALUES",
+	} {
+		p.from.must(change)
+		p.compare("(SELECT count(*) FROM t)")
 	}
-	knownbug.Expect(t, "OL11", symptom)
 }

@@ -186,9 +186,14 @@ func (m *merger) truncate(commit lsn, c change) error {
 
 // keyOf is empty if there is no row, or the table has no key.
 func (t *target) keyOf(values tuple) string {
+	if values == nil || t.key == nil {
+		return ""
+	} else if len(t.key) == 0 {
+		return "()"
+	}
 	var key []byte
-	for i := 0; i < len(t.key) && values != nil; i++ {
-		value := values[t.key[i]]
+	for _, i := range t.key {
+		value := values[i]
 		key = binary.AppendUvarint(append(key, value.DataType), uint64(len(value.Data)))
 		key = append(key, value.Data...)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -115,6 +116,17 @@ type change struct {
 
 type tuple = []*pglogrepl.TupleDataColumn
 
+// tupleOf is never nil, since that stands for no row. A table may have no columns.
+func tupleOf(data *pglogrepl.TupleData) tuple {
+	if data.Columns == nil {
+		return tuple{}
+	}
+	return data.Columns
+}
+
+// emptyInsertBytes is the length of an insert with no columns, which pglogrepl takes for one byte too short.
+const emptyInsertBytes = 8
+
 // receiver turns the slot's messages into transactions.
 type receiver struct {
 	*worker
@@ -217,6 +229,9 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 		return err
 	}
 	r.sent = record.ServerTime
+	if len(record.WALData) == emptyInsertBytes && record.WALData[0] == byte(pglogrepl.MessageTypeInsert) {
+		record.WALData = append(slices.Clip(record.WALData), 0)
+	}
 	message, err := pglogrepl.Parse(record.WALData)
 	if err != nil {
 		return err
@@ -232,9 +247,9 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 		r.relations[m.RelationID] = &relation{RelationMessage: m, root: r.roots[m.RelationID]}
 		return nil
 	case *pglogrepl.InsertMessage:
-		c = change{relation: r.relations[m.RelationID], new: m.Tuple.Columns}
+		c = change{relation: r.relations[m.RelationID], new: tupleOf(m.Tuple)}
 	case *pglogrepl.DeleteMessage:
-		c = change{relation: r.relations[m.RelationID], old: m.OldTuple.Columns}
+		c = change{relation: r.relations[m.RelationID], old: tupleOf(m.OldTuple)}
 	case *pglogrepl.UpdateMessage:
 		c = updateOf(r.relations[m.RelationID], m)
 	case *pglogrepl.TruncateMessage:
@@ -286,11 +301,11 @@ func (r *receiver) add(ctx context.Context, c change) error {
 // updateOf completes an update. The source sends the old row only if it must, and leaves large values that have not
 // changed out of the new one. The old one may have them: see identity.go.
 func updateOf(r *relation, m *pglogrepl.UpdateMessage) change {
-	c := change{relation: r, old: m.NewTuple.Columns, new: m.NewTuple.Columns, lacksOld: m.OldTuple == nil}
+	c := change{relation: r, old: tupleOf(m.NewTuple), new: tupleOf(m.NewTuple), lacksOld: m.OldTuple == nil}
 	if c.lacksOld {
 		return c
 	}
-	c.old = m.OldTuple.Columns
+	c.old = tupleOf(m.OldTuple)
 	for i, value := range c.new {
 		if isUnchanged(value) && c.old[i].DataType == pglogrepl.TupleDataTypeText {
 			c.new[i] = c.old[i]

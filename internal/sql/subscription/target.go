@@ -69,7 +69,8 @@ func newTarget(scope catalog.Scope, table *catalog.Table, r *relation) (_ *targe
 		return nil, err
 	}
 	key := keyColumns(scope, table)
-	var indexed, whole []int
+	var indexed []int
+	whole := []int{} // which is a key even if there are no columns
 	for i, c := range t.columns {
 		whole = append(whole, i)
 		if r.identifies(i) && slices.Contains(key, c.Name) {

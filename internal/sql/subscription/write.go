@@ -28,6 +28,10 @@ func (t *target) write(shape string, rows []*netChange, careful bool) Statement 
 	switch {
 	case shape == shapeInsert:
 		sql = b.insert()
+	case len(t.columns) == 0: // its rows are all alike, and an update changes nothing
+		if shape == shapeDelete {
+			sql = fmt.Sprintf("DELETE FROM %[1]s WHERE ctid IN (SELECT ctid FROM %[1]s LIMIT %[2]d)", t.name().quoted(), len(rows))
+		}
 	case !t.unique:
 		sql = b.changeByValue(shape == shapeDelete, careful)
 	case shape == shapeDelete:
