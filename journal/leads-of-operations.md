@@ -22,9 +22,9 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | A paused node keeps a transaction open at the source. | Read | It keeps no lock, but still holds back VACUUM. |
 | The feed drops RESTART IDENTITY. | Its test | Real, and fixed: LD10. |
 | An insert into a table with no columns stops a subscription. | A node and PostgreSQL 15 | Real, and fixed: OL11. |
-| The copy refuses a `bytea` of 34 MB. | The same | **It still does,** with `54000`. Nothing is lost. |
-| The copy refuses old rows that break a NOT VALID check. | The same | **It still does,** with `23514`. |
-| A table's owner lacks USAGE on its schema, or its own DELETE. | The same | **Each stopped the subscription,** with `42501`. |
+| The copy refuses a `bytea` of 34 MB. | The same | Real, and fixed: OL13. |
+| The copy refuses old rows that break a NOT VALID check. | A node, and subscribers of PostgreSQL 15 and 18 | No bug: all three stop with `23514`. |
+| A table's owner lacks USAGE on its schema, or its own DELETE. | The same | Each stops it with `42501`, and stops PostgreSQL 18 too. 15 goes on, but the manual promises the rule of 16. |
 | A LATIN1 listener gets `?` for a character that it lacks. | A node | Real, and fixed: SL17. |
 | A slot keeps a fork, and refuses a sound consumer. | An independent test | It found a case of that: TT2. |
 | A commit amid a subscription's parts has another LSN in another feed. | Read | It does, since one feed joins all of that time. No change is missing. |

@@ -87,6 +87,9 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	in := &copyInput{s: s, table: n.Relation.Relname, fields: fields, data: at.copied}
 	defer in.demand(0, 0)
 	in.reader = copyio.NewReader(in.data, options, names)
+	if s.subscriber != nil { // it cannot choose a shorter form, and the text of a bytea is twice as long as the value
+		in.reader.MaxRow += types.MaxValueBytes
+	}
 	in.progress = monitor.Progress{Command: monitor.CopyFrom, Table: p.Named[0].ID}
 	s.showProgress(new(in.progress))
 	switch route, err := in.route(p); {
@@ -230,7 +233,9 @@ func (in *copyInput) parseField(field *types.Field, data []byte) (err error) {
 	}
 	v, err := in.s.decode(field.Type, data, binary)
 	in.values = append(in.values, v)
-	if err != nil && !binary && !utf8.Valid(data) {
+	if err == nil && len(data) > types.MaxValueBytes && v.Size() > types.MaxValueBytes {
+		return types.ErrTooLarge()
+	} else if err != nil && !binary && !utf8.Valid(data) {
 		return sqlerr.From(types.CheckText(string(data))).
 			WithHint("If the file is not in UTF-8, name its encoding, as in (ENCODING 'WIN1252').")
 	}
