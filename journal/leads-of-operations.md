@@ -73,4 +73,4 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | MN3, MN4: a change that ends in `40003`, and other commands at a start. | Read | The same fixes cover them. |
 | MN1: other users of `Pin.Locked`. | Read | None decides about a right. |
 | A transaction reads through a view that was narrowed or dropped. | A node | The first got `40001`. The second read its snapshot, and no newer row. PostgreSQL would have made the DROP wait. |
-| A failed `set_home` is audited as a success. | Not tried | |
+| A failed `set_home` is audited as a success, and a restore not at all. | Their tests | Real, and fixed: OL14. |

@@ -27,9 +27,12 @@ func (e *Engine) Audit(entry audit.Entry) {
 	}
 }
 
-// FlushAuditLog is for a node that is about to stop. It waits only briefly, as the cluster may have no majority.
+// AuditFlushTimeout is short, as the cluster may have no majority.
+const AuditFlushTimeout = 3 * time.Second
+
+// FlushAuditLog is for a node that is about to stop.
 func (e *Engine) FlushAuditLog(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), AuditFlushTimeout)
 	defer cancel()
 	e.auditQueue.Flush(ctx, e.stamp)
 }
@@ -56,6 +59,14 @@ func (e *Engine) AuditCommand(entry audit.Entry) {
 	if len(e.early.entries) < maxEarlyEntries {
 		e.early.entries = append(e.early.entries, e.stamp(entry))
 	}
+}
+
+// AuditRestore is AuditCommand for the end of a restore. Only the restored catalog can say that the log is on.
+func (e *Engine) AuditRestore(ctx context.Context, entry audit.Entry) {
+	if _, err := e.catalog.Reload(ctx); err != nil {
+		e.auditQueue.Print(&entry)
+	}
+	e.AuditCommand(entry)
 }
 
 // auditEarlyCommands follows the first reading of the catalog.
@@ -230,6 +241,16 @@ func (s *Session) auditAside(kind audit.Kind, command, detail string) {
 	if s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
 		s.engine.auditQueue.Add(s.auditEntry(kind, command, detail))
 	}
+}
+
+// auditOperation logs an operator's work before it begins, and again if it fails.
+func (s *Session) auditOperation(command, detail string, work func() error) error {
+	s.auditAside(audit.Operator, command, detail)
+	err := work()
+	if err != nil {
+		s.auditAside(audit.Operator, command, detail+" failed: "+err.Error())
+	}
+	return err
 }
 
 // auditDenial logs that a step was refused for want of a privilege, perhaps before its statement began to run.

@@ -64,3 +64,14 @@ func TestACommandBeforeTheCatalogIsReadIsAudited(t *testing.T) {
 	}
 	c.expect(query, "backup; recover; SELECT 2")
 }
+
+func TestAnOperatorsFunctionThatFailsSaysSoInTheAuditLog(t *testing.T) {
+	c, _ := open(t, auditOn, "CREATE TABLE t (id int PRIMARY KEY)")
+	go c.engine.auditQueue.Run(t.Context(), c.engine.stamp)
+	c.expect("SELECT regionfast.set_home('t', 0, 10, 'mars')", "ERROR 22023")
+	c.ask("SELECT pg_replication_slot_advance('x', '0/1')")
+	c.ask("SELECT pg_drop_replication_slot('x')")
+	c.engine.auditQueue.Flush(t.Context(), c.engine.stamp)
+	c.expect("SELECT DISTINCT command FROM regionfast.audit_log WHERE detail LIKE '% failed: %' ORDER BY 1",
+		"pg_drop_replication_slot; pg_replication_slot_advance; set_home; SELECT 3")
+}

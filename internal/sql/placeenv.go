@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/monitor"
@@ -20,15 +19,18 @@ func (s *Session) Placer() *placing.Placer { return &s.placer }
 // placeEnv is the session as its placer sees it. It implements placing.Env.
 type placeEnv struct{ s *Session }
 
-func (e placeEnv) Context() context.Context     { return e.s.env.Context }
-func (e placeEnv) Scope() catalog.Scope         { return e.s.Scope() }
-func (e placeEnv) Role() *catalog.Role          { return e.s.role() }
-func (e placeEnv) FreshCatalog() error          { return e.s.freshCatalog() }
-func (e placeEnv) ReadOnly() bool               { return e.s.txn.readOnly }
-func (e placeEnv) Optimistic() bool             { return e.s.Optimistic() }
-func (e placeEnv) Changer() ddl.Session         { return changer{e.s} }
-func (e placeEnv) Notice(notice *sqlerr.Error)  { e.s.Notice(notice) }
-func (e placeEnv) Audit(command, detail string) { e.s.auditAside(audit.Operator, command, detail) }
+func (e placeEnv) Context() context.Context    { return e.s.env.Context }
+func (e placeEnv) Scope() catalog.Scope        { return e.s.Scope() }
+func (e placeEnv) Role() *catalog.Role         { return e.s.role() }
+func (e placeEnv) FreshCatalog() error         { return e.s.freshCatalog() }
+func (e placeEnv) ReadOnly() bool              { return e.s.txn.readOnly }
+func (e placeEnv) Optimistic() bool            { return e.s.Optimistic() }
+func (e placeEnv) Changer() ddl.Session        { return changer{e.s} }
+func (e placeEnv) Notice(notice *sqlerr.Error) { e.s.Notice(notice) }
+
+func (e placeEnv) Audited(command, detail string, work func() error) error {
+	return e.s.auditOperation(command, detail, work)
+}
 
 // ratesTimeout is how long regionfast.ranges waits for a node that seems live. It allows for a new connection.
 const ratesTimeout = time.Second

@@ -59,17 +59,15 @@ func (s *Session) runReplicationCommand(c *feed.Command) (err error) {
 	if err := s.permitSlots(); err != nil {
 		return err
 	}
-	if c.Slot != "" {
-		s.auditAside(audit.Operator, c.Name, c.Slot)
-	}
 	switch c.Name {
 	case feed.IdentifySystem:
 		err = s.identifySystem()
 	case feed.CreateSlot:
-		err = s.createSlotCommand(c)
+		err = s.auditOperation(c.Name, c.Slot, func() error { return s.createSlotCommand(c) })
 	case feed.DropSlot:
-		err = s.engine.feeds().DropSlot(s.ctx, c.Slot, s.id, c.Wait)
+		err = s.auditOperation(c.Name, c.Slot, func() error { return s.engine.feeds().DropSlot(s.ctx, c.Slot, s.id, c.Wait) })
 	case feed.StartReplication:
+		s.auditAside(audit.Operator, c.Name, c.Slot) // to hang up is the usual way to end it, and no failure
 		err = s.streamChanges(c)
 	}
 	if err == nil {

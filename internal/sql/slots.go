@@ -4,7 +4,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
-	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/feed"
@@ -38,8 +37,11 @@ func slotFunction(
 		if err := s.permitSlots(); err != nil {
 			return nil, err
 		}
-		s.auditAside(audit.Operator, name, args[0].Str())
-		slot, err := act(s, args)
+		var slot *feed.Slot
+		err := s.auditOperation(name, args[0].Str(), func() (err error) {
+			slot, err = act(s, args)
+			return err
+		})
 		return func() (row []types.Value, _ error) {
 			if slot != nil {
 				row = []types.Value{types.NewString(slot.Name), lsnValue(slot.Confirmed)}
@@ -63,8 +65,9 @@ func init() {
 		if err := s.permitSlots(); err != nil {
 			return void, err
 		}
-		s.auditAside(audit.Operator, "pg_drop_replication_slot", args[0].Str())
-		return void, s.engine.feeds().DropSlot(s.env.Context, args[0].Str(), s.id, false)
+		return void, s.auditOperation("pg_drop_replication_slot", args[0].Str(), func() error {
+			return s.engine.feeds().DropSlot(s.env.Context, args[0].Str(), s.id, false)
+		})
 	}
 	difference := func(_ *Session, args []types.Value) (types.Value, error) {
 		return types.NewNumeric(decimal.FromInt(args[0].Int() - args[1].Int())), nil

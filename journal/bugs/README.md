@@ -282,6 +282,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [OL9. The functions of slots left no audit entry](5e2a1ea6/ol9-slot-functions-are-not-audited.md)
 - [OL11. An insert into a table with no columns stopped a subscription](5e2a1ea6/ol11-table-with-no-columns.md)
 - [OL13. The first copy refused a `bytea` of over 32 MiB](5e2a1ea6/ol13-copy-refuses-a-large-bytea.md)
+- [OL14. The audit log lacked a restore, and the failures of operators' functions](5e2a1ea6/ol14-audit-log-lacks-restores-and-failures.md)
 - [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md)
 - [OL10. A rewrite truncated a consumer that keeps deleted rows](5e2a1ea6/ol10-rewrite-truncates-kept-rows.md)
 - [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md)

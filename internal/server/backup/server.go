@@ -63,6 +63,13 @@ func CommandOf(body []byte) string {
 	return ""
 }
 
+// EndsRestore reports whether a request and its reply have finished the restore of a cluster.
+func EndsRestore(request, reply []byte) bool {
+	first, _ := binary.Uvarint(request)
+	var answer message
+	return op(first) == opFinish && codec.Decode(reply, &answer) == nil && answer.problem == ""
+}
+
 // Answer is a transport.Answerer, for an operator only.
 func (s *Server) Answer(ctx context.Context, body []byte) []byte {
 	var request message

@@ -36,7 +36,14 @@ func (n *node) obeyAudited(
 			if command := backup.CommandOf(request); command != "" {
 				n.auditCommand(ctx, caller, audit.Operator, command, "")
 			}
-			return answer(during, request)
+			reply := answer(during, request)
+			if m := n.member.Load(); m != nil && backup.EndsRestore(request, reply) {
+				const patience = 5 * time.Second // the command waits for its reply
+				during, cancel := context.WithTimeout(during, patience)
+				defer cancel()
+				m.engine.AuditRestore(during, commandEntry(ctx, caller, audit.Operator, "restore", "finished"))
+			}
+			return reply
 		}), err
 	}
 	detail := string(request)

@@ -75,6 +75,7 @@ func TestTheAuditLogShowsWhoDidWhat(t *testing.T) {
 	_, err = chainOf(t, place, 0).Restore(ctx, restored.backups(), backup.Options{Workers: 3})
 	ok(t, err)
 	restored.awaitValue("SELECT count(*) FROM regionfast.audit_log WHERE kind = 'write'", "4")
+	restored.awaitValue(auditQuery("role_name, command", "kind = 'operator' AND detail = 'finished'"), "admin|restore")
 }
 
 // Such transactions run several times, and on another node.

@@ -170,20 +170,23 @@ func addSplit(keys *[]base.Key, key base.Key) error {
 // Apply does what a statement has asked for, in one call of each kind.
 func (p *Placer) Apply() (err error) {
 	asked := p.asked
-	cluster := p.cluster
 	p.asked = requests{}
-	if asked.splits != nil {
-		slices.Sort(asked.splits)
-		err = cluster.Split(p.env.Context(), slices.Compact(asked.splits))
-	}
-	if asked.unsplits != nil && err == nil {
-		err = cluster.Unpin(p.env.Context(), asked.unsplits)
-	}
-	if err == nil && (asked.splits != nil || asked.unsplits != nil) {
-		p.env.Audit("split or unsplit", "")
+	if asked.splits != nil || asked.unsplits != nil {
+		err = p.env.Audited("split or unsplit", "", func() error { return p.cut(asked) })
 	}
 	if asked.regroupings != nil && err == nil {
 		err = p.regroup(asked.regroupings)
+	}
+	return err
+}
+
+func (p *Placer) cut(asked requests) (err error) {
+	if asked.splits != nil {
+		slices.Sort(asked.splits)
+		err = p.cluster.Split(p.env.Context(), slices.Compact(asked.splits))
+	}
+	if asked.unsplits != nil && err == nil {
+		err = p.cluster.Unpin(p.env.Context(), asked.unsplits)
 	}
 	return err
 }
@@ -198,11 +201,12 @@ func (p *Placer) setHome(table *catalog.Table, index *catalog.Index, keys []base
 	} else if args[3].Str() == "" {
 		return kv.ErrUnknownRegion
 	}
-	p.env.Audit("set_home", table.Name+" in "+args[3].Str())
-	if index == table.Primary {
-		return p.setHomeOfRows(table, span, args[3].Str())
-	}
-	return p.cluster.SetHome(p.env.Context(), span, args[3].Str())
+	return p.env.Audited("set_home", table.Name+" in "+args[3].Str(), func() error {
+		if index == table.Primary {
+			return p.setHomeOfRows(table, span, args[3].Str())
+		}
+		return p.cluster.SetHome(p.env.Context(), span, args[3].Str())
+	})
 }
 
 func nodeRows(env *types.Env, emit func([]types.Value) error) error {

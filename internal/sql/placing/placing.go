@@ -41,8 +41,8 @@ type Env interface {
 	Changer() ddl.Session
 
 	Notice(*sqlerr.Error)
-	// Audit logs an operator's action, whether or not the transaction commits.
-	Audit(command, detail string)
+	// Audited logs an operator's work and any failure of it, whether or not the transaction commits.
+	Audited(command, detail string, work func() error) error
 }
 
 // Placer serves one session.
