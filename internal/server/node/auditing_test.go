@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionfast/internal/server/admin"
+	"regionfast/internal/sql"
 )
 
 func auditedNode(t *testing.T) *testNode {
@@ -114,12 +116,22 @@ func TestANodeThatStopsWritesItsQueuedAuditEntries(t *testing.T) {
 	t.Parallel()
 	n := auditedNode(t)
 	const tries = 100
-	for range tries {
-		_, err := pgconn.Connect(t.Context(), "postgres://nobody@"+n.SQL+"/regionfast?sslmode=disable")
-		fails(t, err, "nobody")
+	for rounds := 0; ; {
+		for range tries {
+			_, err := pgconn.Connect(t.Context(), "postgres://nobody@"+n.SQL+"/regionfast?sslmode=disable")
+			fails(t, err, "nobody")
+		}
+		began := time.Now()
+		n.stop()
+		mayHaveGivenUp := time.Since(began) >= sql.AuditFlushTimeout // as it must, on a machine that is slow enough
+		n.start().awaitReady()
+		got := n.value(`SELECT sum(CASE kind WHEN 'lost' THEN split_part(detail, ' ', 1)::int WHEN 'login refused' THEN 1 END)::int
+			FROM regionfast.audit_log`)
+		if got == fmt.Sprint(tries) {
+			return
+		} else if rounds++; !mayHaveGivenUp || rounds == 5 {
+			t.Fatalf("the log has %s of %d refusals", got, tries)
+		}
+		n.run("DELETE FROM regionfast.audit_log")
 	}
-	n.stop()
-	n.start().awaitReady()
-	n.expect(`SELECT sum(CASE kind WHEN 'lost' THEN split_part(detail, ' ', 1)::int WHEN 'login refused' THEN 1 END)::int
-		FROM regionfast.audit_log`, fmt.Sprint(tries))
 }
