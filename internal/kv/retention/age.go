@@ -74,14 +74,19 @@ func (a ages) after(elapsed time.Duration, now base.Timestamp) (later ages) {
 // A Stopwatch measures real time for the cluster. One node runs it now and then, and it does no harm if several do.
 type Stopwatch struct {
 	Monotonic func() time.Duration
+	// IsAnyRangeOut, if not nil, reports an outage that the laps' own commits would not meet.
+	IsAnyRangeOut func() bool
 
 	wrote   base.Timestamp // the newest in the list that it last committed
 	wroteBy time.Duration
 }
 
 // Lap adds the time since the last Lap to every age, unless somebody else has written them since, or a lap
-// has been missed.
+// has been missed. In an outage it is missed.
 func (s *Stopwatch) Lap(ctx context.Context, db kv.DB) error {
+	if s.IsAnyRangeOut != nil && s.IsAnyRangeOut() {
+		return nil
+	}
 	elapsed := s.Monotonic() - s.wroteBy
 	var now base.Timestamp
 	err := kv.Update(ctx, db, func(txn kv.Txn) error {

@@ -80,7 +80,10 @@ func (m *member) keepHouse(ctx context.Context) {
 // comes ten times in a retention. Their ages are measured even while they are kept for ever, as that may change.
 func (m *member) expireKeys(ctx context.Context) {
 	var last time.Time
-	stopwatch := retention.Stopwatch{Monotonic: clock.Monotonic}
+	stopwatch := retention.Stopwatch{
+		Monotonic:     clock.Monotonic,
+		IsAnyRangeOut: func() bool { return m.report().Ranges.Unavailable > 0 },
+	}
 	for sleep(ctx, retention.LapEvery) {
 		if m.core.LeadsFirstRange() {
 			_ = stopwatch.Lap(ctx, m.core.DB()) // a failure only makes keys last longer

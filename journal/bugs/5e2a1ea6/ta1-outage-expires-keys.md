@@ -26,5 +26,7 @@ the measuring node restarts or changes.
 
 **Fix.** A lap that comes over 90 s after the last one adds nothing. Laps are a minute apart, and each is a commit.
 
-**Cost.** Keys last longer by each lap that is missed. Only an outage of the first range is seen, so one of other ranges
-alone still counts.
+From reading, that saw only an outage of the first range, although a retry needs the ranges of its key and its accounts too. So no lap is
+taken while `regionfast status` would call any range unavailable. `TestAnOutageOfOtherRangesAgesNothing` tests that rule, and not the node's report.
+
+**Cost.** Keys last longer by each lap that is missed. None expires while any range stays unavailable.
