@@ -32,3 +32,4 @@ Before the third run the worker was made to take fewer keys at once after a conf
 
 **What is left.** Writers wait while the parts are applied, and for a minute if only the source falls silent. A backup still fails after two minutes.
 Schema changes, scans of over 16 MiB of the parts outside READ ONLY, and sequences that they have restarted wait for the undoing.
+`TestAWriterOfAnotherRowDoesNotWaitForASubscriptionsParts` is expected to fail.
