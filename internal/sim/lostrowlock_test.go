@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -13,25 +14,49 @@ func countingOnLocks(s *session) error {
 	return nil
 }
 
+func sharingAll(keys ...base.Key) statement {
+	return func(s *session) error {
+		_, err := s.txn.Share(s.ctx, keys, kv.Wait)
+		return err
+	}
+}
+
 func TestAHolderThatWritesNothingIsToldThatItsRowHasChanged(t *testing.T) {
 	lock := doing(kv.Op{Kind: kv.Lock, Key: "a0", Wait: kv.Wait})
+	share, shareKey, lockKey := sharingAll("a0"), sharingAll(base.KeyLock("a0")), doing(kv.Op{Kind: kv.Lock, Key: base.KeyLock("a0")})
+	remove := func(s *session) error {
+		s.put("a0", nil)
+		return nil
+	}
 	for _, test := range []struct {
 		name  string
+		held  statement
 		kills bool
 		other []statement
 		want  error
 	}{
-		{"lost and changed", true, []statement{lock, crediting("a0")}, kv.ErrConflict},
-		{"lost and taken", true, []statement{lock, pausing(8 * second)}, kv.ErrConflict},
-		{"lost and untouched", true, []statement{crediting("a1")}, nil},
-		{"kept and waited for", false, []statement{lock, crediting("a0")}, nil},
+		{"lost and changed", lock, true, []statement{lock, crediting("a0")}, kv.ErrConflict},
+		{"lost and taken", lock, true, []statement{lock, pausing(8 * second)}, kv.ErrConflict},
+		{"lost and untouched", lock, true, []statement{crediting("a1")}, nil},
+		{"kept and waited for", lock, false, []statement{lock, crediting("a0")}, nil},
+
+		{"share lost and changed", share, true, []statement{crediting("a0")}, kv.ErrConflict},
+		{"share lost and deleted", share, true, []statement{lock, remove}, kv.ErrConflict},
+		{"share lost and taken", share, true, []statement{lock, pausing(8 * second)}, kv.ErrConflict},
+		{"share lost and shared", share, true, []statement{share, pausing(8 * second)}, nil},
+		{"share kept and waited for", share, false, []statement{lock, crediting("a0")}, nil},
+		{"share kept from an addition", share, false, []statement{crediting("a0")}, nil},
+
+		{"key lost and deleted", shareKey, true, []statement{lock, lockKey, remove}, kv.ErrConflict},
+		{"key lost and changed", shareKey, true, []statement{crediting("a0")}, nil},
+		{"key kept and waited for", shareKey, false, []statement{lock, lockKey, remove}, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runScenario(t, idle, func(c *cluster) {
 				c.mustCommit(setting(10, "a0", "a1"))
 				leaseholder := c.pin(world.USWest)
 				holder := c.send(c.in(world.USEast)[0], &order{
-					prompt: true, limited: true, statements: []statement{lock, pausing(8 * second), countingOnLocks},
+					prompt: true, limited: true, statements: []statement{test.held, pausing(8 * second), countingOnLocks},
 				})
 				c.pass(second)
 				if test.kills {

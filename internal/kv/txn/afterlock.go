@@ -93,26 +93,6 @@ func (t *Txn) commitWithoutWrites(ctx context.Context) error {
 	return t.c.leavePlaces(ctx, t.placesToLeave())
 }
 
-// confirmLocks asks again for the exclusive locks that a client counts on. It fails if another transaction has one of
-// them, or has changed its row. Unlike a recheck, that needs no old version, however long the locks have been held.
-func (t *Txn) confirmLocks(ctx context.Context) error {
-	if queueing := t.options.Queueing; queueing == nil || !queueing.CountsOnLocks {
-		return nil
-	}
-	var locked []*buffer.Entry
-	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
-		if e.LockedAt != 0 {
-			locked = append(locked, e)
-		}
-		return true
-	})
-	taken, err := t.lock(ctx, locked, kv.NoWait)
-	if len(taken) > 0 {
-		return errLockLost
-	}
-	return err
-}
-
 // placesToLeave returns the place keys of the rows under whose real locks the transaction has drawn.
 func (t *Txn) placesToLeave() (keys []base.Key) {
 	for _, row := range slices.Concat(t.claims.rows[:t.claims.drawnUnder()], t.shares.drawnUnder) {

@@ -38,6 +38,14 @@ type shares struct {
 
 	drawnUnder []*buffer.Entry
 	draws      []draw // the latest from each sequence; its claims count drawnUnder
+
+	granted []grant // for confirmLocks
+}
+
+// grant is a shared lock of a table's row, or of that row's key.
+type grant struct {
+	lock *buffer.Entry
+	at   base.Timestamp // while a row's lock lasts, the row has no later version
 }
 
 // Share is as in kv.Txn.
@@ -69,6 +77,9 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	var kept []*buffer.Entry
 	for len(entries) > 0 {
 		refused, err := t.hold(ctx, entries, changes, policy)
+		if err == nil && policy != kv.Wait {
+			err = t.outwaitChanges(ctx, entries, changes)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -82,6 +93,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 				kept = append(kept, t.buf.Entry(rowKey))
 			case changes[e].granted:
 				t.shares.add(e)
+				t.shares.noteGrant(e, changes[e].holds.until)
 			case !refused[e]: // it has been deleted
 			case policy == kv.SkipLocked:
 				skipped[e.Key] = true
@@ -104,6 +116,17 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	return skipped, nil
 }
 
+// outwaitChanges follows a request that has not waited. That is granted although a change may be committing, since a hot row
+// always has one. The lock keeps later changes out, so it is now soon known what the row is to stay as.
+func (t *Txn) outwaitChanges(ctx context.Context, asked []*buffer.Entry, changes map[*buffer.Entry]*pendingDelta) error {
+	rows := slices.DeleteFunc(slices.Clone(asked), func(e *buffer.Entry) bool {
+		_, isKeyLock := base.RowOfKeyLock(e.Key)
+		return !changes[e].granted || isKeyLock || e.Key < kv.FirstTableKey
+	})
+	_, err := t.hold(ctx, rows, changes, kv.Wait)
+	return err
+}
+
 // latestChange follows the sharing of some rows' keys. It returns when the last of those rows was deleted or written, since
 // whoever had a key's lock before leaves no other trace.
 //
@@ -121,6 +144,9 @@ func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed b
 	for _, e := range rows {
 		if p := exist[e]; anyCounts || !p.granted {
 			changed = max(changed, p.holds.from)
+		}
+		if exist[e].granted {
+			t.shares.noteGrant(t.buf.Entry(base.KeyLock(e.Key)), 0)
 		}
 	}
 	return changed, err
@@ -191,6 +217,12 @@ func (s *shares) add(e *buffer.Entry) {
 	e.Shared = true
 	s.sinceDraw = append(s.sinceDraw, e)
 	s.unheld = true
+}
+
+func (s *shares) noteGrant(lock *buffer.Entry, at base.Timestamp) {
+	if lock.Key >= kv.FirstTableKey { // a gate is shared only for the sake of writes
+		s.granted = append(s.granted, grant{lock, at})
+	}
 }
 
 // holdShares comes before a draw. A value that was reserved before a lock was granted may be below one that the row's

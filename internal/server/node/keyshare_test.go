@@ -71,3 +71,18 @@ func TestAWorkerClaimsTheRowAfterASharedKeyAndStopsNoPayment(t *testing.T) {
 	sharer.ends("COMMIT", "")
 	n.openSession("SET lock_timeout = '20s'").ends("UPDATE rows SET v = v + 1 WHERE id = 1", "")
 }
+
+// Such a lock is granted while additions are still committing.
+func TestARowStaysAsASharerThatDoesNotWaitHasSeenIt(t *testing.T) {
+	n := nodeWithRows(t)
+	sharer, reader := n.openSession(), n.openSession()
+	defer keepRunning(t, []*testNode{n}, "UPDATE rows SET v = v + 1 WHERE id = 1")()
+	for range 100 {
+		sharer.ends("BEGIN", "")
+		seen := sharer.integer("SELECT coalesce((SELECT v FROM rows WHERE id = 1 FOR SHARE SKIP LOCKED), 0)")
+		if newest := reader.integer("SELECT v FROM rows WHERE id = 1"); seen != 0 && newest != seen {
+			t.Errorf("a shared row has gone from %d to %d", seen, newest)
+		}
+		sharer.ends("COMMIT", "")
+	}
+}
