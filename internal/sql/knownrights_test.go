@@ -41,3 +41,20 @@ func TestARebuildHasAZoneThatOnlyASessionHasSet(t *testing.T) {
 	c.must("SET TimeZone = 'America/New_York'")
 	c.expectKnownAnswer("N11", "INSERT INTO fees VALUES (2, '2026-01-02 03:00Z')", "ERROR 23505 daily", "INSERT 0 1")
 }
+
+func TestARebuildKeepsTheBuiltInZoneOfItsWriters(t *testing.T) {
+	for _, later := range []string{
+		"ALTER ROLE admin SET TimeZone = 'Asia/Tokyo'",
+		"ALTER ROLE admin SET TimeZone = 'Asia/Tokyo'; ALTER ROLE app SET DateStyle = 'ISO, DMY'",
+		"ALTER DATABASE regionfast SET TimeZone = 'Asia/Tokyo'",
+	} {
+		_, db := open(t, "CREATE ROLE app LOGIN",
+			"CREATE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END'",
+			"CREATE TABLE fees (id int PRIMARY KEY, at timestamptz); CREATE UNIQUE INDEX daily ON fees (day_of(at))",
+			"INSERT INTO fees VALUES (1, '2026-01-01 20:00Z')", later)
+		c := upgraded(t, db, unnumbered)
+		c.settle()
+		c.must("SET TimeZone = 'UTC'")
+		c.expect("INSERT INTO fees VALUES (2, '2026-01-01 21:00Z')", "ERROR 23505 daily")
+	}
+}

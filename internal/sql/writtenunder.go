@@ -2,7 +2,6 @@ package sql
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"regionfast/internal/kv"
@@ -17,24 +16,54 @@ import (
 // the stored entries bear it out. It never takes a search path, which would run that role's code as the owner.
 
 const (
-	// maxTimeStyles is how many roles' different settings are tried.
-	maxTimeStyles = 8
+	// maxTimeStyles is how many are tried: the rebuild's own, the built-in one, and two for each of eight roles.
+	maxTimeStyles = 18
 	// comparedRows is how many of the first rows of a table are compared with their entries.
 	comparedRows = 1000
 )
 
-// timeStyles returns the distinct ways in which the roles that can log in read and write times by default.
-func timeStyles(in *catalog.Snapshot, database catalog.ID) (styles []map[string]string) {
+// timeStyle has a value for each of timeSettings, or "" where it leaves that alone.
+type timeStyle [len(timeSettings)]string
+
+var timeSettings = [...]string{"timezone", "datestyle", "intervalstyle"}
+
+func timeStyleOf(values settings.Values) (style timeStyle) {
+	for i, name := range timeSettings {
+		style[i], _ = values.Get(name)
+	}
+	return style
+}
+
+func (style timeStyle) over(values settings.Values) settings.Values {
+	for i, value := range style {
+		if value != "" {
+			_ = values.Set(timeSettings[i], value) // it was checked when it was given
+		}
+	}
+	return values
+}
+
+// timeStyles returns the distinct ways in which the rows may have been written, beginning with that of some settings.
+// One is the built-in way, since any default may be newer than the rows. The others come from the roles that can log in,
+// whose sessions may also have set what the index's maker did.
+func timeStyles(in *catalog.Snapshot, database catalog.ID, own settings.Values) (styles []timeStyle) {
+	add := func(values settings.Values) {
+		if style := timeStyleOf(values); !slices.Contains(styles, style) && len(styles) < maxTimeStyles {
+			styles = append(styles, style)
+		}
+	}
+	add(own)
+	add(settings.Defaults())
 	for _, role := range catalog.All[*catalog.Role](in) {
-		style := map[string]string{}
+		var defaults timeStyle
 		for _, setting := range access.Settings(in, role.ID, database) {
-			if name := settings.Fold(setting.Name); name == "timezone" || name == "datestyle" || name == "intervalstyle" {
-				style[name] = setting.Value
+			if i := slices.Index(timeSettings[:], settings.Fold(setting.Name)); i >= 0 {
+				defaults[i] = setting.Value
 			}
 		}
-		known := slices.ContainsFunc(styles, func(other map[string]string) bool { return maps.Equal(style, other) })
-		if role.Login && len(style) > 0 && !known && len(styles) < maxTimeStyles {
-			styles = append(styles, style)
+		if role.Login {
+			add(defaults.over(own))
+			add(defaults.over(settings.Defaults()))
 		}
 	}
 	return styles
@@ -43,16 +72,13 @@ func timeStyles(in *catalog.Snapshot, database catalog.ID) (styles []map[string]
 // adoptTimeStyle gives a session that is about to rebuild an index the style that explains most of its entries.
 func (s *Session) adoptTimeStyle(t *catalog.Table, index *catalog.Index) error {
 	in := s.pin.Committed()
-	styles := timeStyles(in, catalog.Get[*catalog.Schema](in, t.Parent).Parent)
-	if len(styles) == 0 {
+	styles := timeStyles(in, catalog.Get[*catalog.Schema](in, t.Parent).Parent, s.initial)
+	if len(styles) == 1 {
 		return nil
 	}
 	best, most := s.initial, -1
-	for _, style := range slices.Insert(styles, 0, nil) { // its own wins a tie
-		under := s.initial
-		for name, value := range style {
-			_ = under.Set(name, value) // it was checked when it was given
-		}
+	for _, style := range styles { // its own wins a tie
+		under := style.over(s.initial)
 		s.restoreSettings(settingsOf(under))
 		count, err := kv.View(s.engine.config.DB, func(txn kv.Txn) (int, error) { return s.countExplained(txn, t, index) })
 		if err != nil {
