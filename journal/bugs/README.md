@@ -34,6 +34,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
+- [TY6. A deleted member still passes a policy if the table of members is partitioned](5e2a1ea6/ty6-partitioned-members-still-read.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) (open)
@@ -62,6 +63,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose links lose messages for part of every second can keep its leases for too long. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
+- [TY5. A statement that locks a large row over a very slow link does not end](5e2a1ea6/ty5-locked-read-on-a-slow-link-never-ends.md) (open)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
