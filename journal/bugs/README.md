@@ -11,8 +11,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
   So does a running snapshot from before the growth, whatever its `--join`.
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
-- [TW2. A founder sets the only copy of its rows aside, and says to delete it](5e2a1ea6/tw2-only-copy-is-set-aside.md) (open).
-  It comes from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md).
+- [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
+  It still does if it is restarted first, and the others have not been given every range.
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md) (open). Restart that node.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
@@ -134,7 +134,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [SL13. `json_populate_record` widened a record that shared a column with a wider one](5e2a1ea6/sl13-populating-widens-a-record.md)
 - [SL17. A listener got `?` for a character that its encoding lacks](5e2a1ea6/sl17-listener-gets-a-question-mark.md)
 - [TZ1. A rebuild makes a right index wrong if only the owner has a default zone](5e2a1ea6/tz1-rebuild-takes-the-owners-later-zone.md)
-- [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md)
+- [TW2. A founder set the only copy of its rows aside](5e2a1ea6/tw2-only-copy-is-set-aside.md), from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)
 - [SL14, SL15. After a schema change, a policy found a deleted member, or failed a report](5e2a1ea6/sl14-policy-beside-a-schema-change.md)

@@ -12,7 +12,7 @@
 // remembers the last start under which it served in a small cluster, and among whom. If another node was not among
 // those, it must have joined later, and so must know of that start. If it does not, the first node has forked.
 //
-// A copy that is not known to have served may rejoin, but only without its data: see members.go.
+// A copy that is not known to have served may rejoin, but without its data unless the others need that: see members.go.
 package fork
 
 import (
@@ -51,6 +51,8 @@ type History struct {
 	Among  []Node  // the members then
 
 	Acquaintances []Acquaintance
+	// Spread says that every key has had a copy on this node, or on one that joined later. It only rises.
+	Spread base.NodeID
 }
 
 // Code is the history's binary form.
@@ -60,6 +62,9 @@ func (h *History) Code(c *codec.Coder) {
 	codec.Slice(c, &h.Among, (*Node).code)
 	if !c.Reading() || c.More() {
 		codec.Slice(c, &h.Acquaintances, (*Acquaintance).code)
+	}
+	if !c.Reading() || c.More() {
+		codec.Uint(c, &h.Spread)
 	}
 }
 
@@ -84,10 +89,11 @@ type Config struct {
 	Run      uint32        // random
 	Members  func() []Node // those that have not been removed, in order; it must not call the Guard
 	Admitted func() []Node // the same, with the removed ones
-	WasReady func() bool   // whether the node has ever been, with the data that it has now
-	// Inherited and Acquaintances are from the node that admitted this one.
+	WasReady func() bool   // whether the node has ever been, and has not been found to be an old copy since
+	// Inherited, Acquaintances and Spread are from the node that admitted this one.
 	Inherited     []Start
 	Acquaintances []Acquaintance
+	Spread        base.NodeID
 	Saved         []byte // what an earlier run last gave to Save, or nil
 	// Save stores the history, no later than anything that the node writes afterwards. It must not wait.
 	Save func([]byte)
@@ -112,6 +118,7 @@ func New(cfg Config) *Guard {
 	}
 	g.learn(cfg.Inherited)
 	g.learnAcquaintances(cfg.Acquaintances...)
+	g.learnSpread(cfg.Spread)
 	g.stored = g.account().Newest()
 	if !g.grown {
 		g.takeStart()
@@ -168,7 +175,7 @@ const (
 )
 
 // Meet judges another node's account, and learns from it if both are of one history. They must still exchange no
-// messages if either IsOutgrown.
+// messages if either HasForgotten.
 func (g *Guard) Meet(peer Account) Verdict {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -187,17 +194,18 @@ func (g *Guard) Meet(peer Account) Verdict {
 	}
 	g.grown = g.grown || peer.Grown
 	acquainted := g.learnAcquaintances(append(slices.Clip(peer.Acquaintances), Acquaintance{peer.Of, peer.Stored})...)
-	if g.learn(peer.Starts) || acquainted {
+	spread := g.learnSpread(peer.Spread)
+	if g.learn(peer.Starts) || acquainted || spread {
 		g.save()
 	}
 	return SameHistory
 }
 
-// noteResumption is for a node that serves in a small cluster. If it is outgrown, its machine has been put back. What it
-// has served since is a start of which nobody knows.
+// noteResumption is for a node that serves in a small cluster. If it has forgotten a member, its machine has been put
+// back. What it has served since is a start of which nobody knows.
 func (g *Guard) noteResumption(peer Account) {
 	own := g.account()
-	if g.serving && !g.grown && own.IsOutgrown(peer) && !own.HasLeft(peer) && !peer.HasLeft(own) {
+	if g.serving && !g.grown && own.HasForgotten(peer) && !own.HasLeft(peer) && !peer.HasLeft(own) {
 		g.takeStart()
 		g.save()
 	}

@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 )
 
 // Starts miss a process that is resumed from a snapshot of its machine, as that takes none. Its folder then looks like
 // any copy from before the growth. So histories are also compared by their members:
 //
-//   - A folder from a small cluster that lacks a member which it once had is outgrown. Nothing can show that it has only
-//     what the others have, so none of its data may reach them.
+//   - A folder from a small cluster that lacks a member which it once had is old. Nothing can show that it has only what
+//     the others have. So once every key has spread to a later member, it is outgrown, and none of its data may reach
+//     them. Until then it may have the only copy of some rows, and rejoins with them, as a disk that is behind.
 //   - Two nodes that have one id for different members are of two histories.
 
 const (
@@ -46,9 +48,14 @@ func (a Account) Newest() Node {
 	return a.Admitted[len(a.Admitted)-1]
 }
 
-// IsOutgrown reports whether the node has data from a small cluster, in a folder from before another knows it to have
-// grown. A lone node admits the next itself. One of two may only have missed the news, unless it is known to have had it.
+// IsOutgrown reports whether the node has forgotten a member, and another knows that its data is needed no more.
 func (a Account) IsOutgrown(other Account) bool {
+	return a.HasForgotten(other) && other.Spread > a.Newest().ID
+}
+
+// HasForgotten reports whether the node has data from a small cluster, in a folder from before another knows it to have
+// grown. A lone node admits the next itself. One of two may only have missed the news, unless it is known to have had it.
+func (a Account) HasForgotten(other Account) bool {
 	switch a.Size {
 	case 1:
 		return other.Newest().ID > a.Newest().ID
@@ -56,6 +63,30 @@ func (a Account) IsOutgrown(other Account) bool {
 		return other.knownTo(a.Of).ID > a.Newest().ID
 	}
 	return false
+}
+
+// Spread returns History.Spread, and whether a higher one could show that some folder is outgrown. No small cluster has
+// had all three of the oldest members, so none has known the third.
+func (g *Guard) Spread() (spread base.NodeID, awaitsMore bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	members := g.cfg.Members()
+	return g.history.Spread, len(members) > 1 && g.history.Spread < members[min(len(members)-1, maxSmall)].ID
+}
+
+// NoteSpread raises History.Spread.
+func (g *Guard) NoteSpread(to base.NodeID) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.learnSpread(to) {
+		g.save()
+	}
+}
+
+func (g *Guard) learnSpread(to base.NodeID) (changed bool) {
+	changed = to > g.history.Spread
+	g.history.Spread = max(to, g.history.Spread)
+	return changed
 }
 
 // listed returns the first members and the last. Histories that have parted differ in every member since.

@@ -1,8 +1,11 @@
 package fork
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
+
+	"regionfast/internal/check/knownbug"
 )
 
 func (f *folder) introduce() Account { return f.guard.Introduce(func() error { return nil }) }
@@ -24,7 +27,7 @@ func growTo(t *testing.T, random *rand.Rand, nodes []*folder, size int) []*folde
 		for range 2 {
 			for _, a := range nodes {
 				for _, b := range nodes {
-					if a != b && !a.accepts(b) {
+					if a != b && (!a.accepts(b) || a.guard.Account().HasForgotten(b.introduce())) {
 						t.Fatalf("node %d refuses node %d of its own history", a.self.ID, b.self.ID)
 					}
 				}
@@ -34,6 +37,9 @@ func growTo(t *testing.T, random *rand.Rand, nodes []*folder, size int) []*folde
 			}
 		}
 		joined.guard.Serve()
+		for _, f := range nodes {
+			f.guard.NoteSpread(joined.self.ID)
+		}
 	}
 	return nodes
 }
@@ -74,4 +80,36 @@ func TestResumedNodesNeverMixWithThoseThatJoinedLater(t *testing.T) {
 			}
 		}
 	}
+}
+
+// halfGrown returns a restarted snapshot of a lone founder, and a node that has joined since and has been given no range.
+func halfGrown() (old, joined *folder) {
+	random := rand.New(rand.NewPCG(0, 0))
+	founder := newFounder()
+	founder.start(random)
+	founder.guard.Serve()
+	old = founder.resumable(random)
+	old.start(random)
+	return old, founder.admit(random, 2)
+}
+
+func TestACopyIsOutgrownOnlyOnceEveryRangeHasSpread(t *testing.T) {
+	old, joined := halfGrown()
+	own := old.guard.Account()
+	if _, awaits := joined.guard.Spread(); !awaits || !own.HasForgotten(joined.introduce()) || own.IsOutgrown(joined.introduce()) {
+		t.Error("it is not merely behind")
+	}
+	joined.guard.NoteSpread(2)
+	joined.start(rand.New(rand.NewPCG(1, 0)))
+	if _, awaits := joined.guard.Spread(); awaits || !own.IsOutgrown(joined.introduce()) {
+		t.Error("it is not outgrown")
+	}
+}
+
+func TestAResumedFounderBringsNoRowsIntoAHalfGrownCluster(t *testing.T) {
+	var symptom error
+	if old, joined := halfGrown(); joined.accepts(old) {
+		symptom = errors.New("it rejoins with whatever it has committed since it was resumed")
+	}
+	knownbug.Expect(t, "TL3", symptom)
 }

@@ -60,9 +60,12 @@ type Identity struct {
 	// Members is the membership table at admission, this node included. The log has a later one, if the node got that
 	// far.
 	Members []membership.Member
-	// Starts and Acquaintances are what the node that admitted this one knew of the time when the cluster was small.
+	// Starts, Acquaintances and Spread are what the node that admitted this one knew: see fork.History.
 	Starts        []fork.Start        `json:",omitempty"`
 	Acquaintances []fork.Acquaintance `json:",omitempty"`
+	Spread        base.NodeID         `json:",omitempty"`
+	// Behind says that the data is known to be an older copy. It lasts until the node is ready, when the log knows.
+	Behind bool `json:",omitempty"`
 	// MovingTo is the folder to which StartOver has yet to move the data.
 	MovingTo string `json:",omitempty"`
 }

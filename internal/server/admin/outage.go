@@ -82,7 +82,7 @@ func (p Picture) outage(counts RangeCounts) string {
 		down += " " + hint
 	}
 	if down == "" {
-		loss = "No data is lost, and all nodes answer."
+		loss = "All nodes answer."
 		remedy = "If this lasts for more than some seconds, look in their logs."
 	}
 	anybody := func(kv.NodeStatus) bool { return true }

@@ -47,9 +47,11 @@ type Config struct {
 	Founder       bool                // start a new cluster, unless the disk shows that this has been done
 	Members       []membership.Member // known at the start, this node included
 	Recovering    bool                // the disk may be an older copy
+	Behind        bool                // it is known to be one
 	Seeds         []string            // addresses at which other members may be; see SeedAnswered
 	Starts        []fork.Start        // see Inheritance
 	Acquaintances []fork.Acquaintance // the same
+	Spread        base.NodeID         // the same
 	WasReady      func() bool         // see fork.Config; nil means never
 
 	Host      host.Host
@@ -135,6 +137,7 @@ type Core struct {
 	seeds        seeds
 	offerAt      atomic.Int64 // see offerMembership
 	heardBeat    atomic.Bool  // since the last of its own
+	spreadSynced base.NodeID  // belongs to watchSpread
 
 	draining atomic.Bool
 	stopping atomic.Int32 // how many commands are finding out whether the node may stop, or have said that it may
@@ -238,7 +241,7 @@ func New(cfg Config) (*Core, error) {
 	c.replicas, err = replica.Open(replica.Config{
 		SupportPeriod: cmp.Or(cfg.SupportPeriod, liveness.Period),
 		Self:          cfg.Self, Founder: cfg.Founder, Recovering: cfg.Recovering, Limits: cfg.Limits, CatchUpRate: cfg.CatchUpRate,
-		Room: cfg.Room,
+		Behind: cfg.Behind, Room: cfg.Room,
 		Host: cfg.Host, Network: c.detours.ToGateways(), Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
 		Scheduler:     cfg.Scheduler,
@@ -265,6 +268,7 @@ func New(cfg Config) (*Core, error) {
 	c.health = c.newMonitor()
 	c.membership.Merge(cfg.Members...)
 	c.forks = c.newForkGuard()
+	c.spreadSynced, _ = c.forks.Spread()
 	c.survey()
 	return c, nil
 }
@@ -302,6 +306,7 @@ func (c *Core) Start(ctx context.Context) {
 		for signal := c.cfg.Host.NewSignal(); ctx.Err() == nil; signal.Wait(ctx, 100*time.Millisecond) {
 			c.survey()
 			c.beat()
+			c.watchSpread()
 			if !c.cfg.ScriptedRanges {
 				c.attesters.keepRanges()
 			}

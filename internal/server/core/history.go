@@ -2,6 +2,8 @@ package core
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/fork"
@@ -15,12 +17,12 @@ func (c *Core) newForkGuard() *fork.Guard {
 	self, _ := c.membership.View().Member(c.cfg.Self.Node)
 	return fork.New(fork.Config{
 		Self: fork.Node{ID: self.ID, Token: self.Token}, Run: c.cfg.Self.Incarnation, Inherited: c.cfg.Starts,
-		Acquaintances: c.cfg.Acquaintances,
-		Members:       func() []fork.Node { return c.membersUpTo(membership.Leaving) },
-		Admitted:      func() []fork.Node { return c.membersUpTo(membership.Removed) },
-		WasReady:      func() bool { return c.cfg.WasReady != nil && c.cfg.WasReady() },
-		Saved:         c.cfg.Log.Note(historyNote),
-		Save:          func(saved []byte) { c.cfg.Log.SetNote(historyNote, saved) },
+		Acquaintances: c.cfg.Acquaintances, Spread: c.cfg.Spread,
+		Members:  func() []fork.Node { return c.membersUpTo(membership.Leaving) },
+		Admitted: func() []fork.Node { return c.membersUpTo(membership.Removed) },
+		WasReady: func() bool { return c.cfg.WasReady != nil && c.cfg.WasReady() },
+		Saved:    c.cfg.Log.Note(historyNote),
+		Save:     func(saved []byte) { c.cfg.Log.SetNote(historyNote, saved) },
 	})
 }
 
@@ -31,6 +33,35 @@ func (c *Core) membersUpTo(status membership.Status) (nodes []fork.Node) {
 		}
 	}
 	return nodes
+}
+
+// watchSpread tells the guard how far the ranges have spread, while the cluster is outgrowing a small one.
+func (c *Core) watchSpread() {
+	if c.cfg.WasReady == nil { // then no folder is ever outgrown
+		return
+	}
+	known, awaitsMore := c.forks.Spread()
+	if known > c.spreadSynced {
+		c.spreadSynced = known
+		c.replicas.SyncSoon()
+		c.cfg.Logger.Info("every range has reached the members that joined later", "as_far_as", known)
+	}
+	if !awaitsMore {
+		return
+	}
+	spread := base.NodeID(math.MaxUint32)
+	for key := base.Key(""); key != base.MaxKey; {
+		e, end := c.directory.Find(key)
+		if e == nil {
+			return
+		}
+		spread = min(spread, slices.Max(e.Copies()))
+		if spread <= known {
+			return
+		}
+		key = end
+	}
+	c.forks.NoteSpread(spread)
 }
 
 // Forks returns the node's guard against a second history of its cluster.

@@ -17,13 +17,14 @@ import (
 // errPutBack ends a run on a machine that has been put back to a snapshot. The next run is in recovery.
 var errPutBack = errors.New("this machine has been put back to a snapshot")
 
-// An outgrownError ends a run whose folder is from before the cluster grew. The next run does without its data.
-type outgrownError struct {
-	members []membership.Member
-	history fork.History
+// An oldCopyError ends a run whose folder is from before the cluster grew: see rejoin.
+type oldCopyError struct {
+	members  []membership.Member
+	history  fork.History
+	outgrown bool
 }
 
-func (*outgrownError) Error() string { return "the data folder is a copy from before the cluster grew" }
+func (*oldCopyError) Error() string { return "the data folder is a copy from before the cluster grew" }
 
 // introductionSync is how long a handshake waits for the disk, after a node has joined.
 const introductionSync = 500 * time.Millisecond
@@ -64,11 +65,11 @@ func (n *node) compareHistories(m *member, address string, peer fork.Account, na
 		return n.withdraw(m, fmt.Errorf("the folder %s of node %d is a copy from before node %d at %s joined, and has since "+
 			"served by itself, so it cannot be part of that cluster again; move it aside, as it alone has what it committed "+
 			"meanwhile, and start the node with the others in --join", n.cfg.Data, m.self.Node, peer.Of.ID, address))
-	case own.IsOutgrown(peer):
+	case own.HasForgotten(peer):
 		members := membership.NewView(slices.Concat(m.core.Membership().View().Members, named)...).Members
-		return n.withdraw(m, &outgrownError{members, peer.History})
-	case peer.IsOutgrown(own):
-		return fmt.Errorf("node %d has yet to set aside a copy of its folder from before the cluster grew", peer.Of.ID)
+		return n.withdraw(m, &oldCopyError{members, peer.History, own.IsOutgrown(peer)})
+	case peer.HasForgotten(own):
+		return fmt.Errorf("node %d has yet to notice that its folder is a copy from before the cluster grew", peer.Of.ID)
 	}
 	return nil
 }
@@ -80,19 +81,30 @@ func (n *node) withdraw(m *member, why error) error {
 	return why
 }
 
-// startOver leaves the node with the oldest copy of its folder that there can be, which no history contradicts.
-func (n *node) startOver(outgrown *outgrownError) error {
-	old := n.dir.Identity
+// rejoin prepares the next run. An outgrown folder gives way to the oldest copy that there can be, which no history
+// contradicts. Any other may have the only copy of some rows, and keeps them.
+func (n *node) rejoin(old *oldCopyError) error {
+	id := *n.dir.Identity
+	id.Members = old.members
+	id.Starts, id.Acquaintances, id.Spread = old.history.Starts, old.history.Acquaintances, old.history.Spread
+	if !old.outgrown {
+		id.Behind = true
+		if err := n.dir.Save(id); err != nil {
+			return fmt.Errorf("cannot write to the data folder: %w", err)
+		}
+		n.log.Error(old.Error() + ", and the others may not have been given every range yet; the node keeps its data, " +
+			"and ranges that have no other voter wait: see 'A disk is an old copy' in the manual")
+		return nil
+	}
 	aside, err := n.dir.StartOver(datadir.Identity{
-		Cluster: old.Cluster, Node: old.Node, Region: old.Region, Members: outgrown.members,
-		Starts: outgrown.history.Starts, Acquaintances: outgrown.history.Acquaintances,
+		Cluster: id.Cluster, Node: id.Node, Region: id.Region, Members: id.Members,
+		Starts: id.Starts, Acquaintances: id.Acquaintances, Spread: id.Spread,
 	})
 	if err != nil {
-		return fmt.Errorf("%v, and cannot be set aside: %w", outgrown, err)
+		return fmt.Errorf("%v, and cannot be set aside: %w", old, err)
 	}
-	n.log.Error(outgrown.Error()+"; the node has set its data aside, and catches up from the others. Keep that data "+
-		"until 'regionfast status' shows every range healthy, and do not run 'regionfast recover', as it may be the only "+
-		"copy of some rows: see 'A disk is an old copy' in the manual. If it has served clients since it was put back, "+
-		"only that data has their commits", "old_data", aside)
+	n.log.Error(old.Error()+"; the node has set its data aside, and catches up from the others. Keep that data until "+
+		"'regionfast status' shows every range healthy. If it has served clients since it was put back, only that data "+
+		"has their commits", "old_data", aside)
 	return nil
 }

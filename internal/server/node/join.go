@@ -299,7 +299,7 @@ func (c *complaint) due() bool {
 func (n *node) adopt(a admission, regions int) error {
 	id := datadir.Identity{
 		Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members,
-		Starts: a.History.Starts, Acquaintances: a.History.Acquaintances,
+		Starts: a.History.Starts, Acquaintances: a.History.Acquaintances, Spread: a.History.Spread,
 	}
 	if err := n.dir.Save(id); err != nil {
 		return fmt.Errorf("cannot write to the data folder: %w", err)

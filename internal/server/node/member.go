@@ -146,7 +146,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	if err := m.close(); err != nil {
 		m.log.Warn("exiting without closing the data folder, which is safe", "why", err)
 		if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errPutBack) ||
-			errors.As(cause, new(*outgrownError)) {
+			errors.As(cause, new(*oldCopyError)) {
 			return fmt.Errorf("%v, and must be started again", cause)
 		}
 	}
@@ -205,9 +205,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		return nil, err
 	}
 	founder := id.Node == membership.FounderID && !id.Served && len(id.Members) == 1 // and not starting over
-	m.wasReady.Store(id.Served)
+	m.wasReady.Store(id.Served && !id.Behind)                                        // or it would be found to be behind again
 	run, syncs := m.raftLog.Stamp()
-	inDoubt := !m.syncStamp.Vouches(run, syncs) && !fresh && !(founder && syncs == 0)
+	inDoubt := !m.syncStamp.Vouches(run, syncs) && !fresh && !(founder && syncs == 0) || id.Behind
 	m.raftLog.SetRun(m.syncStamp.Incarnation())
 	if inDoubt {
 		m.log.Warn("nothing proves that the data folder is current, as after a reboot; its replicas will not vote until their peers have shown it")
@@ -239,8 +239,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		limits.LogBytes = space.Total / 10
 	}
 	m.core, err = core.New(core.Config{
-		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: m.seeds,
-		Starts: id.Starts, Acquaintances: id.Acquaintances, WasReady: m.wasReady.Load, Beats: m.syncStamp.Beats,
+		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Behind: id.Behind, Seeds: m.seeds,
+		Starts: id.Starts, Acquaintances: id.Acquaintances, Spread: id.Spread,
+		WasReady: m.wasReady.Load, Beats: m.syncStamp.Beats,
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop,
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
@@ -305,6 +306,14 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 		}
 		id.Served = true
 		if err := n.dir.Save(id); err != nil {
+			return fmt.Errorf("cannot write to the data folder: %w", err)
+		}
+	}
+	if id := *n.dir.Identity; id.Behind {
+		id.Behind = false
+		if err := m.core.Sync(ctx); err != nil {
+			return err
+		} else if err := n.dir.Save(id); err != nil {
 			return fmt.Errorf("cannot write to the data folder: %w", err)
 		}
 	}

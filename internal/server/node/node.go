@@ -127,8 +127,8 @@ func Run(ctx context.Context, cfg Config) error {
 		if errors.Is(err, errPutBack) {
 			cfg.Log.Error("this machine has been put back to a snapshot; the node starts again, as after a reboot")
 			continue
-		} else if outgrown := (*outgrownError)(nil); errors.As(err, &outgrown) {
-			if err := n.startOver(outgrown); err != nil {
+		} else if old := (*oldCopyError)(nil); errors.As(err, &old) {
+			if err := n.rejoin(old); err != nil {
 				return err
 			}
 			continue

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/server/admin"
 )
 
 // editLog opens the log of a stopped node.
@@ -50,6 +52,9 @@ func resumedAndRebooted(t *testing.T, size, grownSize int) (nodes []*testNode) {
 	}
 	putBack := snapshotOf(t, folders...)
 	growTo(grownSize)
+	for _, n := range nodes[size:] {
+		n.awaitLog(fmt.Sprint("as_far_as=", grownSize))
+	}
 	nodes[0].expect("INSERT INTO t VALUES (2)", "")
 	stopTogether(t, nodes...)
 
@@ -115,4 +120,75 @@ func TestAResumedFounderCatchesUpFromItsOnlyPeer(t *testing.T) {
 	startAll(nodes)
 	nodes[0].awaitReady().expect(allIDs, "{1,2}")
 	stopTogether(t, nodes...)
+}
+
+func (n *testNode) awaitAllLive(nodes int) {
+	eventually(n.t, func() error {
+		r, err := n.admin().Status(n.t.Context(), admin.StatusRequest{})
+		live := 0
+		for _, region := range r.Regions {
+			live += region.Live
+		}
+		if err == nil && live != nodes {
+			err = fmt.Errorf("%s sees %d live nodes", n.ip, live)
+		}
+		return err
+	})
+}
+
+func TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 2} {
+		t.Run(fmt.Sprint("of ", size), func(t *testing.T) {
+			t.Parallel()
+			var nodes []*testNode
+			var folders []string
+			add := func(rate int64) {
+				n := newTestNode(t, string(rune('a'+len(nodes))))
+				if n.CatchUpRate = rate; len(nodes) > 0 {
+					n.Join = []string{nodes[0].Listen}
+				}
+				nodes = append(nodes, n.start().awaitReady())
+			}
+			for i := range size {
+				add(0)
+				folders = append(folders, nodes[i].Data)
+			}
+			nodes[0].expect("CREATE TABLE t AS SELECT id, md5(id::text) || md5((-id)::text) FROM generate_series(1, 30000) id", "")
+			stopTogether(t, nodes...)
+			putBack := snapshotOf(t, folders...)
+			startAll(nodes)
+			add(1 << 10)   // so that the table would take it a quarter of an hour
+			if size == 2 { // a start makes sure that both are known to have heard of the third
+				nodes[0].awaitAllLive(len(nodes))
+				nodes[1].awaitAllLive(len(nodes))
+				stopTogether(t, nodes...)
+				startAll(nodes)
+				nodes[size].awaitAllLive(len(nodes))
+			}
+			nodes[0].awaitReady().expect("DELETE FROM t WHERE id = 1", "")
+			stopTogether(t, nodes...)
+
+			putBack()
+			for _, n := range nodes[:size] {
+				n.Join = []string{nodes[size].Listen}
+			}
+			nodes[size].CatchUpRate = 0
+			startAll(nodes)
+			nodes[0].awaitLog("no other node had become a voter") // for it would answer with the deleted row
+			nodes[size].awaitAllLive(len(nodes))
+			ok(t, nodes[size].admin().Recover(t.Context()))
+			for _, n := range nodes {
+				n.awaitReady()
+				eventually(t, func() error {
+					count, err := n.query("SELECT count(*) FROM t WHERE id > 1")
+					if err == nil && count != "29999" {
+						t.Fatalf("%s of 29999 rows are left", count)
+					}
+					return err
+				})
+			}
+			stopTogether(t, nodes...)
+		})
+	}
 }

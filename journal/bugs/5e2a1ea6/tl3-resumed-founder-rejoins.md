@@ -1,6 +1,6 @@
 # TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own
 
-Status: fixed, though such a node still serves alone until it meets another, as in [KB69](kb69-a-founders-copy-serves-alone.md).
+Status: fixed but for a cluster that is still growing, which the last section describes. Such a node still serves alone until it meets another, as in [KB69](kb69-a-founders-copy-serves-alone.md).
 An independent test of the operator's tools found it, on a real virtual machine.
 
 **How it showed.** A snapshot was taken of a running machine whose node was the only one. The cluster grew to five, and the snapshot
@@ -43,9 +43,17 @@ A folder that was resumed and then restarted has the same starts as a plain copy
 `TestAResumedFounderCatchesUpFromItsOnlyPeer` in `server/node` stand in for a resumption by putting back the folder's note of its starts.
 `TestResumedNodesNeverMixWithThoseThatJoinedLater` in `cluster/fork` plays 500 seeded forks that restart and grow. No virtual machine was resumed for this fix.
 
-**Cost.** A harmless copy from before the growth also fetches everything anew, and its old data takes room until it is deleted. If no other
-node had been given a range yet, that range then waits, and its rows are only in the folder that was set aside. The two oldest members sync once
+**Cost.** A harmless copy from before the growth also fetches everything anew, and its old data takes room until it is deleted. The two oldest members sync once
 for each node that joins. A handshake has up to 1.5 KiB more.
 
 **What no node can see.** One of two that was cut off before the growth, and has met nobody since, is not outgrown. If it then follows
 the resumed snapshot of its partner, only the partner is found out.
+
+## What the fix of TW2 has opened again
+
+The second fix also [set aside the only copy of some ranges](tw2-only-copy-is-set-aside.md), which needs only a plain old copy. So a folder now keeps its data
+unless the first node that it meets knows that every range has reached a later member. Take a running snapshot that is resumed in that time, serves, and is restarted before it meets anybody.
+Its ranges that have no other voter wait for `recover`. In the others its log can disagree with theirs at one term and index, so its rows can differ until the comparison of replicas finds that.
+
+To close this, such a replica would have to drop its log once another voter is found. That would delete the only copy of the forked commits, and we did not try it.
+`TestAResumedFounderBringsNoRowsIntoAHalfGrownCluster` in `cluster/fork` is expected to fail.

@@ -28,6 +28,7 @@ type Config struct {
 	Self       base.Process
 	Founder    bool // start the cluster's first range, if the disk is empty
 	Recovering bool // the disk may be an older copy
+	Behind     bool // it is known to be one; Recovering must be set too
 	Limits     Limits
 	// SupportPeriod is how far ahead this run wants to give support: see package liveness.
 	SupportPeriod time.Duration

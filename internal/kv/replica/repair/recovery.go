@@ -105,6 +105,7 @@ type recovery struct {
 	waiting []directory.ReplicaID
 	term    uint64
 	best    raftlog.Position
+	backed  bool // another voter has answered with a log: see behind.go
 	waived  bool // it does without a voter, on an operator's word
 }
 
@@ -119,6 +120,9 @@ func (d *recovery) clearedTerm() uint64 {
 
 // BeginRecovery puts a range's replica in recovery. Its Raft group must not be running.
 func (s *Shard) BeginRecovery(id base.RangeID) {
+	if log := s.Config.Log.Group(id); s.Config.Behind && log.State().Trusted != s.node.disk.id.Load() {
+		markBehind(log)
+	}
 	s.recoveries[id] = &recovery{}
 	s.Count.Recovering.Add(1)
 }
@@ -200,6 +204,10 @@ func (s *Shard) finishRecovery(r Replica, term uint64, floor raftlog.Position) {
 // RestartRecovery is for a replica whose minimum electable log may be what keeps its range from electing anyone. The
 // entry that set it may never have been committed, and have been lost since; a new poll shows what the logs hold now.
 func (s *Shard) RestartRecovery(r Replica) {
+	if isBehind(r.Log()) {
+		s.anyBehind = true
+		return // only an operator can help
+	}
 	if slices.ContainsFunc(r.State().Descriptor.Replicas, func(other directory.Replica) bool {
 		return other.Role != directory.Learner && s.awaited(other.ID.Node())
 	}) {
@@ -382,7 +390,7 @@ func (s *Shard) startPoll(r Replica, round int) {
 		}
 	}
 	if len(d.waiting) == 0 {
-		s.finishRecovery(r, d.clearedTerm(), d.best)
+		s.finishPoll(r)
 	}
 }
 
@@ -425,7 +433,7 @@ func (s *Shard) OnPoll(m *wire.Message) {
 	// was committed is still in some log, as at most a minority has lost state.
 	answer.Term, answer.Index = hard.Term, log.LastIndex()
 	answer.LogTerm, _ = log.Term(answer.Index)
-	if r != nil && onlyLearns(r, answer.Descriptor) {
+	if r != nil && onlyLearns(r, answer.Descriptor) || isBehind(log) {
 		answer.LogTerm = 0
 		answer.Index = 0
 	}
@@ -455,6 +463,7 @@ func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
 	if theirs := (raftlog.Position{Term: m.LogTerm, Index: m.Index}); theirs.Compare(d.best) > 0 {
 		d.best = theirs
 	}
+	d.backed = d.backed || m.Index > 0 && slices.Contains(d.voters, m.Sender())
 	d.waiting = slices.DeleteFunc(d.waiting, func(id directory.ReplicaID) bool { return id == m.Sender() })
 	switch {
 	case d.widen(m.Descriptor):
@@ -463,7 +472,7 @@ func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
 	case d.round == 1:
 		s.startPoll(r, 2)
 	default:
-		s.finishRecovery(r, d.clearedTerm(), d.best)
+		s.finishPoll(r)
 	}
 }
 

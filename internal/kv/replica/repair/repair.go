@@ -2,6 +2,7 @@
 // that never comes back.
 //
 //   - recovery.go: a disk may be an older copy. Its replicas vote only once they know the most that they can have lost.
+//   - behind.go: if it is known to be one, a range that has no other voter waits for an operator.
 //   - rollcall.go: before a node is removed, the leaseholders show that no commit relies on it.
 //   - consistency.go: replicas compare sums of their rows, and the odd one out is rebuilt.
 //   - waiting.go: a range without a majority waits, and the node says for whom.
@@ -143,6 +144,7 @@ type Shard struct {
 	receiver *transfer.Receiver
 
 	recoveries map[base.RangeID]*recovery
+	anyBehind  bool // some replica has failed to stand for that reason
 
 	auditor auditor
 	audited map[base.RangeID]uint64 // the nonce of the last consistency check that each replica answered

@@ -62,7 +62,7 @@ type recoveryBid struct {
 	nonce   uint64
 	waiting []base.NodeID
 	newer   storage.HeldSpan // the first range within its span that has split off without its knowing
-	// departed are survivors that it takes for members, and that have dropped their replicas.
+	// departed are survivors that it takes for members, and that have dropped their replicas or are behind.
 	departed []base.NodeID
 	// merge is the entry that it is stalled at, if no snapshot has come. It then bids for the merged keys too.
 	merge *state.Command
@@ -271,9 +271,7 @@ func (s *Shard) OnClaiming(m *wire.Message) {
 	}
 	answer := m.Answer(wire.Consenting)
 	answer.Index = 0
-	member, named := d.On(s.Config.Self.Node)
-	if hard := s.Config.Log.Group(m.Range).State(); named && r == nil && hard.Destroyed &&
-		hard.Replica >= uint64(member.ID) {
+	if s.hasLostItsPlace(d, r) {
 		answer.Index = 1
 	}
 	for _, h := range s.Storage.Spans.Within(d.Span) {

@@ -82,7 +82,7 @@ func (n *Node) ExplainWaits(ctx context.Context) {
 func (s *Shard) noteWaits() {
 	var reasons map[string][]base.RangeID
 	anyDown := slices.ContainsFunc(s.Loop.Peers(), func(p *loop.Peer) bool { return !s.Peers.Live(p.Node) })
-	if s.Peers.MayLackMajority() || anyDown && s.Count.Recovering.Load() > 0 {
+	if s.anyBehind || s.Peers.MayLackMajority() || anyDown && s.Count.Recovering.Load() > 0 {
 		reasons = map[string][]base.RangeID{}
 		s.owner.Each(func(r Replica) {
 			if reason := s.whyWaiting(r); reason != "" {
@@ -115,7 +115,10 @@ func (s *Shard) whyWaiting(r Replica) string {
 		}
 		return "no majority; waiting for " + list("node", down(voters), 2*maxNamed)
 	}
-	if s.recoveryOf(r) == nil {
+	if s.recoveryOf(r) == nil && isBehind(r.Log()) {
+		return "this disk is an old copy, and no other node had become a voter; start from the current data folder, " +
+			"or give up the commits since the copy with 'regionfast recover'"
+	} else if s.recoveryOf(r) == nil {
 		return ""
 	}
 	asked := s.recoveryOf(r).waiting
