@@ -25,7 +25,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
-- [TW3. Reading the outgrown folder of one of two nodes ends the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md) (open)
 - [TY4. The undoing of a subscription's parts takes back a committed ALTER SEQUENCE](5e2a1ea6/ty4-undoing-takes-back-a-restart.md) (open)
 - [TY3. A table that is dropped sends half of a subscription's transaction](5e2a1ea6/ty3-dropped-table-sends-parts.md) (open)
 - [TY1. After a restart, a subscriber that changes its publications is refused for good](5e2a1ea6/ty1-changed-publications-refuse-a-subscriber.md) (open)
@@ -135,6 +134,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [SL17. A listener got `?` for a character that its encoding lacks](5e2a1ea6/sl17-listener-gets-a-question-mark.md)
 - [TZ1. A rebuild makes a right index wrong if only the owner has a default zone](5e2a1ea6/tz1-rebuild-takes-the-owners-later-zone.md)
 - [TW2. A founder set the only copy of its rows aside](5e2a1ea6/tw2-only-copy-is-set-aside.md), from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md)
+- [TW3. Reading the outgrown folder of one of two nodes ended the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)
 - [SL14, SL15. After a schema change, a policy found a deleted member, or failed a report](5e2a1ea6/sl14-policy-beside-a-schema-change.md)

@@ -207,13 +207,10 @@ func (d *Dir) Save(id Identity) error {
 	id.Encrypted = err == nil
 	id.DataKey = d.dataKey
 	id.Format = NewestFormat
-	id.Checksum = noChecksum
-	data, err := json.MarshalIndent(id, "", "\t")
+	data, err := id.encode()
 	if err != nil {
 		return err
 	}
-	data = append(data, '\n')
-	data = bytes.Replace(data, []byte(noChecksum), []byte(checksum(data)), 1)
 	file := filepath.Join(d.Path, identityFile)
 	if err := os.WriteFile(file+".new", data, 0o600); err != nil {
 		return err
@@ -226,6 +223,13 @@ func (d *Dir) Save(id Identity) error {
 	}
 	d.Identity = &id
 	return syncPaths(d.Path, filepath.Join(d.Path, ".."))
+}
+
+func (id *Identity) encode() ([]byte, error) {
+	id.Checksum = noChecksum
+	data, err := json.MarshalIndent(id, "", "\t")
+	data = append(data, '\n')
+	return bytes.Replace(data, []byte(noChecksum), []byte(checksum(data)), 1), err
 }
 
 // RaiseFormat comes before the first record is written, and has older binaries refuse a folder that they could then misread.

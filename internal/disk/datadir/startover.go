@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,7 +14,9 @@ func (d *Dir) StartOver(id Identity) (aside string, err error) {
 	if aside, err = os.MkdirTemp(d.Path, "outgrown-"); err != nil {
 		return "", err
 	}
-	old, err := os.ReadFile(filepath.Join(d.Path, identityFile))
+	apart := *d.Identity
+	apart.Cluster = clusterApartFrom(apart.Cluster)
+	old, err := apart.encode()
 	if err != nil {
 		return "", err
 	}
@@ -25,6 +29,13 @@ func (d *Dir) StartOver(id Identity) (aside string, err error) {
 		return "", err
 	}
 	return aside, d.finishMove()
+}
+
+// clusterApartFrom gives outgrown data a cluster of its own, or a node that is started from it would dial its peers and
+// take the real node's place. The two folders of a cluster of two get the same.
+func clusterApartFrom(cluster string) string {
+	sum := sha256.Sum256([]byte(cluster))
+	return hex.EncodeToString(sum[:8])
 }
 
 // finishMove is the part of StartOver that is repeated after a crash.

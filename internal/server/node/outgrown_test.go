@@ -192,3 +192,21 @@ func TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutgrownFolderCanBeReadBesideItsCluster(t *testing.T) {
+	t.Parallel()
+	nodes := resumedAndRebooted(t, 2, 3)
+	startAll(nodes)
+	for _, n := range nodes {
+		n.awaitReady()
+	}
+	reader := newTestNode(t, "a")
+	reader.Data = nodes[0].outgrownFolder()
+	reader.start().awaitLog("cannot reach a node")
+	ok(t, reader.admin().Recover(t.Context()))
+	reader.awaitReady().expect(allIDs, "{1,3}")
+	for _, n := range nodes {
+		n.expect(allIDs, "{1,2}")
+	}
+	stopTogether(t, append(nodes, reader)...)
+}

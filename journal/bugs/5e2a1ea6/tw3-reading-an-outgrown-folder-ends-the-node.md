@@ -1,6 +1,6 @@
-# TW3. Reading the outgrown folder of one of two nodes ends the real node
+# TW3. Reading the outgrown folder of one of two nodes ended the real node
 
-Status: open. Found by an independent test of the fixes of old folders and connectors. The steps came with [the second fix of TL3](tl3-resumed-founder-rejoins.md).
+Status: fixed. Found by an independent test of the fixes of old folders and connectors. The steps came with [the second fix of TL3](tl3-resumed-founder-rejoins.md).
 
 **The promise.** [The manual](../../../docs/operations.md) says to read `outgrown-NUMBER` by starting it as a one-node database, at addresses that the cluster does not know.
 
@@ -12,7 +12,9 @@ The copy of a lone node is read as the manual says. With the running node's fold
 
 **Cause** (read). The folder knows its partner, and dials it. It is found outgrown once more, starts over under the same id, and joins.
 
-**What has changed.** The manual now says to read a copy where it cannot reach the cluster, and to run `recover` on one from a cluster of two.
-That gave the folder's own row in one run, in which the cluster was stopped in place of being out of reach. Nothing yet keeps such a folder from joining.
+**Fix.** The folder that is set aside gets another cluster id, which is a hash of the real one. Nodes of two clusters exchange no messages,
+and share no stamp page. One folder of a cluster of two still has no majority, so it needs `recover` before it answers, as the manual says.
 
-**Test.** There is none in the project yet.
+**Test.** `TestAnOutgrownFolderCanBeReadBesideItsCluster` in `server/node` fails without the fix.
+
+**Cost.** None. No release has set a folder aside.
