@@ -29,7 +29,7 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | A slot keeps a fork, and refuses a sound consumer. | An independent test | It found a case of that: TT2. |
 | A commit amid a subscription's parts has another LSN in another feed. | Read | It does, since one feed joins all of that time. No change is missing. |
 | A query gave no rows or failed for 60 s after faults. | Eleven more runs by its finder | It did not come again, and is not explained. |
-| Sources before PostgreSQL 12. | Not tried | |
+| Sources before PostgreSQL 12. | A node and PostgreSQL 11 | `CREATE SUBSCRIPTION` fails, as the source refuses `wal_sender_timeout`. It leaves no slot. |
 | **The operator's tools** | | |
 | N1, N8, N3: `recover`, constraints and shares lack settings or rights. | N1's tests, and read | Fixed with N1, but for N11. |
 | N2: other widened types. | Its test | Fixed with N2. |
@@ -41,12 +41,15 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | A REINDEX fails a backup. | Its test | Real, and fixed: OL4. |
 | A view that a1363c0 took fails renames. | An independent test | Real, and fixed: TL2. |
 | A read just after `recover` may use an index that lags. | Not tried | |
-| Renewing a generated column may fail for every row. | Not tried | |
-| `CREATE EXTENSION IF NOT EXISTS` picks another schema after an upgrade. | Not tried | |
-| Constant ALTERs starve a subscription's large transaction. | Not tried | |
+| Renewing a generated column may fail for every row. | An upgrade from a1363c0, with 20,000 rows whose new values a CHECK refuses | It can, and nothing is lost. The rows kept their values, the unique index agreed with them, and the log named the column. But the first insert waited for 50 s. |
+| `CREATE EXTENSION IF NOT EXISTS` picks another schema after an upgrade. | An upgrade from a1363c0, and a dump | Real, and harmless here and in a copy here. In PostgreSQL a body that calls `public.digest` then gets `42883`. The changelog now says to name the schema. |
+| Constant ALTERs starve a subscription's large transaction. | Seen by its finder, and not tried again | It waited, and nothing was wrong. |
 | The archiver's service begins anew after `--stop`. | Read | It would. The manual now says to stop the service first. |
-| The advice on pruning leaves some small files. | Not tried | |
-| A real S3, a backup of format 6, the Kubernetes manifests, and membership changes under cuts beside a feed. | Not tried | |
+| The advice on pruning leaves some small files. | Not tried | They cost only room. |
+| An archiver logs and copies nothing after a long pause. | Five archivers, paused for 125 s at 0.02 to 1.5 s after their starts | It did not come again. Four went on copying, and finished their backups within 12 s. One that was paused in its first call exited with an error. None had followed an upgrade. |
+| A backup of format 6. | A full and an incremental one, by the last build that wrote it | Rows, indexes, constraints, a sequence, a view and a grant were all restored. |
+| Membership changes under cuts beside a feed. | Two runs of ten nodes, of which four were decommissioned, with 17 cuts in all | It held. The feed had each of 4,875 payments once and whole. |
+| A real S3, and the Kubernetes manifests. | Not tried | |
 | **Disks** | | |
 | DK1: merges, arenas, other copies of the log and repeated starts spend the reserve, and `Relocate` has no bound. | Its tests | Fixed with DK1. |
 | DK2: the collector and the catalog spend it. | Its tests | Fixed with DK2. |
