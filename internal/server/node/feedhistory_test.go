@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/lab/client"
 )
 
 func (n *testNode) expectFeedFrom(slot string, from pglogrepl.LSN, want string) []pglogrepl.LSN {
@@ -71,6 +73,30 @@ func TestAPositionOfALostHistoryIsRefusedHoweverLateItComes(t *testing.T) {
 	n.expectFeedFrom("shared", ends[1], "I t[more]")
 	_, _, err = n.readFeed("admin", "shared", lost)
 	fails(t, err, "22023")
+}
+
+func TestAConsumerMayChangeItsPublicationsAfterARestart(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (name text); CREATE PUBLICATION p FOR TABLE t",
+		"CREATE TABLE former (name text); CREATE PUBLICATION former FOR TABLE former",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+	n.stop()
+	n.start().awaitReady().run("INSERT INTO former VALUES ('applied')", "INSERT INTO former VALUES ('only sent')",
+		"INSERT INTO t VALUES ('next')")
+	var applied pglogrepl.LSN
+	feed := client.Feed{DSN: "postgres://admin@" + n.SQL + "/regionfast", Slot: "s", Publication: "former", Patience: patience}
+	err := feed.Follow(t.Context(), func(txn client.FeedTxn) error {
+		if applied = txn.End; txn.Changes != nil {
+			return io.EOF
+		}
+		return nil
+	})
+	if !errors.Is(err, io.EOF) {
+		t.Fatal(err)
+	}
+	n.run("DROP PUBLICATION former")
+	n.expectFeedFrom("s", applied, "I t[next]")
 }
 
 func TestALargeTransactionVouchesOnlyForItsOwnPositions(t *testing.T) {

@@ -15,6 +15,16 @@ type followed struct {
 	Names []string
 }
 
+// selection is that of a request with these names in place of its own. It leaves out those that stand for nothing.
+func (f followed) selection(request Request) selection {
+	return func(s *catalog.Snapshot) []published {
+		request.publications = slices.DeleteFunc(slices.Clone(f.Names), func(name string) bool {
+			return s.Publication(request.Database, name) == nil
+		})
+		return selectPublished(s, &request)
+	}
+}
+
 // follow notes the publications of a new stream.
 func (s *Slot) follow(ctx context.Context, txn kv.Txn, names []string) error {
 	if names == nil || len(s.Followed) > 0 && slices.Equal(s.Followed[len(s.Followed)-1].Names, names) {

@@ -127,6 +127,20 @@ func (s *Slot) noteProven(position base.Timestamp) {
 	}
 }
 
+// mayHaveSent looks a starting point up for a new stream, and then for the slot's earlier ones, since a consumer keeps
+// its position when it changes its publications.
+func (s Source) mayHaveSent(
+	ctx context.Context, slot *Slot, request *Request, now base.Timestamp, selects selection,
+) (bool, error) {
+	found, err := s.hasCommitAt(ctx, slot, request.From, now, selects)
+	for _, f := range slices.Backward(slot.Followed) {
+		if !found && err == nil && !slices.Equal(f.Names, request.publications) {
+			found, err = s.hasCommitAt(ctx, slot, request.From, now, f.selection(*request))
+		}
+	}
+	return found, err
+}
+
 // hasCommitAt reports whether a starting point is the end of a transaction, or the LSN of its commit or of a change.
 func (s Source) hasCommitAt(
 	ctx context.Context, slot *Slot, lsn, now base.Timestamp, selects selection,

@@ -179,7 +179,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		}
 		known := st.knowsPosition(slot, from, at)
 		if known && slot.doubts(request.From) && !st.startsAtIssued {
-			if known, err = st.hasCommitAt(ctx, slot, request.From, at, selects); err != nil {
+			if known, err = st.mayHaveSent(ctx, slot, request, at, selects); err != nil {
 				return err
 			}
 		}

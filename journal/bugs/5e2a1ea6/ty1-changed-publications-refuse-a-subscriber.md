@@ -1,6 +1,6 @@
 # TY1. After a restart, a subscriber that changes its publications is refused for good
 
-Status: open. Found by an independent test of the drivers and connectors. 5e2a1ea6 has it too. It comes of [the fix of KB14](../new-consumer-skips-after-folders-are-put-back.md).
+Status: fixed. Found by an independent test of the drivers and connectors. 5e2a1ea6 has it too. It comes of [the fix of KB14](../new-consumer-skips-after-folders-are-put-back.md).
 
 **Promise.** A consumer can reconnect to any node, after any fault. Only a position of a lost history gets `22023`.
 
@@ -16,4 +16,9 @@ That was so in two runs of two. It goes on without the restart, or if it is not 
 **Cause (read).** `hasCommitAt` in `sql/feed/fork.go` looks the position up under the publications of the new stream. That transaction wrote only `b`, so it is not found.
 `Slot.Foreign` then keeps the refusal, even if the publication is added again.
 
-**Test.** None yet.
+**Fix.** A position that is not found under the new publications is looked up under those that the slot's earlier streams have named.
+We did not look in all tables, which would let more positions of a lost history pass.
+
+**Test.** `TestAConsumerMayChangeItsPublicationsAfterARestart` in `server/node`, which was seen to fail without the fix.
+
+**Cost.** A position that is refused is looked up once more for each such list of names.
