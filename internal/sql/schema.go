@@ -71,6 +71,9 @@ var errRefusedChange = fmt.Errorf("%w: an overloaded node has turned the schema 
 // changeSchema runs a DDL statement. Tools such as pg_restore send none again, even if their own jobs are the overload.
 func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 	tag, err = s.trySchemaChange(n, at)
+	if errors.Is(err, catalog.ErrClosed) {
+		s.runner.noteClosed(s.settings.current.LockTimeout)
+	}
 	if !errors.Is(err, kv.ErrOverloaded) || !s.runner.holdsBack() || at.refusals == mostRefusals {
 		return tag, err
 	}

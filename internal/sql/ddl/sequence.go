@@ -97,7 +97,7 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 		t = identityType(must(plan.Type(plan.Options{Scope: d.Scope()}, as.Arg.GetTypeName())))
 	}
 	old := d.table(id)
-	d.edit(id, func(table *catalog.Table) {
+	d.editSequence(id, func(table *catalog.Table) {
 		setNumbers(table.Sequence, given, t)
 		if !d.Alone() && startsAfresh(old.Sequence, table.Sequence) {
 			d.closeSequences(old)
@@ -126,6 +126,14 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 	})
 }
 
+// editSequence waits for a subscription's transaction that has restarted the sequence, whose undoing puts it back.
+func (d *change) editSequence(id catalog.ID, edit func(*catalog.Table)) {
+	if d.table(id).Withholding != nil {
+		check(catalog.ErrAwaitSubscription)
+	}
+	d.edit(id, edit)
+}
+
 // startsAfresh reports whether a sequence's new definition can lead it through values that the old one has yet to give.
 func startsAfresh(was, now *catalog.SequenceDef) bool {
 	return was.Generation != now.Generation || (was.Increment > 0) != (now.Increment > 0)
@@ -150,7 +158,7 @@ func (d *change) restartSequencesOf(tables []catalog.ID) {
 	for _, t := range d.tables() {
 		if t.Kind == catalog.Sequence && slices.Contains(tables, t.Sequence.OwnerTable) {
 			d.mustOwn(t)
-			d.edit(t.ID, func(t *catalog.Table) { t.Sequence.Restart(t.Sequence.Start) })
+			d.editSequence(t.ID, func(t *catalog.Table) { t.Sequence.Restart(t.Sequence.Start) })
 			owned = append(owned, t)
 		}
 	}

@@ -1,6 +1,6 @@
 # TY4. The undoing of a subscription's parts takes back a committed ALTER SEQUENCE
 
-Status: open. Found by an independent test of the drivers and connectors. [The fix of TT3](tt3-undone-restart-lowers-a-sequence.md) brought it, and 5e2a1ea6 passes.
+Status: fixed. Found by an independent test of the drivers and connectors. [The fix of TT3](tt3-undone-restart-lowers-a-sequence.md) brought it, and 5e2a1ea6 passes.
 
 **Promise.** A transaction whose commit is acknowledged is never rolled back.
 
@@ -15,4 +15,8 @@ After the undoing, the next job gets 5,001. That was so in three runs of three, 
 
 **Cause (read).** `checkWithheld` in `sql/catalog/withheld.go` lets a withheld sequence be altered. `revert` in `sql/subscription/revert.go` then gives it back the generation from before the parts.
 
-**Test.** None yet.
+**Fix.** A change of such a sequence waits for the transaction's end, as `nextval` does, and as both do in PostgreSQL. `lock_timeout` ends the wait.
+
+**Test.** `TestARestartOfASequenceOutlastsTheUndoingOfParts`, which was seen to fail without the fix.
+
+**Cost.** By reading, a block that has already changed the schema cannot wait, and gets `40001`.
