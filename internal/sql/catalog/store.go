@@ -413,6 +413,7 @@ func write(
 	if err := checkWithheld(before, after); err != nil {
 		return err
 	}
+	releaseHolds(txn, before, after)
 	changes := max(before.counters.Changes, after.counters.Changes) + 1
 	for id, object := range after.all() {
 		if IsSystem(object) || before.Has(object) && !before.Untouched() {

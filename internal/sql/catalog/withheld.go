@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -71,6 +72,20 @@ func checkWithheld(before, after *Snapshot) error {
 		}
 	}
 	return nil
+}
+
+// HoldOnParts names the hold on the history from which a subscription's parts can be undone. That has the only copy of
+// committed rows, so no limit ends it.
+func HoldOnParts(subscription ID) string { return fmt.Sprint("subscription/", subscription) }
+
+// releaseHolds ends those holds with the last withheld table, whether that is released or dropped.
+func releaseHolds(txn kv.Txn, before, after *Snapshot) {
+	for _, was := range before.Withheld() {
+		by := was.Withholding.Subscription
+		if !slices.ContainsFunc(after.Withheld(), func(t *Table) bool { return t.Withholding.Subscription == by }) {
+			retention.Release(txn, HoldOnParts(by))
+		}
+	}
 }
 
 // Withheld returns the tables and sequences that have a Withholding.

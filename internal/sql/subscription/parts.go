@@ -2,7 +2,6 @@ package subscription
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"regionfast/internal/kv"
@@ -24,10 +23,6 @@ func withheldBy(subscription catalog.ID, in *catalog.Snapshot) []*catalog.Table 
 	isOfOther := func(t *catalog.Table) bool { return t.Withholding.Subscription != subscription }
 	return slices.DeleteFunc(in.Withheld(), isOfOther)
 }
-
-// holdName names the hold on the history from which the parts can be undone. That has the only copy of committed rows,
-// so no limit ends it.
-func (w *worker) holdName() string { return fmt.Sprint("subscription/", w.meta.ID) }
 
 func (a *applier) applyPart(ctx context.Context, part *transaction) error {
 	unended := *part
@@ -86,7 +81,7 @@ func (w *worker) withhold(ctx context.Context, id catalog.ID) error {
 		} else if mark.Whole, err = kv.ConfirmedNow(ctx, w.DB); err != nil {
 			return nil, err
 		}
-		retention.Put(txn, retention.Hold{Name: w.holdName(), At: mark.Whole})
+		retention.Put(txn, retention.Hold{Name: catalog.HoldOnParts(w.meta.ID), At: mark.Whole})
 		root := catalog.Get[*catalog.Table](in, id)
 		if root == nil {
 			return nil, notNow("a table of the subscription has been dropped")
@@ -123,7 +118,6 @@ func (w *worker) release(ctx context.Context, to position, change func(*catalog.
 			t.Withholding = nil
 			in = in.With(t)
 		}
-		retention.Release(txn, w.holdName())
 		put(txn, w.keys.position(), to)
 		return in, nil
 	})

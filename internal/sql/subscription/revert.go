@@ -37,7 +37,7 @@ func (w *worker) revert(ctx context.Context) error {
 	tables := withheldBy(w.meta.ID, w.scope().Snapshot)
 	err = w.update(ctx, func(txn kv.Txn) error {
 		if len(tables) == 0 && retention.HeardOf(w.Cluster) != (retention.Heard{}) { // a recovery may have lost its release
-			retention.Release(txn, w.holdName())
+			retention.Release(txn, catalog.HoldOnParts(w.meta.ID))
 		}
 		return read(ctx, txn, slot{w.keys.position(), &at})
 	})

@@ -1,6 +1,6 @@
 # TY2. A subscription that is dropped after its table holds history for ever
 
-Status: open. Found by an independent test of the drivers and connectors. [The fix of TT5](tt5-lapsed-hold-ruins-a-table.md) took away the limit that ended this hold.
+Status: fixed. Found by an independent test of the drivers and connectors. [The fix of TT5](tt5-lapsed-hold-ruins-a-table.md) took away the limit that ended this hold.
 
 **Promise.** Old versions are collected after `version_retention`, and the space of deleted rows and dropped tables comes back.
 
@@ -15,4 +15,6 @@ So no node collects an old version of any table again. No command releases that 
 **Cause (read).** Only a worker releases the hold, in `release` of `sql/subscription/parts.go`. `command.drop` in `statements.go` waits only while some table is withheld, and does not release it.
 A disabled subscription with no withheld table gets no worker either.
 
-**Test.** None yet.
+**Fix.** The commit of any change of the catalog that leaves a subscription no withheld table releases its hold. The worker's own release is such a change.
+
+**Test.** `TestATableThatIsDroppedAmidPartsLeavesNoneInAFeedAndNoHold`, which was seen to fail without the fix.
