@@ -25,7 +25,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
-- [TY3. A table that is dropped sends half of a subscription's transaction](5e2a1ea6/ty3-dropped-table-sends-parts.md) (open)
 - [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back between a change of the subscription's publications and the next transaction.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
@@ -95,6 +94,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TY3. A table that is dropped sends half of a subscription's transaction](5e2a1ea6/ty3-dropped-table-sends-parts.md)
 - [TY2. A subscription that is dropped after its table holds history for ever](5e2a1ea6/ty2-dropped-table-leaves-a-hold.md)
 - [TY4. The undoing of a subscription's parts takes back a committed ALTER SEQUENCE](5e2a1ea6/ty4-undoing-takes-back-a-restart.md)
 - [TY1. After a restart, a subscriber that changes its publications is refused for good](5e2a1ea6/ty1-changed-publications-refuse-a-subscriber.md)

@@ -19,7 +19,8 @@ import (
 // That may be more than fits in memory, and its LSNs count back from its end. So the decoder goes over it twice: to count
 // its events, and to send them. Until then the feed's position stays before it, and the slot keeps its history.
 //
-// Parts that are given up are left out, and so are the commits that undo them. When the decoder learns of that, it counts anew.
+// Parts that are given up, or dropped with their table, are left out, and so are the commits that undo them. When the
+// decoder learns of that, it counts anew.
 
 // joined is such a transaction.
 type joined struct {
@@ -28,13 +29,22 @@ type joined struct {
 	end     base.Timestamp    // zero while its events are counted
 	unsent  int               // events
 	begun   bool
-	// These are by catalog.Withholding.Whole. A transaction is awaited once a published table has taken its parts.
-	awaited, givenUp map[base.Timestamp]bool
+	// awaited is by catalog.Withholding.Whole. A transaction is awaited once a published table has taken its parts.
+	awaited map[base.Timestamp]bool
+	givenUp map[tableParts]bool
 }
+
+// tableParts stands for what one transaction has written to one withheld table.
+type tableParts struct {
+	whole base.Timestamp
+	table catalog.ID
+}
+
+func partsOf(t *catalog.Table) tableParts { return tableParts{t.Withholding.Whole, t.ID} }
 
 // join begins such a transaction.
 func (d *decoder) join(after base.Timestamp, then *catalog.Replayed) {
-	d.joined = &joined{after: after, catalog: then, awaited: map[base.Timestamp]bool{}, givenUp: map[base.Timestamp]bool{}}
+	d.joined = &joined{after: after, catalog: then, awaited: map[base.Timestamp]bool{}, givenUp: map[tableParts]bool{}}
 	d.awaitsParts()
 }
 
@@ -99,16 +109,17 @@ func (d *decoder) joining(emit func(*transaction) error) func(*transaction) erro
 
 // isGivenUp reports whether a table's changes are parts of a transaction that will not commit.
 func (d *decoder) isGivenUp(t published) bool {
-	return d.joined != nil && t.IsTakingParts() && d.joined.givenUp[t.Withholding.Whole]
+	return d.joined != nil && t.IsTakingParts() && d.joined.givenUp[partsOf(t.Table)]
 }
 
 // noteGivenUp is called after a tick that changes the catalog. It reports whether the decoder has gone back.
 func (d *decoder) noteGivenUp(before *catalog.Snapshot) (wentBack bool) {
 	j := d.joined
-	for _, t := range d.catalog.Withheld() {
-		was := catalog.Get[*catalog.Table](before, t.ID)
-		if was != nil && was.IsTakingParts() && !t.IsTakingParts() && !j.givenUp[t.Withholding.Whole] {
-			j.givenUp[t.Withholding.Whole] = true
+	for _, was := range before.Withheld() {
+		t := catalog.Get[*catalog.Table](d.catalog.Snapshot, was.ID)
+		mayCommit := t != nil && (t.Withholding == nil || t.IsTakingParts())
+		if was.IsTakingParts() && !mayCommit && !j.givenUp[partsOf(was)] {
+			j.givenUp[partsOf(was)] = true
 			wentBack = true
 		}
 	}

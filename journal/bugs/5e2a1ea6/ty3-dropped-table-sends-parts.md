@@ -1,6 +1,6 @@
 # TY3. A table that is dropped sends half of a subscription's transaction
 
-Status: open. Found by an independent test of the drivers and connectors. It is [TT1](tt1-unpublishing-sends-parts.md) in another form.
+Status: fixed. Found by an independent test of the drivers and connectors. It is [TT1](tt1-unpublishing-sends-parts.md) in another form.
 
 **Promise.** A feed has whole transactions, and nothing that was rolled back.
 
@@ -15,4 +15,6 @@ It gets none if the subscription is dropped first.
 
 **Cause (read).** `awaitsParts` and `noteGivenUp` in `sql/feed/joined.go` look only at the tables that the catalog still has. So the drop of the last withheld table passes for the commit.
 
-**Test.** None yet.
+**Fix.** The feed takes the parts of a dropped table as given up, and counts anew without them. If the transaction goes on in other tables, it is sent as if the drop had come first.
+
+**Test.** `TestATableThatIsDroppedAmidPartsLeavesNoneInAFeedAndNoHold`, which was seen to fail without the fix.
