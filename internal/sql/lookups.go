@@ -3,12 +3,14 @@ package sql
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/partition"
 	"regionfast/internal/sql/settings"
 )
 
@@ -21,6 +23,8 @@ type lookups struct {
 	tables             []*catalog.Table
 	statement          int  // that the rest is about
 	hasTried, isBehind bool // to move the snapshot, and in vain
+	present            *catalog.Snapshot
+	isRedefined        bool // a relation or a routine that a policy has used means something else there
 	// A plan counts as a look-up if it uses a table that is named in the text of the routines which policies have called.
 	called      []catalog.ID
 	routines    string
@@ -42,7 +46,7 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 		if err := s.engine.lease.Witness(s.env.Context, s.runner.Asked()); err != nil {
 			return err
 		}
-		canMove, err := s.pin.CanCatchUp(s.env.Context)
+		canMove, present, err := s.pin.CanCatchUp(s.env.Context)
 		if err != nil {
 			return err
 		}
@@ -50,6 +54,7 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 		outer := s.execution.plan
 		isScanning := len(s.txn.portals) > 0 || outer != nil && outer != p && outer.Stored()
 		l.hasTried = true
+		l.present = present
 		l.isBehind = snapshot != 0 && (isScanning || !canMove || !s.txn.kv.TryAdvance(s.env.Context))
 	}
 	if !l.isBehind {
@@ -61,6 +66,7 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 		l.isOpenEnded = l.isOpenEnded || p.Calls && slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return t.View != nil })
 	}
 	for _, t := range tables {
+		l.isRedefined = l.isRedefined || hasOtherSources(t, l.present)
 		if t.Kind == catalog.Stored && !slices.Contains(l.tables, t) {
 			l.tables = append(l.tables, t)
 		}
@@ -68,11 +74,34 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 	for _, r := range p.PolicyCalls {
 		if in := s.pin.Snapshot().Unnoted(); !slices.Contains(l.called, r.ID) {
 			l.called = append(l.called, r.ID)
-			l.routines += " " + strings.ToLower(strings.Join(in.WithCallees(in.RoutineText(r)), " "))
+			reached := reachedFrom(r.ID, in)
+			l.isRedefined = l.isRedefined || reached != reachedFrom(r.ID, l.present)
+			l.routines += " " + strings.ToLower(reached)
 			l.isOpenEnded = l.isOpenEnded || catalog.HasWord(l.routines, "execute")
 		}
 	}
 	return nil
+}
+
+// hasOtherSources reports whether a view or a partitioned table takes its rows from elsewhere in a later catalog.
+func hasOtherSources(t *catalog.Table, later *catalog.Snapshot) bool {
+	if t.Kind == catalog.Stored && t.Partitioning == nil || catalog.IsSystem(t) || t.Kind == catalog.Sequence {
+		return false
+	}
+	now := catalog.Get[*catalog.Table](later, t.ID)
+	if now == nil || t.Partitioning == nil {
+		return now == nil || !reflect.DeepEqual(now.View, t.View)
+	}
+	return !slices.EqualFunc(t.Partitioning.Parts, now.Partitioning.Parts, func(a, b partition.Part) bool { return a.Table == b.Table })
+}
+
+// reachedFrom returns the text of a routine, and of those that it may call.
+func reachedFrom(routine catalog.ID, in *catalog.Snapshot) string {
+	r := catalog.Get[*catalog.Routine](in, routine)
+	if r == nil {
+		return ""
+	}
+	return strings.Join(in.WithCallees(in.RoutineText(r)), " ")
 }
 
 func (s *Session) expectsFreshLookups() bool {
@@ -95,6 +124,9 @@ func (s *Session) chainedLevel() settings.Level {
 
 // confirmLookups is a part of validate.
 func (s *Session) confirmLookups() error {
+	if s.txn.lookups.isRedefined {
+		return errLookupChanged
+	}
 	var sets []kv.KeySet
 	for _, t := range s.txn.lookups.tables {
 		for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {

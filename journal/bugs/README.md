@@ -30,7 +30,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [TY6. A deleted member still passes a policy if the table of members is partitioned](5e2a1ea6/ty6-partitioned-members-still-read.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) (open)
@@ -94,6 +93,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TY6. A deleted member still passes a policy if the table of members is partitioned](5e2a1ea6/ty6-partitioned-members-still-read.md)
 - [TY3. A table that is dropped sends half of a subscription's transaction](5e2a1ea6/ty3-dropped-table-sends-parts.md)
 - [TY2. A subscription that is dropped after its table holds history for ever](5e2a1ea6/ty2-dropped-table-leaves-a-hold.md)
 - [TY4. The undoing of a subscription's parts takes back a committed ALTER SEQUENCE](5e2a1ea6/ty4-undoing-takes-back-a-restart.md)

@@ -109,13 +109,16 @@ func (p *Pin) isBehind() bool {
 }
 
 // CanCatchUp reports whether the transaction's earlier statements would be the same with the present catalog. If not,
-// its snapshot cannot move up.
-func (p *Pin) CanCatchUp(ctx context.Context) (bool, error) {
+// its snapshot cannot move up. It returns that catalog too.
+func (p *Pin) CanCatchUp(ctx context.Context) (can bool, present *Snapshot, _ error) {
 	if p.private != nil {
-		return true, nil
+		return true, p.Snapshot().Unnoted(), nil
 	}
 	current, err := p.store.confirmed(ctx, p.asked(), p.watched())
-	return err == nil && p.canAdopt(current), err
+	if err != nil {
+		return false, nil, err
+	}
+	return p.canAdopt(current), current.Snapshot, nil
 }
 
 // ReadsOldRows reports whether the pin has stayed behind a change that gave a table or one of its indexes other keys.

@@ -204,7 +204,7 @@ func (b *builder) use(table *catalog.Table) {
 		b.plan.Uses = append(b.plan.Uses, table)
 	}
 	if len(b.inPolicies) > 0 && !slices.Contains(b.plan.PolicyUses, table) {
-		b.plan.PolicyUses = append(b.plan.PolicyUses, table)
+		b.plan.PolicyUses = append(b.plan.PolicyUses, b.Scope.Tree(table)...)
 	}
 }
 

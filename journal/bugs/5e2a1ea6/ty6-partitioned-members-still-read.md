@@ -1,6 +1,6 @@
 # TY6. A deleted member still passes a policy if the table of members is partitioned
 
-Status: open. Found by an independent test of the drivers and connectors. It is [KB27](kb27-deleted-member-still-reads.md) in another form, and 5e2a1ea6 has it too.
+Status: fixed. Found by an independent test of the drivers and connectors. It is [KB27](kb27-deleted-member-still-reads.md) in another form, and 5e2a1ea6 has it too.
 
 **Promise.** Under READ COMMITTED, a policy looks its rows up as they are at each statement, or the statement gets `40001`.
 
@@ -17,4 +17,9 @@ Two schema changes pass unnoticed too: detaching the member's partition, even be
 **Cause (read).** `optimizePartitions` in `sql/plan/partition.go` notes the partitions after the policy has been bound. So `Plan.PolicyUses` has only their parent, and
 `confirmLookups` in `sql/lookups.go` checks only its keys, of which there are none.
 
-**Test.** None yet.
+**Fix.** A policy's use of a table counts for all its partitions. A statement whose snapshot cannot move also compares the views, partitioned tables and routines
+that its policies reach with those of the present catalog, and gets `40001` if one differs. The replaced routine was found by the test.
+
+**Test.** `TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows` in `server/node`. All its eight cases were seen to fail without the fix.
+
+**Cost.** Such a statement also fails after a partition has been added to a table that its policy reads. Only READ COMMITTED pays.
