@@ -59,9 +59,9 @@ func (v *Vertex) SetEdges(keys rpc.Footprint, holders []base.TxnID, remedy rpc.R
 	g.mu.Lock()
 	if v.wait == nil {
 		v.wait = &wait{passed: map[base.TxnID]uint64{}, firstRound: g.probes + 1, movedAt: g.cfg.Host.Now()}
-		if v.options.Session != 0 {
-			g.waiting[v.options.Session] = v
-		}
+	}
+	if v.options.Session != 0 { // each time, since a wait in the background may have taken its place and ended
+		g.waiting[v.options.Session] = v
 	}
 	v.wait.shares = slices.DeleteFunc(v.wait.shares, func(old blockedShare) bool {
 		return old.Bounds().Overlaps(share.Bounds())
