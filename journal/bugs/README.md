@@ -34,7 +34,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
-- [TV8. An interactive DELETE by a key's pattern never commits on a busy table](5e2a1ea6/tv8-delete-by-pattern-never-commits.md) (open)
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   That lasts for about 4 s.
@@ -103,6 +102,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TV7. A COMMIT in a DO block uses up a lone idempotency key](5e2a1ea6/tv7-procedures-commit-uses-up-a-key.md)
 - [TV1. A poller that undoes its advisory lock misses rows](5e2a1ea6/tv1-advisory-poller-misses-rows.md)
 - [Taking a lost advisory lock again could hide a deadlock](5e2a1ea6/relock-hides-a-deadlock.md)
+- [TV8. An interactive DELETE by a key's pattern never commits on a busy table](5e2a1ea6/tv8-delete-by-pattern-never-commits.md)
 - [TS4. A holder that writes nothing is not told that its locked row has changed](5e2a1ea6/ts4-lost-row-lock-is-not-reported.md)
 - [TW5. A busy row in a published table with no key stalls its subscription](5e2a1ea6/tw5-published-keyless-table-stalls.md)
 - [TW4. A swap of unique values in a table with no key stops a subscription](5e2a1ea6/tw4-swap-in-a-keyless-table-stops.md)

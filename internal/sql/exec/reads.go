@@ -24,15 +24,24 @@ func (s *Scan) noteRead(c *Context, rows int) {
 	if s.Lock || s.Stored != 0 || c.plan == nil || c.worker != nil {
 		return
 	}
+	unbounded := s.isUnbounded(c)
 	err := c.Session.NoteRead(Read{
 		Table: s.Table, Rows: rows, Point: s.Point,
-		Keyed:   s.Search != nil || len(s.Ranges) > 0 && len(s.Ranges[0].Equal) > 0,
-		Whole:   s.Search == nil && len(s.Ranges) == 0 && s.Wanted == nil,
+		Keyed:   !unbounded && (s.Search != nil || len(s.Ranges[0].Equal) > 0),
+		Whole:   unbounded && s.Wanted == nil,
 		Changed: slices.Contains(c.plan.Changes, s.Table),
 	})
 	if c.spoiled == nil {
 		c.spoiled = err
 	}
+}
+
+// isUnbounded reports whether this run of the scan has no keys to go by. A pattern gives none unless it has a fixed start.
+func (s *Scan) isUnbounded(c *Context) bool {
+	if s.Search != nil {
+		return slices.ContainsFunc(s.Search.Arms, func(arm Arm) bool { return anyIsWhole(c, arm.Ranges) })
+	}
+	return len(s.Ranges) == 0 || anyIsWhole(c, s.Ranges)
 }
 
 // OnlyCall returns the routine that a plan calls, if it calls no other, and ends as soon as that has returned one row.

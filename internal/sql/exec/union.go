@@ -23,7 +23,7 @@ func (s *Scan) tryUnion(c *Context, visit visitor) (done bool, _ error) {
 	scans := make([]Scan, len(s.Search.Arms))
 	spans := make([][]base.Span, len(scans))
 	for i, arm := range s.Search.Arms {
-		if slices.ContainsFunc(arm.Ranges, func(r KeyRange) bool { return r.isWhole(c) }) {
+		if anyIsWhole(c, arm.Ranges) {
 			return false, nil
 		}
 		scans[i] = *s
@@ -57,9 +57,13 @@ func (s *Scan) tryUnion(c *Context, visit visitor) (done bool, _ error) {
 	return true, nil
 }
 
+func anyIsWhole(c *Context, ranges []KeyRange) bool {
+	return slices.ContainsFunc(ranges, func(r KeyRange) bool { return r.isWhole(c) })
+}
+
 // isWhole reports whether a range has only a pattern, which in this run has no fixed start.
 func (r *KeyRange) isWhole(c *Context) bool {
-	if r.Equal != nil || r.Bounds != nil {
+	if r.Equal != nil || r.Bounds != nil || r.Like == nil {
 		return false
 	}
 	v, err := r.Like.Value.Eval(c)

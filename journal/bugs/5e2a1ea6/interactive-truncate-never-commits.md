@@ -14,4 +14,4 @@ A rarer write between the TRUNCATE and its commit still gives `40001`, and a ret
 **Test.** `TestATruncateFinishesBesideSteadyInserts` in `sql`.
 
 **A failed attempt.** An interactive `DELETE ... WHERE key LIKE '%x'` loses too, in 15 tries of 15, since its scan does not count as `Whole` in `exec/reads.go`.
-It still did not once ranges that `isWhole` were counted, so that change was left out.
+It still did not once ranges that `isWhole` were counted, so that change was left out. It was [fixed later](tv8-delete-by-pattern-never-commits.md).
