@@ -27,6 +27,24 @@ func TestAnUndoneWriteHoldsUpNoLockTable(t *testing.T) {
 	}
 }
 
+// The row that was in the insert's way stays locked, and so its table stays in use.
+func TestAnUndoneDuplicateHoldsUpNoLockTable(t *testing.T) {
+	n := nodeWithRows(t)
+	for _, c := range []struct{ name, undone, code string }{
+		{"an error", "INSERT INTO rows VALUES (1, 0)", "23505"},
+		{"a handler", "DO $$BEGIN INSERT INTO rows VALUES (1, 0); EXCEPTION WHEN unique_violation THEN NULL; END$$", ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			writer, locker := n.openSession("BEGIN; SAVEPOINT first"), n.openSession("BEGIN")
+			writer.t, locker.t = t, t
+			defer locker.ends("ROLLBACK", "")
+			defer writer.ends("ROLLBACK TO first; COMMIT", "")
+			writer.ends(c.undone, c.code)
+			expectKnownAnswer(t, "TV2", <-locker.later("LOCK rows NOWAIT"), "LOCK TABLE", "55P03")
+		})
+	}
+}
+
 func TestAWriteBeforeOrAfterAnUndoneOneHoldsUpLockTable(t *testing.T) {
 	const insert = "INSERT INTO rows VALUES (-2, 0)"
 	n := nodeWithRows(t)
