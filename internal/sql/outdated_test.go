@@ -127,6 +127,10 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		return "CREATE FUNCTION g(a text) RETURNS text IMMUTABLE LANGUAGE sql AS $$" + body + "$$;" +
 			"CREATE FUNCTION f(a text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN G(a); END'; CREATE INDEX ON t (f(a))"
 	}
+	catching := func(signature, body string) string {
+		return "CREATE FUNCTION h" + signature + " IMMUTABLE LANGUAGE plpgsql AS $$BEGIN " + body +
+			"; EXCEPTION -- no number\n WHEN others THEN NULL; END$$; CREATE INDEX ON t (h(a))"
+	}
 	for _, test := range []struct {
 		definition string
 		writer     exprversion.Version
@@ -138,11 +142,23 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		{"CREATE UNIQUE INDEX ON t (lower(trim(j -> 'a' ->> 0)), md5(a || ' '), (at::date), least(id, n))", unnumbered, false},
 		{"CREATE INDEX ON t (reverse(a))", exprversion.Current, false},
 		{"CREATE INDEX ON t (reverse(a))", first, false},
+		{"CREATE UNIQUE INDEX ON t (a) WHERE gone IS NULL AND (a = ANY (ARRAY['x', 'y']))", first, false},
 		{onRoutine("SELECT CASE WHEN a IS NULL THEN '' ELSE reverse(a) END"), first, false},
 		{onRoutine("SELECT to_json(u.*)::text FROM unnest(ARRAY[a]) u"), first, true},
 		{onRoutine("SELECT min(a) FROM (SELECT ROW(1) r UNION ALL SELECT ROW(1, 2)) u WHERE r IS NOT NULL"), first, true},
 		{"CREATE FUNCTION step(text, text) RETURNS text LANGUAGE sql AS 'SELECT to_json(u.*)::text FROM unnest(ARRAY[$2]) u';" +
 			"CREATE AGGREGATE last(text) (SFUNC = step, STYPE = text); ALTER FUNCTION step RENAME TO pace;" + onRoutine("SELECT last(a)"), first, true},
+		{catching("(v text) RETURNS int", "RETURN v::int"), first, false},
+		{catching("(v text) RETURNS int", "RETURN v::float8"), first, true},
+		{catching("(v text, OUT r float8)", "r := v"), first, true},
+		{"CREATE FUNCTION k(text) RETURNS int LANGUAGE sql AS 'SELECT $1::real';" + catching("(v text) RETURNS int", "RETURN k(v)"), first, true},
+		{"CREATE DOMAIN rate AS float8;" + catching("(v text) RETURNS int", "RETURN v::rate"), first, true},
+		{onRoutine("SELECT CASE WHEN a IS NULL OR a IN ('x', 'y') THEN (a || '') ELSE coalesce(a, replace(a, 'x', '')) END"), first, false},
+		{onRoutine("SELECT (CASE WHEN a = '' THEN (a, a) ELSE (a, a, a) END IS NOT NULL)::text"), first, true},
+		{onRoutine("SELECT min(json_populate_record(r, '{}')::text) FROM (VALUES (ROW(a)), (ROW(a, a))) v (r)"), first, true},
+		{"CREATE VIEW v AS SELECT to_json(u.*)::text AS w FROM unnest(ARRAY[1]) u;" + onRoutine("SELECT a || w FROM v"), first, true},
+		{"CREATE DOMAIN minutes AS interval minute; CREATE FUNCTION k(minutes) RETURNS text LANGUAGE sql AS 'SELECT $1::text';" +
+			onRoutine("SELECT a || k('5')"), first, true},
 		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
 		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
 		{"CREATE INDEX ON t (lower(coalesce(a, c)))", unnumbered, true},

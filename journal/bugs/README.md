@@ -21,7 +21,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (partly fixed), if whole machines are put back, or it had confirmed none of them.
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
-- [TZ2. An upgrade spares indexes whose routines now give other results](5e2a1ea6/tz2-upgrade-spares-changed-forms.md) (open)
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
@@ -134,6 +133,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [SL13. `json_populate_record` widened a record that shared a column with a wider one](5e2a1ea6/sl13-populating-widens-a-record.md)
 - [SL17. A listener got `?` for a character that its encoding lacks](5e2a1ea6/sl17-listener-gets-a-question-mark.md)
 - [TZ1. A rebuild makes a right index wrong if only the owner has a default zone](5e2a1ea6/tz1-rebuild-takes-the-owners-later-zone.md)
+- [TZ2. An upgrade spares indexes whose routines now give other results](5e2a1ea6/tz2-upgrade-spares-changed-forms.md)
 - [TW2. A founder set the only copy of its rows aside](5e2a1ea6/tw2-only-copy-is-set-aside.md), from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md)
 - [TW3. Reading the outgrown folder of one of two nodes ended the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)

@@ -2,36 +2,106 @@ package catalog
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"regionfast/internal/base/exprversion"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/types"
 )
 
-// Revision 2 of expressions changed two forms: alias.* of a function that returns a scalar, and the test for NULL of
-// records that share a column with wider ones. A rebuild holds up writes, and may lack a setting that the index was made
-// under, so all else is spared.
+// Revision 2 of expressions changed the results of these forms:
+//
+//   - alias.* of a function that returns a scalar;
+//   - the test for NULL, and populate_record, of records that share a column with wider ones;
+//   - a handler that catches an error of a hexadecimal float, or of RETURN QUERY;
+//   - a bare number for a routine's parameter whose domain is an interval with a unit.
+//
+// A rebuild holds up writes, and may lack a setting that the index was made under, so all else is spared. The parts of a
+// form may lie in different routines, so all that an expression reaches is searched as one text.
+
+// gap matches what may stand between two tokens.
+const gap = `(?s:\s|--[^\n]*\n|/\*.*\*/)*`
+
 var (
-	starOfAlias  = regexp.MustCompile(`\.\s*\*`)
-	testForNull  = regexp.MustCompile(`\b(is\s+(not\s+)?|is|not)null\b`)
-	sharesColumn = regexp.MustCompile(`\b(union|values|row)\b`)
-	// It also changed what a routine returns that catches an error of a hexadecimal float, or of RETURN QUERY.
-	catchesChange = regexp.MustCompile(`(?s)\b(float[48]?|real|double|query)\b.*\bexception\s+when\b`)
+	starOfAlias   = regexp.MustCompile(`\.` + gap + `\*`)
+	readsFields   = regexp.MustCompile(`\bis` + gap + `(not` + gap + `)?null\b|\bnotnull\b|populate_record`)
+	mayMixRecords = regexp.MustCompile(`\b(union|intersect|except|values|row|record|execute)\b`)
+	handler       = regexp.MustCompile(`\bexception` + gap + `when\b`)
+	// What EXECUTE runs, and the type that %TYPE names, cannot be seen.
+	mayFailAsBefore = regexp.MustCompile(`float|\b(real|double|query|execute)\b|%\s*type\b`)
 )
 
-// isUnchangedSince reports whether only revision 2 has come since a version, and neither an expression nor any routine
-// that it seems to reach has one of those forms.
+// isUnchangedSince reports whether only revision 2 has come since a version, and an expression, with the routines that it
+// seems to reach, lacks a part of each of those forms.
 func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression string) bool {
 	writer.Revision++
 	if writer.Revision != 2 || writer != exprversion.Current {
 		return false
 	}
-	for i, text := range s.WithCallees(expression) {
-		text = strings.ToLower(text)
-		isRoutine := i > 0 // an expression has no FROM
-		if isRoutine && (starOfAlias.MatchString(text) || catchesChange.MatchString(text)) ||
-			testForNull.MatchString(text) && sharesColumn.MatchString(text) {
-			return false
+	texts := s.WithCallees(expression)
+	whole := strings.ToLower(strings.Join(texts, "\n"))
+	routines := strings.ToLower(strings.Join(texts[1:], "\n")) // an expression has no FROM
+	var named []*Table
+	var signatures []*types.Type
+	if routines != "" {
+		named = slices.DeleteFunc(All[*Table](s), func(t *Table) bool { return IsSystem(t) || !HasWord(routines, t.Name) })
+		signatures = s.signatureTypes(texts[1:])
+	}
+
+	mayBeFloat := func(t *types.Type) bool {
+		return t.Kind == types.KindFloat || t.Kind == types.KindList || t.IsPolymorphic()
+	}
+	hasUnit := func(t *types.Type) bool { return t.Is(types.Interval) && t.Mod >= 0 }
+	switch {
+	case starOfAlias.MatchString(routines), slices.ContainsFunc(signatures, hasUnit):
+		return false
+	case slices.ContainsFunc(named, func(t *Table) bool { return t.Kind == View }): // whose query may have any of the forms
+		return false
+	case handler.MatchString(routines) &&
+		(len(named) > 0 || mayFailAsBefore.MatchString(routines) || slices.ContainsFunc(signatures, mayBeFloat)):
+		return false
+	}
+	return !readsFields.MatchString(whole) ||
+		len(named) == 0 && !mayMixRecords.MatchString(whole) && !slices.ContainsFunc(texts, hasBareList)
+}
+
+// signatureTypes returns the types of the parameters and results of the routines that have some texts.
+func (s *Snapshot) signatureTypes(texts []string) (list []*types.Type) {
+	for _, r := range All[*Routine](s) {
+		if !slices.Contains(texts, s.RoutineText(r)) {
+			continue
+		}
+		list = append(list, s.Type(r.Result))
+		for _, p := range r.Params {
+			list = append(list, s.Type(p.TypeOID))
 		}
 	}
-	return true
+	return slices.DeleteFunc(list, func(t *types.Type) bool { return t == nil })
+}
+
+// hasBareList reports whether a text has a list in parentheses that belongs neither to a call nor to IN. That may be a
+// row, or a subquery whose rows are used whole.
+func hasBareList(text string) bool {
+	tokens, _ := parse.Tokens(text) // a body that cannot be divided cannot run either
+	var bare []bool                 // for each parenthesis or bracket that is open
+	afterName := false
+	for _, token := range tokens {
+		word := strings.ToLower(text[token.Start:token.End])
+		switch {
+		case word == "(" || word == "[":
+			bare = append(bare, word == "(" && !afterName)
+		case len(bare) == 0:
+		case word == ")" || word == "]":
+			bare = bare[:len(bare)-1]
+		case word == "," && bare[len(bare)-1]:
+			return true
+		}
+		isName := token.Token == pg.Token_IDENT ||
+			token.KeywordKind != pg.KeywordKind_NO_KEYWORD && token.KeywordKind != pg.KeywordKind_RESERVED_KEYWORD
+		afterName = word == "in" || isName && word != "return" && word != "next"
+	}
+	return false
 }

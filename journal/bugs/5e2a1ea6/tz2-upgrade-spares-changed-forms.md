@@ -1,7 +1,7 @@
 # TZ2. An upgrade spares indexes whose routines now give other results
 
-Status: open. Found by an independent test of the operator's tools. The fixes of [TL1](tl1-upgrade-leaves-an-index-wrong.md) and
-[TM1](tm1-upgrade-misses-an-aggregate.md) miss it, and the fix of [SL13](sl13-populating-widens-a-record.md) added a form.
+Status: fixed. Found by an independent test of the operator's tools. The fixes of [TL1](tl1-upgrade-leaves-an-index-wrong.md) and
+[TM1](tm1-upgrade-misses-an-aggregate.md) missed it, and the fix of [SL13](sl13-populating-widens-a-record.md) added a form.
 
 **The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/operations.md#what-an-upgrade-rebuilds).
 
@@ -20,5 +20,15 @@ Start the new build on that folder, or restore its backup.
 `WHERE f(t) = f('0x1F')` then finds no row, and the row's duplicate commits. The index is valid, and nothing is logged.
 It showed in 2 of 2 upgrades, and in one restore. The first form passes without its comment, and the fifth with `ROW`.
 
-**Cause.** `isUnchangedSince` in `catalog/revisions.go` spares every index unless a regular expression finds a changed form in one routine's text.
-A safer rule would spare a routine only if it has none of `EXCEPTION`, a test for NULL, `.*` and `populate_record`, and reads no view.
+**Cause.** `isUnchangedSince` in `catalog/revisions.go` spared every index unless a regular expression found a changed form in one routine's text.
+
+**Fix.** All that an expression reaches is searched as one text, and comments may stand between words. What cannot be seen counts against it: `EXECUTE`, `%TYPE`, a polymorphic or a composite
+parameter, and the name of any table, domain or composite type. A list in bare parentheses counts as a row. A routine that names a view is never spared.
+[The fix of TV5](tv5-domain-still-cuts-a-parameter.md) had added one more form, a bare number for a parameter whose domain is an interval with a unit.
+
+We did not mark every routine that has a handler or a test for NULL. Those are most routines, and a safe cast to a time is just what a rebuild [may get wrong](n11-rebuild-lacks-a-writers-zone.md).
+So this is still a search of text, and no proof. A float that a handler's routine gets only as the result of a built-in function, and then assigns text to, would be missed.
+
+**Test.** Eight cases of `TestAnUpgradeLeavesPlainFormsAlone` in `sql` fail without the fix. The six forms above now pass on a real node, after an upgrade and after a restore.
+
+**Cost.** An upgrade from 5e2a1ea6 rebuilds more indexes on routines, some of them needlessly.
