@@ -82,3 +82,24 @@ func TestARowThatTakesLongerThanACallsTimeToArriveIsRead(t *testing.T) {
 		c.Links.BytesPerSecond = 0
 	})
 }
+
+// Each copy of a lock's request has its own answer, so none comes in time.
+func TestALockOfARowThatNoLinkCanBringInTimeEnds(t *testing.T) {
+	runScenario(t, func(p *plan) { threeIdle(p); p.limits.Audits = 0 }, func(c *cluster) {
+		c.pin(world.USEast)
+		c.mustCommit(noise(3<<20, "m"))
+		c.pass(2 * second)
+		c.Links.BytesPerSecond = 200 << 10 // the row takes 15 s
+		n := c.in(world.USCentral)[0]
+		ended := false
+		n.process.Go(func() {
+			txn := n.DB().Begin(kv.Options{})
+			defer txn.Rollback()
+			err := txn.Do(t.Context(), []kv.Op{{Kind: kv.Lock, Key: "m"}})
+			c.logEvent("the lock has ended: %v", err)
+			ended = true
+		})
+		c.within(40*second, "the lock has an answer", func() bool { return ended })
+		c.Links.BytesPerSecond = 0
+	})
+}

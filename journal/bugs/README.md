@@ -60,7 +60,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose links lose messages for part of every second can keep its leases for too long. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
-- [TY5. A statement that locks a large row over a very slow link does not end](5e2a1ea6/ty5-locked-read-on-a-slow-link-never-ends.md) (open)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
@@ -95,6 +94,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TY5. A statement that locks a large row over a very slow link does not end](5e2a1ea6/ty5-locked-read-on-a-slow-link-never-ends.md)
 - [TY6. A deleted member still passes a policy if the table of members is partitioned](5e2a1ea6/ty6-partitioned-members-still-read.md)
 - [TY3. A table that is dropped sends half of a subscription's transaction](5e2a1ea6/ty3-dropped-table-sends-parts.md)
 - [TY2. A subscription that is dropped after its table holds history for ever](5e2a1ea6/ty2-dropped-table-leaves-a-hold.md)

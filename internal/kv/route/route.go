@@ -240,7 +240,9 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 				continue // its link is quick, and only silence tells of that replica's death
 			case reply.Status == rpc.Waiting && len(reply.Holders) == 0: // it is behind a large record, or is large
 				l.due = max(l.due, now+l.silence()+reply.Foreseen)
-				giveUp = max(giveUp, now+patience+reply.Foreseen)
+				if !reply.IsNotice() || c.reads() || !l.maybe { // or else each new copy would announce it again
+					giveUp = max(giveUp, now+patience+reply.Foreseen)
+				}
 				continue
 			case reply.Status == rpc.Waiting:
 				l.due = now + resendAfter

@@ -1,6 +1,6 @@
 # TY5. A statement that locks a large row over a very slow link does not end
 
-Status: open. Found by an independent test of the drivers and connectors. It comes of [the fix for a lone reader](lone-reader-on-a-slow-link.md): 5e2a1ea6 gives `57P03` after 10 s.
+Status: fixed. Found by an independent test of the drivers and connectors. It comes of [the fix for a lone reader](lone-reader-on-a-slow-link.md): 5e2a1ea6 gives `57P03` after 10 s.
 
 **Promise.** No statement hangs. A read gets the time that its rows need, or else `53000`.
 
@@ -18,4 +18,10 @@ Without FOR UPDATE the row came after 15 s and after 34 s. A locked row of 1 MB 
 **Cause (a guess from reading).** Once a request is sent again, `Router.mayRepeat` in `kv/route` keeps its id only if it is a read. So the answer to a lock's earlier copy is thrown away,
 while each new copy's notice gives the call more time. We did not find what causes the first repeat. The log says that replication traffic is lost on that link.
 
-**Test.** None yet.
+A trace in the simulator showed the rest. The row fills the link, its node gives up the lease, and the next leaseholder announces the row anew. Each notice gave the call more time.
+Our first fix ignored the notice only for a copy that was sent after silence, and so missed those moves.
+
+**Fix.** Only the notice to the first copy of a lock's request gives it more time. So on a link that is slower than [a large commit](kb37-large-commit-on-a-slow-link.md) allows,
+the statement ends with `57P03`, as in 5e2a1ea6. That took 16 s. The row still does not come, and the code does not name the link as the cause.
+
+**Test.** `TestALockOfARowThatNoLinkCanBringInTimeEnds` in `sim`, which was seen to fail without the fix.
