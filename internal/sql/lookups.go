@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -24,7 +25,8 @@ type lookups struct {
 	statement          int  // that the rest is about
 	hasTried, isBehind bool // to move the snapshot, and in vain
 	present            *catalog.Snapshot
-	isRedefined        bool // a relation or a routine that a policy has used means something else there
+	compared           []*catalog.Table // with that
+	isRedefined        bool             // a relation or a routine that a policy has used means something else there
 	// A plan counts as a look-up if it uses a table that is named in the text of the routines which policies have called.
 	called      []catalog.ID
 	routines    string
@@ -60,19 +62,23 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 	if !l.isBehind {
 		return nil
 	}
+	in := s.pin.Snapshot().Unnoted()
 	tables := p.PolicyUses
 	if l.isOpenEnded || slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return catalog.HasWord(l.routines, t.Name) }) {
 		tables = p.Uses
 		l.isOpenEnded = l.isOpenEnded || p.Calls && slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return t.View != nil })
 	}
 	for _, t := range tables {
-		l.isRedefined = l.isRedefined || hasOtherSources(t, l.present)
+		if !in.Same(l.present) && !slices.Contains(l.compared, t) {
+			l.compared = append(l.compared, t)
+			l.isRedefined = l.isRedefined || hasOtherSources(t, in, l.present) || hasOtherNamesakes(t, in, l.present)
+		}
 		if t.Kind == catalog.Stored && !slices.Contains(l.tables, t) {
 			l.tables = append(l.tables, t)
 		}
 	}
 	for _, r := range p.PolicyCalls {
-		if in := s.pin.Snapshot().Unnoted(); !slices.Contains(l.called, r.ID) {
+		if !slices.Contains(l.called, r.ID) {
 			l.called = append(l.called, r.ID)
 			reached := reachedFrom(r.ID, in)
 			l.isRedefined = l.isRedefined || reached != reachedFrom(r.ID, l.present)
@@ -84,15 +90,32 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 }
 
 // hasOtherSources reports whether a view or a partitioned table takes its rows from elsewhere in a later catalog.
-func hasOtherSources(t *catalog.Table, later *catalog.Snapshot) bool {
+func hasOtherSources(t *catalog.Table, in, later *catalog.Snapshot) bool {
 	if t.Kind == catalog.Stored && t.Partitioning == nil || catalog.IsSystem(t) || t.Kind == catalog.Sequence {
 		return false
 	}
 	now := catalog.Get[*catalog.Table](later, t.ID)
-	if now == nil || t.Partitioning == nil {
-		return now == nil || !reflect.DeepEqual(now.View, t.View)
+	if now == nil {
+		return true
+	} else if t.Partitioning == nil {
+		return !reflect.DeepEqual(now.View, t.View) ||
+			t.View != nil && !slices.Equal(in.WithCallees(t.View.Query), later.WithCallees(t.View.Query))
 	}
 	return !slices.EqualFunc(t.Partitioning.Parts, now.Partitioning.Parts, func(a, b partition.Part) bool { return a.Table == b.Table })
+}
+
+// hasOtherNamesakes reports whether a routine that finds a table by its name may find another in a later catalog.
+func hasOtherNamesakes(t *catalog.Table, in, later *catalog.Snapshot) bool {
+	schemasOfNamesakes := func(s *catalog.Snapshot) map[catalog.ID]string {
+		found := map[catalog.ID]string{}
+		for _, other := range catalog.All[*catalog.Table](s) {
+			if schema := catalog.Get[*catalog.Schema](s, other.Parent); other.Name == t.Name && schema != nil {
+				found[other.ID] = schema.Name
+			}
+		}
+		return found
+	}
+	return !maps.Equal(schemasOfNamesakes(in), schemasOfNamesakes(later))
 }
 
 // reachedFrom returns the text of a routine, and of those that it may call.

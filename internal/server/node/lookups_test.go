@@ -28,6 +28,8 @@ func TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows(t *testing.T) {
 		{"is_member()", "ALTER TABLE members DETACH PARTITION part"},
 		{"is_member()", "CREATE OR REPLACE FUNCTION is_member() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN false; END'"},
 		{"asks()", "CREATE OR REPLACE FUNCTION is_member() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN false; END'"},
+		{"is_member()", "ALTER TABLE members RENAME TO former; CREATE TABLE members (id int)"},
+		{"sees()", "CREATE OR REPLACE FUNCTION is_member() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN false; END'"},
 	} {
 		schema := fmt.Sprint("s", i)
 		inSchema := "SET search_path = " + schema
@@ -35,9 +37,11 @@ func TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows(t *testing.T) {
 			"CREATE TABLE part PARTITION OF members DEFAULT", "INSERT INTO members VALUES (1)", "CREATE VIEW shown AS TABLE members",
 			"CREATE FUNCTION is_member() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN EXISTS (TABLE members); END'",
 			"CREATE FUNCTION asks() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN is_member(); END'",
+			"CREATE VIEW verdict AS SELECT is_member()",
+			"CREATE FUNCTION sees() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE verdict); END'",
 			"CREATE TABLE secrets AS SELECT 1", "ALTER TABLE secrets ENABLE ROW LEVEL SECURITY",
 			"CREATE POLICY of_members ON secrets USING ("+c.policy+")",
-			"GRANT USAGE ON SCHEMA "+schema+" TO reporter", "GRANT SELECT ON members, shown, secrets TO reporter")
+			"GRANT USAGE ON SCHEMA "+schema+" TO reporter", "GRANT SELECT ON members, shown, verdict, secrets TO reporter")
 		report := n.openSession(inSchema, "SET ROLE reporter", "BEGIN READ ONLY ISOLATION LEVEL READ COMMITTED", "TABLE secrets")
 		admin.ends(c.removal, "")
 		if _, code := report.try("TABLE secrets"); code != "40001" {

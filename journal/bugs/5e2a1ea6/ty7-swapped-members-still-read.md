@@ -1,6 +1,6 @@
 # TY7. A removed member still passes a policy after its table is swapped by name
 
-Status: open. Found by an independent test of the drivers and connectors, on 08335469. [The fix of TY6](ty6-partitioned-members-still-read.md) misses it.
+Status: fixed. Found by an independent test of the drivers and connectors, on 08335469. [The fix of TY6](ty6-partitioned-members-still-read.md) misses it.
 
 **Promise.** Under READ COMMITTED, a policy looks its rows up as they are at each statement, or the statement gets `40001`.
 
@@ -16,4 +16,8 @@ The same was seen once after replacing a function that a view calls, where the p
 
 **Cause (read).** `hasOtherSources` in `sql/lookups.go` finds a table by its id, and does not ask whether it still has its name. `reachedFrom` does not follow a routine into a view.
 
-**Test.** None yet.
+**Fix.** The comparison with the present catalog also covers which tables bear a looked-up table's name, and the routines that a view calls.
+
+**Test.** The last two cases of `TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows`, which were seen to fail without the fix.
+
+**Cost.** Such a statement also fails if another schema has meanwhile got a table of that name.
