@@ -29,7 +29,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [TY8. A subscriber that changes its publications, and then stops for a while, is refused for good](5e2a1ea6/ty8-stuck-subscriber-is-refused.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) (open)
@@ -92,6 +91,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TY8. A subscriber that changes its publications, and then stops for a while, is refused for good](5e2a1ea6/ty8-stuck-subscriber-is-refused.md)
 - [TY7. A removed member still passes a policy after its table is swapped by name](5e2a1ea6/ty7-swapped-members-still-read.md)
 - [TY5. A statement that locks a large row over a very slow link does not end](5e2a1ea6/ty5-locked-read-on-a-slow-link-never-ends.md)
 - [TY6. A deleted member still passes a policy if the table of members is partitioned](5e2a1ea6/ty6-partitioned-members-still-read.md)

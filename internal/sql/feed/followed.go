@@ -40,12 +40,23 @@ func (s *Slot) follow(ctx context.Context, txn kv.Txn, names []string) error {
 			return errNoPublication(name)
 		}
 	}
-	for len(s.Followed) > 1 && s.Followed[1].Since <= s.Confirmed {
-		s.Followed = s.Followed[1:]
-	}
-	s.Followed = slices.DeleteFunc(s.Followed, func(f followed) bool { return f.Since == now.Version() })
-	s.Followed = append(s.Followed, followed{now.Version(), names})
+	s.noteFollowed(followed{now.Version(), names})
 	return nil
+}
+
+// maxFollowed is how many lists of names a slot keeps when IsWide needs fewer. A consumer may resume from a position
+// that was sent under any of them: see mayHaveSent.
+const maxFollowed = 8
+
+func (s *Slot) noteFollowed(latest followed) {
+	s.Followed = append(s.Followed, latest)
+	for i := 0; i+1 < len(s.Followed) && len(s.Followed) > maxFollowed; {
+		if next := s.Followed[i+1]; next.Since <= max(s.Confirmed, s.Followed[i].Since) {
+			s.Followed = slices.Delete(s.Followed, i, i+1)
+		} else {
+			i++
+		}
+	}
 }
 
 // IsWide reports whether the slot may come to send what is written to any table under some catalog. That is so while

@@ -1,6 +1,6 @@
 # TY8. A subscriber that changes its publications, and then stops for a while, is refused for good
 
-Status: open. Found by an independent test of the drivers and connectors, on 08335469. [The fix of TY1](ty1-changed-publications-refuse-a-subscriber.md) misses it.
+Status: fixed. Found by an independent test of the drivers and connectors, on 08335469. [The fix of TY1](ty1-changed-publications-refuse-a-subscriber.md) misses it.
 
 **Promise.** A consumer can reconnect to any node, after any fault. Only a position of a lost history gets `22023`.
 
@@ -16,4 +16,6 @@ Every try now gets "requested starting point ... is not known to be in this clus
 **Cause (read).** `Slot.follow` in `sql/feed/followed.go` forgets the earlier publications at once, if the catalog has not changed since they were named.
 Only `Slot.Proven` then vouches for the position, and the ends of eight later transactions push it out of that.
 
-**Test.** None yet.
+**Fix.** A slot keeps the last eight lists of publications that its streams have named.
+
+**Test.** `TestASlotRemembersItsLatestPublications` in `sql/feed` checks the list. It calls a new function, so it was not run without the fix.
