@@ -19,6 +19,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   If all machines are put back to earlier images, and a second reader uses a slot before its consumer does, that consumer is
   not told by a chance of about one in 250,000, or one in 255 once that history is collected. Drop the slots when you put folders back.
 - [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (partly fixed), if whole machines are put back, or it had confirmed none of them.
+- [TY9. A slot that was made again hides a lost history from its consumer](5e2a1ea6/ty9-remade-slot-hides-a-lost-history.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [TZ3. An upgrade spares an index that reaches a changed form through EXECUTE](5e2a1ea6/tz3-changed-form-behind-execute.md) (open).

@@ -3,7 +3,8 @@
 An independent test ran 7500bf99 beside PostgreSQL 15, on four busy cores. The verdicts are model-labelled. It found
 [TY1](ty1-changed-publications-refuse-a-subscriber.md), [TY2](ty2-dropped-table-leaves-a-hold.md), [TY3](ty3-dropped-table-sends-parts.md),
 [TY4](ty4-undoing-takes-back-a-restart.md), [TY5](ty5-locked-read-on-a-slow-link-never-ends.md) and [TY6](ty6-partitioned-members-still-read.md).
-On 08335469 the steps of all but TY5 passed, once each, and it found [TY7](ty7-swapped-members-still-read.md) and [TY8](ty8-stuck-subscriber-is-refused.md).
+On 08335469 the steps of all but TY5 passed, once each, and it found [TY7](ty7-swapped-members-still-read.md), [TY8](ty8-stuck-subscriber-is-refused.md) and
+[TY9](ty9-remade-slot-hides-a-lost-history.md).
 
 ## Paying exactly once
 
@@ -33,6 +34,8 @@ To make sure of those alarms, 31,308 inserts were sent with Flush and a late Syn
 | The look-up by key | Of 455 statements beside a locked row, 429 gave PostgreSQL's answer, 3 waited, and 23 used `tableoid`, which is not supported. |
 | The slow reader | A row of 20 MB came from the next leaseholder when the first was cut off in the middle, with and without a lock. |
 | P4 | Two listeners got 327,657 notifications of a hot row in order. A third, whose node was paused for 8 s and for 30 s, got a prefix and lost its connection. |
+| TT2 | After a restart, a subscriber resumed from a commit whose table had been dropped 100 s before, and 330 s before. |
+| TY2, TY3 | After their fixes, dropping either of two withheld tables left the other equal at a subscriber, and no hold. A drop that was rolled back kept the hold. |
 | TY4, TY6 | After their fixes, 11 ways of using or changing a withheld sequence were right, and so were 148 random queries under policies. |
 
 TT2, TT5, TT6, KB25 and OL10 were read, and their own steps were not run again. Nothing ran under TLS.
@@ -40,7 +43,5 @@ TT2, TT5, TT6, KB25 and OL10 were read, and their own steps were not run again. 
 ## Leads
 
 - An ALTER TABLE succeeded in five of the JDBC programs where PostgreSQL gives `55006`, probably for a pending check or an open portal.
-- A slot that is dropped and made again after the folders were copied replaces its memo, so the old slot's consumer may not be told of a lost history. That was only read.
 - A consumer that confirms only with `pg_replication_slot_advance` leaves no confirmation in a memo. That was only read.
-- After a cold start, a position whose table has since been dropped and reclaimed may not be found. That was only read.
 - A feed or a poll for notifications that must fetch large rows over a slow link was not tried.
