@@ -4,7 +4,8 @@ An independent test ran 7500bf99 beside PostgreSQL 15, on four busy cores. The v
 [TY1](ty1-changed-publications-refuse-a-subscriber.md), [TY2](ty2-dropped-table-leaves-a-hold.md), [TY3](ty3-dropped-table-sends-parts.md),
 [TY4](ty4-undoing-takes-back-a-restart.md), [TY5](ty5-locked-read-on-a-slow-link-never-ends.md) and [TY6](ty6-partitioned-members-still-read.md).
 On 08335469 the steps of all but TY5 passed, once each, and it found [TY7](ty7-swapped-members-still-read.md), [TY8](ty8-stuck-subscriber-is-refused.md) and
-[TY9](ty9-remade-slot-hides-a-lost-history.md).
+[TY9](ty9-remade-slot-hides-a-lost-history.md). On 602257bc those of TY7 and TY8 passed, once each.
+The statement of TY5 then ended with `57P03` after 16 s, so that row still cannot be locked over that link.
 
 ## Paying exactly once
 
