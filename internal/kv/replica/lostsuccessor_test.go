@@ -45,3 +45,22 @@ func TestAPollWithoutLostVotersAsksTheOtherSurvivors(t *testing.T) {
 		t.Errorf("it has asked only %v", waiting)
 	}
 }
+
+// The news of a waiver may be lost. A node that lacked it would go on using indexes that lag their tables.
+func TestASurvivorHearsOfAWaiverBeforeItAnswersThePoll(t *testing.T) {
+	poller := newStill(t)
+	delete(poller.peers.View.Peers, 3)
+	poller.store.repair.Obey(&repair.Order{ID: 7, Survivors: []base.NodeID{1, 2}, Until: poller.loop.Now + repair.OrderTTL})
+	poller.doubter()
+	poller.flush()
+	polls := poller.polls
+	if len(polls) == 0 {
+		t.Fatal("it has not polled")
+	}
+	w := newStill(t)
+	polls[0].From, polls[0].To = polls[0].To, polls[0].From
+	w.dispatch(base.Process{Node: 1, Incarnation: 1}, polls[0])
+	if answers := w.said(wire.Polled); !answers || w.store.Waiver() != 7 {
+		t.Errorf("it answers: %t; its waiver is %d", answers, w.store.Waiver())
+	}
+}

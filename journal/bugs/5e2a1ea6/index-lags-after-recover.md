@@ -13,4 +13,13 @@ If so, the statement is planned again, or its transaction fails with `40001`.
 
 **Cost.** Two atomic loads for each confirmation.
 
-**A lead.** A node that misses the news of a waiver goes by the old catalog until another node has mended it, which each tries at its next poll.
+## A survivor that missed the news of a waiver
+
+**How it showed.** By reading, and then in a test of one replica. The news was a single message, sent at most twice a second. A survivor that had lost it
+went by the old catalog, and so by an index that may lag, until another node had mended that. We did not see it on real processes.
+
+**Fix.** A poll that does without a voter asks every survivor, and now names the order. So each knows of it before any such range serves.
+`TestASurvivorHearsOfAWaiverBeforeItAnswersThePoll` in `kv/replica` fails without that. A poll has up to nine bytes more.
+
+**What is left** (read). A node that was missing during `recover` is not polled, and the manual says never to bring one back.
+The news of a range whose successor is lost is still a single message.

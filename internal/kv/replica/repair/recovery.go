@@ -381,6 +381,9 @@ func (s *Shard) startPoll(r Replica, round int) {
 		if id.Node() != r.ID().Node() && !s.writtenOff(id.Node()) {
 			m := r.Message(wire.Poll, id)
 			m.Nonce = d.nonce
+			if d.waived { // all are asked, so each has had the news before the range serves
+				m.Index = s.node.order.Load().ID
+			}
 			m.Descriptor = r.State().Descriptor
 			if len(skipped) > 0 {
 				m.Body = codec.Append(nil, &skipped)
@@ -399,6 +402,9 @@ func (s *Shard) OnPoll(m *wire.Message) {
 	r := s.owner.Replica(m.Range)
 	if !s.ignoresSkipped(m) {
 		return
+	}
+	if m.Index != 0 {
+		s.node.setWaiver(m.Index)
 	}
 	log := s.Config.Log.Group(m.Range)
 	hard := log.State()

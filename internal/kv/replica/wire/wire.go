@@ -30,7 +30,7 @@ const (
 	Released            // ... and this follower knows
 	RecoveryReport      // this replica may have lost state
 	RecoveryProof       // the entry at (Term, Index) was committed without it, after run Nonce said so
-	Poll                // how far have you got?
+	Poll                // how far have you got? Index is the ID of the order that it relies on, if any
 	Polled              // ... to Term, with the log ending at (LogTerm, Index)
 	Chunk               // number Index of snapshot Nonce
 	Installed           // ... is durable, and the replica has applied Index
