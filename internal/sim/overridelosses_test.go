@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/replica"
 )
 
 // A commit is on three disks. With one node gone, and at most one more gone or old, some survivor still has it. The
@@ -102,7 +103,7 @@ func TestANodeThatHasAppliedWhatAnOverrideGaveUpLeaves(t *testing.T) {
 }
 
 func TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp(t *testing.T) {
-	knownbug.Expect(t, "TQ1", symptomOf(t, func(p *plan) { twoInEurope(p); p.lossy = true }, func(c *cluster) (symptom error) {
+	runScenario(t, func(p *plan) { twoInEurope(p); p.lossy = true }, func(c *cluster) {
 		gateway := c.gatewayWithoutRanges()
 		away, survivors := c.giveUp(without(c.cast(), gateway), func() {
 			for _, key := range []base.Key{"n1", "n2", "n3"} {
@@ -112,19 +113,49 @@ func TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp(t *testing.T) {
 				})
 			}
 		})
-		c.pass(40 * second)
-		if slices.ContainsFunc(rangesOfRows(gateway), func(r kv.RangeStatus) bool { return r.Leaseholder == 0 }) {
-			symptom = errors.New("a survivor still looks for the ranges of lost splits")
-			c.kill(gateway)
-			c.start(gateway)
-		}
 		c.mustServeAfterOverride(append(survivors, gateway))
 		c.mustAllCommit([]*node{gateway}, overwriting("new"))
 		c.remove(away)
 		c.removeForGood([]*node{away})
 		c.settle()
-		return symptom
-	}))
+	})
+}
+
+// The range's own five nodes have lost its splits. Some halves have moved to the other five, which never fail.
+func TestAnOverrideLeavesSoundHalvesTheirKeys(t *testing.T) {
+	runScenario(t, func(p *plan) { idleAndLossy(p); p.nodes, p.splits = append(p.nodes, p.nodes...), 0 }, func(c *cluster) {
+		c.pass(10 * second)
+		members := rangesOfRows(c.nodes[0])[0].Replicas
+		isMember := func(id base.NodeID) bool { return slices.Contains(members, id) }
+		sound := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return isMember(n.ID) })
+		first := without(c.nodes, sound...)
+		for _, n := range first[1:] {
+			c.backUp(n)
+		}
+		for key := 'b'; key < 'n'; key++ {
+			c.splitAt(sound[0], base.Key(key))
+		}
+		c.pass(20 * second)
+		moved := slices.DeleteFunc(rangesOfRows(sound[0]), func(r kv.RangeStatus) bool { return slices.ContainsFunc(r.Replicas, isMember) })
+		if len(moved) == 0 {
+			c.fail("no half has moved")
+		}
+		c.remove(first[0])
+		for _, n := range first[1:] {
+			c.restore(n)
+		}
+		c.startAll()
+		c.pass(8 * second)
+		c.force(sound[0])
+		c.pass(30 * second)
+		c.mustServeAfterOverride(without(c.nodes, first[0]))
+		for _, r := range moved {
+			if !slices.ContainsFunc(c.inspect(), func(now replica.Report) bool { return now.ID == r.ID && now.Leads }) {
+				c.fail("the half from %q has lost its keys", r.Span.Start)
+			}
+		}
+		c.bringBack(first[:1])
+	})
 }
 
 // The logs have been cut, so it is sent a snapshot, which is laid over the rows that a replica has.

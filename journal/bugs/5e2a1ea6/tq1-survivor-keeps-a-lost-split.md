@@ -1,6 +1,6 @@
 # TQ1. After `recover`, a survivor keeps a split that was lost, and cannot reach its keys
 
-Status: open. Found by an independent test of the fixes of membership. Release 5e2a1ea6 has it too.
+Status: fixed. Found by an independent test of the fixes of membership. Release 5e2a1ea6 has it too.
 
 **The promise.** [The manual](../../../docs/operations.md) says that ranges carry on within a minute of `recover`, even if
 rebooted nodes only had to do without a missing one's word.
@@ -30,4 +30,6 @@ That is worse than this bug, so we undid it. A sound leap would need the word of
 
 We did not have nodes forget the entries of dead publishers. The missing node would bring them back if it had only been cut off.
 
-**Test.** `TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp` in `sim` is expected to fail.
+**Fix.** That of [TQ2](tq2-old-range-outgrows-sound-halves.md). The sixth node's directory shows that the range is overtaken, so it recovers by a bid, which has every survivor's word.
+
+**Test.** `TestASurvivorForgetsTheSplitsThatAnOverrideGaveUp` in `sim` fails without the fix. It is again as it was before the attempt was undone.

@@ -19,6 +19,6 @@ A run whose copies were taken after the splits passed. On fc9ab64e those rows ke
 **Cause** (read). The old range leaps in generation unless its poll finds a newer half. But only its voters are polled, and each looks only at its own
 disk (`Shard.hasNewer`). Ranges in different buckets share no node, so the old descriptor outranks the halves that have moved.
 
-**Fix.** The leap of the generation is undone, so TQ1 is open again. No release had the leap.
+**Fix.** The leap of the generation is undone. No release had the leap. The same loss could still come later: see [TQ2](tq2-old-range-outgrows-sound-halves.md).
 
-**Test.** The steps above were repeated on real processes. The project has no test of them.
+**Test.** The steps above were repeated on real processes. `TestAnOverrideLeavesSoundHalvesTheirKeys` in `sim` plays them.

@@ -18,32 +18,44 @@ import (
 // Were n1 to lead, it would silently drop 50 entries, and write others where n2 has applied the first. So it stays
 // behind, and elects nobody. It keeps its rows for an unsafe recovery, in which the best log wins as usual.
 
-// behindFloor is the minimum electable log that marks a replica as behind. Only a log of a later term meets it.
-func behindFloor(term uint64) raftlog.Position {
-	return raftlog.Position{Term: term, Index: math.MaxUint64}
-}
+// These indexes of a minimum electable log say why a replica is barred. Only a log of a later term meets them.
+const (
+	behindIndex    = math.MaxUint64
+	overtakenIndex = behindIndex - 1 // see overtaken.go
+)
 
 func markBehind(log *raftlog.Group) {
 	hard := log.State()
-	floor := behindFloor(max(hard.Term, log.Last().Term))
-	hard.MinElectableTerm, hard.MinElectableIndex = floor.Term, floor.Index
+	hard.MinElectableTerm, hard.MinElectableIndex = max(hard.Term, log.Last().Term), behindIndex
 	log.SetState(hard)
 }
 
-func isBehind(log *raftlog.Group) bool {
+// isBarred reports whether only a bid can give a replica a leader.
+func isBarred(log *raftlog.Group) bool {
 	floor := MinElectableLog(log.State())
-	return floor == behindFloor(floor.Term) && log.Last().Term <= floor.Term
+	return floor.Index >= overtakenIndex && log.Last().Term <= floor.Term
+}
+
+func isBehind(log *raftlog.Group) bool {
+	return log.State().MinElectableIndex == behindIndex && isBarred(log)
 }
 
 // finishPoll ends a replica's recovery once all have answered.
 func (s *Shard) finishPoll(r Replica) {
 	d := s.recoveryOf(r)
-	if !isBehind(r.Log()) || d.backed {
-		s.finishRecovery(r, d.clearedTerm(), d.best)
-		return
+	if d.waived {
+		d.hindsight.add(s.hindsightOn(r.State().Descriptor, r))
 	}
-	term := max(d.term, r.Log().State().MinElectableTerm)
-	s.finishRecovery(r, term, behindFloor(term))
+	term := max(d.term, r.Log().State().Term, r.Log().Last().Term)
+	switch {
+	case isBehind(r.Log()) && !d.backed:
+		s.finishRecovery(r, term, raftlog.Position{Term: term, Index: behindIndex})
+	case d.waived && d.hindsight.overtakes():
+		// If the range has a leader after all, the leap brings an election, whose term lifts the bar.
+		s.finishRecovery(r, term+Leap, raftlog.Position{Term: term, Index: overtakenIndex})
+	default:
+		s.finishRecovery(r, d.clearedTerm(), d.best)
+	}
 }
 
 // hasLostItsPlace reports whether this node's disk lacks what it had as a member of a range. r may be nil.
@@ -54,7 +66,7 @@ func (s *Shard) hasLostItsPlace(d *directory.Descriptor, r Replica) bool {
 	case !named:
 		return false
 	case r != nil:
-		return isBehind(log) && s.recoveryOf(r) == nil
+		return isBarred(log) && s.recoveryOf(r) == nil
 	case hard.Destroyed:
 		return hard.Replica >= uint64(member.ID)
 	}

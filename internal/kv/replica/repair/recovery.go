@@ -107,6 +107,8 @@ type recovery struct {
 	best    raftlog.Position
 	backed  bool // another voter has answered with a log: see behind.go
 	waived  bool // it does without a voter, on an operator's word
+
+	hindsight hindsight // of all that have answered, if so
 }
 
 // clearedTerm returns the term that a finished poll gives. After a waiver, that is far above any that the missing voters
@@ -207,6 +209,8 @@ func (s *Shard) RestartRecovery(r Replica) {
 	if isBehind(r.Log()) {
 		s.anyBehind = true
 		return // only an operator can help
+	} else if o := s.node.order.Load(); isBarred(r.Log()) && o != nil && s.Loop.Now < o.Until {
+		return // a bid is under way
 	}
 	if slices.ContainsFunc(r.State().Descriptor.Replicas, func(other directory.Replica) bool {
 		return other.Role != directory.Learner && s.awaited(other.ID.Node())
@@ -443,6 +447,9 @@ func (s *Shard) OnPoll(m *wire.Message) {
 		answer.LogTerm = 0
 		answer.Index = 0
 	}
+	if m.Index != 0 {
+		answer.Body = codec.Append(nil, s.hindsightOn(m.Descriptor, r))
+	}
 	s.Loop.Send(m.Sender().Node(), answer)
 }
 
@@ -468,6 +475,9 @@ func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
 	d.runs[m.Sender()], d.term = from.Incarnation, max(d.term, m.Term)
 	if theirs := (raftlog.Position{Term: m.LogTerm, Index: m.Index}); theirs.Compare(d.best) > 0 {
 		d.best = theirs
+	}
+	if theirs := new(hindsight); len(m.Body) > 0 && codec.Decode(m.Body, theirs) == nil {
+		d.hindsight.add(theirs)
 	}
 	d.backed = d.backed || m.Index > 0 && slices.Contains(d.voters, m.Sender())
 	d.waiting = slices.DeleteFunc(d.waiting, func(id directory.ReplicaID) bool { return id == m.Sender() })

@@ -62,7 +62,7 @@ type recoveryBid struct {
 	nonce   uint64
 	waiting []base.NodeID
 	newer   storage.HeldSpan // the first range within its span that has split off without its knowing
-	// departed are survivors that it takes for members, and that have dropped their replicas or are behind.
+	// departed are survivors that it takes for members, and that have dropped their replicas or are barred.
 	departed []base.NodeID
 	// merge is the entry that it is stalled at, if no snapshot has come. It then bids for the merged keys too.
 	merge *state.Command
