@@ -81,6 +81,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   with a subquery, a routine, a function that is not immutable, or another table's column. Under `lock_timeout` it then fails with `55P03`.
 - [SL16. Schema changes got `40001` after `pg_export_snapshot`](5e2a1ea6/sl16-schema-change-after-an-export.md) (partly fixed). The rewrite of a large table still does, and TRUNCATE of an empty one.
 - [SL18. Three rare statements answer otherwise than PostgreSQL](5e2a1ea6/sl18-three-answers-differ.md) (open)
+- [TZ4. `archive --stop` reports success at another cluster's node](5e2a1ea6/tz4-stop-at-another-cluster.md) (open)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open).
   A few stalls of up to some seconds, and one of minutes after every node had lost power under load, have been seen once
   and not explained. So have a wait of 26 s and a few `40P01`s beside large migrations. None gave a wrong answer.
