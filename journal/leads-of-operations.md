@@ -35,12 +35,12 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | N2: other widened types. | Its test | Fixed with N2. |
 | N5: other defaults reach `restore --table`. | Its test | No default counts now. |
 | N4: a REFRESH makes a temporary table. | Seen by its finder | The upgrade has a step for it. |
-| N6: `recover` after a blackout. | Not tried apart | It takes the path that N6's test does. |
+| N6: `recover` after a blackout. | Three nodes were killed, of which two were rebooted and one was lost. | It held, in one run. |
 | MN8: a second archiver, a failover, or nodes that joined later. | Its tests, and an independent one | It held, but for OL2. |
 | A new folder's parent is not synced. | Read | Fixed: OL1. |
 | A REINDEX fails a backup. | Its test | Real, and fixed: OL4. |
 | A view that a1363c0 took fails renames. | An independent test | Real, and fixed: TL2. |
-| A read just after `recover` may use an index that lags. | Not tried | |
+| A read just after `recover` may use an index that lags. | Three runs, with four readers through `recover` | None of 3,511 answers was wrong, but the index may not have lagged. [A test of the engine](bugs/5e2a1ea6/index-lags-after-recover.md) showed it, and it is fixed. |
 | Renewing a generated column may fail for every row. | An upgrade from a1363c0, with 20,000 rows whose new values a CHECK refuses | It can, and nothing is lost. The rows kept their values, the unique index agreed with them, and the log named the column. But the first insert waited for 50 s. |
 | `CREATE EXTENSION IF NOT EXISTS` picks another schema after an upgrade. | An upgrade from a1363c0, and a dump | Real, and harmless here and in a copy here. In PostgreSQL a body that calls `public.digest` then gets `42883`. The changelog now says to name the schema. |
 | Constant ALTERs starve a subscription's large transaction. | Seen by its finder, and not tried again | It waited, and nothing was wrong. |
@@ -49,7 +49,7 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | An archiver logs and copies nothing after a long pause. | Five archivers, paused for 125 s at 0.02 to 1.5 s after their starts | It did not come again. Four went on copying, and finished their backups within 12 s. One that was paused in its first call exited with an error. None had followed an upgrade. |
 | A backup of format 6. | A full and an incremental one, by the last build that wrote it | Rows, indexes, constraints, a sequence, a view and a grant were all restored. |
 | Membership changes under cuts beside a feed. | Two runs of ten nodes, of which four were decommissioned, with 17 cuts in all | It held. The feed had each of 4,875 payments once and whole. |
-| A real S3, and the Kubernetes manifests. | Not tried | |
+| A real S3, and the Kubernetes manifests. | Not tried | [A mock of S3](bugs/5e2a1ea6/test-of-upgrades-archives-and-recover.md) held. |
 | **Disks** | | |
 | DK1: merges, arenas, other copies of the log and repeated starts spend the reserve, and `Relocate` has no bound. | Its tests | Fixed with DK1. |
 | DK2: the collector and the catalog spend it. | Its tests | Fixed with DK2. |
