@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -182,7 +183,8 @@ func TestD73RangesNeedNoCare(t *testing.T) {
 	ask(t, dsn, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(0, 255)",
 		"ALTER SYSTEM SET regionfast.merge_delay = '5s'")
 	const ranges = " FROM regionfast.ranges WHERE table_name = 't'"
-	l := startLoad(t, []*localcluster.Node{c.Nodes[3], c.Nodes[3]}, func(name string) string {
+	// A read waits some 80 ms for the clock's witnesses, so 80 clients make twice the 500 a second at which a range splits.
+	l := startLoad(t, slices.Repeat(c.Nodes[3:4], 40), func(name string) string {
 		return fmt.Sprintf("SELECT * FROM t WHERE id = x'%s'::int", name[len(name)-2:])
 	})
 	t.Logf("the lease followed its traffic after %v",
