@@ -48,7 +48,9 @@ func TestAHolderThatWritesNothingIsToldThatItsRowHasChanged(t *testing.T) {
 		{"share kept from an addition", share, false, []statement{crediting("a0")}, nil},
 
 		{"key lost and deleted", shareKey, true, []statement{lock, lockKey, remove}, kv.ErrConflict},
-		{"key lost and changed", shareKey, true, []statement{crediting("a0")}, nil},
+		{"key lost and changed", shareKey, true, []statement{lock, lockKey, crediting("a0")}, kv.ErrConflict},
+		{"key lost and untouched", shareKey, true, []statement{crediting("a1")}, nil},
+		{"key kept and changed", shareKey, false, []statement{crediting("a0")}, nil},
 		{"key kept and waited for", shareKey, false, []statement{lock, lockKey, remove}, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {

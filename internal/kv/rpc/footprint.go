@@ -17,7 +17,7 @@ type Mode uint8
 // The modes.
 const (
 	Read   Mode = iota // relies on the row as it was at ReadAt
-	Exists             // relies only on there being a row
+	Exists             // relies only on there being a row; a Lock of a base.KeyLock asks if it is still shared
 	Delta              // makes a row.Delta, which commutes with others
 	Write              // replaces or deletes the row
 )

@@ -10,23 +10,23 @@ import (
 )
 
 // confirmLocks asks again for the locks that a client counts on, in a commit that writes nothing. It fails if another
-// transaction has one of them, or has changed its row. A row whose key is shared may change, but must still be there.
-// Unlike a recheck, that needs no old version, however long the locks have been held.
+// transaction has one of them, or has changed its row. A row whose key is shared may change as long as that lock has been
+// kept. Unlike a recheck, that needs no old version, however long the locks have been held.
 func (t *Txn) confirmLocks(ctx context.Context) error {
 	if queueing := t.options.Queueing; queueing == nil || !queueing.CountsOnLocks {
 		return nil
 	}
 	changes := map[*buffer.Entry]*pendingDelta{}
-	grantedAt := map[*buffer.Entry]base.Timestamp{}
+	grantedAt := map[*buffer.Entry]base.Timestamp{} // the latest grant counts
 	for _, g := range t.shares.granted {
-		if !g.lock.Shared || g.lock.LockedAt != 0 {
+		stored := t.rowOfLock(g.lock)
+		if !g.lock.Shared || g.lock.LockedAt != 0 || stored.LockedAt != 0 {
 			continue
 		}
-		changes[g.lock] = &pendingDelta{delta: &row.Delta{}, shares: true}
-		if key, isKeyLock := base.RowOfKeyLock(g.lock.Key); !isKeyLock {
-			grantedAt[g.lock] = g.at
-		} else if e := t.buf.Entry(key); e.LockedAt == 0 && changes[e] == nil {
-			changes[e] = &pendingDelta{delta: &row.Delta{}, dates: true}
+		grantedAt[g.lock] = g.at
+		changes[g.lock] = &pendingDelta{delta: &row.Delta{}, shares: stored == g.lock, dates: stored != g.lock}
+		if changes[stored] == nil {
+			changes[stored] = &pendingDelta{delta: &row.Delta{}, dates: true}
 		}
 	}
 	var entries []*buffer.Entry
@@ -37,15 +37,27 @@ func (t *Txn) confirmLocks(ctx context.Context) error {
 		return true
 	})
 	taken, err := t.hold(ctx, entries, changes, kv.NoWait)
-	if len(taken) > 0 {
-		return errLockLost
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	for e, p := range changes {
-		if at, mustStay := grantedAt[e]; !p.granted || mustStay && p.holds.from > at {
+	for e := range taken {
+		if changes[e] == nil {
+			return errLockLost
+		}
+	}
+	for lock, at := range grantedAt {
+		isKept := changes[lock].dates && changes[lock].granted
+		if stored := changes[t.rowOfLock(lock)]; !isKept && (!stored.granted || stored.holds.from > at) {
 			return errLockLost
 		}
 	}
 	return nil
+}
+
+// rowOfLock returns the entry itself, unless that is of a base.KeyLock.
+func (t *Txn) rowOfLock(e *buffer.Entry) *buffer.Entry {
+	if key, isKeyLock := base.RowOfKeyLock(e.Key); isKeyLock {
+		return t.buf.Entry(key)
+	}
+	return e
 }

@@ -45,7 +45,7 @@ type shares struct {
 // grant is a shared lock of a table's row, or of that row's key.
 type grant struct {
 	lock *buffer.Entry
-	at   base.Timestamp // while a row's lock lasts, the row has no later version
+	at   base.Timestamp // the row had no later version then
 }
 
 // Share is as in kv.Txn.
@@ -146,7 +146,7 @@ func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed b
 			changed = max(changed, p.holds.from)
 		}
 		if exist[e].granted {
-			t.shares.noteGrant(t.buf.Entry(base.KeyLock(e.Key)), 0)
+			t.shares.noteGrant(t.buf.Entry(base.KeyLock(e.Key)), exist[e].holds.until)
 		}
 	}
 	return changed, err

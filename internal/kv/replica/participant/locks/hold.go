@@ -116,6 +116,9 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		}
 		return t.holdDelta(s, own, owner, it, at)
 	default:
+		if _, isKeyLock := base.RowOfKeyLock(it.Key); isKeyLock && own != nil && own.sharing {
+			return Granted, nil, 0 // otherwise it is declined, as such a key has no row
+		}
 		// That a row exists is checked again on Prepare, and needs no lock until then. So inserting a
 		// child never waits for an update of its parent.
 		t.load(s)
