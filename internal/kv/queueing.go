@@ -18,6 +18,8 @@ type Queueing struct {
 	Polled bool
 	// CountsOnLocks says that the client has locked rows in earlier statements, and may have acted on that.
 	CountsOnLocks bool
+	// LockedRows, if not nil, stands in for the transaction's Catalog while a commit that writes nothing confirms those locks.
+	LockedRows Catalog
 	// Spent is the time that has gone into queues that moved, and into runs that were lost. If that and the wait which is
 	// still foreseen come to over MaxQueueing, the run ends with ErrCrowded.
 	Spent time.Duration

@@ -436,7 +436,7 @@ func (s *Session) commit() error {
 		err = s.prepareNotifications()
 	}
 	if err == nil && t.kv != nil {
-		s.runner.queueing.CountsOnLocks = t.locksRows && !s.runner.isOneShot()
+		s.countOnLocks()
 		s.committing.Store(true)
 		if s.pin.Locked() {
 			err = s.commitSchemaChange()
@@ -478,6 +478,15 @@ func (s *Session) commit() error {
 	s.restoreSettings(settingsOf(s.settings.session))
 	s.end()
 	return nil
+}
+
+// countOnLocks has a commit that writes nothing confirm the row locks that the client may have acted on.
+func (s *Session) countOnLocks() {
+	q := &s.runner.queueing
+	q.CountsOnLocks, q.LockedRows = s.txn.locksRows && !s.runner.isOneShot(), nil
+	if q.CountsOnLocks && !s.txn.hasWrites() && !s.pin.Locked() {
+		q.LockedRows = s.pin.KeysOfRows()
+	}
 }
 
 func (s *Session) rollback() {

@@ -13,8 +13,11 @@ import (
 // transaction has one of them, or has changed its row. A row whose key is shared may change as long as that lock has been
 // kept. Unlike a recheck, that needs no old version, however long the locks have been held.
 func (t *Txn) confirmLocks(ctx context.Context) error {
-	if queueing := t.options.Queueing; queueing == nil || !queueing.CountsOnLocks {
+	queueing := t.options.Queueing
+	if queueing == nil || !queueing.CountsOnLocks {
 		return nil
+	} else if queueing.LockedRows != nil {
+		t.options.Catalog = queueing.LockedRows // it reads nothing more
 	}
 	changes := map[*buffer.Entry]*pendingDelta{}
 	grantedAt := map[*buffer.Entry]base.Timestamp{} // the latest grant counts
@@ -46,8 +49,8 @@ func (t *Txn) confirmLocks(ctx context.Context) error {
 		}
 	}
 	for lock, at := range grantedAt {
-		isKept := changes[lock].dates && changes[lock].granted
-		if stored := changes[t.rowOfLock(lock)]; !isKept && (!stored.granted || stored.holds.from > at) {
+		mayChange := changes[lock].dates && changes[lock].granted // but not go, as a TRUNCATE takes no key's lock
+		if stored := changes[t.rowOfLock(lock)]; !stored.granted || !mayChange && stored.holds.from > at {
 			return errLockLost
 		}
 	}

@@ -33,3 +33,11 @@ The leaseholder now says whether that lock has been kept, when it is asked wheth
 On three nodes under load, the first version gave `40001` to 7 of some 3,500 sharers with `NOWAIT` or `SKIP LOCKED`, with no fault. Those are granted while an addition is committing, so their rows did change under the lock.
 To hold the grant back until the row is quiet would starve them: `FOR UPDATE NOWAIT` does that, and waited for up to 5.7 s beside 30 adders. So they now ask a second time, and wait for the commits that were ahead of their lock.
 `TestARowStaysAsASharerThatDoesNotWaitHasSeenIt` in `server/node` is for that.
+
+## A needless error that the fixes brought
+
+The new request met the barrier of any schema change of the table. So a holder that wrote nothing got `40001` after another's CREATE INDEX or ADD COLUMN, where 5e2a1ea6 commits.
+It now accepts a change that leaves its tables' rows under their keys (`sql/catalog/keysofrows.go`). After a DROP or a move to new keys its locks say nothing, so it still fails.
+`TestAHolderThatWritesNothingOutlastsAChangeThatLeavesItsRow` in `server/node` fails without that.
+A small TRUNCATE deletes rows without the locks of their keys, so a row whose key is shared must still be there, even if that lock has been kept.
+If the key is then inserted again, its sharer commits, ordered before the TRUNCATE. To count a barrier as a lost lock did not help, since such a TRUNCATE sets none.
