@@ -18,7 +18,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   If all machines are put back to earlier images, and a second reader uses a slot before its consumer does, that consumer is
   not told by a chance of about one in 250,000, or one in 255 once that history is collected. Drop the slots when you put folders back.
 - [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (partly fixed), if whole machines are put back, or it had confirmed none of them.
-- [TY9. A slot that was made again hides a lost history from its consumer](5e2a1ea6/ty9-remade-slot-hides-a-lost-history.md) (open)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [TZ3. An upgrade spares an index that reaches a changed form through EXECUTE](5e2a1ea6/tz3-changed-form-behind-execute.md) (open).
@@ -94,6 +93,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TY9. A slot that was made again hides a lost history from its consumer](5e2a1ea6/ty9-remade-slot-hides-a-lost-history.md)
 - [TY8. A subscriber that changes its publications, and then stops for a while, is refused for good](5e2a1ea6/ty8-stuck-subscriber-is-refused.md)
 - [TY7. A removed member still passes a policy after its table is swapped by name](5e2a1ea6/ty7-swapped-members-still-read.md)
 - [TY5. A statement that locks a large row over a very slow link does not end](5e2a1ea6/ty5-locked-read-on-a-slow-link-never-ends.md)

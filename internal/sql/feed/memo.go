@@ -41,6 +41,7 @@ type stretch struct {
 type memo struct {
 	Created base.Timestamp
 	Sent    []stretch
+	Former  []base.Timestamp `json:",omitempty"` // when the latest dropped slots of that name were created
 }
 
 // maxEras keeps slots and memos small. The oldest are forgotten.
@@ -118,10 +119,16 @@ func memoName(slot *Slot) string { return slot.Name + ".slot" }
 // memoOf returns an empty memo if the machine has none that it can read, as one that has been replaced would.
 func (s Source) memoOf(slot *Slot) memo {
 	var m memo
-	if s.Memos == nil || s.Memos.Read(memoName(slot), &m) != nil || m.Created != slot.Created {
-		return memo{Created: slot.Created}
+	switch {
+	case s.Memos == nil || s.Memos.Read(memoName(slot), &m) != nil:
+	case m.Created == slot.Created:
+		return m
+	case slices.Contains(m.Former, slot.Created): // it has come back, so all that its successor sent is lost
+		return memo{Created: slot.Created, Sent: m.Sent}
+	case m.Created != 0 && m.Created < slot.Created:
+		return memo{Created: slot.Created, Former: appendLatest(m.Former, m.Created, maxEras)}
 	}
-	return m
+	return memo{Created: slot.Created}
 }
 
 // memoLocks keep a stream's last note from overwriting the first of the next.

@@ -94,3 +94,30 @@ func TestASubscriberResumesFromATransactionWhoseHistoryIsCollected(t *testing.T)
 		}
 	}
 }
+
+func TestAMemoShowsThatASlotHasComeBackAfterItWasMadeAgain(t *testing.T) {
+	st := &stream{Source: Source{Cluster: new(restarted), Memos: new(oneMemo)}}
+	confirm := func(created base.Timestamp) *Slot {
+		slot := &Slot{Created: created * kv.ChangeTick, Confirmed: created * kv.ChangeTick}
+		st.vouch(slot, slot.Confirmed+10*kv.ChangeTick)
+		slot.Confirmed += kv.ChangeTick
+		st.lastEnd.Store(int64(slot.Confirmed))
+		st.remember(slot)
+		return slot
+	}
+	isUndone := func(slot Slot) bool {
+		slot.noteGaps(st.memoOf(&slot))
+		return slot.Undone
+	}
+	first, _, third := confirm(100), confirm(200), confirm(300)
+	if !isUndone(*first) || isUndone(*third) {
+		t.Errorf("the first slot is undone: %v, and the latest: %v", isUndone(*first), isUndone(*third))
+	}
+	if isUndone(Slot{Created: 150 * kv.ChangeTick}) {
+		t.Error("a slot that was made after the folders had been put back is undone")
+	}
+	st.remember(first) // the last note of its stream comes late
+	if isUndone(*third) {
+		t.Error("a late note has undone the latest slot")
+	}
+}
