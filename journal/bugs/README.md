@@ -34,6 +34,9 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) (open)
 - [TX2. A holder of FOR KEY SHARE is not told that its row's key has changed](5e2a1ea6/tx2-lost-key-lock-is-not-reported.md) (open)
+- [UA1. An UPDATE's RETURNING sees a parameter that its SET has rounded](5e2a1ea6/ua1-returning-sees-a-rounded-parameter.md) (open)
+- [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (open)
+- [UA3. An interactive job that reads a table and then truncates it never commits beside inserts](5e2a1ea6/ua3-archive-then-truncate-never-commits.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
