@@ -8,6 +8,7 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats them.
 
+- [UB1. An UPDATE or a DELETE leaves index entries behind if the owner computes them differently](5e2a1ea6/ub1-old-entries-are-computed-as-the-owner.md) (open)
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
   So does a running snapshot from before the growth, whatever its `--join`.
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
