@@ -33,5 +33,5 @@ A commit would wait. But a speculative run whose error has been validated sends 
 
 **Fix.** An exact draw's time is waited out before the answers too, unless a commit has done that.
 
-**Test.** There is none in the project yet, since the store in memory makes no exact commit.
+**Test.** `TestAnExactIDIsPastWhenItsFailedBatchIsAnswered` in `sql` fails without the fix. It wraps the store in memory so that a draw is exact.
 A test of that batch on three real nodes with no delay between them passed without the fix, in 300 tries, and was not kept.
