@@ -3,7 +3,7 @@
 Status: open.
 
 **How it showed.** All five machines reboot, and one comes back with an empty disk, or not at all. The four wait for it,
-and it cannot be replaced without them. Time waits in the same way if a seat's last or new holder is dead and two more
+and it cannot be replaced without them (also listed as KB30). Time waits in the same way if a seat's last or new holder is dead and two more
 die during its move (K35).
 
 **Cause.** A commit may be on just the missing disk and two of the rebooted ones. If those two are old copies and the

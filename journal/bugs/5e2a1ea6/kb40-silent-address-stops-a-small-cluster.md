@@ -9,4 +9,13 @@ for the 45 s of the test. Start that node, or take it out of `--join`.
 the cost of [the fix of R3](../r3-early-copies-serve-alone.md). [An attempt to skip the wait](../../telling-a-current-disk.md) after a mere
 restart let old folders serve.
 
+**Why no fix is safe.** Nodes A and B have C in `--join`, and are stopped. Compare two runs.
+
+1. They are started again. C has never run.
+2. Their folders are copied to two other machines, and started there. C joins, and a row commits. Those machines are stopped, C is cut off,
+   and A and B are started again on the first machines.
+
+A and B have the same folders, stamp pages, lists of peers and flags in both runs, and no word from C in either. If they serve in the first, they lack the row
+in the second, where only two disks are old and `--join` is as the guarantees ask. An address that refuses connections shows nothing, as C may only be restarting.
+
 **Test.** `TestASmallClusterRestartsBesideASilentAddress` in `server/node` is expected to fail.
