@@ -159,6 +159,9 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		{"CREATE VIEW v AS SELECT to_json(u.*)::text AS w FROM unnest(ARRAY[1]) u;" + onRoutine("SELECT a || w FROM v"), first, true},
 		{"CREATE DOMAIN minutes AS interval minute; CREATE FUNCTION k(minutes) RETURNS text LANGUAGE sql AS 'SELECT $1::text';" +
 			onRoutine("SELECT a || k('5')"), first, true},
+		{"CREATE FUNCTION k(a text) RETURNS text LANGUAGE sql AS 'SELECT to_json(u.*)::text FROM unnest(ARRAY[a]) u';" +
+			"CREATE FUNCTION h(a text, OUT r text) LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT k($1)' INTO r USING a; END$$;" +
+			onRoutine("SELECT h(a)"), first, true},
 		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
 		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
 		{"CREATE INDEX ON t (lower(coalesce(a, c)))", unnumbered, true},

@@ -28,10 +28,11 @@ const gap = `(?s:\s|--[^\n]*\n|/\*.*\*/)*`
 var (
 	starOfAlias   = regexp.MustCompile(`\.` + gap + `\*`)
 	readsFields   = regexp.MustCompile(`\bis` + gap + `(not` + gap + `)?null\b|\bnotnull\b|populate_record`)
-	mayMixRecords = regexp.MustCompile(`\b(union|intersect|except|values|row|record|execute)\b`)
+	mayMixRecords = regexp.MustCompile(`\b(union|intersect|except|values|row|record)\b`)
 	handler       = regexp.MustCompile(`\bexception` + gap + `when\b`)
-	// What EXECUTE runs, and the type that %TYPE names, cannot be seen.
-	mayFailAsBefore = regexp.MustCompile(`float|\b(real|double|query|execute)\b|%\s*type\b`)
+	dynamicSQL    = regexp.MustCompile(`\bexecute\b`) // which may have any of the forms
+	// The type that %TYPE names cannot be seen.
+	mayFailAsBefore = regexp.MustCompile(`float|\b(real|double|query)\b|%\s*type\b`)
 )
 
 // isUnchangedSince reports whether only revision 2 has come since a version, and an expression, with the routines that it
@@ -56,7 +57,7 @@ func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression strin
 	}
 	hasUnit := func(t *types.Type) bool { return t.Is(types.Interval) && t.Mod >= 0 }
 	switch {
-	case starOfAlias.MatchString(routines), slices.ContainsFunc(signatures, hasUnit):
+	case dynamicSQL.MatchString(routines), starOfAlias.MatchString(routines), slices.ContainsFunc(signatures, hasUnit):
 		return false
 	case slices.ContainsFunc(named, func(t *Table) bool { return t.Kind == View }): // whose query may have any of the forms
 		return false
