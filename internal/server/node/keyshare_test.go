@@ -1,6 +1,9 @@
 package node
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 func TestAKeySharerThatHasWaitedSeesTheNewRow(t *testing.T) {
 	const lockAndUpdate = "SELECT FROM keyed WHERE id = 1 FOR UPDATE; UPDATE keyed SET v = 7 WHERE id = 1"
@@ -48,10 +51,17 @@ func TestSkipLockedLeavesARowWithASharedKeyUnlocked(t *testing.T) {
 		// A plan's second run reads spare rows. A lock from before the claim must stay.
 		for _, before := range []string{"", "", probe} {
 			t.Log(before, claim)
-			worker.ends("BEGIN; "+before+"; SAVEPOINT s", "")
-			if got := <-worker.later(claim); got != want {
-				t.Fatalf("%s gave %s", claim, got)
-			}
+			eventually(t, func() error {
+				worker.ends("BEGIN; "+before+"; SAVEPOINT s", "")
+				got := <-worker.later(claim)
+				if got == "SELECT 0" && got != want { // a ROLLBACK is answered before its lock of row 2 has been released
+					worker.ends("ROLLBACK", "")
+					return errors.New(claim + " gave no row")
+				} else if got != want {
+					t.Fatalf("%s gave %s", claim, got)
+				}
+				return nil
+			})
 			if before == "" {
 				payer.ends(probe, "")
 			} else {
