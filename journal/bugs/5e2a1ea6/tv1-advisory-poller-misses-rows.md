@@ -32,3 +32,5 @@ A statement that started again also kept its advisory lock without the claim. Th
 
 **Cost.** A return to a savepoint takes a commit and one more trip, if it releases a lock under which the transaction has drawn or read the clock.
 In an outage it may wait for 15 s, even past `statement_timeout`. A transfer that draws an id stores one more integer.
+
+**On three nodes,** with a poller and a writer at each for 50 s, seven forms missed a row in 185 of 1,351 polls before the fix, and in none of 1,339 after it. No poller and no writer got an error after it.
