@@ -82,7 +82,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   with a subquery, a routine, a function that is not immutable, or another table's column. Under `lock_timeout` it then fails with `55P03`.
 - [SL16. Schema changes got `40001` after `pg_export_snapshot`](5e2a1ea6/sl16-schema-change-after-an-export.md) (partly fixed). The rewrite of a large table still does, and TRUNCATE of an empty one.
 - [SL18. Three rare statements answer otherwise than PostgreSQL](5e2a1ea6/sl18-three-answers-differ.md) (open)
-- [TZ4. `archive --stop` reports success at another cluster's node](5e2a1ea6/tz4-stop-at-another-cluster.md) (open)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open).
   A few stalls of up to some seconds, and one of minutes after every node had lost power under load, have been seen once
   and not explained. So have a wait of 26 s and a few `40P01`s beside large migrations. None gave a wrong answer.
@@ -95,6 +94,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [TZ4. `archive --stop` reports success at another cluster's node](5e2a1ea6/tz4-stop-at-another-cluster.md)
 - [TZ3. An upgrade spares an index that reaches a changed form through EXECUTE](5e2a1ea6/tz3-changed-form-behind-execute.md)
 - [TY9. A slot that was made again hides a lost history from its consumer](5e2a1ea6/ty9-remade-slot-hides-a-lost-history.md)
 - [TY8. A subscriber that changes its publications, and then stops for a while, is refused for good](5e2a1ea6/ty8-stuck-subscriber-is-refused.md)

@@ -404,8 +404,21 @@ func StopArchive(ctx context.Context, node *Client, a *Archive) error {
 	hold, err := a.holdName(ctx)
 	if errors.Is(err, errMissing) {
 		return errors.New("there is no archive in that place")
-	} else if err == nil {
-		_, err = node.ask(ctx, message{op: opStopArchive, text: hold})
+	} else if err != nil {
+		return err
+	}
+	// Only the archived cluster and its copies have a hold of this name, and a copy may have taken another ID.
+	if _, err := node.ask(ctx, message{op: opStopArchive, text: hold}); err != nil {
+		return err
+	}
+	archived, err := a.archivedCluster(ctx)
+	if err != nil || archived == "" {
+		return err
+	}
+	reached, err := node.ask(ctx, message{op: opDescribe})
+	if err == nil && clusterOf(reached.text) != clusterOf(archived) {
+		return fmt.Errorf("that place holds the archive of cluster %s, and the node is of cluster %s; give --host a node of the first",
+			clusterOf(archived), clusterOf(reached.text))
 	}
 	return err
 }

@@ -126,3 +126,27 @@ func TestTheArchiverPassesOverAnAddressThatHasAnotherCluster(t *testing.T) {
 	archive(other, own, func() {})
 	other.expect("SELECT count(*) FROM regionfast.history_holds", "0")
 }
+
+func TestAnArchiveIsNotStoppedAtAnotherCluster(t *testing.T) {
+	t.Parallel()
+	own, other, a := newTestNode(t, "east").start(), newTestNode(t, "east").start().awaitReady(), openArchive(t, t.TempDir())
+	archiver := backup.Archiver{Node: own.awaitReady().backups(), Archive: a, Every: 200 * time.Millisecond, Log: own.Log}
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- archiver.Run(ctx) }()
+	own.awaitLog("the backup has finished")
+	cancel()
+	<-ended
+
+	const holds = "SELECT count(*) FROM regionfast.history_holds WHERE name LIKE 'archive/%'"
+	if err := backup.StopArchive(t.Context(), other.backups(), a); err == nil || !strings.Contains(err.Error(), "the archive of cluster") {
+		t.Errorf("at another cluster, the stop gives %v", err)
+	}
+	own.expect(holds, "1")
+	for range 2 {
+		if err := backup.StopArchive(t.Context(), own.backups(), a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	own.expect(holds, "0")
+}
