@@ -66,7 +66,7 @@ Each ID has a page in [the list of bugs](bugs/README.md), and "its test" is the 
 | G6: `has_table_privilege` and its kin. | A node and PostgreSQL 15 | Real, and fixed: OL6. |
 | G9: other places show a password that is a routine's argument. | A node | `pg_stat_activity` shows it to a superuser, and not to another role. The slow log has it if the call fails before it sets one, as nothing then marks it. |
 | A body names a schema before that exists. | A node and PostgreSQL 15 | Real for RETURN, and fixed: OL5. Quoted bodies and indexes were refused. |
-| A superuser's DELETE runs an index's functions as the superuser. | The same | Real, and fixed: OL12. |
+| A superuser's DELETE runs an index's functions as the superuser. | The same | Real, and partly fixed: OL12. |
 | A login asks for a role of which it is no member. | The same | It had no privileges, and is now refused: OL7. |
 | Any role comments on `plpgsql`. | The same | It succeeds, and stores nothing. |
 | MN6: other statements fill the audit log. | A node | Three did, on temporary tables. Fixed: OL8. |

@@ -37,40 +37,26 @@ func (c changer) As(role catalog.ID, work func() error) error {
 	return c.unlessRestricted("fire deferred trigger")
 }
 
-// callAgain makes a call for values that a row of a table already has, or with no table a call inside such a one.
-// PostgreSQL makes none of these (see exec/recompute.go), so neither the writer nor the owner may gain by them. To run them
-// all as the owner would lend its rights to whatever the writer's search path puts into them.
-func (s *Session) callAgain(c *exec.Context, table *catalog.Table, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
+// callAgain makes a call for values that a row already has, which PostgreSQL does not: see exec/recompute.go. A foreign
+// key's action has rights that its client lacks. It must not lend them to a routine that the client may have written,
+// and put in by its search path.
+func (s *Session) callAgain(c *exec.Context, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
 	defer func(was bool) { s.confinement.recomputing = was }(s.confinement.recomputing)
 	s.confinement.recomputing = true
-	role := s.lesserRole(table, r)
-	if role == 0 {
+	if s.clientCovers(s.roleID()) || !s.clientCovers(r.OwnerID()) {
 		return routine.Call(host{s}, c, r, args)
 	}
-	err := changer{s}.As(role, func() (err error) {
+	err := changer{s}.As(r.OwnerID(), func() (err error) {
 		results, err = routine.Call(host{s}, c, r, args)
 		return err
 	})
 	return results, err
 }
 
-// lesserRole returns the role to which callAgain must confine a call, or zero.
-func (s *Session) lesserRole(table *catalog.Table, r *catalog.Routine) catalog.ID {
-	in := s.pin.Snapshot()
-	covers := func(role, other catalog.ID) bool {
-		return role == other || access.Covers(in, catalog.Get[*catalog.Role](in, role), catalog.Get[*catalog.Role](in, other))
-	}
-	client, now, author := s.callerID(), s.roleID(), r.OwnerID() // the first two differ in a foreign key's action
-	if !covers(client, now) && covers(client, author) {          // the client may have written it
-		return author
-	} else if table == nil {
-		return 0
-	}
-	isTrustedBy := func(role catalog.ID) bool { return covers(table.OwnerID(), role) || covers(author, role) }
-	if covers(now, table.OwnerID()) && !(isTrustedBy(now) && isTrustedBy(client)) {
-		return table.OwnerID()
-	}
-	return 0
+// clientCovers reports whether the role that has sent the statement can do all that another can.
+func (s *Session) clientCovers(role catalog.ID) bool {
+	in, client := s.pin.Snapshot(), s.callerID()
+	return client == role || access.Covers(in, catalog.Get[*catalog.Role](in, client), catalog.Get[*catalog.Role](in, role))
 }
 
 // isWaivedForMending reports whether a table's owner may do without a privilege while a node mends the table. Its writers

@@ -33,8 +33,8 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 	}
 	defer func(outer bool) { s.calledUnderKey = outer }(s.calledUnderKey)
 	s.calledUnderKey = s.txn.key != ""
-	if table := c.Recomputing(); table != nil || s.confinement.recomputing {
-		return s.callAgain(c, table, r, args)
+	if c.Recomputing() != nil || s.confinement.recomputing {
+		return s.callAgain(c, r, args)
 	}
 	return routine.Call(host{s}, c, r, args)
 }

@@ -8,7 +8,6 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats them.
 
-- [UB1. An UPDATE or a DELETE leaves index entries behind if the owner computes them differently](5e2a1ea6/ub1-old-entries-are-computed-as-the-owner.md) (open)
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
   So does a running snapshot from before the growth, whatever its `--join`.
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
@@ -29,6 +28,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
+- [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md) (partly fixed). It still runs them as the deleter.
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) (open)
@@ -95,6 +95,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
 - [TZ4. `archive --stop` reports success at another cluster's node](5e2a1ea6/tz4-stop-at-another-cluster.md)
+- [UB1. An UPDATE or a DELETE leaves index entries behind if the owner computes them differently](5e2a1ea6/ub1-old-entries-are-computed-as-the-owner.md)
 - [TZ3. An upgrade spares an index that reaches a changed form through EXECUTE](5e2a1ea6/tz3-changed-form-behind-execute.md)
 - [TY9. A slot that was made again hides a lost history from its consumer](5e2a1ea6/ty9-remade-slot-hides-a-lost-history.md)
 - [TY8. A subscriber that changes its publications, and then stops for a while, is refused for good](5e2a1ea6/ty8-stuck-subscriber-is-refused.md)
@@ -300,7 +301,6 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [OL11. An insert into a table with no columns stopped a subscription](5e2a1ea6/ol11-table-with-no-columns.md)
 - [OL13. The first copy refused a `bytea` of over 32 MiB](5e2a1ea6/ol13-copy-refuses-a-large-bytea.md)
 - [OL14. The audit log lacked a restore, and the failures of operators' functions](5e2a1ea6/ol14-audit-log-lacks-restores-and-failures.md)
-- [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md)
 - [OL10. A rewrite truncated a consumer that keeps deleted rows](5e2a1ea6/ol10-rewrite-truncates-kept-rows.md)
 - [TT1. A table that leaves its publication sends half of a subscription's transaction](5e2a1ea6/tt1-unpublishing-sends-parts.md)
 - [TT3. An undone RESTART IDENTITY leaves its sequence lower](5e2a1ea6/tt3-undone-restart-lowers-a-sequence.md)

@@ -265,12 +265,12 @@ func CheckMember(s *catalog.Snapshot, role *catalog.Role, of catalog.ID) error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "must be member of role %q", catalog.Get[*catalog.Role](s, of).Name)
 }
 
-// isMember reports whether a role, which may be nil, is one of some roles or a member of one.
 // Covers reports whether a role can do all that another can. Being a superuser does not pass to members.
 func Covers(s *catalog.Snapshot, role, other *catalog.Role) bool {
 	return role != nil && other != nil && (role.Superuser || !other.Superuser && isMember(s, role, other.ID))
 }
 
+// isMember reports whether a role, which may be nil, is one of some roles or a member of one.
 func isMember(s *catalog.Snapshot, role *catalog.Role, of ...catalog.ID) bool {
 	if role == nil {
 		return false

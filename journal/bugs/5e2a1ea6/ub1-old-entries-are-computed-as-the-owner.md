@@ -1,6 +1,6 @@
 # UB1. An UPDATE or a DELETE leaves index entries behind if the owner computes them differently
 
-Status: open. Found by an independent test of the late fixes. [The fix of OL12](ol12-delete-runs-an-indexs-code.md) brought it. Release 5e2a1ea6, 7500bf99 and PostgreSQL 15 pass.
+Status: fixed. Found by an independent test of the late fixes. [The fix of OL12](ol12-delete-runs-an-indexs-code.md) brought it. Release 5e2a1ea6, 7500bf99 and PostgreSQL 15 pass.
 
 **The promise.** An index agrees with its table, and a DELETE removes only the rows that match.
 
@@ -23,4 +23,6 @@ So does an UPDATE of another column in a table with a BEFORE trigger, if a domai
 **Cause** (read). `callAgain` in `sql/confine.go` computes a row's old entries as the owner, while its new ones are computed as the writer. That changes `$user`, privileges and policies.
 Nothing checks that the entry which is then deleted was there.
 
-**Test.** None yet.
+**Fix.** That part of OL12's fix is undone, so old entries are computed as the writer again, except in a cascade.
+
+**Test.** `TestAWriterRemovesTheIndexEntriesThatItHasMade`, which was seen to fail without the fix.
