@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -67,6 +68,45 @@ func TestAHolderThatWritesNothingIsToldThatItsRowHasChanged(t *testing.T) {
 				other := c.send(c.in(world.EUCentral)[0], &order{prompt: true, statements: test.other})
 				c.mustEndWith(holder, test.want)
 				c.mustEndWith(other, nil)
+				c.startAll()
+			})
+		})
+	}
+}
+
+// A commit is acknowledged before its leaseholders know the outcome, so the row does not show the change yet.
+func TestASharerIsToldOfAChangeThatHasOnlyJustCommitted(t *testing.T) {
+	lock := func(key base.Key) statement { return doing(kv.Op{Kind: kv.Lock, Key: key, Wait: kv.Wait}) }
+	for _, test := range []struct {
+		name  string
+		held  base.Key
+		other []statement
+	}{
+		{"a row", "a0", []statement{crediting("a0"), crediting("f0")}},
+		{"a key", base.KeyLock("a0"), []statement{lock("a0"), lock(base.KeyLock("a0")), setting(11, "a0", "f0")}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runScenario(t, idle, func(c *cluster) {
+				c.mustCommit(setting(10, "a0", "f0"))
+				leaseholder := c.pin(world.USWest)
+				var other *call
+				untilChanged := func(s *session) (err error) {
+					for err == nil && (other == nil || !other.done) {
+						err = pausing(ms)(s)
+					}
+					return err
+				}
+				holder := c.send(c.in(world.USCentral)[0], &order{
+					prompt: true, limited: true, statements: []statement{sharingAll(test.held), untilChanged, countingOnLocks},
+				})
+				c.pass(second)
+				c.kill(leaseholder)
+				lift := c.dropRequests(func(q *rpc.Request) bool { return q.Kind == rpc.Resolve })
+				other = c.send(c.in(world.EUCentral)[0], &order{prompt: true, statements: test.other})
+				c.mustEndWith(other, nil)
+				c.pass(300 * ms)
+				lift()
+				c.mustEndWith(holder, kv.ErrConflict)
 				c.startAll()
 			})
 		})

@@ -48,6 +48,9 @@ func (t *Txn) confirmLocks(ctx context.Context) error {
 			return errLockLost
 		}
 	}
+	if err := t.outwaitLastChanges(ctx, entries, changes); err != nil {
+		return err
+	}
 	for lock, at := range grantedAt {
 		mayChange := changes[lock].dates && changes[lock].granted // but not go, as a TRUNCATE takes no key's lock
 		if stored := changes[t.rowOfLock(lock)]; !stored.granted || !mayChange && stored.holds.from > at {
@@ -55,6 +58,28 @@ func (t *Txn) confirmLocks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// outwaitLastChanges follows the first request of confirmLocks. A change that was made while a shared lock was lost may have
+// been acknowledged, and yet be undecided at the leaseholder. Only a share of the row can wait for that and keep out the next.
+func (t *Txn) outwaitLastChanges(ctx context.Context, asked []*buffer.Entry, changes map[*buffer.Entry]*pendingDelta) error {
+	var shared, ofLostKeys []*buffer.Entry
+	for _, e := range asked {
+		switch stored := t.rowOfLock(e); {
+		case changes[e] == nil:
+		case changes[e].shares:
+			shared = append(shared, e)
+		case stored != e && !changes[e].granted && !changes[stored].shares:
+			ofLostKeys = append(ofLostKeys, stored)
+		}
+	}
+	for _, e := range ofLostKeys {
+		changes[e] = &pendingDelta{delta: &row.Delta{}, shares: true}
+	}
+	if _, err := t.hold(ctx, ofLostKeys, changes, kv.NoWait); err != nil {
+		return err
+	}
+	return t.outwaitChanges(ctx, append(shared, ofLostKeys...), changes)
 }
 
 // rowOfLock returns the entry itself, unless that is of a base.KeyLock.
