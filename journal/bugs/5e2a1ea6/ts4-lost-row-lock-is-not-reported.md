@@ -27,7 +27,7 @@ It runs in the simulator, below SQL. A first test stopped a whole node gracefull
 That fix left out `FOR SHARE` and `FOR KEY SHARE`, as a later independent test of the core saw too (TX1). The same request now asks for those again too. A shared row must have no version since its grant.
 Five of the test's eleven cases of sharing fail without that. It also tells a sharer whose lock was taken away to end a deadlock, which needs no fault. Such a transaction used to commit although its row had changed.
 
-The commit of a transaction that only shares rows now takes one trip. A shared key's row may change, so the first version could not tell an allowed UPDATE from one that changed a unique key while the lock was lost.
+The commit of a transaction that only shares rows now takes one trip, or [two](tx1-lost-shared-lock-is-not-reported.md) under `FOR SHARE`. A shared key's row may change, so the first version could not tell an allowed UPDATE from one that changed a unique key while the lock was lost.
 The leaseholder now says whether that lock has been kept, when it is asked whether the lock's key exists. If it has not, any change of the row counts.
 
 On three nodes under load, the first version gave `40001` to 7 of some 3,500 sharers with `NOWAIT` or `SKIP LOCKED`, with no fault. Those are granted while an addition is committing, so their rows did change under the lock.
