@@ -1,6 +1,6 @@
 # TQ2. After `recover`, an old range later took the keys of sound halves
 
-Status: fixed, but for a range that is amid a merge. We found it when we wrote a test for [TW1](tw1-leap-overrides-a-sound-range.md). Release 5e2a1ea6 has it too.
+Status: partly fixed. We found it when we wrote a test for [TW1](tw1-leap-overrides-a-sound-range.md). Release 5e2a1ea6 has it too.
 
 **How it showed.** In the simulator the old range held a lease over the keys of the sound halves, in 16 seeds of 16. On real processes, take the steps of TW1,
 and then start an empty node in place of the missing one. The updated rows read as they were before, in one run of 5e2a1ea6 and one of a later build.
@@ -21,4 +21,4 @@ and three halves stayed unavailable. By reading, a node that joins during `recov
 **Cost.** The answers to such a poll are longer. An overtaken range serves some four seconds later, and is copied again from one replica.
 
 **What is left** (read). A range is never taken for overtaken while a survivor has a merge of it under way, since a bid could drop a merge that an election would keep.
-Nor is it if no survivor's directory knows of the halves, as when they too have had no leader since every node restarted. Neither case has been seen.
+Nor is it if no survivor's directory knows of the halves, as when they too have had no leader since every node restarted. Neither case has been seen or staged, so no test is expected to fail.
