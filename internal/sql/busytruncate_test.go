@@ -3,7 +3,9 @@ package sql
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv/memkv"
 )
 
@@ -29,4 +31,30 @@ func truncateBesideInserts(t *testing.T, statements ...string) {
 	m.meddle = nil
 	m.mu.Unlock()
 	writer.must("INSERT INTO log VALUES (0)") // which would be a duplicate, had the row stayed
+}
+
+// UA3. Time stands still here unless somebody sleeps, so only a pause of the job's own lets an insert in.
+func TestATruncateDoesNotPauseAfterItsTransactionHasRead(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		db := memkv.New()
+		e := newEngine(t, db, db)
+		job, writer := connect(t, e), connect(t, e)
+		job.must("CREATE TABLE inbox (id int PRIMARY KEY); CREATE TABLE archive (id int)")
+		for i, read := range []string{"INSERT INTO archive SELECT id FROM inbox", "SELECT id FROM inbox FOR UPDATE"} {
+			writer.must(fmt.Sprintf("INSERT INTO inbox VALUES (%d)", i))
+			inserted := make(chan struct{})
+			time.AfterFunc(20*time.Millisecond, func() {
+				defer close(inserted)
+				writer.must(fmt.Sprintf("INSERT INTO inbox VALUES (%d)", -1-i))
+			})
+			for _, statement := range []string{"BEGIN", read, "TRUNCATE inbox", "COMMIT"} {
+				job.must(statement)
+			}
+			<-inserted
+		}
+	})
+}
+
+func TestATruncateThatFollowsOtherWorkFinishesBesideSteadyInserts(t *testing.T) {
+	truncateBesideInserts(t, "BEGIN", "SELECT id FROM log WHERE id = 0", "TRUNCATE log", "COMMIT")
 }

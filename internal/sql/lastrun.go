@@ -1,10 +1,12 @@
 package sql
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
@@ -27,6 +29,8 @@ type lastRun struct {
 	scanned map[catalog.ID]int // the rows of its whole scans
 	fenced  []catalog.ID
 	due     []*catalog.Table // those of them whose fences have yet to be put up
+
+	firstSnapshot base.Timestamp // at which it has used tables and then waited for its client, or zero
 
 	idle      time.Duration
 	idleSince time.Time
@@ -98,7 +102,13 @@ func (s *Session) putUpDueFences(p *exec.Plan) error {
 
 // beginFencedIdle and endFencedIdle enclose a wait for the client.
 func (s *Session) beginFencedIdle() {
-	if l := &s.txn.lastRun; l.fenced != nil && s.txn.kv != nil {
+	l := &s.txn.lastRun
+	if s.txn.kv == nil {
+		return
+	} else if l.firstSnapshot == 0 && s.txn.usedTables {
+		l.firstSnapshot, _ = s.txn.kv.Observed()
+	}
+	if l.fenced != nil {
 		l.idleSince = time.Now()
 		l.lift = time.AfterFunc(maxFencedIdle-l.idle, s.txn.kv.FenceLifter())
 	}
@@ -114,12 +124,21 @@ func (s *Session) endFencedIdle() {
 
 // WouldLoseScanOf implements ddl.Session. A transaction that cannot learn that by losing runs watches the table for a moment.
 // One that has only just been filled must not count, as to replace its keys fails the reports that read it.
+//
+// A pause would let writers spoil what the transaction has read. So if it has used tables, the time since then is its watch.
 func (c changer) WouldLoseScanOf(table *catalog.Table) bool {
 	const watchFor = 50 * time.Millisecond
 	if c.runner.holdsBack() || !c.pin.Committed().Has(table) || (lockEnv{c.Session}).IsTemporary(table) {
 		return c.runner.keepsLosing()
 	}
 	now, err := kv.ConfirmedNow(c.env.Context, c.engine.config.DB)
-	return err == nil && c.isWrittenSince(table, max(now.Add(-busyWithin), 1)) &&
-		sleep.For(c.env.Context, watchFor) == nil && c.isWrittenSince(table, now)
+	if err != nil {
+		return false
+	}
+	lately := max(now.Add(-busyWithin), 1)
+	if c.txn.usedTables {
+		snapshot, _ := c.Txn().Observed()
+		return c.isWrittenSince(table, max(lately, cmp.Or(c.txn.lastRun.firstSnapshot, snapshot, now)))
+	}
+	return c.isWrittenSince(table, lately) && sleep.For(c.env.Context, watchFor) == nil && c.isWrittenSince(table, now)
 }

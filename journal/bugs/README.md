@@ -35,7 +35,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [UA1. An UPDATE's RETURNING sees a parameter that its SET has rounded](5e2a1ea6/ua1-returning-sees-a-rounded-parameter.md) (open)
 - [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (open)
-- [UA3. An interactive job that reads a table and then truncates it never commits beside inserts](5e2a1ea6/ua3-archive-then-truncate-never-commits.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
@@ -98,6 +97,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md)
 - [TZ4. `archive --stop` reports success at another cluster's node](5e2a1ea6/tz4-stop-at-another-cluster.md)
 - [UB1. An UPDATE or a DELETE leaves index entries behind if the owner computes them differently](5e2a1ea6/ub1-old-entries-are-computed-as-the-owner.md)
+- [UA3. An interactive job that reads a table and then truncates it never commits beside inserts](5e2a1ea6/ua3-archive-then-truncate-never-commits.md)
 - [TZ3. An upgrade spares an index that reaches a changed form through EXECUTE](5e2a1ea6/tz3-changed-form-behind-execute.md)
 - [TY9. A slot that was made again hides a lost history from its consumer](5e2a1ea6/ty9-remade-slot-hides-a-lost-history.md)
 - [TY8. A subscriber that changes its publications, and then stops for a while, is refused for good](5e2a1ea6/ty8-stuck-subscriber-is-refused.md)
