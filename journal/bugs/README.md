@@ -33,7 +33,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md) (partly fixed). It still runs them as the deleter.
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
-- [UA1. An UPDATE's RETURNING sees a parameter that its SET has rounded](5e2a1ea6/ua1-returning-sees-a-rounded-parameter.md) (open)
 - [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
@@ -93,6 +92,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [UA1. An UPDATE's RETURNING sees a parameter that its SET has rounded](5e2a1ea6/ua1-returning-sees-a-rounded-parameter.md)
 - [TX2. A holder of FOR KEY SHARE is not told that its row's key has changed](5e2a1ea6/tx2-lost-key-lock-is-not-reported.md)
 - [TX1. A sharer that writes nothing is not told that its locked row has changed](5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md)
 - [TZ4. `archive --stop` reports success at another cluster's node](5e2a1ea6/tz4-stop-at-another-cluster.md)

@@ -152,7 +152,12 @@ func (s site) param(p *pg.ParamRef) *expr {
 	if s.Params[n-1] == nil {
 		s.Params[n-1] = types.Unknown
 	}
-	return s.paramAt(n - 1)
+	e := s.paramAt(n - 1)
+	if first, ok := s.firstReturned[e.Slot]; ok && first == nil {
+		s.firstReturned[e.Slot] = e
+		delete(s.paramsReadAs, e.Slot)
+	}
+	return e
 }
 
 func (b *builder) paramAt(i int) *expr {

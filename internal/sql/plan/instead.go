@@ -75,6 +75,7 @@ func (b *builder) insteadSource(
 
 func (b *builder) updateInstead(n *exec.Instead, s *pg.UpdateStmt, outer *scope) *query {
 	old, in, others := b.insteadSource(n, s.Relation, s.FromClause, s.WhereClause, outer)
+	beforeSet := slices.Clone(b.Params)
 	set := b.site(in, "UPDATE").assignments(s.TargetList, n.View, old)
 	n.New = &expr{Op: exec.List, Type: n.View.RowType(), Args: slices.Clone(set)}
 	for i, was := range n.Old.Args {
@@ -83,7 +84,9 @@ func (b *builder) updateInstead(n *exec.Instead, s *pg.UpdateStmt, outer *scope)
 			n.New.Args[i] = b.constrained(set[i], n.View.Columns[i].DeclaredType())
 		}
 	}
-	return b.finishInstead(n, catalog.OnUpdate, set, s.Relation, s.ReturningList, outer, others)
+	return b.returningFirst(beforeSet, func() *query {
+		return b.finishInstead(n, catalog.OnUpdate, set, s.Relation, s.ReturningList, outer, others)
+	})
 }
 
 func (b *builder) deleteInstead(n *exec.Instead, s *pg.DeleteStmt, outer *scope) *query {

@@ -103,6 +103,7 @@ type builder struct {
 	arrayed        map[catalog.ID]types.Collation // see noteArrayOf
 	elementDomains map[*expr]catalog.ID           // of each ARRAY[...] whose elements have one
 	paramsReadAs   map[slot]*types.Type           // see inferDomain
+	firstReturned  map[slot]*expr                 // see returningFirst
 	takenForText   map[*expr]bool                 // parameters that had no type when ROW(...) took them
 
 	// See limits.go.

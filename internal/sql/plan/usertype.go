@@ -130,12 +130,27 @@ func inDomain(e *expr, domain catalog.ID) *expr {
 // domain, as in PostgreSQL, and is read with its modifier: one that is too long is refused, where a cast would cut it,
 // and all of its uses see it rounded. The first use decides.
 func (b *builder) inferDomain(e *expr, oid types.OID) {
-	if e.Op != exec.Param || e.Type != types.Unknown || b.Scope.IfDomain(oid) == 0 || b.paramsReadAs[e.Slot] != nil {
+	if e.Op != exec.Param || e.Type != types.Unknown && b.firstReturned[e.Slot] != e {
+		return
+	} else if b.Scope.IfDomain(oid) == 0 || b.paramsReadAs[e.Slot] != nil {
 		return
 	}
 	if t := b.Scope.Type(oid); t.Mod >= 0 {
 		b.paramsReadAs[e.Slot] = t
 	}
+}
+
+// returningFirst binds an UPDATE's RETURNING, after its SET. PostgreSQL analyses them in the other order, so for inferDomain
+// a use in RETURNING is the first, unless the parameter had a type before SET.
+func (b *builder) returningFirst(beforeSet []*types.Type, bind func() *query) *query {
+	b.firstReturned = map[slot]*expr{}
+	defer func() { b.firstReturned = nil }()
+	for i := range b.Params {
+		if i >= len(beforeSet) || beforeSet[i] == nil || beforeSet[i] == types.Unknown {
+			b.firstReturned[slot(i)] = nil
+		}
+	}
+	return bind()
 }
 
 // commonDomain returns the domain that all of a construct's branches are of, or 0.

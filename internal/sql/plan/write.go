@@ -577,10 +577,11 @@ func (b *builder) update(s *pg.UpdateStmt, outer *scope) *query {
 	returned.tableOID = b.oidOfTarget(u.Target)
 	after := b.scopeOf(outer, returned)
 	b.add(after, others.relations, others.columns)
+	beforeSet := slices.Clone(b.Params)
 	u.Set = b.site(in, "UPDATE").assignments(b.inTableTerms(l, s.TargetList, 0), l.table, u.Scan.Slots)
 	b.updates = append(b.updates, u)
 	b.writes(u.Target, catalog.OnUpdate, u.Set)
-	q := b.returning("UPDATE", u, s.ReturningList, after)
+	q := b.returningFirst(beforeSet, func() *query { return b.returning("UPDATE", u, s.ReturningList, after) })
 	if g := b.restrict(&u.Source, l, conditions, catalog.ForUpdate, isRead()); g != nil {
 		g.checkNew(u.Target, catalog.OnUpdate, isRead())
 	}

@@ -94,3 +94,128 @@ SELECT spell_wait('5')
 	spell_wait:text
 	00:05:00
 	SELECT 1
+# UA1. The first use decides, in the order in which PostgreSQL analyses the clauses.
+PREPARE order0 AS UPDATE fees SET fee = $1 WHERE id = 1 RETURNING (fee - $1)::text
+	PREPARE
+EXECUTE order0(1.239)
+	text:text
+	0.001
+	UPDATE 1
+PREPARE order1 AS UPDATE fees SET fee = $1 WHERE id = 1 RETURNING $1::cents::text AS a, (fee - $1)::text
+	PREPARE
+EXECUTE order1(1.239)
+	a:text | text:text
+	1.24 | 0.00
+	UPDATE 1
+PREPARE order2 AS UPDATE fees SET fee = $1 WHERE id = 1 RETURNING (fee - $1)::text AS a, $1::cents::text
+	PREPARE
+EXECUTE order2(1.239)
+	a:text | text:text
+	0.001 | 1.24
+	UPDATE 1
+PREPARE order3 AS UPDATE fees SET fee = $1 + 0.0 WHERE id = 1 RETURNING spell($1), ($1 + 0.0)::text
+	PREPARE
+EXECUTE order3(1.239)
+	spell:text | text:text
+	1.24 | 1.24
+	UPDATE 1
+PREPARE order4 AS UPDATE fees SET fee = $1 WHERE id = 1 AND $1::cents > 0 RETURNING (fee - $1)::text
+	PREPARE
+EXECUTE order4(1.239)
+	text:text
+	0.00
+	UPDATE 1
+PREPARE order5 AS UPDATE fees SET fee = $1::cents WHERE id = 1 RETURNING (SELECT fee - $1)::text
+	PREPARE
+EXECUTE order5(1.239)
+	?column?:text
+	0.001
+	UPDATE 1
+PREPARE order6 AS WITH u AS (UPDATE fees SET fee = $1 WHERE id = 1 RETURNING fee - $1 AS d) SELECT d::text, $1::text AS p FROM u
+	PREPARE
+EXECUTE order6(1.239)
+	d:text | p:text
+	0.001 | 1.239
+	SELECT 1
+PREPARE order7 AS WITH u AS (UPDATE fees SET fee = $1 WHERE id = 1 RETURNING fee) SELECT (fee - $1)::text FROM u
+	PREPARE
+EXECUTE order7(1.239)
+	text:text
+	0.00
+	SELECT 1
+PREPARE order8 AS WITH w AS (SELECT $1 + 0.0 AS p) UPDATE fees SET fee = $1 FROM w WHERE id = 1 RETURNING p::text
+	PREPARE
+EXECUTE order8(1.239)
+	p:text
+	1.239
+	UPDATE 1
+CREATE VIEW shown_fees AS SELECT id, fee FROM fees; CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+	CREATE VIEW
+	CREATE FUNCTION
+CREATE TRIGGER keep INSTEAD OF UPDATE ON shown_fees FOR EACH ROW EXECUTE FUNCTION keep()
+	CREATE TRIGGER
+PREPARE order9 AS UPDATE shown_fees SET fee = $1 WHERE id = 1 RETURNING (fee - $1)::text
+	PREPARE
+EXECUTE order9(1.239)
+	text:text
+	0.001
+	UPDATE 1
+PREPARE order10 AS INSERT INTO fees (id, fee) VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET fee = $1 WHERE $1 > 1.2395 RETURNING (fee - $1)::text
+	PREPARE
+EXECUTE order10(1.239)
+	text:text
+	0.00
+	INSERT 0 1
+PREPARE order11 AS INSERT INTO fees (id, fee) VALUES (3, $1) ON CONFLICT (id) DO UPDATE SET fee = $1 RETURNING (fee - $1)::text
+	PREPARE
+EXECUTE order11(1.239)
+	text:text
+	0.00
+	INSERT 0 1
+PREPARE order12 AS INSERT INTO fees (id, fee) SELECT 4, $1::cents WHERE $1 > 1.2395 RETURNING (fee - $1)::text
+	PREPARE
+EXECUTE order12(1.239)
+	text:text
+	0.00
+	INSERT 0 1
+PREPARE order13 AS MERGE INTO fees USING (SELECT 1 AS k) s ON id = k WHEN MATCHED AND $1 < 1.2395 THEN UPDATE SET fee = $1
+	PREPARE
+EXECUTE order13(1.239)
+	MERGE 1
+PREPARE order14 AS MERGE INTO fees USING (SELECT 1 AS k) s ON id = k WHEN NOT MATCHED THEN INSERT (id, fee) VALUES (k, $1) WHEN MATCHED AND $1 < 1.2395 THEN UPDATE SET fee = 0
+	PREPARE
+EXECUTE order14(1.239)
+	MERGE 0
+PREPARE order15 AS SELECT $1::cents::text WHERE $1 > 1.2395
+	PREPARE
+EXECUTE order15(1.239)
+	text:text
+	1.24
+	SELECT 1
+PREPARE order16 AS SELECT ($1 + 0.0)::text WHERE $1::cents > 0
+	PREPARE
+EXECUTE order16(1.239)
+	text:text
+	1.239
+	SELECT 1
+PREPARE order17 AS SELECT count(*) FROM fees GROUP BY id > $1::cents - 9 HAVING $1 < 1.2395
+	PREPARE
+EXECUTE order17(1.239)
+	count:int8
+	4
+	SELECT 1
+PREPARE order18 AS SELECT count(*) FROM fees GROUP BY id > $1 - 9.0 HAVING $1::cents > 0 AND $1 < 1.2395
+	PREPARE
+EXECUTE order18(1.239)
+	count:int8
+	SELECT 0
+PREPARE order19 AS SELECT count(*) FROM fees GROUP BY 1 / ($1 - 1.24) ORDER BY min($1::cents)
+	PREPARE
+EXECUTE order19(1.239)
+	ERROR 22012
+PREPARE order20 AS DELETE FROM fees WHERE id = 4 AND $1::cents > 0 RETURNING (fee - $1)::text
+	PREPARE
+EXECUTE order20(1.239)
+	text:text
+	0.00
+	DELETE 1
