@@ -148,7 +148,8 @@ func pollBesideAWriter(t *testing.T, lock, value, mark, poll string) {
 	ok(t, err)
 	defer conn.Close(t.Context())
 	poller := openSession{t, conn}
-	for round := range 3 {
+	const maxRefusals = 10
+	for round, refusals := 0, 0; round < 3; {
 		work := 600000 >> (2 * round) // on a slow machine, a writer with more does not speculate
 		before := poller.integer(lastEvent)
 		written := writer.later("BEGIN; " + lock + "; INSERT INTO events VALUES (" + value + "); " + nextEvent +
@@ -156,10 +157,13 @@ func pollBesideAWriter(t *testing.T, lock, value, mark, poll string) {
 		for poller.integer(lastEvent) == before && len(written) == 0 {
 		}
 		polled = ""
+		isRefused := false
 		for message := range strings.SplitSeq(poll, "|") {
 			_, err := conn.Exec(t.Context(), message)
 			if raised, is := errors.AsType[*pgconn.PgError](err); is && raised.Code == "P0002" {
 				polled = raised.Message
+			} else if is && raised.Code == "40001" && message == "COMMIT" && strings.Contains(poll, "UPDATE") {
+				isRefused = true // rightly, if the writer has got the lock and committed since the count
 			} else if err != nil && (!is || raised.Code != "P0001") {
 				t.Errorf("%s: %v", message, err)
 			}
@@ -168,6 +172,11 @@ func pollBesideAWriter(t *testing.T, lock, value, mark, poll string) {
 		taken, seen, _ := strings.Cut(polled, " ")
 		if missed := poller.integer("SELECT count(*) - " + seen + " FROM events WHERE id <= " + taken); missed != 0 {
 			t.Fatalf("the poller has missed %d of the events up to its mark", missed)
+		}
+		if !isRefused {
+			round++
+		} else if refusals++; refusals == maxRefusals || poller.integer("SELECT count(*) - "+seen+" FROM events") == 0 {
+			t.Fatalf("the poller has got 40001 %d times", refusals)
 		}
 	}
 }
