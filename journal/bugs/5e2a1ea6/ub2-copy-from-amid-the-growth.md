@@ -1,0 +1,25 @@
+# UB2. A founder's copy from amid the growth leaves replicas that differ, and are called healthy
+
+Status: open. Found by an independent test of the late fixes. It is [TW2](tw2-only-copy-is-set-aside.md) in another form, and release 5e2a1ea6 has it too.
+
+**The promise.** [The manual](../../../docs/operations.md) says to start an old copy as usual, as its replicas do not vote until they have caught up.
+A cluster that `status` calls healthy survives the loss of a region.
+
+**To repeat it.**
+
+1. On a lone node, make a table of 100,000 rows, and one of eight rows in eight ranges, all 0.
+2. Have two nodes join with `--catch-up-rate 1MiB`, and copy the founder's folder as soon as they serve.
+3. For five seconds update the eight rows, say up to 23. Kill the founder, put the copy back, remove its stamp page, and start it.
+4. After 35 s read the rows, set them to 100, and kill the founder.
+
+In step 4 the ranges that had no second voter silently read 0. `status` says that all ranges are healthy, and that the cluster would survive the loss of a region.
+But once the founder is dead, just those ranges are unavailable. After `recover` they read 23, so the other two nodes had kept the lost history, and never got the commit of 100.
+
+The old rows showed in 3 of 3 runs, and the second loss in both that went on to `recover`. Both runs with a mere reboot in step 3 kept every commit.
+With inserts going on throughout, some ranges stayed "catching up or moving", and a scan had no answer even two minutes after `recover`. That was so in 2 of 2 runs, and on 7500bf99 and 5e2a1ea6.
+In one of them a node logged that its rows differ from the majority's.
+
+**Cause** (read). The copy knows every member, so `HasForgotten` is false, and it is not marked as behind. As a sole voter it polls nobody, and leads.
+It then gives out replica ids and indexes that its learners already have.
+
+**Test.** None yet.
