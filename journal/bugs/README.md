@@ -37,6 +37,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (open)
+- [UA4. A poller that draws its mark from a busy sequence, and undoes its lock, misses rows](5e2a1ea6/ua4-drawn-mark-of-a-busy-sequence.md) (open)
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
