@@ -16,7 +16,8 @@ const (
 	// then, but a pool that grows too slowly times its requests out, and asks again.
 	backlogLoginShare = 0.25
 	// From a mean wait of lateWait for a core, commits begin to outlast their clients, who then all log in again. So the
-	// share of logins falls, down to leastLoginShare, until the wait is shorter.
+	// share of logins falls, down to leastLoginShare, until the wait is shorter. It also falls while a crowd waits for
+	// credits. Another connection could then only join that crowd, and cost a refusal each second on top of its login.
 	leastLoginShare, lateWait = 0.04, 25 * time.Millisecond
 	// The collection of old versions rests shortBacklogRest times as long in the first shortBacklog of a backlog. One that
 	// follows a failure is over by then, and nobody waits for a collection.
@@ -83,7 +84,7 @@ type shareTally struct {
 	began, usedBefore time.Duration
 	bulk              time.Duration // that has been paid for
 	waits, samples    time.Duration
-	late              time.Duration // how many samples were above lateWait
+	late              time.Duration // how many samples were above lateWait, or Crowded
 }
 
 // Stats are a scheduler's numbers.
@@ -130,6 +131,7 @@ type Load struct {
 	Peers    int           // how many other nodes there are
 	Serving  bool          // the cluster has short transactions
 	Backlog  bool          // those of this node wait for credits
+	Crowded  bool          // more than a few of them do
 }
 
 // Pressure returns the wait by which work that loads every node should pace itself, given that on this one. While the
@@ -160,7 +162,7 @@ func (s *Scheduler) Observe(l Load) {
 		}
 		s.backlogAt = now
 	}
-	if l.CoreWait > lateWait {
+	if l.CoreWait > lateWait || l.Crowded {
 		s.round.late++
 	}
 	if s.scannedAt != 0 && now-s.scannedAt < scanMemory {

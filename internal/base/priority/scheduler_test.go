@@ -219,6 +219,31 @@ func TestLoginsAreSlowedOnlyByABacklog(t *testing.T) {
 	}
 }
 
+// The node's queues stay short here, as admission keeps them in an overload.
+func TestLoginsGetLeastWhileACrowdWaitsForCredits(t *testing.T) {
+	n := newNode(t, 1, 1)
+	n.load.Serving = true
+	var used time.Duration
+	n.Go(func() {
+		for {
+			n.scheduler.Login(context.Background(), ms)
+			n.Compute(ms)
+			used += ms
+		}
+	})
+	for _, c := range []struct {
+		crowded bool
+		cores   float64
+	}{{true, 0.04}, {false, 1}} {
+		n.load.Crowded = c.crowded
+		n.load.Backlog = c.crowded
+		n.w.Run(settling)
+		used = 0
+		n.w.Run(runTime)
+		near(t, fmt.Sprintf("with a crowd %v, logins", c.crowded), used.Seconds()/runTime.Seconds(), c.cores)
+	}
+}
+
 func TestBulkWorkYieldsWhenTheCoresAreNotAllThere(t *testing.T) {
 	n := newNode(t, 1, 2) // another program has the second
 	n.serve(0.6)

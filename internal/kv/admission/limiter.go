@@ -121,6 +121,13 @@ func (g *Limiter) Clients() int {
 	return g.own.inUse + int(g.stats.AdmissionWaiting)
 }
 
+// Crowded reports whether more than a few transactions wait for credits.
+func (g *Limiter) Crowded() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stats.AdmissionWaiting > fewWaiters
+}
+
 // Refusing reports whether a transaction has just been refused.
 func (g *Limiter) Refusing() bool {
 	at := time.Duration(g.refusedAt.Load())

@@ -79,6 +79,7 @@ func (c *Core) tellScheduler(coreWait time.Duration) {
 	c.cfg.Scheduler.Observe(priority.Load{
 		Used: c.cfg.CPU.Used(), CoreWait: coreWait, PeerWait: time.Duration(c.pacing.queueing.Load()),
 		Peers: len(c.liveness.View().Peers), Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
+		Crowded: c.limiter.Crowded(),
 	})
 }
 
