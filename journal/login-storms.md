@@ -62,3 +62,52 @@ But with the smaller share, the pools grew too slowly at first. And once key exc
 committed only 6,100 a second, beside 4,700 reads. The sweep and ten seconds of load are 40,000 transfers. At that rate they take 6.5 s,
 and the first four seconds, with the elections and the pools' growth, committed at most 10,000. So this load leaves about a second to spare,
 even if nothing feeds itself.
+
+## A third attempt
+
+**One part is in use:** the share of logins falls to 4% while over 32 transactions wait for credits. That comes sooner than a refusal, by which the second attempt went.
+
+**What fed itself,** as we read the counters. The share fell only while waits for a core were over 25 ms, and admission steers those waits to just that. So the survivors took 1,300 to 2,000
+logins a second all through the backlog. They already had more connections than credits, so a new one could only be refused, again and again. Both the logins
+and the refusals took CPU from commits. Some commits then outlasted their clients, who logged in again and repeated them.
+
+First, each of these had one run, on a quiet machine of 32 cores. They had 23 s of load, a cut at 3 s, and no return.
+[A patch](results/storm-switches.patch) has their switches and counters. The last three columns are of all survivors, in the sixth second after they noticed the loss.
+
+| Variant, in the order of the runs | Cores waited for the host, s | Longest wait, s | Logins | Refusals | Commits |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 37 | 28.0 | 1,696 | 1,486 | 4,422 |
+| A beat is overdue after 200 ms, and not 20 | 4 | 16.5 | 1,955 | 4,839 | 4,153 |
+| That, and a period of 24 ms on full cores | 3 | 14.7 | 2,063 | 4,787 | 4,094 |
+| Those, and messages within a region wait for the beat too | 10 | 19.8 | 2,131 | 6,656 | 3,416 |
+| `GOMAXPROCS=1` | 9 | 14.6 | 1,744 | 2,423 | 2,863 |
+| No look-up of keys, and windows held to what ends in 300 ms | 4 | 22.9 | 1,393 | 5,099 | 2,790 |
+| **The smaller share** | 1 | 9.1 | 635 | 1,164 | 7,009 |
+| As it was, without TLS | 2 | 8.1 | 556 | 6,348 | 6,753 |
+
+The last two runs also built their tables a tenth faster than the others, so the host flattered them. The whole command then ran in turns, without counters.
+The fourth pair ran on another machine of the same kind. Every ledger here passed its check.
+
+| | Before (7500bf99) | With the smaller share |
+| --- | --- | --- |
+| Longest wait, s | 19.2; 16.6; 14.4; 12.3 | 19.0; 10.5; 10.6; 10.2 |
+| Every range written, s | 20.1; 17.6; 15.5; 13.2 | 19.5; 11.5; 11.2; 10.8 |
+| Normal after, s | 20; 19; 15; 12 | never; 11; 10; 18 |
+| Transfers over 2 s | 20,441; 19,652; 15,774; 13,438 | 23,669; 10,060; 8,715; 8,638 |
+| Refusals | 21,446; 41,630; 40,170; 12,224 | 18,333; 12,577; 10,287; 9,749 |
+| Cores waited for the host, s | 2; 99; 29; 3 | 199; 4; 61; 2 |
+| With serial ids and no TLS: longest wait, s | 4.5; 4.0; 3.5 | 4.1; 4.0; 4.9 |
+| With those: normal after, s | 26; 5; 16 | 5; 4; 5 |
+
+**None of the eight runs under TLS met the verdict.** The change does nothing without TLS, so the last two rows show only how runs differ.
+They are of [the serial command](cold-starts-of-serial-ids.md), and two of the older build's runs missed its target for normal waits. We do not know why.
+
+**What takes the 8 s without TLS.** The survivors' cores were full from the second second to the sixth, and commits were fewest in the third and fourth, at 2,600 and 4,100.
+In each of those two, over 2,000 writes took more than 900 ms, beside over 3,000 logins, 10,000 refusals and Go's collector. We did not time the elections apart.
+
+**Not tried.**
+
+- A late commit costs its connection because its outcome is not known yet, so the only answer that keeps the session is `40003`. A patient client would get that
+  in place of a commit, and giving up a commit costs a query to each of its ranges.
+- The benchmark logs in by certificate, so SCRAM plays no part. Tickets for resuming TLS are off, since one would outlive a change of authority.
+- In an overload a node kept only some 20 to 70 beats a second, so its beat was often overdue, and it then takes each step at once. That may feed itself too. One run cannot show it.

@@ -48,7 +48,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [Z1, KB36. Transfers with serial ids collapsed after a loss, a return or a cold start](5e2a1ea6/z1-serial-ids-collapse.md) (partly fixed).
   While a host took much of the CPU, such a load collapsed from its cold start, with waits of 58 and 64 s.
 - [Z2, AU2. Logins that were given up kept an overload going](5e2a1ea6/z2-logins-after-a-loss.md) (partly fixed).
-  Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 17 to 25 s.
+  Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 10 to 19 s.
 - [KB46. A schema change waits for the rewrite of any table](new-schema-change-slow-after-a-loss.md) (partly fixed).
   After a region's loss that has taken 16 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)

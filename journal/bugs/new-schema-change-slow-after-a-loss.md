@@ -48,7 +48,9 @@ At fc9ab64e that seed gave [16.0, 9.8, 5.3 and 3.9 s](../results/2027-01-09-prom
 In that of 9.8 s, an `ALTER TABLE ... TYPE` had it from 2.4 to 8.6 s after the cut, and the probe was next. In the two quick ones no rewrite was ahead of the probe.
 Other rewrites held it for 6 to 7 s. In the run of 16.0 s no load began for 11 s, which fits rewrites too.
 
-A rewrite would have to give the turn back between its steps, as a REINDEX does. That has not been tried.
+A rewrite would have to give the turn back between its steps, as a REINDEX does. That has not been built, because a reading of the code found no small way.
+A REINDEX can let go because its copy is in the catalog, every writer keeps that current, and any node can finish it. A rewrite has no such copy. Its rows go to a load that ends with its
+transaction, behind a table that the same transaction has closed. The way that ADD PRIMARY KEY works ahead of its turn is nearer, but it serves only tables that nobody is writing.
 `TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable` in `sql` is expected to fail.
 
 **Known issue.** A schema change waits for the rewrite of any table that is ahead of it. After a region's loss that has taken 16 s.
