@@ -183,12 +183,15 @@ func TestD73RangesNeedNoCare(t *testing.T) {
 	ask(t, dsn, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(0, 255)",
 		"ALTER SYSTEM SET regionfast.merge_delay = '5s'")
 	const ranges = " FROM regionfast.ranges WHERE table_name = 't'"
-	// A read waits some 80 ms for the clock's witnesses, so 80 clients make twice the 500 a second at which a range splits.
-	l := startLoad(t, slices.Repeat(c.Nodes[3:4], 40), func(name string) string {
+	read := func(name string) string {
 		return fmt.Sprintf("SELECT * FROM t WHERE id = x'%s'::int", name[len(name)-2:])
-	})
+	}
+	l := startLoad(t, []*localcluster.Node{c.Nodes[3], c.Nodes[3]}, read)
 	t.Logf("the lease followed its traffic after %v",
 		awaitAnswer(t, dsn, "SELECT DISTINCT leaseholder_region"+ranges, "eu-west"))
+	l.stop()
+	// A read waits some 80 ms for the clock's witnesses, so 80 clients make twice the 500 a second at which a range splits.
+	l = startLoad(t, slices.Repeat(c.Nodes[3:4], 40), read)
 	t.Logf("the busy range split after %v", awaitAnswer(t, dsn, "SELECT count(*) > 1"+ranges, "t"))
 	l.stop()
 	t.Logf("the cold ranges merged after %v", awaitAnswer(t, dsn, "SELECT count(*)"+ranges, "1"))
