@@ -63,6 +63,6 @@ func TestTheFunctionsOfSlotsAreAudited(t *testing.T) {
 	c.ask("SELECT pg_replication_slot_advance('x', '0/1')")
 	c.ask("SELECT pg_drop_replication_slot('x')")
 	c.engine.auditQueue.Flush(t.Context(), c.engine.stamp)
-	c.expect("SELECT command, detail FROM regionfast.audit_log WHERE kind = 'operator' AND detail = 'x' GROUP BY 1, 2 ORDER BY 1",
+	c.expect("SELECT command, detail FROM regionfast.audit_log WHERE kind = 'operator' AND detail NOT LIKE 'x failed: %' GROUP BY 1, 2 ORDER BY 1",
 		"pg_drop_replication_slot|x; pg_replication_slot_advance|x; SELECT 2")
 }
