@@ -159,3 +159,34 @@ The reader ran nothing, and made no repair. 99184b57 and df6768fa only add a tes
 | `TestNotificationsOfOneTimestamp...` sends 500 more, and limits the spans (d9ae1973). | Stricter. The count is exact, and the first two must come in the same order. |
 | `TestTheFeedSendsAStatementsRowsInTheirOrder` has moved, and is an ordinary test (e1554284). | Stricter. It has a second case, and a cascade's order has a new expected failure. |
 | There, `TestManyAdditionsToAWideRow...` gives `NewTrail` a further argument. | Yes. It follows the interface, with the same limit. |
+
+## From 706579ef to 65b20078
+
+The verdicts are model-labelled. Changes that only add tests, cases or assertions are left out. The reader made the repairs, and nobody else has read those.
+
+| Change | Was the old test wrong? | As strict as before? |
+| --- | --- | --- |
+| A stopped node's bare `Latest` may be a further 200 parts in a million of the stop behind (5dd637ad). | Yes. See below. | Looser by just that. The check of the history still allows nothing. |
+| `TestD73RangesNeedNoCare` has 80 clients, where it had 4 (b9f7f17b). | Yes, for the split. Since reads wait for witnesses, four clients make a tenth of the 500 requests a second that it needs. | No. The lease also got the heavy load, although it is to follow a light one. It has its four clients again, and the test passes. |
+| `TestANodeThatStopsWritesItsQueuedAuditEntries` tries up to five times, if the stop took 3 s (54628378). | Yes. A stop gives its entries only that long, as the cluster may have no majority. | Nearly. The count is still exact, and a stop took under 0.5 s in our four runs, so a short count fails at once. A flush that hangs only now and then would pass. |
+| `TestTheFunctionsOfSlotsAreAudited` looks only at entries whose detail is the slot's name (c10902d4). | Yes. A failure now has a second entry, which a new test demands. | No. Any stray entry passed. It now leaves out only those of the failures. |
+| `TestSkipLockedLeavesARowWithASharedKeyUnlocked` repeats a claim that got no row (18be0931). | Yes. Its own last ROLLBACK may not have released that row yet. | Not quite. A claim that wrongly skips a free row only at times would pass. No view shows when a row's lock has gone, so we left it. What it demands of the shared row is unchanged. |
+| `pollBesideAWriter` polls in a function, and gives the writer less work in its second and third rounds (86f28f21, b2f7fddf). | No, but on a slow machine it could miss its case. | Yes. On the code from before b39468f9, all five forms of the older test still failed, in 3 of 3 runs. TV1's expected failure is an ordinary test of 13 forms. |
+| `TestADeleteByAKeysLastLetter...` must commit within eight tries beside steady inserts (7ecd597c). | Yes. It waited for an insert before it committed, so no fence could have helped it. | Stricter. It demanded `40001`. |
+| The tests of outgrown folders first wait until every range has spread, and `fork`'s model says that they have (2f267a6d). | No. | No, as a part of [TL3](bugs/5e2a1ea6/tl3-resumed-founder-rejoins.md) is open again. That has an expected failure, and a new test has the plain old copy. |
+| The expected failures of TQ1, TV5, OL11, C7 and SL16 demand the right answer. | No. | Stricter. TQ1's extra 40 s are gone, and both of TV5's casts are in a script. What is left of C7 and SL16 has new expected failures. |
+
+### The allowance for a stopped clock
+
+A stopped node's bounds do not move, so it misses all that the time servers count meanwhile. In a stop of length d, a machine's clock counts up to d and 200 parts in a million.
+The simulator gives a third of its nodes just that rate, so three seats can have it, and then `Earliest` gains that much. No node that is cut off can know of it.
+So an allowance of d was wrong, and none below the new one would be right. The stopped node's own rate does not count. Once it wakes, its upper bounds gain at least 800 parts in a million, which outruns any counter.
+
+A time server may also steer by 500 parts in a million, so the strict bound is 700. It steers towards the middle counter, so that three of them seldom gain by it together.
+The allowance leaves that out, and so errs on the strict side. Seed 940009307 misses the old one by 94 µs, and passes the new one, which adds 2.5 ms.
+
+### What the reader's runs found
+
+- **A test that could fail by chance.** One form of `TestAMarkHoldsThoughItsLockIsGivenUpEarly` counts the events, gives up its lock, and then writes. With random pauses between its messages
+  the writer committed in between, and it rightly got `40001` in 2 of 4 runs. Such a round is now repeated, if an event has indeed come since the count. Its mark is checked all the same.
+- **A fix that was not whole.** The steps of [TX1](bugs/5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) still showed that bug in 2 of 4 runs.

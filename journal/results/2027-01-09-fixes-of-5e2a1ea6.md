@@ -84,7 +84,7 @@ The second was normal again only after 19 s, where its target was 14.7.
 
 **Seed 940009307** fails at fc9ab64e too. A node that had stood still for 12.4 s woke cut off, with a bare `Latest` that was 94 µs lower than the simulator allows.
 That allowance is the length of the stop and 1 ms. It leaves out that the other clocks may run 200 parts in a million fast meanwhile, which is 2.5 ms here. With that added,
-the seed passes, and so does the check of its history. So we take the allowance to be wrong. It is unchanged until somebody else has checked that.
+the seed passes, and so does the check of its history. So we take the allowance to be wrong. It has been widened since, and [a second reader](../second-reading-of-tests.md#the-allowance-for-a-stopped-clock) has checked that.
 
 **Tests that fail by chance.** We repeated the quick tests of some fifty packages up to 2,000 times each, on a crowded machine. None failed but one in `kv/ship`,
 124 times in 20,000, whose own network reordered messages.
