@@ -48,3 +48,29 @@ func TestAnOverrideStartsEmptyRangesWhereNoneSurvives(t *testing.T) {
 		c.bringBack(lost)
 	})
 }
+
+// The newcomer is no survivor, but neither is it a missing node that has come back.
+func TestAnOverrideFillsGapsThoughANodeJoins(t *testing.T) {
+	lossy := func(p *plan) { idle(p); p.nodes, p.lossy = append(p.nodes, world.USEast), true }
+	runScenario(t, lossy, func(c *cluster) {
+		c.must(c.nodes[0].Cluster().Split, "a", "b", "c", "d", "e", "f", "g", "h")
+		c.settle()
+		// It has the register of nodes, so it can admit one before the gaps are filled.
+		first := c.nodes[0].Cluster().Ranges()[0]
+		survivor := c.in(world.USEast)[0]
+		if !slices.Contains(first.Replicas, survivor.ID) {
+			survivor = c.in(world.USEast)[1]
+		}
+		lost := without(c.nodes, survivor)
+		for _, n := range lost {
+			c.kill(n)
+		}
+		c.pass(8 * second)
+		c.force(survivor)
+		c.pass(c.upTo(12 * second))
+		c.join([]world.Region{world.USWest}, "")
+		c.within(patience, "it is admitted", func() bool { return c.joining == 0 })
+		c.mustServeAfterOverride(without(c.nodes, lost...))
+		c.bringBack(lost)
+	})
+}

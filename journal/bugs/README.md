@@ -155,6 +155,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TW2. A founder set the only copy of its rows aside](5e2a1ea6/tw2-only-copy-is-set-aside.md), from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md)
 - [TW3. Reading the outgrown folder of one of two nodes ended the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md)
 - [TQ1. After `recover`, a survivor kept a split that was lost, and could not reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md)
+- [A node that joined just after `recover` left some keys unavailable](5e2a1ea6/joining-node-stops-recover.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)
 - [SL14, SL15. After a schema change, a policy found a deleted member, or failed a report](5e2a1ea6/sl14-policy-beside-a-schema-change.md)

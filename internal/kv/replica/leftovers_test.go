@@ -35,7 +35,7 @@ func (w *still) hasRow(key base.Key) (found bool) {
 // loseTheOthers has an operator write off all nodes but this one.
 func (w *still) loseTheOthers() *repair.Order {
 	clear(w.peers.View.Peers)
-	o := &repair.Order{ID: 7, Number: 1, Survivors: []base.NodeID{2}, Until: w.loop.Now + repair.OrderTTL}
+	o := &repair.Order{ID: 7, Number: 1, Survivors: []base.NodeID{2}, Missing: []base.NodeID{1, 3}, Until: w.loop.Now + repair.OrderTTL}
 	w.store.repair.Obey(o)
 	return o
 }

@@ -20,7 +20,7 @@ import (
 //
 // The answers are not of one moment, and keys may pass between nodes meanwhile. So a gap counts only if two rounds in
 // a row show it, and no running node says that it has a lease there. A node answers only under the order that it obeys,
-// so the first survivors of two orders cannot both fill one gap.
+// so the first survivors of two orders cannot both fill one gap. One that has joined since obeys none, but is asked too.
 //
 // A missing node may have the only copy of such keys, and would drop that on hearing of the new range. So the missing
 // nodes are first removed from the cluster, and every survivor must know it. None of them can then start again, and
@@ -59,6 +59,7 @@ func (k *Stock) Code(c *codec.Coder) {
 type inventory struct {
 	order   *Order
 	nonce   uint64
+	asked   []base.NodeID
 	waiting []base.NodeID
 	Stock                    // of all that have answered
 	gaps    storage.Holdings // that the last round found
@@ -89,10 +90,13 @@ func (s *Shard) TakeInventory(o *Order) {
 		*in = inventory{order: o}
 	}
 	in.nonce = s.Config.Host.Random()
-	in.waiting = slices.Clone(o.Survivors)
+	if present := s.presentMembers(o); !slices.Equal(present, in.asked) {
+		in.asked, in.gaps = present, nil
+	}
+	in.waiting = slices.Clone(in.asked)
 	in.Stock = Stock{}
 	in.unaware = false
-	for _, node := range o.Survivors {
+	for _, node := range in.asked {
 		s.Loop.Send(node, &wire.Message{
 			Kind: wire.InventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, &Inquiry{Order: o, Gaps: in.gaps}),
 		})
@@ -102,14 +106,17 @@ func (s *Shard) TakeInventory(o *Order) {
 // OnInventoryRequest says which keys this node holds.
 func (s *Shard) OnInventoryRequest(from base.NodeID, m *wire.Message) {
 	asked := Inquiry{Order: new(Order)}
-	if o := s.node.order.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.Order.ID == o.ID {
+	if codec.Decode(m.Body, &asked) != nil {
+		return
+	}
+	if o := s.node.order.Load(); o != nil && asked.Order.ID == o.ID || o == nil && asked.Order.predates(s.Config.Self.Node) {
 		held := storage.Holdings(s.Storage.Spans.Within(base.Everything)).Joined()
 		own := Stock{Held: held}
 		for _, gap := range asked.Gaps {
 			own.Left = append(own.Left, s.Storage.Spans.LeftWithin(gap.Span)...)
 		}
 		answer := &wire.Message{Kind: wire.Inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &own)}
-		answer.Index = uint64(len(s.missingMembers(o)))
+		answer.Index = uint64(len(s.missingMembers(asked.Order)))
 		s.Loop.Send(from, answer)
 		s.node.everyShard((*Shard).DropHollow)
 	}
@@ -138,7 +145,7 @@ func (s *Shard) OnInventoried(from base.NodeID, m *wire.Message) {
 	in.Left = append(in.Left, theirs.Left...)
 	in.unaware = in.unaware || m.Index > 0
 	in.waiting = slices.DeleteFunc(in.waiting, func(node base.NodeID) bool { return node == from })
-	if len(in.waiting) > 0 || s.node.order.Load() != in.order {
+	if len(in.waiting) > 0 || s.node.order.Load() != in.order || !slices.Equal(in.asked, s.presentMembers(in.order)) {
 		return
 	}
 	earlier := in.gaps
@@ -155,11 +162,15 @@ func (s *Shard) OnInventoried(from base.NodeID, m *wire.Message) {
 	}
 }
 
-// missingMembers returns the members that are not among an order's survivors.
+// missingMembers returns the nodes that an order has written off, and that are still members.
 func (s *Shard) missingMembers(o *Order) []base.NodeID {
-	return slices.DeleteFunc(s.Peers.Cluster.IDs(), func(node base.NodeID) bool {
-		return slices.Contains(o.Survivors, node)
-	})
+	return slices.DeleteFunc(s.Peers.Cluster.IDs(), func(node base.NodeID) bool { return !slices.Contains(o.Missing, node) })
+}
+
+// presentMembers returns an order's survivors, and the members that have joined since.
+func (s *Shard) presentMembers(o *Order) []base.NodeID {
+	joined := slices.DeleteFunc(s.Peers.Cluster.IDs(), func(node base.NodeID) bool { return !o.predates(node) })
+	return slices.Concat(o.Survivors, joined)
 }
 
 // abandoned reports whether nothing suggests that some keys are still to be had: no node that an order has written

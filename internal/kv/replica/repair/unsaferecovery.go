@@ -44,6 +44,7 @@ type Order struct {
 	ID        uint64
 	Number    uint64 // above any earlier one's. The generations that it makes are at least so many leaps
 	Survivors []base.NodeID
+	Missing   []base.NodeID // the other members of that moment
 	Until     time.Duration
 	waived    bool // this is not the command, but news of it: see noteWaiver
 }
@@ -53,7 +54,13 @@ func (o *Order) Code(c *codec.Coder) {
 	codec.Uint(c, &o.ID)
 	codec.Uint(c, &o.Number)
 	codec.Uints(c, &o.Survivors)
+	codec.Uints(c, &o.Missing)
 	c.Bool(&o.waived)
+}
+
+// predates reports whether a node has joined since the order.
+func (o *Order) predates(node base.NodeID) bool {
+	return !slices.Contains(o.Survivors, node) && !slices.Contains(o.Missing, node)
 }
 
 // recoveryBid is a replica's bid to be all that is left of its range.
@@ -72,9 +79,14 @@ type recoveryBid struct {
 // the others, ranges that cannot recover by themselves make do without them, which may lose committed data.
 func (n *Node) Force(ctx context.Context) {
 	h, peers := n.cfg.Host, n.cfg.Liveness.View().Peers
-	o := &Order{ID: h.Random(), Survivors: slices.DeleteFunc(n.cfg.Cluster().IDs(), func(node base.NodeID) bool {
-		return node != n.cfg.Self.Node && !peers[node].Live
-	})}
+	o := &Order{ID: h.Random()}
+	for _, node := range n.cfg.Cluster().IDs() {
+		if node == n.cfg.Self.Node || peers[node].Live {
+			o.Survivors = append(o.Survivors, node)
+		} else {
+			o.Missing = append(o.Missing, node)
+		}
+	}
 	o.Number = n.UnsafeRecoveries() + 1
 	for _, held := range n.storage.Spans.Within(base.Everything) { // after a restart, the directory may be empty
 		o.Number = max(o.Number, held.Generation/Leap+1)
