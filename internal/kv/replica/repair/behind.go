@@ -44,7 +44,7 @@ func isBehind(log *raftlog.Group) bool {
 func (s *Shard) finishPoll(r Replica) {
 	d := s.recoveryOf(r)
 	if d.waived {
-		d.hindsight.add(s.hindsightOn(r.State().Descriptor, r))
+		d.hindsight.add(s.hindsightOn(d.hindsight.stretch(r.State().Descriptor), r))
 	}
 	term := max(d.term, r.Log().State().Term, r.Log().Last().Term)
 	switch {

@@ -22,16 +22,16 @@ import (
 type hindsight struct {
 	// Last is the range's descriptor once all of its log has been applied, or nil.
 	Last *directory.Descriptor
-	// Merging says that the range is either half of a merge that is under way. An election keeps that, and a bid may not.
-	Merging bool
-	// Later are the entries of its directory that overlap the poller's keys, and have a higher generation.
+	// Frozen says that the range has offered itself to the one on its left, whose log may have the merge.
+	Frozen bool
+	// Later are the ranges in its directory or on its disk that overlap the poller's keys, and have a higher generation.
 	Later []directory.Descriptor
 }
 
 // Code is the binary form.
 func (h *hindsight) Code(c *codec.Coder) {
 	codec.Optional(c, &h.Last, (*directory.Descriptor).Code)
-	c.Bool(&h.Merging)
+	c.Bool(&h.Frozen)
 	codec.Slice(c, &h.Later, (*directory.Descriptor).Code)
 }
 
@@ -39,7 +39,7 @@ func (h *hindsight) add(other *hindsight) {
 	if h.Last == nil || other.Last != nil && other.Last.Generation > h.Last.Generation {
 		h.Last = other.Last
 	}
-	h.Merging = h.Merging || other.Merging
+	h.Frozen = h.Frozen || other.Frozen
 	for _, d := range other.Later {
 		same := func(known directory.Descriptor) bool { return known.ID == d.ID && known.Generation == d.Generation }
 		if !slices.ContainsFunc(h.Later, same) {
@@ -49,10 +49,24 @@ func (h *hindsight) add(other *hindsight) {
 }
 
 // overtakes reports whether the range has had a descriptor after the newest that any survivor has.
+//
+// The merge of a frozen range does not count: an election on its left keeps that, and a bid here might not. A later
+// split does count. Whoever has that entry knows that the merge is committed, applies it, and consents to no such bid.
 func (h *hindsight) overtakes() bool {
-	return !h.Merging && slices.ContainsFunc(h.Later, func(d directory.Descriptor) bool {
-		return d.Generation > h.Last.Generation && d.Span.Overlaps(h.Last.Span)
+	return slices.ContainsFunc(h.Later, func(d directory.Descriptor) bool {
+		merged := h.Frozen && d.Span.Start < h.Last.Span.Start
+		return !merged && d.Generation > h.Last.Generation && d.Span.Overlaps(h.Last.Span)
 	})
+}
+
+// stretch returns a poller's descriptor with the keys that a merge in some log would add, so that all are asked about
+// those too.
+func (h *hindsight) stretch(d *directory.Descriptor) *directory.Descriptor {
+	stretched := *d
+	if h.Last != nil {
+		stretched.Span.End = max(d.Span.End, h.Last.Span.End)
+	}
+	return &stretched
 }
 
 // hindsightOn is for a poller's descriptor. r is this node's replica of that range, or nil.
@@ -63,11 +77,17 @@ func (s *Shard) hindsightOn(d *directory.Descriptor, r Replica) *hindsight {
 			h.Later = append(h.Later, *e.Descriptor)
 		}
 	}
+	// After a restart, a directory knows nothing of a half that has had no leader since.
+	for _, held := range s.Storage.Spans.Within(d.Span) {
+		if held.By != d.ID && held.Generation > d.Generation {
+			h.Later = append(h.Later, directory.Descriptor{ID: held.By, Generation: held.Generation, Span: held.Span})
+		}
+	}
 	log := s.Config.Log.Group(d.ID)
 	next := log.FirstIndex()
 	if r != nil {
 		next = max(next, r.State().Applied+1)
-		h.Last, h.Merging = r.State().Descriptor, r.State().Into != nil
+		h.Last, h.Frozen = r.State().Descriptor, r.State().Into != nil
 	}
 	for next <= log.LastIndex() {
 		entries, err := log.Entries(next, log.LastIndex()+1, consensus.MaxAppendBytes)
@@ -85,8 +105,8 @@ func (h *hindsight) note(e *raftpb.Entry) {
 	is := func(kinds ...state.Kind) bool {
 		return slices.ContainsFunc(kinds, func(kind state.Kind) bool { return storage.IsKind(e, kind) })
 	}
-	h.Merging = h.Merging || is(state.Freeze, state.Merge)
-	if e.Type == raftpb.EntryConfChangeV2 || is(state.Split, state.Describe, state.Discard) {
+	h.Frozen = h.Frozen || is(state.Freeze)
+	if e.Type == raftpb.EntryConfChangeV2 || is(state.Split, state.Merge, state.Describe, state.Discard) {
 		h.Last = storage.CommandOf(e).Descriptors[0]
 	}
 }

@@ -15,6 +15,7 @@ func TestARangeIsOvertakenOnlyByWhatNoLogExplains(t *testing.T) {
 	whole := &directory.Descriptor{ID: 1, Generation: 1, Span: base.Everything}
 	left := &directory.Descriptor{ID: 1, Generation: 2, Span: base.Span{End: "m"}}
 	movedRight := directory.Descriptor{ID: 2, Generation: 6, Span: base.Span{Start: "m", End: base.MaxKey}}
+	payload := &state.MergePayload{State: state.New(&movedRight)}
 	for _, c := range []struct {
 		name   string
 		logged []state.Command
@@ -25,7 +26,9 @@ func TestARangeIsOvertakenOnlyByWhatNoLogExplains(t *testing.T) {
 		{"a split in a log", []state.Command{{Kind: state.Split, Descriptors: []*directory.Descriptor{left}}}, movedRight, false},
 		{"a lost change after that", []state.Command{{Kind: state.Split, Descriptors: []*directory.Descriptor{left}}}, *left.Next(), true},
 		{"a discard in a log", []state.Command{{Kind: state.Discard, Descriptors: []*directory.Descriptor{whole.Next()}}}, *whole.Next(), false},
-		{"a freeze in a log", []state.Command{{Kind: state.Freeze}}, movedRight, false},
+		{"a split after a freeze", []state.Command{{Kind: state.Freeze}}, movedRight, true},
+		{"a merge in a log", []state.Command{{Kind: state.Merge, Descriptors: []*directory.Descriptor{whole.Next()}, MergePayload: payload}}, *whole.Next(), false},
+		{"a split after that", []state.Command{{Kind: state.Merge, Descriptors: []*directory.Descriptor{whole.Next()}, MergePayload: payload}}, movedRight, true},
 	} {
 		voter := &hindsight{Last: whole}
 		for _, command := range c.logged {
@@ -36,6 +39,16 @@ func TestARangeIsOvertakenOnlyByWhatNoLogExplains(t *testing.T) {
 		all.add(&hindsight{Later: []directory.Descriptor{c.later}})
 		if all.overtakes() != c.want {
 			t.Errorf("%s: it is overtaken: %t", c.name, !c.want)
+		}
+	}
+}
+
+func TestOnlyAFrozenRangeIsNotOvertakenByAMerge(t *testing.T) {
+	right := &directory.Descriptor{ID: 2, Generation: 2, Span: base.Span{Start: "m", End: base.MaxKey}}
+	for _, frozen := range []bool{false, true} {
+		h := &hindsight{Last: right, Frozen: frozen, Later: []directory.Descriptor{{ID: 1, Generation: 3, Span: base.Everything}}}
+		if h.overtakes() == frozen {
+			t.Errorf("frozen: %t, overtaken: %t", frozen, frozen)
 		}
 	}
 }

@@ -378,6 +378,11 @@ func (s *Shard) startPoll(r Replica, round int) {
 			}
 		}
 	}
+	about := r.State().Descriptor
+	if d.waived {
+		d.hindsight.add(s.hindsightOn(d.hindsight.stretch(about), r))
+		about = d.hindsight.stretch(about)
+	}
 	d.nonce = s.Config.Host.Random()
 	d.round = round
 	d.waiting = nil
@@ -388,7 +393,7 @@ func (s *Shard) startPoll(r Replica, round int) {
 			if d.waived { // all are asked, so each has had the news before the range serves
 				m.Index = s.node.order.Load().ID
 			}
-			m.Descriptor = r.State().Descriptor
+			m.Descriptor = about
 			if len(skipped) > 0 {
 				m.Body = codec.Append(nil, &skipped)
 			}
