@@ -15,8 +15,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
   It still does if it is restarted first, and the others have not been given every range.
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
-- [TQ2. After `recover`, an old range later took the keys of sound halves](5e2a1ea6/tq2-old-range-outgrows-sound-halves.md) (partly fixed).
-  By reading it still can, if it was amid a merge, or no survivor knows of the halves.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all machines are put back to earlier images, and a second reader uses a slot before its consumer does, that consumer is
   not told by a chance of about one in 250,000, or one in 255 once that history is collected. Drop the slots when you put folders back.
@@ -155,6 +153,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TW2. A founder set the only copy of its rows aside](5e2a1ea6/tw2-only-copy-is-set-aside.md), from [a test of the fixes of old folders and connectors](5e2a1ea6/test-of-old-folders-and-connectors.md)
 - [TW3. Reading the outgrown folder of one of two nodes ended the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md)
 - [TQ1. After `recover`, a survivor kept a split that was lost, and could not reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md)
+- [TQ2. After `recover`, an old range later took the keys of sound halves](5e2a1ea6/tq2-old-range-outgrows-sound-halves.md)
 - [A node that joined just after `recover` left some keys unavailable](5e2a1ea6/joining-node-stops-recover.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)

@@ -1,6 +1,6 @@
 # TQ2. After `recover`, an old range later took the keys of sound halves
 
-Status: partly fixed. We found it when we wrote a test for [TW1](tw1-leap-overrides-a-sound-range.md). Release 5e2a1ea6 has it too.
+Status: fixed. We found it when we wrote a test for [TW1](tw1-leap-overrides-a-sound-range.md). Release 5e2a1ea6 has it too.
 
 **How it showed.** In the simulator the old range held a lease over the keys of the sound halves, in 16 seeds of 16. On real processes, take the steps of TW1,
 and then start an empty node in place of the missing one. The updated rows read as they were before, in one run of 5e2a1ea6 and one of a later build.
@@ -16,9 +16,21 @@ No range leaps without such a bid, so this differs from the attempt that brought
 
 **Tests.** `TestAnOverrideLeavesSoundHalvesTheirKeys` in `sim` failed without the fix. `TestARangeIsOvertakenOnlyByWhatNoLogExplains` in `repair` has the rule.
 On real processes the updated rows were kept in 2 of 2 runs. In one, every row answered after some 20 s. In the other the missing node was replaced after 15 s,
-and three halves stayed unavailable. By reading, a node that joins during `recover` stops the search for gaps, and the command must be repeated.
+and three halves stayed unavailable. That was [a bug of its own](joining-node-stops-recover.md).
 
 **Cost.** The answers to such a poll are longer. An overtaken range serves some four seconds later, and is copied again from one replica.
 
-**What is left** (read). A range is never taken for overtaken while a survivor has a merge of it under way, since a bid could drop a merge that an election would keep.
-Nor is it if no survivor's directory knows of the halves, as when they too have had no leader since every node restarted. Neither case has been seen or staged, so no test is expected to fail.
+## Two cases that the first fix left
+
+We knew of both by reading, and then staged them in the simulator. In each the old range again held a lease over the keys of sound halves.
+
+**No directory knew of the halves** (UC1: an independent test of the fix also showed this on real processes). After a blackout, halves that miss a voter have no leader, and so publish nothing.
+Each survivor now also names the newer ranges that it has on its disk. `TestAnOverrideLeavesHalvesWithNoLeaderTheirKeys` failed in 16 seeds of 16 without that.
+
+**The old copies were from the middle of a merge.** No such range was taken for overtaken, since a bid could drop a merge that an election would keep.
+Now a merge in a log explains its own descriptor and no later one, and a frozen range overlooks only a range that starts before it.
+That drops no commit which the survivors have. A log stores the commit index with its entries, so whoever has an entry after a merge applies the merge.
+
+That alone still failed in 34 seeds of 120. The left range asked only about its own keys, while the halves lay in those that its merge would add. It now asks about both.
+`TestAnOverrideAmidAMergeLeavesSoundHalvesTheirKeys` failed in 12 seeds of 16 without the fix, and passes in 160. It was not tried on real processes.
+In 400 seeds of a blackout amid merges, with one or two nodes missing and no old copy, the clients' history held.
