@@ -162,6 +162,17 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		{"CREATE FUNCTION k(a text) RETURNS text LANGUAGE sql AS 'SELECT to_json(u.*)::text FROM unnest(ARRAY[a]) u';" +
 			"CREATE FUNCTION h(a text, OUT r text) LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT k($1)' INTO r USING a; END$$;" +
 			onRoutine("SELECT h(a)"), first, true},
+		{onRoutine("SELECT a /* c.* */ || 'execute' -- safe to execute twice"), first, false},
+		{onRoutine("SELECT CASE WHEN a IS NOT NULL THEN (SELECT min(c) FROM t) END"), first, false},
+		{"CREATE VIEW a AS SELECT 1;" + onRoutine("SELECT CASE WHEN a IS NULL THEN '' ELSE a END"), first, false},
+		{"CREATE TABLE v (i int, s text[]);" + catching("(v text) RETURNS int", "RETURN v::int"), first, false},
+		{"CREATE TABLE w (x real);" + catching("(v text) RETURNS int", "RETURN (SELECT coalesce(x, '0x1') FROM w)"), first, true},
+		{onRoutine("SELECT (coalesce(u, t) IS NOT NULL)::text FROM /* one */ (SELECT 1) u, t"), first, true},
+		{onRoutine("WITH u AS (SELECT 1), w AS (TABLE t) SELECT (coalesce(u, w) IS NOT NULL)::text FROM u, w"), first, true},
+		{"CREATE TABLE e ();" + onRoutine("SELECT a FROM e WHERE e IS NULL"), first, true},
+		{"CREATE FUNCTION two(OUT p int, OUT q int) LANGUAGE sql AS 'SELECT 1, 2';" +
+			"CREATE FUNCTION three(OUT p int, OUT q int, OUT r int) LANGUAGE sql AS 'SELECT 1, 2, 3';" +
+			onRoutine("SELECT (coalesce(two(), three()) IS NOT NULL)::text"), first, true},
 		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
 		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
 		{"CREATE INDEX ON t (lower(coalesce(a, c)))", unnumbered, true},

@@ -52,7 +52,7 @@ func calledIn(text string) (names []string) {
 
 // RoutineText returns a text with the names of what a routine uses.
 func (s *Snapshot) RoutineText(r *Routine) string {
-	text := r.Body + " " + s.NameOfType(r.Result)
+	text := r.Body + "\n" + s.NameOfType(r.Result) // the body may end in a comment
 	for _, p := range r.Params {
 		text += " " + p.Default + " " + s.NameOfType(p.TypeOID)
 	}

@@ -22,15 +22,15 @@ import (
 // A rebuild holds up writes, and may lack a setting that the index was made under, so all else is spared. The parts of a
 // form may lie in different routines, so all that an expression reaches is searched as one text.
 
-// gap matches what may stand between two tokens.
-const gap = `(?s:\s|--[^\n]*\n|/\*.*\*/)*`
-
 var (
-	starOfAlias   = regexp.MustCompile(`\.` + gap + `\*`)
-	readsFields   = regexp.MustCompile(`\bis` + gap + `(not` + gap + `)?null\b|\bnotnull\b|populate_record`)
+	starOfAlias   = regexp.MustCompile(`\.\s*\*`)
+	readsFields   = regexp.MustCompile(`\bis\s*(not\s*)?null\b|\bnotnull\b|populate_record`)
 	mayMixRecords = regexp.MustCompile(`\b(union|intersect|except|values|row|record)\b`)
-	handler       = regexp.MustCompile(`\bexception` + gap + `when\b`)
-	dynamicSQL    = regexp.MustCompile(`\bexecute\b`) // which may have any of the forms
+	readsTables   = regexp.MustCompile(`\b(from|table|using|update|into)\b`)
+	// The rows of a subquery in FROM or WITH, or of a join in parentheses, are records of no named type.
+	mayDeriveTable = regexp.MustCompile(`(\b(from|join|lateral|using|as|materialized)|,)\s*\(`)
+	handler        = regexp.MustCompile(`\bexception\s+when\b`)
+	dynamicSQL     = regexp.MustCompile(`\bexecute\b`) // which may have any of the forms
 	// The type that %TYPE names cannot be seen.
 	mayFailAsBefore = regexp.MustCompile(`float|\b(real|double|query)\b|%\s*type\b`)
 )
@@ -43,8 +43,11 @@ func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression strin
 		return false
 	}
 	texts := s.WithCallees(expression)
-	whole := strings.ToLower(strings.Join(texts, "\n"))
-	routines := strings.ToLower(strings.Join(texts[1:], "\n")) // an expression has no FROM
+	var routines string // apart, since an expression has no FROM
+	for _, text := range texts[1:] {
+		routines += codeOf(text) + "\n"
+	}
+	whole := routines + codeOf(expression)
 	var named []*Table
 	var signatures []*types.Type
 	if routines != "" {
@@ -52,21 +55,47 @@ func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression strin
 		signatures = s.signatureTypes(texts[1:])
 	}
 
-	mayBeFloat := func(t *types.Type) bool {
-		return t.Kind == types.KindFloat || t.Kind == types.KindList || t.IsPolymorphic()
-	}
 	hasUnit := func(t *types.Type) bool { return t.Is(types.Interval) && t.Mod >= 0 }
+	isView := func(t *Table) bool { return t.Kind == View }
+	mayHoldFloat := func(t *Table) bool {
+		return t.IsType() || slices.ContainsFunc(t.Columns, func(c *Column) bool { return mayBeFloat(c.Type) })
+	}
 	switch {
 	case dynamicSQL.MatchString(routines), starOfAlias.MatchString(routines), slices.ContainsFunc(signatures, hasUnit):
 		return false
-	case slices.ContainsFunc(named, func(t *Table) bool { return t.Kind == View }): // whose query may have any of the forms
+	case readsTables.MatchString(routines) && slices.ContainsFunc(named, isView): // whose query may have any of the forms
 		return false
-	case handler.MatchString(routines) &&
-		(len(named) > 0 || mayFailAsBefore.MatchString(routines) || slices.ContainsFunc(signatures, mayBeFloat)):
+	case handler.MatchString(routines) && (mayFailAsBefore.MatchString(routines) ||
+		slices.ContainsFunc(named, mayHoldFloat) || slices.ContainsFunc(signatures, mayBeFloat)):
 		return false
+	case !readsFields.MatchString(whole):
+		return true
 	}
-	return !readsFields.MatchString(whole) ||
-		len(named) == 0 && !mayMixRecords.MatchString(whole) && !slices.ContainsFunc(texts, hasBareList)
+	hasEmptyRows := func(t *Table) bool { return len(t.Columns) == 0 && (t.Kind == Stored || t.Kind == Composite) }
+	isRecord := func(t *types.Type) bool { return t.Is(types.Record) }
+	return !mayMixRecords.MatchString(whole) && !slices.ContainsFunc(texts, hasBareList) &&
+		!slices.ContainsFunc(signatures, isRecord) && !slices.ContainsFunc(named, hasEmptyRows) &&
+		(len(named) == 0 || !mayDeriveTable.MatchString(routines))
+}
+
+func mayBeFloat(t *types.Type) bool {
+	if t.Category == types.CategoryArray && t.Elem != nil {
+		return mayBeFloat(t.Elem)
+	}
+	return t.Kind == types.KindFloat || t.Kind == types.KindList || t.IsPolymorphic()
+}
+
+// codeOf returns a text in lower case, with blanks for its comments and strings.
+func codeOf(text string) string {
+	code := []byte(text)
+	tokens, _ := parse.Tokens(text) // a body that cannot be divided cannot run either
+	for _, token := range tokens {
+		switch token.Token {
+		case pg.Token_SQL_COMMENT, pg.Token_C_COMMENT, pg.Token_SCONST:
+			copy(code[token.Start:], strings.Repeat(" ", int(token.End-token.Start)))
+		}
+	}
+	return strings.ToLower(string(code))
 }
 
 // signatureTypes returns the types of the parameters and results of the routines that have some texts.

@@ -29,6 +29,8 @@ parameter, and the name of any table, domain or composite type. A list in bare p
 We did not mark every routine that has a handler or a test for NULL. Those are most routines, and a safe cast to a time is just what a rebuild [may get wrong](n11-rebuild-lacks-a-writers-zone.md).
 So this is still a search of text, and no proof. A float that a handler's routine gets only as the result of a built-in function, and then assigns text to, would be missed.
 
+[The fix of UB4](ub4-needless-rebuild-breaks-an-index.md) has narrowed the search again.
+
 **Test.** Eight cases of `TestAnUpgradeLeavesPlainFormsAlone` in `sql` fail without the fix. The six forms above now pass on a real node, after an upgrade and after a restore.
 
 **Cost.** An upgrade from 5e2a1ea6 rebuilds more indexes on routines, some of them needlessly.
