@@ -22,6 +22,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [UB3. A SECURITY DEFINER routine leaves index entries behind if its caller owns the index's function](5e2a1ea6/ub3-definer-leaves-entries.md) (open)
+- [UB5. An upgrade spares three more forms whose results have changed](5e2a1ea6/ub5-upgrade-spares-three-more-forms.md) (open)
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
@@ -65,6 +66,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
 - [With one node in a region, the witnesses make a transfer miss its time](5e2a1ea6/witnesses-slow-a-region-of-one.md) (the cost of a fix)
+- [UB6. A cancel request over TLS is reported to have failed](5e2a1ea6/ub6-tls-cancel-reports-failure.md) (open)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed).
   A node is not reported as sick if its CPU has been clocked down.
 - [A node's first large join took seconds](new-far-joins-take-seconds.md) (partly fixed)
