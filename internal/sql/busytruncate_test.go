@@ -58,3 +58,24 @@ func TestATruncateDoesNotPauseAfterItsTransactionHasRead(t *testing.T) {
 func TestATruncateThatFollowsOtherWorkFinishesBesideSteadyInserts(t *testing.T) {
 	truncateBesideInserts(t, "BEGIN", "SELECT id FROM log WHERE id = 0", "TRUNCATE log", "COMMIT")
 }
+
+// UA5. Only the pause shows that the table is busy, and it harms no read of a quiet one.
+func TestATruncateStillWatchesItsTableAfterWorkOnAQuietOne(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		db := memkv.New()
+		e := newEngine(t, db, db)
+		job, writer := connect(t, e), connect(t, e)
+		job.must("CREATE TABLE inbox (id int PRIMARY KEY); CREATE TABLE quiet (id int); CREATE TABLE log (n int)")
+		writer.must("INSERT INTO inbox VALUES (1)")
+		inserted := make(chan struct{})
+		time.AfterFunc(20*time.Millisecond, func() {
+			defer close(inserted)
+			writer.must("INSERT INTO inbox VALUES (2)")
+		})
+		for _, statement := range []string{"BEGIN", "INSERT INTO log SELECT count(*) FROM quiet", "TRUNCATE inbox"} {
+			job.must(statement)
+		}
+		<-inserted
+		job.must("COMMIT")
+	})
+}

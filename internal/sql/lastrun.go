@@ -30,7 +30,8 @@ type lastRun struct {
 	fenced  []catalog.ID
 	due     []*catalog.Table // those of them whose fences have yet to be put up
 
-	firstSnapshot base.Timestamp // at which it has used tables and then waited for its client, or zero
+	firstSnapshot base.Timestamp    // at which it has used tables and then waited for its client, or zero
+	ranged        [4]*catalog.Table // the first tables in which its plans read more than rows found by key
 
 	idle      time.Duration
 	idleSince time.Time
@@ -90,6 +91,11 @@ func (s *Session) putUpDueFences(p *exec.Plan) error {
 	if p.Targets != nil {
 		l.writes, l.statementWrites = true, true
 	}
+	for _, table := range p.Scans {
+		if free := slices.Index(l.ranged[:], nil); free >= 0 && !slices.Contains(l.ranged[:], table) {
+			l.ranged[free] = table
+		}
+	}
 	for len(l.due) > 0 {
 		rows := kv.KeySet{Span: l.due[0].Primary.Span(), Only: l.due[0].Primary.Member()}
 		if _, err := s.Txn().Fence(s.env.Context, []kv.KeySet{rows}); err != nil {
@@ -125,7 +131,8 @@ func (s *Session) endFencedIdle() {
 // WouldLoseScanOf implements ddl.Session. A transaction that cannot learn that by losing runs watches the table for a moment.
 // One that has only just been filled must not count, as to replace its keys fails the reports that read it.
 //
-// A pause would let writers spoil what the transaction has read. So if it has used tables, the time since then is its watch.
+// A pause would let writers spoil what the transaction has read. So if it has scanned a busy table, the time since its first
+// snapshot is its watch.
 func (c changer) WouldLoseScanOf(table *catalog.Table) bool {
 	const watchFor = 50 * time.Millisecond
 	if c.runner.holdsBack() || !c.pin.Committed().Has(table) || (lockEnv{c.Session}).IsTemporary(table) {
@@ -136,9 +143,16 @@ func (c changer) WouldLoseScanOf(table *catalog.Table) bool {
 		return false
 	}
 	lately := max(now.Add(-busyWithin), 1)
-	if c.txn.usedTables {
-		snapshot, _ := c.Txn().Observed()
-		return c.isWrittenSince(table, max(lately, cmp.Or(c.txn.lastRun.firstSnapshot, snapshot, now)))
+	isBusy := func(t *catalog.Table) bool {
+		return c.pin.Committed().Has(t) && !(lockEnv{c.Session}).IsTemporary(t) && c.isWrittenSince(t, lately)
 	}
-	return c.isWrittenSince(table, lately) && sleep.For(c.env.Context, watchFor) == nil && c.isWrittenSince(table, now)
+	l := &c.txn.lastRun
+	switch scanned := slices.Index(l.ranged[:], nil); {
+	case !isBusy(table):
+		return false
+	case scanned < 0 || slices.ContainsFunc(l.ranged[:scanned], isBusy): // of more tables, any may be
+		snapshot, _ := c.Txn().Observed()
+		return c.isWrittenSince(table, max(lately, cmp.Or(l.firstSnapshot, snapshot, now)))
+	}
+	return sleep.For(c.env.Context, watchFor) == nil && c.isWrittenSince(table, now)
 }

@@ -12,7 +12,7 @@ A client whose own trips take longer than the gap between inserts loses on 5e2a1
 **Cause.** `WouldLoseScanOf` in `sql/lastrun.go` sleeps for 50 ms to see whether the table is written again. The transaction has read that table already, so the very write that it waits for fails its commit. New keys do not help it.
 
 **Fix.** A transaction that has used any table does not pause. It takes the table for busy if that has been written since its first snapshot, and in the last second.
-The steps now commit 29 times in 30.
+The steps now commit 29 times in 30. That was too wide, and [UA5](ua5-truncate-after-another-table.md) narrowed it to one that has scanned a busy table.
 
 **Cost.** One write in that time now moves a small table to new keys, where it took two.
 
