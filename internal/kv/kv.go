@@ -271,7 +271,8 @@ type Txn interface {
 
 	// LeavePlaces comes before some exclusive locks are given up without a commit. No transaction that has drawn under one of
 	// them by now can then commit. It fails with ErrConflict if one has been lost, and its key written. It skips the keys that a
-	// speculative run has not really locked, since that run's commit does the same.
+	// speculative run has not really locked, since that run's commit does the same. Even with no keys, it waits until the values that it has
+	// drawn no longer lie ahead.
 	LeavePlaces(ctx context.Context, keys []base.Key) error
 	// Unlock gives up the lock of a key that the transaction has not written, and forgets what that lock showed.
 	Unlock(key base.Key)

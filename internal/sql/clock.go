@@ -72,6 +72,7 @@ func (s *Session) keepMarks() error {
 	} else if err := s.runner.forgoSpeculation(); err != nil {
 		return err
 	}
+	s.settleDraws() // while it has the lock, or the next holder could draw below its mark
 	s.locks.KeepMarks()
 	s.runner.queueing.Polled = true
 	return nil

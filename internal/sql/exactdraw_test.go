@@ -57,6 +57,54 @@ func TestAnExactIDIsPastWhenItsFailedBatchIsAnswered(t *testing.T) {
 	}
 }
 
+// rollbackWatcher notes how far the cluster had been waited for when a transaction that has drawn ended.
+type rollbackWatcher struct {
+	*memkv.DB
+	waited, drawn, waitedAtEnd *base.Timestamp
+}
+
+type rollbackWatched struct {
+	kv.Txn
+	db       rollbackWatcher
+	hasDrawn bool
+}
+
+func (db rollbackWatcher) Begin(o kv.Options) kv.Txn {
+	return &rollbackWatched{Txn: db.DB.Begin(o), db: db}
+}
+
+func (t *rollbackWatched) Drew(_ base.Key, behind base.Timestamp) {
+	*t.db.drawn, t.hasDrawn = behind, true
+}
+
+func (t *rollbackWatched) DrewInTick(key base.Key, tick kv.Tick) { t.Drew(key, tick.Behind) }
+
+func (t *rollbackWatched) Rollback() {
+	if t.hasDrawn {
+		*t.db.waitedAtEnd, t.hasDrawn = *t.db.waited, false
+	}
+	t.Txn.Rollback()
+}
+
+// UA4. Until then the lock's next holder may draw below the mark.
+func TestAPollerRollsBackOnlyOnceItsMarkIsPast(t *testing.T) {
+	var waited, drawn, waitedAtEnd base.Timestamp
+	db := rollbackWatcher{memkv.New(), &waited, &drawn, &waitedAtEnd}
+	e := NewEngine(Config{
+		DB: db, Cluster: waitedFor{db.DB, &waited}, Node: 1, Memory: 64 << 20,
+		Processes: func() []base.Process { return []base.Process{{Node: 1}} },
+	})
+	if err := e.lease.Renew(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	c := connect(t, e)
+	c.must("CREATE TABLE e (id bigserial PRIMARY KEY)")
+	c.must("BEGIN; SELECT pg_advisory_xact_lock(1); SELECT nextval('e_id_seq'); ROLLBACK")
+	if drawn == 0 || waitedAtEnd < drawn {
+		t.Errorf("it let go of its lock after a wait until %d, with a mark of %d", waitedAtEnd, drawn)
+	}
+}
+
 // startSchedules has every sequence follow the time, as it does when it is busy on several nodes.
 func startSchedules(t *testing.T, e *Engine) {
 	var pin catalog.Pin

@@ -35,7 +35,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (open)
-- [UA4. A poller that draws its mark from a busy sequence, and undoes its lock, misses rows](5e2a1ea6/ua4-drawn-mark-of-a-busy-sequence.md) (open)
   It comes from [a test of the late fixes of statements and locks](5e2a1ea6/test-of-the-late-fixes-of-locks.md).
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
@@ -97,6 +96,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
 - [UB4. An upgrade rebuilds a sound index for a mere word, and can break it](5e2a1ea6/ub4-needless-rebuild-breaks-an-index.md)
+- [UA4. A poller that draws its mark from a busy sequence, and undoes its lock, misses rows](5e2a1ea6/ua4-drawn-mark-of-a-busy-sequence.md)
 - [UA5. An interactive TRUNCATE of a busy table loses again after a statement on another table](5e2a1ea6/ua5-truncate-after-another-table.md).
 - [UA1. An UPDATE's RETURNING sees a parameter that its SET has rounded](5e2a1ea6/ua1-returning-sees-a-rounded-parameter.md)
 - [TX2. A holder of FOR KEY SHARE is not told that its row's key has changed](5e2a1ea6/tx2-lost-key-lock-is-not-reported.md)

@@ -19,6 +19,7 @@ import (
 //
 // And no speculative run that has drawn below its mark may commit after it. So if it has drawn under its locks, or read
 // the clock or a sequence's position, a transaction apart writes the rows' place keys before those locks are released.
+// A busy sequence's value lies ahead, and others draw below it until its time is past, so that is waited for first.
 
 // maxRenewals bounds the moves of a snapshot for the sake of locks, as each checks all the reads so far. The commit
 // makes up for any others.
@@ -105,6 +106,11 @@ func (t *Txn) placesToLeave() (keys []base.Key) {
 
 // LeavePlaces is as in kv.Txn.
 func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key) error {
+	if !t.mode.peeks() { // one that does has no real lock
+		if err := t.outwaitDraws(ctx); err != nil {
+			return err
+		}
+	}
 	var locked []*buffer.Entry
 	var places []base.Key
 	for _, key := range keys {

@@ -47,18 +47,21 @@ func (l *Locks) keepMarksUnder(keys []base.Key) {
 }
 
 func (l *Locks) leavePlaces(ctx context.Context, keys []base.Key) (err error) {
-	var own []base.Key
+	var own, apart []base.Key
 	for _, key := range keys {
-		switch holder := l.advisory[key].holder; {
+		switch {
 		case catalog.Gates.Contains(key): // its closing has refused those that do not share it
-		case holder != nil:
-			err = cmp.Or(err, holder.LeavePlaces(ctx, []base.Key{key}))
+		case l.advisory[key].holder != nil:
+			apart = append(apart, key)
 		default:
 			own = append(own, key)
 		}
 	}
-	if txn := l.env.Begun(); err == nil && txn != nil {
+	if txn := l.env.Begun(); txn != nil { // first, and even with no keys, as it outwaits the values that it has drawn
 		err = txn.LeavePlaces(ctx, own)
+	}
+	for _, key := range apart {
+		err = cmp.Or(err, l.advisory[key].holder.LeavePlaces(ctx, []base.Key{key}))
 	}
 	if err == nil && slices.ContainsFunc(keys, catalog.Gates.Contains) {
 		err = l.probeGateLocks(ctx)

@@ -1,6 +1,6 @@
 # UA4. A poller that draws its mark from a busy sequence, and undoes its lock, misses rows
 
-Status: open. An independent test of the late fixes of statements and locks found it, on three nodes with no fault.
+Status: fixed. An independent test of the late fixes of statements and locks found it, on three nodes with no fault.
 [The fix of TV1](tv1-advisory-poller-misses-rows.md) leaves it, and 5e2a1ea6 has it too.
 
 **Promise.** Transactions that call `nextval` after taking one lock commit in the order of their values, so a poller misses none.
@@ -12,3 +12,14 @@ A poller that is sent whole and ends with ROLLBACK misses rows too, and so does 
 
 **Cause.** A busy sequence's value lies ahead of the clock. `commitWithoutWrites` waits for that time before it writes the place keys, and `Txn.LeavePlaces` does not.
 A trial build that called `outwaitDraws` there first missed no row in 1,767 polls. `releaseAfterLeaving` has no such wait either, which was only read.
+
+**Fix.** `Txn.LeavePlaces` first waits until the transaction's values are past. It is called first, also if the lock is that of `LOCK TABLE` or is held by a transaction apart.
+A poller's ROLLBACK waits likewise, in `keepMarks`. On three nodes, forms with a savepoint, with ROLLBACK, and with `LOCK TABLE` and ROLLBACK missed no row in 2,637 polls.
+
+**A failed attempt.** The ROLLBACK's wait was first in `releaseAfterLeaving`. But by then the transaction has ended, and a leaseholder that asks about it drops the lock. A simulated mark 2 s ahead showed that.
+
+**Cost.** Such a poller keeps its lock until its value's time, as one that commits does. It is not on a plain transfer's path.
+
+**Tests.** `TestAPollersLockLastsUntilItsMarkIsPast` in `sim` and `TestAPollerRollsBackOnlyOnceItsMarkIsPast` in `sql` fail without the fix.
+
+**Not tried.** A poller that draws its mark under a session's advisory lock, and calls `pg_advisory_unlock` in the same string.
