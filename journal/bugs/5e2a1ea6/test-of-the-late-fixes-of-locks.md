@@ -18,11 +18,12 @@ It found [UA1](ua1-returning-sees-a-rounded-parameter.md), [UA2](ua2-deadlock-ta
 | TV7 | 13 DO blocks with a key. | A lone key was refused, and stayed unused. |
 | SL6 | 1,196 cancelled batches, each followed by a draw on another node. | No later value was lower. It was not shown that a value had lain ahead. |
 
+Five holders of advisory and shared locks that had been idle for 6.5 minutes, longer than `version_retention`, all committed.
 SL2 was not reached, since 34,000 schemas in one transaction took over 70 s. SL8, TV4, TY5 and shipped statements with domains were not tried.
 
 ## Leads
 
-- In one schedule a holder of `FOR SHARE`, with a DELETE queued behind it, skipped its own row with `FOR UPDATE SKIP LOCKED`. It did so three times, and shorter forms did not.
+- In one schedule a holder of `FOR SHARE`, with a DELETE queued behind it, skipped its own row with `FOR UPDATE SKIP LOCKED`. That was under load, and not in eight runs by itself.
 - After a cluster's first CREATE TABLE, a transaction on another node that takes an advisory lock and then reads that table gets one `40001`. 5e2a1ea6 does the same.
 - A locked report still gets `40001` after an undone CREATE INDEX or `ALTER SEQUENCE ... RESTART`, if what it has read changes. So does 5e2a1ea6.
 - A SERIALIZABLE transaction that makes READ COMMITTED the default, and then chains, gets `40001` when its policy's rows change. PostgreSQL keeps its level.
