@@ -35,7 +35,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md) (partly fixed). It still runs them as the deleter.
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
-- [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (open)
+- [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (partly fixed), if its row stays unchanged.
+- [A small TRUNCATE passes FOR KEY SHARE](5e2a1ea6/new-truncate-passes-a-shared-key.md) (open)
   It comes from [a test of the late fixes of statements and locks](5e2a1ea6/test-of-the-late-fixes-of-locks.md).
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)

@@ -40,4 +40,4 @@ The new request met the barrier of any schema change of the table. So a holder t
 It now accepts a change that leaves its tables' rows under their keys (`sql/catalog/keysofrows.go`). After a DROP or a move to new keys its locks say nothing, so it still fails.
 `TestAHolderThatWritesNothingOutlastsAChangeThatLeavesItsRow` in `server/node` fails without that.
 A small TRUNCATE deletes rows without the locks of their keys, so a row whose key is shared must still be there, even if that lock has been kept.
-If the key is then inserted again, its sharer commits, ordered before the TRUNCATE. To count a barrier as a lost lock did not help, since such a TRUNCATE sets none.
+If the key is then inserted again, [its sharer commits](new-truncate-passes-a-shared-key.md), ordered before the TRUNCATE. To count a barrier as a lost lock did not help, since such a TRUNCATE sets none.
