@@ -27,7 +27,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
-- [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back between a change of the subscription's publications and the next transaction.
+- [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back and loses only rows which a table had before it was added to the subscription.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).

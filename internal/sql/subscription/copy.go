@@ -219,7 +219,9 @@ func (c *copier) storePlans(ctx context.Context, tables ...*tableCopy) error {
 	if err != nil {
 		return err
 	}
-	begin := func(m *member) { m.State, m.Since, m.Last = stateCopying, c.snapshot.Since, last }
+	begin := func(m *member) {
+		m.State, m.Since, m.Last, m.Former = stateCopying, c.snapshot.Since, last, formerMark{}
+	}
 	return c.editMembers(ctx, begin, tables, func(txn kv.Txn, t *tableCopy) error {
 		keys := c.keys.copyOf(t.id)
 		put(txn, keys.plan(), t.plan)

@@ -19,6 +19,7 @@ import (
 // A fork shows in the history of the source's timeline, or in a log that is too short. Failing both, it shows in the
 // stream, which begins with the last transaction once more, unless the slot has been told of that. A table's copy is
 // ahead of the position, so the stream must also have the last transaction before each snapshot (lookahead.go).
+// What was marked under other publications is looked for in a stream of those (former.go).
 
 // mark tells a transaction from those of another history. Only its End is set if no more is known.
 type mark struct {
@@ -108,7 +109,7 @@ func startOf(system pglogrepl.IdentifySystemResult, slot string, start lsn) posi
 func (w *worker) storePosition(ctx context.Context, at position, isOther bool) error {
 	forget := func(d *definition) {
 		for id, m := range d.Tables {
-			m.Since, m.Last = 0, mark{}
+			m.Since, m.Last, m.Former = 0, mark{}, formerMark{}
 			d.Tables[id] = m
 		}
 	}
@@ -178,15 +179,6 @@ func (d *definition) overlapsAfter(at lsn) (overlaps []*overlap) {
 		overlaps = append(overlaps, o)
 	}
 	return overlaps
-}
-
-// forgetMarks is for a stream that will not have the same transactions again.
-func (d *definition) forgetMarks(at *position) {
-	at.Last = mark{End: at.LSN}
-	for id, m := range d.Tables {
-		m.Last = mark{}
-		d.Tables[id] = m
-	}
 }
 
 // begin takes the start of each transaction.

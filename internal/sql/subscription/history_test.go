@@ -27,10 +27,11 @@ func TestASubscriptionStopsIfItsSourceHasLostCommits(t *testing.T) {
 	p := startPair(t)
 	p.both("CREATE TABLE t (id int PRIMARY KEY)")
 	p.from.must("CREATE PUBLICATION p FOR TABLE t; CREATE TABLE other (id int)")
+	p.from.must("CREATE PUBLICATION q FOR TABLE t; CREATE PUBLICATION r")
 	for _, test := range []struct {
-		lost     string
-		promotes bool
-	}{{"other", true}, {"t", true}, {"t", false}} {
+		lost                  string
+		promotes, republishes bool
+	}{{lost: "other", promotes: true}, {lost: "t", promotes: true}, {lost: "t"}, {lost: "t", republishes: true}} {
 		p.Logf("%+v", test)
 		p.subscribe()
 		p.from.must("INSERT INTO t VALUES (0)")
@@ -38,6 +39,10 @@ func TestASubscriptionStopsIfItsSourceHasLostCommits(t *testing.T) {
 		p.from.must("INSERT INTO " + test.lost + " SELECT generate_series(1, 1000)")
 		p.compare("t")
 		p.to.must("ALTER SUBSCRIPTION s DISABLE")
+		if test.republishes {
+			p.to.must("ALTER SUBSCRIPTION s SET PUBLICATION q WITH (refresh = false)")
+			p.to.must("ALTER SUBSCRIPTION s ADD PUBLICATION r WITH (refresh = false)")
+		}
 		const putBack = `rm -r "$1"; mv "$1.copy" "$1"`
 		if test.promotes {
 			p.whileStopped(putBack + `; touch "$1/standby.signal"`)
@@ -88,7 +93,8 @@ func TestASubscriptionStopsIfItsSourceHasLostCopiedRows(t *testing.T) {
 		{before: insert, fault: putBack, after: filler, stops: true},
 		{before: filler, fault: putBack, after: insert, stops: true}, // at a position that the copy seems to have
 		{before: insert, fault: crash, after: "INSERT INTO t VALUES (2)"},
-		{before: insert, fault: putBack, after: filler, republishes: true},
+		{before: insert, fault: putBack, after: filler, stops: true, republishes: true},
+		{before: insert, fault: crash, after: "DROP PUBLICATION p; INSERT INTO t VALUES (2)", republishes: true},
 	} {
 		p.Logf("%+v", test)
 		p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (enabled = false, disable_on_error)")
@@ -105,12 +111,6 @@ func TestASubscriptionStopsIfItsSourceHasLostCopiedRows(t *testing.T) {
 		p.to.await("SELECT bool_and(srsubstate = 'r' OR NOT subenabled) FROM pg_subscription_rel, pg_subscription")
 		goesOn := p.to.must("SELECT subenabled FROM pg_subscription") == "t"
 		switch {
-		case test.republishes:
-			var symptom error
-			if goesOn && p.to.must("TABLE t") == "1" {
-				symptom = errors.New("it goes on with a row that the source has lost")
-			}
-			knownbug.Expect(t, "C7", symptom)
 		case goesOn == test.stops:
 			t.Fatalf("the subscription goes on: %t", goesOn)
 		case goesOn:
@@ -124,4 +124,29 @@ func TestASubscriptionStopsIfItsSourceHasLostCopiedRows(t *testing.T) {
 		p.to.must("TRUNCATE t, slow")
 		p.from.must("TRUNCATE t")
 	}
+}
+
+// The slot has moved past the row before its table was followed, so no transaction of any stream stands for it.
+func TestASubscriptionStopsIfItsSourceHasLostRowsOfATableThatItDidNotFollowYet(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE added (id int PRIMARY KEY)")
+	p.from.must("CREATE PUBLICATION p FOR TABLE t; CREATE PUBLICATION q FOR TABLE added; CREATE TABLE other (id int)")
+	p.subscribe()
+	p.whileStopped(`cp -a "$1" "$1.copy"`)
+	p.from.must("INSERT INTO added VALUES (1)")
+	p.compare()
+	p.to.must("ALTER SUBSCRIPTION s ADD PUBLICATION q")
+	p.to.await("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel")
+	p.to.must("ALTER SUBSCRIPTION s DISABLE")
+	p.whileStopped(`rm -r "$1"; mv "$1.copy" "$1"`)
+	p.from.must("INSERT INTO other SELECT generate_series(1, 50000)")
+	p.from.must("INSERT INTO t VALUES (1)")
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.to.await("SELECT NOT subenabled OR EXISTS (TABLE t) FROM pg_subscription")
+	var symptom error
+	if p.to.must("SELECT subenabled AND EXISTS (TABLE added) FROM pg_subscription") == "t" {
+		symptom = errors.New("it goes on with a row that the source has lost")
+	}
+	knownbug.Expect(t, "C7", symptom)
 }

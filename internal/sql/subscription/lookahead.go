@@ -35,8 +35,9 @@ func (c *copier) lastBeforeSnapshot(ctx context.Context) (mark, error) {
 		return mark{}, err
 	}
 	last := mark{End: at.LSN}
-	if err = stream.startStream(ctx, &c.def, at.LSN); err == nil {
-		err = sourceError(ctx, "could not receive data from WAL stream", stream.findLast(ctx, &last, c.snapshot.Since))
+	if err = stream.startStream(ctx, c.def.Slot, quotedList(c.def.Publications), at.LSN); err == nil {
+		take := func(data []byte) (bool, error) { return last.take(data, c.snapshot.Since) }
+		err = sourceError(ctx, "could not receive data from WAL stream", stream.peek(ctx, take))
 	}
 	stream.close()
 	if err != nil {
@@ -47,21 +48,23 @@ func (c *copier) lastBeforeSnapshot(ctx context.Context) (mark, error) {
 
 // awaitFreeSlot asks in the snapshot's transaction. So it also shows that the source has not been restarted since.
 func (c *copier) awaitFreeSlot(ctx context.Context) error {
-	return c.from.thenUnlock(ctx, func() error {
-		query := "SELECT slot_name FROM pg_replication_slots WHERE active AND slot_name = " + literal(c.def.Slot)
-		for began := time.Now(); ; {
-			held, err := ask[struct{}](ctx, c.from, query)
-			if err != nil || len(held) == 0 || time.Since(began) > slotPatience { // the source then says who has it
-				return err
-			} else if err := sleep.For(ctx, confirmEvery/5); err != nil {
-				return err
-			}
-		}
-	})
+	return c.from.thenUnlock(ctx, func() error { return c.from.awaitFreeSlot(ctx, c.def.Slot) })
 }
 
-// findLast reads a stream up to a position, and moves a mark to each transaction that committed below that.
-func (s source) findLast(ctx context.Context, last *mark, end lsn) error {
+func (s source) awaitFreeSlot(ctx context.Context, slot string) error {
+	query := "SELECT slot_name FROM pg_replication_slots WHERE active AND slot_name = " + literal(slot)
+	for began := time.Now(); ; {
+		held, err := ask[struct{}](ctx, s, query)
+		if err != nil || len(held) == 0 || time.Since(began) > slotPatience { // the source then says who has it
+			return err
+		} else if err := sleep.For(ctx, confirmEvery/5); err != nil {
+			return err
+		}
+	}
+}
+
+// peek gives a stream's messages to a function until that has had enough. It tells the slot nothing.
+func (s source) peek(ctx context.Context, take func(data []byte) (enough bool, _ error)) error {
 	var asked time.Time
 	for heard := time.Now(); ctx.Err() == nil; {
 		if time.Since(asked) >= confirmEvery {
@@ -74,7 +77,7 @@ func (s source) findLast(ctx context.Context, last *mark, end lsn) error {
 		switch m := message.(type) {
 		case *pgproto3.CopyData:
 			heard = time.Now()
-			if reached, err := last.take(m.Data, end); reached || err != nil {
+			if enough, err := take(m.Data); enough || err != nil {
 				return err
 			}
 		case *pgproto3.ErrorResponse:

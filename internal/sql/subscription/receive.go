@@ -36,12 +36,15 @@ func (w *worker) follow(ctx context.Context, at position) error {
 		return err
 	}
 	defer from.close()
+	if err := w.checkFormerMarks(ctx, from, at, confirmed); err != nil {
+		return err
+	}
 	roots, err := from.roots(ctx)
 	if err != nil {
 		return err
 	}
 	again := overlapOf(at, confirmed)
-	if err := from.startStream(ctx, &w.def, again.start); err != nil {
+	if err := from.startStream(ctx, w.def.Slot, quotedList(w.def.Publications), again.start); err != nil {
 		return err
 	}
 	session, err := w.openSession(ctx)
@@ -66,11 +69,11 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	return group.Wait()
 }
 
-func (s source) startStream(ctx context.Context, d *definition, start lsn) error {
-	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{
-		"proto_version '1'", "publication_names " + literal(list(d.Publications, catalog.QuoteAlways)),
-	}}
-	err := pglogrepl.StartReplication(ctx, s.PgConn, catalog.QuoteAlways(d.Slot), start, options)
+func quotedList(names []string) string { return list(names, catalog.QuoteAlways) }
+
+func (s source) startStream(ctx context.Context, slot, publications string, start lsn) error {
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names " + literal(publications)}}
+	err := pglogrepl.StartReplication(ctx, s.PgConn, catalog.QuoteAlways(slot), start, options)
 	return sourceError(ctx, "could not start WAL streaming", err)
 }
 

@@ -79,8 +79,9 @@ type member struct {
 	Source tableName
 	State  string
 	// Since is where the snapshot of its copy ends. It has the transactions that committed below that already.
-	Since lsn
-	Last  mark `json:",omitzero"` // the last of those that the stream has, if that is known
+	Since  lsn
+	Last   mark       `json:",omitzero"` // the last of those that the stream has, if that is known
+	Former formerMark `json:",omitzero"`
 }
 
 // The states of a member, as in pg_subscription_rel. The last is never stored, as it follows from the position.
@@ -101,9 +102,10 @@ type position struct {
 	At      int64 // when the source sent LSN, in microseconds by its own clock
 
 	// These tell whether the source still has all that: see history.go.
-	Timeline int32 `json:",omitempty"`
-	Last     mark  `json:",omitzero"`  // the last transaction that the source has sent
-	WentBack bool  `json:",omitempty"` // it has been seen not to, and that may never show again
+	Timeline int32      `json:",omitempty"`
+	Last     mark       `json:",omitzero"`  // the last transaction that the source has sent
+	Former   formerMark `json:",omitzero"`  // the last one before a change of the publications
+	WentBack bool       `json:",omitempty"` // it has been seen not to, and that may never show again
 }
 
 // claim says which node runs the worker. That node writes it every renewEvery. No safety rests on it.

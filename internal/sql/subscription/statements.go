@@ -391,7 +391,7 @@ func (c command) edit(name string, change func(*definition, position) error) err
 		followed := d.Publications
 		err = change(d, at)
 		if !slices.Equal(followed, d.Publications) {
-			d.forgetMarks(&at)
+			d.retireMarks(&at, followed)
 			put(txn, k.position(), at)
 		}
 		put(txn, k.definition(), d)

@@ -39,6 +39,22 @@ place and time of the last transaction. The stream must later have that one, and
 
 **Cost.** The source decodes the slot's backlog once more for each snapshot, and the copy waits for that and for the slot to be free.
 
-**What is left.** The marks are transactions of the stream, so a change of the subscription's publications forgets them. If the folder is put back
-to before that change, and no transaction has been streamed since, the loss stays unseen. The test's last case is expected to fail for that.
-From reading, nor does a mark cover the rows that a table had before it was published. But a folder from then does not publish that table either.
+## A change of publications
+
+**How it showed.** The marks are transactions of the stream, so a change of the subscription's publications forgot them. If the folder was put back
+to before that change, and no transaction had been streamed since, the loss stayed unseen.
+
+**Fix** (`subscription/former.go`). Each mark is kept, with the publications that it was made under. Before it streams, the worker looks for it in a stream of those,
+unless the slot has moved past it or a later transaction stands for it. The source decodes by its catalog of that time, so the publications may have been dropped.
+
+**Tests.** One case of each of the two tests above fails without the fix. Another drops the former publication, and crashes the source with no loss.
+We also changed the publications 15 times under writes, once each with PostgreSQL 13, 15 and 18. No subscription stopped, and the counts of rows agreed.
+
+**Cost.** The position and each table have one more field. After a change of publications, a connection may read part of the slot twice.
+
+## What is left
+
+A table that is added to a subscription may have rows that were written after the last streamed transaction, and that the slot has moved past.
+If the source is put back to just before those rows, and loses nothing that was streamed, the subscription keeps them.
+`TestASubscriptionStopsIfItsSourceHasLostRowsOfATableThatItDidNotFollowYet` is expected to fail for that. The slot cannot be read there again, so no mark can be made,
+and a slot that has gone back proves nothing, since a crash does that too. A message in the source's log would close the gap, at the price in the table above.
