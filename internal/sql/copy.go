@@ -87,9 +87,6 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	in := &copyInput{s: s, table: n.Relation.Relname, fields: fields, data: at.copied}
 	defer in.demand(0, 0)
 	in.reader = copyio.NewReader(in.data, options, names)
-	if s.subscriber != nil { // it cannot choose a shorter form, and the text of a bytea is twice as long as the value
-		in.reader.MaxRow += types.MaxValueBytes
-	}
 	in.progress = monitor.Progress{Command: monitor.CopyFrom, Table: p.Named[0].ID}
 	s.showProgress(new(in.progress))
 	switch route, err := in.route(p); {

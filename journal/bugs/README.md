@@ -97,6 +97,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [The dump of a large `bytea` could not be loaded](5e2a1ea6/dump-of-a-large-bytea.md)
 - [UB4. An upgrade rebuilds a sound index for a mere word, and can break it](5e2a1ea6/ub4-needless-rebuild-breaks-an-index.md)
 - [UA4. A poller that draws its mark from a busy sequence, and undoes its lock, misses rows](5e2a1ea6/ua4-drawn-mark-of-a-busy-sequence.md)
 - [UA5. An interactive TRUNCATE of a busy table loses again after a statement on another table](5e2a1ea6/ua5-truncate-after-another-table.md).

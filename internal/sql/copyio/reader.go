@@ -14,21 +14,20 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// maxRow is the size of the protocol's longest message, so COPY takes any row that INSERT could.
-const maxRow = 64 << 20
+// MaxRow is twice the size of the longest message with an INSERT, since the text of a bytea is twice as long as the value.
+const MaxRow = 128 << 20
 
 func badFormat(format string, args ...any) error {
 	return sqlerr.New(sqlerr.BadCopyFileFormat, format, args...)
 }
 
-func (r *Reader) rowTooLong() error {
-	return sqlerr.New(sqlerr.ProgramLimitExceeded, "a row of COPY data exceeds %d bytes", r.MaxRow)
+func rowTooLong() error {
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "a row of COPY data exceeds %d bytes", MaxRow)
 }
 
 // Reader parses rows.
 type Reader struct {
 	Options
-	MaxRow  int // in bytes. It may be raised before the first row.
 	columns []string
 	from    *bufio.Reader
 	started bool
@@ -43,7 +42,7 @@ type Reader struct {
 
 // NewReader returns a reader of rows with the named columns.
 func NewReader(from io.Reader, options Options, columns []string) *Reader {
-	return &Reader{Options: options, MaxRow: maxRow, columns: columns, from: bufio.NewReaderSize(from, 32<<10), decoded: []byte{}}
+	return &Reader{Options: options, columns: columns, from: bufio.NewReaderSize(from, 32<<10), decoded: []byte{}}
 }
 
 // Next returns a field for each column, valid until the next call. It returns io.EOF only once the
@@ -215,8 +214,8 @@ func (r *Reader) readRawLine() error {
 		buffered, _ := r.from.Peek(r.from.Buffered())
 		n := r.untilLineEnding(buffered, &within)
 		r.line = append(r.line, buffered[:n]...)
-		if len(r.line) > r.MaxRow {
-			return r.rowTooLong()
+		if len(r.line) > MaxRow {
+			return rowTooLong()
 		}
 		r.from.Discard(n)
 		if n < len(buffered) {
@@ -380,8 +379,8 @@ func (r *Reader) take(n int) ([]byte, error) {
 	start := len(r.decoded)
 	if n < 0 {
 		return nil, badFormat("invalid field size")
-	} else if start+n > r.MaxRow {
-		return nil, r.rowTooLong()
+	} else if start+n > MaxRow {
+		return nil, rowTooLong()
 	}
 	// The memory grows only with what has come, as a client may announce bytes that it never sends.
 	const firstPart = 16 << 10

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/sql"
+	"regionfast/internal/sql/copyio"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -284,7 +285,9 @@ func (r *copyReader) Read(p []byte) (int, error) {
 func (r *copyReader) next() ([]byte, error) {
 	var body []byte
 	kind, err := r.in.peek()
-	if err == nil {
+	if err == nil && kind == 'd' {
+		body, err = r.in.message(copyio.MaxRow) // pg_restore sends each row whole
+	} else if err == nil {
 		body, err = r.in.message(maxMessage)
 	}
 	switch {
