@@ -173,6 +173,10 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		{"CREATE FUNCTION two(OUT p int, OUT q int) LANGUAGE sql AS 'SELECT 1, 2';" +
 			"CREATE FUNCTION three(OUT p int, OUT q int, OUT r int) LANGUAGE sql AS 'SELECT 1, 2, 3';" +
 			onRoutine("SELECT (coalesce(two(), three()) IS NOT NULL)::text"), first, true},
+		{catching("(v text) RETURNS text", "DECLARE r record; BEGIN SELECT pi() f INTO r; r.f := v; RETURN r.f; END"), first, true},
+		{onRoutine("SELECT (coalesce(u, w) IS NULL)::text FROM (SELECT 1) u, (SELECT * FROM json_each_text('{}')) w"), first, true},
+		{onRoutine("SELECT (coalesce(u, w) IS NULL)::text FROM json_each_text('{}') u, json_each_text('{}') WITH ORDINALITY w"), first, true},
+		{onRoutine("SELECT min(key) FROM json_each_text(a::json) WHERE value IS NULL"), first, false},
 		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
 		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
 		{"CREATE INDEX ON t (lower(coalesce(a, c)))", unnumbered, true},

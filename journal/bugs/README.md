@@ -23,7 +23,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [UB3. A SECURITY DEFINER routine leaves index entries behind if its caller owns the index's function](5e2a1ea6/ub3-definer-leaves-entries.md) (open)
-- [UB5. An upgrade spares three more forms whose results have changed](5e2a1ea6/ub5-upgrade-spares-three-more-forms.md) (open)
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
@@ -97,6 +96,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [UB5. An upgrade spares three more forms whose results have changed](5e2a1ea6/ub5-upgrade-spares-three-more-forms.md)
 - [The dump of a large `bytea` could not be loaded](5e2a1ea6/dump-of-a-large-bytea.md)
 - [UB4. An upgrade rebuilds a sound index for a mere word, and can break it](5e2a1ea6/ub4-needless-rebuild-breaks-an-index.md)
 - [UA4. A poller that draws its mark from a busy sequence, and undoes its lock, misses rows](5e2a1ea6/ua4-drawn-mark-of-a-busy-sequence.md)

@@ -29,10 +29,12 @@ var (
 	readsTables   = regexp.MustCompile(`\b(from|table|using|update|into)\b`)
 	// The rows of a subquery in FROM or WITH, or of a join in parentheses, are records of no named type.
 	mayDeriveTable = regexp.MustCompile(`(\b(from|join|lateral|using|as|materialized)|,)\s*\(`)
-	handler        = regexp.MustCompile(`\bexception\s+when\b`)
-	dynamicSQL     = regexp.MustCompile(`\bexecute\b`) // which may have any of the forms
-	// The type that %TYPE names cannot be seen.
-	mayFailAsBefore = regexp.MustCompile(`float|\b(real|double|query)\b|%\s*type\b`)
+	// So are the rows of these built-in functions.
+	tableFunction = regexp.MustCompile(`\bjsonb?_each|\bordinality\b|_to_record`)
+	handler       = regexp.MustCompile(`\bexception\s+when\b`)
+	dynamicSQL    = regexp.MustCompile(`\bexecute\b`) // which may have any of the forms
+	// The type that %TYPE names, and those of a record's fields, cannot be seen.
+	mayFailAsBefore = regexp.MustCompile(`float|\b(real|double|query|record)\b|%\s*type\b`)
 )
 
 // isUnchangedSince reports whether only revision 2 has come since a version, and an expression, with the routines that it
@@ -73,9 +75,10 @@ func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression strin
 	}
 	hasEmptyRows := func(t *Table) bool { return len(t.Columns) == 0 && (t.Kind == Stored || t.Kind == Composite) }
 	isRecord := func(t *types.Type) bool { return t.Is(types.Record) }
-	return !mayMixRecords.MatchString(whole) && !slices.ContainsFunc(texts, hasBareList) &&
+	functions := len(tableFunction.FindAllString(routines, 2))
+	return functions < 2 && !mayMixRecords.MatchString(whole) && !slices.ContainsFunc(texts, hasBareList) &&
 		!slices.ContainsFunc(signatures, isRecord) && !slices.ContainsFunc(named, hasEmptyRows) &&
-		(len(named) == 0 || !mayDeriveTable.MatchString(routines))
+		(len(named)+functions == 0 || !mayDeriveTable.MatchString(routines))
 }
 
 func mayBeFloat(t *types.Type) bool {

@@ -1,6 +1,6 @@
 # UB5. An upgrade spares three more forms whose results have changed
 
-Status: open. Found by an independent test of the late fixes. It is what is left of TZ2, and [the fix of UB4](ub4-needless-rebuild-breaks-an-index.md) did not bring it.
+Status: fixed. Found by an independent test of the late fixes. It is what is left of TZ2, and [the fix of UB4](ub4-needless-rebuild-breaks-an-index.md) did not bring it.
 
 **The promise.** An upgrade rebuilds an index whose expression has other results.
 
@@ -12,6 +12,9 @@ Status: open. Found by an independent test of the late fixes. It is what is left
 
 A look-up then misses the row, and its duplicate commits. That was so in 3 of 3 runs. Each passes if the body also has a cast to `float8`, or a list in parentheses.
 
-**Cause** (read). `isUnchangedSince` in `sql/catalog/revisions.go` sees no float that comes from a built-in function. It counts rows in FROM only if a routine also names a table.
+**Cause** (read). `isUnchangedSince` in `sql/catalog/revisions.go` saw no float that came from a built-in function. It counted rows in FROM only if a routine also named a table.
 
-**Test.** None yet.
+**Fix.** A variable of the type `record` counts beside a handler. `json_each`, `json_to_record`, their kin and `WITH ORDINALITY` count beside a test for NULL,
+if there are two of them, or one and a subquery in FROM. It is still a search of text, and no proof: by reading, an `unnest` of several arrays would be missed.
+
+**Test.** Three cases of `TestAnUpgradeLeavesPlainFormsAlone` in `sql` fail without the fix. The three forms pass on a real node.
