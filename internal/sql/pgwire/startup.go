@@ -133,6 +133,9 @@ func (c *conn) negotiate() (map[string]string, error) {
 		case code == cancelRequest:
 			pid := uint32(f.int32())
 			c.cancelStatement(pid, f.rest)
+			if stream, ok := c.to.(*tls.Conn); ok {
+				_ = stream.CloseWrite() // or else libpq reports a failure. It sets a deadline of its own.
+			}
 			return nil, nil
 		case code == tlsRequest && c.server.tls != nil && c.encrypted() == nil:
 			err = c.startTLS()
