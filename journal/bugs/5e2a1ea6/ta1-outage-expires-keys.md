@@ -27,6 +27,10 @@ the measuring node restarts or changes.
 **Fix.** A lap that comes over 90 s after the last one adds nothing. Laps are a minute apart, and each is a commit.
 
 From reading, that saw only an outage of the first range, although a retry needs the ranges of its key and its accounts too. So no lap is
-taken while `regionfast status` would call any range unavailable. `TestAnOutageOfOtherRangesAgesNothing` tests that rule, and not the node's report.
+taken while `regionfast status` would call any range unavailable. `TestAnOutageOfOtherRangesAgesNothing` tests that rule, and fails without it.
+
+We tried the node's part on ten real nodes, in builds whose laps were 3 s apart and whose retention could be 30 s. After a payment, three nodes were killed for 60 s.
+Its account's range then had no majority, while the first range and that of the keys had one. Without the rule the key expired in the outage, and the retry paid again.
+With it the retry got `23505`, and the key expired 31 s later. That was one run of each. Five more found no three such nodes and two had a mistake in the script, so they staged no outage.
 
 **Cost.** Keys last longer by each lap that is missed. None expires while any range stays unavailable.
