@@ -75,7 +75,7 @@ func (m *machine) problem(now time.Duration, members []Member) string {
 		return fmt.Sprintf("After a reboot, fewer than three of %s can prove that their disks are current. "+
 			"So all five are needed: nodes %v do not answer. %s", servers, missing, remedy)
 	case m.heldBy(m.self.Node) != 0 && !m.coldQuorum(now, anyServerTable, members):
-		return fmt.Sprintf("After a reboot or a move, the disks of %s may be older copies. "+
+		return fmt.Sprintf("After a restart or a move, the disks of %s may be older copies. "+
 			"So every node is needed: nodes %v do not answer. %s", servers, m.unheard(now, members), remedy)
 	}
 	return "The nodes that order transactions are starting again, which takes a few seconds."
