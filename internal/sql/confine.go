@@ -20,6 +20,8 @@ type confinement struct {
 	mending bool
 	// recomputing says that it is inside a call that PostgreSQL would not make: see callAgain.
 	recomputing bool
+	// cascader is the role whose statement has begun the running foreign key's action, or zero.
+	cascader catalog.ID
 }
 
 // As implements ddl.Session.
@@ -43,7 +45,7 @@ func (c changer) As(role catalog.ID, work func() error) error {
 func (s *Session) callAgain(c *exec.Context, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
 	defer func(was bool) { s.confinement.recomputing = was }(s.confinement.recomputing)
 	s.confinement.recomputing = true
-	if s.clientCovers(s.roleID()) || !s.clientCovers(r.OwnerID()) {
+	if by := s.confinement.cascader; by == 0 || s.covers(by, s.roleID()) || !s.covers(by, r.OwnerID()) {
 		return routine.Call(host{s}, c, r, args)
 	}
 	err := changer{s}.As(r.OwnerID(), func() (err error) {
@@ -53,10 +55,10 @@ func (s *Session) callAgain(c *exec.Context, r *catalog.Routine, args []types.Va
 	return results, err
 }
 
-// clientCovers reports whether the role that has sent the statement can do all that another can.
-func (s *Session) clientCovers(role catalog.ID) bool {
-	in, client := s.pin.Snapshot(), s.callerID()
-	return client == role || access.Covers(in, catalog.Get[*catalog.Role](in, client), catalog.Get[*catalog.Role](in, role))
+// covers reports whether a role can do all that another can.
+func (s *Session) covers(role, other catalog.ID) bool {
+	in := s.pin.Snapshot()
+	return role == other || access.Covers(in, catalog.Get[*catalog.Role](in, role), catalog.Get[*catalog.Role](in, other))
 }
 
 // isWaivedForMending reports whether a table's owner may do without a privilege while a node mends the table. Its writers

@@ -73,6 +73,17 @@ func TestAWriterRemovesTheIndexEntriesThatItHasMade(t *testing.T) {
 	admin.expect("INSERT INTO t VALUES (3, 'Ann')", "INSERT 0 1")
 }
 
+func TestADefinerRemovesTheIndexEntriesThatItHasMade(t *testing.T) {
+	admin, _ := loader(t, memkv.New())
+	admin.must("CREATE ROLE app; CREATE TABLE private ()",
+		"CREATE FUNCTION norm(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM FROM private; RETURN $1; END'",
+		"ALTER FUNCTION norm OWNER TO app", "CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1)",
+		"CREATE TABLE t (id int REFERENCES parent ON DELETE CASCADE, e text); CREATE UNIQUE INDEX ON t (norm(e))",
+		`CREATE PROCEDURE run() SECURITY DEFINER LANGUAGE sql AS
+			$$INSERT INTO t VALUES (1, 'Bob'); UPDATE t SET e = 'Cy'; DELETE FROM parent$$`, "SET ROLE app")
+	admin.expect("CALL run()", "CALL")
+}
+
 // The deleter's search path puts a function of its own into that of the index.
 func TestFindingARowsOldEntriesLendsTheDeleterNoRights(t *testing.T) {
 	for _, owner := range []string{"admin", "keeper"} {

@@ -44,6 +44,8 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 func (s *Session) Cascade(need access.Need, work func() error) error {
 	s.triggerDepth++
 	defer func() { s.triggerDepth-- }()
+	defer func(outer catalog.ID) { s.confinement.cascader = outer }(s.confinement.cascader)
+	s.confinement.cascader = cmp.Or(s.confinement.cascader, s.roleID())
 	owner := need.Object.Header().OwnerID()
 	if owner == catalog.OwnerRole {
 		return s.As(owner, work)

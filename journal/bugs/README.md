@@ -22,7 +22,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (partly fixed), if whole machines are put back, or it had confirmed none of them.
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
-- [UB3. A SECURITY DEFINER routine leaves index entries behind if its caller owns the index's function](5e2a1ea6/ub3-definer-leaves-entries.md) (open)
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
@@ -99,6 +98,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [UB6. A cancel request over TLS is reported to have failed](5e2a1ea6/ub6-tls-cancel-reports-failure.md)
 - [UB5. An upgrade spares three more forms whose results have changed](5e2a1ea6/ub5-upgrade-spares-three-more-forms.md)
 - [The dump of a large `bytea` could not be loaded](5e2a1ea6/dump-of-a-large-bytea.md)
+- [UB3. A SECURITY DEFINER routine leaves index entries behind if its caller owns the index's function](5e2a1ea6/ub3-definer-leaves-entries.md)
 - [UB4. An upgrade rebuilds a sound index for a mere word, and can break it](5e2a1ea6/ub4-needless-rebuild-breaks-an-index.md)
 - [UA4. A poller that draws its mark from a busy sequence, and undoes its lock, misses rows](5e2a1ea6/ua4-drawn-mark-of-a-busy-sequence.md)
 - [UA5. An interactive TRUNCATE of a busy table loses again after a statement on another table](5e2a1ea6/ua5-truncate-after-another-table.md).

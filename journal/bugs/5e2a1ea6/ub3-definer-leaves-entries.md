@@ -1,6 +1,6 @@
 # UB3. A SECURITY DEFINER routine leaves index entries behind if its caller owns the index's function
 
-Status: open. Found by an independent test of the late fixes. It is the rest of [UB1](ub1-old-entries-are-computed-as-the-owner.md). Release 5e2a1ea6, 7500bf99 and PostgreSQL 15 pass.
+Status: fixed. Found by an independent test of the late fixes. It is the rest of [UB1](ub1-old-entries-are-computed-as-the-owner.md). Release 5e2a1ea6, 7500bf99 and PostgreSQL 15 pass.
 
 **The promise.** An index agrees with its table.
 
@@ -15,4 +15,8 @@ The third call gets `23505`, and a look-up of Bob finds `(2, 'Cy')`. If `app` ma
 **Cause** (read). `callAgain` in `sql/confine.go` confines the call whenever the client lacks the present role's rights. That holds in a definer's routine as well as in a cascade.
 So the old entry is computed as `app`, and the new one as `admin`.
 
-**Test.** None yet.
+**Fix.** Only a foreign key's action is confined, and by the role that ran its statement, which may be a definer.
+
+**Test.** `TestADefinerRemovesTheIndexEntriesThatItHasMade`, which was seen to fail without the fix.
+
+**Cost.** A cascade still computes old entries as the function's owner, if the deleter has that role's rights and lacks those of the child's owner. That is the price of [OL12](ol12-delete-runs-an-indexs-code.md).
