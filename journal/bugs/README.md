@@ -15,6 +15,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
   It still does if it is restarted first, and the others have not been given every range.
 - [UC2. `recover` makes sound nodes remove themselves](5e2a1ea6/uc2-recover-removes-sound-learners.md) (open), if they were learners of a range whose voters are missing or old.
+- [UB7. `recover` drops an old copy's last commit in a range that has split since](5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md) (open)
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all machines are put back to earlier images, and a second reader uses a slot before its consumer does, that consumer is
