@@ -18,6 +18,19 @@ import (
 // Were n1 to lead, it would silently drop 50 entries, and write others where n2 has applied the first. So it stays
 // behind, and elects nobody. It keeps its rows for an unsafe recovery, in which the best log wins as usual.
 
+// outlearned reports whether a learner has shown a commit that no voter's log has. The voters' disks are then known to be
+// older copies too. They answer the second round after that commit, so a range that has a leader cannot seem so.
+func (d *recovery) outlearned() bool { return d.learned.Compare(d.best) > 0 }
+
+// lastCommitted returns the last entry that a replica knows to be committed.
+func lastCommitted(r Replica) raftlog.Position {
+	index := min(r.Log().State().Commit, r.Log().LastIndex())
+	if term, err := r.Log().Term(index); err == nil && index > r.State().Applied {
+		return raftlog.Position{Term: term, Index: index}
+	}
+	return raftlog.Position{Term: r.State().AppliedTerm, Index: r.State().Applied}
+}
+
 // These indexes of a minimum electable log say why a replica is barred. Only a log of a later term meets them.
 const (
 	behindIndex    = math.MaxUint64
@@ -48,9 +61,9 @@ func (s *Shard) finishPoll(r Replica) {
 	}
 	term := max(d.term, r.Log().State().Term, r.Log().Last().Term)
 	switch {
-	case isBehind(r.Log()) && !d.backed:
+	case isBehind(r.Log()) && !d.backed, d.outlearned() && !d.waived:
 		s.finishRecovery(r, term, raftlog.Position{Term: term, Index: behindIndex})
-	case d.waived && d.hindsight.overtakes():
+	case d.waived && (d.outlearned() || d.hindsight.overtakes()):
 		// If the range has a leader after all, the leap brings an election, whose term lifts the bar.
 		s.finishRecovery(r, term+Leap, raftlog.Position{Term: term, Index: overtakenIndex})
 	default:

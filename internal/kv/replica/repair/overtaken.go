@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
@@ -18,7 +19,7 @@ import (
 // So it must not simply elect a leader. Its replicas elect nobody, and leave it to a bid, which asks every survivor
 // for such halves, stops at the first, and leaps in generation.
 
-// hindsight is what a node adds to its answer to such a poll.
+// hindsight is what a node adds to its answer to such a poll. A learner adds Learned to any.
 type hindsight struct {
 	// Last is the range's descriptor once all of its log has been applied, or nil.
 	Last *directory.Descriptor
@@ -26,6 +27,8 @@ type hindsight struct {
 	Frozen bool
 	// Later are the ranges in its directory or on its disk that overlap the poller's keys, and have a higher generation.
 	Later []directory.Descriptor
+	// Learned is the last entry that a learner knows to be committed: see outlearned.
+	Learned raftlog.Position
 }
 
 // Code is the binary form.
@@ -33,6 +36,8 @@ func (h *hindsight) Code(c *codec.Coder) {
 	codec.Optional(c, &h.Last, (*directory.Descriptor).Code)
 	c.Bool(&h.Frozen)
 	codec.Slice(c, &h.Later, (*directory.Descriptor).Code)
+	codec.Uint(c, &h.Learned.Term)
+	codec.Uint(c, &h.Learned.Index)
 }
 
 func (h *hindsight) add(other *hindsight) {

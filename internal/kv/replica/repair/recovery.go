@@ -105,8 +105,9 @@ type recovery struct {
 	waiting []directory.ReplicaID
 	term    uint64
 	best    raftlog.Position
-	backed  bool // another voter has answered with a log: see behind.go
-	waived  bool // it does without a voter, on an operator's word
+	learned raftlog.Position // the most that a learner has, in a first round
+	backed  bool             // another voter has answered with a log: see behind.go
+	waived  bool             // it does without a voter, on an operator's word
 
 	hindsight hindsight // of all that have answered, if so
 }
@@ -448,12 +449,20 @@ func (s *Shard) OnPoll(m *wire.Message) {
 	// was committed is still in some log, as at most a minority has lost state.
 	answer.Term, answer.Index = hard.Term, log.LastIndex()
 	answer.LogTerm, _ = log.Term(answer.Index)
-	if r != nil && onlyLearns(r, answer.Descriptor) || isBehind(log) {
+	learns := r != nil && onlyLearns(r, answer.Descriptor)
+	if learns || isBehind(log) {
 		answer.LogTerm = 0
 		answer.Index = 0
 	}
+	h := new(hindsight)
 	if m.Index != 0 {
-		answer.Body = codec.Append(nil, s.hindsightOn(m.Descriptor, r))
+		h = s.hindsightOn(m.Descriptor, r)
+	}
+	if learns && !isBehind(log) {
+		h.Last, h.Learned = nil, lastCommitted(r) // no election would keep what only its log has
+	}
+	if m.Index != 0 || learns {
+		answer.Body = codec.Append(nil, h)
 	}
 	s.Loop.Send(m.Sender().Node(), answer)
 }
@@ -483,6 +492,9 @@ func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
 	}
 	if theirs := new(hindsight); len(m.Body) > 0 && codec.Decode(m.Body, theirs) == nil {
 		d.hindsight.add(theirs)
+		if d.round == 1 && theirs.Learned.Compare(d.learned) > 0 {
+			d.learned = theirs.Learned
+		}
 	}
 	d.backed = d.backed || m.Index > 0 && slices.Contains(d.voters, m.Sender())
 	d.waiting = slices.DeleteFunc(d.waiting, func(id directory.ReplicaID) bool { return id == m.Sender() })
