@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -32,7 +34,7 @@ func (c *cluster) mustHaveTheNewRow(n *node) {
 
 // The copy knows of the second node, so only that node's replica shows it to be old.
 func TestASoleVoterThatLacksWhatItsLearnerHasWaitsForAnOverride(t *testing.T) {
-	runScenario(t, func(p *plan) { idleAndLossy(p); p.nodes, p.splits = p.nodes[:1], 0 }, func(c *cluster) {
+	runScenario(t, loneAndLossy, func(c *cluster) {
 		founder := c.nodes[0]
 		lift := c.sever(replication, founder)
 		c.grow(world.USCentral, world.USWest)
@@ -49,6 +51,74 @@ func TestASoleVoterThatLacksWhatItsLearnerHasWaitsForAnOverride(t *testing.T) {
 		c.force(founder)
 		c.mustServeAfterOverride(c.nodes)
 		c.mustHaveTheNewRow(founder)
+	})
+}
+
+// putBackAmidGrowth copies a founder that knows of two new nodes, which are given no range. It commits the row "new", lets
+// more happen, and starts the founder from the copy.
+func (c *cluster) putBackAmidGrowth(more func()) (founder *node) {
+	founder = c.nodes[0]
+	c.sever(bulk, founder)
+	c.grow(world.USCentral, world.USWest)
+	c.pass(5 * second)
+	c.backUp(founder)
+	c.mustAllCommit([]*node{founder}, overwriting("new"))
+	more()
+	c.restore(founder)
+	c.filters = nil
+	c.start(founder)
+	return founder
+}
+
+func loneAndLossy(p *plan) { idleAndLossy(p); p.nodes, p.splits = p.nodes[:1], 0 }
+
+func TestASoleVoterThatLacksASplitWaitsForAnOverride(t *testing.T) {
+	runScenario(t, loneAndLossy, func(c *cluster) {
+		founder := c.putBackAmidGrowth(func() {
+			c.must(c.nodes[0].Cluster().Split, "d", "p")
+			c.pass(2 * second)
+		})
+		c.mustSay(founder, "this disk is an old copy")
+		c.force(founder)
+		c.mustServeAfterOverride(c.nodes)
+	})
+}
+
+func TestASoleVoterThatLacksOnlyRowsWaitsForAnOverride(t *testing.T) {
+	knownbug.Expect(t, "UB2", symptomOf(t, loneAndLossy, func(c *cluster) (symptom error) {
+		founder := c.putBackAmidGrowth(func() {})
+		c.forced = true // or the rules of Raft would end the run first
+		c.pass(10 * second)
+		c.mustAllCommit([]*node{founder}, func(s *session) error {
+			ops, err := s.do(kv.Op{Key: "new"})
+			if err == nil && ops[0].Row == nil {
+				symptom = errors.New("it serves without an acknowledged row")
+			}
+			return err
+		})
+		return symptom
+	}))
+}
+
+// No disk is old, so no range may wait for an operator.
+func TestRebootsAmidGrowthSplitsAndMergesNeedNoOverride(t *testing.T) {
+	runScenario(t, func(p *plan) { p.nodes, p.limits.MergeAfter, p.clients = p.nodes[:1], 200*ms, 3 }, func(c *cluster) {
+		c.churn(c.Now() + 15*second)
+		c.pass(c.upTo(2 * second))
+		if c.oneIn(2) {
+			c.severFor(c.upTo(10*second), bulk, c.nodes[0])
+		}
+		c.grow([]world.Region{world.USCentral, world.USWest}[c.rand.IntN(2):]...)
+		for range 3 {
+			c.pass(c.upTo(3 * second))
+			for _, n := range c.nodes {
+				if c.oneIn(2) {
+					c.cutPower(n)
+				}
+			}
+			c.startAll()
+		}
+		c.settle()
 	})
 }
 

@@ -22,6 +22,24 @@ import (
 // older copies too. They answer the second round after that commit, so a range that has a leader cannot seem so.
 func (d *recovery) outlearned() bool { return d.learned.Compare(d.best) > 0 }
 
+// isOvertakenAlone reports whether a sole voter's log lacks a split, a merge or a move that another node knows of. Nobody
+// else can have committed that, so this disk is an older copy.
+func (s *Shard) isOvertakenAlone(r Replica) bool {
+	d, own := s.recoveryOf(r), r.State().Descriptor
+	if len(d.hindsight.Later) == 0 || !slices.Equal(d.voters, []directory.ReplicaID{r.ID()}) || !isSoleVoter(own, r.ID()) {
+		return false
+	}
+	h := s.hindsightOn(own, r)
+	h.Later = d.hindsight.Later
+	return h.overtakes()
+}
+
+func isSoleVoter(d *directory.Descriptor, id directory.ReplicaID) bool {
+	return !slices.ContainsFunc(d.Replicas, func(other directory.Replica) bool {
+		return other.ID != id && other.Role != directory.Learner
+	})
+}
+
 // lastCommitted returns the last entry that a replica knows to be committed.
 func lastCommitted(r Replica) raftlog.Position {
 	index := min(r.Log().State().Commit, r.Log().LastIndex())
@@ -61,7 +79,7 @@ func (s *Shard) finishPoll(r Replica) {
 	}
 	term := max(d.term, r.Log().State().Term, r.Log().Last().Term)
 	switch {
-	case isBehind(r.Log()) && !d.backed, d.outlearned() && !d.waived:
+	case isBehind(r.Log()) && !d.backed, !d.waived && (d.outlearned() || s.isOvertakenAlone(r)):
 		s.finishRecovery(r, term, raftlog.Position{Term: term, Index: behindIndex})
 	case d.waived && (d.outlearned() || d.hindsight.overtakes()):
 		// If the range has a leader after all, the leap brings an election, whose term lifts the bar.
@@ -84,7 +102,5 @@ func (s *Shard) hasLostItsPlace(d *directory.Descriptor, r Replica) bool {
 		return hard.Replica >= uint64(member.ID)
 	}
 	// No leader can send a sole voter its replica, so the range is from after the copy of its disk.
-	return s.node.WasDoubted() && !slices.ContainsFunc(d.Replicas, func(other directory.Replica) bool {
-		return other != member && other.Role != directory.Learner
-	})
+	return s.node.WasDoubted() && isSoleVoter(d, member.ID)
 }

@@ -19,7 +19,7 @@ import (
 // So it must not simply elect a leader. Its replicas elect nobody, and leave it to a bid, which asks every survivor
 // for such halves, stops at the first, and leaps in generation.
 
-// hindsight is what a node adds to its answer to such a poll. A learner adds Learned to any.
+// hindsight is what a node adds to its answer to such a poll, or to a sole voter's. A learner adds Learned to any.
 type hindsight struct {
 	// Last is the range's descriptor once all of its log has been applied, or nil.
 	Last *directory.Descriptor

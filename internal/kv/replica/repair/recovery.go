@@ -455,13 +455,14 @@ func (s *Shard) OnPoll(m *wire.Message) {
 		answer.Index = 0
 	}
 	h := new(hindsight)
-	if m.Index != 0 {
+	withHindsight := m.Index != 0 || isSoleVoter(m.Descriptor, m.Sender())
+	if withHindsight {
 		h = s.hindsightOn(m.Descriptor, r)
 	}
 	if learns && !isBehind(log) {
 		h.Last, h.Learned = nil, lastCommitted(r) // no election would keep what only its log has
 	}
-	if m.Index != 0 || learns {
+	if withHindsight || learns {
 		answer.Body = codec.Append(nil, h)
 	}
 	s.Loop.Send(m.Sender().Node(), answer)
