@@ -8,14 +8,14 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats them.
 
-- [UB2. A founder's copy from amid the growth leaves replicas that differ, and are called healthy](5e2a1ea6/ub2-copy-from-amid-the-growth.md) (open)
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
   So does a running snapshot from before the growth, whatever its `--join`.
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
   It still does if it is restarted first, and the others have not been given every range.
-- [UC2. `recover` makes sound nodes remove themselves](5e2a1ea6/uc2-recover-removes-sound-learners.md) (open), if they were learners of a range whose voters are missing or old.
 - [UB7. `recover` drops an old copy's last commit in a range that has split since](5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md) (open)
+- [UB2. A founder's copy from amid the growth left replicas that differed](5e2a1ea6/ub2-copy-from-amid-the-growth.md) (partly fixed).
+  A range that no other node has been given may still go back to the copy without a word.
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
   If all machines are put back to earlier images, and a second reader uses a slot before its consumer does, that consumer is
@@ -161,6 +161,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TW3. Reading the outgrown folder of one of two nodes ended the real node](5e2a1ea6/tw3-reading-an-outgrown-folder-ends-the-node.md)
 - [TQ1. After `recover`, a survivor kept a split that was lost, and could not reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md)
 - [TQ2. After `recover`, an old range later took the keys of sound halves](5e2a1ea6/tq2-old-range-outgrows-sound-halves.md)
+- [UC2. `recover` made sound learners leave the cluster](5e2a1ea6/uc2-recover-removes-sound-learners.md)
 - [A node that joined just after `recover` left some keys unavailable](5e2a1ea6/joining-node-stops-recover.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)

@@ -1,6 +1,6 @@
 # UC2. `recover` makes sound nodes remove themselves, and their ranges lose their majority
 
-Status: open. Found by an independent test of the fixes of `recover`. Release 5e2a1ea6 does not have it: by reading, c09a6583 brought it.
+Status: fixed. Found by an independent test of the fixes of `recover`. Release 5e2a1ea6 does not have it: by reading, c09a6583 brought it.
 
 **The promise.** [The manual](../../../docs/operations.md) says that ranges which have a majority keep it through `recover`, that a range carries on
 from its best surviving replica, and that commits are lost only where three of a range's disks are missing or old.
@@ -24,4 +24,7 @@ It showed in every run with such a move, also on 7500bf99. With two nodes decomm
 Its descriptor even explains the later generations, so the range is not overtaken. The old voters elect a leader, and leap in term. That adds the same learners again, under the same ids,
 and `Shard.Contradicts` takes each for a missing node that has come back.
 
-**A way to fix it.** Take a range for overtaken if a survivor has applied more than the best voter's log holds. A bid would then choose that learner.
+**Fix.** A learner now tells a poll the last entry that it knows to be committed. If no voter has that, the range is overtaken, and recovers by a bid (`repair/behind.go`).
+The learner's log wins that, so its commits are kept too. Nor does a learner's log explain a later descriptor any more, since no election would keep it.
+
+**Test.** `TestAnOverrideCarriesOnFromALearnerThatIsAheadOfTheVoters` in `sim` failed in 8 seeds of 8 without the fix. On real processes the steps above then removed no node and kept the updated rows, in 2 runs of 2.
