@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,6 +53,8 @@ type Config struct {
 
 	way  *run.Mode // nil but in tests: see sql.Config.Way
 	disk vfs.FS    // nil but in tests, whose disk has a size: see node.space
+	// closeTimeout is zero but in tests. No exit frees their files, so they wait longer than stopTimeout on a busy machine.
+	closeTimeout time.Duration
 }
 
 var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

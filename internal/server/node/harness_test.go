@@ -94,7 +94,7 @@ func newTestNode(t *testing.T, region string) *testNode {
 	n.Config = Config{
 		Data: filepath.Join(dir, "data"), SyncStampDir: filepath.Join(dir, "witness"), Region: region, Memory: 128 << 20,
 		Listen: ip + ":17400", SQL: ip + ":15432", HTTP: ip + ":17480", Log: slog.New(slog.NewTextHandler(n.logged, nil)),
-		PeersDir: syncstamp.Off,
+		PeersDir: syncstamp.Off, closeTimeout: patience / 3,
 	}
 	t.Cleanup(func() {
 		if t.Failed() {

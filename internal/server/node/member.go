@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,7 +144,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	m.core.Clock().Leave()
 	time.Sleep(farewellTime)
 	n.server.Close()
-	if err := m.close(); err != nil {
+	if err := m.close(cmp.Or(n.cfg.closeTimeout, stopTimeout)); err != nil {
 		m.log.Warn("exiting without closing the data folder, which is safe", "why", err)
 		if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errPutBack) ||
 			errors.As(cause, new(*oldCopyError)) {
@@ -461,7 +462,7 @@ func (m *member) dismissClients(ctx context.Context) {
 
 // close waits for the tasks, whose context has ended, and closes the files. If a task is stuck, say on a
 // full disk, it leaves the files to the exit of the process.
-func (m *member) close() error {
+func (m *member) close(timeout time.Duration) error {
 	closed := make(chan error, 1)
 	go func() {
 		m.network.Close()
@@ -471,7 +472,7 @@ func (m *member) close() error {
 	select {
 	case err := <-closed:
 		return err
-	case <-time.After(stopTimeout):
+	case <-time.After(timeout):
 		return errors.New("some work did not stop in time")
 	}
 }
