@@ -154,7 +154,9 @@ func TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven(t *testing.T) {
 				add(0)
 				folders = append(folders, nodes[i].Data)
 			}
-			nodes[0].expect("CREATE TABLE t AS SELECT id, md5(id::text) || md5((-id)::text) FROM generate_series(1, 30000) id", "")
+			// Or the table is split off after the copy, and every range that the copy knows may be small enough to spread.
+			nodes[0].run("CREATE TABLE t (id int PRIMARY KEY, filler text)", "SELECT regionfast.split_at('t', k) FROM unnest(ARRAY[1, 30001]) k",
+				"INSERT INTO t SELECT id, md5(id::text) || md5((-id)::text) FROM generate_series(1, 30000) id")
 			stopTogether(t, nodes...)
 			putBack := snapshotOf(t, folders...)
 			startAll(nodes)
