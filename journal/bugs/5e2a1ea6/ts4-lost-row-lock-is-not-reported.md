@@ -31,7 +31,7 @@ The commit of a transaction that only shares rows now takes one trip, or [two](t
 The leaseholder now says whether that lock has been kept, when it is asked whether the lock's key exists. If it has not, any change of the row counts.
 
 On three nodes under load, the first version gave `40001` to 7 of some 3,500 sharers with `NOWAIT` or `SKIP LOCKED`, with no fault. Those are granted while an addition is committing, so their rows did change under the lock.
-To hold the grant back until the row is quiet would starve them: `FOR UPDATE NOWAIT` does that, and waited for up to 5.7 s beside 30 adders. So they now ask a second time, and wait for the commits that were ahead of their lock.
+To hold the grant back until the row is quiet would starve them: `FOR UPDATE NOWAIT` [did that](new-nowait-waits-beside-adders.md), and waited for up to 5.7 s beside 30 adders. So they now ask a second time, and wait for the commits that were ahead of their lock.
 `TestARowStaysAsASharerThatDoesNotWaitHasSeenIt` in `server/node` is for that.
 
 ## A needless error that the fixes brought

@@ -61,6 +61,9 @@ func (p *Participant) lock(q *Request) {
 		}
 		// Even one that will not wait for a lock waits for a commit, which takes no longer than a trip.
 		if answer >= locks.Blocked && (wait || !p.lockedByOther(it, q.Owner)) {
+			if !wait && it.Mode == rpc.Write { // or else a hot row would always have another
+				p.table.AwaitsCommits(it)
+			}
 			p.block(q, it)
 			return
 		}

@@ -100,6 +100,9 @@ func direction(c *row.Delta) (q queue) {
 // Starving has later changes that need the same room wait for this one, until Requeue.
 func (t *Table) Starving(it *rpc.Item) { t.enqueue(it.Key, direction(it.Delta)) }
 
+// AwaitsCommits has later writers wait, until Requeue, for an exclusive lock that only commits in flight are in the way of.
+func (t *Table) AwaitsCommits(it *rpc.Item) { t.enqueue(it.Key, lockQueued) }
+
 // keyState is the claims on one key.
 type keyState struct {
 	key     base.Key
