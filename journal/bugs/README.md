@@ -97,6 +97,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
 - [FOR UPDATE NOWAIT waited for as long as others added to its row](5e2a1ea6/new-nowait-waits-beside-adders.md)
+- [Short pauses of other nodes made a sound node give up its leases](5e2a1ea6/sound-node-is-called-sick.md)
 - [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (only its message and the manual)
 - [UB6. A cancel request over TLS is reported to have failed](5e2a1ea6/ub6-tls-cancel-reports-failure.md)
 - [UB5. An upgrade spares three more forms whose results have changed](5e2a1ea6/ub5-upgrade-spares-three-more-forms.md)

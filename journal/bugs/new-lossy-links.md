@@ -46,7 +46,7 @@ and 11.7 s in two runs. With no cuts it took 4.5 s. Side by side, fc9ab64e took 
 it could wait for a cut. The newer build's schema changes are slower there. We take that for the trips to the clock's witnesses, and did not count them.
 
 **Fix.** The pings, five a second, now count a break whenever an answer is 175 ms late after a prompt one (`cluster/liveness/breaks.go`).
-Three in 12 s make a link count as slow, unless either end is short of CPU (`cluster/health/stutters.go`). The node was then sick after 6 s,
+Three in 3 s make a link count as slow, for as long as it has three in 12 s, unless either end is short of CPU (`cluster/health/stutters.go`). The node was then sick after 6 s,
 and transferred its leases. The longest statement took 8.2, 8.0 and 9.0 s in three runs on a crowded machine. In the first of them, each later CREATE INDEX took at most 5.7 s.
 
 It does little where the breaks lose messages. These are the seeds of 64 in which a schema change waited over 10 s:
@@ -63,4 +63,4 @@ In most of the failures that we read, only the first change was late. So what is
 
 **Test.** `TestANodeWhoseLinksStopForPartOfEachSecondGivesUpItsLeases` in `sim` fails without the fix.
 
-**Cost.** A node whose links mostly stall three times in 12 s gives up its leases, although they lose nothing.
+**Cost.** A node whose links mostly stall three times in 3 s gives up its leases, although they lose nothing. At first three in 12 s were enough, which [was too few](5e2a1ea6/sound-node-is-called-sick.md).

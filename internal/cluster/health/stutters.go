@@ -9,11 +9,15 @@ import "time"
 // for some seconds, and then transfers its leases instead of letting them lapse.
 const stutterDelay = brokenAfter - round
 
+// onset is the rounds in which the first breaks must come: three seconds.
+const onset = 6
+
 // stutters is the breaks of one link in each of the latest rounds.
 type stutters struct {
 	counted uint32 // Peer.Breaks in the last round
 	began   bool
 	rounds  [remembered]uint32 // the newest first
+	lasting bool
 }
 
 // note takes a round, in which this node's work has waited so long for a core, and returns the delay that it stands for.
@@ -25,12 +29,17 @@ func (s *stutters) note(peer Peer, queueing time.Duration) time.Duration {
 		s.rounds[0] = peer.Breaks - s.counted
 	}
 	s.counted, s.began = peer.Breaks, true
-	var breaks uint32
-	for _, count := range s.rounds {
-		breaks += count
-	}
-	if breaks < tooManyBreaks {
+	// It takes breaks in quick succession to begin, as the peer's own pauses and stray losses add up over a longer time.
+	s.lasting = s.breaksIn(onset) >= tooManyBreaks || s.lasting && s.breaksIn(remembered) >= tooManyBreaks
+	if !s.lasting {
 		return 0
 	}
 	return stutterDelay
+}
+
+func (s *stutters) breaksIn(rounds int) (breaks uint32) {
+	for _, count := range s.rounds[:rounds] {
+		breaks += count
+	}
+	return breaks
 }
