@@ -15,4 +15,6 @@ Between 2 and 10 of the twelve last rows are missing, in 4 of 4 runs. That is on
 **Cause** (read). The last entry is in the copy's log, which does not know it to be committed, and a replica that is behind never leads. A snapshot of the left half then replaces that log.
 `LeaveRows` in `repair/leftovers.go` keeps only the applied rows of the right half.
 
-**Test.** None yet.
+In that state `status` says of the right half only that "this node has heard nothing of it", and no log names `recover`. A second reader saw that in a test of one node that grew to two.
+
+**Test.** None is expected to fail. Just one half must have spread, which a test of whole nodes reaches only by chance, and simulated nodes have no handshake to find such a copy out. No fix has been tried.
