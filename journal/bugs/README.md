@@ -59,6 +59,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
+- [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (the cost of a fix, so no test fails)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose links lose messages for part of every second can keep its leases for too long. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
@@ -98,7 +99,6 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 
 - [FOR UPDATE NOWAIT waited for as long as others added to its row](5e2a1ea6/new-nowait-waits-beside-adders.md)
 - [Short pauses of other nodes made a sound node give up its leases](5e2a1ea6/sound-node-is-called-sick.md)
-- [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (only its message and the manual)
 - [UB6. A cancel request over TLS is reported to have failed](5e2a1ea6/ub6-tls-cancel-reports-failure.md)
 - [UB5. An upgrade spares three more forms whose results have changed](5e2a1ea6/ub5-upgrade-spares-three-more-forms.md)
 - [The dump of a large `bytea` could not be loaded](5e2a1ea6/dump-of-a-large-bytea.md)

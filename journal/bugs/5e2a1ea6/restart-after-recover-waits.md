@@ -9,3 +9,5 @@ It did not serve in 30 s. Its log named the missing nodes and `recover`, but bla
 since it looks just like [a founder's old copy](kb69-a-founders-copy-serves-alone.md). A note of the recovery in its folder would be in any later copy of that folder too.
 
 **What changed.** The log speaks of a restart, and the manual says to remove the missing nodes first.
+
+**Test.** None is expected to fail, since the wait is what keeps such a copy from serving.
