@@ -160,7 +160,7 @@ The reader ran nothing, and made no repair. 99184b57 and df6768fa only add a tes
 | `TestTheFeedSendsAStatementsRowsInTheirOrder` has moved, and is an ordinary test (e1554284). | Stricter. It has a second case, and a cascade's order has a new expected failure. |
 | There, `TestManyAdditionsToAWideRow...` gives `NewTrail` a further argument. | Yes. It follows the interface, with the same limit. |
 
-## From 706579ef to 65b20078
+## From 706579ef to 60fd4caa
 
 The verdicts are model-labelled. Changes that only add tests, cases or assertions are left out. The reader made the repairs, and nobody else has read those.
 
@@ -175,6 +175,10 @@ The verdicts are model-labelled. Changes that only add tests, cases or assertion
 | `TestADeleteByAKeysLastLetter...` must commit within eight tries beside steady inserts (7ecd597c). | Yes. It waited for an insert before it committed, so no fence could have helped it. | Stricter. It demanded `40001`. |
 | The tests of outgrown folders first wait until every range has spread, and `fork`'s model says that they have (2f267a6d). | No. | No, as a part of [TL3](bugs/5e2a1ea6/tl3-resumed-founder-rejoins.md) is open again. That has an expected failure, and a new test has the plain old copy. |
 | The expected failures of TQ1, TV5, OL11, C7 and SL16 demand the right answer. | No. | Stricter. TQ1's extra 40 s are gone, and both of TV5's casts are in a script. What is left of C7 and SL16 has new expected failures. |
+| `TestFindingARowsOldEntriesRunsAnOwnersCodeAsThatOwner` has become an expected failure of one DELETE (4471e036). | No. | No, as that part of [OL12's fix](bugs/5e2a1ea6/ol12-delete-runs-an-indexs-code.md) lost rows and was undone. It names its symptom. Nothing checks any more that TRUNCATE calls no such function. |
+| A range with a freeze in its log is overtaken by a later split, where it was not (ee93c301). | Yes. It demanded the rule that left a part of TQ2 open. | Yes. A merge that explains its descriptor, and a frozen range, have cases of their own. |
+| `loseTheOthers` names the missing nodes in its order (5a1371a9). | No. | Yes. It follows the interface, with the same assertions. |
+| C7's case of changed publications must stop the subscription (0459b79d). | No. | Stricter. What is left has a new expected failure. |
 
 ### The allowance for a stopped clock
 
@@ -190,3 +194,7 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 - **A test that could fail by chance.** One form of `TestAMarkHoldsThoughItsLockIsGivenUpEarly` counts the events, gives up its lock, and then writes. With random pauses between its messages
   the writer committed in between, and it rightly got `40001` in 2 of 4 runs. Such a round is now repeated, if an event has indeed come since the count. Its mark is checked all the same.
 - **A fix that was not whole.** The steps of [TX1](bugs/5e2a1ea6/tx1-lost-shared-lock-is-not-reported.md) still showed that bug in 2 of 4 runs.
+- **Two more failures by chance.** `TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven` failed in 4 of 12 runs under the race detector, with six processes on four cores.
+  In three, a node gave up closing its files after 3 s. A real one then exits, but in a test the next start finds them locked. Any test that restarts a node could fail so, and they now have 30 s.
+  The fourth, and 4 of 14 further runs, had reached the state of [UB7](bugs/5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md), as the table was split off only after the copy. It now has its range before that.
+  The assertions are the same, and ten crowded runs of both sizes passed.
