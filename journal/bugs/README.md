@@ -58,6 +58,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
+- [UC3. `recover` must be repeated for a half that only one old copy has](5e2a1ea6/uc3-barred-half-on-one-disk.md) (open).
+  It comes from [a test of the late fixes of `recover`](5e2a1ea6/test-of-the-fixes-of-recover.md).
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
 - [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (the cost of a fix, so no test fails)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
