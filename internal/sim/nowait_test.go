@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
 )
 
 // The request waits for the row's commits in flight, so it must keep later ones out meanwhile.
@@ -30,6 +31,24 @@ func TestALockThatMustNotWaitIsAnsweredBesideAdders(t *testing.T) {
 		c.within(patience, "the locker ends", locker.ended)
 		if waited > 2*second {
 			c.fail("NOWAIT has waited for %v", waited)
+		}
+	})
+}
+
+// The holder's client is told first, and its release then has further to go than the next client's request.
+func TestNoWaitGetsALockWhoseHolderHasEnded(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustCommit(setting(10, "a0"))
+		c.pin(world.USEast)
+		lock := updating("a0", kv.Lock, kv.Wait)
+		for _, abandon := range []bool{false, true} {
+			holder := c.send(c.in(world.EUCentral)[0], &order{prompt: true, abandon: abandon, statements: []statement{lock}})
+			for !holder.ended() {
+				c.pass(ms)
+			}
+			impatient := &order{prompt: true, statements: []statement{updating("a0", kv.Lock, kv.NoWait)}}
+			c.mustEndWith(c.send(c.in(world.USEast)[0], impatient), nil)
+			c.pass(second)
 		}
 	})
 }
