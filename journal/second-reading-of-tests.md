@@ -160,7 +160,7 @@ The reader ran nothing, and made no repair. 99184b57 and df6768fa only add a tes
 | `TestTheFeedSendsAStatementsRowsInTheirOrder` has moved, and is an ordinary test (e1554284). | Stricter. It has a second case, and a cascade's order has a new expected failure. |
 | There, `TestManyAdditionsToAWideRow...` gives `NewTrail` a further argument. | Yes. It follows the interface, with the same limit. |
 
-## From 706579ef to 60fd4caa
+## From 706579ef to 859e34bb
 
 The verdicts are model-labelled. Changes that only add tests, cases or assertions are left out. The reader made the repairs, and nobody else has read those.
 
@@ -179,6 +179,7 @@ The verdicts are model-labelled. Changes that only add tests, cases or assertion
 | A range with a freeze in its log is overtaken by a later split, where it was not (ee93c301). | Yes. It demanded the rule that left a part of TQ2 open. | Yes. A merge that explains its descriptor, and a frozen range, have cases of their own. |
 | `loseTheOthers` names the missing nodes in its order (5a1371a9). | No. | Yes. It follows the interface, with the same assertions. |
 | C7's case of changed publications must stop the subscription (0459b79d). | No. | Stricter. What is left has a new expected failure. |
+| `TestNoWaitGetsALockWhoseHolderHasEnded` is gone, as a new test took its file (f340a3aa). | No. | No. It is back unchanged, and passes. |
 
 ### The allowance for a stopped clock
 
