@@ -17,4 +17,4 @@ Between 2 and 10 of the twelve last rows are missing, in 4 of 4 runs. That is on
 
 In that state `status` says of the right half only that "this node has heard nothing of it", and no log names `recover`. A second reader saw that in a test of one node that grew to two.
 
-**Test.** None is expected to fail. Just one half must have spread, which a test of whole nodes reaches only by chance, and simulated nodes have no handshake to find such a copy out. No fix has been tried.
+**Test.** `TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit` in `sim` is expected to fail.
