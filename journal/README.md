@@ -136,6 +136,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A recorded check of the fixes of 5e2a1ea6](results/2027-01-09-recorded-check-of-the-fixes.md)
 - [A recorded check of fc9ab64e](results/2027-01-09-recorded-check-of-fc9ab64e.md)
 - [A recorded test of 7500bf99 under TLS](bugs/5e2a1ea6/test-of-the-core-under-tls.md)
+- [A test of drivers and connectors at 7500bf99](bugs/5e2a1ea6/test-of-drivers-and-connectors.md)
 - [What the first fixes of 5e2a1ea6 cost, and how they were checked](results/2027-01-09-fixes-of-5e2a1ea6.md)
 - [Where promise 3 is still missed, at fc9ab64e](results/2027-01-09-promise-3.md)
 - [Each target, met or missed, at a1363c0 or earlier](results/targets-at-a1363c0.md)
