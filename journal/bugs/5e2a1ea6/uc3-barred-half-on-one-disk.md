@@ -1,6 +1,6 @@
 # UC3. `recover` must be repeated for an overtaken half that only one old copy has
 
-Status: open. Found by an independent test of the fixes of `recover`. Before [the fix of TQ2](tq2-old-range-outgrows-sound-halves.md), some such keys stayed silent after a repeat too.
+Status: open. Found by an independent test of the fixes of `recover`. Before [the fix of TQ2](tq2-old-range-outgrows-sound-halves.md), and in release 5e2a1ea6, some such keys stayed silent after a repeat too.
 
 **The promise.** [The manual](../../../docs/operations.md) says that ranges carry on within a minute of `recover`. It does allow a repeat, and no commit is lost by this.
 
