@@ -95,3 +95,33 @@ func TestAnOverrideAmidAMergeLeavesSoundHalvesTheirKeys(t *testing.T) {
 		c.loseSplits(members, sound, c.oneIn(2), func() { c.mustStartAt("") })
 	})
 }
+
+// One old copy has a split, both of whose halves have since been split again. The other copies are older still.
+func TestAnOverrideRecoversAHalfThatOneOldCopyHas(t *testing.T) {
+	runScenario(t, func(p *plan) { twoInEachRegion(p); p.nodes = p.nodes[:6] }, func(c *cluster) {
+		c.pass(10 * second)
+		members, others := c.membersOf(rangesOfRows(c.nodes[0])[0])
+		gateway := others[0]
+		members = append(without(members, c.in(gateway.region)...), without(c.in(gateway.region), gateway)...)
+		for _, n := range members[2:] {
+			c.backUp(n)
+		}
+		lift := c.sever(bulk, gateway)
+		c.must(gateway.Cluster().Split, "d")
+		c.pass(3 * second)
+		c.backUp(members[1])
+		c.must(gateway.Cluster().Split, "b", "p")
+		c.pass(2 * second)
+		c.remove(members[0])
+		for _, n := range members[1:] {
+			c.restore(n)
+		}
+		lift()
+		c.startAll()
+		c.pass(8 * second)
+		c.force(gateway)
+		c.pass(20 * second)
+		c.mustServeAfterOverride(without(c.nodes, members[0]))
+		c.removeForGood(members[:1])
+	})
+}

@@ -39,7 +39,7 @@ var _ = plant([]plantedBug{
 	{"a large sync counts as a stall", "ALargeCommitOnSlowDisks", "kv/replica/disk.go",
 		"st.syncer.StepAge() > config.StalledAfter", "st.syncer.Age() > config.StalledAfter"},
 	{"a survivor that has left a range counts for it", "AnOverrideDoesNotCountOn", "kv/replica/repair/unsaferecovery.go",
-		"answer.Index = 1", ""},
+		"answer.Index = placeLost", ""},
 	{"a lease is relieved again at once", "ALeaseThatComesBack", "kv/replica/reshape/move.go", " && s.Loop.Now >= l.RestsTo", ""},
 	{"replicas that are behind count as votes", "ReplicasThatAreBehind", "kv/replica/lease.go",
 		"e.Behind = l.behind()", ""},

@@ -58,8 +58,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
-- [UC3. `recover` must be repeated for a half that only one old copy has](5e2a1ea6/uc3-barred-half-on-one-disk.md) (open).
-  It comes from [a test of the late fixes of `recover`](5e2a1ea6/test-of-the-fixes-of-recover.md).
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
 - [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (the cost of a fix, so no test fails)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
@@ -167,6 +165,7 @@ These pages are in `5e2a1ea6/`, since the review of that commit gave out some of
 - [TQ1. After `recover`, a survivor kept a split that was lost, and could not reach its keys](5e2a1ea6/tq1-survivor-keeps-a-lost-split.md)
 - [TQ2. After `recover`, an old range later took the keys of sound halves](5e2a1ea6/tq2-old-range-outgrows-sound-halves.md)
 - [UC2. `recover` made sound learners leave the cluster](5e2a1ea6/uc2-recover-removes-sound-learners.md)
+- [UC3. `recover` had to be repeated for a half that only one old copy had](5e2a1ea6/uc3-barred-half-on-one-disk.md), from [a test of the late fixes of `recover`](5e2a1ea6/test-of-the-fixes-of-recover.md)
 - [A node that joined just after `recover` left some keys unavailable](5e2a1ea6/joining-node-stops-recover.md)
 - [TW1. After `recover`, an old range takes the keys of sound ranges that had split off](5e2a1ea6/tw1-leap-overrides-a-sound-range.md)
 - [A transaction that outlived `recover` read an index that lagged its table](5e2a1ea6/index-lags-after-recover.md)

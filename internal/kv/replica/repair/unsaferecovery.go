@@ -266,6 +266,9 @@ func (s *Shard) TickRecoveryBid(r Replica) {
 	r.TickIn(c.askAt - s.Loop.Now)
 }
 
+// The Index of a consent may say why its node is no help to an election.
+const placeLost, neverHad = 1, 2
+
 // OnClaiming consents, or stays silent. This node need have no replica of the range.
 func (s *Shard) OnClaiming(m *wire.Message) {
 	r := s.owner.Replica(m.Range)
@@ -284,7 +287,9 @@ func (s *Shard) OnClaiming(m *wire.Message) {
 	answer := m.Answer(wire.Consenting)
 	answer.Index = 0
 	if s.hasLostItsPlace(d, r) {
-		answer.Index = 1
+		answer.Index = placeLost
+	} else if r == nil && s.Config.Log.Group(m.Range).LastIndex() == 0 {
+		answer.Index = neverHad
 	}
 	for _, h := range s.Storage.Spans.Within(d.Span) {
 		if h.By != d.ID && h.Generation > d.Generation {
@@ -307,7 +312,8 @@ func (s *Shard) OnConsenting(r Replica, m *wire.Message) {
 	if d := m.Descriptor; d != nil && (c.newer.By == 0 || d.Span.Start < c.newer.Start) {
 		c.newer = storage.HeldSpan{Span: d.Span, By: d.ID}
 	}
-	if m.Index != 0 {
+	// Only a leader could give those nodes a replica, and a barred one will not be that.
+	if m.Index == placeLost || m.Index == neverHad && isBarred(r.Log()) {
 		c.departed = append(c.departed, m.Sender().Node())
 	}
 	c.waiting = slices.DeleteFunc(c.waiting, func(node base.NodeID) bool { return node == m.Sender().Node() })
