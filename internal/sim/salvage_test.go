@@ -5,20 +5,21 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
-// salvageACopy commits the row "x", copies the founder's folder some time later, and splits the row off. Only the left
-// half spreads to new nodes. The copy is put back, and an operator has the right half start from its leftover.
-func (c *cluster) salvageACopy(copiedAfter time.Duration) (symptom error) {
+// salvageACopy commits the row "x" and some others, copies the founder's folder some time later, and splits at "p".
+// Only the left half spreads to new nodes. The copy is put back, and an operator has the right half start from its leftover.
+func (c *cluster) salvageACopy(copiedAfter time.Duration, others ...base.Key) (symptom error) {
 	founder := c.nodes[0]
 	lift := c.sever(bulk, founder)
 	c.grow(world.USCentral, world.USWest)
 	c.pass(5 * second)
-	c.mustAllCommit([]*node{founder}, overwriting("x"))
+	c.mustAllCommit([]*node{founder}, overwriting(append(others, "x")...))
 	c.pass(copiedAfter)
 	c.backUp(founder)
 	c.must(founder.Cluster().Split, "p")
@@ -43,5 +44,18 @@ func (c *cluster) salvageACopy(copiedAfter time.Duration) (symptom error) {
 }
 
 func TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit(t *testing.T) {
-	knownbug.Expect(t, "UB7", symptomOf(t, loneAndLossy, func(c *cluster) error { return c.salvageACopy(300 * ms) }))
+	for name, script := range map[string]func(*cluster) error{
+		"with no outcome logged":      func(c *cluster) error { return c.salvageACopy(0) },
+		"with its outcome in the log": func(c *cluster) error { return c.salvageACopy(1500*ms, "a") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := symptomOf(t, loneAndLossy, script); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAnOverrideKeepsACopysUnresolvedCommitOnBothSidesOfASplit(t *testing.T) {
+	knownbug.Expect(t, "UB7", symptomOf(t, loneAndLossy, func(c *cluster) error { return c.salvageACopy(0, "a") }))
 }

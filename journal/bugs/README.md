@@ -13,7 +13,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
   It still does if it is restarted first, and the others have not been given every range.
-- [UB7. `recover` drops an old copy's last commit in a range that has split since](5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md) (open).
+- [UB7. `recover` drops an old copy's last commit in a range that has split since](5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md) (partly fixed).
   It comes from [a test of the late fixes of old copies, indexes and subscriptions](5e2a1ea6/test-of-late-fixes-of-copies-and-indexes.md).
 - [UB2. A founder's copy from amid the growth left replicas that differed](5e2a1ea6/ub2-copy-from-amid-the-growth.md) (partly fixed).
   A range that no other node has been given may still go back to the copy without a word.

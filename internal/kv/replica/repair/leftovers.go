@@ -29,6 +29,7 @@ func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	if span.Empty() || r.Wiped() || !s.mayNeed(span) {
 		return false
 	}
+	s.writeLastCommits(r, span)
 	left := storage.Leftover{Span: span, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
 	s.Storage.Spans.Leave(d.ID, left, s.Rows)
 	return true

@@ -8,7 +8,7 @@
 //   - waiting.go: a range without a majority waits, and the node says for whom.
 //   - unsaferecovery.go: on an operator's word that a majority is gone for good, the best survivor carries on alone.
 //   - overtaken.go: so it does in a range that would otherwise carry on from before a split, a merge or a move.
-//   - gaps.go and leftovers.go: keys of which no replica survives then start again, with old rows or none.
+//   - gaps.go, leftovers.go and lastcommits.go: keys of which no replica survives then start again, with old rows or none.
 //
 // Only the last three give up a guarantee. Little of this runs in a healthy cluster, so it keeps its own state by range,
 // and a replica that needs no repair pays for none.

@@ -335,6 +335,7 @@ func (s *Shard) BecomeSoleVoter(r Replica, newer storage.HeldSpan) {
 		return
 	}
 	seized := *r.State()
+	seized.Records, seized.Outcomes = seized.Records.Clone(), seized.Outcomes.Clone() // LeaveRows reads the replica's own
 	if r.State().Applied < commit && !s.passMerge(r, &seized, newer) {
 		return
 	}
