@@ -25,6 +25,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
+- [UD1. A cascade leaves index entries behind if the deleter owns the index's function](5e2a1ea6/ud1-cascade-leaves-entries.md) (open), and that depends on its role.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back and loses only rows which a table had before it was added to the subscription.
@@ -33,6 +34,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md) (partly fixed). It still runs them as the deleter.
+- [UD2. A removed member still passes a policy after a column is replaced](5e2a1ea6/ud2-replaced-column-still-admits.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (partly fixed), if its row stays unchanged.
