@@ -493,7 +493,9 @@ func (s site) replacePart(whole *expr, path []*pg.Node, value *pg.Node, column s
 	switch {
 	case len(path) == 0:
 		s.refuse(value.GetSetToDefault() != nil, "setting a part of a column to DEFAULT")
-		return s.assign(s.expr(value), whole.Type, column, nowhere)
+		e := s.expr(value)
+		s.inferDomain(e, whole.Domain)
+		return s.assign(e, whole.Type, column, nowhere)
 	case whole.Type.Is(types.JSONB):
 		return s.setMember(whole, true, path, s.assign(s.expr(value), whole.Type, column, nowhere))
 	case path[0].GetAIndices() != nil:

@@ -22,3 +22,8 @@ An inner `ROW` has taken its parameters for text before its type is known, so th
 
 **Cost.** None for a plain transfer. A parameter that one row of VALUES gives both to a domain and to another type is now rounded for both. PostgreSQL refuses that statement.
 Two forms that PostgreSQL refuses keep their whole value here, and [K44](../k44-wrong-codes-and-early-checks.md) lists them.
+
+## A field of a column
+
+An independent test of the late fixes noted that `UPDATE t SET r.x = $1` stored zero for `5`, where the field is a domain over `interval minute`.
+An assignment to a field now infers the domain too. The last steps of `parameters_of_domains.sql` were seen to fail without that.

@@ -219,3 +219,21 @@ EXECUTE order20(1.239)
 	text:text
 	0.00
 	DELETE 1
+CREATE TYPE pause AS (length minutes, fee cents)
+	CREATE TYPE
+CREATE TABLE pauses (one pause, many pause[])
+	CREATE TABLE
+INSERT INTO pauses VALUES (NULL, NULL)
+	INSERT 0 1
+PREPARE field1 AS UPDATE pauses SET one.length = $1, many[1].length = $2 RETURNING one::text, many::text
+	PREPARE
+EXECUTE field1('5', '6')
+	one:text | many:text
+	(00:05:00,) | {"(00:06:00,)"}
+	UPDATE 1
+PREPARE field2 AS INSERT INTO pauses (one.length, one.fee) VALUES ($1, $2) RETURNING one::text
+	PREPARE
+EXECUTE field2('7', 1.239)
+	one:text
+	(00:07:00,1.24)
+	INSERT 0 1
