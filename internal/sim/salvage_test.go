@@ -46,6 +46,7 @@ func (c *cluster) salvageACopy(copiedAfter time.Duration, others ...base.Key) (s
 func TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit(t *testing.T) {
 	for name, script := range map[string]func(*cluster) error{
 		"with no outcome logged":      func(c *cluster) error { return c.salvageACopy(0) },
+		"a little later":              func(c *cluster) error { return c.salvageACopy(300 * ms) },
 		"with its outcome in the log": func(c *cluster) error { return c.salvageACopy(1500*ms, "a") },
 	} {
 		t.Run(name, func(t *testing.T) {
