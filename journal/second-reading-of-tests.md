@@ -160,7 +160,7 @@ The reader ran nothing, and made no repair. 99184b57 and df6768fa only add a tes
 | `TestTheFeedSendsAStatementsRowsInTheirOrder` has moved, and is an ordinary test (e1554284). | Stricter. It has a second case, and a cascade's order has a new expected failure. |
 | There, `TestManyAdditionsToAWideRow...` gives `NewTrail` a further argument. | Yes. It follows the interface, with the same limit. |
 
-## From 706579ef to 859e34bb
+## From 706579ef to d4729bc3
 
 The verdicts are model-labelled. Changes that only add tests, cases or assertions are left out. The reader made the repairs, and nobody else has read those.
 
@@ -180,6 +180,8 @@ The verdicts are model-labelled. Changes that only add tests, cases or assertion
 | `loseTheOthers` names the missing nodes in its order (5a1371a9). | No. | Yes. It follows the interface, with the same assertions. |
 | C7's case of changed publications must stop the subscription (0459b79d). | No. | Stricter. What is left has a new expected failure. |
 | `TestNoWaitGetsALockWhoseHolderHasEnded` is gone, as a new test took its file (f340a3aa). | No. | No. It is back unchanged, and passes. |
+| UB7's expected failure is an ordinary test, whose copies are taken at once and after 1.5 s (bf532827). | No. | Stricter, but it had lost its own copy after 300 ms. That is back, and passes. What is left has a new expected failure. |
+| The planted bug of a survivor that has left a range replaces a named constant (ac25a66f). | No. | Yes. It removes the same assignment, for the same test. We did not run it. |
 
 ### The allowance for a stopped clock
 
