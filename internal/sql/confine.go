@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"cmp"
+
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -18,8 +20,8 @@ type confinement struct {
 	restricted bool // it is inside changer.As
 	// mending says that it only computes again what was stored before an upgrade or a recovery.
 	mending bool
-	// recomputing says that it is inside a call that PostgreSQL would not make: see callAgain.
-	recomputing bool
+	// recomputing is the owner of the routine whose call PostgreSQL would not make, or zero: see callAgain.
+	recomputing catalog.ID
 	// cascader is the role whose statement has begun the running foreign key's action, or zero.
 	cascader catalog.ID
 }
@@ -41,11 +43,12 @@ func (c changer) As(role catalog.ID, work func() error) error {
 
 // callAgain makes a call for values that a row already has, which PostgreSQL does not: see exec/recompute.go. A foreign
 // key's action has rights that its client lacks. It must not lend them to a routine that the client may have written,
-// and put in by its search path.
+// and put in by its search path. But the table trusts whoever may write the routine that its definition names.
 func (s *Session) callAgain(c *exec.Context, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
-	defer func(was bool) { s.confinement.recomputing = was }(s.confinement.recomputing)
-	s.confinement.recomputing = true
-	if by := s.confinement.cascader; by == 0 || s.covers(by, s.roleID()) || !s.covers(by, r.OwnerID()) {
+	defer func(was catalog.ID) { s.confinement.recomputing = was }(s.confinement.recomputing)
+	s.confinement.recomputing = cmp.Or(s.confinement.recomputing, r.OwnerID())
+	by := s.confinement.cascader
+	if by == 0 || s.covers(by, s.roleID()) || s.covers(by, s.confinement.recomputing) || !s.covers(by, r.OwnerID()) {
 		return routine.Call(host{s}, c, r, args)
 	}
 	err := changer{s}.As(r.OwnerID(), func() (err error) {

@@ -82,6 +82,8 @@ func TestADefinerRemovesTheIndexEntriesThatItHasMade(t *testing.T) {
 		`CREATE PROCEDURE run() SECURITY DEFINER LANGUAGE sql AS
 			$$INSERT INTO t VALUES (1, 'Bob'); UPDATE t SET e = 'Cy'; DELETE FROM parent$$`, "SET ROLE app")
 	admin.expect("CALL run()", "CALL")
+	admin.must("RESET ROLE", "INSERT INTO parent VALUES (1); INSERT INTO t VALUES (1, 'Di'); GRANT DELETE ON parent TO app", "SET ROLE app")
+	admin.expect("DELETE FROM parent", "DELETE 1") // its own cascade too
 }
 
 // The deleter's search path puts a function of its own into that of the index.
@@ -92,8 +94,9 @@ func TestFindingARowsOldEntriesLendsTheDeleterNoRights(t *testing.T) {
 				admin, _ := loader(t, memkv.New())
 				admin.must("CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; CREATE ROLE keeper; GRANT USAGE ON SCHEMA app TO keeper",
 					"CREATE FUNCTION folded(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN lower($1); END$$",
+					"CREATE FUNCTION brief(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)'",
 					`CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE t (name text, parent int REFERENCES parent ON DELETE CASCADE);
-					CREATE INDEX ON t (folded(name)); INSERT INTO parent VALUES (1); INSERT INTO t VALUES ('A', 1)`,
+					CREATE INDEX ON t (folded(name), brief(name)); INSERT INTO parent VALUES (1); INSERT INTO t VALUES ('A', 1)`,
 					"GRANT DELETE ON parent, t TO app; ALTER TABLE t OWNER TO "+owner)
 				app := connect(t, admin.engine)
 				app.must("SET ROLE app", `CREATE FUNCTION lower(text) RETURNS text LANGUAGE plpgsql AS $$BEGIN

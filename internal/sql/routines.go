@@ -33,7 +33,7 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 	}
 	defer func(outer bool) { s.calledUnderKey = outer }(s.calledUnderKey)
 	s.calledUnderKey = s.txn.key != ""
-	if c.Recomputing() != nil || s.confinement.recomputing {
+	if c.Recomputing() != nil || s.confinement.recomputing != 0 {
 		return s.callAgain(c, r, args)
 	}
 	return routine.Call(host{s}, c, r, args)

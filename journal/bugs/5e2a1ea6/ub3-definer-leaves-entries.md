@@ -19,4 +19,4 @@ So the old entry is computed as `app`, and the new one as `admin`.
 
 **Test.** `TestADefinerRemovesTheIndexEntriesThatItHasMade`, which was seen to fail without the fix.
 
-**Cost.** A cascade still computes old entries as the function's owner, if the deleter has that role's rights and lacks those of the child's owner. That is the price of [OL12](ol12-delete-runs-an-indexs-code.md).
+That left the deleter's own cascade: [UD1](ud1-cascade-leaves-entries.md).

@@ -1,6 +1,6 @@
 # UD1. A cascade leaves index entries behind if the deleter owns the index's function
 
-Status: open. Found by an independent test of the last fixes. It is the rest of [UB1](ub1-old-entries-are-computed-as-the-owner.md) and [UB3](ub3-definer-leaves-entries.md),
+Status: fixed. Found by an independent test of the last fixes. It is the rest of [UB1](ub1-old-entries-are-computed-as-the-owner.md) and [UB3](ub3-definer-leaves-entries.md),
 and [the fix of OL12](ol12-delete-runs-an-indexs-code.md) brought it. Release 5e2a1ea6, 7500bf99 and PostgreSQL 15 pass.
 
 **The promise.** An index agrees with its table, and a DELETE removes only the rows that match.
@@ -19,3 +19,10 @@ If `app` may not read the aliases at all, its DELETE gets `42501`. Each form sho
 Nothing checks that the entry which is then deleted was there. `cascader` also stays set inside a definer's routine that the action fires.
 
 **Test.** None yet, as it was found last.
+
+**Fix.** The routine that a definition names is never confined, nor is anything that it calls if the deleter could have written it anyway. The table's owner has chosen to trust that role.
+
+**Test.** The end of `TestADefinerRemovesTheIndexEntriesThatItHasMade`, which was seen to fail without the fix.
+
+**Cost.** If another role's index function calls a routine of the deleter's, a cascade runs that as its owner. By reading, an entry is left behind if its result then differs.
+That is the very call by which a deleter could take the child owner's rights, in [OL12](ol12-delete-runs-an-indexs-code.md).
