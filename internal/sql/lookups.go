@@ -89,13 +89,16 @@ func (s *Session) noteLookups(p *exec.Plan) error {
 	return nil
 }
 
-// hasOtherSources reports whether a view or a partitioned table takes its rows from elsewhere in a later catalog.
+// hasOtherSources reports whether a relation takes its rows or its columns from elsewhere in a later catalog.
 func hasOtherSources(t *catalog.Table, in, later *catalog.Snapshot) bool {
-	if t.Kind == catalog.Stored && t.Partitioning == nil || catalog.IsSystem(t) || t.Kind == catalog.Sequence {
+	if catalog.IsSystem(t) || t.Kind == catalog.Sequence {
 		return false
 	}
 	now := catalog.Get[*catalog.Table](later, t.ID)
-	if now == nil {
+	isGone := func(c *catalog.Column) bool {
+		return !slices.ContainsFunc(now.Columns, func(kept *catalog.Column) bool { return kept.ID == c.ID && kept.Name == c.Name })
+	}
+	if now == nil || slices.ContainsFunc(t.Columns, isGone) {
 		return true
 	} else if t.Partitioning == nil {
 		return !reflect.DeepEqual(now.View, t.View) ||

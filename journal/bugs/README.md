@@ -33,7 +33,6 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
 - [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md) (partly fixed). It still runs them as the deleter.
-- [UD2. A removed member still passes a policy after a column is replaced](5e2a1ea6/ud2-replaced-column-still-admits.md) (open)
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (partly fixed), if its row stays unchanged.
@@ -98,6 +97,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [UD2. A removed member still passes a policy after a column is replaced](5e2a1ea6/ud2-replaced-column-still-admits.md)
 - [UD1. A cascade leaves index entries behind if the deleter owns the index's function](5e2a1ea6/ud1-cascade-leaves-entries.md)
 - [FOR UPDATE NOWAIT waited for as long as others added to its row](5e2a1ea6/new-nowait-waits-beside-adders.md)
 - [Short pauses of other nodes made a sound node give up its leases](5e2a1ea6/sound-node-is-called-sick.md)

@@ -29,6 +29,7 @@ func TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows(t *testing.T) {
 		{"is_member()", "CREATE OR REPLACE FUNCTION is_member() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN false; END'"},
 		{"asks()", "CREATE OR REPLACE FUNCTION is_member() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN false; END'"},
 		{"is_member()", "ALTER TABLE members RENAME TO former; CREATE TABLE members (id int)"},
+		{"is_member()", "ALTER TABLE members RENAME id TO former"},
 		{"sees()", "CREATE OR REPLACE FUNCTION is_member() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN false; END'"},
 	} {
 		schema := fmt.Sprint("s", i)

@@ -1,6 +1,6 @@
 # UD2. A removed member still passes a policy after a column is replaced
 
-Status: open. Found by an independent test of the last fixes. It is the rest of [TY7](ty7-swapped-members-still-read.md). 7500bf99 has it too. Release 5e2a1ea6 and PostgreSQL 15 pass.
+Status: fixed. Found by an independent test of the last fixes. It is the rest of [TY7](ty7-swapped-members-still-read.md). 7500bf99 has it too. Release 5e2a1ea6 and PostgreSQL 15 pass.
 
 **The promise.** Under READ COMMITTED, a policy looks its rows up as they are at each statement, or the statement gets `40001`.
 
@@ -15,3 +15,7 @@ Five seconds later, her query of `docs` still gets the rows. Each form showed in
 **Cause** (read). No row has changed, and `hasOtherSources` in `sql/lookups.go` does not compare the columns of a stored table with the present catalog's.
 
 **Test.** None yet, as it was found last.
+
+**Fix.** A looked-up table also counts as redefined if one of its columns has been dropped or renamed.
+
+**Test.** A case of `TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows`, which was seen to fail without the fix.
