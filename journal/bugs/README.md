@@ -25,6 +25,8 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
   No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
 - [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
+- [UD3. A cascade leaves index entries behind if the deleter owns a helper of the index's function](5e2a1ea6/ud3-cascade-and-a-helper.md) (open), and that depends on its role.
+  It comes from [a test of the last fixes](5e2a1ea6/test-of-the-last-fixes.md).
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
   It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
 - [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back and loses only rows which a table had before it was added to the subscription.
