@@ -99,6 +99,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
 
 These pages are in `5e2a1ea6/`, since the review of that commit gave out some of the same IDs again.
 
+- [A restarted time server stayed silent for as long as most seats had stood still](5e2a1ea6/restarted-time-server-stays-silent.md)
 - [UD2. A removed member still passes a policy after a column is replaced](5e2a1ea6/ud2-replaced-column-still-admits.md)
 - [UD1. A cascade leaves index entries behind if the deleter owns the index's function](5e2a1ea6/ud1-cascade-leaves-entries.md)
 - [FOR UPDATE NOWAIT waited for as long as others added to its row](5e2a1ea6/new-nowait-waits-beside-adders.md)

@@ -68,17 +68,29 @@ func (m *machine) takeSeat(now time.Duration, i int) {
 			s.quietUntil = now + outlastExpiry
 		}
 	case s.lowerBound == 0:
-		anew := m.views.where(now, func(v *view) bool { return v.speaking && v.reply.asked >= s.quietUntil })
-		anew &= m.usable(now)
-		if anew.size() >= majority {
-			m.inherit(i, now, m.views.span(now, anew).high)
+		if latest, ok := m.latestAskedSince(now, s.quietUntil); ok {
+			m.inherit(i, now, latest)
 		}
 	case now >= s.quietUntil && m.stored.covers(&s.legacy) && m.stored.boots.covers(s.boots) && m.stored.intact(m.self.Node, i):
+		// The first three to answer may have included a counter that ran on while most stood still. Any three will do.
+		if latest, ok := m.latestAskedSince(now, s.quietUntil); ok && s.lowerBound.Sub(latest) > uselessLimit {
+			s.lowerBound = latest
+		}
 		if median, ok := m.views.median(now); ok && !m.counter.running() && median >= s.lowerBound {
 			m.counter = counter{since: now, value: median}
 		}
 		s.speaking = m.counter.running() && m.counter.at(now) >= s.lowerBound
 	}
+}
+
+// latestAskedSince returns the Latest of the seats that have been asked since some moment, if those are three or more.
+func (m *machine) latestAskedSince(now, since time.Duration) (base.Timestamp, bool) {
+	anew := m.views.where(now, func(v *view) bool { return v.speaking && v.reply.asked >= since })
+	anew &= m.usable(now)
+	if anew.size() < majority {
+		return 0, false
+	}
+	return m.views.span(now, anew).high, true
 }
 
 // inherit brings seat i to step 4. The server table in memory must hold all that the seat ever stored.
