@@ -86,6 +86,21 @@ func TestADefinerRemovesTheIndexEntriesThatItHasMade(t *testing.T) {
 	admin.expect("DELETE FROM parent", "DELETE 1") // its own cascade too
 }
 
+func TestACascadeRunsTheDeletersHelperAsTheWriterDid(t *testing.T) {
+	admin, _ := loader(t, memkv.New())
+	admin.must("CREATE ROLE app; CREATE TABLE private ()",
+		"CREATE FUNCTION helper(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM FROM private; RETURN $1; END'",
+		"CREATE FUNCTION norm(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.helper($1); END'",
+		"ALTER FUNCTION helper OWNER TO app", "CREATE TABLE parent (id int PRIMARY KEY); GRANT DELETE ON parent TO app",
+		"CREATE TABLE t (id int REFERENCES parent ON DELETE CASCADE, e text); CREATE UNIQUE INDEX ON t (norm(e))",
+		"INSERT INTO parent VALUES (1); INSERT INTO t VALUES (1, 'Bob')", "SET ROLE app")
+	var symptom error
+	if admin.send(Request{Kind: Query, SQL: "DELETE FROM parent"}) == "ERROR 42501" {
+		symptom = errors.New("the helper ran with the deleter's rights")
+	}
+	knownbug.Expect(t, "UD3", symptom)
+}
+
 // The deleter's search path puts a function of its own into that of the index.
 func TestFindingARowsOldEntriesLendsTheDeleterNoRights(t *testing.T) {
 	for _, owner := range []string{"admin", "keeper"} {

@@ -11,4 +11,7 @@ All three of UD1's forms show, each in 2 of 2 runs: a false `23505`, a look-up a
 
 **Cause** (read). `callAgain` in `sql/confine.go` runs the helper as its owner. It does not tell a routine that the function names with its schema from one that the deleter's search path has put in.
 
-**Test.** None yet, as it was found last.
+**Why the fix of OL12 stays.** Without it, any role that may delete a parent can run its own code as the child's owner, who may be a superuser. This bug needs a function that is marked IMMUTABLE and depends on its role.
+Left to try: spare a routine that the caller names with its schema.
+
+**Test.** `TestACascadeRunsTheDeletersHelperAsTheWriterDid` is expected to fail.
