@@ -783,7 +783,7 @@ var rules = []rule{
 	},
 	{
 		"A keeper inherits only from replies asked for after its wait", "cluster/clock.AKeeperInheritsOnlyFromLaterPolls",
-		"cluster/clock/server.go", " && v.reply.asked >= since", " && now >= s.quietUntil",
+		"cluster/clock/server.go", " && v.reply.asked >= since", " && now >= since",
 	},
 	{
 		"A keeper stores what it inherits before it speaks", "cluster/clock.AKeeperSpeaksOnlyOnceItHasStoredWhatItInherits",
