@@ -84,7 +84,7 @@ The nodes were built at fc9ab64e, or at that commit with the fixes below. Rows t
 | `SET client_encoding` garbles a pipeline. | Its page | It was real, and is fixed as [TB6](bugs/5e2a1ea6/tb6-pipeline-keeps-the-old-encoding.md). |
 | `statement_timestamp()` stands still in a batch. | Its page | Fixed as [TK8](bugs/5e2a1ea6/tk8-statement-time-stands-still.md). |
 | A cancel request that is passed on hits a later statement. | Three nodes, later. 300 requests went by another node, each racing an INSERT, and the client waited for each one's connection to close. | 138 cancelled their INSERT, and none hit the next statement. Just the acknowledged rows were stored. |
-| Rails, Hibernate, Postgrex, PgBouncer and other tools. | Not tried | |
+| Rails, Hibernate, Postgrex, PgBouncer and other tools. | [An independent test](bugs/5e2a1ea6/test-of-drivers-and-connectors.md) tried PgBouncer, pgjdbc and two drivers for Node.js. The first three were not tried. | No payment was lost or made twice. |
 | A subscription stops for the three changes that [TB2](bugs/5e2a1ea6/tb2-deferrable-unique-stops-a-subscription.md) left. | One node, with PostgreSQL as the source | At fc9ab64e the equal rows stopped it with `23514`, and the row that moves between partitions arrived. At c5c990a7 the equal rows arrived, and the move stopped it with `0A000`, which came with the fix of TT8 and has been mended. At both commits, the update of 1,001 columns had not arrived after 6 s. |
 | **Below SQL** | | |
 | `Txn.divide` splits the catalog's range. | The simulator | It was real: [SL2](bugs/5e2a1ea6/sl2-large-migration-splits-the-catalog.md). |

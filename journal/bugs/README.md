@@ -79,6 +79,7 @@ These are all the known issues, worst first. [The README](../../README.md#known-
   as a plain `serial` does. Use `bigserial`.
   Additions to a hot row that then call it can wait for seconds, or get `53000`, in the first ten seconds of a load,
   and collapse at about half of the usual peak, or sooner if nodes stall.
+- [A few payments wait over 10 s among hot rows, with no fault](5e2a1ea6/payments-wait-long-among-hot-rows.md) (open)
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (partly fixed).
   If many transactions first add to hot rows and then lock them, or lock them in different orders, those rows now and
   then take few writes or none for up to about 5 s.

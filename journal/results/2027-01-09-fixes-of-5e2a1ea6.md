@@ -88,3 +88,37 @@ the seed passes, and so does the check of its history. So we take the allowance 
 
 **Tests that fail by chance.** We repeated the quick tests of some fifty packages up to 2,000 times each, on a crowded machine. None failed but one in `kv/ship`,
 124 times in 20,000, whose own network reordered messages.
+
+## From 7500bf99 to 684e5571
+
+**Cost.** The same benchmark ran on a quiet machine, and the builds took turns. Every answer was right. Later commits than 3a38d9c8 were not measured.
+
+| Each run | 7500bf99 | 3a38d9c8 |
+| --- | --- | --- |
+| A transfer, p50 in ms | 101.8, 101.8, 101.4 | 101.6, 101.4, 101.4 |
+| The same, p99 | 160.0, 160.0, 159.7 | 159.7, 159.5, 159.2 |
+| A payment to the merchant, p99 | 128.4, 126.6, 172.8 | 125.2, 125.8, 125.2 |
+| CPU for a transfer and its read, µs | 1,162, 1,167, 1,070 | 1,124, 1,093, 1,055 |
+
+All the checks below ran on a crowded machine.
+
+| Commit | Check | Result |
+| --- | --- | --- |
+| 5dd637ad | 100,000 fresh seeds, from 950000001 | All passed. |
+| ac25a66f | 2,800 fresh seeds, from 960000001, cut short for a newer build | One failed, and showed [a bug](../bugs/5e2a1ea6/restarted-time-server-stays-silent.md) that is now fixed. 5dd637ad had it too. |
+| ac19499d | 10,000 fresh seeds, from 970000001 | All passed. |
+| 684e5571 | 28,000 fresh seeds, from 980000001 and 990000001, and the 22 of `TestSeeds` that have failed before | All passed. |
+| 11ae4f62 | `.ci/run` | One scenario failed, and showed [a bug](../bugs/5e2a1ea6/sound-node-is-called-sick.md). |
+| 3a38d9c8 | `.ci/run` | It passed. |
+| 3a38d9c8 | The independent reproductions | 157 of 162 passed. KB30, KB31 and KB40 are open. L5 and L9 found their addresses taken, and passed at ac19499d. |
+| ac19499d | The reproductions of bugs fixed earlier | All 170 passed. |
+| 684e5571 | The 59 independent fault tests, the 10 reproductions on clocks, and `regionfast verify` | All passed. |
+| 684e5571 | The planted bugs of `cluster/clock`, and the three broken rules of its time server | All were caught. The others were not run. |
+| 684e5571 | [The recorded check under TLS](../bugs/5e2a1ea6/test-of-the-core-under-tls.md), twice | The second passed. In the first a paused node died with nothing in its log, just as the shell that had started the check ended. We take that for the hang-up which an orphaned, stopped process gets. |
+| 5dd637ad | `checks/run selftest`, `promises` and `power-loss` | All passed. |
+| 5dd637ad | `checks/run ledger` | Three of five runs passed. In `moving` and `groups` [payments hung](../bugs/5e2a1ea6/payments-wait-long-among-hot-rows.md), which is open. |
+| 5dd637ad | `checks/run ledger operated overlap` | Both failed. The check could not mount its disks again after a cut of power, while other processes' mount namespaces were about. |
+| 684e5571 | The same, each in a mount namespace of its own | Both passed. |
+| 5dd637ad | `go test ./checks/clauses -slow` | Three failed. D19 is [the witnesses' cost](../bugs/5e2a1ea6/witnesses-slow-a-region-of-one.md). D73's load had become too light to split a range, and was replaced. D68 met another cluster on its addresses, and passed later. |
+
+`checks/failed-seeds` was not run as a whole, and D74 was skipped for want of an older build.

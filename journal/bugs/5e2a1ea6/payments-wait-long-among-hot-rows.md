@@ -1,0 +1,19 @@
+# A few payments wait over 10 s among hot rows, with no fault
+
+Status: open. The ledger's check from outside found it. We tried no fix, and did not run 5e2a1ea6.
+
+**How it shows.** `checks/run ledger groups` has 150 payers, whose payments lock and add to up to three hot rows each. Its first fault pauses us-east for 35 s, some 15 s after the load starts.
+Payments that us-east had held for 3 to 14 s by then get no answer in 45 s, and the check fails. No answer was wrong.
+
+| Commit | Run | Load average | Payments that hung |
+| --- | --- | --- | --- |
+| 5dd637ad | `moving` | 95 | 1 |
+| 5dd637ad | `groups` | 88 | 5 |
+| 684e5571 | `moving` | 224 | 0 |
+| 684e5571 | `groups` | 224 | 1 |
+| 684e5571 | `groups`, for 75 s | 25 | 3 |
+
+**Cause.** It is not traced. We first blamed the crowded machine, and the last run, which had it alone, shows that to be wrong.
+It may be [the hot rows' pauses](../new-hot-rows-pause.md), made longer by [the trips to witnesses](witnesses-slow-a-region-of-one.md) that are made under locks.
+
+**Test.** That check fails, and its limit is unchanged. CI does not run it, as it is timed and takes nine minutes.
