@@ -52,7 +52,7 @@ const (
 	asJSON = "sql/partition/partition.go " +
 		"sql/catalog/catalog.go sql/catalog/role.go disk/datadir/datadir.go server/backup/archive.go " +
 		"network/transport/handshake.go cluster/membership/admit.go server/node/join.go"
-	notOurs = "lab/ sim/ sql/pgwire/ server/node/sqllistener.go sql/builtin/ sql/copyio/ sql/engine.go sql/types/binary.go"
+	notOurs = "lab/ sim/ sql/pgwire/ server/node/sqllistener.go sql/builtin/ sql/copyio/ sql/session/engine.go sql/types/binary.go"
 )
 
 func among(list, path string) bool {

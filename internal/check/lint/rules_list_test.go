@@ -581,11 +581,11 @@ var rules = []rule{
 		"cluster/clock/witnesses.go", "len(answers) >= live", "live >= 0",
 	},
 	{
-		"Each request of an open transaction has a moment of its own", "sql.NothingThatRestsOnTheCatalog",
-		"sql/oneshot.go", "r.asked = s.engine.lease.Moment()", "",
+		"Each request of an open transaction has a moment of its own", "sql/session.NothingThatRestsOnTheCatalog",
+		"sql/session/runner_oneshot.go", "r.asked = s.engine.lease.Moment()", "",
 	},
 	{
-		"A run that does not commit asks the witnesses itself", "sql.NothingThatRestsOnTheCatalog",
+		"A run that does not commit asks the witnesses itself", "sql/session.NothingThatRestsOnTheCatalog",
 		"sql/catalog/witness.go", "p.unwitnessed = true", "",
 	},
 
@@ -635,8 +635,8 @@ var rules = []rule{
 		"kv/txn/speculate.go", "} else if e.Reported() {", "} else if false {",
 	},
 	{
-		"An error after speculation is shown only once it is validated", "sql.OutdatedRowsDecideNothing",
-		"sql/speculate.go", "if invalid := s.txn.kv.Validate(ctx); invalid != nil {",
+		"An error after speculation is shown only once it is validated", "sql/session.OutdatedRowsDecideNothing",
+		"sql/session/runner_speculate.go", "if invalid := s.txn.kv.Validate(ctx); invalid != nil {",
 		"if invalid := ctx.Err(); invalid != nil {",
 	},
 	{
@@ -656,42 +656,42 @@ var rules = []rule{
 		"kv/txn/buffer/footprint.go", " || e.Peeked && e.ForUpdate", "",
 	},
 	{
-		"A speculative run shows nothing before it has committed", "sql.OutdatedRowsDecideNothing",
-		"sql/runner.go", "r.speculates() || r.gaps() > 0", "r.gaps() > 0",
+		"A speculative run shows nothing before it has committed", "sql/session.OutdatedRowsDecideNothing",
+		"sql/session/runner.go", "r.speculates() || r.gaps() > 0", "r.gaps() > 0",
 	},
 	{
-		"A speculative run has no effect outside its transaction", "sql.OutdatedRowsDecideNothing",
-		"sql/runner.go", "Assumes() || r.speculates() }", "Assumes() }",
+		"A speculative run has no effect outside its transaction", "sql/session.OutdatedRowsDecideNothing",
+		"sql/session/runner.go", "Assumes() || r.speculates() }", "Assumes() }",
 	},
 	{
-		"A speculative run that exhausts a limit runs again", "sql.OutdatedRowsDecideNothing",
+		"A speculative run that exhausts a limit runs again", "sql/session.OutdatedRowsDecideNothing",
 		"kv/run/policy.go", "return f.Speculated && MayBeMisled(f.Err)", "return false",
 	},
 	{
-		"A speculative run has a bounded time", "sql.OutdatedRowsUseUpNoTimeout",
-		"sql/speculate.go", "overdue.Store(true)", "",
+		"A speculative run has a bounded time", "sql/session.OutdatedRowsUseUpNoTimeout",
+		"sql/session/runner_speculate.go", "overdue.Store(true)", "",
 	},
 
 	// Shipped transactions.
 	{
-		"A member's error is sent only once a group has confirmed it", "sql.AMembersErrorIsSentOnly",
-		"sql/member.go", "unconfirmed != nil {", "unconfirmed != nil && false {",
+		"A member's error is sent only once a group has confirmed it", "sql/session.AMembersErrorIsSentOnly",
+		"sql/session/runner_group_member.go", "unconfirmed != nil {", "unconfirmed != nil && false {",
 	},
 	{
-		"A member that fails inside a savepoint runs again at its gateway", "sql.AMemberThatFailsInside",
-		"sql/member.go", "len(s.txn.savepoints) > 0 {", "false {",
+		"A member that fails inside a savepoint runs again at its gateway", "sql/session.AMemberThatFailsInside",
+		"sql/session/runner_group_member.go", "len(s.txn.savepoints) > 0 {", "false {",
 	},
 	{
-		"A member has its session's role", "sql.AMemberHasItsSessions",
-		"sql/member.go", "s.loginRole = packed.role", "s.loginRole = catalog.OwnerRole",
+		"A member has its session's role", "sql/session.AMemberHasItsSessions",
+		"sql/session/runner_group_member.go", "s.loginRole = packed.role", "s.loginRole = catalog.OwnerRole",
 	},
 	{
-		"A member has its session's settings", "sql.AMemberHasItsSessions",
-		"sql/member.go", "s.importState(packed.state)", "",
+		"A member has its session's settings", "sql/session.AMemberHasItsSessions",
+		"sql/session/runner_group_member.go", "s.importState(packed.state)", "",
 	},
 	{
-		"A session with temporary tables ships nothing", "sql.ASessionWithTemporaryTables",
-		"sql/ship.go", ` && s.tempSchema == ""`, "",
+		"A session with temporary tables ships nothing", "sql/session.ASessionWithTemporaryTables",
+		"sql/session/runner_ship.go", ` && s.tempSchema == ""`, "",
 	},
 
 	// The gateway.
@@ -928,12 +928,12 @@ var rules = []rule{
 	},
 	{
 		"An area that a table uses is not discarded",
-		"sql.GroupsChangeNoAnswer",
+		"sql/session.GroupsChangeNoAnswer",
 		"sql/catalog/keys.go", "withoutAreas(garbage, inUse)", "garbage",
 	},
 	{
 		"A schema change fences its table's rows in a group",
-		"sql.AGroupsRangesAreFencedForEachOfItsTables",
+		"sql/session.AGroupsRangesAreFencedForEachOfItsTables",
 		"sql/catalog/change.go", "range table.Spans() {", "range table.Spans()[:1] {",
 	},
 }

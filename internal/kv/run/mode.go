@@ -11,7 +11,7 @@
 //	      it writes after all  |                                   ^       or a second conflict
 //	                           +--contended--> Member --sent back--+
 //
-// [Mode] names those ways, and [Policy] chooses among them. It has no clock, no randomness and no I/O, so package sql
+// [Mode] names those ways, and [Policy] chooses among them. It has no clock, no randomness and no I/O, so package session
 // and the simulator's clients make the same choices with the same code. Taking a run's answers back, waiting and
 // shipping are the caller's job. Package kv/txn carries out each run, and makes it safe whichever mode is chosen.
 package run

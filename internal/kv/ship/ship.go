@@ -7,7 +7,7 @@
 //
 // A transaction must never commit twice, whether or not it has an idempotency key. So nothing is sent again, and only
 // the executor's own reply can say that a transaction has not committed. If the request or the reply is lost, or the
-// executor is silent, the outcome is unknown. What a request means is package sql's business.
+// executor is silent, the outcome is unknown. What a request means is package session's business.
 package ship
 
 import (

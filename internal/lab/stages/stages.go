@@ -4,7 +4,7 @@
 // that a stage owns, so a stage pays for the libraries, allocations and system calls that it uses, but not for the
 // other stages that it calls:
 //
-//	pgwire.(*conn).run → sql.(*Session).Run → txn.(*Txn).Commit → codec.Slice → runtime.mallocgc
+//	pgwire.(*conn).run → session.(*Session).Run → txn.(*Txn).Commit → codec.Slice → runtime.mallocgc
 //	                                          └─ the gateway's
 //
 // Stages own whole packages wherever they can, so the table outlives a rewrite, and fits the profile of an older build.

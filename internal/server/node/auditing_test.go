@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionfast/internal/server/admin"
-	"regionfast/internal/sql"
+	"regionfast/internal/sql/session"
 )
 
 func auditedNode(t *testing.T) *testNode {
@@ -123,7 +123,7 @@ func TestANodeThatStopsWritesItsQueuedAuditEntries(t *testing.T) {
 		}
 		began := time.Now()
 		n.stop()
-		mayHaveGivenUp := time.Since(began) >= sql.AuditFlushTimeout // as it must, on a machine that is slow enough
+		mayHaveGivenUp := time.Since(began) >= session.AuditFlushTimeout // as it must, on a machine that is slow enough
 		n.start().awaitReady()
 		got := n.value(`SELECT sum(CASE kind WHEN 'lost' THEN split_part(detail, ' ', 1)::int WHEN 'login refused' THEN 1 END)::int
 			FROM regionfast.audit_log`)

@@ -15,10 +15,10 @@ import (
 	"regionfast/internal/network/transport"
 	"regionfast/internal/server/admin"
 	"regionfast/internal/server/backup"
-	"regionfast/internal/sql"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/session"
 )
 
 // vitalsTimeout is how long a report waits for the other nodes: three round trips, and some to spare.
@@ -76,11 +76,11 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 			return m.engine.Report(topic), nil
 		})
 	case catalogMethod:
-		return decoded(ctx, request, func(ctx context.Context, news sql.CatalogNews) (struct{}, error) {
+		return decoded(ctx, request, func(ctx context.Context, news session.CatalogNews) (struct{}, error) {
 			return struct{}{}, m.engine.Hear(ctx, news)
 		})
 	case signalMethod:
-		return decoded(ctx, request, func(_ context.Context, s sql.Signal) (sql.Signalled, error) { return m.engine.Signal(s), nil })
+		return decoded(ctx, request, func(_ context.Context, s session.Signal) (session.Signalled, error) { return m.engine.Signal(s), nil })
 	case musterMethod:
 		return decoded(ctx, request, func(ctx context.Context, muster ordering.Muster) ([]string, error) {
 			return m.engine.Muster(ctx, muster), nil

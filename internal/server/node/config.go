@@ -51,7 +51,7 @@ type Config struct {
 	PeersDir     string // see syncstamp.PeerList
 	Log          *slog.Logger
 
-	way  *run.Mode // nil but in tests: see sql.Config.Way
+	way  *run.Mode // nil but in tests: see session.Config.Way
 	disk vfs.FS    // nil but in tests, whose disk has a size: see node.space
 	// closeTimeout is zero but in tests. No exit frees their files, so they wait longer than stopTimeout on a busy machine.
 	closeTimeout time.Duration

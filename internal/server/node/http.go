@@ -126,9 +126,9 @@ func (n *node) requireLogin(next http.Handler) http.Handler {
 			http.Error(w, "This node is secure: use "+n.consoleURL(), http.StatusForbidden)
 		case n.logins.valid(loginCode, r.URL.Query().Get("login")):
 			n.log.Info("a browser has logged in to the console", "from", r.RemoteAddr)
-			http.SetCookie(w, &http.Cookie{Name: cookieName, Value: n.logins.issue(session, sessionLife), Path: "/", Secure: true, HttpOnly: true, SameSite: http.SameSiteStrictMode})
+			http.SetCookie(w, &http.Cookie{Name: cookieName, Value: n.logins.issue(loginCookie, sessionLife), Path: "/", Secure: true, HttpOnly: true, SameSite: http.SameSiteStrictMode})
 			http.Redirect(w, r, "/", http.StatusSeeOther)
-		case certs.Identify(secure.ConnectionState()).Operator(), noCookie == nil && n.logins.valid(session, cookie.Value):
+		case certs.Identify(secure.ConnectionState()).Operator(), noCookie == nil && n.logins.valid(loginCookie, cookie.Value):
 			next.ServeHTTP(w, r)
 		default:
 			http.Error(w, "Log in first: run 'regionfast login' and open the link that it prints.", http.StatusUnauthorized)
@@ -139,8 +139,8 @@ func (n *node) requireLogin(next http.Handler) http.Handler {
 type secretKind bool
 
 const (
-	loginCode secretKind = false // works once, as it is left in the browser's history
-	session   secretKind = true
+	loginCode   secretKind = false // works once, as it is left in the browser's history
+	loginCookie secretKind = true
 )
 
 // logins holds the secrets that have been given to browsers. Only an operator can add to it.

@@ -28,9 +28,9 @@ import (
 	"regionfast/internal/server/backlog"
 	"regionfast/internal/server/backup"
 	"regionfast/internal/server/core"
-	"regionfast/internal/sql"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/pgwire"
+	"regionfast/internal/sql/session"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/spill"
 )
@@ -58,7 +58,7 @@ type member struct {
 	network   *transport.Network
 	core      *core.Core
 	db        *meteredDB
-	engine    *sql.Engine
+	engine    *session.Engine
 	backups   *backup.Server
 	backlogs  *backlog.Cluster
 	clients   *pgwire.Server
@@ -258,7 +258,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	m.db = &meteredDB{DB: m.core.DB()}
 	m.backlogs = backlog.New(backlog.Config{DB: m.core.DB(), Cluster: m.core.Cluster(), Folder: n.dir.NodeDir(),
 		Room: n.roomForBacklogs, Go: m.tasks.Go, Log: m.log})
-	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
+	m.engine = session.NewEngine(session.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
 		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes,

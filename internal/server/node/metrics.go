@@ -14,7 +14,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/health"
-	"regionfast/internal/sql"
+	"regionfast/internal/sql/session"
 	"regionfast/internal/sql/usage"
 )
 
@@ -142,7 +142,7 @@ func (s scrape) histogram(name, help string, bounds []float64, counts []uint64, 
 	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("regionfast_"+name, help, nil, nil), count, sum, buckets)
 }
 
-func (s scrape) statements(engine *sql.Engine) {
+func (s scrape) statements(engine *session.Engine) {
 	for state, count := range engine.SessionStates() {
 		s.add("sessions", "This node's SQL sessions.", float64(count), "state", state)
 	}

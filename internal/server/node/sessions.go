@@ -9,23 +9,23 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql"
 	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/session"
 )
 
 // The calls by which nodes watch and stop each other's sessions.
 const (
 	sessionsMethod = "survey"  // monitor.Topic: monitor.Report
-	signalMethod   = "signal"  // sql.Signal: sql.Signalled
+	signalMethod   = "signal"  // session.Signal: session.Signalled
 	musterMethod   = "muster"  // ordering.Muster: names
-	catalogMethod  = "catalog" // sql.CatalogNews: nothing
-	errandMethod   = "errand"  // sql.Errand: a count of rows
+	catalogMethod  = "catalog" // session.CatalogNews: nothing
+	errandMethod   = "errand"  // session.Errand: a count of rows
 
 	sessionsTimeout = 5 * time.Second
 )
 
-// peers implements sql.Peers.
+// peers implements session.Peers.
 type peers struct {
 	n *node
 	m *member
@@ -62,11 +62,11 @@ func (p peers) Survey(ctx context.Context, topic monitor.Topic) (all []monitor.R
 	return all, silent
 }
 
-func (p peers) Signal(ctx context.Context, signal sql.Signal) (outcome sql.Signalled, _ error) {
+func (p peers) Signal(ctx context.Context, signal session.Signal) (outcome session.Signalled, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, sessionsTimeout)
 	defer cancel()
 	for _, other := range p.others() {
-		if outcome == sql.NoSuchSession && signal.MayBeOn(other.ID) {
+		if outcome == session.NoSuchSession && signal.MayBeOn(other.ID) {
 			if err := p.n.dialer.Call(ctx, other.Address, signalMethod, signal, &outcome); err != nil {
 				return outcome, fmt.Errorf("%w: node %d did not answer", kv.ErrUnavailable, other.ID)
 			}
@@ -88,7 +88,7 @@ func (p peers) Muster(ctx context.Context, muster ordering.Muster) []string {
 	return slices.Concat(names...)
 }
 
-func (p peers) Tell(ctx context.Context, news sql.CatalogNews) {
+func (p peers) Tell(ctx context.Context, news session.CatalogNews) {
 	var wg sync.WaitGroup
 	for _, other := range p.others() {
 		wg.Go(func() { _ = p.n.dialer.Call(ctx, other.Address, catalogMethod, news, new(struct{})) }) // it will find out by itself
@@ -97,7 +97,7 @@ func (p peers) Tell(ctx context.Context, news sql.CatalogNews) {
 	wg.Wait()
 }
 
-func (p peers) Send(ctx context.Context, to base.NodeID, errand sql.Errand) (rows int64, _ error) {
+func (p peers) Send(ctx context.Context, to base.NodeID, errand session.Errand) (rows int64, _ error) {
 	address := p.liveAddress(to)
 	if address == "" {
 		return 0, fmt.Errorf("%w: node %d is not live", kv.ErrUnavailable, to)

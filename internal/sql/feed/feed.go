@@ -10,7 +10,7 @@
 // the position that its consumer has confirmed, and a little of what it has sent: see history.go and lsn.go.
 //
 // A transaction does nothing for the feed, unless it writes in several steps or commits in a group: see steps.go.
-// Parsing the commands of a replication connection is in command.go, and running them is package sql's job.
+// Parsing the commands of a replication connection is in command.go, and running them is package session's job.
 package feed
 
 import (

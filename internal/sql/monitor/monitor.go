@@ -5,7 +5,7 @@
 //
 // In PostgreSQL these read one server's memory. Here each node knows only its own sessions, so a view surveys them all.
 // That takes no transaction, so it works when ranges do not, which is when it is needed most. The reports are not of
-// one instant, and a node that does not answer is left out with a warning. Package sql fills the reports.
+// one instant, and a node that does not answer is left out with a warning. Package session fills the reports.
 package monitor
 
 import (

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"regionfast/internal/sql"
+	"regionfast/internal/sql/session"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -24,7 +24,7 @@ const (
 // batch decodes messages into requests. Decoding them with pgproto3 would allocate four times for each
 // Bind; here, once a connection has seen its statements, nothing is allocated.
 type batch struct {
-	requests []sql.Request
+	requests []session.Request
 	size     int
 	params   [][]byte // requests' slices are cut from these two
 	formats  []int16
@@ -52,27 +52,27 @@ func emptied[T any](s []T, keep int) []T {
 
 // add appends one message. Its parameters point into body.
 func (b *batch) add(kind byte, body []byte) error {
-	var r sql.Request
+	var r session.Request
 	f := fields{rest: body}
 	switch kind {
 	case 'Q':
-		r.Kind, r.SQL = sql.Query, string(f.cstring())
+		r.Kind, r.SQL = session.Query, string(f.cstring())
 	case 'P':
-		r.Kind, r.Statement, r.SQL = sql.Parse, nameOf(f.cstring()), string(f.cstring())
+		r.Kind, r.Statement, r.SQL = session.Parse, nameOf(f.cstring()), string(f.cstring())
 		for n := f.uint16(); n > 0 && !f.short; n-- {
 			r.ParamOIDs = append(r.ParamOIDs, uint32(f.int32()))
 		}
 	case 'B':
-		r.Kind, r.Portal, r.Statement = sql.Bind, nameOf(f.cstring()), nameOf(f.cstring())
+		r.Kind, r.Portal, r.Statement = session.Bind, nameOf(f.cstring()), nameOf(f.cstring())
 		r.ParamFormats, r.Params, r.ResultFormats = b.readFormats(&f), b.readParams(&f), b.readFormats(&f)
 	case 'E':
-		r.Kind, r.Portal, r.MaxRows = sql.Execute, nameOf(f.cstring()), max(f.int32(), 0)
+		r.Kind, r.Portal, r.MaxRows = session.Execute, nameOf(f.cstring()), max(f.int32(), 0)
 	case 'D':
-		r = b.readTarget(&f, sql.DescribeStatement, sql.DescribePortal)
+		r = b.readTarget(&f, session.DescribeStatement, session.DescribePortal)
 	case 'C':
-		r = b.readTarget(&f, sql.CloseStatement, sql.ClosePortal)
+		r = b.readTarget(&f, session.CloseStatement, session.ClosePortal)
 	case 'S':
-		r.Kind = sql.Sync
+		r.Kind = session.Sync
 	case 'F':
 		return sqlerr.New(sqlerr.FeatureNotSupported, "the fast-path function call protocol is not supported")
 	default:
@@ -86,15 +86,15 @@ func (b *batch) add(kind byte, body []byte) error {
 	return nil
 }
 
-func (b *batch) readTarget(f *fields, ifStatement, ifPortal sql.RequestKind) sql.Request {
+func (b *batch) readTarget(f *fields, ifStatement, ifPortal session.RequestKind) session.Request {
 	switch string(f.take(1)) {
 	case "S":
-		return sql.Request{Kind: ifStatement, Statement: nameOf(f.cstring())}
+		return session.Request{Kind: ifStatement, Statement: nameOf(f.cstring())}
 	case "P":
-		return sql.Request{Kind: ifPortal, Portal: nameOf(f.cstring())}
+		return session.Request{Kind: ifPortal, Portal: nameOf(f.cstring())}
 	}
 	f.short = true
-	return sql.Request{}
+	return session.Request{}
 }
 
 func (b *batch) readFormats(f *fields) []int16 {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"regionfast/internal/sql"
+	"regionfast/internal/sql/session"
 )
 
 // A cancel request comes from a stranger, and sending it on to another node costs both of them a handshake. So a node
@@ -13,11 +13,11 @@ const maxForwarded = 100
 
 // cancelStatement serves a cancel request, whichever node has the session.
 func (c *conn) cancelStatement(pid uint32, secret []byte) {
-	if len(secret) != len(sql.CancelKey{}) {
+	if len(secret) != len(session.CancelKey{}) {
 		return
 	}
 	server := c.server
-	key := sql.CancelKey(secret)
+	key := session.CancelKey(secret)
 	if server.engine.CancelHere(pid, key) {
 		return
 	}

@@ -13,20 +13,20 @@ import (
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
-	"regionfast/internal/sql"
 	"regionfast/internal/sql/copyio"
 	"regionfast/internal/sql/notify"
+	"regionfast/internal/sql/session"
 	"regionfast/internal/sql/sqlerr"
 )
 
-// conn is one client. It implements sql.Client.
+// conn is one client. It implements session.Client.
 type conn struct {
 	output
 	in           input
 	batch        batch
 	server       *Server
 	socket       net.Conn // beneath TLS
-	session      *sql.Session
+	session      *session.Session
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
 	endLogin     func()         // or nil: see loginPacer
@@ -257,7 +257,7 @@ func (c *conn) run() error {
 	return c.ctx.Err()
 }
 
-// CopyIn implements sql.Client.
+// CopyIn implements session.Client.
 func (c *conn) CopyIn(binary bool, columns int) (io.Reader, error) {
 	c.copyInResponse(binary, columns)
 	return &copyReader{in: &c.in}, c.Flush()
@@ -307,7 +307,7 @@ func (r *copyReader) next() ([]byte, error) {
 	return nil, r.in.err
 }
 
-// warm asks the processor for the connection's memory: see sql.Session.Warm.
+// warm asks the processor for the connection's memory: see session.Session.Warm.
 func (c *conn) warm() {
 	prefetch.Value(c)
 	prefetch.Pointee(c.ctx)

@@ -15,7 +15,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql"
+	"regionfast/internal/sql/session"
 )
 
 func verifierOf(password string) string {
@@ -48,7 +48,7 @@ func TestAStoredVerifierOfTheEmptyPasswordDoesNotLogIn(t *testing.T) {
 		t.Fatal("the verifier is not in the catalog")
 	}
 
-	engine := sql.NewEngine(sql.Config{DB: f.store, Cluster: f.store, WallClock: time.Now, Node: 2, Memory: 64 << 20})
+	engine := session.NewEngine(session.Config{DB: f.store, Cluster: f.store, WallClock: time.Now, Node: 2, Memory: 64 << 20})
 	f.must(engine.Start(t.Context()))
 	authority := issue(t, "authority", nil)
 	trusted := x509.NewCertPool()

@@ -1,5 +1,5 @@
 // Package pgwire serves PostgreSQL's wire protocol. It moves bytes and admits clients; what the
-// messages mean is package sql's business.
+// messages mean is package session's business.
 //
 // A transaction that the engine sees whole commits in one round, so a connection does not answer
 // messages as they come. It gathers them until the client asks for answers, and runs them as a batch:
@@ -26,8 +26,8 @@ import (
 
 	"regionfast/internal/base/priority"
 	"regionfast/internal/network/preauth"
-	"regionfast/internal/sql"
 	"regionfast/internal/sql/audit"
+	"regionfast/internal/sql/session"
 )
 
 const (
@@ -55,7 +55,7 @@ type Config struct {
 
 // Server serves one engine's SQL. It is safe for concurrent use.
 type Server struct {
-	engine     *sql.Engine
+	engine     *session.Engine
 	tls        *tls.Config
 	log        *slog.Logger
 	draining   atomic.Bool
@@ -81,7 +81,7 @@ type Server struct {
 }
 
 // NewServer returns a server, which does nothing until Serve.
-func NewServer(engine *sql.Engine, config Config) *Server {
+func NewServer(engine *session.Engine, config Config) *Server {
 	s := &Server{
 		engine:      engine,
 		maxSessions: cmp.Or(config.MaxSessions, MaxSessions),

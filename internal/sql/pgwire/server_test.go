@@ -17,8 +17,8 @@ import (
 
 	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv/memkv"
-	"regionfast/internal/sql"
 	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/session"
 	"regionfast/internal/sql/types"
 )
 
@@ -49,7 +49,7 @@ type fixture struct {
 
 func serveOn(t testing.TB, listener net.Listener, config Config) *fixture {
 	store := memkv.New()
-	engine := sql.NewEngine(sql.Config{DB: store, Cluster: store, WallClock: time.Now, Node: 1, Memory: 64 << 20})
+	engine := session.NewEngine(session.Config{DB: store, Cluster: store, WallClock: time.Now, Node: 1, Memory: 64 << 20})
 	if err := engine.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"regionfast/internal/kv/memkv"
-	"regionfast/internal/sql"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/pgwire"
+	"regionfast/internal/sql/session"
 	"regionfast/internal/sql/spill"
 )
 
@@ -30,13 +30,13 @@ func StartSpillingServer(store *memkv.DB, workMemory int) (*Server, error) {
 }
 
 func startServer(store *memkv.DB, workMemory int, leastLoads bool) (*Server, error) {
-	config := sql.Config{DB: store, Cluster: store, WallClock: time.Now, Node: 1, Memory: 512 << 20, LeastLoads: leastLoads}
+	config := session.Config{DB: store, Cluster: store, WallClock: time.Now, Node: 1, Memory: 512 << 20, LeastLoads: leastLoads}
 	if workMemory > 0 {
 		folder := &spill.Folder{Path: os.TempDir(), Room: func() int64 { return 256 << 20 }}
 		config.Spilling = exec.Spilling{Folder: folder, WorkMemory: workMemory}
 	}
 	config.Spilling.TaskRows = store.PieceKeys()
-	engine := sql.NewEngine(config)
+	engine := session.NewEngine(config)
 	ctx, cancel := context.WithCancel(context.Background())
 	err := engine.Start(ctx)
 	var listener net.Listener

@@ -1,6 +1,0 @@
-//go:build leastloads
-
-package sql
-
-// alwaysLeastLoads gives every engine Config.LeastLoads, also in the nodes that tests start as processes.
-const alwaysLeastLoads = true

@@ -1,0 +1,40 @@
+package session
+
+import (
+	"strings"
+	"testing"
+
+	"regionfast/internal/sql/catalog"
+)
+
+func TestAnEmptyPartitionDoesNotFailAnInsertIntoABusyOne(t *testing.T) {
+	for month, tries := range map[string]int{"1": 1, "CASE WHEN i > 1020 THEN 1 ELSE 2 END": 2} {
+		_, db := open(t, `CREATE TABLE entries (month int, id int, PRIMARY KEY (month, id)) PARTITION BY LIST (month);
+			CREATE TABLE january PARTITION OF entries FOR VALUES IN (1); CREATE TABLE february PARTITION OF entries FOR VALUES IN (2)`,
+			"INSERT INTO entries SELECT 1, generate_series(1, 100)")
+		c, _ := loader(t, db)
+		var got string
+		for try := 0; try < tries && !strings.HasSuffix(got, "INSERT 0 25"); try++ {
+			c = connect(t, c.engine)
+			got = c.ask("BEGIN; INSERT INTO entries SELECT %s, i FROM generate_series(1001, 1025) i", month)
+		}
+		c.expect("COMMIT; SELECT count(*) FROM entries", "COMMIT; 125; SELECT 1")
+	}
+}
+
+func TestAnOrdinaryRolesInsertIntoItsNewTableIsALoad(t *testing.T) {
+	_, db := open(t, "CREATE USER deployer; GRANT CREATE ON SCHEMA public TO deployer")
+	admin, _ := loader(t, db)
+	c := connectAs(t, admin.engine, "deployer")
+	for _, first := range []string{"CREATE TABLE archive (id int PRIMARY KEY)", "TRUNCATE archive"} {
+		c.engine.wideSlots.invalidate(catalog.FeedChange()) // as it is in a new node
+		c.must("BEGIN", first, "INSERT INTO archive SELECT generate_series(1, 500)")
+		for _, table := range catalog.All[*catalog.Table](c.pin.Snapshot()) {
+			if table.Name == "archive" && c.loadOf(table) == nil {
+				t.Errorf("after %s, the rows must fit one commit", first)
+			}
+		}
+		c.expect("COMMIT; SELECT count(*) FROM archive", "COMMIT; 500; SELECT 1")
+		c.must("DELETE FROM archive")
+	}
+}

@@ -1,0 +1,458 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
+	"regionfast/internal/sql/budget"
+	"regionfast/internal/sql/bulk"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/exec"
+)
+
+// copyRoute is how the rows of a COPY FROM reach their ranges. The result is the same by each.
+type copyRoute uint8
+
+const (
+	// asInserts writes them as INSERT does. It suits every table and every transaction.
+	asInserts copyRoute = iota
+	// inBlocks has the commit ingest them. The transaction never sees them, so it must have no other statement.
+	inBlocks
+	// intoNewSpace writes them as they come, and takes any number: see catalog.Load. Any rows that the tables have are
+	// then copied too, so they must have few, or be at rest.
+	intoNewSpace
+)
+
+// route reads ahead until it knows how large the data is, or that it is large enough.
+func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
+	s := in.s
+	sizes := s.engine.loadSizes
+	data := in.data
+	alone := s.runner.isLone()
+	if !data.readAhead(func() bool { return data.bytes >= sizes.blocksFrom }) || !s.suitsBulk(p) {
+		return asInserts, nil
+	}
+	tables := loadedTables(p)
+	takes := func(memory, perKey int) bool {
+		return data.readAhead(func() bool { return data.memory(tables, perKey) > memory || data.bytes > sizes.oneStatement })
+	}
+	ranges, _, placed := s.rangesOf(tables)
+
+	// A new space needs new ranges, more work by feeds, and the turn to change the catalog until the commit.
+	costsLittle := (alone || s.needsTurnAnyway(tables[0])) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
+	spaceFrom := sizes.spaceFrom
+	if !alone { // and so cannot go in blocks
+		spaceFrom = sizes.spaceInBlockFrom
+	}
+	isWorthIt := func() bool { return in.isCrowded(tables) || data.bytes >= min(spaceFrom, sizes.oneStatement) }
+	if costsLittle && data.readAhead(isWorthIt) {
+		if empty, err := s.haveFewRows(tables, 0); empty && !s.isBackingUp() || err != nil {
+			return intoNewSpace, err
+		}
+	}
+
+	// What would fit by itself does not beside the node's other COPYs. An empty table need not depend on that.
+	data.readAhead(func() bool { return in.isCrowded(tables) || in.demanded.exceeds(&sizes) })
+	if in.isCrowded(tables) {
+		if empty, err := s.haveFewRows(tables, 0); empty || err != nil {
+			return intoNewSpace, err
+		}
+	}
+
+	// Every range between a block's first and last key takes part in the commit.
+	const rowsPerRange = 8
+	suitsBlocks := alone && !takes(min(2*sizes.oneStatement, sizes.oneCommit), perBlockRow) &&
+		data.rows() >= rowsPerRange*ranges
+	// After a commit has found some keys in use, the next run should wait for their locks, or find the first at fault.
+	switch suitsInserts := !takes(sizes.oneCommit, perInsert); {
+	case suitsBlocks && !(data.triedBlocks && suitsInserts):
+		data.triedBlocks = true
+		return inBlocks, nil
+	case suitsInserts:
+		return asInserts, nil
+	}
+
+	possible, err := s.mayMove(tables, nil)
+	if possible {
+		return intoNewSpace, err
+	}
+	return asInserts, err // the sizes are only estimates
+}
+
+// copyDemand is the memory that some COPYs need, unless they become loads.
+type copyDemand struct{ ofStatements, ofCommits atomic.Int64 }
+
+func (d *copyDemand) exceeds(sizes *loadSizes) bool {
+	return d.ofStatements.Load() > int64(sizes.oneStatement) || d.ofCommits.Load() > int64(sizes.oneCommit)
+}
+
+// isCrowded counts the data so far, and reports whether that would fit but for the node's other COPYs.
+func (in *copyInput) isCrowded(tables []*catalog.Table) bool {
+	e := in.s.engine
+	perKey := perInsert
+	if in.s.runner.isLone() {
+		perKey = perBlockRow
+	}
+	in.demand(in.data.bytes, in.data.memory(tables, perKey))
+	return in.data.bytes >= e.loadSizes.spaceInBlockFrom && e.copyDemand.exceeds(&e.loadSizes) &&
+		!in.demanded.exceeds(&e.loadSizes)
+}
+
+// demand sets the COPY's part of the node's copyDemand.
+func (in *copyInput) demand(ofStatements, ofCommits int) {
+	all, own := &in.s.engine.copyDemand, &in.demanded
+	all.ofStatements.Add(int64(ofStatements) - own.ofStatements.Swap(int64(ofStatements)))
+	all.ofCommits.Add(int64(ofCommits) - own.ofCommits.Swap(int64(ofCommits)))
+}
+
+func (s *Session) needsTurnAnyway(loaded *catalog.Table) bool {
+	return s.pin.Locked() || slices.Contains(s.txn.truncated, loaded.ID)
+}
+
+// mayMove reports whether a load can be expected to succeed, given the tables that are known to get rows. It moves only
+// the partitions that get some, so it may count on those being the empty ones, unless the last such load has failed.
+func (s *Session) mayMove(tables, filled []*catalog.Table) (bool, error) {
+	possible, err := s.mayMoveAll(tables)
+	if possible || err != nil || len(tables) == 1 {
+		return possible, err
+	}
+	hasFailed := false
+	for _, t := range tables {
+		_, found := s.engine.busyPartitions.LoadAndDelete(t.ID)
+		hasFailed = hasFailed || found
+	}
+	if hasFailed {
+		return false, nil
+	}
+	for i := 0; !possible && err == nil && i < len(tables) && s.mayCloseTables(); i++ {
+		possible, err = s.haveFewRows(tables[i:i+1], 0)
+	}
+	if !possible {
+		return false, err
+	}
+	return s.mayMoveAll(filled)
+}
+
+// mayMoveAll reports whether a load can be expected to take along the rows that some tables have.
+func (s *Session) mayMoveAll(tables []*catalog.Table) (bool, error) {
+	const mostCopied = 16 << 30 // which keeps the table's writers out for up to an hour
+	_, stored, _ := s.rangesOf(tables)
+	few := 0
+	if s.mayCloseTables() {
+		few = s.engine.loadSizes.largeRows
+	}
+	possible, err := s.haveFewRows(tables, few)
+	if !possible && err == nil && stored <= mostCopied && s.mayCloseTables() {
+		possible, err = s.areAtRest(tables)
+	}
+	return possible, err
+}
+
+// mayCloseTables is false for a client that may only insert, and could then keep all writers out by sitting idle.
+func (s *Session) mayCloseTables() bool { return s.runner.endsWithStatement() || !s.clientIsOrdinary() }
+
+// isBackingUp reports whether a backup may be under way, which would fail if a table got new keys.
+func (s *Session) isBackingUp() bool {
+	holds, err := kv.View(s.engine.config.DB, func(txn kv.Txn) ([]*retention.Hold, error) {
+		return retention.List(s.env.Context, txn, retention.BackupPrefix)
+	})
+	return len(holds) > 0 || err != nil
+}
+
+// suitsBulk reports whether nothing needs to see the rows before the statement has ended, or needs the tables to keep
+// their keys. It is the one test of whether COPY and INSERT may take another route. The others ask whether that pays.
+func (s *Session) suitsBulk(p *exec.Plan) bool {
+	if !exec.Loadable(p) || p.Closed || refersToItself(s.Scope(), p.Targets) || s.txn.exported || s.txn.imported != 0 {
+		return false
+	}
+	mayWait := func(key *catalog.ForeignKey) bool { return key.Deferrable && !s.runner.isLone() }
+	tables := loadedTables(p)
+	return len(tables) > 0 && !slices.ContainsFunc(tables, func(t *catalog.Table) bool {
+		return t.EmptyOnCommit || t.DropOnCommit || catalog.IsSystem(t) || t.PendingElements != nil || s.isWithheld(t) ||
+			slices.ContainsFunc(t.ForeignKeys, mayWait) || s.hasCursorOnRowsOf(t)
+	})
+}
+
+func loadedTables(p *exec.Plan) (tables []*catalog.Table) {
+	for _, target := range exec.LoadTargets(p) {
+		tables = append(tables, target.Table)
+	}
+	return tables
+}
+
+// rangesOf counts the ranges of some tables and their bytes, and reports whether a user has placed any.
+func (s *Session) rangesOf(tables []*catalog.Table) (count int, bytes int64, placed bool) {
+	ranges := s.engine.config.Cluster.Ranges()
+	for _, t := range tables {
+		placed = placed || len(s.pin.Snapshot().Unnoted().Group(t.Area())) > 1
+		for _, span := range t.Spans() {
+			first, _ := slices.BinarySearchFunc(ranges, span.Start.Next(), func(r kv.RangeStatus, key base.Key) int {
+				return cmp.Compare(r.Span.End, key)
+			})
+			for i := first; i < len(ranges) && ranges[i].Span.Start < span.End; i++ {
+				count++
+				bytes += ranges[i].Bytes
+				placed = placed || ranges[i].Home != "" || ranges[i].Pinned && isAmongRows(t, ranges[i].Span.Start)
+			}
+		}
+	}
+	return count, bytes, placed
+}
+
+// isAmongRows reports whether a key lies inside one of a table's indexes, and not at the start.
+func isAmongRows(t *catalog.Table, key base.Key) bool {
+	inside := func(x *catalog.Index) bool { return x.Span().Contains(key) && key != x.Prefix() }
+	return inside(t.Primary) || slices.ContainsFunc(t.Indexes, inside)
+}
+
+// haveFewRows reports whether no table has more than so many. One that a feed may send must have none.
+func (s *Session) haveFewRows(tables []*catalog.Table, most int) (bool, error) {
+	for _, t := range tables {
+		rows := most
+		written := s.txn.kv != nil && s.txn.kv.Holds(t.Primary.Span())
+		if s.pin.Locked() && written { // they may be those that a TRUNCATE has deleted
+			rows = s.engine.loadSizes.largeRows
+		} else if (changer{s}).MayBeFed(t) {
+			rows = 0
+		}
+		many, err := s.engine.source(t.Primary).Exceeds(s.env.Context, rows, s.engine.loadSizes.largeBytes)
+		if !many && err == nil && written && (changer{s}).MayBeFed(t) {
+			many, err = t.Primary.HasKeys(s.env.Context, s.Txn()) // the transaction's own count too
+		}
+		if many || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// areAtRest reports whether no table has writers, or a feed that would send all its rows again.
+func (s *Session) areAtRest(tables []*catalog.Table) (bool, error) {
+	for _, t := range tables {
+		written, err := changer{s}.IsWritten(t)
+		if written || err != nil || (changer{s}).MayBeFed(t) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+var errCopyRestarted = fmt.Errorf("%w: a large load would have had to start again", kv.ErrConflict)
+
+// sinkAll is insertAll with a sink, and calls flush after each batch.
+func (in *copyInput) sinkAll(p *exec.Plan, sink *bulk.Sink, flush func() error) (rows int64, _ error) {
+	in.s.run.Sink = sink
+	defer func() { in.s.run.Sink = nil }()
+	return in.eachBatch(false, func() (int64, error) {
+		sink.Lines = in.lines
+		before := sink.Rows
+		count, err := in.insertBatch(p)
+		if err != nil {
+			return 0, err
+		} else if sink.Rows != before+count { // a sink cannot take rows back
+			return 0, errCopyRestarted
+		}
+		return count, flush()
+	})
+}
+
+// ingestAll is the route inBlocks.
+func (in *copyInput) ingestAll(p *exec.Plan) (int64, error) {
+	s := in.s
+	sink := bulk.NewSink(p)
+	sink.To = new(bulk.Buffer)
+	var share budget.Share // until the transaction counts them
+	defer share.Release(&s.account)
+	rows, err := in.sinkAll(p, sink, func() error { return s.coverBlocks(&share, sink) })
+	if err != nil {
+		return 0, err
+	}
+	described := func(err error) error { return in.described(p, err) }
+	return rows, described(s.ingest(sink, s.Txn().Savepoint(), described))
+}
+
+func (s *Session) coverBlocks(share *budget.Share, sink *bulk.Sink) error {
+	const mostBytes = 1 << 30 // far more than any commit takes, and well within a block's limit
+	if sink.To.Bytes() > mostBytes {
+		return kv.ErrTooLarge
+	}
+	return share.Cover(&s.account, sink.To.Bytes())
+}
+
+// ingest gives a sink's rows to the transaction, which has inserted the statement's others since a savepoint.
+func (s *Session) ingest(sink *bulk.Sink, since kv.Savepoint, described func(error) error) error {
+	runs, err := sink.Ingest(s.Txn(), since)
+	optimistic := s.Optimistic()
+	s.txn.explainOccupied = func(occupied *kv.OccupiedError) error {
+		if occupied.Taken == nil {
+			s.runner.noteKeysInUse()
+		}
+		switch {
+		case optimistic:
+			return occupied
+		case occupied.Taken == nil:
+			return fmt.Errorf("%w: other transactions are using some keys of the new rows", kv.ErrConflict)
+		}
+		return described(sink.Taken(runs, occupied.Taken))
+	}
+	return err
+}
+
+// described turns a bulk.Duplicate into the client's error.
+func (in *copyInput) described(p *exec.Plan, err error) error {
+	if duplicate, ok := errors.AsType[*bulk.Duplicate](err); ok {
+		return in.at(duplicate.Line, "", in.s.describeDuplicate(p, duplicate))
+	}
+	return err
+}
+
+// loadAll is the route intoNewSpace. It is given the plan, and how to make that for another catalog.
+func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Plan, error)) (rows int64, err error) {
+	s := in.s
+	if s.Optimistic() { // there may be no second run
+		return 0, kv.ErrWrongAssumption
+	}
+	in.demand(in.data.bytes, 0)
+	unchecked, err := s.hasTooManyParents(loadedTables(p))
+	if err != nil {
+		return 0, err
+	}
+	moved, err := in.planForNewSpace(p, planIn)
+	if err != nil {
+		return 0, err
+	}
+	loaded := loadedTables(moved)
+	if err := s.placer.CopyPlacement(loadedTables(p), loaded); err != nil {
+		return 0, err
+	}
+	// Several COPYs may have found the table empty. All but one then run again, if they still have their data.
+	in.data.letsGo = in.letsDataGo
+	var earlier, filled []*catalog.Table
+	err = s.fill(s.loadOf(loaded[0]), moved, func(f *filling) (err error) {
+		f.sink.Unchecked = unchecked
+		if f.suitsTwins() && len(in.fields) > 0 {
+			rows, err = in.sinkSideBySide(moved, f)
+		} else {
+			rows, err = in.sinkAll(moved, f.sink, f.flush)
+		}
+		earlier, filled = filledTables(moved, f.sink, loadedTables(p), loaded)
+		return err
+	})
+	if err != nil {
+		return 0, in.described(moved, err)
+	}
+	return rows, s.finishLoad("COPY", earlier, filled, unchecked)
+}
+
+// filledTables takes two definitions of each of a plan's tables, and leaves out the partitions that have got no rows.
+func filledTables(p *exec.Plan, sink *bulk.Sink, olds, news []*catalog.Table) (earlier, filled []*catalog.Table) {
+	for i, target := range exec.LoadTargets(p) {
+		if sink.HasRows(target) {
+			earlier = append(earlier, olds[i])
+			filled = append(filled, news[i])
+		}
+	}
+	return earlier, filled
+}
+
+// finishLoad is ddl.FinishLoad as a statement.
+func (s *Session) finishLoad(command string, earlier, filled []*catalog.Table, unchecked bool) error {
+	runs := 0
+	return s.changeCatalog(command, func() error {
+		runs++
+		if runs > 1 {
+			return errCopyRestarted
+		} else if err := s.catchUp(); err != nil {
+			return err
+		}
+		err := ddl.FinishLoad(changer{s}, earlier, filled, unchecked)
+		if err == ddl.ErrWrittenDuringLoad && filled[0].PartitionOf != 0 {
+			s.engine.busyPartitions.Store(filled[0].ID, nil)
+		}
+		return err
+	})
+}
+
+// hasTooManyParents reports whether a load should close the tables that its rows refer to, at its end, in place of locking
+// each parent as it comes. That is for tables which are huge, and at rest.
+func (s *Session) hasTooManyParents(tables []*catalog.Table) (tooMany bool, _ error) {
+	if s.AsReplica() || !s.mayCloseTables() {
+		return false, nil
+	}
+	scope := s.Scope()
+	seen := map[catalog.ID]bool{}
+	var parents []*catalog.Table
+	for _, t := range tables {
+		for _, key := range t.ForeignKeys {
+			if !seen[key.Parent] {
+				parents = append(parents, scope.Tree(catalog.Get[*catalog.Table](scope.Snapshot, key.Parent))...)
+			}
+			seen[key.Parent] = true
+		}
+	}
+	for _, parent := range parents {
+		written, err := changer{s}.IsWritten(parent)
+		if written || err != nil || slices.ContainsFunc(parent.Spans(), s.Txn().Holds) {
+			return false, err
+		}
+		if !tooMany {
+			if tooMany, err = (changer{s}).Huge(parent); err != nil {
+				return false, err
+			}
+		}
+	}
+	return tooMany, nil
+}
+
+// letsDataGo reports whether the data has become too much to keep, and then makes this run the last.
+func (in *copyInput) letsDataGo() bool {
+	e := in.s.engine
+	in.demand(in.data.bytes, 0)
+	allFit := e.copyDemand.ofStatements.Load() <= int64(e.loadSizes.oneStatement)
+	if in.s.runner.isOneShot() && allFit && e.budget.Used() <= e.budget.Limit/4*3 {
+		return false
+	}
+	in.s.runner.letAnswersStand()
+	in.demand(0, 0)
+	return true
+}
+
+// planForNewSpace begins a load, and returns a plan that writes into it. The plan uses what the original does.
+func (in *copyInput) planForNewSpace(p *exec.Plan, planIn func(catalog.Scope) (*exec.Plan, error)) (*exec.Plan, error) {
+	scope := in.s.Scope()
+	var err error
+	if scope.Snapshot, err = in.s.beginLoadOf(loadedTables(p)); err != nil {
+		return nil, err
+	}
+	moved, err := planIn(scope)
+	if err != nil {
+		return nil, err
+	}
+	moved.CatalogReads, moved.Uses, moved.Targets, moved.Named = p.CatalogReads, p.Uses, p.Targets, p.Named
+	return moved, nil
+}
+
+// beginLoadOf returns a catalog in which some tables have the keys of a new load. It goes by the catalog under which the
+// load was chosen, even if the transaction moves to a newer one meanwhile. ddl.FinishLoad sees to the difference.
+func (s *Session) beginLoadOf(tables []*catalog.Table) (*catalog.Snapshot, error) {
+	in := s.pin.Snapshot().Unnoted()
+	if s.pin.HasReadAll() || s.pin.MayHaveTurn() { // a reservation aside would outdate it, or wait for it
+		if err := s.takeTurn(); err != nil {
+			return nil, err
+		}
+	}
+	var drafts []*catalog.Table
+	draft := ddl.ForLoad(in, tables, 0)
+	for _, t := range tables {
+		drafts = append(drafts, catalog.Get[*catalog.Table](draft, t.ID))
+	}
+	space, err := changer{s}.BeginLoad(drafts...)
+	return ddl.ForLoad(in, tables, space), err
+}

@@ -1,0 +1,298 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/base"
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/audit"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// This file is what sessions tell the audit log. See package audit.
+
+// Audit logs something that belongs to no transaction, if the log is switched on.
+func (e *Engine) Audit(entry audit.Entry) {
+	if e.catalog.Current().Switched(catalog.AuditSwitch) {
+		e.auditQueue.Add(e.stamp(entry))
+	}
+}
+
+// AuditFlushTimeout is short, as the cluster may have no majority.
+const AuditFlushTimeout = 3 * time.Second
+
+// FlushAuditLog is for a node that is about to stop.
+func (e *Engine) FlushAuditLog(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), AuditFlushTimeout)
+	defer cancel()
+	e.auditQueue.Flush(ctx, e.stamp)
+}
+
+// maxEarlyEntries bounds earlyEntries.
+const maxEarlyEntries = 1024
+
+// earlyEntries are those of operators' commands at a node that cannot know yet whether the log is on.
+type earlyEntries struct {
+	mu      sync.Mutex
+	entries []audit.Entry
+}
+
+// AuditCommand is Audit for an operator's command, which a node obeys even before it has read the catalog. Until then
+// the entry goes to the node's own log in any case, and waits for auditEarlyCommands.
+func (e *Engine) AuditCommand(entry audit.Entry) {
+	e.early.mu.Lock()
+	defer e.early.mu.Unlock()
+	if e.catalog.Current().ReadAt != 0 {
+		e.Audit(entry)
+		return
+	}
+	e.auditQueue.Print(&entry)
+	if len(e.early.entries) < maxEarlyEntries {
+		e.early.entries = append(e.early.entries, e.stamp(entry))
+	}
+}
+
+// AuditRestore is AuditCommand for the end of a restore. Only the restored catalog can say that the log is on.
+func (e *Engine) AuditRestore(ctx context.Context, entry audit.Entry) {
+	if _, err := e.catalog.Reload(ctx); err != nil {
+		e.auditQueue.Print(&entry)
+	}
+	e.AuditCommand(entry)
+}
+
+// auditEarlyCommands follows the first reading of the catalog.
+func (e *Engine) auditEarlyCommands() {
+	e.early.mu.Lock()
+	defer e.early.mu.Unlock()
+	if e.catalog.Current().Switched(catalog.AuditSwitch) {
+		for _, entry := range e.early.entries {
+			e.auditQueue.Add(entry)
+		}
+	}
+	e.early.entries = nil
+}
+
+func (e *Engine) stamp(entry audit.Entry) audit.Entry {
+	entry.Node = e.config.Node
+	entry.At = e.config.WallClock()
+	return entry
+}
+
+// audited is what the audit log needs to know of the statement that the client has sent.
+type audited struct {
+	masked         *statement // see auditedText
+	maskedText     string
+	keys           []base.Key    // of its entries so far
+	parameterBytes int           // in those
+	caught         *sqlerr.Error // the first refusal that a routine has caught
+	triedPassword  bool          // it has come to a statement that sets a password, perhaps in a routine
+	setPassword    bool          // and that has succeeded, so none of its entries may have its text
+}
+
+// An entry has all the parameters of its statement, up to maxParameterBytes. But a trigger may make an entry for each
+// row of a batch, so once a statement's entries have that much together, those of its routines get fewParameterBytes.
+const maxParameterBytes, fewParameterBytes = 8 << 20, 1 << 10
+
+// maxRedacted bounds audited.keys, to under 1 MiB.
+const maxRedacted = 16384
+
+// auditEntry describes the statement that the client has sent.
+func (s *Session) auditEntry(kind audit.Kind, command, detail string) audit.Entry {
+	entry := audit.Entry{Kind: kind, Role: s.user, Client: s.origin.client, PID: s.id, Command: command, Detail: detail}
+	if database := catalog.Get[*catalog.Database](s.pin.Snapshot().Unnoted(), s.database); database != nil {
+		entry.Database = database.Name
+	}
+	if p := s.current; p != nil && p.statement != nil && !s.audited.setPassword {
+		entry.Statement = s.auditedText(p.statement)
+	}
+	return s.engine.stamp(entry)
+}
+
+// auditedText returns a statement as its entries show it. A body may spell out a password that it does not come to set.
+func (s *Session) auditedText(st *statement) string {
+	if st.node.GetDoStmt() == nil && st.node.GetCreateFunctionStmt() == nil {
+		return strings.TrimSpace(st.text)
+	}
+	if s.audited.masked != st { // a loop may make many entries
+		s.audited.masked = st
+		s.audited.maskedText = strings.TrimSpace(parse.MaskPasswords(st.text))
+	}
+	return s.audited.maskedText
+}
+
+// auditParameters returns about so many bytes of the parameters, and then says how many are left out.
+func (s *Session) auditParameters(room int) (list []*string) {
+	const bytesOfEach = 8 // beside its text
+	p := s.current
+	values := p.values[:min(len(p.values), len(p.params))]
+	for i, value := range values {
+		if room < 0 {
+			return append(list, new(fmt.Sprintf("<%d more parameters are left out>", len(values)-i)))
+		}
+		var text *string
+		bytes := bytesOfEach
+		if !value.IsNull() {
+			text = new(audit.Printable(p.params[i].Format(&s.env, value)))
+			bytes += len(*text)
+		}
+		list = append(list, text)
+		room -= bytes
+		s.audited.parameterBytes += bytes
+	}
+	return list
+}
+
+// auditInTransaction writes an entry that commits with what it describes. own says that the client's statement itself
+// has done that, and not a routine that it calls.
+func (s *Session) auditInTransaction(kind audit.Kind, command, detail string, own bool) {
+	entry := s.auditEntry(kind, command, detail)
+	if entry.Statement == "" {
+		audit.Put(s.Txn(), entry)
+		return
+	}
+	room := maxParameterBytes
+	if !own {
+		room = max(room-s.audited.parameterBytes, fewParameterBytes)
+	}
+	entry.Parameters = s.auditParameters(room)
+	key := audit.Put(s.Txn(), entry)
+	if len(s.audited.keys) <= maxRedacted {
+		s.audited.keys = append(s.audited.keys, key)
+	}
+}
+
+// auditPassword follows the setting of a password. That may be in the text of the client's statement, or among its
+// parameters, so those are left out of all its entries, the earlier ones too.
+func (s *Session) auditPassword() error {
+	if len(s.audited.keys) > maxRedacted {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded,
+			"a statement cannot set a password once it has made %d entries in the audit log", maxRedacted)
+	}
+	s.audited.setPassword = true
+	return audit.Redact(s.env.Context, s.Txn(), s.audited.keys)
+}
+
+// chargeOwnChange keeps a role from filling the log by changes that need no privilege, such as of its password or its
+// defaults. Such an entry cannot be left out, so the change is refused.
+func (s *Session) chargeOwnChange(what string) error {
+	if !s.clientIsOrdinary() || !s.engine.catalog.Current().Switched(catalog.AuditSwitch) ||
+		s.engine.auditQueue.Charge(s.likelyEntry(audit.Privileges, "ALTER ROLE")) {
+		return nil
+	}
+	return sqlerr.New(sqlerr.InsufficientResources, "the role has changed %s too often", what).
+		WithHint("Try again in a few seconds.")
+}
+
+// likelyEntry returns an entry that is about as large as the statement's next, or larger.
+func (s *Session) likelyEntry(kind audit.Kind, command string) audit.Entry {
+	defer func(bytes int) { s.audited.parameterBytes = bytes }(s.audited.parameterBytes)
+	entry := s.auditEntry(kind, command, s.user)
+	if entry.Statement != "" {
+		entry.Parameters = s.auditParameters(maxParameterBytes)
+	}
+	return entry
+}
+
+// isAuditedGuest reports whether the log is on, and the role neither owns nor may create anything permanent.
+func (s *Session) isAuditedGuest() bool {
+	if !s.engine.catalog.Current().Switched(catalog.AuditSwitch) || !s.clientIsOrdinary() {
+		return false
+	}
+	role := s.role()
+	return role != nil && !role.CreateDB && !access.Migrates(s.pin.Snapshot().Unnoted(), role)
+}
+
+// onlyCounts reports whether a change has been counted in place of its entry, as a guest has used up its share.
+func (s *Session) onlyCounts(command string) bool {
+	return !s.internal && s.isAuditedGuest() && !s.engine.auditQueue.ChargeOrCount(s.likelyEntry(audit.Schema, command))
+}
+
+// namesOnlyTemporary reports whether all the tables that a statement names are temporary. The statement may be nil.
+func (s *Session) namesOnlyTemporary(n *pg.Node) bool {
+	only := n != nil
+	if only {
+		parse.Each(n, func(name *pg.RangeVar) {
+			t, _ := s.Scope().FindRelation(name.Schemaname, name.Relname)
+			only = only && t != nil && s.allTemporary(t)
+		})
+	}
+	return only
+}
+
+// auditSchemaChange comes before the change. But for two commands, a guest's are to temporary objects or to nothing.
+func (s *Session) auditSchemaChange(command string, n *pg.Node) {
+	mayBePermanent := (command == "TRUNCATE TABLE" || command == "CREATE TRIGGER") && !s.namesOnlyTemporary(n)
+	if mayBePermanent || !s.onlyCounts(command) {
+		s.auditChange(s.pin.Snapshot(), audit.Schema, command, "")
+	}
+}
+
+// auditAside logs what a statement has done, or tried, whether or not its transaction commits.
+func (s *Session) auditAside(kind audit.Kind, command, detail string) {
+	if s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
+		s.engine.auditQueue.Add(s.auditEntry(kind, command, detail))
+	}
+}
+
+// auditOperation logs an operator's work before it begins, and again if it fails.
+func (s *Session) auditOperation(command, detail string, work func() error) error {
+	s.auditAside(audit.Operator, command, detail)
+	err := work()
+	if err != nil {
+		s.auditAside(audit.Operator, command, detail+" failed: "+err.Error())
+	}
+	return err
+}
+
+// auditDenial logs that a step was refused for want of a privilege, perhaps before its statement began to run.
+func (s *Session) auditDenial(refusal *sqlerr.Error) {
+	if !s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
+		return
+	}
+	entry := s.auditEntry(audit.Denied, "", refusal.Message)
+	entry.Statement = ""
+	refused := s.runner.refusedStatement()
+	if refused != nil && !access.SetsPassword(refused.node) && !s.audited.triedPassword {
+		entry.Statement = s.auditedText(refused)
+	}
+	s.engine.auditQueue.Add(entry)
+}
+
+// auditChange logs a change of the catalog in its own transaction. That includes the one which switches the log off.
+func (s *Session) auditChange(before *catalog.Snapshot, kind audit.Kind, command, detail string) {
+	if s.internal || !before.Switched(catalog.AuditSwitch) && !s.pin.Snapshot().Switched(catalog.AuditSwitch) {
+		return
+	}
+	s.auditInTransaction(kind, command, detail, false)
+}
+
+// auditTakeover logs that a change of a table has failed at the node which took it over. The entry commits with the
+// change's removal.
+func (s *Session) auditTakeover(id catalog.ID) {
+	in := s.pin.Snapshot()
+	if table := catalog.Get[*catalog.Table](in, id); table != nil && in.Switched(catalog.AuditSwitch) {
+		name := catalog.Get[*catalog.Schema](in, table.Parent).Name + "." + table.Name
+		audit.Put(s.Txn(), s.auditEntry(audit.Schema, stepTag, "it failed after it had begun, and was taken over: "+name))
+	}
+}
+
+// AuditWrites implements exec.Session.
+func (s *Session) AuditWrites(p *exec.Plan) {
+	if s.internal { // a helper, whose work is part of a schema change
+		return
+	}
+	for _, w := range p.Audited {
+		if !w.Temporary || !s.onlyCounts(w.Command) {
+			s.auditInTransaction(audit.Write, w.Command, w.Table, p == s.execution.plan)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package session
+
+import (
+	"math"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file has DECLARE, FETCH and MOVE.
+
+func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error {
+	if n.Options&cursorHold == 0 && !s.inBlock(at) {
+		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
+	}
+	for _, cte := range n.Query.GetSelectStmt().GetWithClause().GetCtes() {
+		if cte.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil {
+			return sqlerr.Unsupported("a data-modifying statement in the WITH of a cursor")
+		}
+	}
+	p, err := s.newPortal(n.Portalname)
+	if err != nil {
+		return err
+	}
+	p.prepared, p.values, p.hold = from.prepared, slices.Clone(from.values), n.Options&cursorHold != 0
+	p.readAs = slices.Clone(from.readAs)
+	if n.Options&cursorBinary != 0 {
+		p.formats = []int16{binaryFormat}
+	}
+	err = s.keepPortal(n.Portalname, p)
+	if err == nil {
+		err = s.openCursor(p, 0)
+	}
+	if err != nil {
+		s.closePortal(n.Portalname)
+		return err
+	}
+	p.cursor.scroll = n.Options&cursorScroll != 0
+	p.cursor.forward = n.Options&cursorNoScroll != 0
+	if p.cursor.locked != nil {
+		p.cursor.forward = true
+		if p.hold || p.cursor.scroll {
+			s.closePortal(n.Portalname)
+			return sqlerr.Unsupported("FOR UPDATE or FOR SHARE in a cursor with SCROLL or WITH HOLD")
+		}
+	}
+	return nil
+}
+
+// fetch runs FETCH or MOVE for a portal.
+func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
+	from, err := s.portalNamed(n.Portalname)
+	if err == nil && from.cursor == nil {
+		if from.statement.class != classQuery || from.done {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", n.Portalname)
+		}
+		err = s.openCursor(from, 0)
+	}
+	if err == nil {
+		err = s.noteReader(from.cursor)
+	}
+	if err != nil {
+		return err
+	}
+	into.columns = slices.Clone(from.columns)
+	carriers := make([]catalog.Carrier, len(into.columns))
+	for i, c := range into.columns {
+		carriers[i] = s.pin.Snapshot().CarrierOf(c.Type)
+		into.columns[i].Type = carriers[i].Type
+	}
+	if into.simple && !n.Ismove {
+		into.formats = append(into.formats, from.formats...)
+		s.sendColumns(into.columns, into.formats)
+	}
+	var rows [][]types.Value
+	moved, err := from.cursor.move(n.Direction, n.HowMany, func(row []types.Value) error {
+		row = carryRow(carriers, row)
+		switch {
+		case n.Ismove:
+		case at.request.MaxRows > 0:
+			rows = append(rows, row)
+		default:
+			return s.sendRow(into, row)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	switch {
+	case n.Ismove:
+		s.complete(countedTag("MOVE", moved))
+	case at.request.MaxRows > 0:
+		return s.sendRows(into, at, "FETCH", rows)
+	default:
+		s.complete(countedTag("FETCH", moved))
+	}
+	return nil
+}
+
+// move moves a cursor as FETCH does, visits the rows that it comes to, and counts them.
+func (c *cursor) move(direction pg.FetchDirection, count int64, visit func([]types.Value) error) (moved int64, _ error) {
+	stride := int64(1)
+	first := c.position + 1
+	switch {
+	case count == 0 && c.position == 0: // it stays before the first row, which is no move backwards
+		return 0, nil
+	case direction == pg.FetchDirection_FETCH_ABSOLUTE && count < 0:
+		rows, _ := c.reach(math.MaxInt64) // moveTo returns the error
+		first = rows + 1 + count
+		count = 1
+	case direction == pg.FetchDirection_FETCH_ABSOLUTE:
+		first = count
+		count = 1
+	case direction == pg.FetchDirection_FETCH_RELATIVE || count == 0:
+		first = c.position + count
+		count = 1
+	case (direction == pg.FetchDirection_FETCH_BACKWARD) == (count > 0):
+		first = c.position - 1
+		stride = -1
+	}
+	for ; moved < max(count, -count); moved++ {
+		row, ok, err := c.moveTo(first + moved*stride)
+		if err != nil || !ok {
+			return moved, err
+		}
+		if err := visit(row); err != nil {
+			return moved, err
+		}
+	}
+	return moved, nil
+}

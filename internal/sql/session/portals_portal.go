@@ -1,0 +1,607 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/budget"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	planner "regionfast/internal/sql/plan"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// portal is a statement with the values of its parameters. A cursor is one too.
+type portal struct {
+	prepared
+	values  []types.Value
+	readAs  []*types.Type // of those values whose types follow the catalog, or nil: see portals_params.go
+	formats []int16
+	done    bool
+	cursor  *cursor // once it is being read a part at a time
+	depth   int     // how many savepoints there were when it was made
+	number  int     // in the order in which the session has made them
+	hold    bool
+	// overtaken says that it could not be started when another statement ran before it, and writes where the
+	// transaction's writes stood then.
+	overtaken bool
+	writes    kv.Savepoint
+
+	template   *step             // if values are the literals of a Query: see portals_literals.go
+	filledFrom *catalog.Snapshot // the catalog with which those were read
+	bytes      int               // of the unnamed portal's values
+	onClose    func()            // stops counting a named portal's memory
+}
+
+func (p *portal) close() {
+	if p.cursor != nil {
+		p.cursor.close()
+	}
+	if p.onClose != nil {
+		p.onClose()
+	}
+	clear(p.values)
+	*p = portal{values: p.values[:0], formats: p.formats[:0]}
+}
+
+// maxPortals bounds the named portals of a session, each of which may hold a running query.
+const maxPortals = 4096
+
+func (s *Session) newPortal(name string) (*portal, error) {
+	if _, err := s.portalNamed(name); err == nil {
+		return nil, sqlerr.New(sqlerr.DuplicateCursor, "cursor %q already exists", name)
+	} else if len(s.txn.portals)+len(s.heldCursors) >= maxPortals {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a session may have at most %d cursors", maxPortals)
+	}
+	if s.txn.portals == nil {
+		s.txn.portals = map[string]*portal{}
+	}
+	s.portalsMade++
+	s.txn.portals[name] = &portal{depth: len(s.txn.savepoints), number: s.portalsMade}
+	return s.txn.portals[name], nil
+}
+
+func (s *Session) portalNamed(name string) (*portal, error) {
+	if name == "" && s.portal.statement != nil {
+		return &s.portal, nil
+	} else if p := s.txn.portals[name]; p != nil {
+		return p, nil
+	} else if p := s.heldCursors[name]; p != nil {
+		return p, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidCursorName, "cursor %q does not exist", name)
+}
+
+func (s *Session) closePortal(name string) {
+	if p, err := s.portalNamed(name); err == nil {
+		p.close()
+		delete(s.txn.portals, name)
+		delete(s.heldCursors, name)
+	}
+}
+
+func (s *Session) closeHeldCursors() {
+	for name := range s.heldCursors {
+		s.closePortal(name)
+	}
+}
+
+// cursor is a position in a result. A query that only reads is run as far as it has been asked for, as a
+// coroutine; before the transaction writes, it is run to its end, so that it does not see those writes.
+type cursor struct {
+	command string
+	next    func() ([]types.Value, error, bool) // nil once the query has ended
+	stop    func()
+	err     error
+
+	rows     [][]types.Value
+	dropped  int64       // rows that came before those
+	position int64       // of the current row, from 1
+	scroll   bool        // no row is dropped
+	forward  bool        // NO SCROLL
+	staged   bool        // it has read all its tables, and next only computes what has an effect
+	running  bool        // a routine that it calls may neither fetch from it nor close it
+	overran  bool        // see exec.ErrOverran; false once its last row has been fetched
+	locked   *lockedRows // if its query has FOR UPDATE or FOR SHARE
+
+	readAhead *exec.ReadAhead // until PostgreSQL would have called the routines that it has
+	fetcher   *exec.Context   // of the routine that is fetching from it, or nil
+	claiming  *exec.Context   // of its query, if that locks rows as they are fetched
+
+	account *budget.Account
+	share   budget.Share // covers bytes
+	bytes   int          // of rows
+
+	// The session as it was when the client last read from the query, or a routine opened it: see asReader.
+	reader      catalog.ID
+	definer     catalog.ID
+	settings    settings.Values
+	keptSetting budget.Share // covers settings
+}
+
+// noteReader is called when a cursor is opened, and when the client itself reads from it.
+func (s *Session) noteReader(c *cursor) error {
+	if c.next == nil {
+		return nil
+	}
+	c.reader = s.roleID()
+	c.definer = s.definer
+	c.settings = s.settings.current
+	return c.keptSetting.Cover(c.account, c.settings.Bytes())
+}
+
+// asReader runs a cursor's query for somebody other than its client: a write that needs it to end, or a routine. The
+// query is the client's, so it gets neither the rights nor the settings of a routine, nor those of another role.
+func (s *Session) asReader(c *cursor, run func() error) error {
+	if c == nil || c.next == nil || s.disguises == 0 && s.roleID() == c.reader {
+		return run()
+	}
+	definer, values := s.definer, s.settings.current
+	zone, styles := s.env.Zone, s.env.Styles
+	defer func() {
+		s.definer, s.settings.current = definer, values
+		s.env.Zone, s.env.Styles = zone, styles
+	}()
+	s.definer, s.settings.current = c.definer, c.settings
+	s.env.Zone, s.env.Styles = c.settings.Zone, c.settings.Styles
+	return run()
+}
+
+func (s *Session) newCursor(p *portal, command string) *cursor {
+	return &cursor{command: command, account: &s.account, share: budget.Share{Small: p.hold},
+		keptSetting: budget.Share{Small: true}}
+}
+
+func (c *cursor) close() {
+	if c.stop != nil {
+		c.stop()
+	}
+	c.share.Release(c.account)
+	c.keptSetting.Release(c.account)
+}
+
+func (c *cursor) keep(row []types.Value) error {
+	size := exec.SizeOf(row)
+	c.rows = append(c.rows, row)
+	c.bytes = c.bytes + size
+	return c.share.Cover(c.account, c.bytes)
+}
+
+// expect says how many rows are about to be fetched, or 0 for all.
+func (c *cursor) expect(rows int) {
+	if c.claiming != nil {
+		c.claiming.Fetching = int64(cmp.Or(rows, math.MaxInt32))
+	}
+}
+
+// reach runs the query until it has given row n or has ended, and returns how many rows it has given.
+func (c *cursor) reach(n int64) (int64, error) {
+	for c.err == nil && c.next != nil && c.dropped+int64(len(c.rows)) < n {
+		next := c.next
+		c.next = nil // so that a function which the query calls cannot drain it
+		if row, err, ok := next(); ok {
+			c.next = next
+			c.err = err
+			if err == nil {
+				c.err = c.keep(row)
+			}
+		}
+	}
+	count := c.dropped + int64(len(c.rows))
+	if count >= n && isDataError(c.err) { // it lies further on
+		return count, nil
+	}
+	return count, c.err
+}
+
+// isDataError reports whether an error comes of the values in a row, and so matters only to whoever fetches that row.
+func isDataError(err error) bool {
+	e, ok := err.(*sqlerr.Error)
+	return ok && e.Unwrap() == nil && (strings.HasPrefix(string(e.Code), "22") || e.Code == sqlerr.CardinalityViolation)
+}
+
+// checkReadAhead fails if a move to row n would give what routines computed from tables that have changed since.
+func (c *cursor) checkReadAhead(n int64) error {
+	ahead := c.readAhead
+	if ahead != nil && (!ahead.EachRow || !c.staged && n >= c.dropped+int64(len(c.rows))) { // this is the last that counts
+		c.readAhead = nil
+	}
+	return ahead.Err()
+}
+
+// moveTo makes row n the current one and returns it. If there is none, it stops just outside the rows.
+func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
+	if n <= c.position && c.forward || n <= c.dropped && c.dropped > 0 {
+		return nil, false, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "cursor can only scan forward").
+			WithHint("Declare it with SCROLL option to enable backward scan.")
+	}
+	if err := c.checkReadAhead(n); err != nil {
+		return nil, false, err
+	}
+	const remembered = 256 << 10
+	if !c.scroll && !c.staged && c.bytes > remembered && c.next != nil && c.position == c.dropped+int64(len(c.rows)) && n > c.position {
+		c.share.Release(c.account)
+		c.rows = nil
+		c.dropped = c.position
+		c.bytes = 0
+	}
+	c.skipChanged(n)
+	count, err := c.reach(n)
+	c.position = min(max(n, 0), count+1)
+	c.overran = c.overran && c.position < count
+	if err != nil || c.position == 0 || c.position > count {
+		return nil, false, err
+	}
+	return c.rows[n-c.dropped-1], true, nil
+}
+
+// openCursor starts a portal's query, of which so many rows are sure to be fetched.
+func (s *Session) openCursor(p *portal, asked int) error {
+	return s.replanning(func() error {
+		plan, err := s.currentPlan(p)
+		if err == nil {
+			err = s.beginQuery(plan)
+		}
+		if err != nil {
+			return err
+		}
+		p.columns = plan.Columns
+		p.returnsRows = true
+		if first, finish := p.stages(plan); finish != nil {
+			return s.openInStages(p, first, finish)
+		}
+		// A claim reads outside the transaction, and so never has to start again.
+		claims := plan.Claims != nil && plan.Targets == nil && asked > 0 && !s.txn.hasWrites()
+		if plan.Writes != "" && !claims || plan.Volatile || plan.Calls {
+			before := s.savepoint("").writes
+			rows, readAhead, err := s.collectAhead(withLockedKeys(plan), p.values)
+			if err != nil {
+				return err
+			} else if plan.Calls && !p.statement.mayWrite && len(rows) > asked && s.savepoint("").writes != before {
+				return errWroteAhead()
+			}
+			if err := s.cursorOver(p, plan.Command, rows); err != nil {
+				return err
+			}
+			p.cursor.readAhead = readAhead
+			p.cursor.watchLockedRows(s, plan)
+			return nil
+		}
+		if plan.Stored() {
+			s.Txn() // which settles the time that it reads, though it may come to its tables only later
+		}
+		c := s.newCursor(p, plan.Command)
+		run := s.newContext()
+		if claims {
+			c.claiming = run
+			c.expect(asked)
+		}
+		c.next, c.stop = iter.Pull2(s.lazily(run, plan, p.values))
+		if err := s.noteReader(c); err != nil {
+			c.close()
+			return err
+		}
+		// A stale catalog shows at the first row. Any other error belongs to the first fetch.
+		_, err = c.reach(1)
+		if confirmed := s.confirmed(err); confirmed != err || errors.Is(err, catalog.ErrReplan) {
+			c.close()
+			return confirmed
+		}
+		p.cursor = c
+		return nil
+	})
+}
+
+// stages is plan.InStages for a query that a cursor can finish a row at a time, as it is fetched. One that locks cannot
+// be finished so, nor can one that calls a routine, unless each fetch is a statement of its own.
+func (p *portal) stages(plan *exec.Plan) (first, finish *exec.Plan) {
+	if plan.Writes != "" || plan.Calls && p.statement.node.GetDeclareCursorStmt() == nil {
+		return plan, nil
+	}
+	return planner.InStages(plan)
+}
+
+// errWroteAhead says that we have called a function for all rows, which PostgreSQL calls only for those fetched.
+func errWroteAhead() error {
+	return sqlerr.Unsupported("fetching a part at a time from a query that calls a function which writes")
+}
+
+func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
+	finish.Notation = cmp.Or(finish.Notation, new(s.env.Notation())) // it runs anew for each row
+	before := s.savepoint("").writes
+	rows, readAhead, err := s.collectAhead(first, p.values)
+	if err != nil {
+		return err
+	} else if first.Calls && len(rows) > 0 && s.savepoint("").writes != before {
+		return errWroteAhead()
+	}
+	err = s.cursorInStages(p, rows, finish, slices.Clone(p.values))
+	p.cursor.readAhead = readAhead
+	return err
+}
+
+// collectAhead is collect for a cursor.
+func (s *Session) collectAhead(plan *exec.Plan, params []types.Value) ([][]types.Value, *exec.ReadAhead, error) {
+	readAhead := &exec.ReadAhead{EachRow: planner.WritesForEachRow(plan)}
+	s.run.ReadAhead = readAhead
+	defer func() { s.run.ReadAhead = nil }()
+	rows, err := s.collect(plan, params)
+	return rows, readAhead, err
+}
+
+// outdateCursors tells the cursors that have called routines early of a plan that writes.
+func (s *Session) outdateCursors(plan *exec.Plan) {
+	for _, p := range s.txn.portals {
+		if p.cursor != nil && p.cursor.readAhead != nil {
+			p.cursor.readAhead.NoteWrites(plan)
+		}
+	}
+}
+
+// cursorInStages gives a portal a cursor that finishes each of some rows when it is fetched.
+func (s *Session) cursorInStages(p *portal, rows [][]types.Value, finish *exec.Plan, params []types.Value) error {
+	c := s.newCursor(p, finish.Command)
+	p.cursor = c
+	c.staged = true
+	c.bytes = exec.SizeOf(params)
+	for _, row := range rows {
+		c.bytes += exec.SizeOf(row)
+	}
+	c.next = func() (row []types.Value, err error, ok bool) {
+		for len(rows) > 0 && !ok && err == nil {
+			input := rows[0]
+			rows = rows[1:]
+			row, ok, err = s.finishRow(c, finish, params, input)
+		}
+		return row, err, ok || err != nil
+	}
+	return cmp.Or(c.share.Cover(c.account, c.bytes), s.noteReader(c))
+}
+
+// finishRow runs the second stage of a cursor's query for one row, which its condition may reject.
+func (s *Session) finishRow(
+	c *cursor, finish *exec.Plan, params, input []types.Value,
+) (row []types.Value, ok bool, err error) {
+	run := s.newContext()
+	if c.fetcher != nil {
+		if run, err = c.fetcher.Inner(true); err != nil {
+			return nil, false, err
+		}
+	}
+	run.Params = params
+	run.OfCursor = finish
+	c.running = true
+	defer func() { c.running = false }()
+	err = run.Run(finish, input, func() error {
+		ok = true
+		for _, column := range finish.Columns {
+			row = append(row, run.Value(column.Slot))
+		}
+		return nil
+	})
+	if err == nil && finish.Calls && c.fetcher == nil {
+		err = s.placer.Apply()
+	}
+	return row, ok, err
+}
+
+// startBoundPortals starts the queries that have been bound and not yet executed, since another statement is about to
+// run. A portal shows the rows as they were when it was bound.
+func (s *Session) startBoundPortals(before *portal) error {
+	for _, p := range s.txn.portals {
+		if err := s.startBound(p, before); err != nil {
+			return err
+		}
+	}
+	return s.startBound(&s.portal, before)
+}
+
+// mayOvertake reports whether a statement may change the rows that a bound query reads, or what its names mean.
+func (s *Session) mayOvertake(p *portal) bool {
+	node := p.statement.node
+	if set := node.GetVariableSetStmt(); set != nil {
+		resolvesNames := []string{"", "search_path", "role", "session_authorization"} // the first is RESET ALL
+		name := strings.ToLower(set.Name)
+		return slices.Contains(resolvesNames, name) || strings.HasPrefix(name, "regionfast.")
+	} else if p.statement.class == classQuery {
+		plan, err := s.planFor(&p.prepared)
+		return err != nil || plan.Writes != "" || plan.Calls
+	}
+	return node.GetTransactionStmt() == nil && node.GetVariableShowStmt() == nil
+}
+
+func (s *Session) startBound(p, before *portal) error {
+	if p.done || p.overtaken || p.cursor != nil || p.statement == nil || p.statement.class != classQuery ||
+		!s.mayOvertake(before) {
+		return nil
+	}
+	plan, err := s.planFor(&p.prepared)
+	if err != nil || plan.Command != "SELECT" || plan.Targets != nil || !plan.Stored() && !plan.Calls {
+		return nil // its own Execute will report the error; and one that writes begins only then
+	}
+	if _, finish := p.stages(plan); plan.Writes != "" || plan.Effects && finish == nil {
+		p.overtaken = plan.Stored()
+		p.writes = s.savepoint("").writes
+		return nil
+	}
+	p.done = true
+	err = s.openCursor(p, 0)
+	if e, ok := err.(*sqlerr.Error); ok && e.Unwrap() == nil && p.cursor == nil { // it belongs to the first fetch
+		p.cursor = s.newCursor(p, plan.Command)
+		p.cursor.err = err
+		return nil
+	}
+	return err
+}
+
+// mayStart fails if a portal would see what has been written since it was bound.
+func (s *Session) mayStart(p *portal) error {
+	if p.overtaken && p.writes != s.savepoint("").writes {
+		return sqlerr.Unsupported("a write between the Bind and the Execute of a query that locks or has effects")
+	}
+	return nil
+}
+
+func (p *portal) mayClose() error {
+	if p.cursor != nil && p.cursor.overran {
+		return exec.ErrOverran()
+	}
+	return nil
+}
+
+func (s *Session) cursorOver(p *portal, command string, rows [][]types.Value) error {
+	p.cursor = s.newCursor(p, command)
+	for _, row := range rows {
+		if err := p.cursor.keep(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errCursorClosed = errors.New("the cursor was closed")
+
+func (s *Session) lazily(run *exec.Context, plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
+	run.Params = slices.Clone(params)
+	run.OfCursor = plan
+	return func(yield func([]types.Value, error) bool) {
+		err := run.Run(plan, nil, func() error {
+			row := make([]types.Value, len(plan.Columns))
+			for i, c := range plan.Columns {
+				row[i] = run.Value(c.Slot)
+			}
+			s.keepReads()
+			if !yield(row, nil) {
+				return errCursorClosed
+			}
+			return nil
+		})
+		if err == errCursorClosed {
+			return
+		}
+		s.keepReads() // they show that there are no more rows
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// drain has a portal read all that it needs of the tables.
+func (p *portal) drain() error {
+	if p.cursor == nil || p.cursor.staged {
+		return nil
+	}
+	if err := p.runToEnd(); !isDataError(err) {
+		return err
+	}
+	return nil
+}
+
+func (p *portal) runToEnd() (err error) {
+	if p.cursor != nil && p.cursor.next != nil {
+		p.cursor.expect(0)
+		_, err = p.cursor.reach(math.MaxInt64)
+	}
+	return err
+}
+
+func (s *Session) drainPortals() error {
+	for _, p := range s.txn.portals {
+		if err := s.asReader(p.cursor, p.drain); err != nil {
+			return err
+		}
+	}
+	return s.asReader(s.portal.cursor, s.portal.drain)
+}
+
+func (s *Session) drainHeldPortals() error {
+	for _, p := range s.txn.portals {
+		if err := p.mayClose(); err != nil {
+			return err
+		}
+		if p.hold {
+			if err := s.asReader(p.cursor, p.runToEnd); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Session) keepHeldPortals() {
+	for name, p := range s.txn.portals {
+		if p.hold {
+			if s.heldCursors == nil {
+				s.heldCursors = map[string]*portal{}
+			}
+			s.heldCursors[name] = p
+			delete(s.txn.portals, name)
+		}
+	}
+}
+
+// resume sends a portal's next rows: at most limit, unless that is 0.
+func (s *Session) resume(p *portal, limit int) error {
+	c := p.cursor
+	if err := s.noteReader(c); err != nil {
+		return err
+	}
+	c.expect(limit)
+	sent := int64(0)
+	for ; limit == 0 || sent < int64(limit); sent++ {
+		row, ok, err := c.moveTo(c.position + 1)
+		if err != nil {
+			return err
+		} else if !ok {
+			if c.command == "SHOW" || c.command == "EXPLAIN" {
+				s.complete(c.command)
+			} else {
+				s.complete(countedTag(c.command, sent))
+			}
+			return nil
+		}
+		if err := s.sendRow(p, row); err != nil {
+			return err
+		}
+	}
+	s.out.lastComplete = s.client.Buffered()
+	s.client.PortalSuspended()
+	return nil
+}
+
+// sendRow sends a row of a cursor.
+func (s *Session) sendRow(p *portal, row []types.Value) error {
+	if err := s.makeRoomForRow(row); err != nil {
+		return err
+	}
+	if err := s.sendDataRow(p.columns, p.formats, row); err != nil {
+		return err
+	}
+	return s.stream()
+}
+
+// The bits of DeclareCursorStmt.Options.
+const (
+	cursorBinary   = 0x1
+	cursorScroll   = 0x2
+	cursorNoScroll = 0x4
+	cursorHold     = 0x20
+)
+
+// sendRows sends the result of a statement that is not a query.
+func (s *Session) sendRows(p *portal, at *step, command string, rows [][]types.Value) error {
+	if err := s.cursorOver(p, command, rows); err != nil {
+		return err
+	}
+	if p.simple {
+		s.sendColumns(p.columns, p.formats)
+	}
+	return s.resume(p, at.request.MaxRows)
+}

@@ -1,0 +1,138 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/routine"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file is what routines do to their session's cursors and transaction. None of it can be undone for another run.
+
+// openedByRoutine stands for the statement of a cursor that a routine has opened.
+var openedByRoutine = &statement{class: classQuery}
+
+func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
+	if err := h.cannotRunAgain(); err != nil {
+		return name, err
+	}
+	if name == "" {
+		h.unnamedCursors++
+		name = fmt.Sprintf("<unnamed portal %d>", h.unnamedCursors)
+	}
+	p, err := h.newPortal(name)
+	if err != nil {
+		return name, err
+	}
+	p.prepared = prepared{statement: openedByRoutine, columns: q.Columns, returnsRows: true}
+	if q.Finish != nil {
+		err = h.cursorInStages(p, q.Rows, q.Finish, q.Params)
+	} else {
+		err = h.cursorOver(p, "SELECT", q.Rows)
+	}
+	p.cursor.forward = q.ForwardOnly
+	p.cursor.overran = q.Overran
+	p.cursor.readAhead = q.ReadAhead
+	return name, err
+}
+
+func (h host) MoveCursor(
+	c *exec.Context, name string, direction pg.FetchDirection, count int64,
+) (moved int64, last []types.Value, _ []exec.Output, _ error) {
+	if err := h.cannotRunAgain(); err != nil {
+		return 0, nil, nil, err
+	}
+	p, err := h.portalNamed(name)
+	if err != nil {
+		return 0, nil, nil, err
+	}
+	if p.cursor == nil || p.cursor.running {
+		return 0, nil, nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
+	}
+	cursor := p.cursor
+	cursor.fetcher = c
+	defer func() { cursor.fetcher = nil }()
+	err = h.asReader(p.cursor, func() (err error) {
+		moved, err = p.cursor.move(direction, count, func(row []types.Value) error {
+			last = row
+			return nil
+		})
+		return err
+	})
+	return moved, last, p.columns, err
+}
+
+func (h host) CloseCursor(name string) error {
+	if err := h.cannotRunAgain(); err != nil {
+		return err
+	}
+	p, err := h.portalNamed(name)
+	if err != nil || p.cursor == nil || p.cursor.running {
+		return cmp.Or[error](err, sqlerr.New(sqlerr.InvalidCursorState, "cannot drop active portal %q", name))
+	}
+	if err := p.mayClose(); err != nil {
+		return err
+	}
+	h.closePortal(name)
+	return nil
+}
+
+// BeforeEnd implements routine.Session.
+func (h host) BeforeEnd(finish func() error) (forget func()) {
+	h.loops = append(h.loops, finish)
+	return func() { h.loops = slices.Delete(h.loops, len(h.loops)-1, len(h.loops)) }
+}
+
+// EndTransaction implements routine.Session.
+func (h host) EndTransaction(commit, chain bool) (err error) {
+	s := h.Session
+	// Under its caller's key, the rest of a procedure would commit without that key.
+	if s.txn.explicit || s.inQueryBlock || s.calledUnderKey || s.enclosures > 0 {
+		return routine.ErrCannotEndTransaction
+	}
+	if err := s.cannotRepeat(); err != nil {
+		return err
+	}
+	for _, finish := range s.loops {
+		if err := finish(); err != nil {
+			return err
+		}
+	}
+	// The portal that is running the procedure outlives the transaction.
+	unnamed := s.portal
+	s.portal = portal{}
+	running := maps.Clone(s.txn.portals)
+	maps.DeleteFunc(running, func(_ string, p *portal) bool { return p.cursor != nil })
+	maps.DeleteFunc(s.txn.portals, func(name string, _ *portal) bool { return running[name] != nil })
+	readOnly, level := s.txn.readOnly, s.chainedLevel()
+	if commit {
+		s.refuseLoneKey()
+		err = s.commit()
+	} else {
+		err = s.keepMarks()
+		s.rollback()
+		s.runner.queueing.Polled = false
+	}
+	if err == nil && commit {
+		s.keepAnswers()
+	}
+	s.open()
+	s.txn.followsCommit = err == nil && commit
+	s.env.TxnTime = s.engine.config.WallClock()
+	s.portal = unnamed
+	s.txn.portals = running
+	s.txn.queried = true
+	s.txn.statements = 1
+	if chain {
+		s.txn.readOnly, s.txn.level = s.txn.readOnly || readOnly, level
+	}
+	s.restoreSettings(s.settings)
+	return err
+}

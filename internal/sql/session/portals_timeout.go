@@ -1,0 +1,41 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"time"
+)
+
+// statementTimer is the context that statement_timeout ends. As in PostgreSQL, a Bind shares one with the Describe and
+// the Execute that follow it in its batch. That also saves two of every three timers.
+type statementTimer struct {
+	ctx      context.Context // nil unless it is running
+	cancel   context.CancelFunc
+	deadline time.Time
+}
+
+func (t *statementTimer) stop() {
+	if t.ctx != nil {
+		t.cancel()
+		*t = statementTimer{}
+	}
+}
+
+// beginTimedStep gives a step its deadline. The caller calls endTimedStep.
+func (s *Session) beginTimedStep(st *step, timeout time.Duration) {
+	t := &s.timer
+	if kind := st.request.Kind; t.ctx == nil || kind != DescribePortal && kind != Execute {
+		t.stop()
+		t.deadline = cmp.Or(s.runner.deadline(), time.Now().Add(timeout))
+		t.ctx, t.cancel = context.WithDeadline(s.ctx, t.deadline)
+	}
+	s.deadline = t.deadline
+	s.env.Context = t.ctx
+}
+
+func (s *Session) endTimedStep(st *step) {
+	if kind := st.request.Kind; kind != Bind && kind != DescribePortal {
+		s.timer.stop()
+	}
+	s.env.Context = s.ctx
+}

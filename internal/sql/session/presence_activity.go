@@ -1,0 +1,317 @@
+package session
+
+import (
+	"context"
+	"crypto/subtle"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/audit"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/monitor"
+	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file is a node's list of sessions, what each shows of itself, and the functions that stop one.
+
+// processID puts a node's id above a count, so that any node can tell where a session is. Clients keep it in an int32.
+func processID(node base.NodeID, count uint32) uint32 {
+	return (uint32(node)<<20 | count%(1<<20)) & (1<<31 - 1)
+}
+
+// sessionList is a node's open sessions.
+type sessionList struct {
+	mu     sync.Mutex
+	byID   map[uint32]*Session
+	byRole map[catalog.ID]int // how many each has
+}
+
+func (r *sessionList) add(s *Session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byID == nil {
+		r.byID = map[uint32]*Session{}
+		r.byRole = map[catalog.ID]int{}
+	}
+	r.byID[s.id] = s
+	r.byRole[s.loginRole]++
+}
+
+func (r *sessionList) remove(s *Session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byID[s.id] == s {
+		delete(r.byID, s.id)
+		r.byRole[s.loginRole]--
+	}
+}
+
+func (r *sessionList) counts() map[catalog.ID]int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.byRole)
+}
+
+func (r *sessionList) find(id uint32) *Session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.byID[id]
+}
+
+func (r *sessionList) all() []*Session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Values(r.byID))
+}
+
+// activity is what other sessions may know of one. Session.mu guards it.
+type activity struct {
+	statement, before      *statement // the running one or the last, and the one before
+	status                 byte
+	application, client    string
+	opened, began, queried time.Time // the session, the transaction (if any), and the statement's batch
+	terminate              func()
+	loan                   loan
+	claim                  heldClaim
+	progress               *monitor.Progress // never changed, only replaced
+	catalog                base.Timestamp    // the version that its open transaction uses, unless that is changing it
+	wantsTurn              bool              // it is waiting for the turn to change the catalog
+	cancelKey              *CancelKey
+}
+
+// publish shows other sessions the transaction's state, and a statement unless that is nil.
+func (s *Session) publish(st *statement) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := &s.activity
+	a.status = s.Status()
+	a.began = (time.Time{})
+	a.catalog = 0
+	if s.txn.open {
+		a.began = s.env.TxnTime
+		if !s.pin.Locked() && !s.txn.failed {
+			a.catalog = s.pin.Snapshot().Version()
+		}
+	}
+	if st != nil {
+		a.before, a.statement, a.queried = a.statement, st.summary(), s.env.StatementTime
+	} else {
+		a.statement, a.before = a.statement.summary(), a.before.summary() // they may have gained plans
+		a.application = s.settings.current.Application
+	}
+}
+
+// OnTerminate says how pg_terminate_backend, from another goroutine, ends the session's connection.
+func (s *Session) OnTerminate(terminate func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.terminate = terminate
+}
+
+func init() {
+	builtin.Register(signalFunction("pg_cancel_backend", false), signalFunction("pg_terminate_backend", true))
+}
+
+// Peers is the other live nodes.
+type Peers interface {
+	// Survey returns their Engine.Report, and which of them did not answer.
+	Survey(context.Context, monitor.Topic) (_ []monitor.Report, silent []base.NodeID)
+	// Signal calls Engine.Signal where the session is.
+	Signal(context.Context, Signal) (Signalled, error)
+	// Muster returns what Engine.Muster does on those that answer.
+	Muster(context.Context, ordering.Muster) []string
+	// Tell calls Engine.Hear on each of them, and on this node, and waits for those that answer.
+	Tell(context.Context, CatalogNews)
+	// Send calls Engine.RunErrand on one of them. It fails once that node is no longer live.
+	Send(context.Context, base.NodeID, Errand) (rows int64, _ error)
+}
+
+var idleStates = map[byte]string{'I': "idle", 'T': "idle in transaction", 'E': "idle in transaction (aborted)"}
+
+const activeState = "active"
+
+func stateOf(a activity, running bool) string {
+	if running {
+		return activeState
+	}
+	return idleStates[a.status]
+}
+
+// summary returns the statement, or if that is large a stand-in which shows the same, for an idle session to keep.
+func (st *statement) summary() *statement {
+	if st.bytes() <= commonBytes {
+		return st
+	}
+	return &statement{source: strings.Clone(st.shown()), class: st.class}
+}
+
+const secretText = "<a statement that may hold a password>"
+
+// shown returns what others may see of a statement, which may be nil.
+func (st *statement) shown() string {
+	if st == nil {
+		return ""
+	} else if st.secret {
+		return secretText
+	}
+	return types.FirstChars(st.source, 1024)
+}
+
+func (s *Session) look() (_ activity, running bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.activity, s.running
+}
+
+// Sessions returns this node's sessions.
+func (e *Engine) Sessions() (all []monitor.Activity) {
+	for _, s := range e.sessionList.all() {
+		a, running := s.look()
+		all = append(all, monitor.Activity{
+			Node: e.config.Node, PID: s.id, Database: s.database, Role: s.loginRole, User: s.user,
+			Application: a.application, State: stateOf(a, running), Query: a.statement.shown(),
+			Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client, Progress: a.progress,
+		})
+	}
+	return all
+}
+
+// Running yields the statements that this node is running, and for how long it has. A COMMIT comes with the
+// statement before it, to tell it from others.
+func (e *Engine) Running() iter.Seq2[string, time.Duration] {
+	return func(yield func(string, time.Duration) bool) {
+		now := e.config.WallClock()
+		for _, s := range e.sessionList.all() {
+			a, running := s.look()
+			if !running || a.statement == nil || a.statement.command != nil { // a change feed runs for ever
+				continue
+			}
+			text := a.statement.shown()
+			if a.statement.class == classCommit && a.before != nil && a.before.source != a.statement.source {
+				text = "COMMIT, after " + a.before.shown()
+			}
+			if !yield(text, max(now.Sub(a.queried), 0)) {
+				return
+			}
+		}
+	}
+}
+
+// Signal asks that a session's statement be cancelled, or its connection ended.
+type Signal struct {
+	PID       uint32
+	Terminate bool
+	Role      catalog.ID // who asks
+	Superuser bool
+	Key       *CancelKey // of a cancel request, which has no role
+	// Token, if not nil, stops nothing. It asks whether the session holds that token: see ordering.Node.Reclaim.
+	Token []byte `json:",omitempty"`
+}
+
+// mayStop reports whether the asker may stop a session of some role, which has that key or none.
+func (s Signal) mayStop(role catalog.ID, key *CancelKey) bool {
+	if s.Key != nil {
+		return key != nil && subtle.ConstantTimeCompare(s.Key[:], key[:]) == 1
+	}
+	return s.Superuser || s.Role == role
+}
+
+// MayBeOn reports whether the session can be a node's.
+func (s Signal) MayBeOn(node base.NodeID) bool { return processID(node, s.PID) == s.PID }
+
+// Signalled is the outcome of a Signal.
+type Signalled int
+
+// The outcomes.
+const (
+	NoSuchSession Signalled = iota
+	NotPermitted
+	Delivered
+)
+
+// Signal stops a session of this node.
+func (e *Engine) Signal(signal Signal) Signalled {
+	if signal.Token != nil && e.ordering.Reclaim(signal.Token) {
+		return Delivered
+	} else if signal.Token != nil {
+		return NoSuchSession
+	}
+	target := e.sessionList.find(signal.PID)
+	if target == nil {
+		return NoSuchSession
+	}
+	a, _ := target.look()
+	if !signal.mayStop(target.loginRole, a.cancelKey) {
+		return NotPermitted
+	}
+	if !signal.Terminate {
+		target.Cancel()
+	} else if a.terminate != nil {
+		a.terminate()
+	}
+	return Delivered
+}
+
+// signalAnywhere is Signal for a session of any node.
+func (e *Engine) signalAnywhere(ctx context.Context, signal Signal) (Signalled, error) {
+	outcome := e.Signal(signal)
+	if peers := e.config.Peers; outcome == NoSuchSession && peers != nil {
+		return peers.Signal(ctx, signal)
+	}
+	return outcome, nil
+}
+
+func signalFunction(name string, terminate bool) builtin.Func {
+	return function(name, builtin.Volatile, types.Bool, of(types.Int4), func(s *Session, args []types.Value) (_ types.Value, err error) {
+		if err := s.cannotRepeat(); err != nil {
+			return types.Null, err
+		}
+		// By the node's newest catalog, not the transaction's; and with no trip, as this may be needed when ranges are stuck.
+		if s.roleID() != catalog.OwnerRole && s.role() != nil {
+			if err := s.pin.ConfirmNow(s.env.Context); err != nil {
+				return types.Null, err
+			}
+		}
+		role := catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.roleID())
+		signal := Signal{PID: uint32(args[0].Int()), Terminate: terminate, Role: s.roleID(), Superuser: role != nil && role.Superuser}
+		outcome, err := s.engine.signalAnywhere(s.env.Context, signal)
+		if outcome == Delivered {
+			s.auditAside(audit.Operator, name, strconv.Itoa(int(signal.PID)))
+		} else if outcome == NotPermitted {
+			err = access.CheckSuperuser(nil, "stop another role's session")
+		} else if outcome == NoSuchSession && err == nil {
+			s.warn(sqlerr.Warning, "PID %d is not a session of any live node", args[0].Int())
+		}
+		return types.NewBool(outcome == Delivered), err
+	})
+}
+
+// showProgress takes how far the running statement has come, or nil at its end. Any goroutine may call it.
+func (s *Session) showProgress(p *monitor.Progress) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.progress = p
+}
+
+// showBuild begins to show the build of an index, and returns a function that counts rows for it.
+func (s *Session) showBuild(t *catalog.Table, index *catalog.Index) (count func(rows int)) {
+	var done atomic.Int64
+	count = func(rows int) {
+		s.showProgress(&monitor.Progress{
+			Command: monitor.CreateIndex, Table: t.ID, Index: index.ID, Rows: done.Add(int64(rows)),
+		})
+	}
+	count(0)
+	return count
+}

@@ -1,0 +1,35 @@
+package session
+
+import (
+	"context"
+	"crypto/rand"
+)
+
+// This file serves the protocol's cancel requests. One comes on a connection of its own, which a load balancer may
+// give to any node.
+
+// CancelKey proves that a cancel request comes from a session's own client.
+type CancelKey [4]byte
+
+// NewCancelKey makes the session reachable by cancel requests, and returns the key that they must have.
+func (s *Session) NewCancelKey() CancelKey {
+	key := new(CancelKey)
+	rand.Read(key[:])
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.cancelKey = key
+	return *key
+}
+
+// CancelHere cancels the statement of a session of this node, if the key is its own. It reports whether the node has
+// such a session.
+func (e *Engine) CancelHere(pid uint32, key CancelKey) bool {
+	return e.Signal(Signal{PID: pid, Key: &key}) != NoSuchSession
+}
+
+// CancelElsewhere is CancelHere on the node that has the session. The protocol tells the client of no outcome.
+func (e *Engine) CancelElsewhere(ctx context.Context, pid uint32, key CancelKey) {
+	if peers := e.config.Peers; peers != nil {
+		_, _ = peers.Signal(ctx, Signal{PID: pid, Key: &key})
+	}
+}

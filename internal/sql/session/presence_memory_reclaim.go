@@ -1,0 +1,133 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/sql/catalog"
+)
+
+// This file keeps one role, or one session, from having the node's memory for statements, or that for transactions, to
+// itself. There are no fixed shares, since most clusters have one role for their application, and its statement may use
+// all that is free. But when a statement finds none free, whoever holds far more than it asks for is stopped instead.
+
+const (
+	// unfairFactor is how many times as much the other must hold. Two that hold about as much never stop each other.
+	unfairFactor = 2
+	// A statement waits for reclaimRounds of reclaimRound each. A connection that is not reading takes a second to end.
+	reclaimRounds = 6
+	reclaimRound  = 500 * time.Millisecond
+	// gentleRounds only cancel a running statement. What its session keeps after that costs it its connection.
+	gentleRounds = 2
+)
+
+// contested is one of the two kinds of memory. Any goroutine may call its functions.
+type contested struct {
+	limit int64
+	used  func() int64
+	// held is what a session has to itself, and weight about how much would be freed if it ended.
+	held, weight func(*Session) int64
+	shared       func() map[catalog.ID]int64 // what each role's sessions hold together, besides
+}
+
+// reclaim is makeRoom for the memory for statements.
+func (s *Session) reclaim(bytes int64) bool {
+	e := s.engine
+	return s.makeRoom(bytes, contested{
+		limit: e.budget.Limit, used: e.budget.Used, shared: e.statements.pinnedByRole,
+		held:   func(s *Session) int64 { return s.account.Held() },
+		weight: func(s *Session) int64 { return s.account.Held() + s.holds.pinned.Load() },
+	})
+}
+
+// txnHolder is the session as a kv.Holder.
+type txnHolder struct{ s *Session }
+
+func (h txnHolder) Took(bytes int64) { h.s.holds.txns.Add(bytes) }
+
+func (h txnHolder) Reclaim(bytes, limit int64, used func() int64) bool {
+	held := func(s *Session) int64 { return s.holds.txns.Load() }
+	return h.s.makeRoom(bytes, contested{
+		limit: limit, used: used, held: held, weight: held,
+		shared: func() map[catalog.ID]int64 { return map[catalog.ID]int64{} },
+	})
+}
+
+func (h txnHolder) Party() base.Party {
+	if h.s.account.Reclaim == nil { // it has no client, so it is never idle
+		return base.Party{}
+	}
+	return base.Party{Role: h.s.loginRole, Superuser: h.s.superuser}
+}
+
+func (h txnHolder) GiveWay() {
+	s := h.s
+	if s.committing.Load() { // that ends it soon enough
+		return
+	}
+	s.engine.config.Log.Warn("stopping a session, as its locks keep others from a leaseholder's memory",
+		"pid", s.id, "user", s.user)
+	s.evict(true)
+}
+
+// makeRoom stops other sessions until so many bytes are free, and reports whether they now are.
+func (s *Session) makeRoom(bytes int64, pool contested) bool {
+	if s.account.Reclaim == nil { // it has no client, or runs in a group that must not wait for it
+		return false
+	}
+	fits := func() bool { return pool.used()+bytes <= pool.limit }
+	for round := 0; round < reclaimRounds && !fits(); round++ {
+		hogs := s.hogs(bytes, pool)
+		if hogs == nil {
+			break
+		}
+		for _, hog := range hogs {
+			s.engine.config.Log.Warn("stopping a session, as it keeps others from the node's memory",
+				"pid", hog.id, "user", hog.user, "held_mib", pool.weight(hog)>>20)
+			hog.evict(round >= gentleRounds)
+		}
+		for end := time.Now().Add(reclaimRound); !fits() && time.Now().Before(end); time.Sleep(time.Millisecond) {
+			if s.running && s.ctx.Err() != nil {
+				return false
+			}
+		}
+	}
+	return fits()
+}
+
+// hogs returns the sessions that must give way for this one to have so many bytes more, or nil if they would not do.
+func (s *Session) hogs(bytes int64, pool contested) (chosen []*Session) {
+	type holder struct {
+		*Session
+		weight int64
+	}
+	byRole := pool.shared()
+	var holders []holder
+	for _, other := range s.engine.sessionList.all() {
+		byRole[other.loginRole] += pool.held(other)
+		// A commit goes on without its session. And no ordinary role may stop a superuser.
+		if other != s && pool.weight(other) > 0 && !other.committing.Load() && (s.superuser || !other.superuser) {
+			holders = append(holders, holder{other, pool.weight(other)})
+		}
+	}
+	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(b.weight, a.weight) })
+	lacking := pool.used() + bytes - pool.limit
+	for _, h := range holders {
+		unfair := byRole[h.loginRole] > unfairFactor*(byRole[s.loginRole]+bytes)
+		if h.loginRole == s.loginRole { // it need only be true of one session, since the role is competing with itself
+			unfair = h.weight > max(pool.limit/2, unfairFactor*(pool.weight(s)+bytes))
+		}
+		if !unfair {
+			continue
+		}
+		chosen = append(chosen, h.Session)
+		byRole[h.loginRole] -= h.weight
+		lacking -= h.weight
+		if lacking <= 0 {
+			return chosen
+		}
+	}
+	return nil
+}

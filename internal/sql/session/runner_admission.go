@@ -1,0 +1,42 @@
+package session
+
+import (
+	"context"
+	"hash/maphash"
+)
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// awaitAdmission waits for room at this node before a one-shot transaction runs. A refusal then costs neither the work of
+// its statements nor the client's ROLLBACK, which matters because an overloaded node refuses more than it admits.
+func (r *runner) awaitAdmission() error {
+	ctx := r.s.ctx
+	if !r.attempt.deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, r.attempt.deadline)
+		defer cancel()
+	}
+	return r.ticket.Enter(ctx)
+}
+
+// fingerprint returns a number by which admission knows the running transaction when its client sends it again. A
+// one-shot transaction may come back on any connection, so it is known by its text and its parameters. An interactive
+// one has not been seen whole, and is known by its session.
+func (r *runner) fingerprint() uint64 {
+	s := r.s
+	if !r.attempt.oneShot {
+		return uint64(s.id)
+	}
+	var hash maphash.Hash
+	hash.SetSeed(fingerprintSeed)
+	for i := range s.steps {
+		request := s.steps[i].request
+		if request.Kind == Query && s.steps[i].kind == stepReady {
+			hash.WriteString(request.SQL)
+		}
+		for _, param := range request.Params {
+			hash.Write(param)
+		}
+	}
+	return hash.Sum64()
+}

@@ -1,0 +1,283 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime/debug"
+	"time"
+
+	"regionfast/internal/base/assert"
+	"regionfast/internal/base/codec"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file runs a shipped transaction at the executor of hot rows, in a session of its own. So its role, settings,
+// catalog, deferred checks and memory are its own, and package kv alone knows that it shares a commit with others.
+
+// membership is the part of a session that is for a shipped transaction.
+type membership struct {
+	kv.Member
+	// patience is how long a run may take. Rows of different ages may have sent it into an endless loop, so it then
+	// starts again, with more time. It is not sent back, since it would then hold the hot row's lock while it loops.
+	patience time.Duration
+	// took is how long the latest run worked, if it came to its commit or to an error for the client.
+	took     time.Duration
+	slowRuns int // that took longer than maxSpeculationTime, and then lost
+
+	// The timeouts under which its runs have asked for rows. A member waits between its runs, when what the transaction
+	// itself has set is undone.
+	lockTimeout, statementTimeout time.Duration
+}
+
+func (m *membership) noteTimeouts(current *settings.Values) {
+	m.lockTimeout = cmp.Or(current.LockTimeout, m.lockTimeout)
+	m.statementTimeout = cmp.Or(current.StatementTimeout, m.statementTimeout)
+}
+
+const (
+	// maxMemberRuns bounds the runs of a member. Two is usual, and each refusal of its group adds one or two.
+	maxMemberRuns = 128
+	// A member with maxSlowRuns could never keep up with the row, and is sent back. One may be the node's own stall.
+	maxSlowRuns = 2
+	// A member that finds its executor out of service sooner than maxRefusalTime is sent back, as its gateway may well be
+	// able to run it. One that has waited out an outage is not, or its client would wait twice.
+	maxRefusalTime = 3 * time.Second
+)
+
+// runShipped is the function for kv.Groups.Serve.
+func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Member) []byte {
+	// As for a connection, a panic ends only the session. The gateway gets an empty reply, and says 40003.
+	defer func() {
+		if p := recover(); p != nil {
+			if _, broken := p.(assert.Failure); broken {
+				panic(p)
+			}
+			e.config.Log.Error("panic in a shipped transaction", "panic", p, "stack", string(debug.Stack()))
+		}
+	}()
+	var packed shipment
+	var got receipt
+	if codec.Decode(request, &packed) == nil {
+		client := &answerLog{}
+		s := e.newSession(client)
+		s.member = &membership{Member: member, patience: maxSpeculationTime}
+		s.setRunning(ctx, true)
+		defer s.closeUnlisted()
+		defer s.drawing.End()
+		if steps, ok := s.resumeFrom(&packed); ok {
+			s.tracker.on = e.catalog.Current().Switched(catalog.StatementsSwitch)
+			began := s.tracker.begin()
+			got = s.runner.runAsMember(steps)
+			s.tracker.end(began, &steps[0], nil)
+			s.reportTracked()
+		}
+		got.answers = client.answers
+		got.contended = member.Contended()
+		got.spent = s.runner.queueing.Spent
+	}
+	return codec.Append(nil, &got)
+}
+
+// resumeFrom makes the session like the gateway's, and returns the transaction's steps.
+func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
+	s.id = packed.session
+	s.runner.queueing.Spent = packed.spent
+	s.user = packed.user
+	s.origin = packed.origin
+	s.loginRole = packed.role
+	s.database = packed.database
+	s.env.StatementTime = packed.beganAt()
+	s.settings = settingsOf(s.initial)
+	s.importState(packed.state)
+	s.env.Zone = s.settings.current.Zone
+	s.env.Styles = s.settings.current.Styles
+	for _, shipped := range packed.statements {
+		statements, err := s.parse(shipped.source)
+		if err != nil || len(statements) != 1 || !statements[0].isPortable() {
+			return nil, false
+		}
+		p, ok := s.prepareAside(statements[0], shipped.declared)
+		if !ok || p.signature() != shipped.signature || s.name(shipped.name, p) != nil {
+			return nil, false
+		}
+	}
+	steps := s.divide(packed.requests)
+	found := s.runner.survey(steps)
+	s.runner.beginAsMember(found, packed.mayReturn)
+	return steps[:found.steps], found.oneShot && found.repeatable && found.steps == packed.steps
+}
+
+func (r *runner) beginAsMember(found shape, mayReturn bool) {
+	r.attempt.shape = found
+	r.attempt.policy.MayReturn = mayReturn
+}
+
+// runAsMember runs a transaction until it has committed, has an error that a serial order gives, or cannot go on here.
+func (r *runner) runAsMember(steps []step) (got receipt) {
+	s := r.s
+	a := &r.attempt
+	a.mayAssume = true
+	a.policy.Mode = run.Member
+	settings := s.settings
+	initial := s.initial
+	unnamed := s.unnamed
+	drawn := s.drawn.Visible()
+	startOver := func() {
+		r.takeBackAnswers()
+		s.settings = settings
+		s.initial = initial
+		s.unnamed = unnamed
+		// The next run draws new values, so that the ids of entries rise with a row's running balance.
+		s.drawn = drawn.Visible()
+	}
+
+	var err error
+	began := time.Now()
+	for runs := 1; ; runs++ {
+		got, err = r.runMemberOnce(steps)
+		if got.fate == ended {
+			break
+		}
+		startOver()
+		if !r.shouldRunAgain(err) {
+			break
+		} else if runs == maxMemberRuns {
+			err = kv.ErrConflict
+			break
+		}
+		if err = r.awaitNextRun(); err != nil {
+			break
+		}
+	}
+	r.ticket.End(err)
+	switch {
+	case got.fate == ended:
+	case errors.Is(err, context.Canceled) && !errors.Is(err, kv.ErrAmbiguous):
+		return receipt{fate: withdrawn}
+	case errors.Is(err, kv.ErrCommutes):
+		return receipt{fate: returned}
+	case errors.Is(err, catalog.ErrClosed), errors.Is(err, catalog.ErrUnfinished):
+		return receipt{fate: sentBack} // its gateway waits for the migration, without taking up room here
+	case errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrAmbiguous) && time.Since(began) < maxRefusalTime:
+		return receipt{fate: sentBack}
+	case run.Settled(err) && !run.MayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):
+		got = receipt{fate: ended} // the error stands for the whole transaction, in place of its first answer
+	default:
+		return receipt{fate: sentBack}
+	}
+	if err != nil {
+		s.open() // for the catalog by which the error is censored
+		got.err = s.censored(sqlerr.From(err))
+		s.rollback()
+	}
+	got.state = s.exportState()
+	return got
+}
+
+// runMemberOnce makes one run. Its fate is ended if the answers so far, and the error, are for the client.
+func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
+	s := r.s
+	r.attempt.speculation = speculation{offer: kv.Speculation{Member: s.member.Member}}
+	s.out.lastComplete = -1
+	defer r.stopSpeculating()
+	began := time.Now()
+	worked := func() time.Duration { return time.Since(began) - r.attempt.speculation.excused }
+	s.member.took = 0
+	for ; got.steps < len(steps); got.steps++ {
+		if commits := got.steps == len(steps)-1; commits {
+			s.member.took = worked()
+		}
+		if err = s.runStep(&steps[got.steps]); err != nil {
+			break
+		}
+	}
+	if err != nil {
+		if !isVerdict(err) {
+			return receipt{}, err
+		} else if overdue := r.stopClock(); overdue != nil {
+			return receipt{}, overdue
+		} else if len(s.txn.savepoints) > 0 { // its client may return to one, and go on
+			return receipt{}, &kv.LostSpeculation{}
+		}
+		s.member.took = worked()
+		got.inBlock = s.txn.explicit
+		s.txn.outbox.Truncate(0) // Confirm drops the run's writes, and its notifications go with them
+		// The error rests on the writes of earlier members, and on rows that nobody has validated yet.
+		if unconfirmed := s.member.Confirm(s.ctx); unconfirmed != nil {
+			return receipt{}, unconfirmed
+		}
+		s.rollback()
+	}
+	got.fate = ended
+	return got, err
+}
+
+// isVerdict reports whether an error is SQL's answer to the rows that a transaction has read, such as a failed check.
+func isVerdict(err error) bool {
+	_, fromSQL := errors.AsType[*sqlerr.Error](err)
+	passing := run.Settled(err) || errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrWrongAssumption)
+	return errors.Is(err, kv.ErrKeyUsed) || fromSQL && !passing
+}
+
+func (r *runner) shouldRunAgain(err error) bool {
+	m := r.s.member
+	switch {
+	case errors.Is(err, types.ErrOverdue):
+		m.patience = min(4*m.patience, 24*time.Hour)
+		return true
+	case errors.Is(err, kv.ErrRunAgain):
+		if m.took > maxSpeculationTime {
+			m.slowRuns++
+		}
+		return m.slowRuns < maxSlowRuns
+	}
+	return errors.Is(err, catalog.ErrReplan) || errors.Is(err, catalog.ErrOutdated) ||
+		errors.Is(err, ordering.ErrGateClosed)
+}
+
+// rehearseSleep is pg_sleep for a member, which can really sleep only at its gateway, and with its locks. Here it only
+// shows whether it comes to an end. So a short sleep is skipped, but one that the client is likelier to cancel is not.
+func (s *Session) rehearseSleep(length time.Duration) error {
+	const longSleep, step = time.Minute, 10 * time.Millisecond
+	s.member.Rehearse()
+	if length < min(longSleep, cmp.Or(s.settings.current.StatementTimeout, longSleep)) {
+		length = min(length, time.Millisecond) // so that an endless loop of sleeps does not take a core
+	}
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		time.Sleep(min(step, time.Until(end)))
+		if err := s.env.Interrupted(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errMemberLockTimeout = ordering.ErrLockTimeout()
+
+// awaitNextRun waits for the member's turn, or for a row that a transaction outside the groups has locked.
+func (r *runner) awaitNextRun() error {
+	ctx := r.s.ctx
+	m := r.s.member
+	if m.statementTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, m.statementTimeout)
+		defer cancel()
+	}
+	if m.lockTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, m.lockTimeout, errMemberLockTimeout)
+		defer cancel()
+	}
+	err := m.Next(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return context.Cause(ctx)
+	}
+	return err
+}

@@ -1,0 +1,215 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"regionfast/internal/base/sleep"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/routine"
+	"regionfast/internal/sql/types"
+)
+
+// A transaction is whole when all its statements, and its end, are in hand before any has run. Until its
+// answers have been sent, the session can then take them back and run it again. That allows two things:
+// retrying a conflict without troubling the client, and running it optimistically (see kv.Options.Optimistic).
+
+// maxAttempts bounds the loops that run a statement or a schema change again.
+const maxAttempts = run.MaxTries
+
+// errTooMuchToHold ends an optimistic attempt whose answers should be streamed.
+var errTooMuchToHold = errors.New("the answers are too large to hold back")
+
+// runSome runs steps from the first on, and returns how many it has dealt with. They hold no stepReady.
+func (r *runner) runSome(steps []step) (int, error) {
+	s := r.s
+	r.asked = s.engine.lease.Moment() // now, so that a wait for admission counts towards that for witnesses
+	s.beginTransactionTime(&steps[0]) // also for one that is shipped before any step has run here
+	found := r.survey(steps)
+	if !found.oneShot {
+		runAll := s.runSteps
+		if found.onlyOnce && found.mayWrite && len(s.heldCursors) == 0 { // the rows of a held cursor would be lost
+			runAll = r.runOnlyOnce
+		}
+		err := runAll(steps[:found.steps])
+		if err != nil && s.txn.savepoints == nil || !s.txn.open {
+			r.ticket.End(err)
+		}
+		if err != nil || !s.txn.open {
+			r.queueing.Reset()
+		}
+		return found.steps, err
+	}
+	err := r.runOneShot(steps[:found.steps], found)
+	r.ticket.End(err)
+	r.queueing.Reset()
+	return found.steps, err
+}
+
+func (r *runner) runOneShot(steps []step, found shape) error {
+	s := r.s
+	a := &r.attempt
+	r.beginAttempt(found)
+	a.policy.Mode = found.firstMode(r.s.engine)
+	a.portable = s.isPortable()
+	r.queueing.OneShot = true
+	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
+		a.deadline = time.Now().Add(timeout)
+	}
+	txn := s.txn
+	settings := s.settings
+	lasting := s.lastingState()
+	unnamed := s.unnamed
+	var catalogReads catalog.StatementStart
+	if s.txn.open {
+		catalogReads = s.pin.StatementStart()
+	}
+	defer func() {
+		r.stopSpeculating()
+		r.endAttempt()
+		s.drawn.ForgetKept()
+	}()
+	if found.mayAssume {
+		if err := r.awaitAdmission(); err != nil {
+			return err
+		}
+	}
+	for {
+		if r.shouldShip() {
+			if done, err := r.ship(steps); done {
+				return err
+			}
+		}
+		if a.policy.Misguessed {
+			a.lockingSince = time.Now()
+		}
+		began := time.Now()
+		spent := r.queueing.Spent
+		err := s.runSteps(steps)
+		if err == nil {
+			r.recycle()
+			a.noteUnshipped()
+			if a.speculation.running() {
+				a.lastQuery.slowness.noteTimely()
+			}
+		}
+		if err == nil || s.lost != nil || a.final && (a.answersStand || !a.mayWrite || !standsForAll(err)) {
+			return err
+		}
+		genuine, err := r.validateSpeculativeError(err)
+		if genuine {
+			return err
+		}
+		planned := s.pin.Snapshot()
+		failure := run.Failure{
+			Err: err, Cause: causeOf(err), Provisional: r.provisional(), Speculated: a.speculation.running(),
+			Keyed: a.keyed, Took: time.Since(began), SpentBefore: spent, Queueing: r.queueing,
+		}
+		next := a.policy.Next(failure)
+		r.queueing.Spent = next.Spent
+		if !next.Again && !failure.Provisional && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
+			return err
+		}
+
+		// Answers that rest on assumptions, or are not validated, are never sent, even before an error that ends the
+		// matter. That error then stands for the whole transaction, in place of its first answer.
+		r.takeBackAnswers()
+		s.txn = txn
+		s.settings = settings
+		s.restoreLasting(&lasting)
+		s.unnamed = unnamed
+		if !s.pin.StartOver(catalogReads) && next.Again {
+			return catalog.ErrOutdated
+		}
+		if !next.Again {
+			return err
+		}
+		s.drawn.Rewind()
+		s.endDrawing()
+		a.retry = r.lastEnded
+		r.chooseTablesToLock(err, planned)
+		if err := r.prepareRerun(failure.Cause, next, &found, planned); err != nil {
+			return err
+		}
+	}
+}
+
+// causeOf tells the policy what package kv's errors cannot.
+func causeOf(err error) run.Cause {
+	switch {
+	case errors.Is(err, catalog.ErrClosed):
+		return run.Migration
+	case errors.Is(err, ordering.ErrAwaitGates):
+		return run.Gates
+	case errors.Is(err, errWritesAfterAll):
+		return run.WritesAfterAll
+	case errors.Is(err, errNeedsRows):
+		return run.NeedsRows
+	case errors.Is(err, types.ErrOverdue):
+		return run.Overdue
+	case errors.Is(err, routine.ErrNoGuessing):
+		return run.CannotGuess
+	}
+	return run.Plain
+}
+
+// prepareRerun does what the policy asks for between two runs. The last was planned with the given catalog.
+func (r *runner) prepareRerun(cause run.Cause, next run.Decision, found *shape, planned *catalog.Snapshot) error {
+	a := &r.attempt
+	switch cause {
+	case run.Migration:
+		return r.awaitReopening(planned)
+	case run.Gates:
+		if err := r.awaitGates(); err != nil {
+			return err
+		}
+		a.policy.Restart(found.firstMode(r.s.engine))
+	case run.WritesAfterAll:
+		a.mayAssume = true
+	case run.Overdue:
+		r.noteOverdue()
+	}
+	a.speculation = speculation{offer: kv.Speculation{Corrections: next.Corrections}}
+	if next.MaxPause > 0 {
+		return sleep.For(r.s.ctx, rand.N(next.MaxPause))
+	}
+	return nil
+}
+
+// runOnlyOnce runs a whole transaction that writes, and that has a cursor's statement or a COPY. It is never run again,
+// but an error that stands for all of it still comes in place of its answers.
+func (r *runner) runOnlyOnce(steps []step) error {
+	s := r.s
+	a := &r.attempt
+	r.beginAttempt(shape{onlyOnce: true})
+	defer r.endAttempt()
+	txn := s.txn
+	settings := s.settings
+	unnamed := s.unnamed
+	err := s.runSteps(steps)
+	if err != nil && s.lost == nil && !a.answersStand && standsForAll(err) {
+		r.takeBackAnswers()
+		s.txn = txn
+		s.settings = settings
+		s.unnamed = unnamed
+	}
+	return err
+}
+
+// awaitReopening is awaitMigration between attempts, where no statement's context is at hand.
+func (r *runner) awaitReopening(closed *catalog.Snapshot) error {
+	s := r.s
+	ctx := s.ctx
+	if !s.deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, s.deadline)
+		defer cancel()
+	}
+	return s.awaitMigration(ctx, closed, cmp.Or(r.attempt.lockTimeout, s.settings.current.LockTimeout))
+}

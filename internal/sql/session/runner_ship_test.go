@@ -1,0 +1,181 @@
+package session
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/check/faketime"
+	"regionfast/internal/kv"
+)
+
+// absentExecutor is a kv.Groups that counts shipments, and runs none.
+type absentExecutor struct{ shipments int }
+
+func (*absentExecutor) Serve(func(context.Context, []byte, kv.Member) []byte) {}
+func (*absentExecutor) Hot(base.Key) bool                                     { return false }
+
+func (e *absentExecutor) Ship(context.Context, []byte) ([]byte, error) {
+	e.shipments++
+	return nil, kv.ErrNoExecutor
+}
+
+// setForTest gives a statement a share that outlasts the test.
+func (c *contentionShare) setForTest(millionths int64) {
+	c.contendedAt.Store(new(time.Now().Add(time.Hour)))
+	c.millionths.Store(millionths)
+}
+
+func TestAStatementForgetsItsContention(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		var share contentionShare
+		for range 200 {
+			share.note(true)
+		}
+		share.note(false)
+		if !share.shipsAll() {
+			t.Error("a statement whose runs are nearly all contended does not ship them all")
+		}
+		time.Sleep(contentionLasts)
+		for _, contended := range []bool{false, true} {
+			share.note(contended)
+			if share.shipsAll() {
+				t.Errorf("after a quiet time, a run with contended = %v has brought the old share back", contended)
+			}
+		}
+	})
+}
+
+func TestATransactionThatGuessesWrongIsShippedIfItsStatementIsContended(t *testing.T) {
+	c, _ := open(t, readingLedger...)
+	c.must(`CREATE FUNCTION open_and_pay() RETURNS void LANGUAGE plpgsql AS $$
+	BEGIN
+		BEGIN
+			INSERT INTO accounts VALUES (2, 'n2', 0);
+		EXCEPTION WHEN unique_violation THEN NULL;
+		END;
+		UPDATE accounts SET balance = balance * 1 WHERE id = 2;
+	END $$`)
+	executor := new(absentExecutor)
+	c.engine.config.Groups = executor
+	const call = "SELECT open_and_pay()"
+	expectShipments := func(sql string, want int) {
+		t.Helper()
+		executor.shipments = 0
+		c.must(sql)
+		if executor.shipments != want {
+			t.Errorf("%s was shipped %d times, want %d", sql, executor.shipments, want)
+		}
+	}
+	expectShipments(call, 0)
+
+	statements, err := c.parse(call)
+	if err != nil {
+		t.Fatal(err)
+	}
+	statements[0].contention.setForTest(1e4)
+	expectShipments(call, 1)
+}
+
+// The executor would prepare the statement again, in the session's present zone.
+func TestAStatementThatWasPreparedInAnotherZoneIsNotShipped(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE due (at timestamptz)")
+	c.send(Request{Kind: Parse, Statement: "s", SQL: "INSERT INTO due VALUES ('2024-01-02')"}, Request{Kind: Sync})
+	for zone, want := range map[string]bool{"UTC": true, "Asia/Tokyo": false} {
+		c.must("SET timezone = '" + zone + "'")
+		requests := []Request{{Kind: Bind, Statement: "s"}, {Kind: Execute}, {Kind: Sync}}
+		if _, _, packed := c.pack(c.divide(requests)); packed != want {
+			t.Errorf("in %s it may be shipped: %v", zone, packed)
+		}
+		c.steps = nil
+		c.send(requests...)
+	}
+	c.expect("SELECT count(*) FROM due WHERE at = '2024-01-02 00:00Z'", "2; SELECT 1")
+}
+
+// lonelyExecutor is a kv.Groups that runs each shipment at once, and is also its kv.Member.
+type lonelyExecutor struct {
+	absentExecutor
+	engine      *Engine
+	unconfirmed error // what Confirm returns
+}
+
+func (e *lonelyExecutor) Ship(ctx context.Context, request []byte) ([]byte, error) {
+	e.shipments++
+	return e.engine.runShipped(ctx, request, e), nil
+}
+
+func (e *lonelyExecutor) Confirm(context.Context) error { return e.unconfirmed }
+func (*lonelyExecutor) Next(context.Context) error      { return nil }
+func (*lonelyExecutor) Stall() func()                   { return func() {} }
+func (*lonelyExecutor) Rehearse()                       {}
+func (*lonelyExecutor) Contended() bool                 { return true }
+
+// shipAll has the session's node ship every transaction of a query string that has no literals.
+func (c conn) shipAll(sql string) *lonelyExecutor {
+	executor := &lonelyExecutor{engine: c.engine}
+	c.engine.config.Groups = executor
+	statements, err := c.parse(sql)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for _, st := range statements {
+		st.contention.setForTest(1e6)
+		st.contention.shipAll.Store(true)
+	}
+	c.t.Cleanup(func() {
+		if executor.shipments == 0 {
+			c.t.Error("nothing was shipped")
+		}
+	})
+	return executor
+}
+
+const payAll = "SELECT pay_all()"
+
+const createPayAll = "CREATE FUNCTION pay_all() RETURNS int LANGUAGE sql AS 'SELECT pay(1, 2, 100)'"
+
+func TestAMembersErrorIsSentOnlyOnceItIsConfirmed(t *testing.T) {
+	c, db := open(t, append(readingLedger, createPayAll, "UPDATE accounts SET balance = 0 WHERE id = 1")...)
+	db.FreezeReplica(base.Everything)
+	c.must("BEGIN", "SELECT FROM audit", "UPDATE accounts SET balance = 100 WHERE id = 1", "COMMIT")
+	c.shipAll(payAll).unconfirmed = &kv.LostSpeculation{}
+	c.expect(payAll, "200; SELECT 1")
+}
+
+func TestAMemberThatFailsInsideASavepointRunsAtItsGateway(t *testing.T) {
+	c, _ := open(t, append(readingLedger, createPayAll)...)
+	const sql = "BEGIN; SELECT pay_all(); SAVEPOINT s; SELECT pay_all(); COMMIT"
+	c.shipAll(sql)
+	c.expect(sql, "BEGIN; 200; SELECT 1; SAVEPOINT; ERROR 23514")
+	c.expect("ROLLBACK TO s; COMMIT; SELECT balance FROM accounts WHERE id = 2", "ROLLBACK; COMMIT; 200; SELECT 1")
+}
+
+func TestAMemberHasItsSessionsRoleAndSettings(t *testing.T) {
+	admin, _ := open(t, append(readingLedger, createPayAll, "CREATE USER stranger",
+		`CREATE FUNCTION tenant() RETURNS text LANGUAGE sql AS $$ SELECT current_setting('app.tenant', true) $$`)...)
+	admin.shipAll("SELECT tenant()")
+	admin.must("SET app.tenant = 'acme'")
+	admin.expect("SELECT tenant()", "acme; SELECT 1")
+
+	c := conn{t: t, out: new(recorder)}
+	var err error
+	c.Session, err = admin.engine.NewSession(t.Context(), map[string]string{"user": "stranger", "database": "regionfast"},
+		c.out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	c.shipAll(payAll)
+	c.expect(payAll, "ERROR 42501")
+}
+
+func TestASessionWithTemporaryTablesIsNotShipped(t *testing.T) {
+	c, _ := open(t, append(readingLedger, createPayAll)...)
+	c.shipAll(payAll)
+	c.expect(payAll, "200; SELECT 1")
+	c.must("CREATE TEMP TABLE accounts (id int PRIMARY KEY, name text, balance int, next int)",
+		"INSERT INTO accounts VALUES (1, 'a', 100), (2, 'b', 7)", "SET search_path = pg_temp, public")
+	c.expect(payAll, "107; SELECT 1")
+}

@@ -1,0 +1,192 @@
+package session
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file is what a gateway and the executor of hot rows send each other. See runner_ship.go.
+
+// shipment is a one-shot transaction, with all of its session that it can observe.
+type shipment struct {
+	session        uint32 // pg_backend_pid()
+	user           string
+	origin         origin
+	role, database catalog.ID
+	began          int64 // now(), in nanoseconds
+	state          sessionState
+	statements     []shippedStatement // that its requests bind, and do not parse themselves
+	requests       []Request
+	steps          int           // how many of the requests' steps it is
+	spent          time.Duration // see kv.Queueing
+	mayReturn      bool          // see kv.Exactness
+}
+
+// shippedStatement is a prepared statement.
+type shippedStatement struct {
+	name, source string
+	declared     []types.OID
+	signature    string // what the client knows of its parameters and result
+}
+
+// sessionState is what a transaction may leave changed in its session.
+type sessionState struct {
+	settings, initial map[string]string // see settings.Values.Changes
+	currvals          map[catalog.ID]int64
+	lastSequence      catalog.ID
+	drawnUntil        base.Timestamp // see sequence.Drawing.Until
+}
+
+// receipt is the executor's reply.
+type receipt struct {
+	fate      fate
+	contended bool // see kv.Member
+	steps     int  // that have succeeded
+	inBlock   bool // the error came between BEGIN and COMMIT
+	answers   []answer
+	err       *sqlerr.Error // nil if it has committed
+	state     sessionState
+	spent     time.Duration // see kv.Queueing
+}
+
+type fate uint8
+
+const (
+	sentBack  fate = iota // it has not committed, and its gateway is to run it
+	withdrawn             // it has not committed, because its gateway cancelled it
+	ended                 // the answers and the error are the client's
+	returned              // it has not committed, and its gateway is to try an exact commit
+)
+
+func (p *prepared) signature() string {
+	var b strings.Builder
+	for _, param := range p.params {
+		fmt.Fprint(&b, param.Declared(), ",", param.Mod, ";")
+	}
+	for _, column := range p.columns {
+		fmt.Fprint(&b, len(column.Name), column.Name, column.Type.Declared(), ",", column.Type.Mod, ";")
+	}
+	return b.String()
+}
+
+func (s *Session) exportState() sessionState {
+	return sessionState{
+		s.settings.session.Changes(), s.initial.Changes(), s.drawn.Current, s.drawn.Latest, s.drawing.Until(),
+	}
+}
+
+// importState is for a session with no open transaction.
+func (s *Session) importState(state sessionState) {
+	s.initial.Adopt(state.initial)
+	s.settings.session.Adopt(state.settings)
+	s.settings.current = s.settings.session
+	s.drawn.Current = state.currvals
+	s.drawn.Latest = state.lastSequence
+	s.drawing.ContinueFrom(state.drawnUntil)
+}
+
+// Code implements codec.Message.
+func (m *shipment) Code(c *codec.Coder) {
+	codec.Uint(c, &m.session)
+	codec.String(c, &m.user)
+	codec.String(c, &m.origin.client)
+	codec.String(c, &m.origin.server)
+	codec.Uint(c, &m.origin.nodeStarted)
+	codec.Uint(c, &m.role)
+	codec.Uint(c, &m.database)
+	codec.Uint(c, &m.began)
+	m.state.code(c)
+	codec.Slice(c, &m.statements, func(st *shippedStatement, c *codec.Coder) {
+		codec.String(c, &st.name)
+		codec.String(c, &st.source)
+		codec.Uints(c, &st.declared)
+		codec.String(c, &st.signature)
+	})
+	codec.Slice(c, &m.requests, (*Request).code)
+	codec.Uint(c, &m.steps)
+	codec.Uint(c, &m.spent)
+	c.Bool(&m.mayReturn)
+}
+
+func (m *shipment) beganAt() time.Time { return time.Unix(0, m.began) }
+
+func (r *Request) code(c *codec.Coder) {
+	codec.Uint(c, &r.Kind)
+	codec.String(c, &r.Statement)
+	codec.String(c, &r.Portal)
+	codec.String(c, &r.SQL)
+	codec.Uints(c, &r.ParamOIDs)
+	codeValues(c, &r.Params)
+	codec.Slice(c, &r.ParamFormats, codeInt16)
+	codec.Slice(c, &r.ResultFormats, codeInt16)
+	codec.Uint(c, &r.MaxRows)
+}
+
+func codeValues(c *codec.Coder, values *[][]byte) {
+	codec.Slice(c, values, func(value *[]byte, c *codec.Coder) { c.Bytes(value) })
+}
+
+func codeInt16(n *int16, c *codec.Coder) {
+	unsigned := uint16(*n)
+	codec.Uint(c, &unsigned)
+	if c.Reading() {
+		*n = int16(unsigned)
+	}
+}
+
+func (state *sessionState) code(c *codec.Coder) {
+	text := func(s *string, c *codec.Coder) { codec.String(c, s) }
+	codeMap(c, &state.settings, text, text)
+	codeMap(c, &state.initial, text, text)
+	codeMap(c, &state.currvals,
+		func(id *catalog.ID, c *codec.Coder) { codec.Uint(c, id) }, func(n *int64, c *codec.Coder) { codec.Uint(c, n) })
+	codec.Uint(c, &state.lastSequence)
+	codec.Uint(c, &state.drawnUntil)
+}
+
+func codeMap[K comparable, V any](
+	c *codec.Coder, m *map[K]V, key func(*K, *codec.Coder), value func(*V, *codec.Coder),
+) {
+	keys := slices.Collect(maps.Keys(*m))
+	codec.Slice(c, &keys, key)
+	if c.Reading() {
+		*m = make(map[K]V, len(keys))
+	}
+	for _, k := range keys {
+		v := (*m)[k]
+		value(&v, c)
+		if c.Reading() {
+			(*m)[k] = v
+		}
+	}
+}
+
+// Code implements codec.Message.
+func (r *receipt) Code(c *codec.Coder) {
+	codec.Uint(c, &r.fate)
+	c.Bool(&r.contended)
+	codec.Uint(c, &r.steps)
+	c.Bool(&r.inBlock)
+	codec.Slice(c, &r.answers, (*answer).code)
+	codec.Optional(c, &r.err, codeError)
+	r.state.code(c)
+	codec.Uint(c, &r.spent)
+}
+
+func codeError(e *sqlerr.Error, c *codec.Coder) {
+	codec.String(c, &e.Code)
+	for _, text := range []*string{&e.Message, &e.Detail, &e.Hint, &e.Constraint, &e.Table, &e.Column, &e.Schema} {
+		codec.String(c, text)
+	}
+	codec.Uint(c, &e.Position)
+	c.Bool(&e.Raised)
+}

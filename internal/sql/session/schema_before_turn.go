@@ -1,0 +1,132 @@
+package session
+
+import (
+	"errors"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+)
+
+// This file has the schema changes that do without the turn to change the catalog for as long as they can, so that many
+// sessions can load and index tables at once.
+
+// workAhead returns nil if a statement is to be run in the ordinary way. It must be all of its transaction.
+func (s *Session) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
+	if !ddl.MayWorkAhead(n) || at.triesAhead == s.engine.loadSizes.triesAhead || s.mayWrite(ddl.Command(n)) != nil {
+		return nil, nil
+	}
+	at.triesAhead++
+	s.runner.queueing.Unbounded = true // so that it comes to the ordinary way, however long these runs take
+	if err := s.freshCatalog(); err != nil {
+		return nil, err
+	}
+	ahead, err := ddl.WorkAhead(changer{s}, n)
+	if errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrBacklogged) { // nothing has been changed so far
+		err = nil
+	}
+	if ahead == nil && err == nil && s.txn.kv != nil { // it must not go on relying on the tables
+		s.rollback()
+		s.open()
+	}
+	return ahead, err
+}
+
+// runAhead takes the turn, and runs a statement with the work that has been done for it, which may be nil.
+func (s *Session) runAhead(n *pg.Node, ahead *ddl.Ahead) error {
+	return s.asSchemaStatement(n, func() error {
+		before := s.pin.Snapshot()
+		gently, err := ahead.Finish(changer{s}, n)
+		s.pin.NoteStatement(before, gently && err == nil)
+		return err
+	})
+}
+
+// truncatesNothing reports whether a statement truncates a table that is empty, and so is done. That is how pg_restore
+// begins each transaction that loads one.
+func (s *Session) truncatesNothing(n *pg.Node) (bool, error) {
+	t := &s.txn
+	if n.GetTruncateStmt() == nil || !t.explicit || t.wrote || s.pin.Locked() || s.runner.isOneShot() ||
+		s.mayWrite(ddl.Command(n)) != nil {
+		return false, nil
+	} else if err := s.freshCatalog(); err != nil {
+		return false, err
+	}
+	table := ddl.NeedlessTruncation(changer{s}, n.GetTruncateStmt())
+	if table == nil || s.pin.Snapshot().Switched(catalog.AuditSwitch) {
+		return false, nil
+	} else if err := s.claim(table.ID); err != nil {
+		return false, err
+	} else if err := s.freshCatalog(); err != nil || !s.pin.Committed().Has(table) {
+		return false, err
+	} else if err := (changer{s}).RelyOn(table); err != nil {
+		return false, err
+	}
+	// Only now do its reads of the catalog and of the table count.
+	if ddl.NeedlessTruncation(changer{s}, n.GetTruncateStmt()) != table {
+		return false, nil
+	}
+	t.queried, t.wrote = true, true
+	t.foundEmpty = table
+	changer{s}.Truncating(table)
+	return true, nil
+}
+
+func (c changer) ReliesOnEmpty(t *catalog.Table) bool { return c.txn.foundEmpty == t }
+
+// heldClaim is a catalog.Claim. It has a transaction of its own, so that an ordinary role's can be taken away.
+type heldClaim struct {
+	txn  kv.Txn
+	loan loan // zero for a superuser's
+}
+
+// claim gives the transaction a claim on a table, in place of any that it has.
+func (s *Session) claim(table catalog.ID) error {
+	s.endClaim()
+	held := heldClaim{txn: s.beginSibling(nil)}
+	if err := catalog.Claim(s.env.Context, held.txn, table); err != nil {
+		held.txn.Rollback()
+		return err
+	}
+	if s.clientIsOrdinary() {
+		held.loan = s.newLoan()
+	}
+	s.txn.claimed = true
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.claim = held
+	return nil
+}
+
+func (s *Session) endClaim() {
+	if s.txn.claimed {
+		s.txn.claimed = false
+		s.endClaimIf(func(*loan) bool { return true })
+	}
+}
+
+// endClaimIf may be called by any goroutine. It calls isOver with s.mu held.
+func (s *Session) endClaimIf(isOver func(*loan) bool) {
+	var ended heldClaim
+	s.mu.Lock()
+	if held := &s.activity.claim; held.txn != nil && isOver(&held.loan) {
+		ended, *held = *held, heldClaim{}
+	}
+	s.mu.Unlock()
+	if ended.txn != nil {
+		ended.txn.Rollback()
+	}
+}
+
+// awaitClaim follows a schema change that has given way to a claim. It returns the error that has that run again.
+func (s *Session) awaitClaim(claimed catalog.ClaimedError) error {
+	defer s.startAskingForTurn()()
+	txn := s.beginSibling(nil)
+	defer txn.Rollback()
+	if err := catalog.Claim(s.env.Context, txn, claimed.Table); err != nil {
+		return err
+	}
+	return claimed
+}

@@ -1,0 +1,130 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"regionfast/internal/base/sleep"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+)
+
+// This file is ddl.Migration, and how a migration's pending elements end.
+
+func (c changer) Committed() *catalog.Snapshot { return c.pin.Committed() }
+
+func (c changer) KeepsSnapshot() bool { return c.txn.exported }
+
+func (c changer) Announce(next *catalog.Snapshot) error {
+	var tables []catalog.ID
+	for _, t := range next.Tried() {
+		if !c.pin.Committed().Has(t) && t.Kind != catalog.Sequence {
+			tables = append(tables, t.ID)
+		}
+	}
+	c.txn.tried = true
+	if c.txn.exported && changesOnlySequences(c.pin.Committed(), next) {
+		return c.pin.AnnounceInPlace(c.env.Context, next)
+	}
+	if err := c.pin.Announce(c.env.Context, next); err != nil {
+		return err
+	}
+	if _, err := c.engine.enforce(c.env.Context, tables...); err != nil {
+		c.txn.doomed = err // later statements would take the pending elements for obeyed
+		return err
+	}
+	return c.catchUp()
+}
+
+// changesOnlySequences takes snapshots that differ in pending elements. A sequence's position is never read at the
+// transaction's snapshot, so that need not move.
+func changesOnlySequences(before, after *catalog.Snapshot) bool {
+	return !slices.ContainsFunc(catalog.All[*catalog.Table](after), func(t *catalog.Table) bool {
+		return !before.Has(t) && t.Kind != catalog.Sequence
+	})
+}
+
+func (c changer) AnnounceView(view *catalog.Table) error {
+	c.txn.tried = true
+	if err := c.pin.Announce(c.env.Context, c.pin.Committed().WithForthcoming(view)); err != nil {
+		return err
+	}
+	return c.catchUp()
+}
+
+// catchUp has the transaction see what has been committed apart from it.
+func (s *Session) catchUp() error {
+	now, err := s.engine.config.DB.Begin(kv.Options{}).Snapshot(s.env.Context, 0)
+	if err == nil {
+		_, err = s.Txn().Snapshot(s.env.Context, now)
+	}
+	return err
+}
+
+func (c changer) Empty(t *catalog.Table) (bool, error) {
+	hasRows, err := c.engine.source(t.Primary).Exceeds(c.env.Context, 0, 0)
+	return err == nil && !hasRows, err
+}
+
+func (c changer) Backfill(t *catalog.Table, index *catalog.Index) error {
+	err := c.backfill(c.Scope(), t, index)
+	if errors.Is(err, ddl.ErrGone) || errors.Is(err, kv.ErrAmbiguous) {
+		return catalog.ErrOvertaken
+	} else if err != nil {
+		return err
+	}
+	return c.catchUp()
+}
+
+func (c changer) Apart(work func(ddl.Session) error) error {
+	s := c.twin(c.env.Context)
+	defer s.closeInternal()
+	return work(changer{s})
+}
+
+// twin returns an internal session with the same catalog, role and settings, in a transaction that only reads.
+func (s *Session) twin(ctx context.Context) *Session {
+	t := s.engine.internalSession(ctx, s.database)
+	t.restoreSettings(s.settings)
+	t.settings.current.MaxStaleness = 0 // whatever it checks, it checks against the present rows
+	t.initial = s.initial
+	t.user = s.user
+	t.loginRole = s.loginRole
+	t.definer = s.definer
+	t.confinement = confinement{restricted: true, mending: s.confinement.mending}
+	t.origin = s.origin
+	t.tempSchema = s.tempSchema
+	t.env.StatementTime = s.env.StatementTime
+	t.env.Work = s.engine.config.Scheduler.NewWork(t.bulkLine)
+	t.open()
+	t.txn.readOnly = s.txn.readOnly
+	t.env.TxnTime = s.env.TxnTime
+	t.txn.keyOfTwin = cmp.Or(s.txn.key, s.txn.keyOfTwin)
+	t.pin.Follow(&s.pin)
+	return t
+}
+
+// endPendingElements removes the pending elements of a migration that has ended without committing, or whose node has
+// died. If another schema change has the turn, that one either is the migration or has lifted them.
+func (e *Engine) endPendingElements() {
+	_ = e.persist(1, func(ctx context.Context) error { // each node tries again for as long as there are any
+		return e.removePendingElements(ctx, kv.NoWait)
+	})
+}
+
+func (e *Engine) removePendingElements(ctx context.Context, wait kv.WaitPolicy) error {
+	s := e.internalSession(ctx, 0)
+	defer s.closeInternal()
+	return s.ownTransaction(func() error { return s.pin.Lock(ctx, s.Txn(), wait) })
+}
+
+func (e *Engine) watchPendingElements(ctx context.Context) {
+	for sleep.For(ctx, catalogPoll) == nil {
+		if e.catalog.Current().HasAnnouncements() {
+			e.contained("cleaning up after a migration", e.endPendingElements)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package session
+
+import (
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file has the rules of a transaction's idempotency key.
+
+// maxKeyBytes bounds an idempotency key.
+const maxKeyBytes = 1024
+
+// useKey puts the transaction under an idempotency key.
+func (s *Session) useKey(key string, local bool) error {
+	t := &s.txn
+	switch {
+	case key == "": // an application that has lost its key must not go on as if it had one
+		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key must not be empty or null")
+	case key == t.key && (t.doomed != nil || !s.hasWorkUnderKey()): // or else this is a payment's repeat
+		return t.doomed
+	case !local:
+		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key belongs to one transaction").
+			WithHint("Use SET LOCAL, or set_config with true as its last argument.")
+	case t.key != "":
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "the transaction already has an idempotency key")
+	case t.wrote:
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "the idempotency key must be set before the transaction's first write")
+	case len(key) > maxKeyBytes:
+		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key may have at most %d bytes", maxKeyBytes)
+	}
+	if err := s.mayWrite("SET regionfast.idempotency_key"); err != nil {
+		return err
+	} else if err := s.permit(func() error { return access.CheckKeyUser(s.pin.Snapshot(), s.role()) }); err != nil {
+		return err
+	}
+	t.key = key
+	s.runner.noteKey()
+	return s.writeKey()
+}
+
+func (s *Session) writeKey() error {
+	t := &s.txn
+	txn := s.Txn()
+	table := catalog.IdempotencyKeys
+	t.doomed = s.locks.PassGates([]*catalog.Table{table}, kv.Wait)
+	if t.doomed != nil {
+		return t.doomed
+	}
+	values := []types.Value{types.NewString(t.key), types.NewTimestamptz(s.env.StatementTime)}
+	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
+	t.keyAt = txn.Savepoint()
+	t.doomed = txn.UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
+	t.afterKey = txn.Savepoint()
+	t.notifiedAtKey = t.outbox.Len()
+	return t.doomed
+}
+
+// hasWorkUnderKey reports whether the transaction would commit more than its key. Work that it has rolled back is none.
+func (s *Session) hasWorkUnderKey() bool {
+	t := &s.txn
+	return s.env.Staging > 0 || s.Txn().Savepoint() > t.afterKey || t.wrote && s.pin.Locked() || t.outbox.Len() > t.notifiedAtKey
+}
+
+// refuseLoneKey dooms a transaction with no BEGIN that has set a key and used no table. A driver in autocommit mode has
+// sent that by itself, and to commit would use up the key of a payment that is yet to be made.
+func (s *Session) refuseLoneKey() {
+	if t := &s.txn; t.key != "" && t.doomed == nil && !t.usedTables && !t.wrote && !s.hasWorkUnderKey() {
+		t.doomed = sqlerr.New(sqlerr.NoActiveSQLTransaction,
+			"%s can only be set alone in a transaction block", settings.IdempotencyKey).
+			WithDetail("The key has not been used.").WithHint("Send BEGIN first.")
+	}
+}
