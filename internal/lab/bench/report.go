@@ -185,7 +185,7 @@ func (s Step) writeTable(w io.Writer) {
 	if c.RelayCores > 0 {
 		fmt.Fprintf(w, "  Relay: %.2f cores, %.1f MB/s, %.2f%% of its writes late.\n", c.RelayCores, float64(c.NetworkBytes)/1e6/s.Seconds, c.RelayLatePercent)
 	}
-	fmt.Fprintf(w, "  Generator: %.2f cores; late by %.2f ms (p50), %.2f (p99); %d requests had to connect, %d waited for a connection.\n",
+	fmt.Fprintf(w, "  Generator: %.2f cores; late by %.2f ms (p50), %.2f (p99); %d connections were opened, %d requests found their pool full.\n",
 		c.GeneratorCores, millis(s.Lateness, 50), millis(s.Lateness, 99), s.Clients.ColdDials, s.Clients.PoolWaits)
 	if s.Breakdown != nil {
 		s.writeBreakdown(w)

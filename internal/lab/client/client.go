@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"regionfast/internal/lab/wan"
 )
@@ -49,6 +50,7 @@ type Config struct {
 	Endpoints   []Endpoint
 	Statements  []Statement
 	Connections int  // at most, in all; each node gets an equal share
+	FixedPools  bool // Warm opens all of Connections, to every node, and those that break are replaced ahead of need
 	RealNetwork bool // the way to other regions has its own delay, so add none
 	// Patience is how long an attempt waits for a connection, and for each answer. The default is Silence.
 	Patience time.Duration
@@ -64,8 +66,7 @@ type Fleet struct {
 	nearest  [wan.Regions][wan.Regions]wan.Region
 	started  time.Time
 	closed   atomic.Bool
-
-	coldDials, poolWaits atomic.Int64
+	counts   poolCounts
 
 	mu     sync.Mutex
 	errors map[string]Trouble
@@ -83,9 +84,14 @@ func New(config Config) (*Fleet, error) {
 		if err != nil {
 			return nil, fmt.Errorf("node %s: %w", e.Name, err)
 		}
-		share := max(1, config.Connections/len(config.Endpoints))
-		n := &node{Endpoint: e, index: i, fleet: f, config: parsed, busy: make(chan struct{}, share),
-			dials: make(chan struct{}, dialsPerCore*runtime.GOMAXPROCS(0))}
+		n := &node{Endpoint: e, index: i, fleet: f, pool: &pool{
+			dial:     func(ctx context.Context) (*Conn, error) { return dial(ctx, parsed, config.Statements) },
+			limit:    max(1, config.Connections/len(config.Endpoints)),
+			maxDials: dialsPerCore * runtime.GOMAXPROCS(0),
+			patience: config.Patience,
+			fixed:    config.FixedPools,
+			counts:   &f.counts,
+		}}
 		f.nodes = append(f.nodes, n)
 		f.inRegion[e.Region] = append(f.inRegion[e.Region], n)
 	}
@@ -96,39 +102,36 @@ func New(config Config) (*Fleet, error) {
 }
 
 // Warm opens connections ahead of need, until the nodes that serve a region's clients have so
-// many on average, and room for chance.
+// many on average, and room for chance. With Config.FixedPools it fills the pools of all nodes.
 func (f *Fleet) Warm(ctx context.Context, from wan.Region, connections int) error {
 	const atOnce, patience = 16, 10 * time.Second
 	nodes := f.inRegion[f.choose(from, none).Region]
-	var wg sync.WaitGroup
 	mean := float64(connections) / float64(len(nodes))
-	var failure atomic.Pointer[error]
+	size := int(mean+5*math.Sqrt(mean)) + 8
+	if f.config.FixedPools {
+		nodes = f.nodes
+		size = f.config.Connections
+	}
+	var group errgroup.Group
 	for _, n := range nodes {
-		var missing atomic.Int64
-		missing.Store(int64(min(cap(n.busy), int(mean+5*math.Sqrt(mean))+8) - n.open()))
 		for range atOnce {
-			wg.Go(func() {
-				for !n.shunned.Load() && missing.Add(-1) >= 0 {
+			group.Go(func() error {
+				for !n.shunned.Load() {
 					ctx, cancel := context.WithTimeout(ctx, patience)
-					c, err := dial(ctx, n.config, f.config.Statements)
+					grown, err := n.pool.grow(ctx, size)
 					cancel()
-					if err == nil {
-						n.keep(c)
-						continue
+					if err != nil && !Transient(err) { // a node that is down is the business of Do
+						return fmt.Errorf("node %s: %w", n.Name, err)
 					}
-					if !Transient(err) { // a node that is down is the business of Do
-						failure.Store(new(fmt.Errorf("node %s: %w", n.Name, err)))
+					if !grown {
+						break
 					}
-					return
 				}
+				return nil
 			})
 		}
 	}
-	wg.Wait()
-	if err := failure.Load(); err != nil {
-		return *err
-	}
-	return ctx.Err()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // Journey is how a request went.
@@ -173,17 +176,26 @@ func (f *Fleet) Do(ctx context.Context, from wan.Region, attempt func(*Conn) err
 	return journey, ctx.Err()
 }
 
-// choose picks the nearest node that is neither shunned nor to be avoided, or any if there is none.
+// choose picks a node of the nearest region that has one which is neither shunned nor to be avoided, or any node if
+// no region has. Each such node of that region is equally likely, so that they divide a shunned node's share.
 func (f *Fleet) choose(from wan.Region, avoid func(*node) bool) *node {
-	start := rand.IntN(1 << 20)
 	for _, r := range f.nearest[from] {
-		for i, nodes := 0, f.inRegion[r]; i < len(nodes); i++ {
-			if n := nodes[(start+i)%len(nodes)]; !avoid(n) && !n.shunned.Load() {
-				return n
+		var chosen *node
+		candidates := 0
+		for _, n := range f.inRegion[r] {
+			if avoid(n) || n.shunned.Load() {
+				continue
+			}
+			candidates++
+			if rand.IntN(candidates) == 0 {
+				chosen = n
 			}
 		}
+		if chosen != nil {
+			return chosen
+		}
 	}
-	return f.nodes[start%len(f.nodes)]
+	return f.nodes[rand.IntN(len(f.nodes))]
 }
 
 func none(*node) bool { return false }
@@ -209,7 +221,7 @@ func (f *Fleet) note(err error) {
 // Stats is what the clients met.
 type Stats struct {
 	Errors    map[string]Trouble `json:"errors"`     // by SQLSTATE, or "silence" and the like
-	ColdDials int64              `json:"cold_dials"` // requests that had to connect first
+	ColdDials int64              `json:"cold_dials"` // connections that were opened after Warm
 	PoolWaits int64              `json:"pool_waits"` // requests that found all of a node's connections busy
 }
 
@@ -217,14 +229,14 @@ type Stats struct {
 func (f *Fleet) Stats() Stats {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return Stats{maps.Clone(f.errors), f.coldDials.Load(), f.poolWaits.Load()}
+	return Stats{maps.Clone(f.errors), f.counts.dials.Load(), f.counts.waits.Load()}
 }
 
 // TakeStats returns what was counted since the last call.
 func (f *Fleet) TakeStats() Stats {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := Stats{maps.Clone(f.errors), f.coldDials.Swap(0), f.poolWaits.Swap(0)}
+	s := Stats{maps.Clone(f.errors), f.counts.dials.Swap(0), f.counts.waits.Swap(0)}
 	clear(f.errors)
 	return s
 }
@@ -244,12 +256,14 @@ func (s *Stats) Merge(other Stats) {
 // Rest closes the connections that are not in use.
 func (f *Fleet) Rest() {
 	for _, n := range f.nodes {
-		n.dropIdle()
+		n.pool.dropIdle()
 	}
 }
 
 // Close closes every connection, those in use as soon as they come back.
 func (f *Fleet) Close() {
 	f.closed.Store(true)
-	f.Rest()
+	for _, n := range f.nodes {
+		n.pool.close()
+	}
 }

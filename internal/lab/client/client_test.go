@@ -50,7 +50,8 @@ func fake(t *testing.T, region wan.Region, answer string) Endpoint {
 			go serve(conn)
 		}
 	}()
-	return Endpoint{region.String(), region, "postgres://admin@" + l.Addr().String() + "?sslmode=disable"}
+	dsn := "postgres://admin@" + l.Addr().String() + "?sslmode=disable"
+	return Endpoint{Name: region.String(), Region: region, DSN: dsn}
 }
 
 func TestAClientMovesToTheNearestRegionOnlyIfItsNodeIsAtFault(t *testing.T) {

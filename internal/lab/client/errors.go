@@ -36,6 +36,11 @@ func Transient(err error) bool { return nodesFault(err) || conflict(err) || over
 // nodesFault reports whether another node might do better.
 func nodesFault(err error) bool { return Ambiguous(err) || Code(err) == "57P03" }
 
+// hungUp reports whether the node has closed or refused the connection.
+func hungUp(err error) bool {
+	return Code(err) == "" && !silent(err) && err != errNoConnection || Code(err) == "57P01"
+}
+
 func conflict(err error) bool { return Code(err) == "40001" || Code(err) == "40P01" }
 
 func overloaded(err error) bool { return strings.HasPrefix(Code(err), "53") }
