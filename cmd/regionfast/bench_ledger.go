@@ -97,6 +97,7 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.IntVar(&o.Connections, "connections", 0, fmt.Sprintf("at most (default %d, or 2500 for PostgreSQL)", ledger.DefaultConnections))
 	f.BoolVar(&o.FixedPools, "fixed-pools", false,
 		"open all of --connections before the load begins, an equal share to each node, and keep them open")
+	f.BoolVar(&o.AsAdmin, "as-admin", false, "send transfers and reads as the superuser, and not as an ordinary role")
 	f.Uint8Var(&o.Run, "run", 0, "use the ledger that so many earlier runs have left, with the same --seed, --accounts and --ranges")
 	f.StringSliceVar(&o.members, "team", nil, "the `HOST:PORT` of each load machine that shares --rate, in the order of their regions; give all the same flags and --seed")
 	f.IntVar(&o.part, "part", 0, "which of them this is, from 0")

@@ -84,7 +84,7 @@ func completeVerify(cmd *cobra.Command, o *verify.Options, clusterFile string) (
 			return err
 		}
 		for _, e := range target.Endpoints() {
-			o.Given = append(o.Given, load.Node(e))
+			o.Given = append(o.Given, load.Node{Name: e.Name, Region: e.Region, DSN: e.DSN})
 		}
 		what = "Recording " + target.Description
 		if len(o.Given) == 0 {

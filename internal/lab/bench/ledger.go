@@ -109,6 +109,7 @@ func (o LedgerOptions) Validate() error {
 // LedgerReport is the result of Ledger.
 type LedgerReport struct {
 	Target   string          `json:"target"`
+	Role     string          `json:"role"` // that sent the transfers
 	Workload ledger.Workload `json:"workload"`
 	Parts    int             `json:"parts"` // load machines in the run
 
@@ -214,6 +215,7 @@ func Ledger(ctx context.Context, target *Target, options LedgerOptions, observer
 	options.Config = bank.Config
 	r := &ledgerRun{LedgerOptions: options, Observer: observer, target: target, bank: bank}
 	r.report = LedgerReport{Target: target.Description, Workload: bank.Workload, Parts: bank.Team.Size(), PeakP99: histogram.Millis(options.PeakP99)}
+	r.report.Role = bank.Role()
 	steps := r.steps
 	if options.Archive {
 		steps = func(ctx context.Context) error { return r.withArchive(ctx, r.steps) }

@@ -34,7 +34,7 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 		if s := report.Steps[0]; s.Committed == 0 || s.Committed+s.Declined != s.Due || s.UnansweredReads > 0 || report.Check.Transfers < s.Committed {
 			t.Errorf("some requests got no proper answer:\n%s", &table)
 		}
-		for _, want := range []string{`(?m)^  Total, of [1-9]\d* samples`, `(?m)^RESULT offered=40 .*cpu_us=[1-9].* check=ok\n\z`} {
+		for _, want := range []string{"as role ledger_app", `(?m)^  Total, of [1-9]\d* samples`, `(?m)^RESULT offered=40 .*cpu_us=[1-9].* check=ok\n\z`} {
 			if !regexp.MustCompile(want).MatchString(table.String()) {
 				t.Errorf("nothing matches %s in:\n%s", want, &table)
 			}

@@ -22,7 +22,7 @@ type Report interface {
 
 // WriteTable writes each step in full, and then all of them a line each.
 func (r *LedgerReport) WriteTable(w io.Writer) {
-	fmt.Fprintf(w, "%s, on %s\n", describe(r.Workload), r.Target)
+	fmt.Fprintf(w, "%s, as role %s, on %s\n", describe(r.Workload), r.Role, r.Target)
 	if r.LoadSeconds > 0 {
 		fmt.Fprintf(w, "Tables and ranges took %.1f s, and loading %.1f s.\n", r.CreateSeconds, r.LoadSeconds)
 	}

@@ -129,7 +129,8 @@ func Local(c *localcluster.Cluster) *Target {
 	t := &Target{supervisor: localSupervisor{c}}
 	t.Description = fmt.Sprintf("%d nodes on this machine, %s", len(c.Nodes), c.Pinning())
 	for _, n := range c.Nodes {
-		t.Nodes = append(t.Nodes, Node{client.Endpoint{Name: n.Name, Region: n.Region, DSN: n.DSN()}, n.HTTP.String(), n.Advertise.String()})
+		endpoint := client.Endpoint{Name: n.Name, Region: n.Region, DSN: n.DSN(), AppDSN: n.DSNOf(client.AppRole)}
+		t.Nodes = append(t.Nodes, Node{endpoint, n.HTTP.String(), n.Advertise.String()})
 	}
 	return t
 }

@@ -16,6 +16,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,29 @@ const (
 type Endpoint struct {
 	Name   string     `json:"name"`
 	Region wan.Region `json:"region"`
-	DSN    string     `json:"dsn"`
+	DSN    string     `json:"dsn"`     // of a superuser
+	AppDSN string     `json:"app_dsn"` // of AppRole; not needed if DSN shows neither a password nor a certificate
+}
+
+// AppRole is the ordinary role as which clients log in with Config.AsApp.
+const AppRole = "ledger_app"
+
+// ShowsCertificate reports whether DSN names a client certificate.
+func (e Endpoint) ShowsCertificate() bool { return strings.Contains(e.DSN, "sslcert=") }
+
+// login returns how the timed connections to the node are opened.
+func (e Endpoint) login(asApp bool) (*pgconn.Config, error) {
+	if asApp && e.AppDSN != "" {
+		return pgconn.ParseConfig(e.AppDSN)
+	}
+	config, err := pgconn.ParseConfig(e.DSN)
+	if err != nil {
+		return nil, err
+	}
+	if asApp && config.Password == "" && !e.ShowsCertificate() {
+		config.User = AppRole
+	}
+	return config, nil
 }
 
 // Config describes a Fleet.
@@ -51,6 +74,7 @@ type Config struct {
 	Statements  []Statement
 	Connections int  // at most, in all; each node gets an equal share
 	FixedPools  bool // Warm opens all of Connections, to every node, and those that break are replaced ahead of need
+	AsApp       bool // Do logs in as AppRole where an Endpoint says how; Admin never does
 	RealNetwork bool // the way to other regions has its own delay, so add none
 	// Patience is how long an attempt waits for a connection, and for each answer. The default is Silence.
 	Patience time.Duration
@@ -61,6 +85,7 @@ type Config struct {
 // Fleet is all the clients. It is safe for concurrent use.
 type Fleet struct {
 	config   Config
+	role     string
 	nodes    []*node
 	inRegion [wan.Regions][]*node
 	nearest  [wan.Regions][wan.Regions]wan.Region
@@ -80,10 +105,11 @@ func New(config Config) (*Fleet, error) {
 	config.Patience = cmp.Or(config.Patience, Silence)
 	f := &Fleet{config: config, started: time.Now(), errors: map[string]Trouble{}}
 	for i, e := range config.Endpoints {
-		parsed, err := pgconn.ParseConfig(e.DSN)
+		parsed, err := e.login(config.AsApp)
 		if err != nil {
 			return nil, fmt.Errorf("node %s: %w", e.Name, err)
 		}
+		f.role = parsed.User
 		n := &node{Endpoint: e, index: i, fleet: f, pool: &pool{
 			dial:     func(ctx context.Context) (*Conn, error) { return dial(ctx, parsed, config.Statements) },
 			limit:    max(1, config.Connections/len(config.Endpoints)),
@@ -100,6 +126,9 @@ func New(config Config) (*Fleet, error) {
 	}
 	return f, nil
 }
+
+// Role returns the name of the role as which Do logs in.
+func (f *Fleet) Role() string { return f.role }
 
 // Warm opens connections ahead of need, until the nodes that serve a region's clients have so
 // many on average, and room for chance. With Config.FixedPools it fills the pools of all nodes.

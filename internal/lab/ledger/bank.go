@@ -18,6 +18,7 @@ type Config struct {
 	Endpoints   []client.Endpoint
 	Connections int             // at most; default: DefaultConnections, or what PostgreSQL can bear
 	FixedPools  bool            // all of Connections are opened before the load begins, and kept open
+	AsAdmin     bool            // transfers and reads are sent as the superuser, and not as client.AppRole
 	From        []wan.Region    // whose clients this machine plays; default: all, or in a team of 5, 10, ... the home of its share
 	Patience    time.Duration   // for an answer, before a client tries again; default: client.Silence, or longer for ORM
 	RealNetwork bool            // add no round trips, as the network has them
@@ -86,7 +87,7 @@ func Open(config Config) (*Bank, error) {
 func (b *Bank) MoveTo(endpoints []client.Endpoint) error {
 	clients, err := client.New(client.Config{Endpoints: endpoints, Statements: b.statements(),
 		Connections: b.Connections, FixedPools: b.FixedPools, RealNetwork: b.RealNetwork,
-		Patience: b.Patience, Probe: b.askLiveness})
+		AsApp: b.System == Regionfast && !b.AsAdmin, Patience: b.Patience, Probe: b.askLiveness})
 	if err != nil {
 		return err
 	} else if b.Clients != nil {

@@ -107,6 +107,9 @@ func (b *Bank) Create(ctx context.Context, progress Progress) error {
 			return err
 		}
 	}
+	if err := b.grantRights(ctx); err != nil {
+		return err
+	}
 	if b.System != Regionfast || b.unplaced() {
 		return nil
 	}
@@ -139,8 +142,10 @@ func (b *Bank) ClaimRun(ctx context.Context) error {
 	}
 	if client.Code(err) == uniqueViolation {
 		return fmt.Errorf("run %d has been begun before; give a higher number", b.Run)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return b.grantRights(ctx) // the earlier runs may have been made as the superuser
 }
 
 type command struct {

@@ -15,6 +15,7 @@ import (
 
 	"regionfast/internal/lab/proc"
 	"regionfast/internal/lab/wan"
+	"regionfast/internal/network/certs"
 )
 
 // Node is one node through all its restarts. It is safe for concurrent use.
@@ -37,13 +38,17 @@ type Node struct {
 	flags    []string // added to the command line
 }
 
-// DSN is the node's connection string.
-func (n *Node) DSN() string {
+// DSN is the administrator's connection string for the node.
+func (n *Node) DSN() string { return n.DSNOf(certs.Admin) }
+
+// DSNOf is a role's connection string for the node. A secure cluster has certificates only for the administrator and
+// for client.AppRole.
+func (n *Node) DSNOf(role string) string {
 	security := "disable"
 	if dir := n.cluster.certsDir(); n.cluster.config.Secure {
-		security = fmt.Sprintf("verify-full&sslrootcert=%[1]s/ca.crt&sslcert=%[1]s/client.admin.crt&sslkey=%[1]s/client.admin.key", dir)
+		security = fmt.Sprintf("verify-full&sslrootcert=%[1]s/ca.crt&sslcert=%[1]s/client.%[2]s.crt&sslkey=%[1]s/client.%[2]s.key", dir, role)
 	}
-	return "postgres://admin@" + n.SQL.String() + "/regionfast?sslmode=" + security
+	return "postgres://" + role + "@" + n.SQL.String() + "/regionfast?sslmode=" + security
 }
 
 // LogFile holds the output of all the node's processes.

@@ -9,6 +9,9 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"regionfast/internal/lab/client"
+	"regionfast/internal/network/certs"
 )
 
 func (c *Cluster) certsDir() string { return filepath.Join(c.Dir, "certs") }
@@ -21,7 +24,7 @@ func (c *Cluster) security() string {
 	return "--insecure"
 }
 
-// makeCerts makes one certificate for all the nodes, and the administrator's.
+// makeCerts makes one certificate for all the nodes, and one each for the administrator and the application.
 func (c *Cluster) makeCerts(ctx context.Context) error {
 	if !c.config.Secure {
 		return nil
@@ -30,7 +33,8 @@ func (c *Cluster) makeCerts(ctx context.Context) error {
 	for _, n := range c.Nodes {
 		node = append(node, n.SQL.Addr().String())
 	}
-	for _, args := range [][]string{{"cert", "ca"}, node, {"cert", "client", "admin", "--ca", c.certsDir()}} {
+	clientCert := func(role string) []string { return []string{"cert", "client", role, "--ca", c.certsDir()} }
+	for _, args := range [][]string{{"cert", "ca"}, node, clientCert(certs.Admin), clientCert(client.AppRole)} {
 		if _, err := c.run(ctx, args...); err != nil {
 			return err
 		}
