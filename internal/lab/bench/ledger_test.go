@@ -75,6 +75,30 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 	}
 }
 
+func TestASecureClusterIsProfiledAndFixedPoolsOpenNothingUnderLoad(t *testing.T) {
+	config := localcluster.Config{Binary: testbinary.Build(t), Secure: true}
+	options := LedgerOptions{Rates: []float64{20}, Duration: 3 * time.Second, Drain: time.Minute, BreakDown: true}
+	options.Config = ledger.Config{
+		Workload: ledger.Workload{Seed: 1, Accounts: 500}, Connections: 200, FixedPools: true, Patience: time.Minute,
+	}
+	options.ProfileDir = t.TempDir()
+	err := WithCluster(t.Context(), config, func(ctx context.Context, c *localcluster.Cluster) error {
+		report, err := Ledger(ctx, Local(c), options, Observer{Progress: func(string, int64, int64) {}, Note: t.Logf})
+		if err != nil {
+			return err
+		}
+		s := report.Steps[0]
+		if report.Role != client.AppRole || s.Committed == 0 || s.Breakdown == nil || s.Clients.ColdDials > 0 {
+			t.Errorf("role %s committed %d, opened %d connections, and has the profile %v",
+				report.Role, s.Committed, s.Clients.ColdDials, s.Breakdown)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // rideOutAsATeam is a second run on the ledger, by two load machines. It takes us-east away and brings it back when they say so.
 func rideOutAsATeam(ctx context.Context, t *testing.T, c *localcluster.Cluster, workload ledger.Workload) (*LedgerReport, error) {
 	var listeners [2]net.Listener

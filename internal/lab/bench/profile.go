@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/google/pprof/profile"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // profile saves CPU and allocation profiles of the first node of each region, and the generator's
@@ -32,7 +34,7 @@ func (t *Target) profile(ctx context.Context, dir string, length time.Duration) 
 			continue
 		}
 		save := func(kind, query string) error {
-			data, err := call(ctx, "http://"+n.HTTP+"/debug/pprof/"+query, nil)
+			data, err := n.fetchProfile(ctx, query)
 			if err != nil {
 				return err
 			}
@@ -45,6 +47,21 @@ func (t *Target) profile(ctx context.Context, dir string, length time.Duration) 
 	err = sleep(ctx, length)
 	wg.Wait()
 	return errors.Join(append(errs, err)...)
+}
+
+// fetchProfile asks the node for a profile. A secure node gives one only to the administrator, so the request shows
+// the certificate of the node's connection string, if that has one.
+func (n Node) fetchProfile(ctx context.Context, query string) ([]byte, error) {
+	page := n.HTTP + "/debug/pprof/" + query
+	if !n.ShowsCertificate() {
+		return call(ctx, "http://"+page, nil)
+	}
+	login, err := pgconn.ParseConfig(n.DSN)
+	if err != nil {
+		return nil, err
+	}
+	secure := &http.Transport{TLSClientConfig: login.TLSConfig, DisableKeepAlives: true}
+	return callThrough(ctx, &http.Client{Transport: secure}, "https://"+page, nil)
 }
 
 // profileGenerator saves this process's CPU profile in a folder, which it makes, until stop is called.
@@ -73,7 +90,7 @@ func (t *Target) mergedProfile(ctx context.Context, kind string, length time.Dur
 	for i, n := range t.Nodes {
 		wg.Go(func() {
 			var data []byte
-			data, errs[i] = call(ctx, fmt.Sprintf("http://%s/debug/pprof/%s?seconds=%d", n.HTTP, kind, length/time.Second), nil)
+			data, errs[i] = n.fetchProfile(ctx, fmt.Sprintf("%s?seconds=%d", kind, length/time.Second))
 			if errs[i] == nil {
 				profiles[i], errs[i] = profile.ParseData(data)
 			}

@@ -180,6 +180,10 @@ func (c controller) restore(ctx context.Context, name string) error {
 
 // call makes a GET request, or a POST if there is a body.
 func call(ctx context.Context, url string, body []byte) ([]byte, error) {
+	return callThrough(ctx, http.DefaultClient, url, body)
+}
+
+func callThrough(ctx context.Context, web *http.Client, url string, body []byte) ([]byte, error) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
@@ -188,7 +192,7 @@ func call(ctx context.Context, url string, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Do(request)
 	if err != nil {
 		return nil, err
 	}

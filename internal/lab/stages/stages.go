@@ -48,6 +48,7 @@ var background = []rule{
 
 // foreground rules apply to the innermost frame that any of them matches. The first that matches it wins.
 var foreground = []rule{
+	owns("Witnesses", `^cluster/clock\.\(\*Service\)\.(Witness|testify|takeTestimony|tendRounds)$`),
 	owns("Client protocol", `^sql/pgwire[./]`),
 	owns("SQL", `^sql[./]`),
 	owns("Gateway: transactions, routing", `^kv/(txn|route|admission|ship|retry|cataloglease)[./]`),
@@ -76,6 +77,7 @@ var fallback = []rule{
 // spread rules apply to any frame, and all that match do. They cut across the stages.
 var spread = []rule{
 	owns("allocating", `^runtime\.mallocgc$`),
+	owns("TLS records", `^crypto/tls\.\(\*halfConn\)\.(en|de)crypt$`),
 	owns("system calls", `^internal/runtime/syscall.*Syscall6`, `^runtime\.(futex|usleep|osyield|madvise|write1|read)$`),
 }
 
