@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -13,7 +14,16 @@ type Activity struct {
 	Preemptions   int64 // times that a thread had its core taken
 }
 
-// Activity measures the running process. It leaves out the context switches of threads that have ended.
+// threadSwitches remembers the latest counts of each thread, because the kernel forgets a thread that has ended.
+type threadSwitches struct {
+	mu   sync.Mutex
+	byID map[int]switches
+}
+
+type switches struct{ sleeps, preemptions int64 }
+
+// Activity measures the running process. A thread that has ended counts with what the last call saw of it, so that no
+// count falls.
 func (p *Process) Activity() (Activity, error) {
 	process, err := procfs.NewProc(p.PID())
 	if err != nil {
@@ -28,11 +38,20 @@ func (p *Process) Activity() (Activity, error) {
 		return Activity{}, err
 	}
 	a := Activity{Reads: int64(io.SyscR), Writes: int64(io.SyscW)}
+	seen := &p.threads
+	seen.mu.Lock()
+	defer seen.mu.Unlock()
+	if seen.byID == nil {
+		seen.byID = map[int]switches{}
+	}
 	for _, thread := range threads {
 		if status, err := thread.NewStatus(); err == nil { // or else it has just ended
-			a.Sleeps += int64(status.VoluntaryCtxtSwitches)
-			a.Preemptions += int64(status.NonVoluntaryCtxtSwitches)
+			seen.byID[thread.PID] = switches{int64(status.VoluntaryCtxtSwitches), int64(status.NonVoluntaryCtxtSwitches)}
 		}
+	}
+	for _, s := range seen.byID {
+		a.Sleeps += s.sleeps
+		a.Preemptions += s.preemptions
 	}
 	return a, nil
 }

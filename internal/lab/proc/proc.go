@@ -19,8 +19,9 @@ import (
 
 // Process is a child. It is safe for concurrent use.
 type Process struct {
-	cmd    *exec.Cmd
-	exited chan struct{}
+	cmd     *exec.Cmd
+	exited  chan struct{}
+	threads threadSwitches
 }
 
 // Usage is what a process has cost so far.
