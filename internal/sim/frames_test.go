@@ -86,6 +86,9 @@ func TestFramesForATransfer(t *testing.T) {
 				c.settle()
 				l := c.openLedger(rate, layout)
 				c.pass(5 * second) // until the news of the splits has spread, and pings are no longer hurried
+				for _, n := range c.nodes {
+					l.openAll(n) // or the clients would still be logging in when the count ends
+				}
 				l.offer(rate)
 				c.pass(warmUp)
 				counter := &frameCounter{writtenAt: map[frameLink]time.Duration{}, frames: map[string]int{}}
@@ -94,7 +97,11 @@ func TestFramesForATransfer(t *testing.T) {
 				c.tap = func(m world.Message) { counter.note(c.Now(), m) }
 				c.pass(measured)
 				c.tap = nil
-				t.Log(counter.report(len(l.payments) - before))
+				transfers := len(l.payments) - before
+				t.Log(counter.report(transfers))
+				if counter.messages < 8*transfers { // one range's four followers are each sent a record, and answer
+					t.Errorf("only %d messages were counted, so most transfers were not sent", counter.messages)
+				}
 				l.close()
 			}}
 			if result := run(*first, p); result.Err != nil {
