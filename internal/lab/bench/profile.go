@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -14,7 +15,8 @@ import (
 	"time"
 
 	"github.com/google/pprof/profile"
-	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/network/certs"
 )
 
 // profile saves CPU and allocation profiles of the first node of each region, and the generator's
@@ -50,17 +52,21 @@ func (t *Target) profile(ctx context.Context, dir string, length time.Duration) 
 }
 
 // fetchProfile asks the node for a profile. A secure node gives one only to the administrator, so the request shows
-// the certificate of the node's connection string, if that has one.
+// the administrator's certificate from the folder that the node's connection string names.
 func (n Node) fetchProfile(ctx context.Context, query string) ([]byte, error) {
 	page := n.HTTP + "/debug/pprof/" + query
 	if !n.ShowsCertificate() {
 		return call(ctx, "http://"+page, nil)
 	}
-	login, err := pgconn.ParseConfig(n.DSN)
+	login, err := url.Parse(n.DSN)
 	if err != nil {
 		return nil, err
 	}
-	secure := &http.Transport{TLSClientConfig: login.TLSConfig, DisableKeepAlives: true}
+	keyring, err := certs.LoadOperator(filepath.Dir(login.Query().Get("sslcert")))
+	if err != nil {
+		return nil, err
+	}
+	secure := &http.Transport{TLSClientConfig: keyring.Client(), DisableKeepAlives: true}
 	return callThrough(ctx, &http.Client{Transport: secure}, "https://"+page, nil)
 }
 
