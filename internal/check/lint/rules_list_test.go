@@ -683,15 +683,15 @@ var rules = []rule{
 	},
 	{
 		"A member has its session's role", "sql/session.AMemberHasItsSessions",
-		"sql/session/runner_group_member.go", "s.loginRole = packed.role", "s.loginRole = catalog.OwnerRole",
+		"sql/session/runner_group_member.go", "s.login.loginRole = packed.role", "s.login.loginRole = catalog.OwnerRole",
 	},
 	{
 		"A member has its session's settings", "sql/session.AMemberHasItsSessions",
-		"sql/session/runner_group_member.go", "s.importState(packed.state)", "",
+		"sql/session/runner_group_member.go", "r.importState(packed.state)", "",
 	},
 	{
 		"A session with temporary tables ships nothing", "sql/session.ASessionWithTemporaryTables",
-		"sql/session/runner_ship.go", ` && s.tempSchema == ""`, "",
+		"sql/session/runner_ship.go", ` && s.schema.tempSchema == ""`, "",
 	},
 
 	// The gateway.

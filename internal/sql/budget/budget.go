@@ -6,7 +6,7 @@
 // share, and never fails because another session has taken all the memory. Only so many Shares at once have the whole
 // Allowance, or thousands of sessions could fill a node with those alone. The others have the SmallAllowance.
 //
-// The counts are estimates, and some memory escapes them. Package session has a last line of defence for that (presence_memory_relief.go).
+// The counts are estimates, and some memory escapes them. Package session has a last line of defence for that (memory_relief.go).
 // The rows that open transactions hold are counted apart, by package txn.
 package budget
 

@@ -8,7 +8,8 @@ import (
 
 // reopenSequences follows ROLLBACK TO, or an exception that is caught. It lets others draw again from the sequences
 // whose changes that has undone.
-func (s *Session) reopenSequences(staysClosed func(*catalog.Table) bool) error {
+func (d *draws) reopenSequences(staysClosed func(*catalog.Table) bool) error {
+	s := d.s
 	if !s.txn.tried || !s.pin.Locked() {
 		return nil
 	}
@@ -28,12 +29,12 @@ func (s *Session) reopenSequences(staysClosed func(*catalog.Table) bool) error {
 
 // mayYetMove reports whether the transaction could commit a change that it has made to a sequence, from here or from any
 // of its savepoints.
-func (s *Session) mayYetMove(committed *catalog.Table) bool {
+func (d *draws) mayYetMove(committed *catalog.Table) bool {
 	differs := func(in *catalog.Snapshot) bool {
 		own := catalog.Get[*catalog.Table](in, committed.ID)
 		return own == nil || *own.Sequence != *committed.Sequence
 	}
-	_, hasPosition := s.txn.positions[committed.SequenceKey()]
-	return hasPosition || differs(s.pin.Snapshot()) ||
-		slices.ContainsFunc(s.txn.savepoints, func(p savepoint) bool { return p.catalogLocked && differs(p.catalog) })
+	_, hasPosition := d.s.txn.positions[committed.SequenceKey()]
+	return hasPosition || differs(d.s.pin.Snapshot()) ||
+		slices.ContainsFunc(d.s.txn.savepoints, func(p savepoint) bool { return p.catalogLocked && differs(p.catalog) })
 }

@@ -94,7 +94,7 @@ func TestANodeDrawsNothingBehindAMarkThatItHasShown(t *testing.T) {
 	poller, elsewhere := connect(t, writer.engine), connect(t, newEngine(t, db, db))
 	mark, polled := 0, false
 	writer.engine.config.WallClock = func() time.Time {
-		if len(writer.drawn.Current) > 0 && !polled {
+		if len(writer.draws.drawn.Current) > 0 && !polled {
 			polled = true
 			elsewhere.must("SELECT nextval('s')")
 			mark = poller.number("SELECT last_value FROM s")
@@ -144,7 +144,7 @@ func TestACancelledBatchShowsNoValueBeforeItsTime(t *testing.T) {
 	c := connect(t, newEngine(t, db, cluster))
 	c.must("CREATE SEQUENCE s", "BEGIN")
 	c.env.Clock = func() (time.Time, error) {
-		c.drawing.Unsettle(tick) // as the draw would have, if the sequence were busy on several nodes
+		c.draws.drawing.Unsettle(tick) // as the draw would have, if the sequence were busy on several nodes
 		c.Cancel()
 		return time.Now(), nil
 	}
@@ -164,7 +164,7 @@ func TestALaterCommitKeepsTheWaitForAnEarlierNumber(t *testing.T) {
 		cluster := &awaitingCluster{Cluster: db}
 		c := connect(t, newEngine(t, db, cluster))
 		c.env.Clock = func() (time.Time, error) {
-			c.drawing.Unsettle(base.MaxTimestamp) // it stands for a number from ahead
+			c.draws.drawing.Unsettle(base.MaxTimestamp) // it stands for a number from ahead
 			return time.Now(), nil
 		}
 		c.must(batch)

@@ -14,7 +14,8 @@ const (
 	nodeBits = 16
 )
 
-func (s *Session) transactionNumber([]types.Value) (types.Value, error) {
+func (d *draws) transactionNumber([]types.Value) (types.Value, error) {
+	s := d.s
 	for s.txn.number == 0 {
 		now, err := kv.NowAfter(s.env.Context, s.engine.config.DB, s.runner.Asked())
 		if err != nil {
@@ -26,7 +27,7 @@ func (s *Session) transactionNumber([]types.Value) (types.Value, error) {
 		tick := max(int64(now)>>tickBits, last+1)
 		if s.engine.lastNumberedTick.CompareAndSwap(last, tick) {
 			s.txn.number = tick<<nodeBits | int64(s.engine.config.Node)%(1<<nodeBits)
-			s.drawing.Unsettle(base.Timestamp(tick+1)<<tickBits - inherited)
+			d.drawing.Unsettle(base.Timestamp(tick+1)<<tickBits - inherited)
 		}
 	}
 	return types.NewInt(s.txn.number), nil

@@ -17,18 +17,18 @@ import (
 func (e *Engine) internalSession(ctx context.Context, database catalog.ID) *Session {
 	s := e.newSession(noClient{})
 	s.internal = true
-	s.loginRole = catalog.OwnerRole
+	s.login.loginRole = catalog.OwnerRole
 	s.database = database
 	s.restoreSettings(settingsOf(s.initial))
 	s.env.StatementTime = e.config.WallClock()
 	s.env.Context = ctx
-	s.ctx = ctx
+	s.presence.ctx = ctx
 	return s
 }
 
 // closeInternal frees what an internal session holds. A function that it has called may have taken anything.
 func (s *Session) closeInternal() {
-	s.tempSchema = "" // it was only borrowed
+	s.schema.tempSchema = "" // it was only borrowed
 	s.closeUnlisted()
 }
 

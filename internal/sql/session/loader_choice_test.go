@@ -30,7 +30,7 @@ func TestAnOrdinaryRolesInsertIntoItsNewTableIsALoad(t *testing.T) {
 		c.engine.wideSlots.invalidate(catalog.FeedChange()) // as it is in a new node
 		c.must("BEGIN", first, "INSERT INTO archive SELECT generate_series(1, 500)")
 		for _, table := range catalog.All[*catalog.Table](c.pin.Snapshot()) {
-			if table.Name == "archive" && c.loadOf(table) == nil {
+			if table.Name == "archive" && c.loader.loadOf(table) == nil {
 				t.Errorf("after %s, the rows must fit one commit", first)
 			}
 		}

@@ -22,7 +22,8 @@ import (
 	"regionfast/internal/sql/types"
 )
 
-func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) {
+func (ld *bulkLoader) copy(n *pg.CopyStmt, source string, at *step) (string, error) {
+	s := ld.s
 	if n.IsProgram || n.Filename != "" {
 		return "", sqlerr.Unsupported("COPY with a file or a program on the server").WithHint("Use STDIN or STDOUT, as psql's \\copy does.")
 	}
@@ -30,16 +31,16 @@ func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	defer s.showProgress(nil)
+	defer s.presence.showProgress(nil)
 	var rows int64
 	if n.IsFrom {
 		err = s.replanning(func() (err error) {
-			rows, err = s.copyFrom(n, options, source, at)
+			rows, err = ld.copyFrom(n, options, source, at)
 			return err
 		})
 	} else {
 		err = s.replanning(func() (err error) {
-			rows, err = s.copyTo(n, options, source)
+			rows, err = ld.copyTo(n, options, source)
 			return err
 		})
 	}
@@ -51,7 +52,8 @@ const copyRows, copyBytes = 16384, 8 << 20
 
 // copyFrom keeps the data that it reads, so that it can be run again, and so can assume that its keys are
 // free, and commit in one round. Only one that is too large for that does not: see loader_copy_route.go.
-func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string, at *step) (rows int64, err error) {
+func (ld *bulkLoader) copyFrom(n *pg.CopyStmt, options copyio.Options, source string, at *step) (rows int64, err error) {
+	s := ld.s
 	var fields []types.Field
 	p, err := resolved(s, func() (p *exec.Plan, err error) {
 		if at.copied == nil {
@@ -67,16 +69,16 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		names[i] = field.Name
 	}
 	if err == nil {
-		err = cmp.Or(s.permitPlan(p), options.CheckColumns(names), s.mayWrite(p.Writes))
+		err = cmp.Or(s.login.permitPlan(p), options.CheckColumns(names), s.mayWrite(p.Writes))
 	}
 	if err == nil && at.copied == nil {
 		at.copied = &copyData{account: &s.account, binary: options.Binary}
-		at.copied.from, s.lost = s.client.CopyIn(options.Binary, len(fields))
-		s.copiedIn = true
+		at.copied.from, s.batch.lost = s.client.CopyIn(options.Binary, len(fields))
+		s.batch.copiedIn = true
 		s.runner.holdFromStart()
-		s.out.lastComplete = -1
-		err = s.lost
-		s.out.unsentFrom = 0
+		s.portals.out.lastComplete = -1
+		err = s.batch.lost
+		s.portals.out.unsentFrom = 0
 	}
 	if err != nil {
 		return 0, err
@@ -88,7 +90,7 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	defer in.demand(0, 0)
 	in.reader = copyio.NewReader(in.data, options, names)
 	in.progress = monitor.Progress{Command: monitor.CopyFrom, Table: p.Named[0].ID}
-	s.showProgress(new(in.progress))
+	s.presence.showProgress(new(in.progress))
 	switch route, err := in.route(p); {
 	case err != nil:
 		return 0, err
@@ -156,7 +158,7 @@ func (in *copyInput) showBatch(lines int, rows int64) {
 	in.progress.Rows += int64(lines)
 	in.progress.Excluded += int64(lines) - rows
 	in.progress.Bytes = in.data.taken
-	in.s.showProgress(new(in.progress))
+	in.s.presence.showProgress(new(in.progress))
 }
 
 func (in *copyInput) insertBatch(p *exec.Plan) (int64, error) {
@@ -228,7 +230,7 @@ func (in *copyInput) parseField(field *types.Field, data []byte) (err error) {
 			return err
 		}
 	}
-	v, err := in.s.decode(field.Type, data, binary)
+	v, err := in.s.portals.decode(field.Type, data, binary)
 	in.values = append(in.values, v)
 	if err == nil && len(data) > types.MaxValueBytes && v.Size() > types.MaxValueBytes {
 		return types.ErrTooLarge()
@@ -281,13 +283,14 @@ func refersToItself(in catalog.Scope, tables []*catalog.Table) bool {
 	})
 }
 
-func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) (int64, error) {
+func (ld *bulkLoader) copyTo(n *pg.CopyStmt, options copyio.Options, source string) (int64, error) {
+	s := ld.s
 	p, err := resolved(s, func() (*exec.Plan, error) {
 		query := n.Query
 		text := source
 		err := error(nil)
 		if query == nil {
-			if query, err = s.tableQuery(n); err != nil {
+			if query, err = ld.tableQuery(n); err != nil {
 				return nil, err
 			}
 			text = ""
@@ -339,9 +342,9 @@ func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) 
 	}
 	rows, err := s.runPlan(p, nil, nil, sinkFunc(func(row []types.Value) (int, error) {
 		if progress.Rows%copyRows == 0 {
-			s.showProgress(new(progress))
+			s.presence.showProgress(new(progress))
 		}
-		values, err := s.encodeFor(ofValues, p.Columns, formats, row)
+		values, err := s.batch.encodeFor(ofValues, p.Columns, formats, row)
 		if err != nil {
 			return 0, err
 		}
@@ -360,8 +363,8 @@ func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) 
 }
 
 // tableQuery returns the query that COPY of a table stands for.
-func (s *Session) tableQuery(n *pg.CopyStmt) (*pg.Node, error) {
-	scope := s.Scope()
+func (ld *bulkLoader) tableQuery(n *pg.CopyStmt) (*pg.Node, error) {
+	scope := ld.s.Scope()
 	table, err := scope.FindTable(n.Relation.Schemaname, n.Relation.Relname)
 	if err != nil {
 		return nil, err

@@ -36,24 +36,24 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	sizes := s.engine.loadSizes
 	data := in.data
 	alone := s.runner.isLone()
-	if !data.readAhead(func() bool { return data.bytes >= sizes.blocksFrom }) || !s.suitsBulk(p) {
+	if !data.readAhead(func() bool { return data.bytes >= sizes.blocksFrom }) || !s.loader.suitsBulk(p) {
 		return asInserts, nil
 	}
 	tables := loadedTables(p)
 	takes := func(memory, perKey int) bool {
 		return data.readAhead(func() bool { return data.memory(tables, perKey) > memory || data.bytes > sizes.oneStatement })
 	}
-	ranges, _, placed := s.rangesOf(tables)
+	ranges, _, placed := s.loader.rangesOf(tables)
 
 	// A new space needs new ranges, more work by feeds, and the turn to change the catalog until the commit.
-	costsLittle := (alone || s.needsTurnAnyway(tables[0])) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
+	costsLittle := (alone || s.loader.needsTurnAnyway(tables[0])) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
 	spaceFrom := sizes.spaceFrom
 	if !alone { // and so cannot go in blocks
 		spaceFrom = sizes.spaceInBlockFrom
 	}
 	isWorthIt := func() bool { return in.isCrowded(tables) || data.bytes >= min(spaceFrom, sizes.oneStatement) }
 	if costsLittle && data.readAhead(isWorthIt) {
-		if empty, err := s.haveFewRows(tables, 0); empty && !s.isBackingUp() || err != nil {
+		if empty, err := s.loader.haveFewRows(tables, 0); empty && !s.loader.isBackingUp() || err != nil {
 			return intoNewSpace, err
 		}
 	}
@@ -61,7 +61,7 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	// What would fit by itself does not beside the node's other COPYs. An empty table need not depend on that.
 	data.readAhead(func() bool { return in.isCrowded(tables) || in.demanded.exceeds(&sizes) })
 	if in.isCrowded(tables) {
-		if empty, err := s.haveFewRows(tables, 0); empty || err != nil {
+		if empty, err := s.loader.haveFewRows(tables, 0); empty || err != nil {
 			return intoNewSpace, err
 		}
 	}
@@ -79,7 +79,7 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 		return asInserts, nil
 	}
 
-	possible, err := s.mayMove(tables, nil)
+	possible, err := s.loader.mayMove(tables, nil)
 	if possible {
 		return intoNewSpace, err
 	}
@@ -112,71 +112,74 @@ func (in *copyInput) demand(ofStatements, ofCommits int) {
 	all.ofCommits.Add(int64(ofCommits) - own.ofCommits.Swap(int64(ofCommits)))
 }
 
-func (s *Session) needsTurnAnyway(loaded *catalog.Table) bool {
-	return s.pin.Locked() || slices.Contains(s.txn.truncated, loaded.ID)
+func (ld *bulkLoader) needsTurnAnyway(loaded *catalog.Table) bool {
+	return ld.s.pin.Locked() || slices.Contains(ld.s.txn.truncated, loaded.ID)
 }
 
 // mayMove reports whether a load can be expected to succeed, given the tables that are known to get rows. It moves only
 // the partitions that get some, so it may count on those being the empty ones, unless the last such load has failed.
-func (s *Session) mayMove(tables, filled []*catalog.Table) (bool, error) {
-	possible, err := s.mayMoveAll(tables)
+func (ld *bulkLoader) mayMove(tables, filled []*catalog.Table) (bool, error) {
+	possible, err := ld.mayMoveAll(tables)
 	if possible || err != nil || len(tables) == 1 {
 		return possible, err
 	}
 	hasFailed := false
 	for _, t := range tables {
-		_, found := s.engine.busyPartitions.LoadAndDelete(t.ID)
+		_, found := ld.s.engine.busyPartitions.LoadAndDelete(t.ID)
 		hasFailed = hasFailed || found
 	}
 	if hasFailed {
 		return false, nil
 	}
-	for i := 0; !possible && err == nil && i < len(tables) && s.mayCloseTables(); i++ {
-		possible, err = s.haveFewRows(tables[i:i+1], 0)
+	for i := 0; !possible && err == nil && i < len(tables) && ld.mayCloseTables(); i++ {
+		possible, err = ld.haveFewRows(tables[i:i+1], 0)
 	}
 	if !possible {
 		return false, err
 	}
-	return s.mayMoveAll(filled)
+	return ld.mayMoveAll(filled)
 }
 
 // mayMoveAll reports whether a load can be expected to take along the rows that some tables have.
-func (s *Session) mayMoveAll(tables []*catalog.Table) (bool, error) {
+func (ld *bulkLoader) mayMoveAll(tables []*catalog.Table) (bool, error) {
 	const mostCopied = 16 << 30 // which keeps the table's writers out for up to an hour
-	_, stored, _ := s.rangesOf(tables)
+	_, stored, _ := ld.rangesOf(tables)
 	few := 0
-	if s.mayCloseTables() {
-		few = s.engine.loadSizes.largeRows
+	if ld.mayCloseTables() {
+		few = ld.s.engine.loadSizes.largeRows
 	}
-	possible, err := s.haveFewRows(tables, few)
-	if !possible && err == nil && stored <= mostCopied && s.mayCloseTables() {
-		possible, err = s.areAtRest(tables)
+	possible, err := ld.haveFewRows(tables, few)
+	if !possible && err == nil && stored <= mostCopied && ld.mayCloseTables() {
+		possible, err = ld.areAtRest(tables)
 	}
 	return possible, err
 }
 
 // mayCloseTables is false for a client that may only insert, and could then keep all writers out by sitting idle.
-func (s *Session) mayCloseTables() bool { return s.runner.endsWithStatement() || !s.clientIsOrdinary() }
+func (ld *bulkLoader) mayCloseTables() bool {
+	return ld.s.runner.endsWithStatement() || !ld.s.schema.clientIsOrdinary()
+}
 
 // isBackingUp reports whether a backup may be under way, which would fail if a table got new keys.
-func (s *Session) isBackingUp() bool {
-	holds, err := kv.View(s.engine.config.DB, func(txn kv.Txn) ([]*retention.Hold, error) {
-		return retention.List(s.env.Context, txn, retention.BackupPrefix)
+func (ld *bulkLoader) isBackingUp() bool {
+	holds, err := kv.View(ld.s.engine.config.DB, func(txn kv.Txn) ([]*retention.Hold, error) {
+		return retention.List(ld.s.env.Context, txn, retention.BackupPrefix)
 	})
 	return len(holds) > 0 || err != nil
 }
 
 // suitsBulk reports whether nothing needs to see the rows before the statement has ended, or needs the tables to keep
 // their keys. It is the one test of whether COPY and INSERT may take another route. The others ask whether that pays.
-func (s *Session) suitsBulk(p *exec.Plan) bool {
+func (ld *bulkLoader) suitsBulk(p *exec.Plan) bool {
+	s := ld.s
 	if !exec.Loadable(p) || p.Closed || refersToItself(s.Scope(), p.Targets) || s.txn.exported || s.txn.imported != 0 {
 		return false
 	}
 	mayWait := func(key *catalog.ForeignKey) bool { return key.Deferrable && !s.runner.isLone() }
 	tables := loadedTables(p)
 	return len(tables) > 0 && !slices.ContainsFunc(tables, func(t *catalog.Table) bool {
-		return t.EmptyOnCommit || t.DropOnCommit || catalog.IsSystem(t) || t.PendingElements != nil || s.isWithheld(t) ||
-			slices.ContainsFunc(t.ForeignKeys, mayWait) || s.hasCursorOnRowsOf(t)
+		return t.EmptyOnCommit || t.DropOnCommit || catalog.IsSystem(t) || t.PendingElements != nil || s.replication.isWithheld(t) ||
+			slices.ContainsFunc(t.ForeignKeys, mayWait) || s.portals.hasCursorOnRowsOf(t)
 	})
 }
 
@@ -188,10 +191,10 @@ func loadedTables(p *exec.Plan) (tables []*catalog.Table) {
 }
 
 // rangesOf counts the ranges of some tables and their bytes, and reports whether a user has placed any.
-func (s *Session) rangesOf(tables []*catalog.Table) (count int, bytes int64, placed bool) {
-	ranges := s.engine.config.Cluster.Ranges()
+func (ld *bulkLoader) rangesOf(tables []*catalog.Table) (count int, bytes int64, placed bool) {
+	ranges := ld.s.engine.config.Cluster.Ranges()
 	for _, t := range tables {
-		placed = placed || len(s.pin.Snapshot().Unnoted().Group(t.Area())) > 1
+		placed = placed || len(ld.s.pin.Snapshot().Unnoted().Group(t.Area())) > 1
 		for _, span := range t.Spans() {
 			first, _ := slices.BinarySearchFunc(ranges, span.Start.Next(), func(r kv.RangeStatus, key base.Key) int {
 				return cmp.Compare(r.Span.End, key)
@@ -213,7 +216,8 @@ func isAmongRows(t *catalog.Table, key base.Key) bool {
 }
 
 // haveFewRows reports whether no table has more than so many. One that a feed may send must have none.
-func (s *Session) haveFewRows(tables []*catalog.Table, most int) (bool, error) {
+func (ld *bulkLoader) haveFewRows(tables []*catalog.Table, most int) (bool, error) {
+	s := ld.s
 	for _, t := range tables {
 		rows := most
 		written := s.txn.kv != nil && s.txn.kv.Holds(t.Primary.Span())
@@ -234,10 +238,10 @@ func (s *Session) haveFewRows(tables []*catalog.Table, most int) (bool, error) {
 }
 
 // areAtRest reports whether no table has writers, or a feed that would send all its rows again.
-func (s *Session) areAtRest(tables []*catalog.Table) (bool, error) {
+func (ld *bulkLoader) areAtRest(tables []*catalog.Table) (bool, error) {
 	for _, t := range tables {
-		written, err := changer{s}.IsWritten(t)
-		if written || err != nil || (changer{s}).MayBeFed(t) {
+		written, err := changer{ld.s}.IsWritten(t)
+		if written || err != nil || (changer{ld.s}).MayBeFed(t) {
 			return false, err
 		}
 	}
@@ -270,24 +274,25 @@ func (in *copyInput) ingestAll(p *exec.Plan) (int64, error) {
 	sink.To = new(bulk.Buffer)
 	var share budget.Share // until the transaction counts them
 	defer share.Release(&s.account)
-	rows, err := in.sinkAll(p, sink, func() error { return s.coverBlocks(&share, sink) })
+	rows, err := in.sinkAll(p, sink, func() error { return s.loader.coverBlocks(&share, sink) })
 	if err != nil {
 		return 0, err
 	}
 	described := func(err error) error { return in.described(p, err) }
-	return rows, described(s.ingest(sink, s.Txn().Savepoint(), described))
+	return rows, described(s.loader.ingest(sink, s.Txn().Savepoint(), described))
 }
 
-func (s *Session) coverBlocks(share *budget.Share, sink *bulk.Sink) error {
+func (ld *bulkLoader) coverBlocks(share *budget.Share, sink *bulk.Sink) error {
 	const mostBytes = 1 << 30 // far more than any commit takes, and well within a block's limit
 	if sink.To.Bytes() > mostBytes {
 		return kv.ErrTooLarge
 	}
-	return share.Cover(&s.account, sink.To.Bytes())
+	return share.Cover(&ld.s.account, sink.To.Bytes())
 }
 
 // ingest gives a sink's rows to the transaction, which has inserted the statement's others since a savepoint.
-func (s *Session) ingest(sink *bulk.Sink, since kv.Savepoint, described func(error) error) error {
+func (ld *bulkLoader) ingest(sink *bulk.Sink, since kv.Savepoint, described func(error) error) error {
+	s := ld.s
 	runs, err := sink.Ingest(s.Txn(), since)
 	optimistic := s.Optimistic()
 	s.txn.explainOccupied = func(occupied *kv.OccupiedError) error {
@@ -308,7 +313,7 @@ func (s *Session) ingest(sink *bulk.Sink, since kv.Savepoint, described func(err
 // described turns a bulk.Duplicate into the client's error.
 func (in *copyInput) described(p *exec.Plan, err error) error {
 	if duplicate, ok := errors.AsType[*bulk.Duplicate](err); ok {
-		return in.at(duplicate.Line, "", in.s.describeDuplicate(p, duplicate))
+		return in.at(duplicate.Line, "", in.s.loader.describeDuplicate(p, duplicate))
 	}
 	return err
 }
@@ -320,7 +325,7 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 		return 0, kv.ErrWrongAssumption
 	}
 	in.demand(in.data.bytes, 0)
-	unchecked, err := s.hasTooManyParents(loadedTables(p))
+	unchecked, err := s.loader.hasTooManyParents(loadedTables(p))
 	if err != nil {
 		return 0, err
 	}
@@ -335,7 +340,7 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	// Several COPYs may have found the table empty. All but one then run again, if they still have their data.
 	in.data.letsGo = in.letsDataGo
 	var earlier, filled []*catalog.Table
-	err = s.fill(s.loadOf(loaded[0]), moved, func(f *filling) (err error) {
+	err = s.loader.fill(s.loader.loadOf(loaded[0]), moved, func(f *filling) (err error) {
 		f.sink.Unchecked = unchecked
 		if f.suitsTwins() && len(in.fields) > 0 {
 			rows, err = in.sinkSideBySide(moved, f)
@@ -348,7 +353,7 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	if err != nil {
 		return 0, in.described(moved, err)
 	}
-	return rows, s.finishLoad("COPY", earlier, filled, unchecked)
+	return rows, s.loader.finishLoad("COPY", earlier, filled, unchecked)
 }
 
 // filledTables takes two definitions of each of a plan's tables, and leaves out the partitions that have got no rows.
@@ -363,13 +368,14 @@ func filledTables(p *exec.Plan, sink *bulk.Sink, olds, news []*catalog.Table) (e
 }
 
 // finishLoad is ddl.FinishLoad as a statement.
-func (s *Session) finishLoad(command string, earlier, filled []*catalog.Table, unchecked bool) error {
+func (ld *bulkLoader) finishLoad(command string, earlier, filled []*catalog.Table, unchecked bool) error {
+	s := ld.s
 	runs := 0
-	return s.changeCatalog(command, func() error {
+	return s.schema.changeCatalog(command, func() error {
 		runs++
 		if runs > 1 {
 			return errCopyRestarted
-		} else if err := s.catchUp(); err != nil {
+		} else if err := s.schema.catchUp(); err != nil {
 			return err
 		}
 		err := ddl.FinishLoad(changer{s}, earlier, filled, unchecked)
@@ -382,8 +388,9 @@ func (s *Session) finishLoad(command string, earlier, filled []*catalog.Table, u
 
 // hasTooManyParents reports whether a load should close the tables that its rows refer to, at its end, in place of locking
 // each parent as it comes. That is for tables which are huge, and at rest.
-func (s *Session) hasTooManyParents(tables []*catalog.Table) (tooMany bool, _ error) {
-	if s.AsReplica() || !s.mayCloseTables() {
+func (ld *bulkLoader) hasTooManyParents(tables []*catalog.Table) (tooMany bool, _ error) {
+	s := ld.s
+	if s.AsReplica() || !ld.mayCloseTables() {
 		return false, nil
 	}
 	scope := s.Scope()
@@ -428,7 +435,7 @@ func (in *copyInput) letsDataGo() bool {
 func (in *copyInput) planForNewSpace(p *exec.Plan, planIn func(catalog.Scope) (*exec.Plan, error)) (*exec.Plan, error) {
 	scope := in.s.Scope()
 	var err error
-	if scope.Snapshot, err = in.s.beginLoadOf(loadedTables(p)); err != nil {
+	if scope.Snapshot, err = in.s.loader.beginLoadOf(loadedTables(p)); err != nil {
 		return nil, err
 	}
 	moved, err := planIn(scope)
@@ -441,10 +448,11 @@ func (in *copyInput) planForNewSpace(p *exec.Plan, planIn func(catalog.Scope) (*
 
 // beginLoadOf returns a catalog in which some tables have the keys of a new load. It goes by the catalog under which the
 // load was chosen, even if the transaction moves to a newer one meanwhile. ddl.FinishLoad sees to the difference.
-func (s *Session) beginLoadOf(tables []*catalog.Table) (*catalog.Snapshot, error) {
+func (ld *bulkLoader) beginLoadOf(tables []*catalog.Table) (*catalog.Snapshot, error) {
+	s := ld.s
 	in := s.pin.Snapshot().Unnoted()
 	if s.pin.HasReadAll() || s.pin.MayHaveTurn() { // a reservation aside would outdate it, or wait for it
-		if err := s.takeTurn(); err != nil {
+		if err := s.schema.takeTurn(); err != nil {
 			return nil, err
 		}
 	}

@@ -48,8 +48,8 @@ func (e *encoder) encode(input []types.Value) error { return e.run.Run(e.plan, i
 func emitNothing() error { return nil }
 
 // fill writes into a load whatever produce has a plan make.
-func (s *Session) fill(load *catalog.Load, p *exec.Plan, produce func(*filling) error) error {
-	f, err := s.newFilling(load, p, bulk.NewSink(p), new(rowShare))
+func (ld *bulkLoader) fill(load *catalog.Load, p *exec.Plan, produce func(*filling) error) error {
+	f, err := ld.newFilling(load, p, bulk.NewSink(p), new(rowShare))
 	if err != nil {
 		return err
 	}
@@ -61,9 +61,9 @@ func (s *Session) fill(load *catalog.Load, p *exec.Plan, produce func(*filling) 
 }
 
 // newFilling has a sink write into a load. The filling must be closed.
-func (s *Session) newFilling(load *catalog.Load, p *exec.Plan, sink *bulk.Sink, share *rowShare) (*filling, error) {
-	f := &filling{s: s, sink: sink, forTwins: p.WithoutTables(), caughtUp: time.Now()}
-	config, err := s.bulkConfig(&f.share)
+func (ld *bulkLoader) newFilling(load *catalog.Load, p *exec.Plan, sink *bulk.Sink, share *rowShare) (*filling, error) {
+	f := &filling{s: ld.s, sink: sink, forTwins: p.WithoutTables(), caughtUp: time.Now()}
+	config, err := ld.bulkConfig(&f.share)
 	if err != nil {
 		return nil, err
 	}
@@ -71,9 +71,9 @@ func (s *Session) newFilling(load *catalog.Load, p *exec.Plan, sink *bulk.Sink, 
 	sink.Again = share.Again
 	name := rand.Text()[:8] // so that no other filling has the same receipts
 	config.Write = func(ctx context.Context, worker int, chunk bulk.Chunk) error {
-		return sink.WriteChunk(ctx, s.engine.config.DB, load, fmt.Sprint(name, worker), chunk)
+		return sink.WriteChunk(ctx, ld.s.engine.config.DB, load, fmt.Sprint(name, worker), chunk)
 	}
-	f.writer = bulk.NewWriter(s.env.Context, config)
+	f.writer = bulk.NewWriter(ld.s.env.Context, config)
 	sink.To = &f.writer.Buffer
 	return f, nil
 }
@@ -94,7 +94,7 @@ func (f *filling) flush() error {
 		return f.writer.Flush()
 	}
 	f.caughtUp = time.Now() // so that a transaction which can no longer commit ends soon
-	return cmp.Or(f.s.catchUp(), f.writer.Flush())
+	return cmp.Or(f.s.schema.catchUp(), f.writer.Flush())
 }
 
 func (f *filling) suitsTwins() bool { return suitsTwins(f.forTwins, f.sink.Unchecked) }
@@ -115,7 +115,7 @@ func (f *filling) borrow() *encoder {
 		f.idle = f.idle[:last]
 		return e
 	}
-	e := &encoder{f.s.twin(f.s.env.Context), f.forTwins, f.sink.Copy()}
+	e := &encoder{f.s.schema.twin(f.s.env.Context), f.forTwins, f.sink.Copy()}
 	e.run.Sink = e.sink
 	f.all = append(f.all, e)
 	return e
@@ -161,18 +161,18 @@ func (c changer) Load(from, to *catalog.Table, p *exec.Plan, pages ddl.Pages) (e
 	if backfill, ok := p.Root.(*exec.Backfill); ok {
 		index = backfill.Index.Def
 	}
-	load := c.loadOf(to)
+	load := c.loader.loadOf(to)
 	if load == nil {
-		load = c.loadOfIndex(index)
+		load = c.loader.loadOfIndex(index)
 	} else if c.pin.Locked() {
 		c.pin.KeepNumbers(to)
 	}
-	count := c.showBuild(to, index)
-	defer c.showProgress(nil)
-	if suitsTwins(p, false) && c.mayShare(from, p) {
-		err = c.loadInShares(load, from, to, p, count)
+	count := c.presence.showBuild(to, index)
+	defer c.presence.showProgress(nil)
+	if suitsTwins(p, false) && c.schema.mayShare(from, p) {
+		err = c.loader.loadInShares(load, from, to, p, count)
 	} else {
-		err = c.fill(load, p, func(f *filling) error {
+		err = c.loader.fill(load, p, func(f *filling) error {
 			order := ddl.OneByOne
 			if p.Volatile || index == to.Primary && !to.HasPrimaryKey() { // the order shows, in serial numbers or in scans
 				order = ddl.InOrder
@@ -186,15 +186,16 @@ func (c changer) Load(from, to *catalog.Table, p *exec.Plan, pages ddl.Pages) (e
 		})
 	}
 	if duplicate, ok := errors.AsType[*bulk.Duplicate](err); ok {
-		return c.describeDuplicate(p, duplicate)
+		return c.loader.describeDuplicate(p, duplicate)
 	} else if err != nil {
 		return err
 	}
-	return c.catchUp()
+	return c.schema.catchUp()
 }
 
 // loadInShares is Load for a statement that works ahead, and so only adds an index or a primary key.
-func (s *Session) loadInShares(load *catalog.Load, from, to *catalog.Table, p *exec.Plan, show func(rows int)) error {
+func (ld *bulkLoader) loadInShares(load *catalog.Load, from, to *catalog.Table, p *exec.Plan, show func(rows int)) error {
+	s := ld.s
 	ctx := s.env.Context
 	err := kv.Update(ctx, s.engine.config.DB, func(txn kv.Txn) error {
 		load.PutDefinitions(txn, from, to)
@@ -212,7 +213,7 @@ func (s *Session) loadInShares(load *catalog.Load, from, to *catalog.Table, p *e
 		missing.Add(int64(rows))
 		show(rows)
 	}
-	repeated, err := s.shareOut(from, work, func(share *rowShare) error { return s.loadShare(from, p, share, count) }, count)
+	repeated, err := s.schema.shareOut(from, work, func(share *rowShare) error { return s.schema.loadShare(from, p, share, count) }, count)
 	if err != nil || !repeated || work.Index != 0 {
 		return err
 	}

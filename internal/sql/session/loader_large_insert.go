@@ -38,16 +38,16 @@ type diversion struct {
 }
 
 // newDiversion returns nil if a plan's rows must all be the transaction's own writes.
-func (s *Session) newDiversion(p *exec.Plan, run *exec.Context) *diversion {
+func (ld *bulkLoader) newDiversion(p *exec.Plan, run *exec.Context) *diversion {
 	insert, _ := p.Root.(*exec.Insert)
 	if insert == nil || insert.Conflict != nil || p.ReturnsRows || p.Changes != nil || run.Sink != nil {
 		return nil
 	}
 	writesMore := len(p.Targets) > len(exec.LoadTargets(p))
-	if writesMore || s.runner.speculates() || s.member != nil || !s.suitsBulk(p) {
+	if writesMore || ld.s.runner.speculates() || ld.s.runner.member != nil || !ld.suitsBulk(p) {
 		return nil
 	}
-	return &diversion{s: s, p: p, run: run}
+	return &diversion{s: ld.s, p: p, run: run}
 }
 
 // mayDivert reports whether a statement has made so many rows, or such wide ones, that it should have a diversion.
@@ -65,7 +65,7 @@ func (d *diversion) afterRow(rows int64) error {
 	d.rows = rows
 	sizes := &d.s.engine.loadSizes
 	if rows%int64(sizes.divertFrom) == 0 {
-		d.s.showProgress(&monitor.Progress{Command: monitor.Insert, Table: d.table().ID, Rows: rows})
+		d.s.presence.showProgress(&monitor.Progress{Command: monitor.Insert, Table: d.table().ID, Rows: rows})
 	}
 	switch {
 	case d.filling != nil:
@@ -83,7 +83,7 @@ func (d *diversion) afterRow(rows int64) error {
 	if d.sink == nil {
 		return nil
 	}
-	return d.s.coverBlocks(&d.share, d.sink)
+	return d.s.loader.coverBlocks(&d.share, d.sink)
 }
 
 func (d *diversion) table() *catalog.Table { return d.p.Root.(*exec.Insert).Target.Table }
@@ -105,7 +105,7 @@ func (d *diversion) isLarge() bool {
 		return d.rows > int64(sizes.largeRows)
 	}
 	keys := d.rows * int64(1+len(d.table().Indexes))
-	return max(keys*perInsert, d.s.holds.txns.Load()) > int64(sizes.oneCommit/4)
+	return max(keys*perInsert, d.s.memory.holds.txns.Load()) > int64(sizes.oneCommit/4)
 }
 
 // mayLoad reports whether the tables can move to new spaces, with the rows that they have.
@@ -116,11 +116,11 @@ func (d *diversion) mayLoad(tables []*catalog.Table) (bool, error) {
 		return t.Primary.In != nil || len(s.pin.Snapshot().Unnoted().Group(t.Area())) > 1 || changer{s}.MayBeFed(t)
 	}
 	switch {
-	case s.subscriber != nil || slices.ContainsFunc(tables, mustStay):
+	case s.replication.subscriber != nil || slices.ContainsFunc(tables, mustStay):
 		return false, nil
 	case d.isNew:
 		return true, nil
-	case !s.mayCloseTables() && !s.needsTurnAnyway(tables[0]) || s.isBackingUp():
+	case !s.loader.mayCloseTables() && !s.loader.needsTurnAnyway(tables[0]) || s.loader.isBackingUp():
 		return false, nil
 	}
 	var filled []*catalog.Table
@@ -129,7 +129,7 @@ func (d *diversion) mayLoad(tables []*catalog.Table) (bool, error) {
 			filled = append(filled, target.Table)
 		}
 	}
-	return s.mayMove(tables, filled)
+	return s.loader.mayMove(tables, filled)
 }
 
 func (d *diversion) beginLoad() error {
@@ -139,7 +139,7 @@ func (d *diversion) beginLoad() error {
 		d.noLoad = true
 		return err
 	}
-	moved, err := s.beginLoadOf(tables)
+	moved, err := s.loader.beginLoadOf(tables)
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func (d *diversion) beginLoad() error {
 	}
 	blocks := d.sink.To
 	d.share.Release(&s.account)
-	if d.filling, err = s.newFilling(s.loadOf(d.loaded[0]), d.p, d.sink, new(rowShare)); err != nil {
+	if d.filling, err = s.loader.newFilling(s.loader.loadOf(d.loaded[0]), d.p, d.sink, new(rowShare)); err != nil {
 		return err
 	} else if err := s.placer.CopyPlacement(tables, d.loaded); err != nil {
 		return err
@@ -164,14 +164,14 @@ func (d *diversion) finish(start kv.Savepoint) (err error) {
 	if d.filling != nil {
 		err = d.finishLoad()
 	} else if d.sink != nil {
-		err = d.s.ingest(d.sink, start, d.described)
+		err = d.s.loader.ingest(d.sink, start, d.described)
 	}
 	return d.described(err)
 }
 
 func (d *diversion) described(err error) error {
 	if duplicate, ok := errors.AsType[*bulk.Duplicate](err); ok {
-		return d.s.describeDuplicate(d.p, duplicate)
+		return d.s.loader.describeDuplicate(d.p, duplicate)
 	}
 	return err
 }
@@ -184,8 +184,8 @@ func (d *diversion) finishLoad() error {
 	}
 	earlier, filled := filledTables(d.p, d.sink, loadedTables(d.p), d.loaded)
 	if !d.isNew {
-		return d.s.finishLoad("INSERT", earlier, filled, false)
-	} else if err := d.s.catchUp(); err != nil {
+		return d.s.loader.finishLoad("INSERT", earlier, filled, false)
+	} else if err := d.s.schema.catchUp(); err != nil {
 		return err
 	}
 	return ddl.FinishLoad(changer{d.s}, earlier, filled, false)
@@ -198,18 +198,19 @@ func (d *diversion) close() {
 	}
 	d.run.Sink = nil
 	d.share.Release(&d.s.account)
-	d.s.showProgress(nil)
+	d.s.presence.showProgress(nil)
 	if d.filling != nil {
 		d.filling.close()
 	}
 }
 
 // divertRow is afterRow for the statement that the session is running.
-func (s *Session) divertRow() error {
+func (ld *bulkLoader) divertRow() error {
+	s := ld.s
 	e := &s.execution
 	if !e.triedDiversion && e.plan.Command == "INSERT" {
 		e.triedDiversion = true
-		e.diversion = s.newDiversion(e.plan, &s.run)
+		e.diversion = ld.newDiversion(e.plan, &s.run)
 		readsTarget := func(scan *exec.Scan) bool { return slices.Contains(e.plan.Targets, scan.Table) }
 		if e.diversion != nil && s.runner.isLone() && !s.runner.foundKeysInUse() {
 			e.diversion.mayIngest = !slices.ContainsFunc(e.plan.Sources, readsTarget)
@@ -224,7 +225,7 @@ func (s *Session) divertRow() error {
 // Fill implements ddl.Loading.
 func (c changer) Fill(p *exec.Plan, produce func(insert func(input []types.Value) error) error) (rows int64, _ error) {
 	run := c.newContext()
-	d := c.newDiversion(p, run)
+	d := c.loader.newDiversion(p, run)
 	defer d.close()
 	if d != nil {
 		d.isNew = true

@@ -47,7 +47,8 @@ func (l *ownLoad) showLife(ctx context.Context, e *Engine, write func(context.Co
 	return err
 }
 
-func (s *Session) beginLoad(reserve func(context.Context) (*catalog.Load, error)) (*catalog.Load, error) {
+func (ld *bulkLoader) beginLoad(reserve func(context.Context) (*catalog.Load, error)) (*catalog.Load, error) {
+	s := ld.s
 	e := s.engine
 	ctx := s.env.Context
 	heard := retention.HeardOf(e.config.Cluster)
@@ -74,7 +75,8 @@ func (s *Session) beginLoad(reserve func(context.Context) (*catalog.Load, error)
 
 // confirmLoads fails if the transaction may have missed some rows of its own loads in what it has read so far. A range
 // says nothing of rows that were discarded. It makes a trip only for a load that has been silent.
-func (s *Session) confirmLoads(ctx context.Context) error {
+func (ld *bulkLoader) confirmLoads(ctx context.Context) error {
+	s := ld.s
 	if s.txn.loads == nil {
 		return nil
 	}
@@ -95,7 +97,8 @@ func (s *Session) confirmLoads(ctx context.Context) error {
 }
 
 // completeLoads comes before the commit. Unlike confirmLoads, it relies on no clock.
-func (s *Session) completeLoads() error {
+func (ld *bulkLoader) completeLoads() error {
+	s := ld.s
 	var begun []*catalog.Load
 	for _, l := range slices.Concat(s.txn.loads, s.txn.othersLoads) {
 		if l.livedAt.Load() == 0 {
@@ -112,12 +115,12 @@ func (s *Session) completeLoads() error {
 }
 
 // endLoads is called when the transaction has ended, or can no longer commit.
-func (s *Session) endLoads() {
-	for _, l := range s.txn.loads {
+func (ld *bulkLoader) endLoads() {
+	for _, l := range ld.s.txn.loads {
 		l.end()
-		go s.engine.endLoad(l.Load, base.MaxTimestamp)
+		go ld.s.engine.endLoad(l.Load, base.MaxTimestamp)
 	}
-	s.txn.loads = nil
+	ld.s.txn.loads = nil
 }
 
 // endLoad discards a load unless it was completed, and removes its note. If it fails, any node does that later.

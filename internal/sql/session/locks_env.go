@@ -16,10 +16,10 @@ type lockEnv struct{ s *Session }
 func (e lockEnv) ID() uint32                 { return e.s.id }
 func (e lockEnv) Context() context.Context   { return e.s.env.Context }
 func (e lockEnv) LockTimeout() time.Duration { return e.s.settings.current.LockTimeout }
-func (e lockEnv) MakeRoomForLock() error     { return e.s.recountLasting(advisoryLockBytes) }
+func (e lockEnv) MakeRoomForLock() error     { return e.s.memory.recountLasting(advisoryLockBytes) }
 func (e lockEnv) Txn() kv.Txn                { return e.s.Txn() }
 func (e lockEnv) Begun() kv.Txn              { return e.s.txn.kv }
-func (e lockEnv) Sibling() kv.Txn            { return e.s.beginSibling(nil) }
+func (e lockEnv) Sibling() kv.Txn            { return e.s.schema.beginSibling(nil) }
 func (e lockEnv) IsInternal() bool           { return e.s.internal }
 func (e lockEnv) ReadOnly() bool             { return e.s.txn.readOnly }
 func (e lockEnv) SnapshotIsFixed() bool      { return e.s.txn.stale || e.s.txn.exported || e.s.asOf() != 0 }
@@ -32,14 +32,14 @@ func (e lockEnv) WillAwaitGates(closed []ordering.Passage) bool {
 }
 
 func (e lockEnv) IsTemporary(table *catalog.Table) bool {
-	return e.s.tempSchema != "" && e.s.allTemporary(table)
+	return e.s.schema.tempSchema != "" && e.s.schema.allTemporary(table)
 }
 
 func (e lockEnv) Member() kv.Member {
-	if e.s.member == nil {
+	if e.s.runner.member == nil {
 		return nil
 	}
-	return e.s.member.Member
+	return e.s.runner.member.Member
 }
 
 // EnterPartition implements exec.Session. As in PostgreSQL, a lock on one partition keeps nobody out of the others.
@@ -79,6 +79,6 @@ func (s *Session) guardTokens() error {
 }
 
 func (e lockEnv) EndDrawing() {
-	e.s.endDrawing()
+	e.s.draws.endDrawing()
 	e.s.runner.askAnew()
 }

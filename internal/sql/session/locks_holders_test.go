@@ -28,7 +28,7 @@ func TestALockLastsUntilItsTransactionHasCommitted(t *testing.T) {
 		holder.must("BEGIN", c.held)
 		isMeddling := false
 		hook.before = func() {
-			if isMeddling || !holder.committing.Load() {
+			if isMeddling || !holder.presence.committing.Load() {
 				return
 			}
 			isMeddling = true

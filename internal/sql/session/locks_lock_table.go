@@ -114,9 +114,9 @@ func isLockable(t *catalog.Table) bool {
 func (s *Session) permitLock(needs []access.Need, mode int32) error {
 	check := func() error { return s.mayLock(needs, mode) }
 	if slices.ContainsFunc(needs, func(need access.Need) bool { return need.ViewOwner != 0 && need.ViewOwner != catalog.OwnerRole }) {
-		return s.permitEvenAdmin(nil, check)
+		return s.login.permitEvenAdmin(nil, check)
 	}
-	return s.permit(check)
+	return s.login.permit(check)
 }
 
 // mayLock returns an error unless there is, for each relation, one of the privileges that allow a mode.
@@ -130,7 +130,7 @@ func (s *Session) mayLock(needs []access.Need, mode int32) error {
 	}
 	in := s.pin.Snapshot()
 	for _, need := range needs {
-		role := s.role()
+		role := s.login.role()
 		if need.ViewOwner != 0 {
 			role = catalog.Get[*catalog.Role](in, need.ViewOwner)
 		}

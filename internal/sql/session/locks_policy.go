@@ -15,7 +15,7 @@ type lockPolicy struct{ s *Session }
 
 func (p lockPolicy) LockTimeout() time.Duration {
 	if p.s.txn.awaitsTurn {
-		return p.s.patienceForTurn()
+		return p.s.schema.patienceForTurn()
 	}
 	timeout := p.s.settings.current.LockTimeout
 	if most := p.s.engine.maxBorrowedTurn; p.s.txn.borrowedTurn {
@@ -35,7 +35,7 @@ func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 		return sets
 	}
 	// A role that has only made temporary tables has no business with the gates, and its wait is bounded.
-	if !p.s.txn.borrowedTurn || p.s.loan().migrates {
+	if !p.s.txn.borrowedTurn || p.s.schema.loan().migrates {
 		sets = append(sets, kv.KeySet{Span: catalog.Gates})
 	}
 	for _, table := range catalog.All[*catalog.Table](pin.Committed()) {

@@ -14,9 +14,9 @@ import (
 // This file is what a role's and a database's options do to a new session.
 
 // applyRoleSettings comes before the client's own parameters. It does not wait for the newest catalog.
-func (s *Session) applyRoleSettings() {
-	for _, setting := range access.Settings(s.pin.Committed(), s.loginRole, s.database) {
-		_ = s.initial.Set(setting.Name, setting.Value) // it was checked when it was given
+func (lg *login) applyRoleSettings() {
+	for _, setting := range access.Settings(lg.s.pin.Committed(), lg.loginRole, lg.s.database) {
+		_ = lg.s.initial.Set(setting.Name, setting.Value) // it was checked when it was given
 	}
 }
 
@@ -52,12 +52,12 @@ func (c *peerCounts) of(ctx context.Context, peers Peers, role catalog.ID) int {
 }
 
 // checkConnectionLimit is for a session that is in the list already, so that of two at once the second sees the first.
-func (s *Session) checkConnectionLimit() error {
-	role := catalog.Get[*catalog.Role](s.pin.Committed(), s.loginRole)
+func (lg *login) checkConnectionLimit() error {
+	role := catalog.Get[*catalog.Role](lg.s.pin.Committed(), lg.loginRole)
 	if role == nil || role.ConnectionLimit == nil || role.Superuser {
 		return nil
 	}
-	e := s.engine
+	e := lg.s.engine
 	count := e.sessionList.counts()[role.ID]
 	if count <= *role.ConnectionLimit {
 		count += e.peerCounts.of(e.background, e.config.Peers, role.ID)

@@ -28,9 +28,9 @@ type confinement struct {
 
 // As implements ddl.Session.
 func (c changer) As(role catalog.ID, work func() error) error {
-	defer func(was bool) { c.confinement.restricted = was }(c.confinement.restricted)
+	defer func(was bool) { c.login.confinement.restricted = was }(c.login.confinement.restricted)
 	defer c.restoreSettings(c.settings)
-	c.confinement.restricted = true
+	c.login.confinement.restricted = true
 	// The client's own deferred checks are set aside, so that the code cannot have them made with its rights.
 	deferred := c.txn.deferred
 	c.txn.deferred = nil
@@ -38,29 +38,29 @@ func (c changer) As(role catalog.ID, work func() error) error {
 	if err := c.Session.As(role, work); err != nil || len(c.txn.deferred) == 0 {
 		return err
 	}
-	return c.unlessRestricted("fire deferred trigger")
+	return c.login.unlessRestricted("fire deferred trigger")
 }
 
 // callAgain makes a call for values that a row already has, which PostgreSQL does not: see exec/recompute.go. A foreign
 // key's action has rights that its client lacks. It must not lend them to a routine that the client may have written,
 // and put in by its search path. But the table trusts whoever may write the routine that its definition names.
-func (s *Session) callAgain(c *exec.Context, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
-	defer func(was catalog.ID) { s.confinement.recomputing = was }(s.confinement.recomputing)
-	s.confinement.recomputing = cmp.Or(s.confinement.recomputing, r.OwnerID())
-	by := s.confinement.cascader
-	if by == 0 || s.covers(by, s.roleID()) || s.covers(by, s.confinement.recomputing) || !s.covers(by, r.OwnerID()) {
-		return routine.Call(host{s}, c, r, args)
+func (lg *login) callAgain(c *exec.Context, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
+	defer func(was catalog.ID) { lg.confinement.recomputing = was }(lg.confinement.recomputing)
+	lg.confinement.recomputing = cmp.Or(lg.confinement.recomputing, r.OwnerID())
+	by := lg.confinement.cascader
+	if by == 0 || lg.covers(by, lg.roleID()) || lg.covers(by, lg.confinement.recomputing) || !lg.covers(by, r.OwnerID()) {
+		return routine.Call(host{lg.s}, c, r, args)
 	}
-	err := changer{s}.As(r.OwnerID(), func() (err error) {
-		results, err = routine.Call(host{s}, c, r, args)
+	err := changer{lg.s}.As(r.OwnerID(), func() (err error) {
+		results, err = routine.Call(host{lg.s}, c, r, args)
 		return err
 	})
 	return results, err
 }
 
 // covers reports whether a role can do all that another can.
-func (s *Session) covers(role, other catalog.ID) bool {
-	in := s.pin.Snapshot()
+func (lg *login) covers(role, other catalog.ID) bool {
+	in := lg.s.pin.Snapshot()
 	return role == other || access.Covers(in, catalog.Get[*catalog.Role](in, role), catalog.Get[*catalog.Role](in, other))
 }
 
@@ -72,8 +72,8 @@ func isWaivedForMending(need access.Need) bool {
 }
 
 // unlessRestricted returns an error inside changer.As. The action completes "cannot".
-func (s *Session) unlessRestricted(action string) error {
-	if s.confinement.restricted {
+func (lg *login) unlessRestricted(action string) error {
+	if lg.confinement.restricted {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot %s within security-restricted operation", action)
 	}
 	return nil

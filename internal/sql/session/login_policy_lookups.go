@@ -36,8 +36,9 @@ type lookups struct {
 var errLookupChanged = fmt.Errorf("%w: a row that a policy has looked up has changed", kv.ErrConflict)
 
 // noteLookups comes before each plan runs.
-func (s *Session) noteLookups(p *exec.Plan) error {
-	if !s.expectsFreshLookups() {
+func (lg *login) noteLookups(p *exec.Plan) error {
+	s := lg.s
+	if !lg.expectsFreshLookups() {
 		return nil
 	}
 	l := &s.txn.lookups
@@ -130,26 +131,29 @@ func reachedFrom(routine catalog.ID, in *catalog.Snapshot) string {
 	return strings.Join(in.WithCallees(in.RoutineText(r)), " ")
 }
 
-func (s *Session) expectsFreshLookups() bool {
-	return s.asksForReadCommitted() && s.txn.kv != nil && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
+func (lg *login) expectsFreshLookups() bool {
+	s := lg.s
+	return lg.asksForReadCommitted() && s.txn.kv != nil && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
 }
 
 // asksForReadCommitted goes by the default of the transaction's start, and by one that was set in its query string.
-func (s *Session) asksForReadCommitted() bool {
+func (lg *login) asksForReadCommitted() bool {
+	s := lg.s
 	return cmp.Or(s.txn.level, s.txn.settings.current.DefaultIsolation) == settings.SnapshotPerStatement ||
 		cmp.Or(s.txn.level, s.settings.current.DefaultIsolation) == settings.SnapshotPerStatement
 }
 
 // chainedLevel is the level that AND CHAIN hands on, whatever becomes of the default.
-func (s *Session) chainedLevel() settings.Level {
-	if s.asksForReadCommitted() {
+func (lg *login) chainedLevel() settings.Level {
+	if lg.asksForReadCommitted() {
 		return settings.SnapshotPerStatement
 	}
 	return settings.OneSnapshot
 }
 
 // confirmLookups is a part of validate.
-func (s *Session) confirmLookups() error {
+func (lg *login) confirmLookups() error {
+	s := lg.s
 	if s.txn.lookups.isRedefined {
 		return errLookupChanged
 	}

@@ -17,7 +17,7 @@ func TestAPlanForNoRoleIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c.permitPlan(p) == nil || p.Suits(c.roleID()) {
+	if c.login.permitPlan(p) == nil || p.Suits(c.login.roleID()) {
 		t.Error("a role may run it")
 	}
 }

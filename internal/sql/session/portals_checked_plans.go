@@ -44,12 +44,12 @@ func (c *checkedPlans) holdFor(scope *catalog.Scope) bool {
 }
 
 // rememberPlan follows planFor for a named statement.
-func (s *Session) rememberPlan(p *prepared, plan *exec.Plan) {
-	c := &s.checked
-	if p.checked == (checkedPlan{plan, c.scopes}) || plan.Bytes > commonBytes || plan.Diagnoses || s.pin.Locked() {
+func (ps *portals) rememberPlan(p *prepared, plan *exec.Plan) {
+	c := &ps.checked
+	if p.checked == (checkedPlan{plan, c.scopes}) || plan.Bytes > commonBytes || plan.Diagnoses || ps.s.pin.Locked() {
 		return
 	}
-	if scope := s.Scope(); !c.holdFor(&scope) || c.bytes+plan.Bytes > maxCheckedBytes {
+	if scope := ps.s.Scope(); !c.holdFor(&scope) || c.bytes+plan.Bytes > maxCheckedBytes {
 		c.forget()
 		c.scope = scope
 	}
@@ -61,15 +61,15 @@ func (s *Session) rememberPlan(p *prepared, plan *exec.Plan) {
 }
 
 // recallPlan is planFor for a statement whose checkedPlan still holds. For any other it returns nil.
-func (s *Session) recallPlan(p *prepared) (*exec.Plan, error) {
+func (ps *portals) recallPlan(p *prepared) (*exec.Plan, error) {
 	plan := p.checked.plan
-	if plan == nil || p.checked.scope != s.checked.scopes {
+	if plan == nil || p.checked.scope != ps.checked.scopes {
 		return nil, nil
 	}
-	return resolved(s, func() (*exec.Plan, error) {
-		scope := s.Scope()
-		if !s.checked.holdFor(&scope) {
-			s.checked.forget()
+	return resolved(ps.s, func() (*exec.Plan, error) {
+		scope := ps.s.Scope()
+		if !ps.checked.holdFor(&scope) {
+			ps.checked.forget()
 			return nil, nil
 		} else if !plan.Current() {
 			return nil, nil

@@ -19,24 +19,24 @@ type keptNotation struct {
 }
 
 // keepNotation follows the planning of a prepared statement.
-func (s *Session) keepNotation(p *prepared, plan *exec.Plan) {
+func (ps *portals) keepNotation(p *prepared, plan *exec.Plan) {
 	if !plan.ReadsLiterals || p.simple {
 		return
 	} else if p.notation == nil {
-		p.notation = &keptNotation{s.env.Notation(), plan.Uses}
+		p.notation = &keptNotation{ps.s.env.Notation(), plan.Uses}
 	} else if !slices.Equal(p.notation.tables, plan.Uses) {
-		*p.notation = keptNotation{s.env.Notation(), plan.Uses}
+		*p.notation = keptNotation{ps.s.env.Notation(), plan.Uses}
 	}
 }
 
 // hasOtherNotation reports whether the statement would mean something else if it were prepared now.
-func (s *Session) hasOtherNotation(p *prepared) bool {
-	return p.notation != nil && !p.notation.Equal(s.env.Notation())
+func (ps *portals) hasOtherNotation(p *prepared) bool {
+	return p.notation != nil && !p.notation.Equal(ps.s.env.Notation())
 }
 
 // inKeptNotation returns a plan that reads its literals as the statement does.
-func (s *Session) inKeptNotation(p *prepared, plan *exec.Plan) *exec.Plan {
-	if s.hasOtherNotation(p) {
+func (ps *portals) inKeptNotation(p *prepared, plan *exec.Plan) *exec.Plan {
+	if ps.hasOtherNotation(p) {
 		plan = new(*plan)
 		plan.Notation = new(p.notation.Notation)
 	}

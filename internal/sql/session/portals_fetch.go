@@ -13,8 +13,8 @@ import (
 
 // This file has DECLARE, FETCH and MOVE.
 
-func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error {
-	if n.Options&cursorHold == 0 && !s.inBlock(at) {
+func (ps *portals) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error {
+	if n.Options&cursorHold == 0 && !ps.s.inBlock(at) {
 		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	}
 	for _, cte := range n.Query.GetSelectStmt().GetWithClause().GetCtes() {
@@ -22,7 +22,7 @@ func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error
 			return sqlerr.Unsupported("a data-modifying statement in the WITH of a cursor")
 		}
 	}
-	p, err := s.newPortal(n.Portalname)
+	p, err := ps.newPortal(n.Portalname)
 	if err != nil {
 		return err
 	}
@@ -31,12 +31,12 @@ func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error
 	if n.Options&cursorBinary != 0 {
 		p.formats = []int16{binaryFormat}
 	}
-	err = s.keepPortal(n.Portalname, p)
+	err = ps.s.memory.keepPortal(n.Portalname, p)
 	if err == nil {
-		err = s.openCursor(p, 0)
+		err = ps.openCursor(p, 0)
 	}
 	if err != nil {
-		s.closePortal(n.Portalname)
+		ps.closePortal(n.Portalname)
 		return err
 	}
 	p.cursor.scroll = n.Options&cursorScroll != 0
@@ -44,7 +44,7 @@ func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error
 	if p.cursor.locked != nil {
 		p.cursor.forward = true
 		if p.hold || p.cursor.scroll {
-			s.closePortal(n.Portalname)
+			ps.closePortal(n.Portalname)
 			return sqlerr.Unsupported("FOR UPDATE or FOR SHARE in a cursor with SCROLL or WITH HOLD")
 		}
 	}
@@ -52,16 +52,16 @@ func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error
 }
 
 // fetch runs FETCH or MOVE for a portal.
-func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
-	from, err := s.portalNamed(n.Portalname)
+func (ps *portals) fetch(n *pg.FetchStmt, into *portal, at *step) error {
+	from, err := ps.portalNamed(n.Portalname)
 	if err == nil && from.cursor == nil {
 		if from.statement.class != classQuery || from.done {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", n.Portalname)
 		}
-		err = s.openCursor(from, 0)
+		err = ps.openCursor(from, 0)
 	}
 	if err == nil {
-		err = s.noteReader(from.cursor)
+		err = ps.noteReader(from.cursor)
 	}
 	if err != nil {
 		return err
@@ -69,12 +69,12 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 	into.columns = slices.Clone(from.columns)
 	carriers := make([]catalog.Carrier, len(into.columns))
 	for i, c := range into.columns {
-		carriers[i] = s.pin.Snapshot().CarrierOf(c.Type)
+		carriers[i] = ps.s.pin.Snapshot().CarrierOf(c.Type)
 		into.columns[i].Type = carriers[i].Type
 	}
 	if into.simple && !n.Ismove {
 		into.formats = append(into.formats, from.formats...)
-		s.sendColumns(into.columns, into.formats)
+		ps.sendColumns(into.columns, into.formats)
 	}
 	var rows [][]types.Value
 	moved, err := from.cursor.move(n.Direction, n.HowMany, func(row []types.Value) error {
@@ -84,7 +84,7 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 		case at.request.MaxRows > 0:
 			rows = append(rows, row)
 		default:
-			return s.sendRow(into, row)
+			return ps.sendRow(into, row)
 		}
 		return nil
 	})
@@ -93,11 +93,11 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 	}
 	switch {
 	case n.Ismove:
-		s.complete(countedTag("MOVE", moved))
+		ps.complete(countedTag("MOVE", moved))
 	case at.request.MaxRows > 0:
-		return s.sendRows(into, at, "FETCH", rows)
+		return ps.sendRows(into, at, "FETCH", rows)
 	default:
-		s.complete(countedTag("FETCH", moved))
+		ps.complete(countedTag("FETCH", moved))
 	}
 	return nil
 }

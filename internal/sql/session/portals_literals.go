@@ -13,39 +13,40 @@ import (
 // template (see parse.Template) if that works without a hitch, and otherwise as it was written.
 
 // querySteps appends a step for each statement of a Query.
-func (s *Session) querySteps(r *Request) {
-	if s.replicates && s.replicationStep(r) {
+func (b *batch) querySteps(r *Request) {
+	s := b.s
+	if s.replication.replicates && s.replication.replicationStep(r) {
 		return
 	}
-	first := len(s.steps)
+	first := len(b.steps)
 	if templates := parse.Templates(r.SQL); templates != nil {
 		for i, t := range templates {
-			statements, err := s.parse(t.Text)
+			statements, err := s.memory.parse(t.Text)
 			if err != nil || t.Literals != nil && statements[0].class != classQuery {
 				break
 			}
-			s.steps = append(s.steps, step{kind: stepSimple, request: r, statement: statements[0], alone: len(templates) == 1, literals: t.Literals, position: i})
+			b.steps = append(b.steps, step{kind: stepSimple, request: r, statement: statements[0], alone: len(templates) == 1, literals: t.Literals, position: i})
 		}
-		if len(s.steps) == first+len(templates) {
+		if len(b.steps) == first+len(templates) {
 			return
 		}
-		s.steps = s.steps[:first]
+		b.steps = b.steps[:first]
 	}
-	statements, err := s.parse(r.SQL)
+	statements, err := s.memory.parse(r.SQL)
 	for _, st := range statements {
-		s.steps = append(s.steps, step{kind: stepSimple, request: r, statement: st, err: err, alone: len(statements) == 1})
+		b.steps = append(b.steps, step{kind: stepSimple, request: r, statement: st, err: err, alone: len(statements) == 1})
 	}
 }
 
 // bindLiterals gives a portal the literals of its template, or else the statement as it was written.
-func (s *Session) bindLiterals(p *portal, at *step) error {
-	if s.fillTemplate(p, at.literals) {
+func (ps *portals) bindLiterals(p *portal, at *step) error {
+	if ps.fillTemplate(p, at.literals) {
 		p.template = at
-		p.filledFrom = s.pin.Committed()
+		p.filledFrom = ps.s.pin.Committed()
 		return nil
 	}
 	p.close()
-	statements, err := s.parse(at.request.SQL)
+	statements, err := ps.s.memory.parse(at.request.SQL)
 	if err == nil {
 		p.prepared = prepared{statement: statements[at.position], simple: true}
 	}
@@ -54,19 +55,19 @@ func (s *Session) bindLiterals(p *portal, at *step) error {
 
 // refillTemplate binds a portal's literals again if the transaction has since moved to another catalog.
 // A literal may name a sequence, or be of an enum.
-func (s *Session) refillTemplate(p *portal) error {
+func (ps *portals) refillTemplate(p *portal) error {
 	at := p.template
-	if at == nil || p.filledFrom.Same(s.pin.Committed()) {
+	if at == nil || p.filledFrom.Same(ps.s.pin.Committed()) {
 		return nil
 	}
 	p.close()
 	p.prepared = prepared{statement: at.statement, simple: true}
-	err := s.bindLiterals(p, at)
+	err := ps.bindLiterals(p, at)
 	p.done = true
 	return err
 }
 
-func (s *Session) fillTemplate(p *portal, literals []parse.Literal) bool {
+func (ps *portals) fillTemplate(p *portal, literals []parse.Literal) bool {
 	p.declared = make([]types.OID, len(literals))
 	for i, literal := range literals {
 		p.values = append(p.values, types.Null)
@@ -79,7 +80,7 @@ func (s *Session) fillTemplate(p *portal, literals []parse.Literal) bool {
 			p.declared[i] = t.OID
 		}
 	}
-	plan, err := s.planAsCached(p.statement, p.declared, false)
+	plan, err := ps.s.planAsCached(p.statement, p.declared, false)
 	if err != nil || plan.ReusesParam || slices.ContainsFunc(plan.Uses, indexesLiterals) {
 		return false
 	}
@@ -88,7 +89,7 @@ func (s *Session) fillTemplate(p *portal, literals []parse.Literal) bool {
 			return false // what a bare number means depends on the column's unit, which a parameter lacks
 		}
 		if literal.Quoted {
-			if p.values[i], err = plan.Params[i].Parse(&s.env, literal.Text); err != nil {
+			if p.values[i], err = plan.Params[i].Parse(&ps.s.env, literal.Text); err != nil {
 				return false
 			}
 		}

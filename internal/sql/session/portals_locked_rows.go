@@ -44,11 +44,11 @@ func (c *cursor) watchLockedRows(s *Session, plan *exec.Plan) {
 }
 
 // hasCursorOnRowsOf reports whether such a cursor keeps keys of a table, which a load would change.
-func (s *Session) hasCursorOnRowsOf(t *catalog.Table) bool {
+func (ps *portals) hasCursorOnRowsOf(t *catalog.Table) bool {
 	span := t.Primary.Span()
 	isOfTable := func(key types.Value) bool { return !key.IsNull() && span.Contains(base.Key(key.Str())) }
 	hasAny := func(keys []types.Value) bool { return slices.ContainsFunc(keys, isOfTable) }
-	for _, p := range s.txn.portals {
+	for _, p := range ps.s.txn.portals {
 		if p.cursor != nil && p.cursor.locked != nil && slices.ContainsFunc(p.cursor.locked.keys, hasAny) {
 			return true
 		}

@@ -22,21 +22,21 @@ func (p *portal) noteType(i int, t *types.Type) {
 }
 
 // planToRun is planFor for a plan that is to get the portal's values.
-func (s *Session) planToRun(p *portal) (*exec.Plan, error) {
-	plan, err := s.planFor(&p.prepared)
+func (ps *portals) planToRun(p *portal) (*exec.Plan, error) {
+	plan, err := ps.planFor(&p.prepared)
 	if err != nil {
 		return nil, err
 	}
-	return s.inKeptNotation(&p.prepared, plan), s.carryValues(p, plan)
+	return ps.inKeptNotation(&p.prepared, plan), ps.carryValues(p, plan)
 }
 
 // carryValues gives a portal's values the types that a plan takes them for, or fails.
-func (s *Session) carryValues(p *portal, to *exec.Plan) error {
+func (ps *portals) carryValues(p *portal, to *exec.Plan) error {
 	for i, t := range p.readAs {
 		if t == nil || p.values[i].IsNull() {
 			continue
 		}
-		c := s.pin.Snapshot().CarrierOf(t)
+		c := ps.s.pin.Snapshot().CarrierOf(t)
 		if !c.Type.IsLaidOutAs(to.Params[i]) {
 			return sqlerr.New(sqlerr.FeatureNotSupported, "the type of parameter $%d has changed since it was bound", i+1)
 		}

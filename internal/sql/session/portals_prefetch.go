@@ -9,37 +9,38 @@ import (
 
 // Warm asks the processor for the memory that the session's next batch will use.
 func (s *Session) Warm() {
-	s.warmCommon()
-	for _, p := range s.recent.statements {
+	s.portals.warmCommon()
+	for _, p := range s.portals.recent.statements {
 		prefetch.Value(p)
 	}
 	prefetch.Room(s.runner.names)
-	prefetch.Room(s.portal.formats)
-	prefetch.Room(s.out.fields)
+	prefetch.Room(s.portals.portal.formats)
+	prefetch.Room(s.portals.out.fields)
 }
 
 // OnWake sets a function that does the same for the connection's memory, in the middle of a batch.
-func (s *Session) OnWake(warm func()) { s.warmClient = warm }
+func (s *Session) OnWake(warm func()) { s.portals.warmClient = warm }
 
 // warmAfterWait is kv.Options.Warm.
-func (s *Session) warmAfterWait() {
-	s.warmCommon()
-	if s.warmClient != nil {
-		s.warmClient()
+func (ps *portals) warmAfterWait() {
+	ps.warmCommon()
+	if ps.warmClient != nil {
+		ps.warmClient()
 	}
 }
 
-func (s *Session) warmCommon() {
+func (ps *portals) warmCommon() {
+	s := ps.s
 	prefetch.Value(s)
 	s.runner.ticket.Warm()
-	prefetch.Pointee(s.ctx)
+	prefetch.Pointee(s.presence.ctx)
 	prefetch.Value(s.env.Work)
-	prefetch.Room(s.steps)
-	prefetch.Room(s.portal.values)
-	prefetch.Room(s.out.row)
-	prefetch.Room(s.out.ends)
-	prefetch.Room(s.out.values)
-	prefetch.Room(s.out.scratch)
+	prefetch.Room(s.batch.steps)
+	prefetch.Room(ps.portal.values)
+	prefetch.Room(ps.out.row)
+	prefetch.Room(ps.out.ends)
+	prefetch.Room(ps.out.values)
+	prefetch.Room(ps.out.scratch)
 	s.pin.Warm()
 	s.run.Warm()
 }

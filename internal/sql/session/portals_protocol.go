@@ -27,8 +27,8 @@ type prepared struct {
 var errTransactionFailed = sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 
 // admit refuses, in a failed transaction, all but the ways out.
-func (s *Session) admit(st *statement) error {
-	if s.txn.failed && st.class != classCommit && st.class != classRollback && st.class != classRollbackTo && st.class != classEmpty {
+func (ps *portals) admit(st *statement) error {
+	if ps.s.txn.failed && st.class != classCommit && st.class != classRollback && st.class != classRollbackTo && st.class != classEmpty {
 		return errTransactionFailed
 	}
 	return nil
@@ -36,69 +36,71 @@ func (s *Session) admit(st *statement) error {
 
 // dropUnnamedFor ends the unnamed statement if a step replaces it. That comes first, so that a Bind never finds the
 // old statement after the new one has failed.
-func (s *Session) dropUnnamedFor(st *step) {
+func (ps *portals) dropUnnamedFor(st *step) {
 	if st.kind == stepSimple || st.request.Kind == Parse && st.request.Statement == "" {
-		s.unnamed = prepared{}
+		ps.unnamed = prepared{}
 	}
 }
 
-func (s *Session) simple(st *step) error {
-	s.portal.close()
-	if err := s.admit(st.statement); err != nil {
+func (ps *portals) simple(st *step) error {
+	ps.portal.close()
+	if err := ps.admit(st.statement); err != nil {
 		return err
 	}
-	s.portal.prepared = prepared{statement: st.statement, simple: true}
-	defer s.portal.close()
+	ps.portal.prepared = prepared{statement: st.statement, simple: true}
+	defer ps.portal.close()
 	if st.literals != nil {
-		if err := s.bindLiterals(&s.portal, st); err != nil {
+		if err := ps.bindLiterals(&ps.portal, st); err != nil {
 			return err
 		}
 	}
-	return s.executeAndValidate(&s.portal, st)
+	return ps.s.executeAndValidate(&ps.portal, st)
 }
 
-func (s *Session) extended(st *step) error {
+func (ps *portals) extended(st *step) error {
+	s := ps.s
 	switch r := st.request; r.Kind {
 	case Parse:
-		p, err := s.prepare(st.statement, r.ParamOIDs)
+		p, err := ps.prepare(st.statement, r.ParamOIDs)
 		if err == nil {
-			err = s.name(r.Statement, p)
+			err = ps.name(r.Statement, p)
 		}
 		if err != nil {
 			return err
 		}
 		s.client.ParseComplete()
 	case Bind:
-		return s.bind(r)
+		return ps.bind(r)
 	case DescribeStatement:
-		return s.describeStatement(r.Statement)
+		return ps.describeStatement(r.Statement)
 	case DescribePortal:
-		p, err := s.portalNamed(r.Portal)
+		p, err := ps.portalNamed(r.Portal)
 		if err != nil {
 			return err
 		}
-		return s.describe(&p.prepared, p.formats)
+		return ps.describe(&p.prepared, p.formats)
 	case Execute:
-		p, err := s.portalNamed(r.Portal)
+		p, err := ps.portalNamed(r.Portal)
 		if err == nil {
-			err = s.admit(p.statement)
+			err = ps.admit(p.statement)
 		}
 		if err != nil {
 			return err
 		}
 		return s.executeAndValidate(p, st)
 	case CloseStatement:
-		s.forget(r.Statement)
+		ps.forget(r.Statement)
 		s.client.CloseComplete()
 	case ClosePortal:
-		s.closePortal(r.Portal)
+		ps.closePortal(r.Portal)
 		s.client.CloseComplete()
 	}
 	return nil
 }
 
-func (s *Session) prepare(st *statement, declared []types.OID) (p prepared, err error) {
-	if err := s.admit(st); err != nil {
+func (ps *portals) prepare(st *statement, declared []types.OID) (p prepared, err error) {
+	s := ps.s
+	if err := ps.admit(st); err != nil {
 		return p, err
 	}
 	p = prepared{statement: st, declared: slices.Clone(declared)}
@@ -108,7 +110,7 @@ func (s *Session) prepare(st *statement, declared []types.OID) (p prepared, err 
 			return p, err
 		}
 		p.params = plan.Params
-		s.keepNotation(&p, plan)
+		ps.keepNotation(&p, plan)
 		if st.class == classQuery {
 			p.columns = plan.Columns
 			p.returnsRows = plan.ReturnsRows
@@ -127,50 +129,50 @@ func (s *Session) prepare(st *statement, declared []types.OID) (p prepared, err 
 // maxPrepared bounds a session's named statements, each of which keeps a plan alive.
 const maxPrepared = 1 << 16
 
-func (s *Session) name(name string, p prepared) error {
+func (ps *portals) name(name string, p prepared) error {
 	switch {
 	case name == "":
-		s.unnamed = p
-	case s.prepared[name] != nil:
+		ps.unnamed = p
+	case ps.prepared[name] != nil:
 		return sqlerr.New(sqlerr.DuplicatePreparedStatement, "prepared statement %q already exists", name)
-	case len(s.prepared) >= maxPrepared:
+	case len(ps.prepared) >= maxPrepared:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a session may have at most %d prepared statements", maxPrepared)
 	default:
-		if err := s.keep(p.statement, p.bytesAs(name)); err != nil {
+		if err := ps.s.memory.keep(p.statement, p.bytesAs(name)); err != nil {
 			return err
 		}
-		s.prepared[name] = new(p)
-		s.runner.onRetry(func() { s.remove(name) })
+		ps.prepared[name] = new(p)
+		ps.s.runner.onRetry(func() { ps.remove(name) })
 	}
 	return nil
 }
 
-func (s *Session) forget(name string) {
-	if p := s.prepared[name]; p != nil {
-		s.remove(name)
-		s.runner.onRetry(func() {
-			s.keepAgain(p.statement, p.bytesAs(name))
-			s.prepared[name] = p
+func (ps *portals) forget(name string) {
+	if p := ps.prepared[name]; p != nil {
+		ps.remove(name)
+		ps.s.runner.onRetry(func() {
+			ps.s.memory.keepAgain(p.statement, p.bytesAs(name))
+			ps.prepared[name] = p
 		})
 	} else if name == "" {
-		s.unnamed = prepared{}
+		ps.unnamed = prepared{}
 	}
 }
 
 // remove is forget for a named statement, and is not undone by a retry.
-func (s *Session) remove(name string) {
-	p := s.prepared[name]
-	s.drop(p.statement, p.bytesAs(name))
-	delete(s.prepared, name)
-	s.recent = recentStatements{}
+func (ps *portals) remove(name string) {
+	p := ps.prepared[name]
+	ps.s.memory.drop(p.statement, p.bytesAs(name))
+	delete(ps.prepared, name)
+	ps.recent = recentStatements{}
 	if p.checked.plan != nil {
-		s.checked.forget()
+		ps.checked.forget()
 	}
 }
 
-func (s *Session) forgetAll() {
-	for name := range s.prepared {
-		s.remove(name)
+func (ps *portals) forgetAll() {
+	for name := range ps.prepared {
+		ps.remove(name)
 	}
 }
 
@@ -179,16 +181,16 @@ func (p *prepared) bytesAs(name string) int {
 	return nameBytes + len(name) + 4*len(p.declared) + 8*len(p.params)
 }
 
-func (s *Session) preparedNamed(name string) *prepared {
-	if name == "" && s.unnamed.statement != nil {
-		return &s.unnamed
+func (ps *portals) preparedNamed(name string) *prepared {
+	if name == "" && ps.unnamed.statement != nil {
+		return &ps.unnamed
 	}
-	if p := s.recent.find(name); p != nil {
+	if p := ps.recent.find(name); p != nil {
 		return p
 	}
-	p := s.prepared[name]
+	p := ps.prepared[name]
 	if p != nil && len(name) <= maxRecentName {
-		s.recent.add(name, p)
+		ps.recent.add(name, p)
 	}
 	return p
 }
@@ -201,11 +203,11 @@ func noSuchStatement(name string) error {
 }
 
 // planFor returns the present plan of a prepared statement, which must still fit what the client knows.
-func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
-	if plan, err := s.recallPlan(p); plan != nil || err != nil {
+func (ps *portals) planFor(p *prepared) (*exec.Plan, error) {
+	if plan, err := ps.recallPlan(p); plan != nil || err != nil {
 		return plan, err
 	}
-	plan, err := s.plan(p.statement, p.declared, !p.simple)
+	plan, err := ps.s.plan(p.statement, p.declared, !p.simple)
 	same := func(a, b *types.Type) bool { return a.Declared() == b.Declared() }
 	if err == nil && slices.EqualFunc(plan.Params, p.params, same) {
 		p.params = plan.Params // a row among them may be that of another table now
@@ -214,7 +216,7 @@ func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
 		for i, t := range p.params {
 			fixed[i] = cmp.Or(t.RowOf, t.Declared())
 		}
-		plan, err = s.plan(p.statement, fixed, true)
+		plan, err = ps.s.plan(p.statement, fixed, true)
 	}
 	if err != nil || p.statement.class != classQuery {
 		return plan, err
@@ -228,19 +230,19 @@ func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
 	}
 	p.columns = plan.Columns
 	p.returnsRows = plan.ReturnsRows
-	s.keepNotation(p, plan)
+	ps.keepNotation(p, plan)
 	return plan, nil
 }
 
-func (s *Session) describeStatement(name string) error {
-	p := s.preparedNamed(name)
+func (ps *portals) describeStatement(name string) error {
+	p := ps.preparedNamed(name)
 	if p == nil {
 		return noSuchStatement(name)
-	} else if s.txn.failed && p.returnsRows {
+	} else if ps.s.txn.failed && p.returnsRows {
 		return errTransactionFailed
 	}
 	if p.returnsRows && p.statement.class == classQuery { // the schema may have changed since it was prepared
-		if _, err := s.planFor(p); err != nil {
+		if _, err := ps.planFor(p); err != nil {
 			return err
 		}
 	}
@@ -248,17 +250,17 @@ func (s *Session) describeStatement(name string) error {
 	for i, t := range p.params {
 		oids[i] = t.Declared()
 	}
-	s.client.ParameterDescription(oids)
-	return s.describe(p, nil)
+	ps.s.client.ParameterDescription(oids)
+	return ps.describe(p, nil)
 }
 
-func (s *Session) describe(p *prepared, formats []int16) error {
+func (ps *portals) describe(p *prepared, formats []int16) error {
 	if !p.returnsRows {
-		s.client.NoData()
-	} else if s.txn.failed {
+		ps.s.client.NoData()
+	} else if ps.s.txn.failed {
 		return errTransactionFailed
 	} else {
-		s.sendColumns(p.columns, formats)
+		ps.sendColumns(p.columns, formats)
 	}
 	return nil
 }
@@ -291,47 +293,48 @@ func checkBind(r *Request, p *prepared) error {
 	return nil
 }
 
-func (s *Session) bind(r *Request) (err error) {
-	from := s.preparedNamed(r.Statement)
+func (ps *portals) bind(r *Request) (err error) {
+	from := ps.preparedNamed(r.Statement)
 	if from == nil {
 		return noSuchStatement(r.Statement)
 	}
 	if err = checkBind(r, from); err == nil {
-		err = s.admit(from.statement)
+		err = ps.admit(from.statement)
 	}
 	if err != nil {
 		return err
 	}
 	if from.statement.class == classQuery {
-		plan, err := s.planFor(from)
+		plan, err := ps.planFor(from)
 		if err != nil {
 			return err
 		} else if r.Statement != "" {
-			s.rememberPlan(from, plan)
+			ps.rememberPlan(from, plan)
 		}
 	}
-	p := &s.portal
+	p := &ps.portal
 	if r.Portal == "" {
 		p.close()
-	} else if p, err = s.newPortal(r.Portal); err != nil {
+	} else if p, err = ps.newPortal(r.Portal); err != nil {
 		return err
 	}
 	p.prepared = *from
 	p.formats = append(p.formats, r.ResultFormats...)
-	if err := s.bindValues(p, r); err != nil {
-		s.closePortal(r.Portal)
+	if err := ps.bindValues(p, r); err != nil {
+		ps.closePortal(r.Portal)
 		return err
 	}
-	s.client.BindComplete()
+	ps.s.client.BindComplete()
 	return nil
 }
 
-func (s *Session) bindValues(p *portal, r *Request) error {
+func (ps *portals) bindValues(p *portal, r *Request) error {
+	s := ps.s
 	for i, data := range r.Params {
 		if err := s.env.Reserve(len(data)); err != nil {
 			return err
 		}
-		v, t, err := s.decodeParam(p.params[i], data, formatAt(r.ParamFormats, i) == binaryFormat)
+		v, t, err := ps.decodeParam(p.params[i], data, formatAt(r.ParamFormats, i) == binaryFormat)
 		if err != nil {
 			return err
 		}
@@ -346,60 +349,60 @@ func (s *Session) bindValues(p *portal, r *Request) error {
 		return err
 	}
 	if r.Portal != "" {
-		return s.keepPortal(r.Portal, p)
+		return s.memory.keepPortal(r.Portal, p)
 	} else if reserved < streamBytes {
 		return nil
 	}
 	p.bytes = exec.SizeOf(p.values)
-	return s.recount(0)
+	return s.memory.recount(0)
 }
 
 // decodeParam returns a parameter's value, and the type by which it was read.
-func (s *Session) decodeParam(t *types.Type, data []byte, binary bool) (v types.Value, now *types.Type, err error) {
+func (ps *portals) decodeParam(t *types.Type, data []byte, binary bool) (v types.Value, now *types.Type, err error) {
 	if !t.FollowsCatalog() {
-		v, err = s.decodeFromClient(t, data, binary)
+		v, err = ps.decodeFromClient(t, data, binary)
 		return v, t, err
 	}
-	v, err = resolved(s, func() (types.Value, error) {
-		now = s.pin.Snapshot().Present(t)
-		return s.decodeFromClient(now, data, binary)
+	v, err = resolved(ps.s, func() (types.Value, error) {
+		now = ps.s.pin.Snapshot().Present(t)
+		return ps.decodeFromClient(now, data, binary)
 	})
 	return v, now, err
 }
 
-func (s *Session) decodeFromClient(t *types.Type, data []byte, binary bool) (types.Value, error) {
-	if from := s.settings.current.Encoding; from != 0 {
+func (ps *portals) decodeFromClient(t *types.Type, data []byte, binary bool) (types.Value, error) {
+	if from := ps.s.settings.current.Encoding; from != 0 {
 		var err error
 		if data, err = convertValue(from.Decode, t, data, binary); err != nil {
 			return types.Null, err
 		}
 	}
-	return s.decode(t, data, binary)
+	return ps.decode(t, data, binary)
 }
 
 // decode reads a value from the client. It reserves the memory of one that is much larger than its bytes, as 1e100000 is.
-func (s *Session) decode(t *types.Type, data []byte, binary bool) (types.Value, error) {
+func (ps *portals) decode(t *types.Type, data []byte, binary bool) (types.Value, error) {
 	const usualGrowth = 256
-	v, err := s.decodeUncounted(t, data, binary)
+	v, err := ps.decodeUncounted(t, data, binary)
 	if err != nil || v.Kind() != types.KindNumeric && v.Kind() != types.KindJSONB && v.Kind() != types.KindList {
 		return v, err
 	}
 	if growth := v.Size() - len(data); growth > usualGrowth {
-		err = cmp.Or(s.env.Interrupted(), s.env.Reserve(growth))
+		err = cmp.Or(ps.s.env.Interrupted(), ps.s.env.Reserve(growth))
 	}
 	return v, err
 }
 
-func (s *Session) decodeUncounted(t *types.Type, data []byte, binary bool) (types.Value, error) {
+func (ps *portals) decodeUncounted(t *types.Type, data []byte, binary bool) (types.Value, error) {
 	switch {
 	case data == nil:
 		return types.Null, nil
 	case binary:
-		return t.Receive(&s.env, data)
+		return t.Receive(&ps.s.env, data)
 	case !utf8.Valid(data) || bytes.IndexByte(data, 0) >= 0:
 		return types.Null, sqlerr.New(sqlerr.CharacterNotInRepertoire, "invalid byte sequence for encoding \"UTF8\"")
 	}
-	return t.Parse(&s.env, string(data))
+	return t.Parse(&ps.s.env, string(data))
 }
 
 // output is the session's room for encoding answers.
@@ -415,18 +418,18 @@ type output struct {
 	unsentFrom   int // where in the client's buffer the running step's answers begin
 }
 
-func (s *Session) sendColumns(columns []exec.Output, formats []int16) {
-	s.out.fields = s.out.fields[:0]
+func (ps *portals) sendColumns(columns []exec.Output, formats []int16) {
+	ps.out.fields = ps.out.fields[:0]
 	for i, c := range columns {
-		s.out.fields = append(s.out.fields, Field{Name: c.Name, TableOID: c.Table, Column: int16(c.Column),
+		ps.out.fields = append(ps.out.fields, Field{Name: c.Name, TableOID: c.Table, Column: int16(c.Column),
 			TypeOID: c.Type.Declared(), Size: c.Type.Size, Modifier: c.Type.Mod, Format: formatAt(formats, i)})
 	}
-	s.client.RowDescription(s.out.fields)
+	ps.s.client.RowDescription(ps.out.fields)
 }
 
 // encode returns a row's values as the client gets them, valid until the next call.
-func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Value) (_ [][]byte, err error) {
-	o := &s.out
+func (ps *portals) encode(columns []exec.Output, formats []int16, row []types.Value) (_ [][]byte, err error) {
+	o := &ps.out
 	if o.scratch == nil || cap(o.scratch) > 64<<10 {
 		o.scratch = make([]byte, 0, 256)
 	}
@@ -439,10 +442,10 @@ func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Val
 		case formatAt(formats, i) == binaryFormat:
 			o.scratch = columns[i].Type.AppendBinary(o.scratch, v)
 		default:
-			o.scratch, err = columns[i].Type.AppendText(&s.env, o.scratch, v)
+			o.scratch, err = columns[i].Type.AppendText(&ps.s.env, o.scratch, v)
 		}
 		if v.Kind() == types.KindList {
-			s.account.ReleaseScratch()
+			ps.s.account.ReleaseScratch()
 		}
 		if err != nil {
 			return nil, err
@@ -461,10 +464,10 @@ func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Val
 }
 
 // sendDataRow puts a row in the client's buffer.
-func (s *Session) sendDataRow(columns []exec.Output, formats []int16, row []types.Value) error {
-	values, err := s.encodeFor(s.settings.current.Encoding, columns, formats, row)
+func (ps *portals) sendDataRow(columns []exec.Output, formats []int16, row []types.Value) error {
+	values, err := ps.s.batch.encodeFor(ps.s.settings.current.Encoding, columns, formats, row)
 	if err == nil {
-		s.client.DataRow(values)
+		ps.s.client.DataRow(values)
 	}
 	return err
 }
@@ -476,7 +479,8 @@ const (
 )
 
 // stream sends what has been buffered, if that is much. After that the transaction cannot be run again.
-func (s *Session) stream() error {
+func (ps *portals) stream() error {
+	s := ps.s
 	switch buffered := s.client.Buffered(); {
 	case buffered < streamBytes, s.runner.provisional() && buffered < holdBytes:
 		return nil
@@ -489,16 +493,16 @@ func (s *Session) stream() error {
 	s.pin.Keep() // the client has these rows even if the statement fails, and the transaction returns to a savepoint
 	s.keepReads()
 	s.runner.letAnswersStand()
-	s.out.lastComplete = -1
-	s.out.unsentFrom = 0
-	s.out.flushes++
-	s.lost = s.client.Flush()
-	return s.lost
+	ps.out.lastComplete = -1
+	ps.out.unsentFrom = 0
+	ps.out.flushes++
+	s.batch.lost = s.client.Flush()
+	return s.batch.lost
 }
 
-func (s *Session) complete(tag string) {
-	s.out.lastComplete = s.client.Buffered()
-	s.client.CommandComplete(tag)
+func (ps *portals) complete(tag string) {
+	ps.out.lastComplete = ps.s.client.Buffered()
+	ps.s.client.CommandComplete(tag)
 }
 
 // countedTag returns "UPDATE 3" and the like, without allocating for the commonest.

@@ -15,9 +15,9 @@ type CancelKey [4]byte
 func (s *Session) NewCancelKey() CancelKey {
 	key := new(CancelKey)
 	rand.Read(key[:])
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.activity.cancelKey = key
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	s.presence.activity.cancelKey = key
 	return *key
 }
 

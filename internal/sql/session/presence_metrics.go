@@ -26,26 +26,27 @@ func (e *Engine) SessionStates() map[string]int {
 		counts[state] = 0
 	}
 	for _, s := range e.sessionList.all() {
-		counts[stateOf(s.look())]++
+		counts[stateOf(s.presence.look())]++
 	}
 	return counts
 }
 
 // meterError counts an error that a client is sent. RAISE can make up any number of codes, so those count as one.
-func (s *Session) meterError(code sqlerr.Code) {
+func (pr *presence) meterError(code sqlerr.Code) {
 	if !plpgsql.HasName(code) {
 		code = "other"
 	}
-	s.engine.meter.NoteError(s.id, code)
+	pr.s.engine.meter.NoteError(pr.s.id, code)
 }
 
 // meterBatch comes after a batch's last step.
-func (s *Session) meterBatch(began time.Time) {
-	secret := s.batchIsSecret
-	s.batchIsSecret = false
-	if len(s.steps) == 0 {
+func (pr *presence) meterBatch(began time.Time) {
+	s := pr.s
+	secret := s.auditor.batchIsSecret
+	s.auditor.batchIsSecret = false
+	if len(s.batch.steps) == 0 {
 		return
-	} else if st := s.steps[0].statement; st != nil && st.command != nil { // a change feed runs for ever
+	} else if st := s.batch.steps[0].statement; st != nil && st.command != nil { // a change feed runs for ever
 		return
 	}
 	took := time.Since(began)
@@ -53,28 +54,28 @@ func (s *Session) meterBatch(began time.Time) {
 	if limit := s.settings.current.LogMinDuration; limit < 0 || took < limit {
 		return
 	}
-	if text := s.shownBatch(); text != "" {
+	if text := pr.shownBatch(); text != "" {
 		if secret {
 			text = secretText
 		}
 		s.engine.config.Log.Info("slow statement", "duration_ms", float64(took.Microseconds())/1000, "pid", s.id,
-			"user", s.user, "statement", text)
+			"user", s.login.user, "statement", text)
 	}
 }
 
 // shownBatch returns the statements that the batch has asked to run, as pg_stat_activity would show them.
-func (s *Session) shownBatch() string {
+func (pr *presence) shownBatch() string {
 	var texts []string
 	var last *statement
-	parsed := map[string]*statement{"": s.unnamed.statement}
-	for _, at := range s.steps {
+	parsed := map[string]*statement{"": pr.s.portals.unnamed.statement}
+	for _, at := range pr.s.batch.steps {
 		st := at.statement
 		switch name := at.request.Statement; at.request.Kind {
 		case Parse:
 			parsed[name] = st
 			continue
 		case Bind:
-			st = cmp.Or(parsed[name], cmp.Or(s.prepared[name], new(prepared)).statement)
+			st = cmp.Or(parsed[name], cmp.Or(pr.s.portals.prepared[name], new(prepared)).statement)
 		}
 		if st == nil || last != nil && st.source == last.source { // the statements of one string share their source
 			continue

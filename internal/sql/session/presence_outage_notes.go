@@ -72,13 +72,13 @@ func (n *outageNote) of(cluster kv.Cluster) string {
 }
 
 // explainOutage adds to a 57P03 which tables and regions it is about.
-func (s *Session) explainOutage(e *sqlerr.Error) *sqlerr.Error {
+func (pr *presence) explainOutage(e *sqlerr.Error) *sqlerr.Error {
 	if !errors.Is(e, kv.ErrUnavailable) {
 		return e
 	}
 	detail := strings.TrimPrefix(e.Detail, kv.ErrUnavailable.Error()+": ")
 	if unserved, ok := errors.AsType[*kv.UnservedError](e); ok {
-		if tables, _ := s.engine.DescribeSpan(unserved.Span); tables != nil {
+		if tables, _ := pr.s.engine.DescribeSpan(unserved.Span); tables != nil {
 			detail = fmt.Sprintf("some rows of %s cannot be reached: %s", kv.SomeOf(tables), detail)
 		}
 	}
@@ -86,6 +86,6 @@ func (s *Session) explainOutage(e *sqlerr.Error) *sqlerr.Error {
 		detail = strings.ToUpper(detail[:1]) + detail[1:] + ". "
 	}
 	explained := *e
-	explained.Detail = strings.TrimSpace(detail + s.engine.outage.of(s.engine.config.Cluster))
+	explained.Detail = strings.TrimSpace(detail + pr.s.engine.outage.of(pr.s.engine.config.Cluster))
 	return &explained
 }

@@ -43,8 +43,8 @@ func (e *Engine) SetSnapshotRetention(limit time.Duration) { e.snapshots.limit.S
 
 // holdSnapshot comes before the session's transaction begins in package kv. It takes the past timestamp at which that
 // reads, or zero.
-func (s *Session) holdSnapshot(past base.Timestamp) {
-	s.readsFrom.Store(cmp.Or(int64(past), s.engine.snapshots.floor.Load()))
+func (pr *presence) holdSnapshot(past base.Timestamp) {
+	pr.readsFrom.Store(cmp.Or(int64(past), pr.s.engine.snapshots.floor.Load()))
 }
 
 // raiseSnapshotFloor returns the present.
@@ -60,7 +60,7 @@ func (e *Engine) raiseSnapshotFloor(ctx context.Context) (base.Timestamp, error)
 func (e *Engine) oldestSnapshot(now base.Timestamp) (oldest base.Timestamp) {
 	limit := time.Duration(e.snapshots.limit.Load())
 	for _, s := range e.sessionList.all() {
-		from := base.Timestamp(s.readsFrom.Load())
+		from := base.Timestamp(s.presence.readsFrom.Load())
 		isDue := now.Sub(from) >= holdSnapshotsAfter || int64(from) <= e.snapshots.early.Load()
 		if from != 0 && isDue && now.Sub(from) <= limit {
 			oldest = min(cmp.Or(oldest, from), from)
@@ -80,8 +80,8 @@ func (e *Engine) holdSnapshots(ctx context.Context) {
 func (e *Engine) holdSnapshotsBefore(ctx context.Context, version base.Timestamp) error {
 	var newest int64
 	for _, s := range e.sessionList.all() {
-		if a, _ := s.look(); a.catalog != 0 && a.catalog < version {
-			newest = max(newest, s.readsFrom.Load())
+		if a, _ := s.presence.look(); a.catalog != 0 && a.catalog < version {
+			newest = max(newest, s.presence.readsFrom.Load())
 		}
 	}
 	if newest == 0 {

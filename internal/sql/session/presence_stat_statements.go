@@ -39,16 +39,16 @@ type trackedRun struct {
 }
 
 // executeAndTrack is execute, and notes the run if statements are tracked.
-func (s *Session) executeAndTrack(p *portal, at *step) error {
-	t := &s.tracker
+func (pr *presence) executeAndTrack(p *portal, at *step) error {
+	t := &pr.tracker
 	if !t.on {
-		return s.execute(p, at)
+		return pr.s.execute(p, at)
 	}
 	began := time.Now()
 	st := p.statement
 	resumes := p.done
 	t.rows = 0
-	err := s.execute(p, at)
+	err := pr.s.execute(p, at)
 	if err == nil && !resumes && st.node != nil {
 		t.runs = append(t.runs, trackedRun{st, time.Since(began), t.rows})
 	}
@@ -74,11 +74,11 @@ func (t *tracker) end(began time.Time, first *step, err error) {
 	t.kept = len(t.runs)
 }
 
-func (s *Session) reportTracked() {
-	t := &s.tracker
+func (pr *presence) reportTracked() {
+	t := &pr.tracker
 	for _, r := range t.runs {
-		key := usage.Key{Role: s.loginRole, Database: s.database, Query: r.statement.normalised()}
-		s.engine.usage.Add(usage.Run(key, r.took, r.rows))
+		key := usage.Key{Role: pr.s.login.loginRole, Database: pr.s.database, Query: r.statement.normalised()}
+		pr.s.engine.usage.Add(usage.Run(key, r.took, r.rows))
 	}
 	*t = tracker{}
 }
@@ -101,12 +101,12 @@ func (st *statement) normalised() string {
 }
 
 func resetStatements(s *Session, _ []types.Value) (types.Value, error) {
-	err := s.permit(func() error { return access.CheckSuperuser(s.role(), "reset pg_stat_statements") })
+	err := s.login.permit(func() error { return access.CheckSuperuser(s.login.role(), "reset pg_stat_statements") })
 	if err == nil {
 		err = s.cannotRunAgain()
 	}
 	if err == nil {
-		s.viewer.Survey(monitor.TopicResetStatements)
+		s.presence.viewer.Survey(monitor.TopicResetStatements)
 	}
 	return void, err
 }

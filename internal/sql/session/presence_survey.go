@@ -49,11 +49,11 @@ func (e *Engine) advisoryHolds() (holds []ordering.AdvisoryHold) {
 }
 
 // gatherReports returns the reports of all live nodes, and which of those did not answer.
-func (s *Session) gatherReports(
+func (pr *presence) gatherReports(
 	ctx context.Context, topic monitor.Topic,
 ) (reports []monitor.Report, silent []base.NodeID) {
-	reports = []monitor.Report{s.engine.Report(topic)}
-	if peers := s.engine.config.Peers; peers != nil {
+	reports = []monitor.Report{pr.s.engine.Report(topic)}
+	if peers := pr.s.engine.config.Peers; peers != nil {
 		var theirs []monitor.Report
 		theirs, silent = peers.Survey(ctx, topic)
 		reports = append(reports, theirs...)
@@ -62,15 +62,15 @@ func (s *Session) gatherReports(
 }
 
 // Viewer implements monitor.Host.
-func (s *Session) Viewer() *monitor.Viewer { return &s.viewer }
+func (s *Session) Viewer() *monitor.Viewer { return &s.presence.viewer }
 
 // viewEnv is the session as its viewer sees it. It implements monitor.Env.
 type viewEnv struct{ s *Session }
 
-func (e viewEnv) Role() *catalog.Role             { return e.s.role() }
-func (e viewEnv) RoleID() catalog.ID              { return e.s.roleID() }
+func (e viewEnv) Role() *catalog.Role             { return e.s.login.role() }
+func (e viewEnv) RoleID() catalog.ID              { return e.s.login.roleID() }
 func (e viewEnv) Warn(format string, args ...any) { e.s.Warn(format, args...) }
 
 func (e viewEnv) Gather(topic monitor.Topic) ([]monitor.Report, []base.NodeID) {
-	return e.s.gatherReports(e.s.env.Context, topic)
+	return e.s.presence.gatherReports(e.s.env.Context, topic)
 }

@@ -17,7 +17,8 @@ func lsnValue(t base.Timestamp) types.Value { return types.NewInt(int64(t)) }
 
 // currentLSN is above that of every transaction whose commit has been acknowledged, and below that of any that begins
 // afterwards. Like a commit, it waits until the latter is sure.
-func (s *Session) currentLSN([]types.Value) (types.Value, error) {
+func (rp *replication) currentLSN([]types.Value) (types.Value, error) {
+	s := rp.s
 	now, err := kv.ConfirmedNow(s.env.Context, s.engine.config.DB)
 	if err != nil {
 		return types.Null, err
@@ -34,11 +35,11 @@ func slotFunction(
 	columns := []types.Field{{Name: "slot_name", Type: types.Name}, {Name: position, Type: types.LSN}}
 	rows := func(env *types.Env, args []types.Value) (builtin.Next, error) {
 		s := env.Session.(*Session)
-		if err := s.permitSlots(); err != nil {
+		if err := s.replication.permitSlots(); err != nil {
 			return nil, err
 		}
 		var slot *feed.Slot
-		err := s.auditOperation(name, args[0].Str(), func() (err error) {
+		err := s.auditor.auditOperation(name, args[0].Str(), func() (err error) {
 			slot, err = act(s, args)
 			return err
 		})
@@ -56,22 +57,23 @@ func slotFunction(
 
 func init() {
 	create := func(s *Session, args []types.Value) (*feed.Slot, error) {
-		return s.createSlot(args[0].Str(), args[1].Str(), len(args) > 2 && args[2].Bool())
+		return s.replication.createSlot(args[0].Str(), args[1].Str(), len(args) > 2 && args[2].Bool())
 	}
 	advance := func(s *Session, args []types.Value) (*feed.Slot, error) {
 		return s.engine.feeds().AdvanceSlot(s.env.Context, args[0].Str(), s.id, base.Timestamp(args[1].Int()))
 	}
 	drop := func(s *Session, args []types.Value) (types.Value, error) {
-		if err := s.permitSlots(); err != nil {
+		if err := s.replication.permitSlots(); err != nil {
 			return void, err
 		}
-		return void, s.auditOperation("pg_drop_replication_slot", args[0].Str(), func() error {
+		return void, s.auditor.auditOperation("pg_drop_replication_slot", args[0].Str(), func() error {
 			return s.engine.feeds().DropSlot(s.env.Context, args[0].Str(), s.id, false)
 		})
 	}
 	difference := func(_ *Session, args []types.Value) (types.Value, error) {
 		return types.NewNumeric(decimal.FromInt(args[0].Int() - args[1].Int())), nil
 	}
+	currentLSN := func(s *Session, args []types.Value) (types.Value, error) { return s.replication.currentLSN(args) }
 	builtin.Register(
 		slotFunction("pg_create_logical_replication_slot", "lsn", of(types.Name, types.Name), create),
 		slotFunction("pg_create_logical_replication_slot", "lsn", of(types.Name, types.Name, types.Bool), create),
@@ -79,12 +81,12 @@ func init() {
 		function("pg_drop_replication_slot", builtin.Volatile, types.Void, of(types.Name), drop),
 		function("pg_wal_lsn_diff", builtin.Stable, types.Numeric, of(types.LSN, types.LSN), difference),
 		function("-", builtin.Stable, types.Numeric, of(types.LSN, types.LSN), difference),
-		function("txid_current", builtin.Volatile, types.Int8, nil, (*Session).transactionNumber),
-		function("pg_current_xact_id", builtin.Volatile, types.Xid8, nil, (*Session).transactionNumber),
+		function("txid_current", builtin.Volatile, types.Int8, nil, onDraws((*draws).transactionNumber)),
+		function("pg_current_xact_id", builtin.Volatile, types.Xid8, nil, onDraws((*draws).transactionNumber)),
 	)
 	for _, name := range []string{"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn",
 		"pg_last_wal_receive_lsn"} {
-		builtin.Register(function(name, builtin.Volatile, types.LSN, nil, (*Session).currentLSN))
+		builtin.Register(function(name, builtin.Volatile, types.LSN, nil, currentLSN))
 	}
 	catalog.RegisterVirtual(catalog.PgCatalog, catalog.InformationSchema-20, "pg_replication_slots", []types.Field{
 		{Name: "slot_name", Type: types.Name}, {Name: "plugin", Type: types.Name},
@@ -130,7 +132,7 @@ func slotRows(env *types.Env, emit func([]types.Value) error) error {
 		}
 		err = emit([]types.Value{
 			types.NewString(slot.Name), types.NewString(slot.Plugin), types.NewString("logical"),
-			types.NewInt(int64(slot.Database)), s.databaseName(slot.Database), types.NewBool(slot.Owner != 0),
+			types.NewInt(int64(slot.Database)), s.replication.databaseName(slot.Database), types.NewBool(slot.Owner != 0),
 			types.NewBool(!user.IsNull()), user, types.Null, types.Null, lsnValue(slot.RestartLSN()),
 			lsnValue(slot.Confirmed),
 			types.NewString(status), types.Null, types.NewBool(false),

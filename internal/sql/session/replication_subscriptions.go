@@ -30,7 +30,7 @@ func init() {
 }
 
 func resetSubscription(s *Session, args []types.Value) (types.Value, error) {
-	err := s.permit(func() error { return access.CheckSuperuser(s.role(), "reset the statistics of subscriptions") })
+	err := s.login.permit(func() error { return access.CheckSuperuser(s.login.role(), "reset the statistics of subscriptions") })
 	if err != nil {
 		return void, err
 	}
@@ -52,7 +52,7 @@ func (e *Engine) subscriptions() *subscription.Node {
 func (e *Engine) editCatalog(ctx context.Context, edit subscription.CatalogEdit) error {
 	s := e.internalSession(ctx, 0)
 	defer s.closeInternal()
-	return s.alter(stepTag, func() error {
+	return s.schema.alter(stepTag, func() error {
 		next, err := edit(s.Txn(), s.pin.Snapshot())
 		if err == nil {
 			s.pin.Change(next)
@@ -61,28 +61,29 @@ func (e *Engine) editCatalog(ctx context.Context, edit subscription.CatalogEdit)
 	})
 }
 
-func (s *Session) isWithheld(t *catalog.Table) bool {
-	return t.Withholding != nil && (s.subscriber == nil || s.subscriber.of != t.Withholding.Subscription)
+func (rp *replication) isWithheld(t *catalog.Table) bool {
+	return t.Withholding != nil && (rp.subscriber == nil || rp.subscriber.of != t.Withholding.Subscription)
 }
 
 // mustAwaitSubscription reports whether a plan uses a table that is withheld from the session, and cannot be shielded.
-func (s *Session) mustAwaitSubscription(p *exec.Plan) bool {
-	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return s.isWithheld(t) && !s.canShield(t, p) })
+func (rp *replication) mustAwaitSubscription(p *exec.Plan) bool {
+	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return rp.isWithheld(t) && !rp.canShield(t, p) })
 }
 
 // canShield allows the plans of an ordinary transaction, which reaches the rows only through Session.Txn.
-func (s *Session) canShield(t *catalog.Table, p *exec.Plan) bool {
-	isOrdinary := s.member == nil && !s.pin.Locked() && len(s.txn.loads) == 0
+func (rp *replication) canShield(t *catalog.Table, p *exec.Plan) bool {
+	isOrdinary := rp.s.runner.member == nil && !rp.s.pin.Locked() && len(rp.s.txn.loads) == 0
 	return isOrdinary && t.Kind == catalog.Stored && t.Withholding.Since == 0 && (!t.IsTakingParts() || p.Targets == nil)
 }
 
 // shielded returns a transaction that is kept from the parts of subscriptions' large transactions.
-func (s *Session) shielded(txn kv.Txn) kv.Txn {
+func (rp *replication) shielded(txn kv.Txn) kv.Txn {
+	s := rp.s
 	tables := s.pin.Withheld()
-	if len(tables) == 0 || s.member != nil {
+	if len(tables) == 0 || s.runner.member != nil {
 		return txn
 	}
-	tables = slices.DeleteFunc(slices.Clone(tables), func(t *catalog.Table) bool { return !s.isWithheld(t) })
+	tables = slices.DeleteFunc(slices.Clone(tables), func(t *catalog.Table) bool { return !rp.isWithheld(t) })
 	reader := subscription.Reader{OnlyReads: s.txn.readOnly || s.txn.stale || s.asOf() != 0, BarSpeculation: s.runner.barSpeculation}
 	return subscription.Shield(txn, s.engine.config.DB, s.engine.config.Cluster, tables, reader)
 }
@@ -90,11 +91,12 @@ func (s *Session) shielded(txn kv.Txn) kv.Txn {
 // Subscriptions implements subscription.Host.
 func (s *Session) Subscriptions() *subscription.Node { return s.engine.subscriptions() }
 
-func (s *Session) changeSubscription(n *pg.Node, at *step) error {
+func (rp *replication) changeSubscription(n *pg.Node, at *step) error {
+	s := rp.s
 	if err := s.freshCatalog(); err != nil {
 		return err
 	}
-	if err := s.permit(func() error { return access.CheckSuperuser(s.role(), "manage subscriptions") }); err != nil {
+	if err := s.login.permit(func() error { return access.CheckSuperuser(s.login.role(), "manage subscriptions") }); err != nil {
 		return err
 	} else if err := s.mayWrite(subscription.Tag(n)); err != nil {
 		return err
@@ -122,14 +124,14 @@ func (c subscriptionCaller) Read(work func(kv.Txn) error) error {
 
 func (c subscriptionCaller) Change(name string, work func(kv.Txn) (*catalog.Snapshot, error)) error {
 	tag := subscription.Tag(c.statement)
-	return c.changeCatalogBy(c.statement, tag, func() error {
+	return c.schema.changeCatalogBy(c.statement, tag, func() error {
 		after, err := work(c.Txn())
 		if err == nil && access.SetsPassword(c.statement) {
-			err = c.auditPassword()
+			err = c.auditor.auditPassword()
 		}
 		if err == nil {
 			c.pin.Change(after)
-			c.auditChange(after, audit.Schema, tag, name)
+			c.auditor.auditChange(after, audit.Schema, tag, name)
 		}
 		return err
 	})
@@ -169,7 +171,7 @@ func (e *Engine) openSubscriber(ctx context.Context, of catalog.Meta) (_ subscri
 	if err != nil {
 		return nil, err
 	}
-	c.session.subscriber = c
+	c.session.replication.subscriber = c
 	return c, nil
 }
 
@@ -180,7 +182,7 @@ func (c *subscriber) Close()     { c.session.Close() }
 func (c *subscriber) Commit(ctx context.Context, work []subscription.Statement, finish func(kv.Txn) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	defer c.session.endYielding()
+	defer c.session.schema.endYielding()
 	*c = subscriber{of: c.of, session: c.session, work: work, finish: finish, stop: stop}
 	defer func() { *c = subscriber{of: c.of, session: c.session} }()
 	if len(work) == 0 {
@@ -212,7 +214,7 @@ func (c *subscriber) requests() []Request {
 
 // owner returns the subscription's present owner, or for one that has been dropped the role that it began under.
 func (c *subscriber) owner(in *catalog.Snapshot) *catalog.Role {
-	id := c.session.loginRole
+	id := c.session.login.loginRole
 	if database := catalog.Get[*catalog.Database](in, c.session.database); database != nil {
 		if i := slices.IndexFunc(database.Subscriptions, func(m catalog.Meta) bool { return m.ID == c.of }); i >= 0 {
 			id = database.Subscriptions[i].OwnerID()
@@ -241,7 +243,7 @@ func (c *subscriber) runStep(st *step) error {
 			return err
 		}
 	}
-	s.yieldTurn(table.OwnerID(), c.stop)
+	s.schema.yieldTurn(table.OwnerID(), c.stop)
 	s.txn.timing = deferringUniqueKeys(in.Tree(table))
 	rows := c.rows
 	var unique []exec.DeferredCheck // which run nobody's code, and so may wait for the commit
@@ -285,7 +287,7 @@ func (c *subscriber) IsCrowded() bool {
 	for _, other := range e.sessionList.all() {
 		if other != c.session {
 			statements += other.account.Held()
-			transactions += other.holds.txns.Load()
+			transactions += other.memory.holds.txns.Load()
 		}
 	}
 	return statements > e.budget.Limit/noticeable || transactions > int64(e.loadSizes.oneCommit)/noticeable
@@ -312,7 +314,7 @@ func (c *subscriber) CopyIn(bool, int) (io.Reader, error) {
 
 // IgnoresReferences implements ddl.Session.
 func (c changer) IgnoresReferences() bool {
-	return c.subscriber != nil && slices.ContainsFunc(c.subscriber.work, func(s subscription.Statement) bool {
+	return c.replication.subscriber != nil && slices.ContainsFunc(c.replication.subscriber.work, func(s subscription.Statement) bool {
 		return s.IgnoresReferences
 	})
 }

@@ -22,7 +22,8 @@ import (
 type runner struct {
 	s       *Session
 	attempt attempt
-	names   []binding // for survey
+	names   []binding   // for survey
+	member  *membership // nil unless it runs a transaction that another session has shipped
 
 	asked    base.Moment // or zero: see runner_request_time.go
 	ticket   kv.Ticket
@@ -154,7 +155,7 @@ func (r *runner) recycle() {
 
 // noteTxnEnd follows a commit or a rollback.
 func (r *runner) noteTxnEnd() {
-	if r.s.member == nil && !r.holdsBack() { // or else it may run again
+	if r.member == nil && !r.holdsBack() { // or else it may run again
 		r.askAnew()
 		r.queueing.Spent = 0
 		r.attempt.job.toLock = nil // a procedure may go on to other transactions

@@ -10,7 +10,7 @@ var fingerprintSeed = maphash.MakeSeed()
 // awaitAdmission waits for room at this node before a one-shot transaction runs. A refusal then costs neither the work of
 // its statements nor the client's ROLLBACK, which matters because an overloaded node refuses more than it admits.
 func (r *runner) awaitAdmission() error {
-	ctx := r.s.ctx
+	ctx := r.s.presence.ctx
 	if !r.attempt.deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, r.attempt.deadline)
@@ -29,9 +29,9 @@ func (r *runner) fingerprint() uint64 {
 	}
 	var hash maphash.Hash
 	hash.SetSeed(fingerprintSeed)
-	for i := range s.steps {
-		request := s.steps[i].request
-		if request.Kind == Query && s.steps[i].kind == stepReady {
+	for i := range s.batch.steps {
+		request := s.batch.steps[i].request
+		if request.Kind == Query && s.batch.steps[i].kind == stepReady {
 			hash.WriteString(request.SQL)
 		}
 		for _, param := range request.Params {

@@ -101,16 +101,16 @@ func (s *Session) NoteRead(read exec.Read) error { return s.runner.noteRead(read
 func (r *runner) noteRead(read exec.Read) error {
 	s := r.s
 	a := &r.attempt
-	if s.member != nil {
+	if r.member != nil {
 		return nil
 	} else if !r.holdsBack() {
-		return s.considerFence(read)
+		return r.considerFence(read)
 	}
-	role := s.roleID()
+	role := s.login.roleID()
 	i := slices.IndexFunc(a.job.reads, func(r tableReads) bool { return r.table.ID == read.Table.ID && r.role == role })
 	if i < 0 {
 		i = len(a.job.reads)
-		a.job.reads = append(a.job.reads, tableReads{table: read.Table, role: role, caller: s.callerID()})
+		a.job.reads = append(a.job.reads, tableReads{table: read.Table, role: role, caller: s.login.callerID()})
 	}
 	sum := &a.job.reads[i]
 	sum.rows += read.Rows
@@ -129,7 +129,7 @@ func (r *runner) noteRead(read exec.Read) error {
 	if !r.mayReserve() || snapshot == 0 {
 		return nil
 	}
-	written := s.areWrittenSince(append([]*catalog.Table{read.Table}, a.job.plain.Targets...), snapshot.Add(-busyWithin))
+	written := r.areWrittenSince(append([]*catalog.Table{read.Table}, a.job.plain.Targets...), snapshot.Add(-busyWithin))
 	if !written[0] || slices.Contains(written[1:], true) {
 		return nil
 	}
@@ -151,10 +151,9 @@ func (s *Session) Fencing(table *catalog.Table, rows int) exec.Fencing {
 }
 
 func (r *runner) fencing(table *catalog.Table, rows int) exec.Fencing {
-	s := r.s
 	a := &r.attempt
 	isWanted := slices.Contains(a.job.toFence, table.ID)
-	if rows < fencedRows && !isWanted || !a.oneShot || s.member != nil {
+	if rows < fencedRows && !isWanted || !a.oneShot || r.member != nil {
 		return exec.NoFence
 	} else if !r.mayFence(table) {
 		return exec.NoFence
@@ -169,7 +168,7 @@ func (r *runner) fencing(table *catalog.Table, rows int) exec.Fencing {
 
 func (r *runner) mayFence(table *catalog.Table) bool {
 	s := r.s
-	return r.attempt.job.mayLock(tableReads{table: table, role: s.roleID(), caller: s.callerID()}, s.pin.Snapshot())
+	return r.attempt.job.mayLock(tableReads{table: table, role: s.login.roleID(), caller: s.login.callerID()}, s.pin.Snapshot())
 }
 
 // hasWritten reports whether a plan of a one-shot run has, even in a transaction that has since ended.
@@ -251,7 +250,7 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 		keepsLosing = job.scans && r.attempt.policy.Losses() >= lossesIfRanged
 	}
 	if (suspects != nil || keepsLosing) && r.mayReserve() {
-		if !slices.Contains(r.s.areWrittenSince(job.plain.Targets, job.snapshot), true) {
+		if !slices.Contains(r.areWrittenSince(job.plain.Targets, job.snapshot), true) {
 			job.reserving = reservingWanted
 			suspects = nil
 		}
@@ -261,7 +260,7 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 	for _, read := range suspects {
 		tables = append(tables, read.table)
 	}
-	written := r.s.areWrittenSince(tables, job.snapshot)
+	written := r.areWrittenSince(tables, job.snapshot)
 	toLock := job.toLock
 	for i, read := range suspects {
 		if !written[i] {
@@ -315,7 +314,7 @@ func (r *tableReads) isLockableBy(id catalog.ID, in *catalog.Snapshot) bool {
 }
 
 // areWrittenSince is isWrittenSince for some tables at once.
-func (s *Session) areWrittenSince(tables []*catalog.Table, at base.Timestamp) []bool {
+func (r *runner) areWrittenSince(tables []*catalog.Table, at base.Timestamp) []bool {
 	if tables == nil {
 		return nil
 	}
@@ -324,7 +323,7 @@ func (s *Session) areWrittenSince(tables []*catalog.Table, at base.Timestamp) []
 	probes.SetLimit(maxProbes)
 	for i, table := range tables {
 		probes.Go(func() error {
-			written[i] = s.isWrittenSince(table, at)
+			written[i] = r.isWrittenSince(table, at)
 			return nil
 		})
 	}
@@ -333,14 +332,14 @@ func (s *Session) areWrittenSince(tables []*catalog.Table, at base.Timestamp) []
 }
 
 // isWrittenSince reports whether a table is known to have been written after a timestamp. Any goroutine may call it.
-func (s *Session) isWrittenSince(table *catalog.Table, at base.Timestamp) bool {
-	txn := s.engine.config.DB.Begin(kv.Options{At: at})
+func (r *runner) isWrittenSince(table *catalog.Table, at base.Timestamp) bool {
+	txn := r.s.engine.config.DB.Begin(kv.Options{At: at})
 	defer txn.Rollback()
-	if _, err := txn.Snapshot(s.ctx, 0); err != nil {
+	if _, err := txn.Snapshot(r.s.presence.ctx, 0); err != nil {
 		return false
 	}
 	txn.RelyOn(kv.KeySet{Span: table.Primary.Span(), Only: table.Primary.Member()})
-	_, err := txn.Snapshot(s.ctx, at+1)
+	_, err := txn.Snapshot(r.s.presence.ctx, at+1)
 	return errors.Is(err, kv.ErrConflict)
 }
 
@@ -357,7 +356,7 @@ func (r *runner) beginJob(p *exec.Plan) error {
 	}
 	if p.Scans != nil && p.Targets != nil && !p.Calls && !p.Effects {
 		job.plain = p
-		job.role = r.s.roleID()
+		job.role = r.s.login.roleID()
 	}
 	if job.reserving != reservingWanted || !r.mayReserve() {
 		return nil
@@ -390,13 +389,13 @@ func (r *runner) lockChosenTables(p *exec.Plan) error {
 			return err
 		}
 	}
-	if err := r.s.putUpDueFences(p); err != nil {
+	if err := r.putUpDueFences(p); err != nil {
 		return err
 	}
 	var tables []*catalog.Table
 	for _, lock := range job.toLock {
 		table := catalog.Get[*catalog.Table](r.s.pin.Snapshot(), lock.table)
-		hasRight := lock.lender == 0 || lock.lender == job.lender() && lock.lender == r.s.definer
+		hasRight := lock.lender == 0 || lock.lender == job.lender() && lock.lender == r.s.login.definer
 		if table != nil && hasRight && !r.s.locks.HasLockedGate(lock.table) && !slices.Contains(tables, table) {
 			tables = append(tables, table)
 		}

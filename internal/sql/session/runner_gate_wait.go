@@ -21,7 +21,7 @@ type gateWait struct {
 func (r *runner) willAwaitGates(closed []ordering.Passage) bool {
 	s := r.s
 	a := &r.attempt
-	if s.member != nil || !a.oneShot || a.final || !a.portable || a.lastQuery == nil || a.gateWait.closed != nil {
+	if r.member != nil || !a.oneShot || a.final || !a.portable || a.lastQuery == nil || a.gateWait.closed != nil {
 		return false
 	} else if !a.policy.Shipped && !a.lastQuery.contention.isRecent() {
 		return false
@@ -42,7 +42,7 @@ func (r *runner) willAwaitGates(closed []ordering.Passage) bool {
 // awaitGates comes between two runs. It returns once the gates have opened, or have been closed again.
 func (r *runner) awaitGates() error {
 	wait := &r.attempt.gateWait
-	ctx := r.s.ctx
+	ctx := r.s.presence.ctx
 	if !wait.deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, wait.deadline)

@@ -67,16 +67,16 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 	if codec.Decode(request, &packed) == nil {
 		client := &answerLog{}
 		s := e.newSession(client)
-		s.member = &membership{Member: member, patience: maxSpeculationTime}
-		s.setRunning(ctx, true)
+		s.runner.member = &membership{Member: member, patience: maxSpeculationTime}
+		s.presence.setRunning(ctx, true)
 		defer s.closeUnlisted()
-		defer s.drawing.End()
-		if steps, ok := s.resumeFrom(&packed); ok {
-			s.tracker.on = e.catalog.Current().Switched(catalog.StatementsSwitch)
-			began := s.tracker.begin()
+		defer s.draws.drawing.End()
+		if steps, ok := s.runner.resumeFrom(&packed); ok {
+			s.presence.tracker.on = e.catalog.Current().Switched(catalog.StatementsSwitch)
+			began := s.presence.tracker.begin()
 			got = s.runner.runAsMember(steps)
-			s.tracker.end(began, &steps[0], nil)
-			s.reportTracked()
+			s.presence.tracker.end(began, &steps[0], nil)
+			s.presence.reportTracked()
 		}
 		got.answers = client.answers
 		got.contended = member.Contended()
@@ -86,31 +86,32 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 }
 
 // resumeFrom makes the session like the gateway's, and returns the transaction's steps.
-func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
+func (r *runner) resumeFrom(packed *shipment) (_ []step, ok bool) {
+	s := r.s
 	s.id = packed.session
-	s.runner.queueing.Spent = packed.spent
-	s.user = packed.user
+	r.queueing.Spent = packed.spent
+	s.login.user = packed.user
 	s.origin = packed.origin
-	s.loginRole = packed.role
+	s.login.loginRole = packed.role
 	s.database = packed.database
 	s.env.StatementTime = packed.beganAt()
 	s.settings = settingsOf(s.initial)
-	s.importState(packed.state)
+	r.importState(packed.state)
 	s.env.Zone = s.settings.current.Zone
 	s.env.Styles = s.settings.current.Styles
 	for _, shipped := range packed.statements {
-		statements, err := s.parse(shipped.source)
+		statements, err := s.memory.parse(shipped.source)
 		if err != nil || len(statements) != 1 || !statements[0].isPortable() {
 			return nil, false
 		}
-		p, ok := s.prepareAside(statements[0], shipped.declared)
-		if !ok || p.signature() != shipped.signature || s.name(shipped.name, p) != nil {
+		p, ok := r.prepareAside(statements[0], shipped.declared)
+		if !ok || p.signature() != shipped.signature || s.portals.name(shipped.name, p) != nil {
 			return nil, false
 		}
 	}
-	steps := s.divide(packed.requests)
-	found := s.runner.survey(steps)
-	s.runner.beginAsMember(found, packed.mayReturn)
+	steps := s.batch.divide(packed.requests)
+	found := r.survey(steps)
+	r.beginAsMember(found, packed.mayReturn)
 	return steps[:found.steps], found.oneShot && found.repeatable && found.steps == packed.steps
 }
 
@@ -127,15 +128,15 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	a.policy.Mode = run.Member
 	settings := s.settings
 	initial := s.initial
-	unnamed := s.unnamed
-	drawn := s.drawn.Visible()
+	unnamed := s.portals.unnamed
+	drawn := s.draws.drawn.Visible()
 	startOver := func() {
 		r.takeBackAnswers()
 		s.settings = settings
 		s.initial = initial
-		s.unnamed = unnamed
+		s.portals.unnamed = unnamed
 		// The next run draws new values, so that the ids of entries rise with a row's running balance.
-		s.drawn = drawn.Visible()
+		s.draws.drawn = drawn.Visible()
 	}
 
 	var err error
@@ -174,27 +175,27 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	}
 	if err != nil {
 		s.open() // for the catalog by which the error is censored
-		got.err = s.censored(sqlerr.From(err))
+		got.err = s.login.censored(sqlerr.From(err))
 		s.rollback()
 	}
-	got.state = s.exportState()
+	got.state = r.exportState()
 	return got
 }
 
 // runMemberOnce makes one run. Its fate is ended if the answers so far, and the error, are for the client.
 func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
 	s := r.s
-	r.attempt.speculation = speculation{offer: kv.Speculation{Member: s.member.Member}}
-	s.out.lastComplete = -1
+	r.attempt.speculation = speculation{offer: kv.Speculation{Member: r.member.Member}}
+	s.portals.out.lastComplete = -1
 	defer r.stopSpeculating()
 	began := time.Now()
 	worked := func() time.Duration { return time.Since(began) - r.attempt.speculation.excused }
-	s.member.took = 0
+	r.member.took = 0
 	for ; got.steps < len(steps); got.steps++ {
 		if commits := got.steps == len(steps)-1; commits {
-			s.member.took = worked()
+			r.member.took = worked()
 		}
-		if err = s.runStep(&steps[got.steps]); err != nil {
+		if err = s.batch.runStep(&steps[got.steps]); err != nil {
 			break
 		}
 	}
@@ -206,11 +207,11 @@ func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
 		} else if len(s.txn.savepoints) > 0 { // its client may return to one, and go on
 			return receipt{}, &kv.LostSpeculation{}
 		}
-		s.member.took = worked()
+		r.member.took = worked()
 		got.inBlock = s.txn.explicit
 		s.txn.outbox.Truncate(0) // Confirm drops the run's writes, and its notifications go with them
 		// The error rests on the writes of earlier members, and on rows that nobody has validated yet.
-		if unconfirmed := s.member.Confirm(s.ctx); unconfirmed != nil {
+		if unconfirmed := r.member.Confirm(s.presence.ctx); unconfirmed != nil {
 			return receipt{}, unconfirmed
 		}
 		s.rollback()
@@ -227,7 +228,7 @@ func isVerdict(err error) bool {
 }
 
 func (r *runner) shouldRunAgain(err error) bool {
-	m := r.s.member
+	m := r.member
 	switch {
 	case errors.Is(err, types.ErrOverdue):
 		m.patience = min(4*m.patience, 24*time.Hour)
@@ -244,15 +245,15 @@ func (r *runner) shouldRunAgain(err error) bool {
 
 // rehearseSleep is pg_sleep for a member, which can really sleep only at its gateway, and with its locks. Here it only
 // shows whether it comes to an end. So a short sleep is skipped, but one that the client is likelier to cancel is not.
-func (s *Session) rehearseSleep(length time.Duration) error {
+func (r *runner) rehearseSleep(length time.Duration) error {
 	const longSleep, step = time.Minute, 10 * time.Millisecond
-	s.member.Rehearse()
-	if length < min(longSleep, cmp.Or(s.settings.current.StatementTimeout, longSleep)) {
+	r.member.Rehearse()
+	if length < min(longSleep, cmp.Or(r.s.settings.current.StatementTimeout, longSleep)) {
 		length = min(length, time.Millisecond) // so that an endless loop of sleeps does not take a core
 	}
 	for end := time.Now().Add(length); time.Now().Before(end); {
 		time.Sleep(min(step, time.Until(end)))
-		if err := s.env.Interrupted(); err != nil {
+		if err := r.s.env.Interrupted(); err != nil {
 			return err
 		}
 	}
@@ -263,8 +264,8 @@ var errMemberLockTimeout = ordering.ErrLockTimeout()
 
 // awaitNextRun waits for the member's turn, or for a row that a transaction outside the groups has locked.
 func (r *runner) awaitNextRun() error {
-	ctx := r.s.ctx
-	m := r.s.member
+	ctx := r.s.presence.ctx
+	m := r.member
 	if m.statementTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, m.statementTimeout)

@@ -51,8 +51,8 @@ func (r *runner) takeBackAnswers() {
 	}
 	a.undo = a.undo[:0]
 	a.deferredRows = nil
-	s.out.lastComplete = -1
-	s.tracker.runs = s.tracker.runs[:s.tracker.kept]
+	s.portals.out.lastComplete = -1
+	s.presence.tracker.runs = s.presence.tracker.runs[:s.presence.tracker.kept]
 }
 
 // onRetry has something undone if the transaction is run again.

@@ -39,11 +39,12 @@ type lastRun struct {
 }
 
 // considerFence is noteRead for such a transaction.
-func (s *Session) considerFence(read exec.Read) error {
+func (r *runner) considerFence(read exec.Read) error {
+	s := r.s
 	l := &s.txn.lastRun
 	id := read.Table.ID
 	// An earlier statement counts only if it has left a row to write. A procedure counts even after its COMMIT.
-	writes := l.statementWrites || l.writes && s.txn.hasWrites() || s.runner.hasWritten()
+	writes := l.statementWrites || l.writes && s.txn.hasWrites() || r.hasWritten()
 	if !read.Whole || !writes || s.internal || slices.Contains(l.fenced, id) {
 		return nil
 	}
@@ -55,13 +56,13 @@ func (s *Session) considerFence(read exec.Read) error {
 	if l.scanned[id] < wideRows || before >= wideRows && bits.Len(uint(before)) == bits.Len(uint(l.scanned[id])) {
 		return nil // a look takes a trip, so the rows must have doubled since the last
 	}
-	if !s.mayFenceNow(read.Table) {
+	if !r.mayFenceNow(read.Table) {
 		return nil
 	}
 	snapshot, err := s.Txn().Snapshot(s.env.Context, 0)
 	if err != nil {
 		return err
-	} else if !s.isWrittenSince(read.Table, max(snapshot.Add(-busyWithin), 1)) {
+	} else if !r.isWrittenSince(read.Table, max(snapshot.Add(-busyWithin), 1)) {
 		return nil
 	} else if !s.Txn().ReadsHold(s.env.Context) {
 		return nil // the snapshot cannot move up, and the transaction may yet end with nothing to write
@@ -75,19 +76,20 @@ func (s *Session) considerFence(read exec.Read) error {
 }
 
 // mayFenceNow reports whether the running statement can start again at a later snapshot, and may lock a table.
-func (s *Session) mayFenceNow(table *catalog.Table) bool {
+func (r *runner) mayFenceNow(table *catalog.Table) bool {
+	s := r.s
 	e := &s.execution
 	if e.plan != nil && e.plan.Stored() && !s.canStartOver(&e.statementStart) || (lockEnv{s}).SnapshotIsFixed() {
 		return false
 	} else if s.locks.HasLockedGate(table.ID) || !s.pin.Committed().Has(table) || (lockEnv{s}).IsTemporary(table) {
 		return false // its writers are kept out in another way, or there are none
 	}
-	return s.runner.mayFence(table)
+	return r.mayFence(table)
 }
 
 // putUpDueFences comes before each plan runs.
-func (s *Session) putUpDueFences(p *exec.Plan) error {
-	l := &s.txn.lastRun
+func (r *runner) putUpDueFences(p *exec.Plan) error {
+	l := &r.s.txn.lastRun
 	if p.Targets != nil {
 		l.writes, l.statementWrites = true, true
 	}
@@ -98,7 +100,7 @@ func (s *Session) putUpDueFences(p *exec.Plan) error {
 	}
 	for len(l.due) > 0 {
 		rows := kv.KeySet{Span: l.due[0].Primary.Span(), Only: l.due[0].Primary.Member()}
-		if _, err := s.Txn().Fence(s.env.Context, []kv.KeySet{rows}); err != nil {
+		if _, err := r.s.Txn().Fence(r.s.env.Context, []kv.KeySet{rows}); err != nil {
 			return err
 		}
 		l.due = l.due[1:]
@@ -107,7 +109,8 @@ func (s *Session) putUpDueFences(p *exec.Plan) error {
 }
 
 // beginFencedIdle and endFencedIdle enclose a wait for the client.
-func (s *Session) beginFencedIdle() {
+func (r *runner) beginFencedIdle() {
+	s := r.s
 	l := &s.txn.lastRun
 	if s.txn.kv == nil {
 		return
@@ -120,8 +123,8 @@ func (s *Session) beginFencedIdle() {
 	}
 }
 
-func (s *Session) endFencedIdle() {
-	if l := &s.txn.lastRun; l.lift != nil {
+func (r *runner) endFencedIdle() {
+	if l := &r.s.txn.lastRun; l.lift != nil {
 		l.lift.Stop()
 		l.lift = nil
 		l.idle += time.Since(l.idleSince)
@@ -144,7 +147,7 @@ func (c changer) WouldLoseScanOf(table *catalog.Table) bool {
 	}
 	lately := max(now.Add(-busyWithin), 1)
 	isBusy := func(t *catalog.Table) bool {
-		return c.pin.Committed().Has(t) && !(lockEnv{c.Session}).IsTemporary(t) && c.isWrittenSince(t, lately)
+		return c.pin.Committed().Has(t) && !(lockEnv{c.Session}).IsTemporary(t) && c.runner.isWrittenSince(t, lately)
 	}
 	l := &c.txn.lastRun
 	switch scanned := slices.Index(l.ranged[:], nil); {
@@ -152,7 +155,7 @@ func (c changer) WouldLoseScanOf(table *catalog.Table) bool {
 		return false
 	case scanned < 0 || slices.ContainsFunc(l.ranged[:scanned], isBusy): // of more tables, any may be
 		snapshot, _ := c.Txn().Observed()
-		return c.isWrittenSince(table, max(lately, cmp.Or(l.firstSnapshot, snapshot, now)))
+		return c.runner.isWrittenSince(table, max(lately, cmp.Or(l.firstSnapshot, snapshot, now)))
 	}
-	return sleep.For(c.env.Context, watchFor) == nil && c.isWrittenSince(table, now)
+	return sleep.For(c.env.Context, watchFor) == nil && c.runner.isWrittenSince(table, now)
 }

@@ -13,7 +13,7 @@ func (r *runner) isLone() bool { return r.attempt.lone }
 // beginStatement is called when the client's statement is about to run. For EXECUTE it is called again after the arguments.
 func (r *runner) beginStatement(p *portal) {
 	a := &r.attempt
-	a.lone = r.endsWithStatement() && r.s.hasDoneNothingBut(p)
+	a.lone = r.endsWithStatement() && r.hasDoneNothingBut(p)
 	r.beginJobStatement(p)
 }
 
@@ -24,7 +24,8 @@ func (r *runner) endsWithStatement() bool {
 }
 
 // hasDoneNothingBut reports whether a rollback would lose nothing but a portal, and whether no row has been read.
-func (s *Session) hasDoneNothingBut(own *portal) bool {
+func (r *runner) hasDoneNothingBut(own *portal) bool {
+	s := r.s
 	t := &s.txn
 	for _, p := range t.portals {
 		if p != own {

@@ -28,9 +28,9 @@ func (r *runner) ReadsHold(ctx context.Context) bool { return r.s.txn.kv.ReadsHo
 
 // reprieve takes a schema change's garbage. It lets older snapshots go on reading those spans whose tables stay, but not
 // what DROP TABLE and TRUNCATE leave, since those are how room is made.
-func (s *Session) reprieve(garbage []base.Span) {
-	for _, span := range reprieved(garbage, s.pin.Committed(), s.pin.Snapshot()) {
-		retention.Reprieve(s.txn.kv, span)
+func (r *runner) reprieve(garbage []base.Span) {
+	for _, span := range reprieved(garbage, r.s.pin.Committed(), r.s.pin.Snapshot()) {
+		retention.Reprieve(r.s.txn.kv, span)
 	}
 }
 

@@ -97,7 +97,7 @@ func (r *runner) foresee(step *step) (st *statement, executes bool) {
 				return b.statement
 			}
 		}
-		if p := r.s.preparedNamed(name); p != nil && !portal {
+		if p := r.s.portals.preparedNamed(name); p != nil && !portal {
 			return p.statement
 		}
 		return nil
@@ -127,12 +127,12 @@ func (r *runner) foresee(step *step) (st *statement, executes bool) {
 // refusedStatement returns the statement of the step that has failed, or nil. For a commit, that is the last before it.
 func (r *runner) refusedStatement() (refused *statement) {
 	s := r.s
-	if s.current != nil && s.current.statement != nil {
-		return s.current.statement
+	if s.batch.current != nil && s.batch.current.statement != nil {
+		return s.batch.current.statement
 	}
 	r.names = r.names[:0]
-	for i := range s.steps {
-		st := &s.steps[i]
+	for i := range s.batch.steps {
+		st := &s.batch.steps[i]
 		executed, executes := r.foresee(st)
 		switch {
 		case executes:
@@ -140,7 +140,7 @@ func (r *runner) refusedStatement() (refused *statement) {
 		case st.request.Kind == Parse, st.request.Kind == Bind:
 			refused = r.names[len(r.names)-1].statement
 		}
-		if st == s.failedStep {
+		if st == s.batch.failedStep {
 			return refused
 		}
 	}

@@ -29,12 +29,12 @@ var errTooMuchToHold = errors.New("the answers are too large to hold back")
 // runSome runs steps from the first on, and returns how many it has dealt with. They hold no stepReady.
 func (r *runner) runSome(steps []step) (int, error) {
 	s := r.s
-	r.asked = s.engine.lease.Moment() // now, so that a wait for admission counts towards that for witnesses
-	s.beginTransactionTime(&steps[0]) // also for one that is shipped before any step has run here
+	r.asked = s.engine.lease.Moment()       // now, so that a wait for admission counts towards that for witnesses
+	s.batch.beginTransactionTime(&steps[0]) // also for one that is shipped before any step has run here
 	found := r.survey(steps)
 	if !found.oneShot {
-		runAll := s.runSteps
-		if found.onlyOnce && found.mayWrite && len(s.heldCursors) == 0 { // the rows of a held cursor would be lost
+		runAll := s.batch.runSteps
+		if found.onlyOnce && found.mayWrite && len(s.portals.heldCursors) == 0 { // the rows of a held cursor would be lost
 			runAll = r.runOnlyOnce
 		}
 		err := runAll(steps[:found.steps])
@@ -57,7 +57,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 	a := &r.attempt
 	r.beginAttempt(found)
 	a.policy.Mode = found.firstMode(r.s.engine)
-	a.portable = s.isPortable()
+	a.portable = r.isPortable()
 	r.queueing.OneShot = true
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
 		a.deadline = time.Now().Add(timeout)
@@ -65,7 +65,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 	txn := s.txn
 	settings := s.settings
 	lasting := s.lastingState()
-	unnamed := s.unnamed
+	unnamed := s.portals.unnamed
 	var catalogReads catalog.StatementStart
 	if s.txn.open {
 		catalogReads = s.pin.StatementStart()
@@ -73,7 +73,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 	defer func() {
 		r.stopSpeculating()
 		r.endAttempt()
-		s.drawn.ForgetKept()
+		s.draws.drawn.ForgetKept()
 	}()
 	if found.mayAssume {
 		if err := r.awaitAdmission(); err != nil {
@@ -91,7 +91,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 		}
 		began := time.Now()
 		spent := r.queueing.Spent
-		err := s.runSteps(steps)
+		err := s.batch.runSteps(steps)
 		if err == nil {
 			r.recycle()
 			a.noteUnshipped()
@@ -99,7 +99,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 				a.lastQuery.slowness.noteTimely()
 			}
 		}
-		if err == nil || s.lost != nil || a.final && (a.answersStand || !a.mayWrite || !standsForAll(err)) {
+		if err == nil || s.batch.lost != nil || a.final && (a.answersStand || !a.mayWrite || !standsForAll(err)) {
 			return err
 		}
 		genuine, err := r.validateSpeculativeError(err)
@@ -123,15 +123,15 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 		s.txn = txn
 		s.settings = settings
 		s.restoreLasting(&lasting)
-		s.unnamed = unnamed
+		s.portals.unnamed = unnamed
 		if !s.pin.StartOver(catalogReads) && next.Again {
 			return catalog.ErrOutdated
 		}
 		if !next.Again {
 			return err
 		}
-		s.drawn.Rewind()
-		s.endDrawing()
+		s.draws.drawn.Rewind()
+		s.draws.endDrawing()
 		a.retry = r.lastEnded
 		r.chooseTablesToLock(err, planned)
 		if err := r.prepareRerun(failure.Cause, next, &found, planned); err != nil {
@@ -177,7 +177,7 @@ func (r *runner) prepareRerun(cause run.Cause, next run.Decision, found *shape, 
 	}
 	a.speculation = speculation{offer: kv.Speculation{Corrections: next.Corrections}}
 	if next.MaxPause > 0 {
-		return sleep.For(r.s.ctx, rand.N(next.MaxPause))
+		return sleep.For(r.s.presence.ctx, rand.N(next.MaxPause))
 	}
 	return nil
 }
@@ -191,13 +191,13 @@ func (r *runner) runOnlyOnce(steps []step) error {
 	defer r.endAttempt()
 	txn := s.txn
 	settings := s.settings
-	unnamed := s.unnamed
-	err := s.runSteps(steps)
-	if err != nil && s.lost == nil && !a.answersStand && standsForAll(err) {
+	unnamed := s.portals.unnamed
+	err := s.batch.runSteps(steps)
+	if err != nil && s.batch.lost == nil && !a.answersStand && standsForAll(err) {
 		r.takeBackAnswers()
 		s.txn = txn
 		s.settings = settings
-		s.unnamed = unnamed
+		s.portals.unnamed = unnamed
 	}
 	return err
 }
@@ -205,11 +205,11 @@ func (r *runner) runOnlyOnce(steps []step) error {
 // awaitReopening is awaitMigration between attempts, where no statement's context is at hand.
 func (r *runner) awaitReopening(closed *catalog.Snapshot) error {
 	s := r.s
-	ctx := s.ctx
-	if !s.deadline.IsZero() {
+	ctx := s.presence.ctx
+	if !s.batch.deadline.IsZero() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, s.deadline)
+		ctx, cancel = context.WithDeadline(ctx, s.batch.deadline)
 		defer cancel()
 	}
-	return s.awaitMigration(ctx, closed, cmp.Or(r.attempt.lockTimeout, s.settings.current.LockTimeout))
+	return s.schema.awaitMigration(ctx, closed, cmp.Or(r.attempt.lockTimeout, s.settings.current.LockTimeout))
 }

@@ -8,7 +8,7 @@ import "regionfast/internal/base"
 
 // Asked implements catalog.Client.
 func (r *runner) Asked() base.Moment {
-	if r.s.member != nil {
+	if r.member != nil {
 		return base.LongAgo // the executor has waited for that before it admitted the member
 	}
 	if r.asked == 0 {
@@ -18,7 +18,7 @@ func (r *runner) Asked() base.Moment {
 }
 
 // CountsOnCommit implements catalog.Client.
-func (r *runner) CountsOnCommit() bool { return r.s.member == nil && r.mode().Assumes() }
+func (r *runner) CountsOnCommit() bool { return r.member == nil && r.mode().Assumes() }
 
 // askAnew comes before whatever may follow from news that the client, or the transaction, has had since.
 func (r *runner) askAnew() { r.asked = 0 }

@@ -26,7 +26,7 @@ type deferredRow struct {
 // CanDeferReturning implements exec.Session.
 func (s *Session) CanDeferReturning() bool {
 	_, toClient := s.execution.to.(*dataRows)
-	can := toClient && s.member == nil && s.runner.mayLeaveGaps()
+	can := toClient && s.runner.member == nil && s.runner.mayLeaveGaps()
 	s.execution.defers = s.execution.defers || can
 	return can
 }
@@ -64,7 +64,7 @@ func (r *runner) fillGaps() error {
 			return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 		}
 		s.env = gap.env
-		values, err := s.encode(gap.plan.Columns, gap.formats, gap.values)
+		values, err := s.portals.encode(gap.plan.Columns, gap.formats, gap.values)
 		if err != nil {
 			return fmt.Errorf("%w: its results could not be printed: %v", kv.ErrAmbiguous, err)
 		}

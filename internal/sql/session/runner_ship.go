@@ -104,7 +104,7 @@ func (r *runner) shouldShip() bool {
 		return true
 	}
 	share := &r.attempt.lastQuery.contention
-	most := share.shipsAll() && !share.mayBeExact(r.s.drawing.Until() != 0)
+	most := share.shipsAll() && !share.mayBeExact(r.s.draws.drawing.Until() != 0)
 	return r.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: most})
 }
 
@@ -145,7 +145,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	a.policy.Shipped = true
 	a.leftQueue = a.policy.LeftQueue()
 	hasLost := a.policy.HasLost()
-	packed, parsed, ok := s.pack(steps)
+	packed, parsed, ok := r.pack(steps)
 	if !ok {
 		a.noteContention(false)
 		return false, nil
@@ -155,7 +155,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	if len(request) > maxShippedBytes {
 		return false, nil
 	}
-	ctx := s.ctx
+	ctx := s.presence.ctx
 	if !a.deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, a.deadline)
@@ -164,7 +164,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	if hasLost { // at once, since no reply comes while unshipped runs have every group refused
 		a.noteContention(true)
 	}
-	s.publish(a.lastQuery)
+	s.presence.publish(a.lastQuery)
 	sentAt := time.Now()
 	spentWith := func(got receipt) time.Duration {
 		return max(got.spent, r.queueing.Spent+min(time.Since(sentAt), run.LongestLostRun))
@@ -195,7 +195,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	case withdrawn:
 		return true, cmp.Or(ctx.Err(), errWithdrawn)
 	}
-	return true, s.unpack(&got, steps, parsed)
+	return true, r.unpack(&got, steps, parsed)
 }
 
 // sendShipment waits for a credit, and then for the executor's reply.
@@ -204,9 +204,9 @@ func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt,
 	if err := r.ticket.EnterLane(ctx, maphash.String(fingerprintSeed, r.attempt.lastQuery.text)); err != nil {
 		return got, err
 	}
-	s.committing.Store(true)
+	s.presence.committing.Store(true)
 	reply, err := s.engine.config.Groups.Ship(ctx, request)
-	s.committing.Store(false)
+	s.presence.committing.Store(false)
 	if err == nil {
 		if malformed := codec.Decode(reply, &got); malformed != nil {
 			err = fmt.Errorf("%w: the reply of the node that ran it: %v", kv.ErrAmbiguous, malformed)
@@ -223,64 +223,66 @@ func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt,
 var errWithdrawn = fmt.Errorf("%w: the node that ran it lost touch with this one, and cancelled it", kv.ErrUnavailable)
 
 // pack returns a transaction's shipment, and what each of its Parse steps prepares, if it can be shipped.
-func (s *Session) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok bool) {
-	if len(steps) > maxShippedSteps || !s.isPortable() || !s.beginsRequest(&steps[0]) {
+func (r *runner) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok bool) {
+	s := r.s
+	if len(steps) > maxShippedSteps || !r.isPortable() || !r.beginsRequest(&steps[0]) {
 		return nil, nil, false
 	}
 	packed := &shipment{
-		session: s.id, user: s.user, role: s.loginRole, database: s.database, origin: s.origin,
-		began: s.env.StatementTime.UnixNano(), state: s.exportState(), steps: len(steps),
-		spent: s.runner.queueing.Spent,
+		session: s.id, user: s.login.user, role: s.login.loginRole, database: s.database, origin: s.origin,
+		began: s.env.StatementTime.UnixNano(), state: r.exportState(), steps: len(steps),
+		spent: r.queueing.Spent,
 	}
 	var names []string // of the statements that the executor will have
 	for i := range steps {
 		st := &steps[i]
-		r := steps[i].request
-		if i == 0 || r != steps[i-1].request {
-			packed.requests = append(packed.requests, *r)
+		request := steps[i].request
+		if i == 0 || request != steps[i-1].request {
+			packed.requests = append(packed.requests, *request)
 		}
 		if st.err != nil || st.statement != nil && !st.statement.isPortable() {
 			return nil, nil, false
 		}
-		switch r.Kind {
+		switch request.Kind {
 		case CloseStatement, ClosePortal:
 			return nil, nil, false
 		case Parse:
-			p, ok := s.prepareAside(st.statement, r.ParamOIDs)
-			if !ok || !s.canName(r.Statement, &p) {
+			p, ok := r.prepareAside(st.statement, request.ParamOIDs)
+			if !ok || !r.canName(request.Statement, &p) {
 				return nil, nil, false
 			}
 			if parsed == nil {
 				parsed = map[int]prepared{}
 			}
 			parsed[i] = p
-			names = append(names, r.Statement)
+			names = append(names, request.Statement)
 		case Bind, DescribeStatement:
-			if slices.Contains(names, r.Statement) {
+			if slices.Contains(names, request.Statement) {
 				continue
 			}
-			p := s.preparedNamed(r.Statement)
-			if p == nil || !p.statement.isPortable() || s.hasOtherNotation(p) {
+			p := s.portals.preparedNamed(request.Statement)
+			if p == nil || !p.statement.isPortable() || s.portals.hasOtherNotation(p) {
 				return nil, nil, false
 			}
-			shipped := shippedStatement{r.Statement, p.statement.source, p.declared, p.signature()}
+			shipped := shippedStatement{request.Statement, p.statement.source, p.declared, p.signature()}
 			packed.statements = append(packed.statements, shipped)
-			names = append(names, r.Statement)
+			names = append(names, request.Statement)
 		}
 	}
 	return packed, parsed, true
 }
 
 // canName reports whether the session has the name free for a statement, and the memory.
-func (s *Session) canName(name string, p *prepared) bool {
-	free := s.prepared[name] == nil && len(s.prepared) < maxPrepared
-	return name == "" || free && s.recountLasting(p.bytesAs(name)) == nil
+func (r *runner) canName(name string, p *prepared) bool {
+	free := r.s.portals.prepared[name] == nil && len(r.s.portals.prepared) < maxPrepared
+	return name == "" || free && r.s.memory.recountLasting(p.bytesAs(name)) == nil
 }
 
 // isPortable reports whether another node can open a session that no transaction could tell from this one.
-func (s *Session) isPortable() bool {
-	return !s.txn.open && s.tempSchema == "" && s.locks.Count() == 0 && len(s.heldCursors) == 0 &&
-		len(s.listener.Channels()) == 0 && s.settings.current.Encoding == 0 && s.subscriber == nil
+func (r *runner) isPortable() bool {
+	s := r.s
+	return !s.txn.open && s.schema.tempSchema == "" && s.locks.Count() == 0 && len(s.portals.heldCursors) == 0 &&
+		len(s.notifier.listener.Channels()) == 0 && s.settings.current.Encoding == 0 && s.replication.subscriber == nil
 }
 
 // isPortable reports whether a statement can be part of a shipped transaction. One that leaves a transaction open,
@@ -297,42 +299,44 @@ func (st *statement) isPortable() bool {
 }
 
 // beginsRequest reports whether a step is the first of its request. A Query may hold several transactions.
-func (s *Session) beginsRequest(first *step) bool {
-	i := slices.IndexFunc(s.steps, func(st step) bool { return st.request == first.request })
-	return i >= 0 && &s.steps[i] == first
+func (r *runner) beginsRequest(first *step) bool {
+	i := slices.IndexFunc(r.s.batch.steps, func(st step) bool { return st.request == first.request })
+	return i >= 0 && &r.s.batch.steps[i] == first
 }
 
 // prepareAside prepares a statement while no transaction is open, and leaves none open.
-func (s *Session) prepareAside(st *statement, declared []types.OID) (_ prepared, ok bool) {
+func (r *runner) prepareAside(st *statement, declared []types.OID) (_ prepared, ok bool) {
+	s := r.s
 	s.open()
 	defer s.rollback()
-	s.env.Context = s.ctx
-	p, err := s.prepare(st, declared)
+	s.env.Context = s.presence.ctx
+	p, err := s.portals.prepare(st, declared)
 	return p, err == nil
 }
 
 // unpack does to the session and its client what the transaction has done at the executor, and returns its error.
-func (s *Session) unpack(got *receipt, steps []step, parsed map[int]prepared) error {
-	s.importState(got.state)
+func (r *runner) unpack(got *receipt, steps []step, parsed map[int]prepared) error {
+	s := r.s
+	r.importState(got.state)
 	for i := range steps[:min(got.steps, len(steps))] {
 		p, isParse := parsed[i]
 		switch name := steps[i].request.Statement; {
 		case isParse && name != "":
-			s.keepAgain(p.statement, p.bytesAs(name))
-			s.prepared[name] = new(p)
+			s.memory.keepAgain(p.statement, p.bytesAs(name))
+			s.portals.prepared[name] = new(p)
 		case isParse || steps[i].kind == stepSimple:
-			s.unnamed = p
+			s.portals.unnamed = p
 		}
 	}
 	for i := range got.answers {
 		got.answers[i].play(s.client)
 	}
-	s.out.lastComplete = -1
+	s.portals.out.lastComplete = -1
 	if got.err == nil {
 		return nil
 	}
-	s.current = nil
-	s.failedStep = &steps[min(got.steps, len(steps)-1)]
+	s.batch.current = nil
+	s.batch.failedStep = &steps[min(got.steps, len(steps)-1)]
 	if got.inBlock { // the error then leaves it open, and failed
 		s.open()
 		s.txn.explicit = true

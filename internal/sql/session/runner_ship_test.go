@@ -70,7 +70,7 @@ func TestATransactionThatGuessesWrongIsShippedIfItsStatementIsContended(t *testi
 	}
 	expectShipments(call, 0)
 
-	statements, err := c.parse(call)
+	statements, err := c.memory.parse(call)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -85,10 +85,10 @@ func TestAStatementThatWasPreparedInAnotherZoneIsNotShipped(t *testing.T) {
 	for zone, want := range map[string]bool{"UTC": true, "Asia/Tokyo": false} {
 		c.must("SET timezone = '" + zone + "'")
 		requests := []Request{{Kind: Bind, Statement: "s"}, {Kind: Execute}, {Kind: Sync}}
-		if _, _, packed := c.pack(c.divide(requests)); packed != want {
+		if _, _, packed := c.runner.pack(c.batch.divide(requests)); packed != want {
 			t.Errorf("in %s it may be shipped: %v", zone, packed)
 		}
-		c.steps = nil
+		c.batch.steps = nil
 		c.send(requests...)
 	}
 	c.expect("SELECT count(*) FROM due WHERE at = '2024-01-02 00:00Z'", "2; SELECT 1")
@@ -116,7 +116,7 @@ func (*lonelyExecutor) Contended() bool                 { return true }
 func (c conn) shipAll(sql string) *lonelyExecutor {
 	executor := &lonelyExecutor{engine: c.engine}
 	c.engine.config.Groups = executor
-	statements, err := c.parse(sql)
+	statements, err := c.memory.parse(sql)
 	if err != nil {
 		c.t.Fatal(err)
 	}

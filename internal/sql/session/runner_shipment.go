@@ -78,20 +78,22 @@ func (p *prepared) signature() string {
 	return b.String()
 }
 
-func (s *Session) exportState() sessionState {
+func (r *runner) exportState() sessionState {
+	s := r.s
 	return sessionState{
-		s.settings.session.Changes(), s.initial.Changes(), s.drawn.Current, s.drawn.Latest, s.drawing.Until(),
+		s.settings.session.Changes(), s.initial.Changes(), s.draws.drawn.Current, s.draws.drawn.Latest, s.draws.drawing.Until(),
 	}
 }
 
 // importState is for a session with no open transaction.
-func (s *Session) importState(state sessionState) {
+func (r *runner) importState(state sessionState) {
+	s := r.s
 	s.initial.Adopt(state.initial)
 	s.settings.session.Adopt(state.settings)
 	s.settings.current = s.settings.session
-	s.drawn.Current = state.currvals
-	s.drawn.Latest = state.lastSequence
-	s.drawing.ContinueFrom(state.drawnUntil)
+	s.draws.drawn.Current = state.currvals
+	s.draws.drawn.Latest = state.lastSequence
+	s.draws.drawing.ContinueFrom(state.drawnUntil)
 }
 
 // Code implements codec.Message.

@@ -11,7 +11,7 @@ import (
 func TestAShippedTransactionKeepsItsClientsAddress(t *testing.T) {
 	gateway, db := open(t, "SELECT 1")
 	gateway.SetAddresses(&net.TCPAddr{IP: net.ParseIP("2001:db8::7"), Port: 4000}, &net.UnixAddr{Name: "/tmp/socket"})
-	packed, _, ok := gateway.pack(gateway.divide([]Request{{Kind: Query, SQL: "SELECT 1"}})[:1])
+	packed, _, ok := gateway.runner.pack(gateway.batch.divide([]Request{{Kind: Query, SQL: "SELECT 1"}})[:1])
 	if !ok {
 		t.Fatal("the transaction cannot be shipped")
 	}
@@ -20,7 +20,7 @@ func TestAShippedTransactionKeepsItsClientsAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	executor := connect(t, newEngine(t, db, db))
-	executor.resumeFrom(&arrived)
+	executor.runner.resumeFrom(&arrived)
 	if executor.origin != gateway.origin {
 		t.Errorf("the executor has %v, and the gateway %v", executor.origin, gateway.origin)
 	}

@@ -91,7 +91,7 @@ func (s *slowness) noteTimely() {
 func (r *runner) speculationOffer() *kv.Speculation {
 	s := r.s
 	p := &r.attempt.speculation
-	if !r.attempt.policy.Mode.MaySpeculate() || s.txn.stale && s.member == nil {
+	if !r.attempt.policy.Mode.MaySpeculate() || s.txn.stale && r.member == nil {
 		return nil
 	}
 	p.offer.Start = r.boundStart
@@ -107,8 +107,8 @@ func (r *runner) startSpeculating() bool {
 		return false
 	}
 	limit := maxSpeculationTime
-	if s.member != nil {
-		limit = s.member.patience
+	if r.member != nil {
+		limit = r.member.patience
 	} else if timeout := s.settings.current.StatementTimeout; timeout > 0 {
 		limit = min(limit, timeout/4)
 	}
@@ -182,10 +182,10 @@ func (r *runner) validateSpeculativeError(err error) (genuine bool, _ error) {
 	if overdue := r.stopClock(); overdue != nil {
 		return false, overdue
 	}
-	ctx := s.ctx
-	if !s.deadline.IsZero() {
+	ctx := s.presence.ctx
+	if !s.batch.deadline.IsZero() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, s.deadline)
+		ctx, cancel = context.WithDeadline(ctx, s.batch.deadline)
 		defer cancel()
 	}
 	if outdated := s.pin.ConfirmWithoutCommit(ctx, s.txn.kv); outdated != nil {
@@ -199,7 +199,7 @@ func (r *runner) validateSpeculativeError(err error) (genuine bool, _ error) {
 
 // forgoSpeculation comes before a wait whose length may depend on the rows.
 func (r *runner) forgoSpeculation() error {
-	if r.speculates() || r.s.member != nil {
+	if r.speculates() || r.member != nil {
 		return &kv.LostSpeculation{}
 	}
 	r.attempt.policy.Mode = r.attempt.policy.Mode.WithoutSpeculation()

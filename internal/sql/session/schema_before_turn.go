@@ -14,7 +14,8 @@ import (
 // sessions can load and index tables at once.
 
 // workAhead returns nil if a statement is to be run in the ordinary way. It must be all of its transaction.
-func (s *Session) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
+func (sc *schemaChanges) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
+	s := sc.s
 	if !ddl.MayWorkAhead(n) || at.triesAhead == s.engine.loadSizes.triesAhead || s.mayWrite(ddl.Command(n)) != nil {
 		return nil, nil
 	}
@@ -35,18 +36,19 @@ func (s *Session) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
 }
 
 // runAhead takes the turn, and runs a statement with the work that has been done for it, which may be nil.
-func (s *Session) runAhead(n *pg.Node, ahead *ddl.Ahead) error {
-	return s.asSchemaStatement(n, func() error {
-		before := s.pin.Snapshot()
-		gently, err := ahead.Finish(changer{s}, n)
-		s.pin.NoteStatement(before, gently && err == nil)
+func (sc *schemaChanges) runAhead(n *pg.Node, ahead *ddl.Ahead) error {
+	return sc.asSchemaStatement(n, func() error {
+		before := sc.s.pin.Snapshot()
+		gently, err := ahead.Finish(changer{sc.s}, n)
+		sc.s.pin.NoteStatement(before, gently && err == nil)
 		return err
 	})
 }
 
 // truncatesNothing reports whether a statement truncates a table that is empty, and so is done. That is how pg_restore
 // begins each transaction that loads one.
-func (s *Session) truncatesNothing(n *pg.Node) (bool, error) {
+func (sc *schemaChanges) truncatesNothing(n *pg.Node) (bool, error) {
+	s := sc.s
 	t := &s.txn
 	if n.GetTruncateStmt() == nil || !t.explicit || t.wrote || s.pin.Locked() || s.runner.isOneShot() ||
 		s.mayWrite(ddl.Command(n)) != nil {
@@ -57,7 +59,7 @@ func (s *Session) truncatesNothing(n *pg.Node) (bool, error) {
 	table := ddl.NeedlessTruncation(changer{s}, n.GetTruncateStmt())
 	if table == nil || s.pin.Snapshot().Switched(catalog.AuditSwitch) {
 		return false, nil
-	} else if err := s.claim(table.ID); err != nil {
+	} else if err := sc.claim(table.ID); err != nil {
 		return false, err
 	} else if err := s.freshCatalog(); err != nil || !s.pin.Committed().Has(table) {
 		return false, err
@@ -83,49 +85,50 @@ type heldClaim struct {
 }
 
 // claim gives the transaction a claim on a table, in place of any that it has.
-func (s *Session) claim(table catalog.ID) error {
-	s.endClaim()
-	held := heldClaim{txn: s.beginSibling(nil)}
+func (sc *schemaChanges) claim(table catalog.ID) error {
+	s := sc.s
+	sc.endClaim()
+	held := heldClaim{txn: sc.beginSibling(nil)}
 	if err := catalog.Claim(s.env.Context, held.txn, table); err != nil {
 		held.txn.Rollback()
 		return err
 	}
-	if s.clientIsOrdinary() {
-		held.loan = s.newLoan()
+	if sc.clientIsOrdinary() {
+		held.loan = sc.newLoan()
 	}
 	s.txn.claimed = true
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.activity.claim = held
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	s.presence.activity.claim = held
 	return nil
 }
 
-func (s *Session) endClaim() {
-	if s.txn.claimed {
-		s.txn.claimed = false
-		s.endClaimIf(func(*loan) bool { return true })
+func (sc *schemaChanges) endClaim() {
+	if sc.s.txn.claimed {
+		sc.s.txn.claimed = false
+		sc.endClaimIf(func(*loan) bool { return true })
 	}
 }
 
 // endClaimIf may be called by any goroutine. It calls isOver with s.mu held.
-func (s *Session) endClaimIf(isOver func(*loan) bool) {
+func (sc *schemaChanges) endClaimIf(isOver func(*loan) bool) {
 	var ended heldClaim
-	s.mu.Lock()
-	if held := &s.activity.claim; held.txn != nil && isOver(&held.loan) {
+	sc.s.presence.mu.Lock()
+	if held := &sc.s.presence.activity.claim; held.txn != nil && isOver(&held.loan) {
 		ended, *held = *held, heldClaim{}
 	}
-	s.mu.Unlock()
+	sc.s.presence.mu.Unlock()
 	if ended.txn != nil {
 		ended.txn.Rollback()
 	}
 }
 
 // awaitClaim follows a schema change that has given way to a claim. It returns the error that has that run again.
-func (s *Session) awaitClaim(claimed catalog.ClaimedError) error {
-	defer s.startAskingForTurn()()
-	txn := s.beginSibling(nil)
+func (sc *schemaChanges) awaitClaim(claimed catalog.ClaimedError) error {
+	defer sc.startAskingForTurn()()
+	txn := sc.beginSibling(nil)
 	defer txn.Rollback()
-	if err := catalog.Claim(s.env.Context, txn, claimed.Table); err != nil {
+	if err := catalog.Claim(sc.s.env.Context, txn, claimed.Table); err != nil {
 		return err
 	}
 	return claimed

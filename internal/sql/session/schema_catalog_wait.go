@@ -20,18 +20,18 @@ import (
 const showWaitEvery = time.Second
 
 // mayAwaitMigration reports whether the transaction has none of the locks that a migration is likely to wait for.
-func (s *Session) mayAwaitMigration() bool {
-	return !s.locks.TxnHasLocked() && !s.pin.Locked() && !s.holdsRows()
+func (sc *schemaChanges) mayAwaitMigration() bool {
+	return !sc.s.locks.TxnHasLocked() && !sc.s.pin.Locked() && !sc.holdsRows()
 }
 
-func (s *Session) holdsRows() bool {
+func (sc *schemaChanges) holdsRows() bool {
 	tables := base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey}
-	return s.txn.kv != nil && s.txn.kv.Holds(tables)
+	return sc.s.txn.kv != nil && sc.s.txn.kv.Holds(tables)
 }
 
 // awaitMigration waits until the node has a newer catalog than one in which a table is closed.
-func (s *Session) awaitMigration(ctx context.Context, closed *catalog.Snapshot, timeout time.Duration) error {
-	err := s.engine.catalog.AwaitNewer(ctx, closed, s.pin.Client, timeout)
+func (sc *schemaChanges) awaitMigration(ctx context.Context, closed *catalog.Snapshot, timeout time.Duration) error {
+	err := sc.s.engine.catalog.AwaitNewer(ctx, closed, sc.s.pin.Client, timeout)
 	if err == kv.ErrLockTimeout {
 		return ordering.ErrLockTimeout()
 	}
@@ -44,7 +44,7 @@ func (r *runner) BeginWait(ctx context.Context) <-chan error {
 	if s.txn.kv != nil {
 		s.txn.kv.FenceLifter()()
 	}
-	if s.locks.Count() == 0 && !s.holdsRows() { // a schema change takes shares of gates away, and stand-ins too
+	if s.locks.Count() == 0 && !s.schema.holdsRows() { // a schema change takes shares of gates away, and stand-ins too
 		return nil
 	}
 	deadlock := make(chan error, 1)

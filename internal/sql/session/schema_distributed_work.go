@@ -48,15 +48,16 @@ func (e *Engine) spansToShare(t *catalog.Table) (spans []base.Span) {
 }
 
 // mayShare reports whether a plan on a table's rows is worth sharing, and would be the same on another node.
-func (s *Session) mayShare(t *catalog.Table, p *exec.Plan) bool {
-	return !s.pin.Locked() && !p.UsesRoutine && len(s.engine.spansToShare(t)) > 1 && s.engine.errandNodes() != nil
+func (sc *schemaChanges) mayShare(t *catalog.Table, p *exec.Plan) bool {
+	return !sc.s.pin.Locked() && !p.UsesRoutine && len(sc.s.engine.spansToShare(t)) > 1 && sc.s.engine.errandNodes() != nil
 }
 
 // shareOut has all the shares of a table done, some by own on the session's goroutine. Both that and count, which is for
 // the other nodes' rows, may be running at once. It reports whether any share was begun twice.
-func (s *Session) shareOut(
+func (sc *schemaChanges) shareOut(
 	t *catalog.Table, work rowShare, own func(*rowShare) error, count func(rows int),
 ) (bool, error) {
+	s := sc.s
 	spans := s.engine.spansToShare(t)
 	waiting := make(chan *rowShare, len(spans))
 	for i, span := range spans {
@@ -130,7 +131,7 @@ func (e *Engine) runShare(ctx context.Context, share *rowShare) (int64, error) {
 	origin := ddl.Job{ID: share.Index}.Origin(table)
 	s := e.sessionFor(ctx, current.Snapshot, table, makersSettings(current.Snapshot, table, origin))
 	defer s.closeInternal()
-	s.definer = table.OwnerID()
+	s.login.definer = table.OwnerID()
 	s.open()
 	scope := changer{s}.Scope()
 	scope.Snapshot = current.Snapshot
@@ -138,20 +139,20 @@ func (e *Engine) runShare(ctx context.Context, share *rowShare) (int64, error) {
 	count := func(more int) { rows.Add(int64(more)) }
 	switch index := table.Index(share.Index); {
 	case share.Key != nil:
-		err = s.findParents(scope, table, share)
+		err = s.loader.findParents(scope, table, share)
 	case share.Load != nil:
-		err = s.loadShareOfOther(scope, share, count)
+		err = s.schema.loadShareOfOther(scope, share, count)
 	case index != nil:
-		err = s.backfillShare(scope, table, index, share, count)
+		err = s.schema.backfillShare(scope, table, index, share, count)
 	default:
 		err = ddl.ErrGone
 	}
 	return rows.Load(), err
 }
 
-func (s *Session) loadShareOfOther(scope catalog.Scope, share *rowShare, count func(rows int)) error {
-	tables, err := kv.View(s.engine.config.DB, func(txn kv.Txn) ([2]*catalog.Table, error) {
-		return share.Load.Definitions(s.env.Context, txn)
+func (sc *schemaChanges) loadShareOfOther(scope catalog.Scope, share *rowShare, count func(rows int)) error {
+	tables, err := kv.View(sc.s.engine.config.DB, func(txn kv.Txn) ([2]*catalog.Table, error) {
+		return share.Load.Definitions(sc.s.env.Context, txn)
 	})
 	if err != nil {
 		return err
@@ -167,21 +168,21 @@ func (s *Session) loadShareOfOther(scope catalog.Scope, share *rowShare, count f
 	if err != nil {
 		return err
 	}
-	return s.loadShare(from, p, share, count)
+	return sc.loadShare(from, p, share, count)
 }
 
 // loadShare runs a plan that suits twins on a share of a table's rows.
-func (s *Session) loadShare(from *catalog.Table, p *exec.Plan, share *rowShare, count func(rows int)) error {
-	source, err := s.engine.sourceOf(from, share)
+func (sc *schemaChanges) loadShare(from *catalog.Table, p *exec.Plan, share *rowShare, count func(rows int)) error {
+	source, err := sc.s.engine.sourceOf(from, share)
 	if err != nil {
 		return err
 	}
-	f, err := s.newFilling(share.Load, p, bulk.NewSink(p), share)
+	f, err := sc.s.loader.newFilling(share.Load, p, bulk.NewSink(p), share)
 	if err != nil {
 		return err
 	}
 	defer f.close()
-	err = source.Read(s.env.Context, bulk.Readers, func(_ context.Context, page bulk.Page) error {
+	err = source.Read(sc.s.env.Context, bulk.Readers, func(_ context.Context, page bulk.Page) error {
 		defer count(len(page.Rows))
 		return f.runOn(p, page.Rows)
 	})

@@ -22,7 +22,8 @@ const (
 
 // vacateDatabase waits until no session of any live node is connected to a database that is to be dropped. With FORCE
 // it ends those sessions. It runs before the catalog is locked, so that the wait holds up no other schema change.
-func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
+func (sc *schemaChanges) vacateDatabase(drop *pg.DropdbStmt) error {
+	s := sc.s
 	force := false
 	for _, option := range drop.Options {
 		if name := option.GetDefElem().GetDefname(); name != "force" {
@@ -40,11 +41,11 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 	if database == nil || database.ID == s.database || database.ID == catalog.TemplateDatabase {
 		return nil // package ddl has the error for each
 	}
-	if err := access.CheckOwner(s.pin.Snapshot(), s.role(), database); err != nil {
+	if err := access.CheckOwner(s.pin.Snapshot(), s.login.role(), database); err != nil {
 		return err
 	}
 	for began := time.Now(); ; {
-		users, allAnswered := s.sessionsOf(database.ID)
+		users, allAnswered := sc.sessionsOf(database.ID)
 		if len(users) == 0 && allAnswered {
 			return nil
 		}
@@ -56,7 +57,7 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 			return inUse.WithDetail("Sessions that are using the database: %d.", len(users))
 		}
 		if force {
-			if err := s.terminateAll(users); err != nil {
+			if err := sc.terminateAll(users); err != nil {
 				return err
 			}
 		}
@@ -67,7 +68,8 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 }
 
 // dropDatabase runs the statement, and drops the database's replication slots with it.
-func (s *Session) dropDatabase(statement *pg.Node, name string) (string, error) {
+func (sc *schemaChanges) dropDatabase(statement *pg.Node, name string) (string, error) {
+	s := sc.s
 	database := s.Scope().Database(name)
 	tag, err := ddl.Run(changer{s}, statement, plan.Options{})
 	if err != nil || database == nil {
@@ -77,8 +79,8 @@ func (s *Session) dropDatabase(statement *pg.Node, name string) (string, error) 
 }
 
 // sessionsOf returns a database's sessions, on all live nodes.
-func (s *Session) sessionsOf(database catalog.ID) (users []monitor.Activity, allAnswered bool) {
-	reports, silent := s.gatherReports(s.env.Context, monitor.TopicSessions)
+func (sc *schemaChanges) sessionsOf(database catalog.ID) (users []monitor.Activity, allAnswered bool) {
+	reports, silent := sc.s.presence.gatherReports(sc.s.env.Context, monitor.TopicSessions)
 	for _, report := range reports {
 		for _, session := range report.Sessions {
 			if session.Database == database {
@@ -91,14 +93,15 @@ func (s *Session) sessionsOf(database catalog.ID) (users []monitor.Activity, all
 
 // terminateAll ends some sessions, if the user has the rights of all their roles. One that it misses is still there at
 // the next look.
-func (s *Session) terminateAll(users []monitor.Activity) error {
+func (sc *schemaChanges) terminateAll(users []monitor.Activity) error {
+	s := sc.s
 	in := s.pin.Snapshot()
 	for _, user := range users {
 		var err error
 		if role := catalog.Get[*catalog.Role](in, user.Role); role == nil || role.Superuser {
-			err = access.CheckSuperuser(s.role(), "end a superuser's session")
+			err = access.CheckSuperuser(s.login.role(), "end a superuser's session")
 		} else {
-			err = access.CheckMember(in, s.role(), role.ID)
+			err = access.CheckMember(in, s.login.role(), role.ID)
 		}
 		if err != nil {
 			return err

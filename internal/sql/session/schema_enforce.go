@@ -47,7 +47,7 @@ func (e *Engine) drainOldCatalog(ctx context.Context, news CatalogNews) {
 	outlasted := base.Timestamp(e.drainedCatalog.Load())
 	for end := time.Now().Add(catalogDrainTime); time.Now().Before(end); {
 		behind = slices.DeleteFunc(behind, func(s *Session) bool {
-			a, _ := s.look()
+			a, _ := s.presence.look()
 			return a.catalog == 0 || a.catalog >= news.Version || a.catalog < outlasted || a.wantsTurn
 		})
 		if len(behind) == 0 || sleep.For(ctx, 10*time.Millisecond) != nil {

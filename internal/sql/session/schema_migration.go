@@ -36,7 +36,7 @@ func (c changer) Announce(next *catalog.Snapshot) error {
 		c.txn.doomed = err // later statements would take the pending elements for obeyed
 		return err
 	}
-	return c.catchUp()
+	return c.schema.catchUp()
 }
 
 // changesOnlySequences takes snapshots that differ in pending elements. A sequence's position is never read at the
@@ -52,11 +52,12 @@ func (c changer) AnnounceView(view *catalog.Table) error {
 	if err := c.pin.Announce(c.env.Context, c.pin.Committed().WithForthcoming(view)); err != nil {
 		return err
 	}
-	return c.catchUp()
+	return c.schema.catchUp()
 }
 
 // catchUp has the transaction see what has been committed apart from it.
-func (s *Session) catchUp() error {
+func (sc *schemaChanges) catchUp() error {
+	s := sc.s
 	now, err := s.engine.config.DB.Begin(kv.Options{}).Snapshot(s.env.Context, 0)
 	if err == nil {
 		_, err = s.Txn().Snapshot(s.env.Context, now)
@@ -70,33 +71,34 @@ func (c changer) Empty(t *catalog.Table) (bool, error) {
 }
 
 func (c changer) Backfill(t *catalog.Table, index *catalog.Index) error {
-	err := c.backfill(c.Scope(), t, index)
+	err := c.schema.backfill(c.Scope(), t, index)
 	if errors.Is(err, ddl.ErrGone) || errors.Is(err, kv.ErrAmbiguous) {
 		return catalog.ErrOvertaken
 	} else if err != nil {
 		return err
 	}
-	return c.catchUp()
+	return c.schema.catchUp()
 }
 
 func (c changer) Apart(work func(ddl.Session) error) error {
-	s := c.twin(c.env.Context)
+	s := c.schema.twin(c.env.Context)
 	defer s.closeInternal()
 	return work(changer{s})
 }
 
 // twin returns an internal session with the same catalog, role and settings, in a transaction that only reads.
-func (s *Session) twin(ctx context.Context) *Session {
+func (sc *schemaChanges) twin(ctx context.Context) *Session {
+	s := sc.s
 	t := s.engine.internalSession(ctx, s.database)
 	t.restoreSettings(s.settings)
 	t.settings.current.MaxStaleness = 0 // whatever it checks, it checks against the present rows
 	t.initial = s.initial
-	t.user = s.user
-	t.loginRole = s.loginRole
-	t.definer = s.definer
-	t.confinement = confinement{restricted: true, mending: s.confinement.mending}
+	t.login.user = s.login.user
+	t.login.loginRole = s.login.loginRole
+	t.login.definer = s.login.definer
+	t.login.confinement = confinement{restricted: true, mending: s.login.confinement.mending}
 	t.origin = s.origin
-	t.tempSchema = s.tempSchema
+	t.schema.tempSchema = sc.tempSchema
 	t.env.StatementTime = s.env.StatementTime
 	t.env.Work = s.engine.config.Scheduler.NewWork(t.bulkLine)
 	t.open()
@@ -118,7 +120,7 @@ func (e *Engine) endPendingElements() {
 func (e *Engine) removePendingElements(ctx context.Context, wait kv.WaitPolicy) error {
 	s := e.internalSession(ctx, 0)
 	defer s.closeInternal()
-	return s.ownTransaction(func() error { return s.pin.Lock(ctx, s.Txn(), wait) })
+	return s.schema.ownTransaction(func() error { return s.pin.Lock(ctx, s.Txn(), wait) })
 }
 
 func (e *Engine) watchPendingElements(ctx context.Context) {

@@ -105,7 +105,7 @@ func TestWritersWaitForAMigrationThatReadsOrRewritesTheirTable(t *testing.T) {
 			}
 			answer := make(chan string)
 			go func() { answer <- writer.ask("UPDATE t SET n = n + 1 WHERE id = 1") }()
-			for _, running := writer.look(); !running; _, running = writer.look() {
+			for _, running := writer.presence.look(); !running; _, running = writer.presence.look() {
 				runtime.Gosched()
 			}
 			if migrator.must("COMMIT"); <-answer != "UPDATE 1" {

@@ -47,7 +47,8 @@ func (r *tableRun) boundsAhead(end base.Key, in *catalog.Snapshot) (bounds []bas
 
 // noteGarbage comes before the commit of a schema change. It returns the spans which that leaves with no owner, and has it
 // store a note of each. So they are discarded even if this node never hears of the commit.
-func (s *Session) noteGarbage() []base.Span {
+func (sc *schemaChanges) noteGarbage() []base.Span {
+	s := sc.s
 	var loads []*catalog.Load
 	for _, l := range slices.Concat(s.txn.loads, s.txn.othersLoads) {
 		loads = append(loads, l.Load)
@@ -56,12 +57,13 @@ func (s *Session) noteGarbage() []base.Span {
 	for _, span := range garbage {
 		retention.Note(s.txn.kv, span)
 	}
-	s.reprieve(garbage)
+	s.runner.reprieve(garbage)
 	return garbage
 }
 
 // commitSchemaChange gives the new tables their ranges while it commits. If the commit fails, the next tables get those.
-func (s *Session) commitSchemaChange() error {
+func (sc *schemaChanges) commitSchemaChange() error {
+	s := sc.s
 	var splitting sync.WaitGroup
 	defer splitting.Wait()
 	if bounds, _ := catalog.Difference(s.pin.WithoutLoads(), s.pin.Snapshot()); len(bounds) > 0 {

@@ -28,13 +28,14 @@ import (
 // whose lock is free, and takes it over. The lock only saves work: two nodes at one change do no harm.
 
 // changeOnline makes a schema change while others go on writing.
-func (s *Session) changeOnline(n *pg.Node, tag string) error {
+func (sc *schemaChanges) changeOnline(n *pg.Node, tag string) error {
+	s := sc.s
 	s.runner.letAnswersStand()
 	var jobs []ddl.Job
-	err := s.alterBy(n, tag, func() (err error) {
-		s.auditSchemaChange(tag, n)
+	err := sc.alterBy(n, tag, func() (err error) {
+		s.auditor.auditSchemaChange(tag, n)
 		if jobs, err = ddl.Begin(changer{s}, n); jobs != nil {
-			s.gentlyUnlessKeysRetire()
+			sc.gentlyUnlessKeysRetire()
 		}
 		return err
 	})
@@ -42,10 +43,10 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 		return err
 	}
 	for i := 0; i < len(jobs) && err == nil; i++ {
-		err = s.ownJob(jobs[i])
+		err = sc.ownJob(jobs[i])
 	}
 	if err != nil && !errors.Is(err, errLeftToOthers) {
-		s.auditAside(audit.Schema, tag, "it failed after it had begun, with "+string(sqlerr.From(err).Code))
+		s.auditor.auditAside(audit.Schema, tag, "it failed after it had begun, with "+string(sqlerr.From(err).Code))
 	}
 	return err
 }
@@ -53,10 +54,11 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 var errLeftToOthers = errors.New("could not be undone, and another node will take it over")
 
 // ownJob carries out a job of the client's statement, or else removes it.
-func (s *Session) ownJob(job ddl.Job) (err error) {
+func (sc *schemaChanges) ownJob(job ddl.Job) (err error) {
+	s := sc.s
 	if wanted := job; wanted.ID == 0 {
-		err = s.alter(stepTag, func() (err error) {
-			defer s.gentlyUnlessKeysRetire()
+		err = sc.alter(stepTag, func() (err error) {
+			defer sc.gentlyUnlessKeysRetire()
 			job, err = ddl.BeginRebuild(changer{s}, wanted)
 			return err
 		})
@@ -66,12 +68,12 @@ func (s *Session) ownJob(job ddl.Job) (err error) {
 	}
 	claim, _ := s.engine.claim(s.env.Context, job)
 	defer claim.Rollback()
-	if err = s.carryOut(job); err == nil {
+	if err = sc.carryOut(job); err == nil {
 		return nil
 	}
 	// The statement's own context may be what has ended. Its error must not leave the change made, nor about to be.
 	defer func(ctx context.Context) { s.env.Context = ctx }(s.env.Context)
-	switch finished, failure := s.abandon(job); {
+	switch finished, failure := sc.abandon(job); {
 	case finished:
 		return nil
 	case failure != nil && !errors.Is(failure, ddl.ErrGone) && !job.Keep:
@@ -81,20 +83,20 @@ func (s *Session) ownJob(job ddl.Job) (err error) {
 }
 
 // gentlyUnlessKeysRetire follows a step. Nobody may go on using keys that are about to be discarded.
-func (s *Session) gentlyUnlessKeysRetire() {
-	if len(s.pin.Garbage(nil)) == 0 {
-		s.pin.Gently()
+func (sc *schemaChanges) gentlyUnlessKeysRetire() {
+	if len(sc.s.pin.Garbage(nil)) == 0 {
+		sc.s.pin.Gently()
 	}
 }
 
-func (s *Session) alter(tag string, change func() error) error {
-	return s.alterBy(new(pg.Node), tag, change)
+func (sc *schemaChanges) alter(tag string, change func() error) error {
+	return sc.alterBy(new(pg.Node), tag, change)
 }
 
 // alterBy is alter for the step that adds what a client has written, to which the catalog's limits apply.
-func (s *Session) alterBy(n *pg.Node, tag string, change func() error) error {
-	return retry.WhileRefused(s.env.Context, func() error {
-		return s.ownTransaction(func() error { return s.changeCatalogBy(n, tag, change) })
+func (sc *schemaChanges) alterBy(n *pg.Node, tag string, change func() error) error {
+	return retry.WhileRefused(sc.s.env.Context, func() error {
+		return sc.ownTransaction(func() error { return sc.changeCatalogBy(n, tag, change) })
 	})
 }
 
@@ -109,21 +111,22 @@ func (e *Engine) claim(ctx context.Context, job ddl.Job) (_ kv.Txn, got bool) {
 }
 
 // carryOut takes a job that has begun to its end.
-func (s *Session) carryOut(job ddl.Job) error {
+func (sc *schemaChanges) carryOut(job ddl.Job) error {
 	for tries := 1; ; tries++ {
-		if err := s.carryOutOnce(job); !errors.Is(err, ddl.ErrRewritten) || tries == maxAttempts {
+		if err := sc.carryOutOnce(job); !errors.Is(err, ddl.ErrRewritten) || tries == maxAttempts {
 			return err
 		}
 	}
 }
 
-func (s *Session) carryOutOnce(job ddl.Job) error {
+func (sc *schemaChanges) carryOutOnce(job ddl.Job) error {
+	s := sc.s
 	ctx := s.env.Context
 	var checked ddl.Checked
 	step := func(change func(ddl.Session, ddl.Job) error) error {
 		return retry.ThroughFailover(ctx, func() error {
-			return s.alter(stepTag, func() error {
-				defer s.gentlyUnlessKeysRetire()
+			return sc.alter(stepTag, func() error {
+				defer sc.gentlyUnlessKeysRetire()
 				return change(changer{s}, job)
 			})
 		})
@@ -142,7 +145,7 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 			s.pin.Reset(s.engine.catalog) // or the table would turn away a function of the index that reads it
 			scope := s.Scope()
 			scope.Snapshot = obeyed
-			err = ddl.WithoutCopysName(s.backfill(scope, table, index), table, index)
+			err = ddl.WithoutCopysName(sc.backfill(scope, table, index), table, index)
 			if errors.Is(err, ddl.ErrGone) { // the next try finds out whether the index has only moved
 				err = ddl.ErrRewritten
 			}
@@ -150,8 +153,8 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 	default:
 		err = retry.ThroughFailover(ctx, func() error {
 			return s.engine.holdingHistory(ctx, job, func() error {
-				return s.ownTransaction(func() (err error) {
-					checked, err = s.checkRows(job)
+				return sc.ownTransaction(func() (err error) {
+					checked, err = sc.checkRows(job)
 					return err
 				})
 			})
@@ -167,7 +170,8 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 }
 
 // checkRows checks the old rows against a job's constraint.
-func (s *Session) checkRows(job ddl.Job) (checked ddl.Checked, err error) {
+func (sc *schemaChanges) checkRows(job ddl.Job) (checked ddl.Checked, err error) {
+	s := sc.s
 	check := func() (err error) {
 		checked, err = ddl.Check(changer{s}, job)
 		return err
@@ -181,13 +185,14 @@ func (s *Session) checkRows(job ddl.Job) (checked ddl.Checked, err error) {
 }
 
 // abandon removes what a job has made, unless it turns out to be finished. If it fails, the job is left to be taken over.
-func (s *Session) abandon(job ddl.Job) (finished bool, err error) {
+func (sc *schemaChanges) abandon(job ddl.Job) (finished bool, err error) {
+	s := sc.s
 	err = s.engine.persist(2, func(ctx context.Context) error {
 		s.env.Context = ctx
-		return s.alter(stepTag, func() error {
+		return sc.alter(stepTag, func() error {
 			finished = job.Finished(s.pin.Snapshot())
 			if s.internal && !finished { // a client's own session reports its failure itself
-				s.auditTakeover(job.Table)
+				s.auditor.auditTakeover(job.Table)
 			}
 			return ddl.Abandon(changer{s}, job)
 		})
@@ -259,35 +264,36 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 	err = e.contain("finishing a schema change", func() error {
 		s := e.sessionFor(ctx, current.Snapshot, table, makersSettings(current.Snapshot, table, job.Origin(table)))
 		defer s.closeInternal()
-		return s.carryOut(job)
+		return s.schema.carryOut(job)
 	})
 	if err != nil && !retry.IsTransient(err) && ctx.Err() == nil {
 		s := e.internalSession(ctx, database) // a panic may have left the first in any state
 		defer s.closeInternal()
-		_, _ = s.abandon(job) // if it cannot, it will be back
+		_, _ = s.schema.abandon(job) // if it cannot, it will be back
 	}
 	e.config.Log.Info("took over a schema change that its node left unfinished", "table", table.Name, "error", err)
 }
 
 // backfill gives a table's old rows their entries in an index.
-func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *catalog.Index) error {
+func (sc *schemaChanges) backfill(scope catalog.Scope, table *catalog.Table, index *catalog.Index) error {
 	p, err := plan.Backfill(scope, table, index)
 	if err != nil {
 		return err
 	}
-	defer s.showProgress(nil)
-	count := s.showBuild(table, index)
-	own := func(share *rowShare) error { return s.backfillShare(scope, table, index, share, count) }
-	if s.mayShare(table, p) {
-		_, err := s.shareOut(table, rowShare{Index: index.ID}, own, count)
+	defer sc.s.presence.showProgress(nil)
+	count := sc.s.presence.showBuild(table, index)
+	own := func(share *rowShare) error { return sc.backfillShare(scope, table, index, share, count) }
+	if sc.mayShare(table, p) {
+		_, err := sc.shareOut(table, rowShare{Index: index.ID}, own, count)
 		return err
 	}
 	return own(&rowShare{Span: table.Primary.Span()})
 }
 
-func (s *Session) backfillShare(
+func (sc *schemaChanges) backfillShare(
 	scope catalog.Scope, table *catalog.Table, index *catalog.Index, share *rowShare, count func(rows int),
 ) error {
+	s := sc.s
 	p, err := plan.Backfill(scope, table, index)
 	if err != nil {
 		return err
@@ -297,7 +303,7 @@ func (s *Session) backfillShare(
 	e := s.engine
 	var memory budget.Share
 	defer memory.Release(&s.account)
-	config, err := s.bulkConfig(&memory)
+	config, err := s.loader.bulkConfig(&memory)
 	if err != nil {
 		return err
 	}
@@ -306,8 +312,8 @@ func (s *Session) backfillShare(
 		Table: table, Index: index, Rows: share.Span, Count: count,
 		DB: e.config.DB, Catalog: e.catalog, Bulk: config,
 		NewIndexer: func(ctx context.Context) (*exec.Indexer, func()) {
-			twin := s.twin(ctx) // for the functions that the index calls
-			twin.definer = table.OwnerID()
+			twin := sc.twin(ctx) // for the functions that the index calls
+			twin.login.definer = table.OwnerID()
 			return exec.NewIndexer(p, *twin.newContext()), twin.closeInternal
 		},
 	})

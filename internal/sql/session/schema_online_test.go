@@ -212,7 +212,7 @@ func TestAnOnlineChangeReportsAnErrorExactlyIfItLeavesNothing(t *testing.T) {
 						return
 					}
 					if jobs := unfinished(other); overtaken && jobs != nil && !slow.pin.Locked() && (slow.txn.kv == nil || !slow.txn.kv.Holds(base.Everything)) {
-						_ = other.engine.internalSession(t.Context(), other.database).carryOut(jobs[0])
+						_ = other.engine.internalSession(t.Context(), other.database).schema.carryOut(jobs[0])
 					}
 					slow.Cancel()
 				}

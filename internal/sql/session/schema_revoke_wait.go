@@ -21,14 +21,14 @@ import (
 const asksOfRevoked = 30
 
 // topicToRevoke returns the monitor.Topic that lists the roles which a statement names as losing rights.
-func (s *Session) topicToRevoke(n *pg.Node) string {
-	scope := s.Scope()
+func (sc *schemaChanges) topicToRevoke(n *pg.Node) string {
+	scope := sc.s.Scope()
 	scope.Snapshot = scope.Unnoted()
 	topic := []byte(monitor.TopicTurnToRevokeFrom)
 	parse.Each(n, func(spec *pg.RoleSpec) {
 		if spec.Roletype == pg.RoleSpecType_ROLESPEC_PUBLIC {
 			topic = fmt.Appendf(topic, "%d ", catalog.Everybody)
-		} else if role, err := access.FindRole(scope, s.role(), spec); err == nil {
+		} else if role, err := access.FindRole(scope, sc.s.login.role(), spec); err == nil {
 			topic = fmt.Appendf(topic, "%d ", role.ID)
 		}
 	})
@@ -48,15 +48,15 @@ func (e *Engine) recallTurnOfRevoked(topic monitor.Topic) {
 	}
 	in := e.catalog.Current().Snapshot
 	for _, s := range e.sessionList.all() {
-		a, _ := s.look()
+		a, _ := s.presence.look()
 		login := catalog.Get[*catalog.Role](in, a.loan.login)
-		if a.loan.since.IsZero() || login == nil || a.terminate == nil || s.committing.Load() {
+		if a.loan.since.IsZero() || login == nil || a.terminate == nil || s.presence.committing.Load() {
 			continue
 		}
 		for role := range access.Memberships(in, login) {
 			if strings.Contains(string(topic), fmt.Sprintf(" %d ", role.ID)) {
 				e.config.Log.Warn("ending a session that has kept a superuser from taking its rights away",
-					"user", s.user, "pid", s.id)
+					"user", s.login.user, "pid", s.id)
 				a.terminate()
 				break
 			}

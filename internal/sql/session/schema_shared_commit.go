@@ -45,13 +45,15 @@ type jointChange struct {
 var errLeftOut = errors.New("another session has not made the schema change")
 
 // mayChangeTogether reports whether nothing would tell, but for the time, that another session had run a statement.
-func (s *Session) mayChangeTogether() bool {
-	return s.loggedInAsSuperuser() && s.settings.current.LockTimeout == 0 && s.tempSchema == "" && s.locks.Count() == 0 &&
+func (sc *schemaChanges) mayChangeTogether() bool {
+	s := sc.s
+	return s.login.loggedInAsSuperuser() && s.settings.current.LockTimeout == 0 && sc.tempSchema == "" && s.locks.Count() == 0 &&
 		!s.txn.readOnly && !s.engine.catalog.Current().Switched(catalog.AuditSwitch)
 }
 
-func (s *Session) isLike(other *Session) bool {
-	return s.loginRole == other.loginRole && s.database == other.database && s.sessionUser() == other.sessionUser() &&
+func (sc *schemaChanges) isLike(other *Session) bool {
+	s := sc.s
+	return s.login.loginRole == other.login.loginRole && s.database == other.database && s.login.sessionUser() == other.login.sessionUser() &&
 		s.settings.current.Role == other.settings.current.Role &&
 		maps.Equal(s.settings.current.Changes(), other.settings.current.Changes())
 }
@@ -71,7 +73,8 @@ func (t *together) take(most int, suits func(*jointChange) bool) (taken []*joint
 }
 
 // changeTogether commits a statement.
-func (s *Session) changeTogether(n *pg.Node, ahead *ddl.Ahead) error {
+func (sc *schemaChanges) changeTogether(n *pg.Node, ahead *ddl.Ahead) error {
+	s := sc.s
 	t := &s.engine.together
 	c := &jointChange{s: s, statement: n, ahead: ahead, ended: make(chan struct{}), outcome: errLeftOut}
 	stopped := s.env.Context.Done()
@@ -97,33 +100,33 @@ func (s *Session) changeTogether(n *pg.Node, ahead *ddl.Ahead) error {
 	stepDown()
 	<-c.ended
 	if c.outcome == errLeftOut {
-		return s.runAhead(n, ahead)
+		return sc.runAhead(n, ahead)
 	}
 	s.rollback()
-	s.endOwnCommit()
+	sc.endOwnCommit()
 	return c.outcome
 }
 
 // endOwnCommit follows the end of a transaction inside its only statement, which is then never run again.
-func (s *Session) endOwnCommit() {
-	s.runner.letAnswersStand()
-	s.open()
+func (sc *schemaChanges) endOwnCommit() {
+	sc.s.runner.letAnswersStand()
+	sc.s.open()
 }
 
 func (c *jointChange) lead(stepDown func()) error {
 	s := c.s
-	if err := s.runAhead(c.statement, c.ahead); err != nil {
+	if err := s.schema.runAhead(c.statement, c.ahead); err != nil {
 		return err
 	}
 	others := s.engine.together.take(mostTogether, func(other *jointChange) bool {
-		return other.s.isLike(s) && !s.pin.Snapshot().Switched(catalog.AuditSwitch)
+		return other.s.schema.isLike(s) && !s.pin.Snapshot().Switched(catalog.AuditSwitch)
 	})
 	defer func() {
 		for _, other := range others {
 			close(other.ended)
 		}
 	}()
-	joined := s.runJointChanges(others)
+	joined := s.schema.runJointChanges(others)
 	for _, other := range joined {
 		other.outcome = kv.ErrAmbiguous // as it is after a panic
 	}
@@ -139,13 +142,14 @@ func (c *jointChange) lead(stepDown func()) error {
 		}
 	}
 	if err == nil {
-		s.endOwnCommit()
+		s.schema.endOwnCommit()
 	}
 	return err
 }
 
 // runJointChanges runs the statements of other sessions, and returns those that have neither failed nor given a notice.
-func (s *Session) runJointChanges(others []*jointChange) (joined []*jointChange) {
+func (sc *schemaChanges) runJointChanges(others []*jointChange) (joined []*jointChange) {
+	s := sc.s
 	at, err := s.Txn().Snapshot(s.env.Context, 0)
 	if err != nil {
 		return nil
@@ -165,7 +169,7 @@ func (s *Session) runJointChanges(others []*jointChange) (joined []*jointChange)
 			continue
 		}
 		point, mark := s.savepoint(""), s.client.Buffered()
-		if s.runAhead(other.statement, other.ahead) == nil && s.client.Buffered() == mark {
+		if sc.runAhead(other.statement, other.ahead) == nil && s.client.Buffered() == mark {
 			joined = append(joined, other)
 			s.txn.othersLoads = append(s.txn.othersLoads, other.s.txn.loads...)
 			continue

@@ -29,7 +29,7 @@ func TestWhichTablesAreAtRest(t *testing.T) {
 		c := connect(t, newEngine(t, db, db))
 		expectWritten := func(after string, want bool) {
 			t.Helper()
-			s := c.twin(t.Context())
+			s := c.schema.twin(t.Context())
 			defer s.closeInternal()
 			if got, err := (changer{s}).IsWritten(committed(t, db.DB, "t")); got != want || err != nil {
 				t.Errorf("after %s: got %v and %v, want %v", after, got, err, want)

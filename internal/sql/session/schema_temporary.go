@@ -24,30 +24,30 @@ func (e *Engine) tempRun() string    { return fmt.Sprintf("%s%x_", e.tempPrefix(
 
 // TempSchema implements ddl.Session.
 func (c changer) TempSchema() (string, error) {
-	if err := c.unlessRestricted("create temporary table"); err != nil {
+	if err := c.login.unlessRestricted("create temporary table"); err != nil {
 		return "", err
 	}
-	if c.tempSchema == "" {
-		c.tempSchema = fmt.Sprint(c.engine.tempRun(), c.id)
+	if c.schema.tempSchema == "" {
+		c.schema.tempSchema = fmt.Sprint(c.engine.tempRun(), c.id)
 	}
-	return c.tempSchema, nil
+	return c.schema.tempSchema, nil
 }
 
 // dropTemporaries drops a schema of the session's database, in the running transaction.
-func (s *Session) dropTemporaries(schema string) error {
+func (sc *schemaChanges) dropTemporaries(schema string) error {
 	if schema == "" {
 		return nil
 	}
 	isDropped := func(check exec.DeferredCheck) bool {
-		t := catalog.Get[*catalog.Table](s.pin.Snapshot(), check.Table())
-		return t != nil && s.allTemporary(t)
+		t := catalog.Get[*catalog.Table](sc.s.pin.Snapshot(), check.Table())
+		return t != nil && sc.allTemporary(t)
 	}
-	if slices.ContainsFunc(s.txn.deferred, isDropped) {
-		if err := s.settleEarly(isDropped); err != nil {
+	if slices.ContainsFunc(sc.s.txn.deferred, isDropped) {
+		if err := sc.settleEarly(isDropped); err != nil {
 			return err
 		}
 	}
-	return s.changeCatalog("DISCARD TEMP", func() error { return ddl.DropTemporaries(changer{s}, schema) })
+	return sc.changeCatalog("DISCARD TEMP", func() error { return ddl.DropTemporaries(changer{sc.s}, schema) })
 }
 
 // dropTempSchema drops a temporary schema that has no session any more.
@@ -59,7 +59,7 @@ func (e *Engine) dropTempSchema(database catalog.ID, schema string) {
 		return e.contain("dropping temporary tables", func() error {
 			s := e.internalSession(ctx, database)
 			defer s.closeInternal()
-			return s.ownTransaction(func() error { return s.dropTemporaries(schema) })
+			return s.schema.ownTransaction(func() error { return s.schema.dropTemporaries(schema) })
 		})
 	})
 }
@@ -103,9 +103,9 @@ func (e *Engine) watchRemovedNodes(ctx context.Context) {
 }
 
 // allTemporary reports whether there are some tables, and all of them are the session's own temporary ones.
-func (s *Session) allTemporary(tables ...*catalog.Table) bool {
+func (sc *schemaChanges) allTemporary(tables ...*catalog.Table) bool {
 	return len(tables) > 0 && !slices.ContainsFunc(tables, func(t *catalog.Table) bool {
-		schema := catalog.Get[*catalog.Schema](s.pin.Snapshot(), t.Parent)
-		return schema == nil || schema.Name != s.tempSchema
+		schema := catalog.Get[*catalog.Schema](sc.s.pin.Snapshot(), t.Parent)
+		return schema == nil || schema.Name != sc.tempSchema
 	})
 }

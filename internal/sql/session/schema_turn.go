@@ -65,13 +65,14 @@ type borrowers struct {
 
 // yieldTurn is for a session with no client that is about to run an owner's code. If it has the turn, stop is called
 // once a superuser has waited for too long.
-func (s *Session) yieldTurn(owner catalog.ID, stop context.CancelFunc) {
+func (sc *schemaChanges) yieldTurn(owner catalog.ID, stop context.CancelFunc) {
+	s := sc.s
 	if s.pin.Locked() && access.CheckSuperuser(catalog.Get[*catalog.Role](s.pin.Snapshot(), owner), "") != nil {
 		s.engine.borrowers.unattended.Store(s, stop)
 	}
 }
 
-func (s *Session) endYielding() { s.engine.borrowers.unattended.Delete(s) }
+func (sc *schemaChanges) endYielding() { sc.s.engine.borrowers.unattended.Delete(sc.s) }
 
 func (b *borrowers) placeOf(role catalog.ID) chan struct{} {
 	place, _ := b.places.LoadOrStore(role, make(chan struct{}, 1))
@@ -79,17 +80,18 @@ func (b *borrowers) placeOf(role catalog.ID) chan struct{} {
 }
 
 // clientIsOrdinary reports whether the session's client is no superuser, whatever routine is running.
-func (s *Session) clientIsOrdinary() bool {
-	caller := catalog.Get[*catalog.Role](s.pin.Snapshot(), s.callerID())
-	return !s.loggedInAsSuperuser() && access.CheckSuperuser(caller, "") != nil
+func (sc *schemaChanges) clientIsOrdinary() bool {
+	caller := catalog.Get[*catalog.Role](sc.s.pin.Snapshot(), sc.s.login.callerID())
+	return !sc.s.login.loggedInAsSuperuser() && access.CheckSuperuser(caller, "") != nil
 }
 
 // takeTurn takes the catalog's lock.
-func (s *Session) takeTurn() error {
+func (sc *schemaChanges) takeTurn() error {
+	s := sc.s
 	if s.pin.Locked() {
 		return nil
 	}
-	if err := s.queueForTurn(func() error { return s.pin.Lock(s.env.Context, s.Txn(), kv.Wait) }); err != nil {
+	if err := sc.queueForTurn(func() error { return s.pin.Lock(s.env.Context, s.Txn(), kv.Wait) }); err != nil {
 		return err
 	}
 	lifted, err := s.pin.Reopen(s.env.Context)
@@ -100,17 +102,18 @@ func (s *Session) takeTurn() error {
 }
 
 // turnAside is a catalog.TurnAside, for a transaction that has not asked for the turn itself.
-func (s *Session) turnAside(guard kv.Guard, work func(kv.Txn) error) error {
-	defer s.returnTurn()
-	return s.queueForTurn(func() error {
-		txn := s.beginSibling(guard)
+func (sc *schemaChanges) turnAside(guard kv.Guard, work func(kv.Txn) error) error {
+	defer sc.returnTurn()
+	return sc.queueForTurn(func() error {
+		txn := sc.beginSibling(guard)
 		defer txn.Rollback()
 		return work(txn)
 	})
 }
 
 // beginSibling begins another transaction whose waits count as the session's own, for lock_timeout and for deadlocks.
-func (s *Session) beginSibling(guard kv.Guard) kv.Txn {
+func (sc *schemaChanges) beginSibling(guard kv.Guard) kv.Txn {
+	s := sc.s
 	txn := s.engine.config.DB.Begin(kv.Options{Guard: guard, Locking: lockPolicy{s}, Session: s.id})
 	if timeout := (lockPolicy{s}).LockTimeout(); timeout > 0 {
 		return ordering.WithLockTimeout(txn, timeout)
@@ -119,19 +122,20 @@ func (s *Session) beginSibling(guard kv.Guard) kv.Txn {
 }
 
 // queueForTurn runs a function that waits for the catalog's lock. Every such wait for a client goes through it.
-func (s *Session) queueForTurn(lock func() error) error {
+func (sc *schemaChanges) queueForTurn(lock func() error) error {
+	s := sc.s
 	ctx := s.env.Context
-	s.setWantsTurn(true)
-	defer s.setWantsTurn(false)
-	defer s.startAskingForTurn()()
-	if !s.clientIsOrdinary() {
+	sc.setWantsTurn(true)
+	defer sc.setWantsTurn(false)
+	defer sc.startAskingForTurn()()
+	if !sc.clientIsOrdinary() {
 		return lock()
 	}
 	if !s.txn.borrowedTurn {
 		select { // no check for deadlocks sees this wait, so it is bounded
-		case s.engine.borrowers.placeOf(s.loginRole) <- struct{}{}:
+		case s.engine.borrowers.placeOf(s.login.loginRole) <- struct{}{}:
 			s.txn.borrowedTurn = true
-		case <-time.After(s.patienceForTurn()):
+		case <-time.After(sc.patienceForTurn()):
 			return ordering.ErrLockTimeout()
 		case <-ctx.Done():
 			return ctx.Err()
@@ -140,55 +144,57 @@ func (s *Session) queueForTurn(lock func() error) error {
 	s.txn.awaitsTurn = true
 	err := lock()
 	s.txn.awaitsTurn = false
-	if s.loan().since.IsZero() { // it may have the lock even after an error
-		s.setLoan(s.newLoan())
+	if sc.loan().since.IsZero() { // it may have the lock even after an error
+		sc.setLoan(sc.newLoan())
 	}
 	return err
 }
 
-func (s *Session) newLoan() loan {
-	return loan{since: time.Now(), login: s.loginRole, migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())}
+func (sc *schemaChanges) newLoan() loan {
+	return loan{since: time.Now(), login: sc.s.login.loginRole, migrates: access.Migrates(sc.s.pin.Snapshot().Unnoted(), sc.s.login.role())}
 }
 
 // startAskingForTurn has askForTurn run for the session.
-func (s *Session) startAskingForTurn() (stop context.CancelFunc) {
+func (sc *schemaChanges) startAskingForTurn() (stop context.CancelFunc) {
+	s := sc.s
 	waiting, stop := context.WithCancel(s.env.Context)
-	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !s.clientIsOrdinary() && !s.internal, s.txn.revokes)
+	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !sc.clientIsOrdinary() && !s.internal, s.txn.revokes)
 	if topic := s.txn.revokesFrom; topic != "" {
 		go s.engine.askRevokedForTurn(waiting, monitor.Topic(topic))
 	}
 	return stop
 }
 
-func (s *Session) setWantsTurn(wants bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.activity.wantsTurn = wants
+func (sc *schemaChanges) setWantsTurn(wants bool) {
+	sc.s.presence.mu.Lock()
+	defer sc.s.presence.mu.Unlock()
+	sc.s.presence.activity.wantsTurn = wants
 }
 
-func (s *Session) patienceForTurn() time.Duration {
-	patience := turnsToWait * s.engine.maxBorrowedTurn
-	return min(patience, cmp.Or(s.settings.current.LockTimeout, patience))
+func (sc *schemaChanges) patienceForTurn() time.Duration {
+	patience := turnsToWait * sc.s.engine.maxBorrowedTurn
+	return min(patience, cmp.Or(sc.s.settings.current.LockTimeout, patience))
 }
 
 // returnTurn is called when the transaction lets go of its locks.
-func (s *Session) returnTurn() {
+func (sc *schemaChanges) returnTurn() {
+	s := sc.s
 	if s.txn.borrowedTurn {
 		s.txn.borrowedTurn = false
-		s.setLoan(loan{})
-		<-s.engine.borrowers.placeOf(s.loginRole)
+		sc.setLoan(loan{})
+		<-s.engine.borrowers.placeOf(s.login.loginRole)
 	}
 }
 
-func (s *Session) loan() loan {
-	a, _ := s.look()
+func (sc *schemaChanges) loan() loan {
+	a, _ := sc.s.presence.look()
 	return a.loan
 }
 
-func (s *Session) setLoan(l loan) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.activity.loan = l
+func (sc *schemaChanges) setLoan(l loan) {
+	sc.s.presence.mu.Lock()
+	defer sc.s.presence.mu.Unlock()
+	sc.s.presence.activity.loan = l
 }
 
 // askForTurn tells all nodes now and then that somebody is waiting, until ctx ends.
@@ -226,13 +232,13 @@ func (e *Engine) tellAllNodes(ctx context.Context, topic monitor.Topic, within t
 func (e *Engine) recallTurn(why monitor.Topic) {
 	overdue := why == monitor.TopicTurnOverdue
 	for _, s := range e.sessionList.all() {
-		givesWay := why == monitor.TopicTurnToRevoke && !s.loan().migrates && !s.committing.Load()
-		if terminate := s.recallable(overdue || givesWay); terminate != nil {
+		givesWay := why == monitor.TopicTurnToRevoke && !s.schema.loan().migrates && !s.presence.committing.Load()
+		if terminate := s.schema.recallable(overdue || givesWay); terminate != nil {
 			e.config.Log.Warn("ending a session that has kept others from changing the schema",
-				"user", s.user, "pid", s.id)
+				"user", s.login.user, "pid", s.id)
 			terminate()
 		}
-		s.endClaimIf(func(l *loan) bool { return s.isUp(l, overdue, math.MaxInt64) })
+		s.schema.endClaimIf(func(l *loan) bool { return s.schema.isUp(l, overdue, math.MaxInt64) })
 	}
 	if !overdue {
 		return
@@ -244,23 +250,25 @@ func (e *Engine) recallTurn(why monitor.Topic) {
 }
 
 // recallable returns the function that ends the session, if it has had the turn for too long, and otherwise nil.
-func (s *Session) recallable(overdue bool) (terminate func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.isUp(&s.activity.loan, overdue, turnsOfMigration*s.engine.maxBorrowedTurn) {
+func (sc *schemaChanges) recallable(overdue bool) (terminate func()) {
+	s := sc.s
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	if !sc.isUp(&s.presence.activity.loan, overdue, turnsOfMigration*s.engine.maxBorrowedTurn) {
 		return nil
 	}
-	return s.activity.terminate
+	return s.presence.activity.terminate
 }
 
 // isUp reports whether a loan must end, given how long a migration that is at work may keep it. The caller holds s.mu.
-func (s *Session) isUp(l *loan, overdue bool, forMigration time.Duration) bool {
+func (sc *schemaChanges) isUp(l *loan, overdue bool, forMigration time.Duration) bool {
+	s := sc.s
 	if l.since.IsZero() {
 		return false
 	}
-	if s.running || l.idleSince.IsZero() || !l.idleAfter.Equal(s.activity.queried) {
+	if s.presence.running || l.idleSince.IsZero() || !l.idleAfter.Equal(s.presence.activity.queried) {
 		l.idleSince = time.Now()
-		l.idleAfter = s.activity.queried
+		l.idleAfter = s.presence.activity.queried
 	}
 	turn := s.engine.maxBorrowedTurn
 	limit := turn

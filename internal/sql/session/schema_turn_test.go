@@ -41,7 +41,7 @@ func holdTurn(t *testing.T, e *Engine, user, statements string) conn {
 			holder.ask("ROLLBACK")
 		}
 	})
-	for holder.loan().since.IsZero() {
+	for holder.schema.loan().since.IsZero() {
 		time.Sleep(time.Millisecond)
 	}
 	return holder
@@ -86,10 +86,10 @@ func TestAMigrationAtWorkOutlastsATemporaryTable(t *testing.T) {
 	for user, wantEnded := range map[string]bool{"app": false, "guest": true} {
 		admin, _ := open(t, owners)
 		holder := holdTurn(t, admin.engine, user, "BEGIN; CREATE TEMP TABLE t ()")
-		l := holder.loan()
+		l := holder.schema.loan()
 		l.since = l.since.Add(-2 * maxBorrowedTurn)
-		holder.setLoan(l)
-		if ended := holder.recallable(false) != nil; ended != wantEnded {
+		holder.schema.setLoan(l)
+		if ended := holder.schema.recallable(false) != nil; ended != wantEnded {
 			t.Errorf("%s would be ended: %v", user, ended)
 		}
 	}

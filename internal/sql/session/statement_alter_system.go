@@ -52,7 +52,7 @@ func (s *Session) clusterSettings() ([]string, error) {
 func (s *Session) alterSystem(n *pg.VariableSetStmt, at *step) (err error) {
 	if err := s.freshCatalog(); err != nil {
 		return err
-	} else if err := access.CheckSuperuser(s.role(), "change the cluster's settings"); err != nil {
+	} else if err := access.CheckSuperuser(s.login.role(), "change the cluster's settings"); err != nil {
 		return err
 	} else if err := s.outsideBlock(at, "ALTER SYSTEM"); err != nil {
 		return err
@@ -85,9 +85,9 @@ func (s *Session) alterSystem(n *pg.VariableSetStmt, at *step) (err error) {
 	s.txn.wrote = true
 	for _, setting := range changed {
 		s.Txn().Put(setting.Key(), value)
-		s.engine.config.Log.Info("a transaction is changing a setting", "user", s.user, "setting", setting.Name, "to", string(value))
+		s.engine.config.Log.Info("a transaction is changing a setting", "user", s.login.user, "setting", setting.Name, "to", string(value))
 	}
-	s.auditChange(s.pin.Snapshot(), audit.Setting, "ALTER SYSTEM", n.Name)
+	s.auditor.auditChange(s.pin.Snapshot(), audit.Setting, "ALTER SYSTEM", n.Name)
 	if n.Kind == pg.VariableSetKind_VAR_RESET_ALL {
 		return s.resetCatalogSettings(n)
 	}
@@ -95,7 +95,7 @@ func (s *Session) alterSystem(n *pg.VariableSetStmt, at *step) (err error) {
 }
 
 func (s *Session) setForAllRoles(n *pg.VariableSetStmt) error {
-	return s.changeAccess(&pg.Node{Node: &pg.Node_AlterRoleSetStmt{AlterRoleSetStmt: &pg.AlterRoleSetStmt{Setstmt: n}}})
+	return s.login.changeAccess(&pg.Node{Node: &pg.Node_AlterRoleSetStmt{AlterRoleSetStmt: &pg.AlterRoleSetStmt{Setstmt: n}}})
 }
 
 // resetCatalogSettings is the part of RESET ALL that changes the catalog, if anything there has been set.
@@ -128,10 +128,10 @@ func (s *Session) setSwitch(n *pg.VariableSetStmt) error {
 			return err
 		}
 	}
-	return s.changeCatalog("ALTER SYSTEM", func() error {
+	return s.schema.changeCatalog("ALTER SYSTEM", func() error {
 		before := s.pin.Snapshot()
 		s.pin.Change(before.WithSwitch(name, on))
-		s.auditChange(before, audit.Setting, "ALTER SYSTEM", name)
+		s.auditor.auditChange(before, audit.Setting, "ALTER SYSTEM", name)
 		return nil
 	})
 }

@@ -56,17 +56,17 @@ func (s *Session) onlyShowsCatalog(plan *exec.Plan) bool {
 
 // runCatalogQuery is runPlan for a plan that onlyShowsCatalog.
 func (s *Session) runCatalogQuery(plan *exec.Plan, params []types.Value, to sink) (int64, error) {
-	if err := s.permitPlan(plan); err != nil { // first, since running the query again would not
+	if err := s.login.permitPlan(plan); err != nil { // first, since running the query again would not
 		return 0, err
 	}
 	params = slices.Clone(params)
-	role := s.roleID()
+	role := s.login.roleID()
 	settings := s.settings
 	result := newResultHash(plan, to)
 	hashIn := func(other *catalog.Snapshot) (uint64, error) {
-		twin := s.twin(s.env.Context)
+		twin := s.schema.twin(s.env.Context)
 		defer twin.closeInternal()
-		twin.definer = role
+		twin.login.definer = role
 		twin.restoreSettings(settings)
 		twin.pin.Suppose(other)
 		again := newResultHash(plan, nil)

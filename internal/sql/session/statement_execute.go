@@ -15,13 +15,13 @@ import (
 
 // execute runs a portal, or goes on with one that was suspended.
 func (s *Session) execute(p *portal, at *step) error {
-	s.beginStatementTime(at)
+	s.batch.beginStatementTime(at)
 	return s.runPortal(p, at)
 }
 
 // runPortal is execute within a statement that has begun.
 func (s *Session) runPortal(p *portal, at *step) error {
-	s.publish(p.statement)
+	s.presence.publish(p.statement)
 	// A rollback does not wait for the check, so that it works while the cluster is unavailable.
 	if p.statement.class != classRollback {
 		if err := s.locks.CheckTokens(); err != nil {
@@ -34,11 +34,11 @@ func (s *Session) runPortal(p *portal, at *step) error {
 		s.client.EmptyQuery()
 		return nil
 	case p.statement.command != nil:
-		return s.runReplicationCommand(p.statement.command)
+		return s.replication.runReplicationCommand(p.statement.command)
 	case p.cursor != nil:
-		return s.resume(p, limit)
+		return s.portals.resume(p, limit)
 	case p.done && p.returnsRows:
-		s.complete(countedTag("SELECT", 0))
+		s.portals.complete(countedTag("SELECT", 0))
 		return nil
 	case p.done:
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", at.request.Portal)
@@ -46,24 +46,24 @@ func (s *Session) runPortal(p *portal, at *step) error {
 	p.done = true
 	s.txn.statements++
 	s.runner.beginStatement(p)
-	if err := s.mayStart(p); err != nil {
+	if err := s.portals.mayStart(p); err != nil {
 		return err
 	}
-	if err := s.startBoundPortals(p); err != nil {
+	if err := s.portals.startBoundPortals(p); err != nil {
 		return err
 	}
 	if p.statement.node.GetInsertStmt() == nil {
-		s.endDrawing()
-		defer s.endDrawing()
+		s.draws.endDrawing()
+		defer s.draws.endDrawing()
 	}
 	if p.statement.class != classQuery {
 		return s.utility(p, at)
 	}
 	if limit > 0 && p.returnsRows {
-		if err := s.openCursor(p, limit); err != nil {
+		if err := s.portals.openCursor(p, limit); err != nil {
 			return err
 		}
-		return s.resume(p, limit)
+		return s.portals.resume(p, limit)
 	}
 	return s.query(p, at)
 }
@@ -71,7 +71,7 @@ func (s *Session) runPortal(p *portal, at *step) error {
 // query runs a portal's query to its end, and sends the result.
 func (s *Session) query(p *portal, at *step) error {
 	return s.replanning(func() error {
-		if err := s.refillTemplate(p); err != nil {
+		if err := s.portals.refillTemplate(p); err != nil {
 			return err
 		}
 		plan, err := s.currentPlan(p)
@@ -81,7 +81,7 @@ func (s *Session) query(p *portal, at *step) error {
 			return err
 		}
 		if p.simple && plan.ReturnsRows {
-			s.sendColumns(plan.Columns, p.formats)
+			s.portals.sendColumns(plan.Columns, p.formats)
 		}
 		var rows int64
 		if s.onlyShowsCatalog(plan) {
@@ -90,8 +90,8 @@ func (s *Session) query(p *portal, at *step) error {
 			rows, err = s.runPlan(plan, p.values, nil, (*dataRows)(p))
 		}
 		if err == nil {
-			s.tracker.rows = rows
-			s.complete(countedTag(plan.Command, rows))
+			s.presence.tracker.rows = rows
+			s.portals.complete(countedTag(plan.Command, rows))
 		}
 		return err
 	})
@@ -105,8 +105,8 @@ func (s *Session) replanning(run func() error) error {
 		isClosed := errors.Is(err, catalog.ErrClosed)
 		if isClosed && s.runner.isOneShot() {
 			s.runner.noteClosed(s.settings.current.LockTimeout)
-		} else if isClosed && s.mayAwaitMigration() {
-			if err = s.awaitMigration(s.env.Context, s.pin.Snapshot(), s.settings.current.LockTimeout); err == nil {
+		} else if isClosed && s.schema.mayAwaitMigration() {
+			if err = s.schema.awaitMigration(s.env.Context, s.pin.Snapshot(), s.settings.current.LockTimeout); err == nil {
 				_, err = s.pin.Reload(s.env.Context)
 			}
 			tries = 0
@@ -125,7 +125,7 @@ func (s *Session) replanning(run func() error) error {
 
 // currentPlan is planToRun for a statement that is about to run.
 func (s *Session) currentPlan(p *portal) (*exec.Plan, error) {
-	plan, err := s.planToRun(p)
+	plan, err := s.portals.planToRun(p)
 	if err != nil || !plan.ReadsCatalog || s.pin.Excused() {
 		return plan, err
 	}
@@ -139,7 +139,7 @@ func (s *Session) currentPlan(p *portal) (*exec.Plan, error) {
 			return nil, err
 		}
 	}
-	return s.planToRun(p)
+	return s.portals.planToRun(p)
 }
 
 // sink is where a result's rows go: to the client's buffer, or else it says how many bytes it has kept.
@@ -151,7 +151,7 @@ type sink interface {
 type dataRows portal
 
 func (p *dataRows) take(s *Session, row []types.Value) (int, error) {
-	return 0, s.sendDataRow(p.columns, p.formats, row)
+	return 0, s.portals.sendDataRow(p.columns, p.formats, row)
 }
 
 type sinkFunc func(row []types.Value) (kept int, _ error)
@@ -212,11 +212,11 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 // beginQuery checks that the transaction may run a plan, and decides whether it is a lone SELECT.
 func (s *Session) beginQuery(plan *exec.Plan) error {
 	s.txn.usedTables = s.txn.usedTables || plan.Stored()
-	if err := s.permitPlan(plan); err != nil {
+	if err := s.login.permitPlan(plan); err != nil {
 		return err
 	}
 	if plan.ReadsStatementTime {
-		if err := s.settleStatementTime(); err != nil {
+		if err := s.batch.settleStatementTime(); err != nil {
 			return err
 		}
 	}
@@ -237,7 +237,7 @@ func (s *Session) beginQuery(plan *exec.Plan) error {
 }
 
 func (s *Session) beginWrite(plan *exec.Plan) error {
-	if s.txn.readOnly && s.allTemporary(plan.Targets...) {
+	if s.txn.readOnly && s.schema.allTemporary(plan.Targets...) {
 		return sqlerr.Unsupported("writing to a temporary table in a read-only transaction")
 	}
 	s.txn.locksRows = true
@@ -275,29 +275,29 @@ func (s *Session) emit() error {
 	e := &s.execution
 	e.rows++
 	if !e.plan.ReturnsRows && s.engine.loadSizes.mayDivert(e.rows, &s.run) {
-		return s.divertRow()
+		return s.loader.divertRow()
 	} else if e.to == nil || !e.plan.ReturnsRows {
 		return nil
 	}
-	s.out.row = s.out.row[:0]
+	s.portals.out.row = s.portals.out.row[:0]
 	for _, c := range e.plan.Columns {
-		s.out.row = append(s.out.row, s.run.Value(c.Slot))
+		s.portals.out.row = append(s.portals.out.row, s.run.Value(c.Slot))
 	}
 	if s.run.DeferredRow.Row != nil {
-		return s.runner.leaveGap(s.out.row)
+		return s.runner.leaveGap(s.portals.out.row)
 	}
-	if err := s.makeRoomForRow(s.out.row); err != nil {
+	if err := s.memory.makeRoomForRow(s.portals.out.row); err != nil {
 		return err
 	}
 	before := s.client.Buffered()
-	kept, err := e.to.take(s, s.out.row)
+	kept, err := e.to.take(s, s.portals.out.row)
 	if err != nil {
 		return err
 	}
 	if kept > 0 || e.plan.Writes != "" || e.plan.Calls && e.plan.Volatile { // it may yet start over, so nothing can be sent
 		return s.run.Grow(kept + s.client.Buffered() - before)
 	}
-	return s.stream()
+	return s.portals.stream()
 }
 
 // unlessFinished has a statement planned again if it broke an index or a constraint that is no longer unfinished.

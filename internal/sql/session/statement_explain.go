@@ -65,9 +65,9 @@ func (s *Session) explain(n *pg.ExplainStmt, p *portal, at *step) error {
 		if err := s.freshCatalog(); err != nil {
 			return err
 		}
-		current, err := s.planToRun(p)
+		current, err := s.portals.planToRun(p)
 		if err == nil {
-			err = s.permitPlan(current)
+			err = s.login.permitPlan(current)
 		}
 		if err != nil {
 			return err
@@ -87,7 +87,7 @@ func (s *Session) explain(n *pg.ExplainStmt, p *portal, at *step) error {
 		rows = append(rows, []types.Value{types.NewString(line)})
 	}
 	p.columns = options.columns()
-	return s.sendRows(p, at, "EXPLAIN", rows)
+	return s.portals.sendRows(p, at, "EXPLAIN", rows)
 }
 
 func (s *Session) explainAsText(p *exec.Plan, params []types.Value, o explainOptions) ([]string, error) {
@@ -177,7 +177,7 @@ func (s *Session) analyze(p *exec.Plan, params []types.Value, o explainOptions) 
 }
 
 func (s *Session) isSuperuser() bool {
-	return s.isAdmin() || access.CheckSuperuser(s.role(), "") == nil
+	return s.login.isAdmin() || access.CheckSuperuser(s.login.role(), "") == nil
 }
 
 func (a *analysis) lines() []string {

@@ -38,8 +38,8 @@ func init() {
 		function("current_setting", builtin.Stable, types.Text, of(types.Text), (*Session).currentSetting),
 		function("current_setting", builtin.Stable, types.Text, of(types.Text, types.Bool), (*Session).currentSetting),
 		fact("current_user", types.Name, func(s *Session) types.Value { return types.NewString(s.User()) }),
-		fact("pg_trigger_depth", types.Int4, func(s *Session) types.Value { return types.NewInt(int64(s.triggerDepth)) }),
-		fact("session_user", types.Name, func(s *Session) types.Value { return types.NewString(s.sessionUser()) }),
+		fact("pg_trigger_depth", types.Int4, func(s *Session) types.Value { return types.NewInt(int64(s.routines.triggerDepth)) }),
+		fact("session_user", types.Name, func(s *Session) types.Value { return types.NewString(s.login.sessionUser()) }),
 		fact("pg_client_encoding", types.Name, func(s *Session) types.Value {
 			return types.NewString(s.settings.current.Encoding.String())
 		}),
@@ -47,7 +47,7 @@ func init() {
 		fact("version", types.Text, func(*Session) types.Value {
 			return types.NewString("PostgreSQL " + settings.Version + " (Regionfast) on " + runtime.GOARCH + "-" + runtime.GOOS + ", 64-bit")
 		}),
-		fact("current_database", types.Name, func(s *Session) types.Value { return s.databaseName(s.database) }),
+		fact("current_database", types.Name, func(s *Session) types.Value { return s.replication.databaseName(s.database) }),
 		fact("current_schema", types.Name, func(s *Session) types.Value { return s.schemaNames(false).Element(1) }),
 		function("current_schemas", builtin.Stable, types.Name.Array(), of(types.Bool), func(s *Session, args []types.Value) (types.Value, error) {
 			return s.schemaNames(args[0].Bool()), nil
@@ -86,24 +86,24 @@ type origin struct {
 func (s *Session) SetAddresses(client, server net.Addr) {
 	s.origin.client = client.String()
 	s.origin.server = server.String()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.activity.client = s.origin.client
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	s.presence.activity.client = s.origin.client
 }
 
 func (s *Session) currentQuery([]types.Value) (types.Value, error) {
-	return types.NewString(s.queryText), nil
+	return types.NewString(s.batch.queryText), nil
 }
 
 func (s *Session) sleepSeconds(seconds float64) error {
 	length := time.Duration(min(max(seconds, 0), 1e9) * float64(time.Second))
-	if s.member != nil && s.runner.speculates() {
-		return s.rehearseSleep(length)
+	if s.runner.member != nil && s.runner.speculates() {
+		return s.runner.rehearseSleep(length)
 	}
 	if err := s.runner.forgoSpeculation(); err != nil {
 		return err
 	}
-	s.endDrawing()
+	s.draws.endDrawing()
 	return sleep.For(s.env.Context, length)
 }
 

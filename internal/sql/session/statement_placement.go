@@ -21,7 +21,7 @@ type placeEnv struct{ s *Session }
 
 func (e placeEnv) Context() context.Context    { return e.s.env.Context }
 func (e placeEnv) Scope() catalog.Scope        { return e.s.Scope() }
-func (e placeEnv) Role() *catalog.Role         { return e.s.role() }
+func (e placeEnv) Role() *catalog.Role         { return e.s.login.role() }
 func (e placeEnv) FreshCatalog() error         { return e.s.freshCatalog() }
 func (e placeEnv) ReadOnly() bool              { return e.s.txn.readOnly }
 func (e placeEnv) Optimistic() bool            { return e.s.Optimistic() }
@@ -29,7 +29,7 @@ func (e placeEnv) Changer() ddl.Session        { return changer{e.s} }
 func (e placeEnv) Notice(notice *sqlerr.Error) { e.s.Notice(notice) }
 
 func (e placeEnv) Audited(command, detail string, work func() error) error {
-	return e.s.auditOperation(command, detail, work)
+	return e.s.auditor.auditOperation(command, detail, work)
 }
 
 // ratesTimeout is how long regionfast.ranges waits for a node that seems live. It allows for a new connection.
@@ -38,7 +38,7 @@ const ratesTimeout = time.Second
 func (e placeEnv) RangeRates() map[base.NodeID]map[base.RangeID]float64 {
 	ctx, cancel := context.WithTimeout(e.s.env.Context, ratesTimeout)
 	defer cancel()
-	reports, silent := e.s.gatherReports(ctx, monitor.TopicRangeRates)
+	reports, silent := e.s.presence.gatherReports(ctx, monitor.TopicRangeRates)
 	rates := map[base.NodeID]map[base.RangeID]float64{}
 	for _, report := range reports {
 		if report.Node != 0 && !slices.Contains(silent, report.Node) {
@@ -54,5 +54,5 @@ func (e placeEnv) MayUseTables() bool {
 }
 
 func (e placeEnv) AsSchemaChange(command string, change func() error) error {
-	return e.s.asSchemaChange(command, change)
+	return e.s.schema.asSchemaChange(command, change)
 }

@@ -167,7 +167,7 @@ func (s *Session) excuseIfLeaseIsSilent() {
 // diagnoses reports whether a plan is one by which an operator finds or ends what is stuck. It must answer when the
 // catalog's lease does not. Nothing can take admin's right to run it away.
 func (s *Session) diagnoses(plan *exec.Plan) bool {
-	return plan.Diagnoses && plan.OnlyDiagnoses() && s.isAdmin() && !s.pin.Running() && !s.pin.Locked()
+	return plan.Diagnoses && plan.OnlyDiagnoses() && s.login.isAdmin() && !s.pin.Running() && !s.pin.Locked()
 }
 
 // planAsCached is plan for the catalog that the session has now.
@@ -194,15 +194,15 @@ func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams b
 	if err != nil || s.pin.Locked() {
 		return built, err
 	}
-	if err := s.recount(built.Bytes); err != nil {
+	if err := s.memory.recount(built.Bytes); err != nil {
 		return nil, err
 	}
-	s.holds.batch += built.Bytes
+	s.memory.holds.batch += built.Bytes
 	scope.Env = nil
 	known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return !p.scope.Same(scope.Snapshot) || !p.Current() })
 	known = append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope, slices.Clone(declared), moreParams})
 	err = s.engine.statements.setPlans(st, known)
-	if err != nil && s.reclaim(int64(built.Bytes)) {
+	if err != nil && s.memory.reclaim(int64(built.Bytes)) {
 		err = s.engine.statements.setPlans(st, known)
 	}
 	return built, err

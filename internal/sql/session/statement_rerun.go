@@ -31,7 +31,7 @@ type statementStart struct {
 func (s *Session) statementStart() statementStart {
 	t := &s.txn
 	return statementStart{
-		mark: s.client.Buffered(), flushes: s.out.flushes, deferredRows: s.runner.gaps(),
+		mark: s.client.Buffered(), flushes: s.portals.out.flushes, deferredRows: s.runner.gaps(),
 		unrepeatables: s.unrepeatables, notified: t.outbox.Len(), advisory: s.locks.Mark(),
 		key: t.key, wrote: t.wrote, readOnly: t.readOnly, settings: s.settings, timing: t.timing,
 		deferred: t.deferred, listens: t.listens, lasting: s.lastingState(), timeIsOpen: t.timeIsOpen,
@@ -45,11 +45,11 @@ type lastingState struct {
 	drawn   sequence.Mark
 }
 
-func (s *Session) lastingState() lastingState { return lastingState{s.initial, s.drawn.Mark()} }
+func (s *Session) lastingState() lastingState { return lastingState{s.initial, s.draws.drawn.Mark()} }
 
 func (s *Session) restoreLasting(to *lastingState) {
 	s.initial = to.initial
-	s.drawn.ReturnTo(to.drawn)
+	s.draws.drawn.ReturnTo(to.drawn)
 }
 
 // asStatement runs work as one statement of the transaction. Each run finds the session as the first did.
@@ -103,7 +103,7 @@ func (s *Session) keepReads() {
 var errCannotStartOver = fmt.Errorf("%w: the statement has done what it cannot take back", kv.ErrConflict)
 
 func (s *Session) canStartOver(from *statementStart) bool {
-	return s.out.flushes == from.flushes && s.unrepeatables == from.unrepeatables
+	return s.portals.out.flushes == from.flushes && s.unrepeatables == from.unrepeatables
 }
 
 // startOver takes back all that a statement has done but its writes.

@@ -57,7 +57,7 @@ func (s *Session) permitSetting(name, value string) error {
 	if !asReplica && folded != settings.LogMinDuration {
 		return nil
 	}
-	return s.permit(func() error { return access.CheckSetter(s.role(), folded) })
+	return s.login.permit(func() error { return access.CheckSetter(s.login.role(), folded) })
 }
 
 func (s *Session) set(name, value string, local bool) error {
@@ -69,7 +69,7 @@ func (s *Session) set(name, value string, local bool) error {
 	}
 	if old, known := s.settings.current.Get(name); !known || len(value) > len(old) {
 		const copies = 4 // the current values, the session's, the initial ones, and those at the transaction's start
-		if err := s.recountLasting(copies * (len(name) + len(value) - len(old))); err != nil {
+		if err := s.memory.recountLasting(copies * (len(name) + len(value) - len(old))); err != nil {
 			return err
 		}
 	}
@@ -93,12 +93,12 @@ func (s *Session) setUncounted(name, value string, local bool) (err error) {
 	case settings.IdempotencyKey:
 		return s.useKey(value, local)
 	case "role":
-		return s.setRole(value, local)
+		return s.login.setRole(value, local)
 	case "session_authorization":
-		return s.setAuthorization(value, local)
+		return s.login.setAuthorization(value, local)
 	case "transaction_isolation":
 		level, err := settings.LevelOf(name, value)
-		if err == nil && !(s.txn.queried && s.asksForReadCommitted()) { // PostgreSQL refuses a change after a query
+		if err == nil && !(s.txn.queried && s.login.asksForReadCommitted()) { // PostgreSQL refuses a change after a query
 			s.txn.level = level
 		}
 		return err
@@ -149,7 +149,7 @@ func (s *Session) endRoutineSetting(name, value string, outside *settings.Values
 	s.settings.ofRoutines = slices.Delete(slices.Clone(s.settings.ofRoutines), i, i+1)
 	switch settings.Fold(name) {
 	case "role":
-		if s.setRole(value, true) != nil { // the caller has lost the right to take it on, but still has it
+		if s.login.setRole(value, true) != nil { // the caller has lost the right to take it on, but still has it
 			s.settings.current.KeepRole(outside)
 		}
 	default:
@@ -244,5 +244,5 @@ func (s *Session) show(name string, p *portal, at *step) error {
 		return settings.Unknown(name)
 	}
 	p.columns, _, _ = s.utilityColumns(p.statement)
-	return s.sendRows(p, at, "SHOW", rows)
+	return s.portals.sendRows(p, at, "SHOW", rows)
 }

@@ -10,7 +10,7 @@ func TestAReferentialActionDoesNotDependOnTheSessionThatPlannedItsStatement(t *t
 			"CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON DELETE "+action+")")
 		gone := connect(t, c.engine)
 		gone.expect("DELETE FROM parent WHERE id = 1", "DELETE 0")
-		gone.cancel() // as when its connection ends
+		gone.presence.cancel() // as when its connection ends
 
 		c.must("INSERT INTO parent VALUES (1)")
 		c.expect("DELETE FROM parent WHERE id = 1", "DELETE 1")

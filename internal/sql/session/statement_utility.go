@@ -54,9 +54,9 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		tag, err = s.deallocate(n.DeallocateStmt)
 	case *pg.Node_DeclareCursorStmt:
 		tag = "DECLARE CURSOR"
-		err = s.declare(n.DeclareCursorStmt, p, at)
+		err = s.portals.declare(n.DeclareCursorStmt, p, at)
 	case *pg.Node_FetchStmt:
-		return s.fetch(n.FetchStmt, p, at)
+		return s.portals.fetch(n.FetchStmt, p, at)
 	case *pg.Node_ClosePortalStmt:
 		tag, err = s.closeCursor(n.ClosePortalStmt.Portalname)
 	case *pg.Node_DiscardStmt:
@@ -64,7 +64,7 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 	case *pg.Node_ExplainStmt:
 		return s.explain(n.ExplainStmt, p, at)
 	case *pg.Node_CopyStmt:
-		tag, err = s.copy(n.CopyStmt, p.statement.source, at)
+		tag, err = s.loader.copy(n.CopyStmt, p.statement.source, at)
 	case *pg.Node_AlterSystemStmt:
 		tag = "ALTER SYSTEM"
 		err = s.alterSystem(n.AlterSystemStmt.Setstmt, at)
@@ -72,36 +72,36 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		tag, err = s.vacuum(n.VacuumStmt, at)
 	case *pg.Node_CheckPointStmt: // every commit is durable already
 		tag = "CHECKPOINT"
-		err = s.permit(func() error { return access.CheckSuperuser(s.role(), "do CHECKPOINT") })
+		err = s.login.permit(func() error { return access.CheckSuperuser(s.login.role(), "do CHECKPOINT") })
 	case *pg.Node_ListenStmt:
 		tag = "LISTEN"
-		err = s.listen(n.ListenStmt.Conditionname, true)
+		err = s.notifier.listen(n.ListenStmt.Conditionname, true)
 	case *pg.Node_UnlistenStmt:
 		tag = "UNLISTEN"
-		err = s.listen(n.UnlistenStmt.Conditionname, false)
+		err = s.notifier.listen(n.UnlistenStmt.Conditionname, false)
 	case *pg.Node_LockStmt:
 		tag = "LOCK TABLE"
 		err = s.lockTables(n.LockStmt, at)
 	default:
 		tag = subscription.Tag(p.statement.node)
 		if tag != "" {
-			err = s.againWithTurn(func() error { return s.changeSubscription(p.statement.node, at) })
+			err = s.schema.againWithTurn(func() error { return s.replication.changeSubscription(p.statement.node, at) })
 			break
 		}
 		tag = access.Tag(p.statement.node)
 		if tag != "" {
-			err = s.againWithTurn(func() error { return s.changeAccess(p.statement.node) })
+			err = s.schema.againWithTurn(func() error { return s.login.changeAccess(p.statement.node) })
 			break
 		} else if !p.statement.schemaChange() {
 			return sqlerr.Unsupported("%s", plan.Describe(p.statement.node))
 		}
-		err = s.againWithTurn(func() (err error) {
-			tag, err = s.changeSchema(p.statement.node, at)
+		err = s.schema.againWithTurn(func() (err error) {
+			tag, err = s.schema.changeSchema(p.statement.node, at)
 			return err
 		})
 	}
 	if err == nil {
-		s.complete(tag)
+		s.portals.complete(tag)
 	}
 	return err
 }
@@ -125,11 +125,11 @@ func (s *Session) utilityColumns(st *statement) (_ []exec.Output, returnsRows bo
 		options, _ := readExplainOptions(n.ExplainStmt.Options) // a bad option is reported when it runs
 		return options.columns(), true, nil
 	case *pg.Node_ExecuteStmt:
-		if p := s.prepared[n.ExecuteStmt.Name]; p != nil {
+		if p := s.portals.prepared[n.ExecuteStmt.Name]; p != nil {
 			return p.columns, p.returnsRows, nil
 		}
 	case *pg.Node_FetchStmt:
-		if p, err := s.portalNamed(n.FetchStmt.Portalname); err == nil && !n.FetchStmt.Ismove {
+		if p, err := s.portals.portalNamed(n.FetchStmt.Portalname); err == nil && !n.FetchStmt.Ismove {
 			return p.columns, true, nil
 		}
 	}
@@ -151,16 +151,16 @@ func (s *Session) prepareStatement(n *pg.PrepareStmt, from *statement) error {
 	}
 	st := newStatement(source, parse.Statement{Text: source, Node: n.Query})
 	st.textBytes = from.textBytes
-	p, err := s.prepare(st, declared)
+	p, err := s.portals.prepare(st, declared)
 	if err != nil {
 		return err
 	}
-	return s.name(n.Name, p)
+	return s.portals.name(n.Name, p)
 }
 
 // executeStatement turns a portal for EXECUTE into one for the statement that it names, and runs that.
 func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error {
-	target := s.prepared[n.Name]
+	target := s.portals.prepared[n.Name]
 	if target == nil {
 		return noSuchStatement(n.Name)
 	} else if len(n.Params) != len(target.params) {
@@ -180,7 +180,7 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 		return plan.Values(options, n.Params, params)
 	})
 	if err == nil {
-		err = s.carryValues(p, arguments)
+		err = s.portals.carryValues(p, arguments)
 	}
 	if err != nil {
 		return err
@@ -194,7 +194,7 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 		return err
 	}
 	if p.simple && target.returnsRows {
-		s.sendColumns(target.columns, nil)
+		s.portals.sendColumns(target.columns, nil)
 	}
 	p.prepared = *target
 	p.values = rows[0]
@@ -225,34 +225,34 @@ func (s *Session) checkDomains(declared []types.OID, values []types.Value) error
 
 func (s *Session) deallocate(n *pg.DeallocateStmt) (string, error) {
 	if n.Isall {
-		for _, name := range slices.Collect(maps.Keys(s.prepared)) {
-			s.forget(name)
+		for _, name := range slices.Collect(maps.Keys(s.portals.prepared)) {
+			s.portals.forget(name)
 		}
 		return "DEALLOCATE ALL", nil
-	} else if s.prepared[n.Name] == nil {
+	} else if s.portals.prepared[n.Name] == nil {
 		return "", noSuchStatement(n.Name)
 	}
-	s.forget(n.Name)
+	s.portals.forget(n.Name)
 	return "DEALLOCATE", nil
 }
 
 func (s *Session) closeCursor(name string) (string, error) {
 	if name != "" {
-		p, err := s.portalNamed(name)
+		p, err := s.portals.portalNamed(name)
 		if err == nil {
 			err = p.mayClose()
 		}
-		s.closePortal(name)
+		s.portals.closePortal(name)
 		return "CLOSE CURSOR", err
 	}
 	for name, p := range s.txn.portals {
 		if err := p.mayClose(); err != nil {
 			return "", err
 		} else if p.cursor != nil {
-			s.closePortal(name)
+			s.portals.closePortal(name)
 		}
 	}
-	s.closeHeldCursors()
+	s.portals.closeHeldCursors()
 	return "CLOSE CURSOR ALL", nil
 }
 
@@ -261,25 +261,25 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 	case pg.DiscardMode_DISCARD_PLANS:
 		return "DISCARD PLANS", nil
 	case pg.DiscardMode_DISCARD_TEMP:
-		return "DISCARD TEMP", s.dropTemporaries(s.tempSchema)
+		return "DISCARD TEMP", s.schema.dropTemporaries(s.schema.tempSchema)
 	case pg.DiscardMode_DISCARD_SEQUENCES:
-		s.drawn = sequence.Drawn{}
+		s.draws.drawn = sequence.Drawn{}
 		return "DISCARD SEQUENCES", nil
 	}
 	if err := s.outsideBlock(at, "DISCARD ALL"); err != nil {
 		return "", err
 	}
-	s.forgetAll()
-	s.closeHeldCursors()
+	s.portals.forgetAll()
+	s.portals.closeHeldCursors()
 	if err := s.locks.UnlockAll(); err != nil {
 		return "", err
 	}
-	if err := s.listen("", false); err != nil {
+	if err := s.notifier.listen("", false); err != nil {
 		return "", err
 	}
 	s.restoreSettings(settingsOf(s.initial))
-	s.drawn = sequence.Drawn{}
-	return "DISCARD ALL", s.dropTemporaries(s.tempSchema)
+	s.draws.drawn = sequence.Drawn{}
+	return "DISCARD ALL", s.schema.dropTemporaries(s.schema.tempSchema)
 }
 
 // Statistics implements plan.Statistician.
@@ -301,8 +301,8 @@ func (s *Session) vacuum(n *pg.VacuumStmt, at *step) (tag string, err error) {
 		// PostgreSQL too skips the tables of others. One that this transaction has made or altered is sampled later.
 		in := s.pin.Snapshot()
 		database := catalog.Get[*catalog.Database](in, s.database)
-		mayAnalyze := access.CheckOwner(in, s.role(), table) == nil ||
-			database != nil && access.CheckOwner(in, s.role(), database) == nil
+		mayAnalyze := access.CheckOwner(in, s.login.role(), table) == nil ||
+			database != nil && access.CheckOwner(in, s.login.role(), database) == nil
 		if err == nil && analyze && mayAnalyze && table.Kind == catalog.Stored && s.pin.Committed().Has(table) {
 			err = s.engine.statistics.Analyze(s.env.Context, table)
 		}

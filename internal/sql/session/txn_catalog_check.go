@@ -30,7 +30,7 @@ func (s *Session) confirmed(err error) error {
 	if lost := s.locks.ConfirmGateLocks(); lost != nil {
 		return lost
 	}
-	if lost := s.confirmLoads(s.env.Context); lost != nil {
+	if lost := s.loader.confirmLoads(s.env.Context); lost != nil {
 		return lost
 	}
 	return err
@@ -48,9 +48,9 @@ func (s *Session) confirmStep(st *step) error {
 	s.pin.NextStep(s.txn.kv)
 	var err error
 	if st.kind == stepSimple {
-		err = s.simple(st)
+		err = s.portals.simple(st)
 	} else {
-		err = s.extended(st)
+		err = s.portals.extended(st)
 	}
 	if confirmed := s.confirmed(err); confirmed != err {
 		err = confirmed
@@ -67,7 +67,7 @@ func (s *Session) confirmStep(st *step) error {
 // withholdUnchecked follows a step that has failed. It takes back the step's answers, unless they are known to hold.
 // A conflict may be the very news that they do not, and a timeout may have come before they were checked.
 func (s *Session) withholdUnchecked(err error) {
-	if s.client.Buffered() == s.out.unsentFrom {
+	if s.client.Buffered() == s.portals.out.unsentFrom {
 		return
 	}
 	hold := true
@@ -86,9 +86,9 @@ func (s *Session) withholdUnchecked(err error) {
 
 // holdsWithoutWaiting is validate for a statement that has been stopped, and so may neither wait nor make a trip.
 func (s *Session) holdsWithoutWaiting() bool {
-	stopped, cancel := context.WithCancel(s.ctx)
+	stopped, cancel := context.WithCancel(s.presence.ctx)
 	cancel()
-	if cmp.Or(s.pin.Confirm(stopped, s.txn.kv), s.pin.ConfirmOldRows(stopped), s.confirmLoads(stopped)) != nil {
+	if cmp.Or(s.pin.Confirm(stopped, s.txn.kv), s.pin.ConfirmOldRows(stopped), s.loader.confirmLoads(stopped)) != nil {
 		return false
 	}
 	return s.txn.kv == nil || s.txn.kv.Validated()
@@ -96,9 +96,9 @@ func (s *Session) holdsWithoutWaiting() bool {
 
 // takeBackStep drops those of the running step's answers that have not been sent.
 func (s *Session) takeBackStep() {
-	s.client.Truncate(s.out.unsentFrom)
-	if s.out.lastComplete >= s.out.unsentFrom {
-		s.out.lastComplete = -1
+	s.client.Truncate(s.portals.out.unsentFrom)
+	if s.portals.out.lastComplete >= s.portals.out.unsentFrom {
+		s.portals.out.lastComplete = -1
 	}
 }
 

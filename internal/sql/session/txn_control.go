@@ -34,7 +34,7 @@ func (s *Session) transactionStatement(n *pg.TransactionStmt) (tag string, err e
 
 func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 	t := &s.txn
-	readOnly, level := t.readOnly, s.chainedLevel()
+	readOnly, level := t.readOnly, s.login.chainedLevel()
 	if !t.explicit && n.Chain {
 		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "AND CHAIN can only be used in transaction blocks")
 	} else if !t.explicit {
@@ -43,7 +43,7 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 	}
 	tag = "ROLLBACK"
 	if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
-		if err = s.keepMarks(); err == nil && s.runner.holdsUnvalidated() {
+		if err = s.batch.keepMarks(); err == nil && s.runner.holdsUnvalidated() {
 			err = s.validate()
 		}
 		s.rollback()
@@ -53,7 +53,7 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 		err = s.commit()
 	}
 	if n.Chain && err == nil {
-		s.timeRequest()
+		s.batch.timeRequest()
 		s.open()
 		t.explicit = true
 		t.readOnly, t.level = readOnly, level
@@ -67,7 +67,7 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "savepoints can only be used in transaction blocks")
 	}
 	if n.Kind == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT {
-		return "SAVEPOINT", s.addSavepoint(n.SavepointName)
+		return "SAVEPOINT", s.memory.addSavepoint(n.SavepointName)
 	}
 	i := len(t.savepoints) - 1
 	for i >= 0 && t.savepoints[i].name != n.SavepointName {
@@ -89,7 +89,7 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	}
 	for name, p := range t.portals {
 		if p.depth > i {
-			s.closePortal(name)
+			s.portals.closePortal(name)
 		}
 	}
 	t.savepoints = t.savepoints[:i+1]
@@ -97,7 +97,7 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	if err := s.rollBackTo(t.savepoints[i]); err != nil {
 		return "", err
 	}
-	return "ROLLBACK", s.reopenSequences(s.mayYetMove)
+	return "ROLLBACK", s.draws.reopenSequences(s.draws.mayYetMove)
 }
 
 func (s *Session) savepoint(name string) savepoint {
@@ -124,7 +124,7 @@ func (s *Session) returnTo(point savepoint) error {
 	}
 	s.locks.KeepAdvisory(point.advisory)
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
-	s.undoOwnPositions(point.positions)
+	s.draws.undoOwnPositions(point.positions)
 	t.deferred = point.deferred
 	t.timing = point.timing
 	t.outbox.Truncate(point.notified)

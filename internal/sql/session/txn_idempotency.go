@@ -35,7 +35,7 @@ func (s *Session) useKey(key string, local bool) error {
 	}
 	if err := s.mayWrite("SET regionfast.idempotency_key"); err != nil {
 		return err
-	} else if err := s.permit(func() error { return access.CheckKeyUser(s.pin.Snapshot(), s.role()) }); err != nil {
+	} else if err := s.login.permit(func() error { return access.CheckKeyUser(s.pin.Snapshot(), s.login.role()) }); err != nil {
 		return err
 	}
 	t.key = key
@@ -52,9 +52,9 @@ func (s *Session) writeKey() error {
 		return t.doomed
 	}
 	values := []types.Value{types.NewString(t.key), types.NewTimestamptz(s.env.StatementTime)}
-	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
+	s.portals.out.scratch = table.AppendRowKey(s.portals.out.scratch[:0], values)
 	t.keyAt = txn.Savepoint()
-	t.doomed = txn.UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
+	t.doomed = txn.UseKey(s.env.Context, base.Key(s.portals.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
 	t.afterKey = txn.Savepoint()
 	t.notifiedAtKey = t.outbox.Len()
 	return t.doomed

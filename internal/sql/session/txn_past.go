@@ -58,8 +58,8 @@ func (s *Session) wantedPast() base.Timestamp { return cmp.Or(s.settings.current
 // allowedStaleness returns how old a snapshot may be. A routine's own setting can only lower that, since the statements
 // after the routine read the same snapshot.
 func (s *Session) allowedStaleness() time.Duration {
-	if s.disguises > 0 {
-		return min(s.settings.current.MaxStaleness, s.callersStaleness)
+	if s.routines.scopedRoutines > 0 {
+		return min(s.settings.current.MaxStaleness, s.routines.callersStaleness)
 	}
 	return s.settings.current.MaxStaleness
 }
@@ -86,7 +86,7 @@ func (s *Session) checkSnapshotFits(p *exec.Plan) error {
 
 // checkUnchangedSince refuses to read the past of a table whose definition has changed since.
 func (s *Session) checkUnchangedSince(at base.Timestamp, tables []*catalog.Table) error {
-	if s.member != nil {
+	if s.runner.member != nil {
 		return &kv.LostSpeculation{} // a group reads the present, so the gateway must run this itself
 	}
 	for _, t := range tables {
@@ -103,7 +103,7 @@ func (s *Session) checkUnchangedSince(at base.Timestamp, tables []*catalog.Table
 // of tokens. Otherwise the role could choose a time before it was deleted from that.
 func (s *Session) permitPast(p *exec.Plan) error {
 	in := s.pin.Snapshot()
-	caller := catalog.Get[*catalog.Role](in, s.callerID())
+	caller := catalog.Get[*catalog.Role](in, s.login.callerID())
 	if caller != nil && caller.Superuser {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (s *Session) permitPast(p *exec.Plan) error {
 	// Nor may old rows be judged by today's date or rights: one that was withdrawn under an embargo would show after it.
 	if p.PolicyOfPresent != nil {
 		return refuse(p.PolicyOfPresent, "under a policy that depends on the present")
-	} else if p.ReadsPresent && s.policyCalls > 0 {
+	} else if p.ReadsPresent && s.routines.policyCalls > 0 {
 		return sqlerr.New(sqlerr.InsufficientPrivilege,
 			"permission denied to read the past under a policy that depends on the present")
 	}
@@ -124,10 +124,10 @@ func (s *Session) permitPast(p *exec.Plan) error {
 		return access.Selects(in, caller, t) && !access.Restricted(in, caller, t)
 	}
 	for _, t := range p.Uses {
-		borrowed := s.definer != 0 || slices.Contains(p.Borrowed, t)
+		borrowed := s.login.definer != 0 || slices.Contains(p.Borrowed, t)
 		switch {
 		case t.Kind != catalog.Stored:
-		case s.policyCalls > 0:
+		case s.routines.policyCalls > 0:
 			return refuse(t, "for a policy")
 		case borrowed && !slices.ContainsFunc(append(in.Ancestors(t), t), readable):
 			return refuse(t, "with the rights of another role")
@@ -139,7 +139,7 @@ func (s *Session) permitPast(p *exec.Plan) error {
 // permitThen refuses to read a past that the role could not have read while it was the present.
 func (s *Session) permitThen(at base.Timestamp, p *exec.Plan) error {
 	now := s.pin.Snapshot()
-	if now.Version() <= at || access.CheckSuperuser(catalog.Get[*catalog.Role](now, s.sessionRole()), "") == nil {
+	if now.Version() <= at || access.CheckSuperuser(catalog.Get[*catalog.Role](now, s.login.sessionRole()), "") == nil {
 		return nil
 	}
 	refusal := func(object catalog.Object) error {
@@ -148,7 +148,7 @@ func (s *Session) permitThen(at base.Timestamp, p *exec.Plan) error {
 	}
 	for _, need := range p.Needs {
 		r, isRoutine := need.Object.(*catalog.Routine)
-		if isRoutine && (s.policyCalls > 0 || slices.Contains(p.PolicyCalls, r)) && cmp.Or(r.Generic, r).Written > at {
+		if isRoutine && (s.routines.policyCalls > 0 || slices.Contains(p.PolicyCalls, r)) && cmp.Or(r.Generic, r).Written > at {
 			return refusal(r)
 		}
 	}
@@ -159,9 +159,9 @@ func (s *Session) permitThen(at base.Timestamp, p *exec.Plan) error {
 	if err != nil {
 		return err
 	}
-	caller := catalog.Get[*catalog.Role](then, s.callerID())
-	if caller != nil && caller.ID != s.sessionRole() {
-		caller, _ = access.Assume(then, s.sessionRole(), caller.Name) // nil if it could not
+	caller := catalog.Get[*catalog.Role](then, s.login.callerID())
+	if caller != nil && caller.ID != s.login.sessionRole() {
+		caller, _ = access.Assume(then, s.login.sessionRole(), caller.Name) // nil if it could not
 	}
 	for _, t := range p.Uses {
 		readable := func(t *catalog.Table) bool {
@@ -172,7 +172,7 @@ func (s *Session) permitThen(at base.Timestamp, p *exec.Plan) error {
 			continue
 		}
 		// It could read only a part, by a view or under policies. That must have been the same part.
-		if s.definer != 0 || slices.Contains(p.Borrowed, t) || !access.SameWay(then, now, caller, p.Needs, p.Uses) {
+		if s.login.definer != 0 || slices.Contains(p.Borrowed, t) || !access.SameWay(then, now, caller, p.Needs, p.Uses) {
 			return refusal(t)
 		}
 	}

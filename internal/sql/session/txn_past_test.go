@@ -62,8 +62,8 @@ func TestAFailedTransactionWhoseSavepointsAreReleasedHoldsNoLock(t *testing.T) {
 func TestAStatementsTimeoutDoesNotReachALaterSync(t *testing.T) {
 	c, _ := open(t, threeRows, "SET statement_timeout = '1h'")
 	c.send(Request{Kind: Parse, SQL: "INSERT INTO t VALUES (4, 4, 4)"}, Request{Kind: Bind}, Request{Kind: Execute})
-	if !c.deadline.IsZero() {
-		t.Errorf("the Sync would time out in %v", time.Until(c.deadline))
+	if !c.batch.deadline.IsZero() {
+		t.Errorf("the Sync would time out in %v", time.Until(c.batch.deadline))
 	}
 }
 

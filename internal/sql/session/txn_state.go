@@ -86,7 +86,7 @@ type transaction struct {
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
 
-	timeIsOpen bool // the latest statement has yet to take its time: see portals_clock.go
+	timeIsOpen bool // the latest statement has yet to take its time: see batch_clock.go
 }
 
 type savepoint struct {
@@ -146,7 +146,7 @@ func (s *Session) Txn() kv.Txn {
 	if at := s.wantedPast(); at != 0 && t.kv == nil {
 		// With MaxStaleness a replica in this region may answer. The snapshot is At all the same.
 		options := kv.Options{At: at, MaxStaleness: 1, Ticket: s.runner.ticket, Catalog: &s.pin, Holder: txnHolder{s}}
-		s.holdSnapshot(at)
+		s.presence.holdSnapshot(at)
 		t.kv = pastTxn{s.engine.config.DB.Begin(options), at}
 	}
 	if t.kv == nil {
@@ -159,17 +159,17 @@ func (s *Session) Txn() kv.Txn {
 			options.MaxStaleness = t.staleness
 			options.NotBefore = s.pin.MinReadTime()
 		}
-		s.holdSnapshot(0)
+		s.presence.holdSnapshot(0)
 		t.kv = s.runner.beginKV(options, !t.readOnly && !t.stale)
 	}
-	if s.member != nil {
-		s.member.noteTimeouts(&s.settings.current)
+	if s.runner.member != nil {
+		s.runner.member.noteTimeouts(&s.settings.current)
 	}
 	txn := t.kv
 	if t.traced != nil {
 		txn = t.traced
 	}
-	txn = s.shielded(txn)
+	txn = s.replication.shielded(txn)
 	if timeout := (lockPolicy{s}).LockTimeout(); timeout > 0 {
 		return ordering.WithLockTimeout(txn, timeout)
 	}
@@ -181,7 +181,7 @@ func (s *Session) Aside(at base.Timestamp) kv.Txn {
 	if s.pin.Locked() && (s.txn.wrote || s.txn.hasWrites()) { // a statement that is still running may have written
 		return nil
 	}
-	return s.shielded(s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin}))
+	return s.replication.shielded(s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin}))
 }
 
 // Beside implements exec.Session.
@@ -198,11 +198,11 @@ func (catalogAsOf) Refresh(context.Context, base.Timestamp) error { return catal
 
 // Use implements exec.Session.
 func (s *Session) Use(p *exec.Plan) error {
-	if trace, ok := s.txn.traced.(*tracer); ok && (p.Hides || s.definer != 0 && p.Stored()) {
+	if trace, ok := s.txn.traced.(*tracer); ok && (p.Hides || s.login.definer != 0 && p.Stored()) {
 		trace.sawHidden = true
 	}
 	if p.Targets != nil {
-		s.outdateCursors(p)
+		s.portals.outdateCursors(p)
 	}
 	if err := s.checkSnapshotFits(p); err != nil {
 		return err
@@ -211,11 +211,11 @@ func (s *Session) Use(p *exec.Plan) error {
 	if err == nil && s.pin.UsesClosedView() {
 		return catalog.ErrClosed
 	}
-	if err == nil && s.mustAwaitSubscription(p) {
+	if err == nil && s.replication.mustAwaitSubscription(p) {
 		return catalog.ErrAwaitSubscription
 	}
 	if err == nil {
-		err = s.noteLookups(p)
+		err = s.login.noteLookups(p)
 	}
 	if err == nil {
 		err = s.runner.lockChosenTables(p)
@@ -340,7 +340,7 @@ func (s *Session) mayWrite(command string) error {
 	if s.txn.readOnly || s.txn.stale || s.asOf() != 0 {
 		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
 	}
-	return s.drainPortals()
+	return s.portals.drainPortals()
 }
 
 // finishImplicit commits a transaction that had no BEGIN.
@@ -348,13 +348,13 @@ func (s *Session) finishImplicit() error {
 	if !s.txn.open || s.txn.explicit {
 		return nil
 	}
-	s.env.Context = s.ctx
-	if !s.deadline.IsZero() {
+	s.env.Context = s.presence.ctx
+	if !s.batch.deadline.IsZero() {
 		var cancel context.CancelFunc
-		s.env.Context, cancel = context.WithDeadline(s.ctx, s.deadline)
+		s.env.Context, cancel = context.WithDeadline(s.presence.ctx, s.batch.deadline)
 		defer func() {
 			cancel()
-			s.env.Context = s.ctx
+			s.env.Context = s.presence.ctx
 		}()
 	}
 	s.refuseLoneKey()
@@ -362,8 +362,8 @@ func (s *Session) finishImplicit() error {
 	if err != nil {
 		s.withholdUnchecked(err)
 	}
-	if err != nil && s.out.lastComplete >= 0 {
-		s.client.Truncate(s.out.lastComplete) // a client may take that for success
+	if err != nil && s.portals.out.lastComplete >= 0 {
+		s.client.Truncate(s.portals.out.lastComplete) // a client may take that for success
 	}
 	return err
 }
@@ -377,7 +377,7 @@ func (s *Session) commit() error {
 	}
 	key := t.key
 	if err == nil {
-		err = s.drainHeldPortals()
+		err = s.portals.drainHeldPortals()
 	}
 	if err == nil && t.key != key && !t.explicit { // a held cursor has set it
 		s.refuseLoneKey()
@@ -386,14 +386,14 @@ func (s *Session) commit() error {
 	if err == nil && len(t.deferred) > 0 { // a held cursor's function has written
 		err = s.settle(true)
 	}
-	if err == nil && s.tempSchema != "" && s.pin.Locked() {
+	if err == nil && s.schema.tempSchema != "" && s.pin.Locked() {
 		err = ddl.DropOnCommitTables(changer{s})
 	}
-	if err == nil && s.tempSchema != "" && t.wrote {
+	if err == nil && s.schema.tempSchema != "" && t.wrote {
 		err = ddl.EmptyOnCommitTables(changer{s})
 	}
-	if err == nil && s.subscriber != nil {
-		err = s.subscriber.beforeCommit()
+	if err == nil && s.replication.subscriber != nil {
+		err = s.replication.subscriber.beforeCommit()
 	}
 	s.pin.Keep()
 	err = s.confirmed(err)
@@ -410,11 +410,11 @@ func (s *Session) commit() error {
 		err = s.locks.ProbeGateLocks() // or else its client would believe that no writer has got in
 	}
 	if err == nil {
-		s.writeOwnPositions()
+		s.draws.writeOwnPositions()
 		err = s.locks.GuardAdvisory()
 	}
 	if err == nil && s.pin.Locked() {
-		err = s.completeLoads()
+		err = s.loader.completeLoads()
 	}
 	if s.pin.Locked() && s.runner.isOneShot() && s.runner.holdsBack() {
 		s.pin.Yield()
@@ -427,24 +427,24 @@ func (s *Session) commit() error {
 	}
 	var garbage []base.Span
 	if err == nil && s.pin.Locked() {
-		garbage = s.noteGarbage()
+		garbage = s.schema.noteGarbage()
 	}
 	if err == nil {
 		err = s.guardTokens()
 	}
 	if err == nil {
-		err = s.prepareNotifications()
+		err = s.notifier.prepareNotifications()
 	}
 	if err == nil && t.kv != nil {
 		s.countOnLocks()
-		s.committing.Store(true)
+		s.presence.committing.Store(true)
 		if s.pin.Locked() {
-			err = s.commitSchemaChange()
+			err = s.schema.commitSchemaChange()
 		} else {
 			err = t.kv.Commit(s.env.Context)
 		}
-		s.committing.Store(false)
-		s.endDrawing() // or a procedure that commits row by row would count as one bulk statement
+		s.presence.committing.Store(false)
+		s.draws.endDrawing() // or a procedure that commits row by row would count as one bulk statement
 	}
 	if t.afterCommit != nil {
 		t.afterCommit()
@@ -459,7 +459,7 @@ func (s *Session) commit() error {
 		isForOthers := t.afterCommit != nil
 		s.rollback()
 		if claimed, ok := err.(catalog.ClaimedError); ok && !isForOthers {
-			return s.awaitClaim(claimed)
+			return s.schema.awaitClaim(claimed)
 		}
 		return err
 	}
@@ -471,10 +471,10 @@ func (s *Session) commit() error {
 		}
 	}
 	if t.number == 0 { // the commit has waited for its own draws
-		s.drawing.TakeUnsettled()
+		s.draws.drawing.TakeUnsettled()
 	}
-	s.finishNotifications()
-	s.keepHeldPortals()
+	s.notifier.finishNotifications()
+	s.portals.keepHeldPortals()
 	s.restoreSettings(settingsOf(s.settings.session))
 	s.end()
 	return nil
@@ -497,10 +497,10 @@ func (s *Session) rollback() {
 }
 
 func (s *Session) end() {
-	s.unsettled = max(s.unsettled, s.drawing.TakeUnsettled())
+	s.draws.unsettled = max(s.draws.unsettled, s.draws.drawing.TakeUnsettled())
 	s.release()
 	if s.txn.listens != nil { // if the commit failed, it may have subscribed to more
-		s.listener.Keep(s.listener.Channels())
+		s.notifier.listener.Keep(s.notifier.listener.Channels())
 	}
 	s.runner.noteTxnEnd()
 	s.account.ResetWork()
@@ -510,8 +510,8 @@ func (s *Session) end() {
 // release lets go of all that the transaction holds.
 func (s *Session) release() {
 	t := &s.txn
-	s.returnTurn()
-	s.portal.close()
+	s.schema.returnTurn()
+	s.portals.portal.close()
 	for _, p := range t.portals {
 		p.close()
 	}
@@ -519,14 +519,14 @@ func (s *Session) release() {
 	if t.kv != nil {
 		t.kv.Rollback()
 		s.runner.noteRelease(t.kv)
-		s.readsFrom.Store(0)
+		s.presence.readsFrom.Store(0)
 	}
 	s.locks.EndTxn()
-	s.endClaim()
+	s.schema.endClaim()
 	if t.tried {
 		s.engine.endPendingElements()
 	}
-	s.endLoads()
+	s.loader.endLoads()
 	t.kv = nil
 	t.portals = nil
 	t.tried = false

@@ -22,7 +22,7 @@ func (s *Session) validate() error {
 	}
 	err := s.txn.kv.Validate(s.env.Context)
 	if err == nil {
-		err = s.confirmLookups()
+		err = s.login.confirmLookups()
 	}
 	s.runner.noteUnvalidated(err != nil)
 	return err
@@ -43,19 +43,19 @@ func (s *Session) validateError(err error) error {
 // executeAndValidate is execute for a statement that the client has sent.
 func (s *Session) executeAndValidate(p *portal, at *step) error {
 	class := p.statement.class
-	s.queryText = p.statement.source
+	s.batch.queryText = p.statement.source
 	if at.request.Kind == Query { // the statement may be a template, without the literals
-		s.queryText = at.request.SQL
+		s.batch.queryText = at.request.SQL
 	}
-	s.current = p
-	s.audited = audited{}
-	s.viewer.ForgetLocks()
-	err := s.executeAndTrack(p, at)
-	if s.audited.caught != nil { // only now is it known whether the statement sets a password
-		s.auditDenial(s.audited.caught)
+	s.batch.current = p
+	s.auditor.audited = audited{}
+	s.presence.viewer.ForgetLocks()
+	err := s.presence.executeAndTrack(p, at)
+	if s.auditor.audited.caught != nil { // only now is it known whether the statement sets a password
+		s.auditor.auditDenial(s.auditor.audited.caught)
 	}
 	if err == nil {
-		s.current = nil
+		s.batch.current = nil
 	}
 	txn := s.txn.kv
 	if txn == nil || s.Optimistic() || class == classRollbackTo || class == classEmpty {

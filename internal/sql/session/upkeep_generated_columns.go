@@ -56,7 +56,7 @@ func (e *Engine) regenerate(ctx context.Context, table catalog.ID) error {
 			}
 		}
 		r.report()
-		return s.alter(stepTag, r.finish)
+		return s.schema.alter(stepTag, r.finish)
 	})
 }
 
@@ -140,7 +140,7 @@ func (r *regeneration) renew(columns []row.Column, rows []kv.Pair) error {
 }
 
 func (r *regeneration) renewAtOnce(columns []row.Column, rows []kv.Pair) error {
-	return r.ownTransaction(func() error {
+	return r.schema.ownTransaction(func() error {
 		now, err := r.present()
 		if err != nil {
 			return err

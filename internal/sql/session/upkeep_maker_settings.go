@@ -13,7 +13,7 @@ import (
 
 // OwnSettings implements ddl.Origins.
 func (c changer) OwnSettings() (map[string]string, bool) {
-	return c.settings.current.Changes(), !c.confinement.mending
+	return c.settings.current.Changes(), !c.login.confinement.mending
 }
 
 // Mend implements ddl.Origins.
@@ -60,7 +60,7 @@ func withOrigin(values settings.Values, origin *catalog.Origin) settings.Values 
 // sessionFor returns an internalSession that may evaluate a table's expressions.
 func (e *Engine) sessionFor(ctx context.Context, in *catalog.Snapshot, t *catalog.Table, under settings.Values) *Session {
 	s := e.internalSession(ctx, catalog.Get[*catalog.Schema](in, t.Parent).Parent)
-	s.user = catalog.Get[*catalog.Role](in, s.loginRole).Name // for "$user"
+	s.login.user = catalog.Get[*catalog.Role](in, s.login.loginRole).Name // for "$user"
 	s.initial = under
 	s.restoreSettings(settingsOf(under))
 	return s

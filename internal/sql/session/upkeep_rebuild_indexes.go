@@ -150,15 +150,15 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 		return e.contain("rebuilding an index", func() error {
 			s := e.sessionFor(ctx, current, table, mendingSettings(current, table, table.Index(index).Origin))
 			defer s.closeInternal()
-			defer s.endYielding()
-			s.confinement.mending = true
-			return s.alterIfStale(table, index, change)
+			defer s.schema.endYielding()
+			s.login.confinement.mending = true
+			return s.upkeep.alterIfStale(table, index, change)
 		})
 	}
 	err := step(func(s *Session, t *catalog.Table) error {
 		if ddl.CallsRoutines(changer{s}.Scope(), t, t.Index(index)) {
-			s.yieldTurn(t.OwnerID(), stop)
-			if err := s.adoptTimeStyle(t, t.Index(index)); err != nil {
+			s.schema.yieldTurn(t.OwnerID(), stop)
+			if err := s.upkeep.adoptTimeStyle(t, t.Index(index)); err != nil {
 				return err
 			}
 		}
@@ -178,13 +178,13 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 	}), err)
 }
 
-func (s *Session) alterIfStale(table *catalog.Table, index catalog.ID, change func(*Session, *catalog.Table) error) error {
-	return s.alter("REINDEX", func() error {
-		now := catalog.Get[*catalog.Table](s.pin.Snapshot(), table.ID)
+func (u *upkeep) alterIfStale(table *catalog.Table, index catalog.ID, change func(*Session, *catalog.Table) error) error {
+	return u.s.schema.alter("REINDEX", func() error {
+		now := catalog.Get[*catalog.Table](u.s.pin.Snapshot(), table.ID)
 		isIt := func(x *catalog.Index) bool { return x.ID == index && needsRebuilding(x) }
 		if now == nil || !slices.ContainsFunc(now.Indexes, isIt) {
 			return nil
 		}
-		return change(s, now)
+		return change(u.s, now)
 	})
 }

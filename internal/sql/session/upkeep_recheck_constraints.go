@@ -16,8 +16,8 @@ import (
 // mend.go and outdated.go in package catalog.
 
 // readAtLength runs a transaction that reads whole tables, for as long as that takes.
-func (s *Session) readAtLength(ctx context.Context, id catalog.ID, work func() error) error {
-	return s.engine.holdingHistory(ctx, ddl.Job{ID: catalog.DoubtLock(id)}, func() error { return s.ownTransaction(work) })
+func (u *upkeep) readAtLength(ctx context.Context, id catalog.ID, work func() error) error {
+	return u.s.engine.holdingHistory(ctx, ddl.Job{ID: catalog.DoubtLock(id)}, func() error { return u.s.schema.ownTransaction(work) })
 }
 
 // whileDoubted does some work in an internal session, unless another node is at it or has done it.
@@ -40,7 +40,7 @@ func (e *Engine) whileDoubted(
 	return e.contain("comparing a table with its definition", func() error {
 		s := e.sessionFor(ctx, current.Snapshot, table, mendingSettings(current.Snapshot, table, nil))
 		defer s.closeInternal()
-		s.confinement.mending = true
+		s.login.confinement.mending = true
 		return work(s, table)
 	})
 }
@@ -51,7 +51,7 @@ var errRowsAtFault = sqlerr.New(sqlerr.CheckViolation, "some rows do not fit the
 func (e *Engine) recheck(ctx context.Context, table catalog.ID) error {
 	return e.whileDoubted(ctx, table, (*catalog.Table).HasDoubts, func(s *Session, t *catalog.Table) error {
 		var found *ddl.Findings
-		err := s.readAtLength(ctx, table, func() error {
+		err := s.upkeep.readAtLength(ctx, table, func() error {
 			now := catalog.Get[*catalog.Table](s.pin.Snapshot(), table)
 			if now == nil {
 				return ddl.ErrGone
@@ -62,7 +62,7 @@ func (e *Engine) recheck(ctx context.Context, table catalog.ID) error {
 			})
 		})
 		if err == nil {
-			err = s.alter(stepTag, func() error {
+			err = s.schema.alter(stepTag, func() error {
 				if !found.Fences() {
 					s.pin.Gently()
 				}
@@ -89,15 +89,15 @@ func (e *Engine) advance(ctx context.Context, id catalog.ID) error {
 	return e.whileDoubted(ctx, id, (*catalog.Table).HasDoubts, func(s *Session, was *catalog.Table) error {
 		var to sequence.Position
 		var leaps int64
-		err := s.readAtLength(ctx, id, func() (err error) {
+		err := s.upkeep.readAtLength(ctx, id, func() (err error) {
 			leaps = s.pin.Snapshot().Leaps()
-			to, err = s.positionPastRows(was)
+			to, err = s.upkeep.positionPastRows(was)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		err = s.alter("ALTER SEQUENCE", func() error {
+		err = s.schema.alter("ALTER SEQUENCE", func() error {
 			now := catalog.Get[*catalog.Table](s.pin.Snapshot(), id)
 			if now == nil || *now.Sequence != *was.Sequence || s.pin.Snapshot().Leaps() != leaps {
 				return ddl.ErrGone
@@ -119,7 +119,8 @@ func (e *Engine) advance(ctx context.Context, id catalog.ID) error {
 	})
 }
 
-func (s *Session) positionPastRows(seq *catalog.Table) (sequence.Position, error) {
+func (u *upkeep) positionPastRows(seq *catalog.Table) (sequence.Position, error) {
+	s := u.s
 	def := seq.Sequence
 	from, err := sequence.Stored(s.env.Context, s.Txn(), seq, kv.Get)
 	if err != nil {

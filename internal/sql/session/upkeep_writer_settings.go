@@ -70,7 +70,8 @@ func timeStyles(in *catalog.Snapshot, database catalog.ID, own settings.Values) 
 }
 
 // adoptTimeStyle gives a session that is about to rebuild an index the style that explains most of its entries.
-func (s *Session) adoptTimeStyle(t *catalog.Table, index *catalog.Index) error {
+func (u *upkeep) adoptTimeStyle(t *catalog.Table, index *catalog.Index) error {
+	s := u.s
 	in := s.pin.Committed()
 	styles := timeStyles(in, catalog.Get[*catalog.Schema](in, t.Parent).Parent, s.initial)
 	if len(styles) == 1 {
@@ -80,7 +81,7 @@ func (s *Session) adoptTimeStyle(t *catalog.Table, index *catalog.Index) error {
 	for _, style := range styles { // its own wins a tie
 		under := style.over(s.initial)
 		s.restoreSettings(settingsOf(under))
-		count, err := kv.View(s.engine.config.DB, func(txn kv.Txn) (int, error) { return s.countExplained(txn, t, index) })
+		count, err := kv.View(s.engine.config.DB, func(txn kv.Txn) (int, error) { return u.countExplained(txn, t, index) })
 		if err != nil {
 			return err
 		} else if count > most {
@@ -93,9 +94,9 @@ func (s *Session) adoptTimeStyle(t *catalog.Table, index *catalog.Index) error {
 }
 
 // countExplained returns how many of the entries that the session would make for a sample of rows are in an index.
-func (s *Session) countExplained(txn kv.Txn, t *catalog.Table, index *catalog.Index) (count int, _ error) {
-	ctx := s.env.Context
-	p, err := plan.Backfill(changer{s}.Scope(), t, index)
+func (u *upkeep) countExplained(txn kv.Txn, t *catalog.Table, index *catalog.Index) (count int, _ error) {
+	ctx := u.s.env.Context
+	p, err := plan.Backfill(changer{u.s}.Scope(), t, index)
 	if err != nil {
 		return 0, err
 	}
@@ -105,9 +106,9 @@ func (s *Session) countExplained(txn kv.Txn, t *catalog.Table, index *catalog.In
 			return 0, err
 		}
 	}
-	twin := s.twin(ctx)
+	twin := u.s.schema.twin(ctx)
 	defer twin.closeInternal()
-	twin.definer = t.OwnerID()
+	twin.login.definer = t.OwnerID()
 	indexer := exec.NewIndexer(p, *twin.newContext())
 	var gets []kv.Op
 	var values [][]byte

@@ -164,7 +164,7 @@ func (m *Memory) makeRoomFor(owner base.TxnID) (fits bool, hogs []base.TxnID) {
 }
 
 // hogFor returns the transaction that must give way to another, or nil. It is the largest of the party that holds most.
-// The rule is the one that a node has for its own sessions (sql/session/presence_memory_reclaim.go).
+// The rule is the one that a node has for its own sessions (sql/session/memory_reclaim.go).
 func (m *Memory) hogFor(asker *holding) *holding {
 	byParty := map[base.Party]int64{}
 	var candidates []*holding

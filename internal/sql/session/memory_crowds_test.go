@@ -14,9 +14,9 @@ func TestACrowdOfSmallTransactionsIsThinnedAndNoPayment(t *testing.T) {
 	begin := func(user string, count int, age time.Duration) (crowd []*hoarder) {
 		for i := range count {
 			h := hoard(t, e, user, 1, fmt.Sprintf("INSERT INTO t VALUES (%d)", i))
-			h.mu.Lock()
-			h.activity.began = e.config.WallClock().Add(-age - time.Duration(count-i)*time.Minute)
-			h.mu.Unlock()
+			h.presence.mu.Lock()
+			h.presence.activity.began = e.config.WallClock().Add(-age - time.Duration(count-i)*time.Minute)
+			h.presence.mu.Unlock()
 			crowd = append(crowd, h)
 		}
 		return crowd

@@ -14,15 +14,22 @@ import (
 
 // This file ties package notify to a session's transactions.
 
+// notifier runs a session's LISTEN, UNLISTEN and NOTIFY.
+type notifier struct {
+	s        *Session
+	listener *notify.Listener // nil until its first LISTEN
+	onListen func(*notify.Listener)
+}
+
 func init() {
 	send := function("pg_notify", builtin.Volatile, types.Void, of(types.Text, types.Text),
 		func(s *Session, args []types.Value) (types.Value, error) {
-			return void, s.notify(args[0].Str(), args[1].Str())
+			return void, s.notifier.notify(args[0].Str(), args[1].Str())
 		})
 	send.CalledOnNull = true
 	channels := builtin.Func{Name: "pg_listening_channels", Result: types.Text, Volatility: builtin.Stable}
 	channels.Rows = func(env *types.Env, _ []types.Value) (builtin.Next, error) {
-		rest := env.Session.(*Session).listener.Channels()
+		rest := env.Session.(*Session).notifier.listener.Channels()
 		return func() ([]types.Value, error) {
 			if len(rest) == 0 {
 				return nil, nil
@@ -39,12 +46,13 @@ func init() {
 const listenBytes = 400
 
 // OnListen names a function that is given the session's listener, when it first has one.
-func (s *Session) OnListen(f func(*notify.Listener)) { s.onListen = f }
+func (s *Session) OnListen(f func(*notify.Listener)) { s.notifier.onListen = f }
 
 // notifyingPlan stands for a notification, which is a write to package kv.
 var notifyingPlan = &exec.Plan{Writes: "NOTIFY"}
 
-func (s *Session) notify(channel, payload string) error {
+func (n *notifier) notify(channel, payload string) error {
+	s := n.s
 	t := &s.txn
 	if t.stale || t.readOnly && s.settings.current.MaxStaleness > 0 || s.asOf() != 0 { // as on PostgreSQL's standby
 		return s.mayWrite("NOTIFY")
@@ -59,30 +67,32 @@ func (s *Session) notify(channel, payload string) error {
 	if err := t.outbox.Add(notify.Notification{Channel: to, Payload: payload, Sender: s.id}); err != nil {
 		return err
 	}
-	return s.recountLasting(0)
+	return s.memory.recountLasting(0)
 }
 
 // listen is LISTEN or UNLISTEN, which take effect at the commit.
-func (s *Session) listen(channel string, on bool) error {
-	if s.listener == nil && !on {
+func (n *notifier) listen(channel string, on bool) error {
+	s := n.s
+	if n.listener == nil && !on {
 		return nil
 	}
-	if s.listener == nil {
-		s.listener = s.engine.notifications.NewListener()
-		if s.onListen != nil {
-			s.onListen(s.listener)
+	if n.listener == nil {
+		n.listener = s.engine.notifications.NewListener()
+		if n.onListen != nil {
+			n.onListen(n.listener)
 		}
 	}
 	change := notify.Change{Channel: notify.Channel{Database: s.database, Name: channel}, Listen: on}
 	s.txn.listens = append(slices.Clip(s.txn.listens), change)
-	return s.recountLasting(0)
+	return s.memory.recountLasting(0)
 }
 
 // prepareNotifications is the last step before a commit.
-func (s *Session) prepareNotifications() error {
+func (n *notifier) prepareNotifications() error {
+	s := n.s
 	t := &s.txn
 	if t.listens != nil {
-		if err := s.listener.Subscribe(s.env.Context, s.listener.After(t.listens)); err != nil {
+		if err := n.listener.Subscribe(s.env.Context, n.listener.After(t.listens)); err != nil {
 			return err
 		}
 	}
@@ -95,17 +105,17 @@ func (s *Session) prepareNotifications() error {
 }
 
 // finishNotifications follows a commit.
-func (s *Session) finishNotifications() {
-	t := &s.txn
+func (n *notifier) finishNotifications() {
+	t := &n.s.txn
 	if t.listens != nil {
-		s.listener.Keep(s.listener.After(t.listens))
+		n.listener.Keep(n.listener.After(t.listens))
 	}
 	if t.outbox.Len() == 0 {
 		return
 	}
 	t.outbox.Committed()
-	if s.listener != nil {
-		s.listener.AwaitOwn(s.env.Context, t.outbox)
+	if n.listener != nil {
+		n.listener.AwaitOwn(n.s.env.Context, t.outbox)
 	}
 }
 

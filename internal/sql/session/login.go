@@ -20,6 +20,19 @@ import (
 
 // This file is where a session asks package access what it may do.
 
+// login knows which role a session acts as, and checks what that role may do.
+type login struct {
+	s         *Session
+	user      string
+	loginRole catalog.ID // it never changes, so other goroutines may read it
+	superuser bool       // when it logged in; other goroutines may read this too
+
+	definer     catalog.ID // inside a SECURITY DEFINER routine, its owner
+	confinement confinement
+	paths       usablePaths
+	permitted   *exec.Plan // the latest that permitPlan has let through
+}
+
 // Credentials returns what a user's password is checked against at present. A node that cannot be sure of the
 // password, as when it is cut off, fails with 57P03.
 func (e *Engine) Credentials(ctx context.Context, user string) (scram.StoredCredentials, error) {
@@ -34,25 +47,26 @@ func (e *Engine) Credentials(ctx context.Context, user string) (scram.StoredCred
 	return scram.StoredCredentials{}, catalog.ErrReplan
 }
 
-func (s *Session) logIn() error {
-	defer func() { s.runner.ticket.SetRole(uint64(s.loginRole)) }()
+func (lg *login) logIn() error {
+	s := lg.s
+	defer func() { s.runner.ticket.SetRole(uint64(lg.loginRole)) }()
 	// Nothing can keep admin out, so an operator can still connect to a node that is cut off.
-	if role := s.pin.Committed().Role(s.user); role != nil && role.ID == catalog.OwnerRole {
-		s.loginRole = role.ID
+	if role := s.pin.Committed().Role(lg.user); role != nil && role.ID == catalog.OwnerRole {
+		lg.loginRole = role.ID
 		s.initial.Force("is_superuser", settings.OnOff(true))
 		return nil
 	}
 	role, err := resolved(s, func() (*catalog.Role, error) {
-		role := s.pin.Snapshot().Role(s.user)
+		role := s.pin.Snapshot().Role(lg.user)
 		if role == nil {
-			return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "role %q does not exist", s.user).WithHint("The first role is called admin.")
+			return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "role %q does not exist", lg.user).WithHint("The first role is called admin.")
 		} else if !role.Login {
-			return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "role %q is not permitted to log in", s.user)
+			return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "role %q is not permitted to log in", lg.user)
 		}
 		return role, nil
 	})
 	if err == nil {
-		s.loginRole = role.ID
+		lg.loginRole = role.ID
 		s.initial.Force("is_superuser", settings.OnOff(role.Superuser))
 	}
 	return err
@@ -63,19 +77,19 @@ const noRole = ^catalog.ID(0)
 
 // roleID returns the role whose privileges apply. What SET ROLE has named is looked up each time, so it comes and goes
 // with the other settings, and a session that loses its membership loses the privileges.
-func (s *Session) roleID() catalog.ID {
-	if s.definer != 0 {
-		return s.definer
+func (lg *login) roleID() catalog.ID {
+	if lg.definer != 0 {
+		return lg.definer
 	}
-	return s.callerID()
+	return lg.callerID()
 }
 
 // callerID is roleID outside any SECURITY DEFINER routine.
-func (s *Session) callerID() catalog.ID {
-	if s.settings.current.Role == "" {
-		return s.sessionRole()
+func (lg *login) callerID() catalog.ID {
+	if lg.s.settings.current.Role == "" {
+		return lg.sessionRole()
 	}
-	role, err := access.Assume(s.pin.Snapshot(), s.sessionRole(), s.settings.current.Role)
+	role, err := access.Assume(lg.s.pin.Snapshot(), lg.sessionRole(), lg.s.settings.current.Role)
 	if err != nil {
 		return noRole
 	}
@@ -83,15 +97,15 @@ func (s *Session) callerID() catalog.ID {
 }
 
 // sessionUser returns the name of the role that logged in, or of the one that SET SESSION AUTHORIZATION has named.
-func (s *Session) sessionUser() string { return cmp.Or(s.settings.current.Authorization, s.user) }
+func (lg *login) sessionUser() string { return cmp.Or(lg.s.settings.current.Authorization, lg.user) }
 
 // sessionRole returns the ID of the sessionUser.
-func (s *Session) sessionRole() catalog.ID {
-	if s.sessionUser() == s.user {
-		return s.loginRole
+func (lg *login) sessionRole() catalog.ID {
+	if lg.sessionUser() == lg.user {
+		return lg.loginRole
 	}
-	role := s.pin.Snapshot().Role(s.sessionUser())
-	if role == nil || role.ID == catalog.Everybody || !s.loggedInAsSuperuser() {
+	role := lg.s.pin.Snapshot().Role(lg.sessionUser())
+	if role == nil || role.ID == catalog.Everybody || !lg.loggedInAsSuperuser() {
 		return noRole
 	}
 	return role.ID
@@ -103,19 +117,20 @@ func (s *Session) BeganAsSuperuser() bool {
 	return was == settings.OnOff(true)
 }
 
-func (s *Session) loggedInAsSuperuser() bool {
-	return access.CheckSuperuser(catalog.Get[*catalog.Role](s.pin.Snapshot(), s.loginRole), "") == nil
+func (lg *login) loggedInAsSuperuser() bool {
+	return access.CheckSuperuser(catalog.Get[*catalog.Role](lg.s.pin.Snapshot(), lg.loginRole), "") == nil
 }
 
 // setAuthorization is SET SESSION AUTHORIZATION, which also ends SET ROLE.
-func (s *Session) setAuthorization(name string, local bool) error {
-	if s.definer == 0 && name == s.user && name == s.sessionUser() && s.settings.current.Role == "" {
+func (lg *login) setAuthorization(name string, local bool) error {
+	s := lg.s
+	if lg.definer == 0 && name == lg.user && name == lg.sessionUser() && s.settings.current.Role == "" {
 		return nil // tools put this back as they found it
 	}
-	if s.definer != 0 || name != s.user && !s.loggedInAsSuperuser() {
+	if lg.definer != 0 || name != lg.user && !lg.loggedInAsSuperuser() {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to set session authorization")
 	}
-	role, err := resolved(s, func() (*catalog.Role, error) { return access.Assume(s.pin.Snapshot(), s.loginRole, name) })
+	role, err := resolved(s, func() (*catalog.Role, error) { return access.Assume(s.pin.Snapshot(), lg.loginRole, name) })
 	if err != nil {
 		return err
 	}
@@ -127,17 +142,18 @@ func (s *Session) setAuthorization(name string, local bool) error {
 }
 
 // setRole is SET ROLE.
-func (s *Session) setRole(name string, local bool) error {
-	if s.definer != 0 {
+func (lg *login) setRole(name string, local bool) error {
+	s := lg.s
+	if lg.definer != 0 {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, `cannot set parameter "role" within security-definer function`)
 	}
 	superuser, _ := s.initial.Get("is_superuser")
-	if name != "none" || s.sessionUser() != s.user {
+	if name != "none" || lg.sessionUser() != lg.user {
 		role, err := resolved(s, func() (*catalog.Role, error) {
 			if name == "none" {
-				return access.Assume(s.pin.Snapshot(), s.loginRole, s.sessionUser())
+				return access.Assume(s.pin.Snapshot(), lg.loginRole, lg.sessionUser())
 			}
-			return access.Assume(s.pin.Snapshot(), s.sessionRole(), name)
+			return access.Assume(s.pin.Snapshot(), lg.sessionRole(), name)
 		})
 		if err != nil {
 			return err
@@ -152,35 +168,36 @@ func (s *Session) setRole(name string, local bool) error {
 }
 
 // role returns nil if the session's role has been dropped.
-func (s *Session) role() *catalog.Role {
-	return catalog.Get[*catalog.Role](s.pin.Snapshot(), s.roleID())
+func (lg *login) role() *catalog.Role {
+	return catalog.Get[*catalog.Role](lg.s.pin.Snapshot(), lg.roleID())
 }
 
 // permit returns the error of a check, unless a newer catalog lets it pass.
-func (s *Session) permit(check func() error) error {
-	if s.isAdmin() {
+func (lg *login) permit(check func() error) error {
+	if lg.isAdmin() {
 		return nil
 	}
-	return s.permitEvenAdmin(nil, check)
+	return lg.permitEvenAdmin(nil, check)
 }
 
 // isAdmin reports whether the session acts as admin, which is always a superuser.
-func (s *Session) isAdmin() bool {
-	return s.settings.current.Role == "" && s.sessionUser() == s.user && s.roleID() == catalog.OwnerRole
+func (lg *login) isAdmin() bool {
+	return lg.s.settings.current.Role == "" && lg.sessionUser() == lg.user && lg.roleID() == catalog.OwnerRole
 }
 
-func (s *Session) permitEvenAdmin(plan *exec.Plan, check func() error) error {
-	_, refusal := resolved(s, func() (struct{}, error) { return struct{}{}, check() })
+func (lg *login) permitEvenAdmin(plan *exec.Plan, check func() error) error {
+	_, refusal := resolved(lg.s, func() (struct{}, error) { return struct{}{}, check() })
 	if needsNoCheck(refusal) {
 		return refusal
 	}
-	return cmp.Or(s.confirmRights(plan), refusal)
+	return cmp.Or(lg.confirmRights(plan), refusal)
 }
 
 // confirmRights fails if what a check has just read of roles and policies is no longer so. A transaction that stays at
 // an old timestamp must not keep its rights. Nor must one that has locked the catalog, since that lock is lost with its
 // leaseholder. plan is nil unless the check was for one.
-func (s *Session) confirmRights(plan *exec.Plan) error {
+func (lg *login) confirmRights(plan *exec.Plan) error {
+	s := lg.s
 	present := s.engine.catalog.Current().Snapshot
 	if plan == nil || len(plan.Needs) > 0 { // most expressions of a routine need nothing
 		var err error
@@ -188,7 +205,7 @@ func (s *Session) confirmRights(plan *exec.Plan) error {
 			return err
 		}
 	}
-	if present.Same(s.pin.Committed()) || !s.rightsDifferIn(present, plan) {
+	if present.Same(s.pin.Committed()) || !lg.rightsDifferIn(present, plan) {
 		return nil
 	}
 	return s.pin.ConfirmNow(s.env.Context)
@@ -196,9 +213,9 @@ func (s *Session) confirmRights(plan *exec.Plan) error {
 
 // rightsDifferIn reports whether another catalog differs in the session's roles, in the owners of a plan's views, in
 // any role that those are members of, or in the row security of the plan's tables.
-func (s *Session) rightsDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool {
-	in := s.pin.Snapshot()
-	roles := []catalog.ID{s.roleID(), s.loginRole}
+func (lg *login) rightsDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool {
+	in := lg.s.pin.Snapshot()
+	roles := []catalog.ID{lg.roleID(), lg.loginRole}
 	if plan != nil {
 		for _, need := range plan.Needs {
 			roles = append(roles, need.ViewOwner)
@@ -206,7 +223,7 @@ func (s *Session) rightsDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool 
 		if slices.ContainsFunc(plan.Uses, func(t *catalog.Table) bool { return access.GuardDiffers(in, other, t) }) {
 			return true
 		}
-		if s.clientIsOrdinary() && s.lendersDifferIn(other, plan) {
+		if lg.s.schema.clientIsOrdinary() && lg.lendersDifferIn(other, plan) {
 			return true
 		}
 	}
@@ -226,9 +243,9 @@ func (s *Session) rightsDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool 
 
 // lendersDifferIn reports whether another catalog has changed or dropped something through which a plan has its
 // rights: a view that the transaction has yet to use, a SECURITY DEFINER routine, or a routine that a policy calls.
-func (s *Session) lendersDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool {
+func (lg *login) lendersDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool {
 	return slices.ContainsFunc(plan.Uses, func(t *catalog.Table) bool {
-		return t.Kind == catalog.View && !s.pin.HasUsed(t) && !other.Has(t)
+		return t.Kind == catalog.View && !lg.s.pin.HasUsed(t) && !other.Has(t)
 	}) || slices.ContainsFunc(plan.Needs, func(need access.Need) bool {
 		r, ok := need.Object.(*catalog.Routine)
 		return ok && r.Definer && !other.Has(r)
@@ -238,53 +255,53 @@ func (s *Session) lendersDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool
 }
 
 // permitPlan returns an error unless the session's role may run a plan.
-func (s *Session) permitPlan(plan *exec.Plan) error {
-	err := s.checkPlan(plan)
+func (lg *login) permitPlan(plan *exec.Plan) error {
+	err := lg.checkPlan(plan)
 	if err == nil {
-		s.permitted = plan
+		lg.permitted = plan
 	}
 	return err
 }
 
-func (s *Session) checkPlan(plan *exec.Plan) error {
+func (lg *login) checkPlan(plan *exec.Plan) error {
 	if plan.ForNobody {
 		return sqlerr.New(sqlerr.InternalError, "a plan that was made for no role cannot run as a role's statement")
 	}
-	if plan.ForRole != 0 && !plan.Suits(s.roleID()) {
+	if plan.ForRole != 0 && !plan.Suits(lg.roleID()) {
 		return sqlerr.Unsupported("changing the role between binding and running a statement that policies apply to")
 	}
 	if plan.Restricted != nil {
-		if value, _ := s.Setting("row_security"); value == "off" {
+		if value, _ := lg.s.Setting("row_security"); value == "off" {
 			return sqlerr.New(sqlerr.InsufficientPrivilege,
 				"query would be affected by row-level security policy for table %q", plan.Restricted.Name)
 		}
 	}
 	needs := plan.Needs
-	if s.confinement.mending {
+	if lg.confinement.mending {
 		needs = slices.DeleteFunc(slices.Clone(needs), isWaivedForMending)
 	}
-	check := func() error { return access.Check(s.pin.Snapshot(), s.role(), needs...) }
+	check := func() error { return access.Check(lg.s.pin.Snapshot(), lg.role(), needs...) }
 	// A view can do no more than its owner may, whoever reads it.
-	if s.isAdmin() && !slices.ContainsFunc(plan.Needs, func(need access.Need) bool { return need.ViewOwner != 0 }) {
+	if lg.isAdmin() && !slices.ContainsFunc(plan.Needs, func(need access.Need) bool { return need.ViewOwner != 0 }) {
 		return nil
 	}
-	return s.permitEvenAdmin(plan, check)
+	return lg.permitEvenAdmin(plan, check)
 }
 
 // permitCall comes before every call of a routine. A plan lists the calls that it is known to make. Any other is checked
 // here: one of a foreign key's action, of a schema change, or for a value that a trigger has set.
-func (s *Session) permitCall(c *exec.Context, call *exec.Expr) error {
+func (lg *login) permitCall(c *exec.Context, call *exec.Expr) error {
 	r := cmp.Or(call.Routine.Generic, call.Routine)
 	need := access.Need{Object: r, Privileges: access.Execute, ViewOwner: call.CalledFor}
-	if r.ID == 0 || c.Covers(s.permitted, need) { // a DO block has no ID
+	if r.ID == 0 || c.Covers(lg.permitted, need) { // a DO block has no ID
 		return nil
 	}
-	if s.confinement.mending && r.Volatility != catalog.Volatile {
+	if lg.confinement.mending && r.Volatility != catalog.Volatile {
 		return nil
 	}
 	check := func() error {
-		in := s.pin.Snapshot()
-		err := access.Check(in, s.role(), need)
+		in := lg.s.pin.Snapshot()
+		err := access.Check(in, lg.role(), need)
 		table := c.Recomputing()
 		switch {
 		case err == nil || table == nil:
@@ -294,21 +311,21 @@ func (s *Session) permitCall(c *exec.Context, call *exec.Expr) error {
 		}
 		return access.Check(in, catalog.Get[*catalog.Role](in, table.OwnerID()), need)
 	}
-	if s.internal || s.confinement.restricted { // the work was permitted as a whole, under the catalog that it keeps to
+	if lg.s.internal || lg.confinement.restricted { // the work was permitted as a whole, under the catalog that it keeps to
 		return check()
 	}
-	return s.permit(check)
+	return lg.permit(check)
 }
 
 // censored leaves the values of a row out of an error, unless the role may read them.
-func (s *Session) censored(e *sqlerr.Error) *sqlerr.Error {
-	e = s.withSchema(e)
-	if e.Reveals == 0 || access.CheckSuperuser(s.role(), "") == nil {
+func (lg *login) censored(e *sqlerr.Error) *sqlerr.Error {
+	e = lg.withSchema(e)
+	if e.Reveals == 0 || access.CheckSuperuser(lg.role(), "") == nil {
 		return e
 	}
-	in := s.pin.Snapshot()
+	in := lg.s.pin.Snapshot()
 	table := catalog.Get[*catalog.Table](in, e.Reveals)
-	if table != nil && access.ReadsAll(in, s.role(), table) {
+	if table != nil && access.ReadsAll(in, lg.role(), table) {
 		return e
 	}
 	plain := *e
@@ -317,11 +334,11 @@ func (s *Session) censored(e *sqlerr.Error) *sqlerr.Error {
 }
 
 // withSchema gives a constraint's error the schema of its table, of which the executor knows only the ID.
-func (s *Session) withSchema(e *sqlerr.Error) *sqlerr.Error {
+func (lg *login) withSchema(e *sqlerr.Error) *sqlerr.Error {
 	if e.Reveals == 0 || e.Table == "" {
 		return e
 	}
-	in := s.pin.Snapshot().Unnoted()
+	in := lg.s.pin.Snapshot().Unnoted()
 	table := catalog.Get[*catalog.Table](in, e.Reveals)
 	if table == nil {
 		return e
@@ -337,10 +354,10 @@ func (s *Session) withSchema(e *sqlerr.Error) *sqlerr.Error {
 }
 
 // permitSequence lets whoever may insert into a table draw from the sequences that it owns.
-func (s *Session) permitSequence(function string, sequence *catalog.Table) error {
-	return s.permit(func() error {
-		held := access.Held(s.pin.Snapshot(), s.role(), sequence)
-		if owner := catalog.Get[*catalog.Table](s.pin.Snapshot(), sequence.Sequence.OwnerTable); owner != nil && access.Held(s.pin.Snapshot(), s.role(), owner)&access.Insert != 0 {
+func (lg *login) permitSequence(function string, sequence *catalog.Table) error {
+	return lg.permit(func() error {
+		held := access.Held(lg.s.pin.Snapshot(), lg.role(), sequence)
+		if owner := catalog.Get[*catalog.Table](lg.s.pin.Snapshot(), sequence.Sequence.OwnerTable); owner != nil && access.Held(lg.s.pin.Snapshot(), lg.role(), owner)&access.Insert != 0 {
 			held |= access.Usage
 		}
 		enough := access.Update | access.Usage
@@ -358,48 +375,49 @@ func (s *Session) permitSequence(function string, sequence *catalog.Table) error
 }
 
 // permitConnection checks that the role which has logged in may connect to the session's database.
-func (s *Session) permitConnection() error {
-	return s.permit(func() error {
-		database := catalog.Get[*catalog.Database](s.pin.Snapshot(), s.database)
+func (lg *login) permitConnection() error {
+	return lg.permit(func() error {
+		database := catalog.Get[*catalog.Database](lg.s.pin.Snapshot(), lg.s.database)
 		if database == nil {
 			return sqlerr.New(sqlerr.InvalidCatalogName, "the database has just been dropped")
 		}
-		return access.Check(s.pin.Snapshot(), s.role(), access.Need{Object: database, Privileges: access.Connect})
+		return access.Check(lg.s.pin.Snapshot(), lg.role(), access.Need{Object: database, Privileges: access.Connect})
 	})
 }
 
 // changeAccess runs a statement about roles or privileges.
-func (s *Session) changeAccess(n *pg.Node) error {
+func (lg *login) changeAccess(n *pg.Node) error {
+	s := lg.s
 	// Refuse before taking the catalog's lock, which an open transaction would keep from everybody else.
-	if err := s.permit(func() error { return access.Permit(s.Scope(), s.role(), n) }); err != nil {
+	if err := lg.permit(func() error { return access.Permit(s.Scope(), lg.role(), n) }); err != nil {
 		return err
 	}
 	if access.OnlySetsPassword(n) {
-		if err := s.permitOwnPassword(); err != nil {
+		if err := lg.permitOwnPassword(); err != nil {
 			return err
 		}
-	} else if s.isAuditedGuest() {
-		if err := s.chargeOwnChange("its defaults or grants"); err != nil {
+	} else if s.auditor.isAuditedGuest() {
+		if err := s.auditor.chargeOwnChange("its defaults or grants"); err != nil {
 			return err
 		}
 	}
-	s.txn.revokes = access.MayRevoke(n) && !s.clientIsOrdinary()
+	s.txn.revokes = access.MayRevoke(n) && !s.schema.clientIsOrdinary()
 	if s.txn.revokes && !access.OnlySetsPassword(n) {
-		s.txn.revokesFrom = s.topicToRevoke(n)
+		s.txn.revokesFrom = s.schema.topicToRevoke(n)
 	}
-	return s.changeCatalogBy(n, access.Tag(n), func() error {
-		outcome, err := access.Apply(s.Scope(), s.role(), n, ddl.FindRoutine)
+	return s.schema.changeCatalogBy(n, access.Tag(n), func() error {
+		outcome, err := access.Apply(s.Scope(), lg.role(), n, ddl.FindRoutine)
 		if err == nil && access.SetsPassword(n) {
-			err = s.auditPassword()
+			err = s.auditor.auditPassword()
 		}
 		if err == nil {
 			for _, warning := range outcome.Warnings {
 				s.Warning(warning)
 			}
 			s.pin.Change(outcome.After)
-			s.auditChange(outcome.After, audit.Privileges, access.Tag(n), outcome.Summary)
+			s.auditor.auditChange(outcome.After, audit.Privileges, access.Tag(n), outcome.Summary)
 			s.engine.config.Log.Info("a transaction is changing roles or privileges",
-				"user", s.user, "change", outcome.Summary)
+				"user", lg.user, "change", outcome.Summary)
 		}
 		return err
 	})
@@ -407,13 +425,13 @@ func (s *Session) changeAccess(n *pg.Node) error {
 
 // permitOwnPassword lets a role that is no superuser change a password only by itself, and not too often. That needs no
 // privilege, so no REVOKE could stop a role that kept the catalog's lock in this way.
-func (s *Session) permitOwnPassword() error {
-	a := s.runner.shape()
-	if alone := a.oneShot && a.isLoneStatement() && !a.lingers; !alone && s.clientIsOrdinary() {
+func (lg *login) permitOwnPassword() error {
+	a := lg.s.runner.shape()
+	if alone := a.oneShot && a.isLoneStatement() && !a.lingers; !alone && lg.s.schema.clientIsOrdinary() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction,
 			"a role that is not a superuser can change its own password only in a transaction of that one statement")
-	} else if s.definer != 0 {
+	} else if lg.definer != 0 {
 		return nil
 	}
-	return s.chargeOwnChange("its password")
+	return lg.s.auditor.chargeOwnChange("its password")
 }

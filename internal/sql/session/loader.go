@@ -20,6 +20,10 @@ import (
 
 // This file is ddl.Loading.
 
+// bulkLoader runs COPY, and writes the rows of other large statements in bulk. A load ends with its transaction, so the
+// loader's only state is transaction.loads.
+type bulkLoader struct{ s *Session }
+
 // loadSizes says which work is done in bulk. Tests make them small.
 type loadSizes struct {
 	// A table with more rows or bytes than these is rewritten by a load.
@@ -79,15 +83,15 @@ func (c changer) MayBeFed(t *catalog.Table) bool {
 }
 
 func (c changer) BeginLoad(tables ...*catalog.Table) (space uint32, _ error) {
-	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) {
-		return c.pin.NewLoad(ctx, tables, c.turnAside)
+	load, err := c.loader.beginLoad(func(ctx context.Context) (*catalog.Load, error) {
+		return c.pin.NewLoad(ctx, tables, c.schema.turnAside)
 	})
 	return load.Space, err
 }
 
 func (c changer) BeginIndexLoad(t *catalog.Table) (number uint32, _ error) {
-	load, err := c.beginLoad(func(ctx context.Context) (*catalog.Load, error) {
-		return c.pin.NewIndexLoad(ctx, t, c.turnAside)
+	load, err := c.loader.beginLoad(func(ctx context.Context) (*catalog.Load, error) {
+		return c.pin.NewIndexLoad(ctx, t, c.schema.turnAside)
 	})
 	return load.IndexNumber(), err
 }
@@ -104,12 +108,12 @@ func (c changer) IsWritten(t *catalog.Table) (bool, error) {
 	if t.Loaded != nil {
 		since = max(since, min(t.Loaded.Ended, t.Written))
 	}
-	if written, err := c.beginsWithWriteAfter(t, since); written || err != nil {
+	if written, err := c.loader.beginsWithWriteAfter(t, since); written || err != nil {
 		return written, err
 	}
-	written, err := c.isWrittenBetween(t, since, now)
+	written, err := c.loader.isWrittenBetween(t, since, now)
 	if errors.Is(err, kv.ErrTooOld) && since < t.Written { // its last change has discarded keys near by
-		return c.isWrittenBetween(t, t.Written, now)
+		return c.loader.isWrittenBetween(t, t.Written, now)
 	}
 	return written, err
 }
@@ -122,23 +126,23 @@ func isOfRewrite(t *catalog.Table, written base.Timestamp) bool {
 
 // beginsWithWriteAfter looks at a table's first rows. A read sees a commit at once, whereas the changes wait for its
 // ranges to hear of it, which on a quiet table takes most of a second.
-func (s *Session) beginsWithWriteAfter(t *catalog.Table, after base.Timestamp) (bool, error) {
+func (ld *bulkLoader) beginsWithWriteAfter(t *catalog.Table, after base.Timestamp) (bool, error) {
 	const firstRows = 16
-	txn := s.engine.config.DB.Begin(kv.Options{})
+	txn := ld.s.engine.config.DB.Begin(kv.Options{})
 	defer txn.Rollback()
-	rows, _, err := t.Primary.Scan(s.env.Context, txn, t.Primary.Span(), firstRows)
+	rows, _, err := t.Primary.Scan(ld.s.env.Context, txn, t.Primary.Span(), firstRows)
 	return slices.ContainsFunc(rows, func(r kv.Pair) bool { return r.Written > after && !isOfRewrite(t, r.Written) }), err
 }
 
 // isWrittenBetween leaves out the writes of a rewrite.
-func (s *Session) isWrittenBetween(t *catalog.Table, after, through base.Timestamp) (bool, error) {
+func (ld *bulkLoader) isWrittenBetween(t *catalog.Table, after, through base.Timestamp) (bool, error) {
 	query := kv.ChangeQuery{
 		Spans: []base.Span{t.Primary.Span()}, After: max(after, 0), Through: through, Mode: kv.NewestChange,
 		MaxBytes: 64 << 10,
 	}
 	counts := func(c kv.Change) bool { return !isOfRewrite(t, c.Version.Time) && t.Primary.Member().Holds(c.Key) }
 	for len(query.Spans) > 0 {
-		page, err := s.engine.config.Cluster.Changes(s.env.Context, query)
+		page, err := ld.s.engine.config.Cluster.Changes(ld.s.env.Context, query)
 		if err != nil || slices.ContainsFunc(page.Changes, counts) {
 			return err == nil, err
 		}
@@ -151,10 +155,10 @@ func (c changer) CopyPlacement(from, to *catalog.Table) error {
 	return c.placer.CopyPlacement([]*catalog.Table{from}, []*catalog.Table{to})
 }
 
-func (c changer) IsLoading(t *catalog.Table) bool { return c.loadOf(t) != nil }
+func (c changer) IsLoading(t *catalog.Table) bool { return c.loader.loadOf(t) != nil }
 
-func (s *Session) loadOf(t *catalog.Table) *catalog.Load {
-	for _, l := range s.txn.loads {
+func (ld *bulkLoader) loadOf(t *catalog.Table) *catalog.Load {
+	for _, l := range ld.s.txn.loads {
 		if l.Holds(t) {
 			return l.Load
 		}
@@ -162,17 +166,17 @@ func (s *Session) loadOf(t *catalog.Table) *catalog.Load {
 	return nil
 }
 
-func (s *Session) loadOfIndex(x *catalog.Index) *catalog.Load {
-	i := slices.IndexFunc(s.txn.loads, func(l *ownLoad) bool { return l.Span() == x.Span() })
-	return s.txn.loads[i].Load
+func (ld *bulkLoader) loadOfIndex(x *catalog.Index) *catalog.Load {
+	i := slices.IndexFunc(ld.s.txn.loads, func(l *ownLoad) bool { return l.Span() == x.Span() })
+	return ld.s.txn.loads[i].Load
 }
 
 func (c changer) RelyOn(tables ...*catalog.Table) error {
-	if err := c.catchUp(); err != nil {
+	if err := c.schema.catchUp(); err != nil {
 		return err
 	}
 	for _, t := range tables {
-		if c.isWithheld(t) { // its rows are read past the shield
+		if c.replication.isWithheld(t) { // its rows are read past the shield
 			return catalog.ErrAwaitSubscription
 		}
 		c.Txn().RelyOn(kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
@@ -196,9 +200,9 @@ func (c changer) AllHaveParents(in catalog.Scope, t *catalog.Table, key *catalog
 	if err != nil {
 		return false, err
 	}
-	own := func(share *rowShare) error { return c.findParents(in, t, share) }
-	if c.mayShare(t, p) {
-		_, err = c.shareOut(t, rowShare{Key: key}, own, func(int) {})
+	own := func(share *rowShare) error { return c.loader.findParents(in, t, share) }
+	if c.schema.mayShare(t, p) {
+		_, err = c.schema.shareOut(t, rowShare{Key: key}, own, func(int) {})
 	} else {
 		err = own(&rowShare{Span: t.Primary.Span(), Key: key})
 	}
@@ -209,7 +213,8 @@ func (c changer) AllHaveParents(in catalog.Scope, t *catalog.Table, key *catalog
 }
 
 // findParents is AllHaveParents for a share.
-func (s *Session) findParents(in catalog.Scope, t *catalog.Table, share *rowShare) error {
+func (ld *bulkLoader) findParents(in catalog.Scope, t *catalog.Table, share *rowShare) error {
+	s := ld.s
 	source, err := s.engine.sourceOf(t, share)
 	_, parents := in.Index(share.Key.ParentIndex)
 	if err != nil || parents == nil {
@@ -221,12 +226,12 @@ func (s *Session) findParents(in catalog.Scope, t *catalog.Table, share *rowShar
 	}
 	var memory budget.Share
 	defer memory.Release(&s.account)
-	config, err := s.bulkConfig(&memory)
+	config, err := ld.bulkConfig(&memory)
 	if err != nil {
 		return err
 	}
 	parentsOf := func(ctx context.Context, rows []kv.Pair) ([]base.Key, error) {
-		twin := s.twin(ctx)
+		twin := s.schema.twin(ctx)
 		defer twin.closeInternal()
 		return exec.NewIndexer(p, *twin.newContext()).Parents(rows)
 	}
@@ -244,9 +249,9 @@ func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {
 }
 
 // bulkConfig covers the memory of a bulk.Writer. Its runs are shorter if others hold much of the node's memory.
-func (s *Session) bulkConfig(share *budget.Share) (bulk.Config, error) {
+func (ld *bulkLoader) bulkConfig(share *budget.Share) (bulk.Config, error) {
 	const shortestRun = 256 << 10
-	e := s.engine
+	e := ld.s.engine
 	spare := int(e.budget.Limit/4*3 - e.budget.Used()) // the jobs of a restore must leave room for other statements
 	run := min(e.loadSizes.runBytes, max(spare/3/bulk.RunsHeld, shortestRun))
 	pressure := func() time.Duration { return e.config.Scheduler.Pressure(e.config.Queueing()) }
@@ -254,14 +259,15 @@ func (s *Session) bulkConfig(share *budget.Share) (bulk.Config, error) {
 		Cluster: e.config.Cluster, Queueing: pressure, Pace: &e.loadPace, RunBytes: run,
 		Spill: e.config.Spilling.Folder, MergedRuns: bulk.MostRuns,
 	}
-	return config, share.Cover(&s.account, run*bulk.RunsHeld)
+	return config, share.Cover(&ld.s.account, run*bulk.RunsHeld)
 }
 
 // describeDuplicate returns PostgreSQL's error for a row that a plan has given to a sink.
-func (s *Session) describeDuplicate(p *exec.Plan, d *bulk.Duplicate) error {
+func (ld *bulkLoader) describeDuplicate(p *exec.Plan, d *bulk.Duplicate) error {
+	s := ld.s
 	if d.Row.Row == nil {
 		ops := []kv.Op{d.Target.Table.Primary.Get(d.Stored)}
-		if err := cmp.Or(s.catchUp(), s.Txn().Do(s.env.Context, ops)); err != nil {
+		if err := cmp.Or(s.schema.catchUp(), s.Txn().Do(s.env.Context, ops)); err != nil {
 			return err
 		}
 		d.Row.Row = ops[0].Row

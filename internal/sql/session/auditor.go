@@ -20,6 +20,13 @@ import (
 
 // This file is what sessions tell the audit log. See package audit.
 
+// auditor writes a session's entries to the audit log.
+type auditor struct {
+	s             *Session
+	audited       audited
+	batchIsSecret bool // a routine of the running batch has come to a statement that sets a password
+}
+
 // Audit logs something that belongs to no transaction, if the log is switched on.
 func (e *Engine) Audit(entry audit.Entry) {
 	if e.catalog.Current().Switched(catalog.AuditSwitch) {
@@ -105,34 +112,35 @@ const maxParameterBytes, fewParameterBytes = 8 << 20, 1 << 10
 // maxRedacted bounds audited.keys, to under 1 MiB.
 const maxRedacted = 16384
 
-// auditEntry describes the statement that the client has sent.
-func (s *Session) auditEntry(kind audit.Kind, command, detail string) audit.Entry {
-	entry := audit.Entry{Kind: kind, Role: s.user, Client: s.origin.client, PID: s.id, Command: command, Detail: detail}
+// entry describes the statement that the client has sent.
+func (au *auditor) entry(kind audit.Kind, command, detail string) audit.Entry {
+	s := au.s
+	entry := audit.Entry{Kind: kind, Role: s.login.user, Client: s.origin.client, PID: s.id, Command: command, Detail: detail}
 	if database := catalog.Get[*catalog.Database](s.pin.Snapshot().Unnoted(), s.database); database != nil {
 		entry.Database = database.Name
 	}
-	if p := s.current; p != nil && p.statement != nil && !s.audited.setPassword {
-		entry.Statement = s.auditedText(p.statement)
+	if p := s.batch.current; p != nil && p.statement != nil && !au.audited.setPassword {
+		entry.Statement = au.text(p.statement)
 	}
 	return s.engine.stamp(entry)
 }
 
-// auditedText returns a statement as its entries show it. A body may spell out a password that it does not come to set.
-func (s *Session) auditedText(st *statement) string {
+// text returns a statement as its entries show it. A body may spell out a password that it does not come to set.
+func (au *auditor) text(st *statement) string {
 	if st.node.GetDoStmt() == nil && st.node.GetCreateFunctionStmt() == nil {
 		return strings.TrimSpace(st.text)
 	}
-	if s.audited.masked != st { // a loop may make many entries
-		s.audited.masked = st
-		s.audited.maskedText = strings.TrimSpace(parse.MaskPasswords(st.text))
+	if au.audited.masked != st { // a loop may make many entries
+		au.audited.masked = st
+		au.audited.maskedText = strings.TrimSpace(parse.MaskPasswords(st.text))
 	}
-	return s.audited.maskedText
+	return au.audited.maskedText
 }
 
-// auditParameters returns about so many bytes of the parameters, and then says how many are left out.
-func (s *Session) auditParameters(room int) (list []*string) {
+// parameters returns about so many bytes of the parameters, and then says how many are left out.
+func (au *auditor) parameters(room int) (list []*string) {
 	const bytesOfEach = 8 // beside its text
-	p := s.current
+	p := au.s.batch.current
 	values := p.values[:min(len(p.values), len(p.params))]
 	for i, value := range values {
 		if room < 0 {
@@ -141,51 +149,51 @@ func (s *Session) auditParameters(room int) (list []*string) {
 		var text *string
 		bytes := bytesOfEach
 		if !value.IsNull() {
-			text = new(audit.Printable(p.params[i].Format(&s.env, value)))
+			text = new(audit.Printable(p.params[i].Format(&au.s.env, value)))
 			bytes += len(*text)
 		}
 		list = append(list, text)
 		room -= bytes
-		s.audited.parameterBytes += bytes
+		au.audited.parameterBytes += bytes
 	}
 	return list
 }
 
 // auditInTransaction writes an entry that commits with what it describes. own says that the client's statement itself
 // has done that, and not a routine that it calls.
-func (s *Session) auditInTransaction(kind audit.Kind, command, detail string, own bool) {
-	entry := s.auditEntry(kind, command, detail)
+func (au *auditor) auditInTransaction(kind audit.Kind, command, detail string, own bool) {
+	entry := au.entry(kind, command, detail)
 	if entry.Statement == "" {
-		audit.Put(s.Txn(), entry)
+		audit.Put(au.s.Txn(), entry)
 		return
 	}
 	room := maxParameterBytes
 	if !own {
-		room = max(room-s.audited.parameterBytes, fewParameterBytes)
+		room = max(room-au.audited.parameterBytes, fewParameterBytes)
 	}
-	entry.Parameters = s.auditParameters(room)
-	key := audit.Put(s.Txn(), entry)
-	if len(s.audited.keys) <= maxRedacted {
-		s.audited.keys = append(s.audited.keys, key)
+	entry.Parameters = au.parameters(room)
+	key := audit.Put(au.s.Txn(), entry)
+	if len(au.audited.keys) <= maxRedacted {
+		au.audited.keys = append(au.audited.keys, key)
 	}
 }
 
 // auditPassword follows the setting of a password. That may be in the text of the client's statement, or among its
 // parameters, so those are left out of all its entries, the earlier ones too.
-func (s *Session) auditPassword() error {
-	if len(s.audited.keys) > maxRedacted {
+func (au *auditor) auditPassword() error {
+	if len(au.audited.keys) > maxRedacted {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded,
 			"a statement cannot set a password once it has made %d entries in the audit log", maxRedacted)
 	}
-	s.audited.setPassword = true
-	return audit.Redact(s.env.Context, s.Txn(), s.audited.keys)
+	au.audited.setPassword = true
+	return audit.Redact(au.s.env.Context, au.s.Txn(), au.audited.keys)
 }
 
 // chargeOwnChange keeps a role from filling the log by changes that need no privilege, such as of its password or its
 // defaults. Such an entry cannot be left out, so the change is refused.
-func (s *Session) chargeOwnChange(what string) error {
-	if !s.clientIsOrdinary() || !s.engine.catalog.Current().Switched(catalog.AuditSwitch) ||
-		s.engine.auditQueue.Charge(s.likelyEntry(audit.Privileges, "ALTER ROLE")) {
+func (au *auditor) chargeOwnChange(what string) error {
+	if !au.s.schema.clientIsOrdinary() || !au.s.engine.catalog.Current().Switched(catalog.AuditSwitch) ||
+		au.s.engine.auditQueue.Charge(au.likelyEntry(audit.Privileges, "ALTER ROLE")) {
 		return nil
 	}
 	return sqlerr.New(sqlerr.InsufficientResources, "the role has changed %s too often", what).
@@ -193,95 +201,96 @@ func (s *Session) chargeOwnChange(what string) error {
 }
 
 // likelyEntry returns an entry that is about as large as the statement's next, or larger.
-func (s *Session) likelyEntry(kind audit.Kind, command string) audit.Entry {
-	defer func(bytes int) { s.audited.parameterBytes = bytes }(s.audited.parameterBytes)
-	entry := s.auditEntry(kind, command, s.user)
+func (au *auditor) likelyEntry(kind audit.Kind, command string) audit.Entry {
+	defer func(bytes int) { au.audited.parameterBytes = bytes }(au.audited.parameterBytes)
+	entry := au.entry(kind, command, au.s.login.user)
 	if entry.Statement != "" {
-		entry.Parameters = s.auditParameters(maxParameterBytes)
+		entry.Parameters = au.parameters(maxParameterBytes)
 	}
 	return entry
 }
 
 // isAuditedGuest reports whether the log is on, and the role neither owns nor may create anything permanent.
-func (s *Session) isAuditedGuest() bool {
-	if !s.engine.catalog.Current().Switched(catalog.AuditSwitch) || !s.clientIsOrdinary() {
+func (au *auditor) isAuditedGuest() bool {
+	s := au.s
+	if !s.engine.catalog.Current().Switched(catalog.AuditSwitch) || !s.schema.clientIsOrdinary() {
 		return false
 	}
-	role := s.role()
+	role := s.login.role()
 	return role != nil && !role.CreateDB && !access.Migrates(s.pin.Snapshot().Unnoted(), role)
 }
 
 // onlyCounts reports whether a change has been counted in place of its entry, as a guest has used up its share.
-func (s *Session) onlyCounts(command string) bool {
-	return !s.internal && s.isAuditedGuest() && !s.engine.auditQueue.ChargeOrCount(s.likelyEntry(audit.Schema, command))
+func (au *auditor) onlyCounts(command string) bool {
+	return !au.s.internal && au.isAuditedGuest() && !au.s.engine.auditQueue.ChargeOrCount(au.likelyEntry(audit.Schema, command))
 }
 
 // namesOnlyTemporary reports whether all the tables that a statement names are temporary. The statement may be nil.
-func (s *Session) namesOnlyTemporary(n *pg.Node) bool {
+func (au *auditor) namesOnlyTemporary(n *pg.Node) bool {
 	only := n != nil
 	if only {
 		parse.Each(n, func(name *pg.RangeVar) {
-			t, _ := s.Scope().FindRelation(name.Schemaname, name.Relname)
-			only = only && t != nil && s.allTemporary(t)
+			t, _ := au.s.Scope().FindRelation(name.Schemaname, name.Relname)
+			only = only && t != nil && au.s.schema.allTemporary(t)
 		})
 	}
 	return only
 }
 
 // auditSchemaChange comes before the change. But for two commands, a guest's are to temporary objects or to nothing.
-func (s *Session) auditSchemaChange(command string, n *pg.Node) {
-	mayBePermanent := (command == "TRUNCATE TABLE" || command == "CREATE TRIGGER") && !s.namesOnlyTemporary(n)
-	if mayBePermanent || !s.onlyCounts(command) {
-		s.auditChange(s.pin.Snapshot(), audit.Schema, command, "")
+func (au *auditor) auditSchemaChange(command string, n *pg.Node) {
+	mayBePermanent := (command == "TRUNCATE TABLE" || command == "CREATE TRIGGER") && !au.namesOnlyTemporary(n)
+	if mayBePermanent || !au.onlyCounts(command) {
+		au.auditChange(au.s.pin.Snapshot(), audit.Schema, command, "")
 	}
 }
 
 // auditAside logs what a statement has done, or tried, whether or not its transaction commits.
-func (s *Session) auditAside(kind audit.Kind, command, detail string) {
-	if s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
-		s.engine.auditQueue.Add(s.auditEntry(kind, command, detail))
+func (au *auditor) auditAside(kind audit.Kind, command, detail string) {
+	if au.s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
+		au.s.engine.auditQueue.Add(au.entry(kind, command, detail))
 	}
 }
 
 // auditOperation logs an operator's work before it begins, and again if it fails.
-func (s *Session) auditOperation(command, detail string, work func() error) error {
-	s.auditAside(audit.Operator, command, detail)
+func (au *auditor) auditOperation(command, detail string, work func() error) error {
+	au.auditAside(audit.Operator, command, detail)
 	err := work()
 	if err != nil {
-		s.auditAside(audit.Operator, command, detail+" failed: "+err.Error())
+		au.auditAside(audit.Operator, command, detail+" failed: "+err.Error())
 	}
 	return err
 }
 
 // auditDenial logs that a step was refused for want of a privilege, perhaps before its statement began to run.
-func (s *Session) auditDenial(refusal *sqlerr.Error) {
-	if !s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
+func (au *auditor) auditDenial(refusal *sqlerr.Error) {
+	if !au.s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
 		return
 	}
-	entry := s.auditEntry(audit.Denied, "", refusal.Message)
+	entry := au.entry(audit.Denied, "", refusal.Message)
 	entry.Statement = ""
-	refused := s.runner.refusedStatement()
-	if refused != nil && !access.SetsPassword(refused.node) && !s.audited.triedPassword {
-		entry.Statement = s.auditedText(refused)
+	refused := au.s.runner.refusedStatement()
+	if refused != nil && !access.SetsPassword(refused.node) && !au.audited.triedPassword {
+		entry.Statement = au.text(refused)
 	}
-	s.engine.auditQueue.Add(entry)
+	au.s.engine.auditQueue.Add(entry)
 }
 
 // auditChange logs a change of the catalog in its own transaction. That includes the one which switches the log off.
-func (s *Session) auditChange(before *catalog.Snapshot, kind audit.Kind, command, detail string) {
-	if s.internal || !before.Switched(catalog.AuditSwitch) && !s.pin.Snapshot().Switched(catalog.AuditSwitch) {
+func (au *auditor) auditChange(before *catalog.Snapshot, kind audit.Kind, command, detail string) {
+	if au.s.internal || !before.Switched(catalog.AuditSwitch) && !au.s.pin.Snapshot().Switched(catalog.AuditSwitch) {
 		return
 	}
-	s.auditInTransaction(kind, command, detail, false)
+	au.auditInTransaction(kind, command, detail, false)
 }
 
 // auditTakeover logs that a change of a table has failed at the node which took it over. The entry commits with the
 // change's removal.
-func (s *Session) auditTakeover(id catalog.ID) {
-	in := s.pin.Snapshot()
+func (au *auditor) auditTakeover(id catalog.ID) {
+	in := au.s.pin.Snapshot()
 	if table := catalog.Get[*catalog.Table](in, id); table != nil && in.Switched(catalog.AuditSwitch) {
 		name := catalog.Get[*catalog.Schema](in, table.Parent).Name + "." + table.Name
-		audit.Put(s.Txn(), s.auditEntry(audit.Schema, stepTag, "it failed after it had begun, and was taken over: "+name))
+		audit.Put(au.s.Txn(), au.entry(audit.Schema, stepTag, "it failed after it had begun, and was taken over: "+name))
 	}
 }
 
@@ -291,8 +300,8 @@ func (s *Session) AuditWrites(p *exec.Plan) {
 		return
 	}
 	for _, w := range p.Audited {
-		if !w.Temporary || !s.onlyCounts(w.Command) {
-			s.auditInTransaction(audit.Write, w.Command, w.Table, p == s.execution.plan)
+		if !w.Temporary || !s.auditor.onlyCounts(w.Command) {
+			s.auditor.auditInTransaction(audit.Write, w.Command, w.Table, p == s.execution.plan)
 		}
 	}
 }

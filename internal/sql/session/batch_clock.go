@@ -7,38 +7,39 @@ import "time"
 // of a later message is its first reading. That is before it runs, if its plan is seen to ask for the time.
 
 // beginTransactionTime gives a transaction that begins at a later message of a batch a time of its own.
-func (s *Session) beginTransactionTime(at *step) {
-	s.runningRequest = at.request
-	if !s.txn.open {
-		s.timeRequest()
+func (b *batch) beginTransactionTime(at *step) {
+	b.runningRequest = at.request
+	if !b.s.txn.open {
+		b.timeRequest()
 	}
 }
 
 // timeRequest reads the wall clock, unless that has been done for the running message.
-func (s *Session) timeRequest() {
-	if s.timedRequest != nil && s.timedRequest != s.runningRequest {
-		s.timedRequest = s.runningRequest
-		s.env.StatementTime = s.engine.config.WallClock()
+func (b *batch) timeRequest() {
+	if b.timedRequest != nil && b.timedRequest != b.runningRequest {
+		b.timedRequest = b.runningRequest
+		b.s.env.StatementTime = b.s.engine.config.WallClock()
 	}
 }
 
 // beginStatementTime leaves the time open for a statement that is a message of its own, and that follows others.
-func (s *Session) beginStatementTime(at *step) {
-	s.txn.timeIsOpen = (s.txn.kv != nil || s.txn.statements > 0) && (at.kind != stepSimple || at.alone)
+func (b *batch) beginStatementTime(at *step) {
+	b.s.txn.timeIsOpen = (b.s.txn.kv != nil || b.s.txn.statements > 0) && (at.kind != stepSimple || at.alone)
 }
 
 // settleStatementTime comes before any use of statement_timestamp().
-func (s *Session) settleStatementTime() error {
-	if !s.txn.timeIsOpen {
+func (b *batch) settleStatementTime() error {
+	if !b.s.txn.timeIsOpen {
 		return nil
 	}
-	_, err := s.readClock()
+	_, err := b.readClock()
 	return err
 }
 
 // readClock is clock_timestamp(). A ledger may tell an account's latest entry by that, as it may by a serial.
-func (s *Session) readClock() (time.Time, error) {
-	if err := s.orderByLocks(); err != nil {
+func (b *batch) readClock() (time.Time, error) {
+	s := b.s
+	if err := b.orderByLocks(); err != nil {
 		return time.Time{}, err
 	}
 	now := s.engine.config.WallClock()
@@ -51,28 +52,30 @@ func (s *Session) readClock() (time.Time, error) {
 
 // orderByLocks goes with the use of anything that moves outside transactions, as the clock and a sequence's position do.
 // The locks that the transaction has by now order that use among those of their other holders.
-func (s *Session) orderByLocks() error {
-	s.noteMark()
-	if s.txn.kv == nil {
+func (b *batch) orderByLocks() error {
+	b.noteMark()
+	if b.s.txn.kv == nil {
 		return nil
 	}
-	return s.txn.kv.ReadClock(s.env.Context)
+	return b.s.txn.kv.ReadClock(b.s.env.Context)
 }
 
-func (s *Session) noteMark() {
+func (b *batch) noteMark() {
+	s := b.s
 	s.txn.tookMark = s.txn.locksRows || s.locks.TxnHasLocked()
 	s.locks.NoteMark()
 }
 
 // keepMarks comes before a client's ROLLBACK, with which many pollers end. No writer may then commit behind a mark that
 // the poller has taken under its lock. Only a commit would see to that for a speculative run, so the lock must be real.
-func (s *Session) keepMarks() error {
+func (b *batch) keepMarks() error {
+	s := b.s
 	if t := &s.txn; t.failed || !t.tookMark || t.wrote && !t.readPosition {
 		return nil
 	} else if err := s.runner.forgoSpeculation(); err != nil {
 		return err
 	}
-	s.settleDraws() // while it has the lock, or the next holder could draw below its mark
+	s.draws.settleDraws() // while it has the lock, or the next holder could draw below its mark
 	s.locks.KeepMarks()
 	s.runner.queueing.Polled = true
 	return nil

@@ -25,6 +25,24 @@ import (
 
 // This file is a node's list of sessions, what each shows of itself, and the functions that stop one.
 
+// presence is what other goroutines see of a session, and how they stop it. It also feeds the node's metrics and views.
+type presence struct {
+	s       *Session
+	tracker tracker
+	viewer  monitor.Viewer
+
+	committing atomic.Bool
+	readsFrom  atomic.Int64 // a base.Timestamp at or below its transaction's snapshot, or zero: see presence_snapshot_hold.go
+
+	mu        sync.Mutex // guards the fields below
+	evictions int        // how often Relieve has chosen the session, since ctx was made
+	running   bool
+	activity  activity
+	parent    context.Context
+	ctx       context.Context // lasts until a cancellation, so that most statements make none
+	cancel    context.CancelFunc
+}
+
 // processID puts a node's id above a count, so that any node can tell where a session is. Clients keep it in an int32.
 func processID(node base.NodeID, count uint32) uint32 {
 	return (uint32(node)<<20 | count%(1<<20)) & (1<<31 - 1)
@@ -45,7 +63,7 @@ func (r *sessionList) add(s *Session) {
 		r.byRole = map[catalog.ID]int{}
 	}
 	r.byID[s.id] = s
-	r.byRole[s.loginRole]++
+	r.byRole[s.login.loginRole]++
 }
 
 func (r *sessionList) remove(s *Session) {
@@ -53,7 +71,7 @@ func (r *sessionList) remove(s *Session) {
 	defer r.mu.Unlock()
 	if r.byID[s.id] == s {
 		delete(r.byID, s.id)
-		r.byRole[s.loginRole]--
+		r.byRole[s.login.loginRole]--
 	}
 }
 
@@ -91,10 +109,11 @@ type activity struct {
 }
 
 // publish shows other sessions the transaction's state, and a statement unless that is nil.
-func (s *Session) publish(st *statement) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	a := &s.activity
+func (pr *presence) publish(st *statement) {
+	s := pr.s
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	a := &pr.activity
 	a.status = s.Status()
 	a.began = (time.Time{})
 	a.catalog = 0
@@ -114,9 +133,9 @@ func (s *Session) publish(st *statement) {
 
 // OnTerminate says how pg_terminate_backend, from another goroutine, ends the session's connection.
 func (s *Session) OnTerminate(terminate func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.activity.terminate = terminate
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	s.presence.activity.terminate = terminate
 }
 
 func init() {
@@ -168,18 +187,18 @@ func (st *statement) shown() string {
 	return types.FirstChars(st.source, 1024)
 }
 
-func (s *Session) look() (_ activity, running bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.activity, s.running
+func (pr *presence) look() (_ activity, running bool) {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	return pr.activity, pr.running
 }
 
 // Sessions returns this node's sessions.
 func (e *Engine) Sessions() (all []monitor.Activity) {
 	for _, s := range e.sessionList.all() {
-		a, running := s.look()
+		a, running := s.presence.look()
 		all = append(all, monitor.Activity{
-			Node: e.config.Node, PID: s.id, Database: s.database, Role: s.loginRole, User: s.user,
+			Node: e.config.Node, PID: s.id, Database: s.database, Role: s.login.loginRole, User: s.login.user,
 			Application: a.application, State: stateOf(a, running), Query: a.statement.shown(),
 			Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client, Progress: a.progress,
 		})
@@ -193,7 +212,7 @@ func (e *Engine) Running() iter.Seq2[string, time.Duration] {
 	return func(yield func(string, time.Duration) bool) {
 		now := e.config.WallClock()
 		for _, s := range e.sessionList.all() {
-			a, running := s.look()
+			a, running := s.presence.look()
 			if !running || a.statement == nil || a.statement.command != nil { // a change feed runs for ever
 				continue
 			}
@@ -251,8 +270,8 @@ func (e *Engine) Signal(signal Signal) Signalled {
 	if target == nil {
 		return NoSuchSession
 	}
-	a, _ := target.look()
-	if !signal.mayStop(target.loginRole, a.cancelKey) {
+	a, _ := target.presence.look()
+	if !signal.mayStop(target.login.loginRole, a.cancelKey) {
 		return NotPermitted
 	}
 	if !signal.Terminate {
@@ -278,16 +297,16 @@ func signalFunction(name string, terminate bool) builtin.Func {
 			return types.Null, err
 		}
 		// By the node's newest catalog, not the transaction's; and with no trip, as this may be needed when ranges are stuck.
-		if s.roleID() != catalog.OwnerRole && s.role() != nil {
+		if s.login.roleID() != catalog.OwnerRole && s.login.role() != nil {
 			if err := s.pin.ConfirmNow(s.env.Context); err != nil {
 				return types.Null, err
 			}
 		}
-		role := catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.roleID())
-		signal := Signal{PID: uint32(args[0].Int()), Terminate: terminate, Role: s.roleID(), Superuser: role != nil && role.Superuser}
+		role := catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.login.roleID())
+		signal := Signal{PID: uint32(args[0].Int()), Terminate: terminate, Role: s.login.roleID(), Superuser: role != nil && role.Superuser}
 		outcome, err := s.engine.signalAnywhere(s.env.Context, signal)
 		if outcome == Delivered {
-			s.auditAside(audit.Operator, name, strconv.Itoa(int(signal.PID)))
+			s.auditor.auditAside(audit.Operator, name, strconv.Itoa(int(signal.PID)))
 		} else if outcome == NotPermitted {
 			err = access.CheckSuperuser(nil, "stop another role's session")
 		} else if outcome == NoSuchSession && err == nil {
@@ -298,17 +317,17 @@ func signalFunction(name string, terminate bool) builtin.Func {
 }
 
 // showProgress takes how far the running statement has come, or nil at its end. Any goroutine may call it.
-func (s *Session) showProgress(p *monitor.Progress) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.activity.progress = p
+func (pr *presence) showProgress(p *monitor.Progress) {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	pr.activity.progress = p
 }
 
 // showBuild begins to show the build of an index, and returns a function that counts rows for it.
-func (s *Session) showBuild(t *catalog.Table, index *catalog.Index) (count func(rows int)) {
+func (pr *presence) showBuild(t *catalog.Table, index *catalog.Index) (count func(rows int)) {
 	var done atomic.Int64
 	count = func(rows int) {
-		s.showProgress(&monitor.Progress{
+		pr.showProgress(&monitor.Progress{
 			Command: monitor.CreateIndex, Table: t.ID, Index: index.ID, Rows: done.Add(int64(rows)),
 		})
 	}

@@ -13,6 +13,12 @@ import (
 // This file counts what a session holds outside its running statement (see package budget). Transactions, savepoints
 // and retries put old state back by copying it, so the total is added up afresh from that state, and not kept by steps.
 
+// sessionMemory counts a session's memory against its account, and finds more when the node's is used up.
+type sessionMemory struct {
+	s     *Session
+	holds holdings
+}
+
 // holdings is what a session holds, apart from what recount can see for itself.
 type holdings struct {
 	passing budget.Share // covers what it holds for one batch
@@ -36,18 +42,20 @@ const (
 )
 
 // recount makes sure that the session may hold what it does for its batch, and so many bytes more.
-func (s *Session) recount(more int) error {
-	h := &s.holds
-	total := more + h.input + h.batch + h.row + s.portal.bytes + stepBytes*len(s.steps)
+func (m *sessionMemory) recount(more int) error {
+	s := m.s
+	h := &m.holds
+	total := more + h.input + h.batch + h.row + s.portals.portal.bytes + stepBytes*len(s.batch.steps)
 	total += s.client.Buffered()
 	return h.passing.Resize(&s.account, total)
 }
 
 // recountLasting is recount for what the session keeps from one batch to the next.
-func (s *Session) recountLasting(more int) error {
-	h := &s.holds
-	total := more + h.named + advisoryLockBytes*s.locks.Count() + listenBytes*len(s.listener.Channels())
-	total += max(s.unnamed.statement.bytes()-commonBytes, 0)
+func (m *sessionMemory) recountLasting(more int) error {
+	s := m.s
+	h := &m.holds
+	total := more + h.named + advisoryLockBytes*s.locks.Count() + listenBytes*len(s.notifier.listener.Channels())
+	total += max(s.portals.unnamed.statement.bytes()-commonBytes, 0)
 	total += s.settings.current.Bytes() + s.settings.session.Bytes() + s.initial.Bytes()
 	if t := &s.txn; t.open {
 		total += t.settings.session.Bytes() + deferredCheckBytes*len(t.deferred)
@@ -62,45 +70,47 @@ func (s *Session) recountLasting(more int) error {
 // Reading tells the session that the connection is about to hold so many bytes of the client's messages in all. With
 // zero, it says that the last batch has been answered. An error ends the connection.
 func (s *Session) Reading(bytes int) error {
-	s.holds.input = bytes
-	if err := s.recount(0); bytes > 0 {
+	s.memory.holds.input = bytes
+	if err := s.memory.recount(0); bytes > 0 {
 		return err
 	}
 	return nil
 }
 
 // endBatch lets go of what a batch has left behind.
-func (s *Session) endBatch() {
-	s.holds.batch = 0
-	s.holds.row = 0
+func (m *sessionMemory) endBatch() {
+	s := m.s
+	m.holds.batch = 0
+	m.holds.row = 0
 	s.account.ReleaseScratch()
 	s.run.Params = nil
-	clear(s.out.row)
+	clear(s.portals.out.row)
 	clear(s.runner.names[:cap(s.runner.names)])
-	if cap(s.out.scratch) > streamBytes {
-		s.out.scratch = nil
-		s.out.values = nil
+	if cap(s.portals.out.scratch) > streamBytes {
+		s.portals.out.scratch = nil
+		s.portals.out.values = nil
 	}
 	if !s.txn.open || s.txn.failed && s.txn.savepoints == nil {
 		s.account.ResetWork()
 	}
 	// These fail only if something has grown unasked: an error's message, or deferred checks. The session's next
 	// request for memory then fails.
-	s.recount(0)
-	if s.recountLasting(0) != nil && s.unnamed.statement.bytes() > budget.Allowance {
-		s.unnamed = prepared{} // another session has just taken the memory that this batch gave back
+	m.recount(0)
+	if m.recountLasting(0) != nil && s.portals.unnamed.statement.bytes() > budget.Allowance {
+		s.portals.unnamed = prepared{} // another session has just taken the memory that this batch gave back
 	}
 }
 
 // parse returns the statements of a query string, of which there is at least one.
-func (s *Session) parse(sql string) ([]*statement, error) {
+func (m *sessionMemory) parse(sql string) ([]*statement, error) {
+	s := m.s
 	if statements := s.engine.statements.find(sql); statements != nil {
 		return statements, nil
 	}
-	env := types.Env{Context: s.ctx, Memory: &s.account}
+	env := types.Env{Context: s.presence.ctx, Memory: &s.account}
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 {
 		var cancel context.CancelFunc
-		env.Context, cancel = context.WithTimeout(s.ctx, timeout)
+		env.Context, cancel = context.WithTimeout(s.presence.ctx, timeout)
 		defer cancel()
 	}
 	all, err := parse.For(&env, sql)
@@ -108,84 +118,85 @@ func (s *Session) parse(sql string) ([]*statement, error) {
 		return emptyQuery, err
 	}
 	footprint := parse.Footprint(sql)
-	if err := s.recount(footprint); err != nil {
+	if err := m.recount(footprint); err != nil {
 		return emptyQuery, err
 	}
-	s.holds.batch += footprint
+	m.holds.batch += footprint
 	return s.engine.statements.add(sql, all, footprint), nil
 }
 
 // keep counts a named statement or portal until drop. Its name and values take so many bytes.
-func (s *Session) keep(st *statement, bytes int) error {
-	if err := s.recountLasting(bytes); err != nil {
+func (m *sessionMemory) keep(st *statement, bytes int) error {
+	s := m.s
+	if err := m.recountLasting(bytes); err != nil {
 		return err
 	}
 	// A session's first few statements come from the reserve, so that no large session can stop its payments.
 	take := s.engine.budget.Take
-	if int(s.holds.pinned.Load())+st.bytes() <= budget.Allowance {
+	if int(m.holds.pinned.Load())+st.bytes() <= budget.Allowance {
 		take = s.engine.budget.TakeReserved
 	}
-	err := s.engine.statements.pin(st, s.loginRole, take)
-	if err != nil && s.reclaim(int64(st.bytes())) {
-		err = s.engine.statements.pin(st, s.loginRole, take)
+	err := s.engine.statements.pin(st, s.login.loginRole, take)
+	if err != nil && m.reclaim(int64(st.bytes())) {
+		err = s.engine.statements.pin(st, s.login.loginRole, take)
 	}
 	if err != nil {
 		return err
 	}
-	s.holds.named += bytes
-	s.holds.pinned.Add(int64(st.textBytes))
+	m.holds.named += bytes
+	m.holds.pinned.Add(int64(st.textBytes))
 	return nil
 }
 
 // keepAgain undoes drop, and cannot fail.
-func (s *Session) keepAgain(st *statement, bytes int) {
-	s.engine.statements.pin(st, s.loginRole, func(bytes int64) error {
-		s.engine.budget.Force(bytes)
+func (m *sessionMemory) keepAgain(st *statement, bytes int) {
+	m.s.engine.statements.pin(st, m.s.login.loginRole, func(bytes int64) error {
+		m.s.engine.budget.Force(bytes)
 		return nil
 	})
-	s.holds.named += bytes
-	s.holds.pinned.Add(int64(st.textBytes))
+	m.holds.named += bytes
+	m.holds.pinned.Add(int64(st.textBytes))
 }
 
-func (s *Session) drop(st *statement, bytes int) {
-	s.engine.statements.unpin(st)
-	s.holds.named -= bytes
-	s.holds.pinned.Add(-int64(st.textBytes))
+func (m *sessionMemory) drop(st *statement, bytes int) {
+	m.s.engine.statements.unpin(st)
+	m.holds.named -= bytes
+	m.holds.pinned.Add(-int64(st.textBytes))
 }
 
 // keepPortal counts a named portal, once it has its statement and its values, until it is closed.
-func (s *Session) keepPortal(name string, p *portal) error {
+func (m *sessionMemory) keepPortal(name string, p *portal) error {
 	const uncounted = 4
 	st, bytes := p.statement, nameBytes+len(name)+2*len(p.formats)+exec.SizeOf(p.values)
-	if len(s.txn.portals)+len(s.heldCursors) > uncounted {
+	if len(m.s.txn.portals)+len(m.s.portals.heldCursors) > uncounted {
 		bytes += budget.Allowance // which its running query has
 	}
-	if err := s.keep(st, bytes); err != nil {
+	if err := m.keep(st, bytes); err != nil {
 		return err
 	}
-	p.onClose = func() { s.drop(st, bytes) }
+	p.onClose = func() { m.drop(st, bytes) }
 	return nil
 }
 
 // makeRoomForRow comes before a row is encoded for the client. Many columns may show one value.
-func (s *Session) makeRoomForRow(row []types.Value) error {
+func (m *sessionMemory) makeRoomForRow(row []types.Value) error {
 	const copies = 2 // one as it is encoded, and one in the message
 	size := exec.ExtentOf(row)
-	if size < streamBytes && s.holds.row == 0 {
+	if size < streamBytes && m.holds.row == 0 {
 		return nil
 	}
-	s.holds.row = 0
-	if err := s.recount(copies * size); err != nil {
+	m.holds.row = 0
+	if err := m.recount(copies * size); err != nil {
 		return err
 	}
-	s.holds.row = size // the message is counted with the client's buffer
+	m.holds.row = size // the message is counted with the client's buffer
 	return nil
 }
 
 // addSavepoint counts a savepoint, which keeps the settings as they are now.
-func (s *Session) addSavepoint(name string) error {
-	t := &s.txn
-	point := s.savepoint(name)
+func (m *sessionMemory) addSavepoint(name string) error {
+	t := &m.s.txn
+	point := m.s.savepoint(name)
 	before := savepoint{settings: t.settings}
 	if n := len(t.savepoints); n > 0 {
 		before = t.savepoints[n-1]
@@ -194,7 +205,7 @@ func (s *Session) addSavepoint(name string) error {
 	if !point.settings.current.SameAs(&before.settings.current) {
 		more += point.settings.current.Bytes() + point.settings.session.Bytes()
 	}
-	if err := s.recountLasting(more); err != nil {
+	if err := m.recountLasting(more); err != nil {
 		return err
 	}
 	point.bytes = before.bytes + more

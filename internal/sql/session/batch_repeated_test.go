@@ -45,9 +45,9 @@ var repeatedStatements = []string{
 	"BEGIN READ ONLY", "ROLLBACK", "SAVEPOINT s",
 }
 
-// Another session makes schemaChanges, and the session itself sessionChanges. Any of them may fail.
+// Another session makes changesOfSchema, and the session itself sessionChanges. Any of them may fail.
 var (
-	schemaChanges = []string{
+	changesOfSchema = []string{
 		"REVOKE ALL ON a FROM clerk", "GRANT ALL ON a TO clerk", "GRANT ALL ON a TO clerk",
 		"ALTER TABLE a ENABLE ROW LEVEL SECURITY", "ALTER TABLE a DISABLE ROW LEVEL SECURITY",
 		"CREATE TRIGGER t BEFORE UPDATE ON a FOR EACH ROW EXECUTE FUNCTION raised()", "DROP TRIGGER t ON a",
@@ -92,10 +92,10 @@ func (r *repeater) prepare(name, statement int) string {
 // run returns a batch's answers, and what pg_stat_activity shows afterwards.
 func (r *repeater) run(batch []Request) string {
 	if r.forgets {
-		r.own.checked.forget()
+		r.own.portals.checked.forget()
 	}
 	answers := r.own.send(batch...)
-	shown, _ := r.own.look()
+	shown, _ := r.own.presence.look()
 	answers += fmt.Sprint(" / ", shown.statement.shown(), shown.before.shown(), shown.status, shown.application)
 	if r.own.InTransaction() {
 		answers += r.own.ask("ROLLBACK")
@@ -178,7 +178,7 @@ func TestARepeatedBatchIsAnsweredAsItsFirstRunWouldBe(t *testing.T) {
 			statements := batches[random.IntN(len(batches))]
 			switch random.IntN(50) {
 			case 0:
-				sql := schemaChanges[random.IntN(len(schemaChanges))]
+				sql := changesOfSchema[random.IntN(len(changesOfSchema))]
 				compare(sql, func(r *repeater) string { return r.other.ask("%s", sql) })
 			case 1:
 				sql := sessionChanges[random.IntN(len(sessionChanges))]
@@ -190,7 +190,7 @@ func TestARepeatedBatchIsAnsweredAsItsFirstRunWouldBe(t *testing.T) {
 			default:
 				batch := requestsFor(random, statements, describes)
 				compare(statements, func(r *repeater) string { return r.run(batch) })
-				remembered += len(quick.own.checked.statements)
+				remembered += len(quick.own.portals.checked.statements)
 			}
 		}
 		for _, sql := range []string{

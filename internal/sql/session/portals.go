@@ -18,6 +18,23 @@ import (
 	"regionfast/internal/sql/types"
 )
 
+// portals keeps a session's prepared statements, portals and cursors, and encodes their rows for the client. The named
+// portals end with their transaction, so they are in transaction.portals.
+type portals struct {
+	s        *Session
+	prepared map[string]*prepared // by name
+	recent   recentStatements
+	checked  checkedPlans
+	unnamed  prepared
+	portal   portal // the unnamed one
+	out      output
+
+	heldCursors    map[string]*portal // WITH HOLD, whose transactions have committed
+	made           int                // numbers the named portals
+	unnamedCursors int                // that routines have opened
+	warmClient     func()             // or nil
+}
+
 // portal is a statement with the values of its parameters. A cursor is one too.
 type portal struct {
 	prepared
@@ -54,42 +71,43 @@ func (p *portal) close() {
 // maxPortals bounds the named portals of a session, each of which may hold a running query.
 const maxPortals = 4096
 
-func (s *Session) newPortal(name string) (*portal, error) {
-	if _, err := s.portalNamed(name); err == nil {
+func (ps *portals) newPortal(name string) (*portal, error) {
+	s := ps.s
+	if _, err := ps.portalNamed(name); err == nil {
 		return nil, sqlerr.New(sqlerr.DuplicateCursor, "cursor %q already exists", name)
-	} else if len(s.txn.portals)+len(s.heldCursors) >= maxPortals {
+	} else if len(s.txn.portals)+len(ps.heldCursors) >= maxPortals {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a session may have at most %d cursors", maxPortals)
 	}
 	if s.txn.portals == nil {
 		s.txn.portals = map[string]*portal{}
 	}
-	s.portalsMade++
-	s.txn.portals[name] = &portal{depth: len(s.txn.savepoints), number: s.portalsMade}
+	ps.made++
+	s.txn.portals[name] = &portal{depth: len(s.txn.savepoints), number: ps.made}
 	return s.txn.portals[name], nil
 }
 
-func (s *Session) portalNamed(name string) (*portal, error) {
-	if name == "" && s.portal.statement != nil {
-		return &s.portal, nil
-	} else if p := s.txn.portals[name]; p != nil {
+func (ps *portals) portalNamed(name string) (*portal, error) {
+	if name == "" && ps.portal.statement != nil {
+		return &ps.portal, nil
+	} else if p := ps.s.txn.portals[name]; p != nil {
 		return p, nil
-	} else if p := s.heldCursors[name]; p != nil {
+	} else if p := ps.heldCursors[name]; p != nil {
 		return p, nil
 	}
 	return nil, sqlerr.New(sqlerr.InvalidCursorName, "cursor %q does not exist", name)
 }
 
-func (s *Session) closePortal(name string) {
-	if p, err := s.portalNamed(name); err == nil {
+func (ps *portals) closePortal(name string) {
+	if p, err := ps.portalNamed(name); err == nil {
 		p.close()
-		delete(s.txn.portals, name)
-		delete(s.heldCursors, name)
+		delete(ps.s.txn.portals, name)
+		delete(ps.heldCursors, name)
 	}
 }
 
-func (s *Session) closeHeldCursors() {
-	for name := range s.heldCursors {
-		s.closePortal(name)
+func (ps *portals) closeHeldCursors() {
+	for name := range ps.heldCursors {
+		ps.closePortal(name)
 	}
 }
 
@@ -127,35 +145,36 @@ type cursor struct {
 }
 
 // noteReader is called when a cursor is opened, and when the client itself reads from it.
-func (s *Session) noteReader(c *cursor) error {
+func (ps *portals) noteReader(c *cursor) error {
 	if c.next == nil {
 		return nil
 	}
-	c.reader = s.roleID()
-	c.definer = s.definer
-	c.settings = s.settings.current
+	c.reader = ps.s.login.roleID()
+	c.definer = ps.s.login.definer
+	c.settings = ps.s.settings.current
 	return c.keptSetting.Cover(c.account, c.settings.Bytes())
 }
 
 // asReader runs a cursor's query for somebody other than its client: a write that needs it to end, or a routine. The
 // query is the client's, so it gets neither the rights nor the settings of a routine, nor those of another role.
-func (s *Session) asReader(c *cursor, run func() error) error {
-	if c == nil || c.next == nil || s.disguises == 0 && s.roleID() == c.reader {
+func (ps *portals) asReader(c *cursor, run func() error) error {
+	s := ps.s
+	if c == nil || c.next == nil || s.routines.scopedRoutines == 0 && s.login.roleID() == c.reader {
 		return run()
 	}
-	definer, values := s.definer, s.settings.current
+	definer, values := s.login.definer, s.settings.current
 	zone, styles := s.env.Zone, s.env.Styles
 	defer func() {
-		s.definer, s.settings.current = definer, values
+		s.login.definer, s.settings.current = definer, values
 		s.env.Zone, s.env.Styles = zone, styles
 	}()
-	s.definer, s.settings.current = c.definer, c.settings
+	s.login.definer, s.settings.current = c.definer, c.settings
 	s.env.Zone, s.env.Styles = c.settings.Zone, c.settings.Styles
 	return run()
 }
 
-func (s *Session) newCursor(p *portal, command string) *cursor {
-	return &cursor{command: command, account: &s.account, share: budget.Share{Small: p.hold},
+func (ps *portals) newCursor(p *portal, command string) *cursor {
+	return &cursor{command: command, account: &ps.s.account, share: budget.Share{Small: p.hold},
 		keptSetting: budget.Share{Small: true}}
 }
 
@@ -243,7 +262,8 @@ func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 }
 
 // openCursor starts a portal's query, of which so many rows are sure to be fetched.
-func (s *Session) openCursor(p *portal, asked int) error {
+func (ps *portals) openCursor(p *portal, asked int) error {
+	s := ps.s
 	return s.replanning(func() error {
 		plan, err := s.currentPlan(p)
 		if err == nil {
@@ -255,19 +275,19 @@ func (s *Session) openCursor(p *portal, asked int) error {
 		p.columns = plan.Columns
 		p.returnsRows = true
 		if first, finish := p.stages(plan); finish != nil {
-			return s.openInStages(p, first, finish)
+			return ps.openInStages(p, first, finish)
 		}
 		// A claim reads outside the transaction, and so never has to start again.
 		claims := plan.Claims != nil && plan.Targets == nil && asked > 0 && !s.txn.hasWrites()
 		if plan.Writes != "" && !claims || plan.Volatile || plan.Calls {
 			before := s.savepoint("").writes
-			rows, readAhead, err := s.collectAhead(withLockedKeys(plan), p.values)
+			rows, readAhead, err := ps.collectAhead(withLockedKeys(plan), p.values)
 			if err != nil {
 				return err
 			} else if plan.Calls && !p.statement.mayWrite && len(rows) > asked && s.savepoint("").writes != before {
 				return errWroteAhead()
 			}
-			if err := s.cursorOver(p, plan.Command, rows); err != nil {
+			if err := ps.cursorOver(p, plan.Command, rows); err != nil {
 				return err
 			}
 			p.cursor.readAhead = readAhead
@@ -277,14 +297,14 @@ func (s *Session) openCursor(p *portal, asked int) error {
 		if plan.Stored() {
 			s.Txn() // which settles the time that it reads, though it may come to its tables only later
 		}
-		c := s.newCursor(p, plan.Command)
+		c := ps.newCursor(p, plan.Command)
 		run := s.newContext()
 		if claims {
 			c.claiming = run
 			c.expect(asked)
 		}
-		c.next, c.stop = iter.Pull2(s.lazily(run, plan, p.values))
-		if err := s.noteReader(c); err != nil {
+		c.next, c.stop = iter.Pull2(ps.lazily(run, plan, p.values))
+		if err := ps.noteReader(c); err != nil {
 			c.close()
 			return err
 		}
@@ -313,32 +333,32 @@ func errWroteAhead() error {
 	return sqlerr.Unsupported("fetching a part at a time from a query that calls a function which writes")
 }
 
-func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
-	finish.Notation = cmp.Or(finish.Notation, new(s.env.Notation())) // it runs anew for each row
-	before := s.savepoint("").writes
-	rows, readAhead, err := s.collectAhead(first, p.values)
+func (ps *portals) openInStages(p *portal, first, finish *exec.Plan) error {
+	finish.Notation = cmp.Or(finish.Notation, new(ps.s.env.Notation())) // it runs anew for each row
+	before := ps.s.savepoint("").writes
+	rows, readAhead, err := ps.collectAhead(first, p.values)
 	if err != nil {
 		return err
-	} else if first.Calls && len(rows) > 0 && s.savepoint("").writes != before {
+	} else if first.Calls && len(rows) > 0 && ps.s.savepoint("").writes != before {
 		return errWroteAhead()
 	}
-	err = s.cursorInStages(p, rows, finish, slices.Clone(p.values))
+	err = ps.cursorInStages(p, rows, finish, slices.Clone(p.values))
 	p.cursor.readAhead = readAhead
 	return err
 }
 
 // collectAhead is collect for a cursor.
-func (s *Session) collectAhead(plan *exec.Plan, params []types.Value) ([][]types.Value, *exec.ReadAhead, error) {
+func (ps *portals) collectAhead(plan *exec.Plan, params []types.Value) ([][]types.Value, *exec.ReadAhead, error) {
 	readAhead := &exec.ReadAhead{EachRow: planner.WritesForEachRow(plan)}
-	s.run.ReadAhead = readAhead
-	defer func() { s.run.ReadAhead = nil }()
-	rows, err := s.collect(plan, params)
+	ps.s.run.ReadAhead = readAhead
+	defer func() { ps.s.run.ReadAhead = nil }()
+	rows, err := ps.s.collect(plan, params)
 	return rows, readAhead, err
 }
 
 // outdateCursors tells the cursors that have called routines early of a plan that writes.
-func (s *Session) outdateCursors(plan *exec.Plan) {
-	for _, p := range s.txn.portals {
+func (ps *portals) outdateCursors(plan *exec.Plan) {
+	for _, p := range ps.s.txn.portals {
 		if p.cursor != nil && p.cursor.readAhead != nil {
 			p.cursor.readAhead.NoteWrites(plan)
 		}
@@ -346,8 +366,8 @@ func (s *Session) outdateCursors(plan *exec.Plan) {
 }
 
 // cursorInStages gives a portal a cursor that finishes each of some rows when it is fetched.
-func (s *Session) cursorInStages(p *portal, rows [][]types.Value, finish *exec.Plan, params []types.Value) error {
-	c := s.newCursor(p, finish.Command)
+func (ps *portals) cursorInStages(p *portal, rows [][]types.Value, finish *exec.Plan, params []types.Value) error {
+	c := ps.newCursor(p, finish.Command)
 	p.cursor = c
 	c.staged = true
 	c.bytes = exec.SizeOf(params)
@@ -358,18 +378,18 @@ func (s *Session) cursorInStages(p *portal, rows [][]types.Value, finish *exec.P
 		for len(rows) > 0 && !ok && err == nil {
 			input := rows[0]
 			rows = rows[1:]
-			row, ok, err = s.finishRow(c, finish, params, input)
+			row, ok, err = ps.finishRow(c, finish, params, input)
 		}
 		return row, err, ok || err != nil
 	}
-	return cmp.Or(c.share.Cover(c.account, c.bytes), s.noteReader(c))
+	return cmp.Or(c.share.Cover(c.account, c.bytes), ps.noteReader(c))
 }
 
 // finishRow runs the second stage of a cursor's query for one row, which its condition may reject.
-func (s *Session) finishRow(
+func (ps *portals) finishRow(
 	c *cursor, finish *exec.Plan, params, input []types.Value,
 ) (row []types.Value, ok bool, err error) {
-	run := s.newContext()
+	run := ps.s.newContext()
 	if c.fetcher != nil {
 		if run, err = c.fetcher.Inner(true); err != nil {
 			return nil, false, err
@@ -387,54 +407,54 @@ func (s *Session) finishRow(
 		return nil
 	})
 	if err == nil && finish.Calls && c.fetcher == nil {
-		err = s.placer.Apply()
+		err = ps.s.placer.Apply()
 	}
 	return row, ok, err
 }
 
 // startBoundPortals starts the queries that have been bound and not yet executed, since another statement is about to
 // run. A portal shows the rows as they were when it was bound.
-func (s *Session) startBoundPortals(before *portal) error {
-	for _, p := range s.txn.portals {
-		if err := s.startBound(p, before); err != nil {
+func (ps *portals) startBoundPortals(before *portal) error {
+	for _, p := range ps.s.txn.portals {
+		if err := ps.startBound(p, before); err != nil {
 			return err
 		}
 	}
-	return s.startBound(&s.portal, before)
+	return ps.startBound(&ps.portal, before)
 }
 
 // mayOvertake reports whether a statement may change the rows that a bound query reads, or what its names mean.
-func (s *Session) mayOvertake(p *portal) bool {
+func (ps *portals) mayOvertake(p *portal) bool {
 	node := p.statement.node
 	if set := node.GetVariableSetStmt(); set != nil {
 		resolvesNames := []string{"", "search_path", "role", "session_authorization"} // the first is RESET ALL
 		name := strings.ToLower(set.Name)
 		return slices.Contains(resolvesNames, name) || strings.HasPrefix(name, "regionfast.")
 	} else if p.statement.class == classQuery {
-		plan, err := s.planFor(&p.prepared)
+		plan, err := ps.planFor(&p.prepared)
 		return err != nil || plan.Writes != "" || plan.Calls
 	}
 	return node.GetTransactionStmt() == nil && node.GetVariableShowStmt() == nil
 }
 
-func (s *Session) startBound(p, before *portal) error {
+func (ps *portals) startBound(p, before *portal) error {
 	if p.done || p.overtaken || p.cursor != nil || p.statement == nil || p.statement.class != classQuery ||
-		!s.mayOvertake(before) {
+		!ps.mayOvertake(before) {
 		return nil
 	}
-	plan, err := s.planFor(&p.prepared)
+	plan, err := ps.planFor(&p.prepared)
 	if err != nil || plan.Command != "SELECT" || plan.Targets != nil || !plan.Stored() && !plan.Calls {
 		return nil // its own Execute will report the error; and one that writes begins only then
 	}
 	if _, finish := p.stages(plan); plan.Writes != "" || plan.Effects && finish == nil {
 		p.overtaken = plan.Stored()
-		p.writes = s.savepoint("").writes
+		p.writes = ps.s.savepoint("").writes
 		return nil
 	}
 	p.done = true
-	err = s.openCursor(p, 0)
+	err = ps.openCursor(p, 0)
 	if e, ok := err.(*sqlerr.Error); ok && e.Unwrap() == nil && p.cursor == nil { // it belongs to the first fetch
-		p.cursor = s.newCursor(p, plan.Command)
+		p.cursor = ps.newCursor(p, plan.Command)
 		p.cursor.err = err
 		return nil
 	}
@@ -442,8 +462,8 @@ func (s *Session) startBound(p, before *portal) error {
 }
 
 // mayStart fails if a portal would see what has been written since it was bound.
-func (s *Session) mayStart(p *portal) error {
-	if p.overtaken && p.writes != s.savepoint("").writes {
+func (ps *portals) mayStart(p *portal) error {
+	if p.overtaken && p.writes != ps.s.savepoint("").writes {
 		return sqlerr.Unsupported("a write between the Bind and the Execute of a query that locks or has effects")
 	}
 	return nil
@@ -456,8 +476,8 @@ func (p *portal) mayClose() error {
 	return nil
 }
 
-func (s *Session) cursorOver(p *portal, command string, rows [][]types.Value) error {
-	p.cursor = s.newCursor(p, command)
+func (ps *portals) cursorOver(p *portal, command string, rows [][]types.Value) error {
+	p.cursor = ps.newCursor(p, command)
 	for _, row := range rows {
 		if err := p.cursor.keep(row); err != nil {
 			return err
@@ -468,7 +488,7 @@ func (s *Session) cursorOver(p *portal, command string, rows [][]types.Value) er
 
 var errCursorClosed = errors.New("the cursor was closed")
 
-func (s *Session) lazily(run *exec.Context, plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
+func (ps *portals) lazily(run *exec.Context, plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
 	run.Params = slices.Clone(params)
 	run.OfCursor = plan
 	return func(yield func([]types.Value, error) bool) {
@@ -477,7 +497,7 @@ func (s *Session) lazily(run *exec.Context, plan *exec.Plan, params []types.Valu
 			for i, c := range plan.Columns {
 				row[i] = run.Value(c.Slot)
 			}
-			s.keepReads()
+			ps.s.keepReads()
 			if !yield(row, nil) {
 				return errCursorClosed
 			}
@@ -486,7 +506,7 @@ func (s *Session) lazily(run *exec.Context, plan *exec.Plan, params []types.Valu
 		if err == errCursorClosed {
 			return
 		}
-		s.keepReads() // they show that there are no more rows
+		ps.s.keepReads() // they show that there are no more rows
 		if err != nil {
 			yield(nil, err)
 		}
@@ -512,22 +532,22 @@ func (p *portal) runToEnd() (err error) {
 	return err
 }
 
-func (s *Session) drainPortals() error {
-	for _, p := range s.txn.portals {
-		if err := s.asReader(p.cursor, p.drain); err != nil {
+func (ps *portals) drainPortals() error {
+	for _, p := range ps.s.txn.portals {
+		if err := ps.asReader(p.cursor, p.drain); err != nil {
 			return err
 		}
 	}
-	return s.asReader(s.portal.cursor, s.portal.drain)
+	return ps.asReader(ps.portal.cursor, ps.portal.drain)
 }
 
-func (s *Session) drainHeldPortals() error {
-	for _, p := range s.txn.portals {
+func (ps *portals) drainHeldPortals() error {
+	for _, p := range ps.s.txn.portals {
 		if err := p.mayClose(); err != nil {
 			return err
 		}
 		if p.hold {
-			if err := s.asReader(p.cursor, p.runToEnd); err != nil {
+			if err := ps.asReader(p.cursor, p.runToEnd); err != nil {
 				return err
 			}
 		}
@@ -535,22 +555,22 @@ func (s *Session) drainHeldPortals() error {
 	return nil
 }
 
-func (s *Session) keepHeldPortals() {
-	for name, p := range s.txn.portals {
+func (ps *portals) keepHeldPortals() {
+	for name, p := range ps.s.txn.portals {
 		if p.hold {
-			if s.heldCursors == nil {
-				s.heldCursors = map[string]*portal{}
+			if ps.heldCursors == nil {
+				ps.heldCursors = map[string]*portal{}
 			}
-			s.heldCursors[name] = p
-			delete(s.txn.portals, name)
+			ps.heldCursors[name] = p
+			delete(ps.s.txn.portals, name)
 		}
 	}
 }
 
 // resume sends a portal's next rows: at most limit, unless that is 0.
-func (s *Session) resume(p *portal, limit int) error {
+func (ps *portals) resume(p *portal, limit int) error {
 	c := p.cursor
-	if err := s.noteReader(c); err != nil {
+	if err := ps.noteReader(c); err != nil {
 		return err
 	}
 	c.expect(limit)
@@ -561,30 +581,30 @@ func (s *Session) resume(p *portal, limit int) error {
 			return err
 		} else if !ok {
 			if c.command == "SHOW" || c.command == "EXPLAIN" {
-				s.complete(c.command)
+				ps.complete(c.command)
 			} else {
-				s.complete(countedTag(c.command, sent))
+				ps.complete(countedTag(c.command, sent))
 			}
 			return nil
 		}
-		if err := s.sendRow(p, row); err != nil {
+		if err := ps.sendRow(p, row); err != nil {
 			return err
 		}
 	}
-	s.out.lastComplete = s.client.Buffered()
-	s.client.PortalSuspended()
+	ps.out.lastComplete = ps.s.client.Buffered()
+	ps.s.client.PortalSuspended()
 	return nil
 }
 
 // sendRow sends a row of a cursor.
-func (s *Session) sendRow(p *portal, row []types.Value) error {
-	if err := s.makeRoomForRow(row); err != nil {
+func (ps *portals) sendRow(p *portal, row []types.Value) error {
+	if err := ps.s.memory.makeRoomForRow(row); err != nil {
 		return err
 	}
-	if err := s.sendDataRow(p.columns, p.formats, row); err != nil {
+	if err := ps.sendDataRow(p.columns, p.formats, row); err != nil {
 		return err
 	}
-	return s.stream()
+	return ps.stream()
 }
 
 // The bits of DeclareCursorStmt.Options.
@@ -596,12 +616,12 @@ const (
 )
 
 // sendRows sends the result of a statement that is not a query.
-func (s *Session) sendRows(p *portal, at *step, command string, rows [][]types.Value) error {
-	if err := s.cursorOver(p, command, rows); err != nil {
+func (ps *portals) sendRows(p *portal, at *step, command string, rows [][]types.Value) error {
+	if err := ps.cursorOver(p, command, rows); err != nil {
 		return err
 	}
 	if p.simple {
-		s.sendColumns(p.columns, p.formats)
+		ps.sendColumns(p.columns, p.formats)
 	}
-	return s.resume(p, at.request.MaxRows)
+	return ps.resume(p, at.request.MaxRows)
 }

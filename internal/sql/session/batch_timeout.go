@@ -22,20 +22,20 @@ func (t *statementTimer) stop() {
 }
 
 // beginTimedStep gives a step its deadline. The caller calls endTimedStep.
-func (s *Session) beginTimedStep(st *step, timeout time.Duration) {
-	t := &s.timer
+func (b *batch) beginTimedStep(st *step, timeout time.Duration) {
+	t := &b.timer
 	if kind := st.request.Kind; t.ctx == nil || kind != DescribePortal && kind != Execute {
 		t.stop()
-		t.deadline = cmp.Or(s.runner.deadline(), time.Now().Add(timeout))
-		t.ctx, t.cancel = context.WithDeadline(s.ctx, t.deadline)
+		t.deadline = cmp.Or(b.s.runner.deadline(), time.Now().Add(timeout))
+		t.ctx, t.cancel = context.WithDeadline(b.s.presence.ctx, t.deadline)
 	}
-	s.deadline = t.deadline
-	s.env.Context = t.ctx
+	b.deadline = t.deadline
+	b.s.env.Context = t.ctx
 }
 
-func (s *Session) endTimedStep(st *step) {
+func (b *batch) endTimedStep(st *step) {
 	if kind := st.request.Kind; kind != Bind && kind != DescribePortal {
-		s.timer.stop()
+		b.timer.stop()
 	}
-	s.env.Context = s.ctx
+	b.s.env.Context = b.s.presence.ctx
 }

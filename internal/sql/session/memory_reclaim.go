@@ -33,23 +33,23 @@ type contested struct {
 }
 
 // reclaim is makeRoom for the memory for statements.
-func (s *Session) reclaim(bytes int64) bool {
-	e := s.engine
-	return s.makeRoom(bytes, contested{
+func (m *sessionMemory) reclaim(bytes int64) bool {
+	e := m.s.engine
+	return m.makeRoom(bytes, contested{
 		limit: e.budget.Limit, used: e.budget.Used, shared: e.statements.pinnedByRole,
 		held:   func(s *Session) int64 { return s.account.Held() },
-		weight: func(s *Session) int64 { return s.account.Held() + s.holds.pinned.Load() },
+		weight: func(s *Session) int64 { return s.account.Held() + s.memory.holds.pinned.Load() },
 	})
 }
 
 // txnHolder is the session as a kv.Holder.
 type txnHolder struct{ s *Session }
 
-func (h txnHolder) Took(bytes int64) { h.s.holds.txns.Add(bytes) }
+func (h txnHolder) Took(bytes int64) { h.s.memory.holds.txns.Add(bytes) }
 
 func (h txnHolder) Reclaim(bytes, limit int64, used func() int64) bool {
-	held := func(s *Session) int64 { return s.holds.txns.Load() }
-	return h.s.makeRoom(bytes, contested{
+	held := func(s *Session) int64 { return s.memory.holds.txns.Load() }
+	return h.s.memory.makeRoom(bytes, contested{
 		limit: limit, used: used, held: held, weight: held,
 		shared: func() map[catalog.ID]int64 { return map[catalog.ID]int64{} },
 	})
@@ -59,37 +59,38 @@ func (h txnHolder) Party() base.Party {
 	if h.s.account.Reclaim == nil { // it has no client, so it is never idle
 		return base.Party{}
 	}
-	return base.Party{Role: h.s.loginRole, Superuser: h.s.superuser}
+	return base.Party{Role: h.s.login.loginRole, Superuser: h.s.login.superuser}
 }
 
 func (h txnHolder) GiveWay() {
 	s := h.s
-	if s.committing.Load() { // that ends it soon enough
+	if s.presence.committing.Load() { // that ends it soon enough
 		return
 	}
 	s.engine.config.Log.Warn("stopping a session, as its locks keep others from a leaseholder's memory",
-		"pid", s.id, "user", s.user)
-	s.evict(true)
+		"pid", s.id, "user", s.login.user)
+	s.presence.evict(true)
 }
 
 // makeRoom stops other sessions until so many bytes are free, and reports whether they now are.
-func (s *Session) makeRoom(bytes int64, pool contested) bool {
+func (m *sessionMemory) makeRoom(bytes int64, pool contested) bool {
+	s := m.s
 	if s.account.Reclaim == nil { // it has no client, or runs in a group that must not wait for it
 		return false
 	}
 	fits := func() bool { return pool.used()+bytes <= pool.limit }
 	for round := 0; round < reclaimRounds && !fits(); round++ {
-		hogs := s.hogs(bytes, pool)
+		hogs := m.hogs(bytes, pool)
 		if hogs == nil {
 			break
 		}
 		for _, hog := range hogs {
 			s.engine.config.Log.Warn("stopping a session, as it keeps others from the node's memory",
-				"pid", hog.id, "user", hog.user, "held_mib", pool.weight(hog)>>20)
-			hog.evict(round >= gentleRounds)
+				"pid", hog.id, "user", hog.login.user, "held_mib", pool.weight(hog)>>20)
+			hog.presence.evict(round >= gentleRounds)
 		}
 		for end := time.Now().Add(reclaimRound); !fits() && time.Now().Before(end); time.Sleep(time.Millisecond) {
-			if s.running && s.ctx.Err() != nil {
+			if s.presence.running && s.presence.ctx.Err() != nil {
 				return false
 			}
 		}
@@ -98,7 +99,8 @@ func (s *Session) makeRoom(bytes int64, pool contested) bool {
 }
 
 // hogs returns the sessions that must give way for this one to have so many bytes more, or nil if they would not do.
-func (s *Session) hogs(bytes int64, pool contested) (chosen []*Session) {
+func (m *sessionMemory) hogs(bytes int64, pool contested) (chosen []*Session) {
+	s := m.s
 	type holder struct {
 		*Session
 		weight int64
@@ -106,24 +108,24 @@ func (s *Session) hogs(bytes int64, pool contested) (chosen []*Session) {
 	byRole := pool.shared()
 	var holders []holder
 	for _, other := range s.engine.sessionList.all() {
-		byRole[other.loginRole] += pool.held(other)
+		byRole[other.login.loginRole] += pool.held(other)
 		// A commit goes on without its session. And no ordinary role may stop a superuser.
-		if other != s && pool.weight(other) > 0 && !other.committing.Load() && (s.superuser || !other.superuser) {
+		if other != s && pool.weight(other) > 0 && !other.presence.committing.Load() && (s.login.superuser || !other.login.superuser) {
 			holders = append(holders, holder{other, pool.weight(other)})
 		}
 	}
 	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(b.weight, a.weight) })
 	lacking := pool.used() + bytes - pool.limit
 	for _, h := range holders {
-		unfair := byRole[h.loginRole] > unfairFactor*(byRole[s.loginRole]+bytes)
-		if h.loginRole == s.loginRole { // it need only be true of one session, since the role is competing with itself
+		unfair := byRole[h.login.loginRole] > unfairFactor*(byRole[s.login.loginRole]+bytes)
+		if h.login.loginRole == s.login.loginRole { // it need only be true of one session, since the role is competing with itself
 			unfair = h.weight > max(pool.limit/2, unfairFactor*(pool.weight(s)+bytes))
 		}
 		if !unfair {
 			continue
 		}
 		chosen = append(chosen, h.Session)
-		byRole[h.loginRole] -= h.weight
+		byRole[h.login.loginRole] -= h.weight
 		lacking -= h.weight
 		if lacking <= 0 {
 			return chosen

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -21,20 +22,31 @@ import (
 	"regionfast/internal/sql/types"
 )
 
+// runningRoutines is what the routines and triggers that are now running, one inside the other, mean for their session.
+type runningRoutines struct {
+	calledUnderKey   bool           // the innermost one began under an idempotency key
+	enclosures       int            // EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
+	scopedRoutines   int            // routines with SET or SECURITY DEFINER
+	callersStaleness time.Duration  // regionfast.max_staleness outside those routines
+	policyCalls      int            // routines that a policy has called
+	loops            []func() error // see host.BeforeEnd
+	triggerDepth     int
+}
+
 // Call implements exec.Session.
 func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]types.Value, error) {
-	if err := s.permitCall(c, call); err != nil {
+	if err := s.login.permitCall(c, call); err != nil {
 		return nil, err
 	}
 	r := call.Routine
 	if c.CallsForPolicy(r) {
-		s.policyCalls++
-		defer func() { s.policyCalls-- }()
+		s.routines.policyCalls++
+		defer func() { s.routines.policyCalls-- }()
 	}
-	defer func(outer bool) { s.calledUnderKey = outer }(s.calledUnderKey)
-	s.calledUnderKey = s.txn.key != ""
-	if c.Recomputing() != nil || s.confinement.recomputing != 0 {
-		return s.callAgain(c, r, args)
+	defer func(outer bool) { s.routines.calledUnderKey = outer }(s.routines.calledUnderKey)
+	s.routines.calledUnderKey = s.txn.key != ""
+	if c.Recomputing() != nil || s.login.confinement.recomputing != 0 {
+		return s.login.callAgain(c, r, args)
 	}
 	return routine.Call(host{s}, c, r, args)
 }
@@ -42,16 +54,16 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 // Cascade implements exec.Session. In PostgreSQL a trigger runs the action, and so other triggers can tell it from a
 // client's statement by their depth.
 func (s *Session) Cascade(need access.Need, work func() error) error {
-	s.triggerDepth++
-	defer func() { s.triggerDepth-- }()
-	defer func(outer catalog.ID) { s.confinement.cascader = outer }(s.confinement.cascader)
-	s.confinement.cascader = cmp.Or(s.confinement.cascader, s.roleID())
+	s.routines.triggerDepth++
+	defer func() { s.routines.triggerDepth-- }()
+	defer func(outer catalog.ID) { s.login.confinement.cascader = outer }(s.login.confinement.cascader)
+	s.login.confinement.cascader = cmp.Or(s.login.confinement.cascader, s.login.roleID())
 	owner := need.Object.Header().OwnerID()
 	if owner == catalog.OwnerRole {
 		return s.As(owner, work)
 	}
 	return s.As(owner, func() error {
-		if err := s.permit(func() error { return access.Check(s.pin.Snapshot(), s.role(), need) }); err != nil {
+		if err := s.login.permit(func() error { return access.Check(s.pin.Snapshot(), s.login.role(), need) }); err != nil {
 			return err
 		}
 		return work()
@@ -60,15 +72,15 @@ func (s *Session) Cascade(need access.Need, work func() error) error {
 
 // As does some work with the rights of a role, as a SECURITY DEFINER routine of that role's would.
 func (s *Session) As(role catalog.ID, work func() error) error {
-	defer func(definer catalog.ID) { s.definer = definer }(s.definer)
-	s.definer = role
+	defer func(definer catalog.ID) { s.login.definer = definer }(s.login.definer)
+	s.login.definer = role
 	return work()
 }
 
 // Fire implements exec.Session.
 func (s *Session) Fire(c *exec.Context, t *exec.Trigger, old, now types.Value) (types.Value, error) {
-	s.triggerDepth++
-	defer func() { s.triggerDepth-- }()
+	s.routines.triggerDepth++
+	defer func() { s.routines.triggerDepth-- }()
 	if s.pin.Locked() { // the transaction may have replaced the routine since it deferred the trigger
 		t = new(*t)
 		t.Routine = cmp.Or(catalog.Get[*catalog.Routine](s.pin.Snapshot(), t.Routine.ID), t.Routine)
@@ -93,20 +105,20 @@ type host struct{ *Session }
 
 // Censored is called with each error that a handler catches.
 func (h host) Censored(e *sqlerr.Error) *sqlerr.Error {
-	if e.Code == sqlerr.InsufficientPrivilege && !e.Raised && h.audited.caught == nil {
-		h.audited.caught = e
+	if e.Code == sqlerr.InsufficientPrivilege && !e.Raised && h.auditor.audited.caught == nil {
+		h.auditor.audited.caught = e
 	}
-	return h.censored(e)
+	return h.login.censored(e)
 }
 
 // Cache implements routine.Session.
 func (h host) Cache() *routine.Cache { return &h.engine.routines }
 
 // Optimistic is false for a member of a group. It reads every row that it relies on, and its time is bounded.
-func (h host) Optimistic() bool { return h.Session.Optimistic() && h.member == nil }
+func (h host) Optimistic() bool { return h.Session.Optimistic() && h.runner.member == nil }
 
 func (h host) Validate() error {
-	if h.member != nil {
+	if h.runner.member != nil {
 		return nil // its group validates what a handler has seen, before any of it has an effect
 	}
 	return h.validate()
@@ -116,16 +128,16 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 	if !r.Definer && r.Settings == nil {
 		return func() {}, nil
 	}
-	definer := h.definer
+	definer := h.login.definer
 	outside := h.settings.current
-	if h.disguises == 0 {
-		h.callersStaleness = outside.MaxStaleness
+	if h.routines.scopedRoutines == 0 {
+		h.routines.callersStaleness = outside.MaxStaleness
 	}
-	h.enclosures++
-	h.disguises++
+	h.routines.enclosures++
+	h.routines.scopedRoutines++
 	before := make([]string, len(r.Settings))
 	if r.Definer {
-		h.definer = r.OwnerID()
+		h.login.definer = r.OwnerID()
 	}
 	for i, setting := range r.Settings {
 		before[i], _ = h.Setting(setting[0])
@@ -136,9 +148,9 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 		for i, setting := range slices.Backward(r.Settings) {
 			h.endRoutineSetting(setting[0], before[i], &outside)
 		}
-		h.definer = definer
-		h.enclosures--
-		h.disguises--
+		h.login.definer = definer
+		h.routines.enclosures--
+		h.routines.scopedRoutines--
 	}
 	if err != nil {
 		leave()
@@ -148,8 +160,8 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 
 func (h host) Statement(p *exec.Plan, run func() error) error {
 	t := &h.txn
-	defer func(callers *exec.Plan) { h.permitted = callers }(h.permitted)
-	err := h.permitPlan(p)
+	defer func(callers *exec.Plan) { h.login.permitted = callers }(h.login.permitted)
+	err := h.login.permitPlan(p)
 	if err == nil && p.Writes != "" {
 		err = h.beginWrite(p)
 	}
@@ -164,7 +176,7 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 	t.usedTables = true
 	err = h.asStatement(run)
 	if p.Writes == exec.ForUpdate {
-		h.endDrawing()
+		h.draws.endDrawing()
 	}
 	t.wrote = t.wrote || err == nil && p.Writes != "" && p.Writes != exec.ForUpdate
 	return err
@@ -193,9 +205,9 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 	case h.Session.Optimistic():
 		return routine.ErrNoGuessing
 	case n.GetListenStmt() != nil:
-		return h.listen(n.GetListenStmt().Conditionname, true)
+		return h.notifier.listen(n.GetListenStmt().Conditionname, true)
 	case n.GetUnlistenStmt() != nil:
-		return h.listen(n.GetUnlistenStmt().Conditionname, false)
+		return h.notifier.listen(n.GetUnlistenStmt().Conditionname, false)
 	case n.GetVacuumStmt() != nil:
 		_, err = h.vacuum(n.GetVacuumStmt(), inBlock)
 		return err
@@ -204,21 +216,21 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 	case n.GetConstraintsSetStmt() != nil:
 		return h.setConstraints(n.GetConstraintsSetStmt())
 	case access.Tag(n) != "":
-		h.audited.triedPassword = h.audited.triedPassword || access.SetsPassword(n)
-		h.batchIsSecret = h.batchIsSecret || h.audited.triedPassword
+		h.auditor.audited.triedPassword = h.auditor.audited.triedPassword || access.SetsPassword(n)
+		h.auditor.batchIsSecret = h.auditor.batchIsSecret || h.auditor.audited.triedPassword
 		if access.OnlySetsPassword(n) { // see permitOwnPassword
-			err = h.permit(func() error { return access.CheckSuperuser(h.role(), "change a password from a routine") })
+			err = h.login.permit(func() error { return access.CheckSuperuser(h.login.role(), "change a password from a routine") })
 		}
 		if err != nil {
 			return err
 		}
-		return h.changeAccess(n)
+		return h.login.changeAccess(n)
 	case !ddl.Handles(n):
 		return sqlerr.Unsupported("%s in a routine", plan.Describe(n))
 	case ddl.Standalone(n) != "":
 		return h.outsideBlock(inBlock, ddl.Standalone(n))
 	}
-	return h.asSchemaStatement(n, func() (err error) {
+	return h.schema.asSchemaStatement(n, func() (err error) {
 		*tag, err = ddl.Run(innerChanger{changer(h), c}, n, o)
 		return err
 	})
@@ -276,22 +288,22 @@ func (h host) Replaced(r *catalog.Routine) bool {
 func (h host) LocksCatalog() bool { return h.pin.Locked() }
 
 // Enclose implements routine.Session.
-func (h host) Enclose(by int) { h.enclosures += by }
+func (h host) Enclose(by int) { h.routines.enclosures += by }
 
 func (h host) Mark() (undo func() error, release func(), bytes int) {
 	point := h.savepoint("")
-	portals := h.portalsMade
+	portals := h.portals.made
 	committed := h.pin.Committed()
 	undo = func() error {
 		for name, p := range h.txn.portals {
 			if p.number > portals {
-				h.closePortal(name)
+				h.portals.closePortal(name)
 			}
 		}
 		if err := h.rollBackTo(point); err != nil {
 			return err
 		}
-		return h.reopenSequences(func(closed *catalog.Table) bool {
+		return h.draws.reopenSequences(func(closed *catalog.Table) bool {
 			was := catalog.Get[*catalog.Table](committed.Unnoted(), closed.ID)
 			return was != nil && was.Closed() // for the sake of something outside the block
 		})
@@ -311,7 +323,7 @@ func (h host) Report(severity string, notice *sqlerr.Error) error {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement may raise at most %d MiB of notices", maxHeldNotices>>20)
 	default:
 		h.sendNotice(severity, notice)
-		return h.recount(0)
+		return h.memory.recount(0)
 	}
 	return nil
 }

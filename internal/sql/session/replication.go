@@ -18,6 +18,14 @@ import (
 // This file is a session's side of the change feed (package feed): the commands of a replication connection.
 // replication_slots.go has the functions and the views.
 
+// replication is a session's part in change feeds and subscriptions.
+type replication struct {
+	s          *Session
+	replicates bool        // the session takes the commands of the replication protocol too
+	atClose    []func()    // each ends a temporary slot
+	subscriber *subscriber // nil unless a subscription's worker has opened the session
+}
+
 func (e *Engine) feeds() feed.Source {
 	return feed.Source{
 		DB: e.config.DB, Cluster: e.config.Cluster, WallClock: e.config.WallClock, LargePage: &e.largePage,
@@ -26,10 +34,10 @@ func (e *Engine) feeds() feed.Source {
 }
 
 // startReplication takes the value of the startup parameter "replication".
-func (s *Session) startReplication(value string) error {
+func (rp *replication) startReplication(value string) error {
 	if value == "database" {
-		s.replicates = true
-		return s.permit(func() error { return mayReplicate(s.role()) })
+		rp.replicates = true
+		return rp.s.login.permit(func() error { return mayReplicate(rp.s.login.role()) })
 	}
 	if physical, err := settings.Bool("replication", value); err != nil || !physical {
 		return err
@@ -45,79 +53,81 @@ func mayReplicate(role *catalog.Role) error {
 }
 
 // replicationStep reports whether a Query is a command of the replication protocol, and if so adds its step.
-func (s *Session) replicationStep(r *Request) bool {
+func (rp *replication) replicationStep(r *Request) bool {
 	command, err := feed.ParseCommand(r.SQL)
 	if command == nil && err == nil {
 		return false
 	}
 	st := &statement{source: r.SQL, class: classOnlyOnce, command: command}
-	s.steps = append(s.steps, step{kind: stepSimple, request: r, statement: st, err: err, alone: true})
+	rp.s.batch.steps = append(rp.s.batch.steps, step{kind: stepSimple, request: r, statement: st, err: err, alone: true})
 	return true
 }
 
-func (s *Session) runReplicationCommand(c *feed.Command) (err error) {
-	if err := s.permitSlots(); err != nil {
+func (rp *replication) runReplicationCommand(c *feed.Command) (err error) {
+	s := rp.s
+	if err := rp.permitSlots(); err != nil {
 		return err
 	}
 	switch c.Name {
 	case feed.IdentifySystem:
-		err = s.identifySystem()
+		err = rp.identifySystem()
 	case feed.CreateSlot:
-		err = s.auditOperation(c.Name, c.Slot, func() error { return s.createSlotCommand(c) })
+		err = s.auditor.auditOperation(c.Name, c.Slot, func() error { return rp.createSlotCommand(c) })
 	case feed.DropSlot:
-		err = s.auditOperation(c.Name, c.Slot, func() error { return s.engine.feeds().DropSlot(s.ctx, c.Slot, s.id, c.Wait) })
+		err = s.auditor.auditOperation(c.Name, c.Slot, func() error { return s.engine.feeds().DropSlot(s.presence.ctx, c.Slot, s.id, c.Wait) })
 	case feed.StartReplication:
-		s.auditAside(audit.Operator, c.Name, c.Slot) // to hang up is the usual way to end it, and no failure
-		err = s.streamChanges(c)
+		s.auditor.auditAside(audit.Operator, c.Name, c.Slot) // to hang up is the usual way to end it, and no failure
+		err = rp.streamChanges(c)
 	}
 	if err == nil {
-		s.complete(c.Name)
+		s.portals.complete(c.Name)
 	}
 	return err
 }
 
 // permitSlots comes before anything that acts on a slot, which takes effect at once and is not part of the transaction.
-func (s *Session) permitSlots() error {
+func (rp *replication) permitSlots() error {
+	s := rp.s
 	if err := s.freshCatalog(); err != nil {
 		return err
 	}
-	if err := s.permit(func() error { return mayReplicate(s.role()) }); err != nil {
+	if err := s.login.permit(func() error { return mayReplicate(s.login.role()) }); err != nil {
 		return err
 	}
 	return s.cannotRepeat()
 }
 
-func (s *Session) sendOneRow(columns []exec.Output, values ...types.Value) {
-	s.sendColumns(columns, nil)
-	_ = s.sendDataRow(columns, nil, values) // only a row or an array can fail to be printed
+func (rp *replication) sendOneRow(columns []exec.Output, values ...types.Value) {
+	rp.s.portals.sendColumns(columns, nil)
+	_ = rp.s.portals.sendDataRow(columns, nil, values) // only a row or an array can fail to be printed
 }
 
-func (s *Session) identifySystem() error {
-	now, err := s.currentLSN(nil)
+func (rp *replication) identifySystem() error {
+	now, err := rp.currentLSN(nil)
 	if err != nil {
 		return err
 	}
-	id, _ := strconv.ParseUint(s.engine.config.ClusterID, 16, 64)
+	id, _ := strconv.ParseUint(rp.s.engine.config.ClusterID, 16, 64)
 	columns := textColumns("systemid", "timeline", "xlogpos", "dbname")
 	columns[1].Type = types.Int4
-	s.sendOneRow(columns, types.NewString(fmt.Sprint(id)), types.NewInt(1),
-		types.NewString(types.LSN.Format(nil, now)), s.databaseName(s.database))
+	rp.sendOneRow(columns, types.NewString(fmt.Sprint(id)), types.NewInt(1),
+		types.NewString(types.LSN.Format(nil, now)), rp.databaseName(rp.s.database))
 	return nil
 }
 
-func (s *Session) databaseName(id catalog.ID) types.Value {
-	if database := catalog.Get[*catalog.Database](s.pin.Snapshot(), id); database != nil {
+func (rp *replication) databaseName(id catalog.ID) types.Value {
+	if database := catalog.Get[*catalog.Database](rp.s.pin.Snapshot(), id); database != nil {
 		return types.NewString(database.Name)
 	}
 	return types.Null
 }
 
-func (s *Session) createSlotCommand(c *feed.Command) error {
-	if c.Snapshot == "use" && (!s.txn.explicit || s.txn.queried) {
+func (rp *replication) createSlotCommand(c *feed.Command) error {
+	if c.Snapshot == "use" && (!rp.s.txn.explicit || rp.s.txn.queried) {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction,
 			"CREATE_REPLICATION_SLOT ... (SNAPSHOT 'use') must be the first command of a transaction")
 	}
-	slot, err := s.createSlot(c.Slot, c.Plugin, c.Temporary)
+	slot, err := rp.createSlot(c.Slot, c.Plugin, c.Temporary)
 	if err != nil {
 		return err
 	}
@@ -126,16 +136,17 @@ func (s *Session) createSlotCommand(c *feed.Command) error {
 	case "export":
 		snapshot = types.NewString(snapshotName(slot.Confirmed))
 	case "use":
-		err = s.importSnapshot(snapshotName(slot.Confirmed))
+		err = rp.s.importSnapshot(snapshotName(slot.Confirmed))
 	}
 	if err == nil {
-		s.sendOneRow(textColumns("slot_name", "consistent_point", "snapshot_name", "output_plugin"),
+		rp.sendOneRow(textColumns("slot_name", "consistent_point", "snapshot_name", "output_plugin"),
 			types.NewString(slot.Name), types.NewString(feed.FormatLSN(slot.Confirmed)), snapshot, types.NewString(slot.Plugin))
 	}
 	return err
 }
 
-func (s *Session) createSlot(name, plugin string, temporary bool) (*feed.Slot, error) {
+func (rp *replication) createSlot(name, plugin string, temporary bool) (*feed.Slot, error) {
+	s := rp.s
 	wanted := feed.Slot{Name: name, Database: s.database, Plugin: plugin}
 	if temporary {
 		wanted.Owner = s.id
@@ -145,13 +156,14 @@ func (s *Session) createSlot(name, plugin string, temporary bool) (*feed.Slot, e
 	slot, err := source.CreateSlot(s.env.Context, wanted)
 	if err == nil && temporary {
 		life, end := context.WithCancel(s.engine.background)
-		s.atClose = append(s.atClose, end)
+		rp.atClose = append(rp.atClose, end)
 		go s.engine.feeds().KeepTemporary(life, slot)
 	}
 	return slot, err
 }
 
-func (s *Session) streamChanges(c *feed.Command) error {
+func (rp *replication) streamChanges(c *feed.Command) error {
+	s := rp.s
 	conn, ok := s.client.(feed.Conn)
 	if !ok || s.txn.explicit {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "START_REPLICATION cannot run inside a transaction block")
@@ -160,7 +172,7 @@ func (s *Session) streamChanges(c *feed.Command) error {
 		Slot: c.Slot, From: c.From, Options: c.Options,
 		Session: s.id, Database: s.database, Catalog: s.pin.Committed(), Env: &s.env,
 		Permitted: func() error {
-			return mayReplicate(catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.loginRole))
+			return mayReplicate(catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.login.loginRole))
 		},
 	}
 	scope := s.Scope()
@@ -175,13 +187,13 @@ func (s *Session) streamChanges(c *feed.Command) error {
 		}
 	}
 	s.rollback() // or online schema changes would wait for this session's transaction
-	s.publish(nil)
-	err := s.engine.feeds().Stream(s.ctx, request, conn)
+	s.presence.publish(nil)
+	err := s.engine.feeds().Stream(s.presence.ctx, request, conn)
 	if errors.Is(err, feed.ErrBroken) {
-		s.lost = sqlerr.From(err)
+		s.batch.lost = sqlerr.From(err)
 	} else if err == nil {
 		s.client.CopyDone()
-		s.complete("COPY 0")
+		s.portals.complete("COPY 0")
 	}
 	return err
 }

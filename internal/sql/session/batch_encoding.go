@@ -37,8 +37,8 @@ func inOneEncoding(requests []Request) int {
 }
 
 // checkEncoding fails a message whose text was read in an encoding that has ended since.
-func (s *Session) checkEncoding(at *step) error {
-	if at.beginsRequest && s.timedRequest != nil && s.batchEncoding != s.settings.current.Encoding && !isASCII(at.request.SQL) {
+func (b *batch) checkEncoding(at *step) error {
+	if at.beginsRequest && b.timedRequest != nil && b.encoding != b.s.settings.current.Encoding && !isASCII(at.request.SQL) {
 		return sqlerr.Unsupported("a statement that is not ASCII, after a change of client_encoding in its pipeline,").
 			WithHint("Send a Sync after the change.")
 	}
@@ -46,8 +46,8 @@ func (s *Session) checkEncoding(at *step) error {
 }
 
 // decodeStatement converts the text of a request.
-func (s *Session) decodeStatement(r *Request) {
-	if text, err := s.settings.current.Encoding.Decode(nil, []byte(r.SQL)); err == nil {
+func (b *batch) decodeStatement(r *Request) {
+	if text, err := b.s.settings.current.Encoding.Decode(nil, []byte(r.SQL)); err == nil {
 		r.SQL = string(text)
 	} else {
 		r.SQL += "\xff" // so that the parser refuses it, in its place among the requests
@@ -78,10 +78,10 @@ func holdsText(t *types.Type) bool {
 }
 
 // encodeFor is encode for a client that has an encoding.
-func (s *Session) encodeFor(
+func (b *batch) encodeFor(
 	to charset.Encoding, columns []exec.Output, formats []int16, row []types.Value,
 ) ([][]byte, error) {
-	values, err := s.encode(columns, formats, row)
+	values, err := b.s.portals.encode(columns, formats, row)
 	for i := 0; to != 0 && i < len(values) && err == nil; i++ {
 		values[i], err = convertValue(to.Encode, columns[i].Type, values[i], formatAt(formats, i) == binaryFormat)
 	}

@@ -89,7 +89,7 @@ func TestASessionsValuesRiseWhereverItsTransactionsRun(t *testing.T) {
 				t.Fatalf("%d came after %d", n, last)
 			}
 			last = n
-			nodes[1].importState(nodes[0].exportState()) // as a shipment and its receipt do
+			nodes[1].runner.importState(nodes[0].runner.exportState()) // as a shipment and its receipt do
 		}
 	}
 	if trips := cost(db, func() { executor.must("SELECT nextval('s')", "SELECT nextval('s')") }).Trips; trips > 0 {

@@ -18,6 +18,12 @@ import (
 	"regionfast/internal/sql/types"
 )
 
+// schemaChanges runs a session's changes of the catalog. It takes the turn for them, and carries out their long steps.
+type schemaChanges struct {
+	s          *Session
+	tempSchema string // once it has made a temporary table
+}
+
 // changer is the session as package ddl sees it.
 type changer struct{ *Session }
 
@@ -34,9 +40,9 @@ func (c changer) Scope() catalog.Scope {
 	return scope
 }
 
-func (c changer) Permit(p *exec.Plan) error { return c.permitPlan(p) }
+func (c changer) Permit(p *exec.Plan) error { return c.login.permitPlan(p) }
 
-func (c changer) Role() *catalog.Role { return c.role() }
+func (c changer) Role() *catalog.Role { return c.login.role() }
 
 func (c changer) Run(p *exec.Plan, emit func([]types.Value) error) error {
 	return runRows(c.newContext(), p, emit)
@@ -54,7 +60,8 @@ func runRows(run *exec.Context, p *exec.Plan, emit func([]types.Value) error) er
 
 // againWithTurn runs a statement that changes the catalog. It starts again if what it has read before its turn came, such
 // as its role, has changed by then. It has the turn by then, so once is enough.
-func (s *Session) againWithTurn(change func() error) error {
+func (sc *schemaChanges) againWithTurn(change func() error) error {
+	s := sc.s
 	err := change()
 	if errors.Is(err, catalog.ErrReplan) && !s.pin.Running() && !s.pin.Locked() && !s.runner.isOneShot() {
 		s.pin.Restart()
@@ -69,8 +76,9 @@ const mostRefusals = 8
 var errRefusedChange = fmt.Errorf("%w: an overloaded node has turned the schema change away", kv.ErrConflict)
 
 // changeSchema runs a DDL statement. Tools such as pg_restore send none again, even if their own jobs are the overload.
-func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
-	tag, err = s.trySchemaChange(n, at)
+func (sc *schemaChanges) changeSchema(n *pg.Node, at *step) (tag string, err error) {
+	s := sc.s
+	tag, err = sc.trySchemaChange(n, at)
 	if errors.Is(err, catalog.ErrClosed) {
 		s.runner.noteClosed(s.settings.current.LockTimeout)
 	}
@@ -82,14 +90,15 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 	return "", cmp.Or(sleep.For(s.env.Context, time.Duration(at.refusals)*100*time.Millisecond), errRefusedChange)
 }
 
-func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) {
+func (sc *schemaChanges) trySchemaChange(n *pg.Node, at *step) (tag string, err error) {
+	s := sc.s
 	if command := ddl.Standalone(n); command != "" {
 		if err := s.outsideBlock(at, command); err != nil {
 			return "", err
 		}
 	}
 	if drop := n.GetDropdbStmt(); drop != nil {
-		if err := s.vacateDatabase(drop); err != nil {
+		if err := sc.vacateDatabase(drop); err != nil {
 			return "", err
 		}
 	}
@@ -97,26 +106,26 @@ func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) 
 		return "", err
 	}
 	tag, online := ddl.Online(n)
-	if done, err := s.truncatesNothing(n); done || err != nil {
+	if done, err := sc.truncatesNothing(n); done || err != nil {
 		return tag, err
 	}
 	// Only a statement that is a whole transaction by itself can be made into several.
 	if s.runner.isLone() {
-		switch ahead, err := s.workAhead(n, at); {
+		switch ahead, err := sc.workAhead(n, at); {
 		case err != nil:
 			return "", err
-		case (ahead != nil || ddl.IsBrief(n)) && !at.hasLed && s.mayChangeTogether():
+		case (ahead != nil || ddl.IsBrief(n)) && !at.hasLed && sc.mayChangeTogether():
 			at.hasLed = true // if it runs again, the others may be why
-			return tag, s.changeTogether(n, ahead)
+			return tag, sc.changeTogether(n, ahead)
 		case ahead != nil:
-			return tag, s.runAhead(n, ahead)
+			return tag, sc.runAhead(n, ahead)
 		case online:
-			return tag, s.changeOnline(n, tag)
+			return tag, sc.changeOnline(n, tag)
 		}
 	}
-	err = s.asSchemaStatement(n, func() (err error) {
+	err = sc.asSchemaStatement(n, func() (err error) {
 		if drop := n.GetDropdbStmt(); drop != nil {
-			tag, err = s.dropDatabase(n, drop.Dbname)
+			tag, err = sc.dropDatabase(n, drop.Dbname)
 		} else {
 			tag, err = ddl.Run(changer{s}, n, plan.Options{})
 		}
@@ -126,43 +135,44 @@ func (s *Session) trySchemaChange(n *pg.Node, at *step) (tag string, err error) 
 }
 
 // asSchemaChange is changeCatalog for a change that the audit log shows.
-func (s *Session) asSchemaChange(command string, change func() error) error {
-	return s.changeCatalog(command, s.withAuditEntry(command, nil, change))
+func (sc *schemaChanges) asSchemaChange(command string, change func() error) error {
+	return sc.changeCatalog(command, sc.withAuditEntry(command, nil, change))
 }
 
 // asSchemaStatement is asSchemaChange for a statement of package ddl.
-func (s *Session) asSchemaStatement(n *pg.Node, change func() error) error {
-	return s.changeCatalogBy(n, ddl.Command(n), s.withAuditEntry(ddl.Command(n), n, change))
+func (sc *schemaChanges) asSchemaStatement(n *pg.Node, change func() error) error {
+	return sc.changeCatalogBy(n, ddl.Command(n), sc.withAuditEntry(ddl.Command(n), n, change))
 }
 
-func (s *Session) withAuditEntry(command string, n *pg.Node, change func() error) func() error {
+func (sc *schemaChanges) withAuditEntry(command string, n *pg.Node, change func() error) func() error {
 	return func() error {
-		s.auditSchemaChange(command, n) // if the change fails, this is undone with it
+		sc.s.auditor.auditSchemaChange(command, n) // if the change fails, this is undone with it
 		return change()
 	}
 }
 
 // changeCatalog runs change as a statement that has the catalog to itself. Deferred checks wait for the commit.
-func (s *Session) changeCatalog(command string, change func() error) error {
-	return s.changeCatalogBy(new(pg.Node), command, change)
+func (sc *schemaChanges) changeCatalog(command string, change func() error) error {
+	return sc.changeCatalogBy(new(pg.Node), command, change)
 }
 
 // changeCatalogBy is changeCatalog for a statement that may alter a table on which checks have been deferred.
-func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() error) error {
+func (sc *schemaChanges) changeCatalogBy(n *pg.Node, command string, change func() error) error {
+	s := sc.s
 	err := s.mayWrite(command)
 	if err == nil && len(s.txn.deferred) > 0 && n.Node != nil {
-		err = s.settleEarly(ddl.Upsets(s.Scope(), s.role(), n))
+		err = sc.settleEarly(ddl.Upsets(s.Scope(), s.login.role(), n))
 	}
 	if err == nil && s.pin.Running() { // in a routine
 		err = s.awaitLockers(n)
 	}
 	if err == nil {
-		err = s.takeTurn()
+		err = sc.takeTurn()
 	}
 	if err != nil {
 		return err
 	}
-	s.publish(nil) // it is not among those that a gentle change waits for
+	s.presence.publish(nil) // it is not among those that a gentle change waits for
 	s.txn.queried = true
 	s.txn.wrote = true
 	before := s.pin.Snapshot()
@@ -172,7 +182,7 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 		if err := change(); err != nil {
 			return err
 		}
-		if err := s.checkCatalogSize(n, before); err != nil {
+		if err := sc.checkCatalogSize(n, before); err != nil {
 			return err
 		}
 		if len(s.txn.deferred) > 0 {
@@ -189,7 +199,8 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 
 // checkCatalogSize refuses a statement that has made the catalog too large. Every node holds all of it, from the moment
 // that it starts, so one that did not fit would stop the whole cluster for good.
-func (s *Session) checkCatalogSize(n *pg.Node, before *catalog.Snapshot) error {
+func (sc *schemaChanges) checkCatalogSize(n *pg.Node, before *catalog.Snapshot) error {
+	s := sc.s
 	bytes, growth := s.pin.Snapshot().Measure(before)
 	grant := n.GetGrantStmt()
 	// These add a few bytes at most, and an operator may need them at any time.
@@ -198,12 +209,12 @@ func (s *Session) checkCatalogSize(n *pg.Node, before *catalog.Snapshot) error {
 		return budget.Exhausted().WithDetail("The definitions of all objects and roles may take %d MiB.", most>>20).
 			WithHint("Drop some, or give every node more with --memory.")
 	}
-	if growth <= 0 || !s.clientIsOrdinary() || n.Node == nil || n.GetAlterRoleStmt() != nil {
+	if growth <= 0 || !sc.clientIsOrdinary() || n.Node == nil || n.GetAlterRoleStmt() != nil {
 		return nil
 	}
 	// No role takes more than it leaves free, and the last sixteenth is for superusers.
 	most := s.engine.maxCatalogBytes
-	if free := most - bytes; free < most/16 || free < bytes && free < s.pin.Snapshot().BytesOf(s.roleID()) {
+	if free := most - bytes; free < most/16 || free < bytes && free < s.pin.Snapshot().BytesOf(s.login.roleID()) {
 		return budget.Exhausted().WithDetail("The role's definitions have used up its share of %d MiB.", most>>20).
 			WithHint("Drop some, or give every node more with --memory.")
 	}
@@ -211,17 +222,19 @@ func (s *Session) checkCatalogSize(n *pg.Node, before *catalog.Snapshot) error {
 }
 
 // settleEarly makes some deferred checks as the commit would have: with the client's rights, and not a definer's.
-func (s *Session) settleEarly(isDue func(exec.DeferredCheck) bool) error {
-	if err := s.unlessRestricted("fire deferred trigger"); err != nil {
+func (sc *schemaChanges) settleEarly(isDue func(exec.DeferredCheck) bool) error {
+	s := sc.s
+	if err := s.login.unlessRestricted("fire deferred trigger"); err != nil {
 		return err
 	}
-	defer func(definer catalog.ID) { s.definer = definer }(s.definer)
-	s.definer = 0
+	defer func(definer catalog.ID) { s.login.definer = definer }(s.login.definer)
+	s.login.definer = 0
 	return s.settleWhere(isDue)
 }
 
 // ownTransaction runs work as a transaction in the middle of a statement, retrying conflicts.
-func (s *Session) ownTransaction(work func() error) (err error) {
+func (sc *schemaChanges) ownTransaction(work func() error) (err error) {
+	s := sc.s
 	mark := s.client.Buffered()
 	for tries := 1; tries <= maxAttempts; tries++ {
 		s.client.Truncate(mark) // the notices of the last try

@@ -24,18 +24,18 @@ func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
 		return name, err
 	}
 	if name == "" {
-		h.unnamedCursors++
-		name = fmt.Sprintf("<unnamed portal %d>", h.unnamedCursors)
+		h.portals.unnamedCursors++
+		name = fmt.Sprintf("<unnamed portal %d>", h.portals.unnamedCursors)
 	}
-	p, err := h.newPortal(name)
+	p, err := h.portals.newPortal(name)
 	if err != nil {
 		return name, err
 	}
 	p.prepared = prepared{statement: openedByRoutine, columns: q.Columns, returnsRows: true}
 	if q.Finish != nil {
-		err = h.cursorInStages(p, q.Rows, q.Finish, q.Params)
+		err = h.portals.cursorInStages(p, q.Rows, q.Finish, q.Params)
 	} else {
-		err = h.cursorOver(p, "SELECT", q.Rows)
+		err = h.portals.cursorOver(p, "SELECT", q.Rows)
 	}
 	p.cursor.forward = q.ForwardOnly
 	p.cursor.overran = q.Overran
@@ -49,7 +49,7 @@ func (h host) MoveCursor(
 	if err := h.cannotRunAgain(); err != nil {
 		return 0, nil, nil, err
 	}
-	p, err := h.portalNamed(name)
+	p, err := h.portals.portalNamed(name)
 	if err != nil {
 		return 0, nil, nil, err
 	}
@@ -59,7 +59,7 @@ func (h host) MoveCursor(
 	cursor := p.cursor
 	cursor.fetcher = c
 	defer func() { cursor.fetcher = nil }()
-	err = h.asReader(p.cursor, func() (err error) {
+	err = h.portals.asReader(p.cursor, func() (err error) {
 		moved, err = p.cursor.move(direction, count, func(row []types.Value) error {
 			last = row
 			return nil
@@ -73,60 +73,62 @@ func (h host) CloseCursor(name string) error {
 	if err := h.cannotRunAgain(); err != nil {
 		return err
 	}
-	p, err := h.portalNamed(name)
+	p, err := h.portals.portalNamed(name)
 	if err != nil || p.cursor == nil || p.cursor.running {
 		return cmp.Or[error](err, sqlerr.New(sqlerr.InvalidCursorState, "cannot drop active portal %q", name))
 	}
 	if err := p.mayClose(); err != nil {
 		return err
 	}
-	h.closePortal(name)
+	h.portals.closePortal(name)
 	return nil
 }
 
 // BeforeEnd implements routine.Session.
 func (h host) BeforeEnd(finish func() error) (forget func()) {
-	h.loops = append(h.loops, finish)
-	return func() { h.loops = slices.Delete(h.loops, len(h.loops)-1, len(h.loops)) }
+	h.routines.loops = append(h.routines.loops, finish)
+	return func() {
+		h.routines.loops = slices.Delete(h.routines.loops, len(h.routines.loops)-1, len(h.routines.loops))
+	}
 }
 
 // EndTransaction implements routine.Session.
 func (h host) EndTransaction(commit, chain bool) (err error) {
 	s := h.Session
 	// Under its caller's key, the rest of a procedure would commit without that key.
-	if s.txn.explicit || s.inQueryBlock || s.calledUnderKey || s.enclosures > 0 {
+	if s.txn.explicit || s.batch.inQueryBlock || s.routines.calledUnderKey || s.routines.enclosures > 0 {
 		return routine.ErrCannotEndTransaction
 	}
 	if err := s.cannotRepeat(); err != nil {
 		return err
 	}
-	for _, finish := range s.loops {
+	for _, finish := range s.routines.loops {
 		if err := finish(); err != nil {
 			return err
 		}
 	}
 	// The portal that is running the procedure outlives the transaction.
-	unnamed := s.portal
-	s.portal = portal{}
+	unnamed := s.portals.portal
+	s.portals.portal = portal{}
 	running := maps.Clone(s.txn.portals)
 	maps.DeleteFunc(running, func(_ string, p *portal) bool { return p.cursor != nil })
 	maps.DeleteFunc(s.txn.portals, func(name string, _ *portal) bool { return running[name] != nil })
-	readOnly, level := s.txn.readOnly, s.chainedLevel()
+	readOnly, level := s.txn.readOnly, s.login.chainedLevel()
 	if commit {
 		s.refuseLoneKey()
 		err = s.commit()
 	} else {
-		err = s.keepMarks()
+		err = s.batch.keepMarks()
 		s.rollback()
 		s.runner.queueing.Polled = false
 	}
 	if err == nil && commit {
-		s.keepAnswers()
+		s.batch.keepAnswers()
 	}
 	s.open()
 	s.txn.followsCommit = err == nil && commit
 	s.env.TxnTime = s.engine.config.WallClock()
-	s.portal = unnamed
+	s.portals.portal = unnamed
 	s.txn.portals = running
 	s.txn.queried = true
 	s.txn.statements = 1

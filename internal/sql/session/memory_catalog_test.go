@@ -78,7 +78,7 @@ func TestNoPreparedStatementKeepsAPlanOfAnOldCatalog(t *testing.T) {
 	c, _ := open(t, "CREATE TABLE t (a int)", "PREPARE p AS TABLE t /*"+strings.Repeat(" ", maxCachedText)+"*/",
 		"EXECUTE p", "CREATE TABLE other ()")
 	c.engine.statements.forgetPlans(c.engine.catalog.Current().Snapshot)
-	if c.prepared["p"].statement.plans.Load() != nil {
+	if c.portals.prepared["p"].statement.plans.Load() != nil {
 		t.Error("a statement that is too long for the cache has kept its plan")
 	}
 	c.must("EXECUTE p")

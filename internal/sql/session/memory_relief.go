@@ -27,7 +27,7 @@ func (e *Engine) Relieve(excess int64) (stopped int) {
 	for _, s := range e.sessionList.all() {
 		held := s.account.Held()
 		work := s.account.Work()
-		if max(held, work) >= leastCulprit && !s.committing.Load() { // a commit goes on without its session
+		if max(held, work) >= leastCulprit && !s.presence.committing.Load() { // a commit goes on without its session
 			suspects = append(suspects, suspect{s, held, work})
 		}
 	}
@@ -37,9 +37,9 @@ func (e *Engine) Relieve(excess int64) (stopped int) {
 	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Compare(likely(b), likely(a)) })
 	for left := excess; stopped < len(suspects) && left > 0; stopped++ {
 		s := suspects[stopped]
-		e.config.Log.Warn("stopping a session, as the node is short of memory", "pid", s.id, "user", s.user,
+		e.config.Log.Warn("stopping a session, as the node is short of memory", "pid", s.id, "user", s.login.user,
 			"held_mib", s.held>>20, "handled_mib", s.work>>20)
-		s.evict(false)
+		s.presence.evict(false)
 		left -= likely(s)
 	}
 	return stopped
@@ -65,17 +65,17 @@ func (e *Engine) ThinCrowds(excess int64) (stopped int) {
 	now := e.config.WallClock()
 	crowds := map[catalog.ID][]member{}
 	for _, s := range e.sessionList.all() {
-		a, running := s.look()
+		a, running := s.presence.look()
 		since := a.began
 		if since.IsZero() && running {
 			since = a.queried
 		}
 		switch held := s.account.Held(); {
-		case s.committing.Load():
+		case s.presence.committing.Load():
 		case held >= leastCulprit: // Relieve stops it
 			excess -= held
 		case !since.IsZero() && now.Sub(since) > crowdAge:
-			crowds[s.loginRole] = append(crowds[s.loginRole], member{s, since})
+			crowds[s.login.loginRole] = append(crowds[s.login.loginRole], member{s, since})
 		}
 	}
 	for _, crowd := range crowds {
@@ -93,9 +93,9 @@ func (e *Engine) ThinCrowds(excess int64) (stopped int) {
 			break
 		}
 		oldest := largest[0]
-		crowds[oldest.loginRole] = largest[1:]
-		oldest.evict(true) // its stack would stay with its connection
-		byUser[oldest.user]++
+		crowds[oldest.login.loginRole] = largest[1:]
+		oldest.presence.evict(true) // its stack would stay with its connection
+		byUser[oldest.login.user]++
 		stopped++
 	}
 	for user, count := range byUser {
@@ -105,16 +105,16 @@ func (e *Engine) ThinCrowds(excess int64) (stopped int) {
 }
 
 // evict cancels the session's statement. If it has none, or if firmly is set, it ends the connection.
-func (s *Session) evict(firmly bool) {
+func (pr *presence) evict(firmly bool) {
 	const patience = 5 // calls, for a statement to notice that it has been cancelled
-	s.mu.Lock()
-	s.evictions++
-	terminate := s.activity.terminate
-	if s.running && s.evictions <= patience && !firmly {
-		s.cancel()
+	pr.mu.Lock()
+	pr.evictions++
+	terminate := pr.activity.terminate
+	if pr.running && pr.evictions <= patience && !firmly {
+		pr.cancel()
 		terminate = nil
 	}
-	s.mu.Unlock()
+	pr.mu.Unlock()
 	if terminate != nil {
 		terminate()
 	}
@@ -122,9 +122,9 @@ func (s *Session) evict(firmly bool) {
 
 // Evicted returns an error if Relieve or reclaim has stopped the session since its last batch began.
 func (s *Session) Evicted() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.evictions == 0 {
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	if s.presence.evictions == 0 {
 		return nil
 	}
 	return budget.Exhausted().WithDetail("Memory was short, and this session was among the largest, or one of a crowd.")

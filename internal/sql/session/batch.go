@@ -1,0 +1,297 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/charset"
+	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// This file divides a batch of requests into steps, and runs those.
+
+// batch is the requests that the session is answering, and how far it has come with them.
+type batch struct {
+	s                *Session
+	skip             skipping
+	lost             error           // why the client cannot be reached
+	reported         settings.Values // as the client knows them
+	onTransactionEnd func()
+	timer            statementTimer
+
+	steps          []step
+	encoding       charset.Encoding // in which its statements were read
+	copiedIn       bool             // it has asked for the data of a COPY
+	failedStep     *step            // where the latest error came; the first of its transaction if it came before any
+	timedRequest   *Request         // for which the wall clock was last read, while a client's batch runs
+	runningRequest *Request
+	inQueryBlock   bool      // the running statement is one of several in a Query
+	queryText      string    // what the client sent for the running statement
+	current        *portal   // of the running statement, or of one that has just failed
+	deadline       time.Time // of the last statement, which its commit shares
+}
+
+// step is one thing that a request asks for. A Query is a step for each of its statements, and both it
+// and a Sync end with a stepFinish and a stepReady.
+type step struct {
+	beginsRequest bool // it is the first of those that its request is divided into
+
+	kind       stepKind
+	request    *Request
+	statement  *statement      // of a Parse or of a stepSimple
+	err        error           // of parsing
+	alone      bool            // a stepSimple is the only statement of its Query
+	literals   []parse.Literal // if statement is a template
+	position   int             // of a template among the statements of its Query
+	copied     *copyData       // what the client has sent to COPY FROM, kept for a second attempt
+	triesAhead uint8           // see workAhead
+	refusals   uint8           // see changeSchema
+	hasLed     bool            // it has been through changeTogether
+}
+
+type stepKind uint8
+
+const (
+	stepRequest stepKind = iota // a message of the extended protocol
+	stepSimple
+	stepFinish // commit the implicit transaction
+	stepReady
+)
+
+// skipping says what an error has made the session ignore.
+type skipping uint8
+
+const (
+	skipNothing skipping = iota
+	skipQuery
+	skipToSync
+)
+
+// Run answers requests, in order. The caller gathers them up to a Sync, a Query or a Flush (or a bound of
+// its own on size), because a transaction that arrives whole commits in one round. The session sends
+// errors and ReadyForQuery itself, and after an error skips requests up to the next Sync. The caller
+// flushes afterwards. An error from Run ends the connection: a *sqlerr.Error is to be sent as FATAL.
+// Cancelling ctx stops the running statement, as when the client has gone.
+func (s *Session) Run(ctx context.Context, requests []Request) error {
+	for {
+		n := inOneEncoding(requests)
+		if err := s.batch.run(ctx, requests[:n]); err != nil || n == len(requests) {
+			return err
+		}
+		requests = requests[n:]
+	}
+}
+
+// OnTransactionEnd has the session call a function whenever all that it has answered so far is of ended transactions.
+func (s *Session) OnTransactionEnd(call func()) { s.batch.onTransactionEnd = call }
+
+// keepAnswers says that the answers so far are of ended transactions, so that no error takes them back.
+func (b *batch) keepAnswers() {
+	b.s.portals.out.unsentFrom = b.s.client.Buffered()
+	if b.onTransactionEnd != nil && b.lost == nil {
+		b.onTransactionEnd()
+	}
+}
+
+func (b *batch) run(ctx context.Context, requests []Request) error {
+	s := b.s
+	s.presence.setRunning(ctx, true)
+	defer s.presence.setRunning(ctx, false)
+	arrived := time.Now()
+	s.env.StatementTime = s.engine.config.WallClock()
+	s.env.Work.Begin()
+	s.portals.out.lastComplete = -1
+	s.locks.BeginBatch()
+	b.copiedIn = false
+	defer s.draws.endDrawing()
+	s.runner.endFencedIdle()
+	defer s.runner.beginFencedIdle()
+	s.presence.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
+	steps := b.divide(requests)
+	if len(steps) > 0 {
+		b.timedRequest = steps[0].request
+	}
+	for len(steps) > 0 && b.lost == nil {
+		n := 1
+		if st := &steps[0]; st.kind == stepReady {
+			b.ready(st)
+		} else if b.skip == skipNothing {
+			var err error
+			began := s.presence.tracker.begin()
+			b.failedStep = st
+			s.portals.dropUnnamedFor(st) // also if an error takes the place of all the transaction's answers
+			n, err = s.runner.runSome(steps)
+			s.presence.tracker.end(began, st, err)
+			if err != nil {
+				b.fail(err, b.failedStep)
+			}
+		}
+		steps = steps[n:]
+		if !s.txn.open || s.txn.statements == 0 {
+			b.keepAnswers()
+		}
+	}
+	s.draws.settleDraws()
+	b.timedRequest, b.runningRequest = nil, nil
+	for _, st := range b.steps {
+		if st.copied != nil {
+			st.copied.share.Release(&s.account)
+		}
+	}
+	s.presence.publish(nil)
+	b.timer.stop()
+	b.deadline = time.Time{} // a Sync that comes later has no part in that statement's time
+	b.queryText = ""
+	b.current = nil
+	b.failedStep = nil
+	s.login.permitted = nil
+	s.auditor.audited = audited{}
+	s.presence.viewer.ForgetLocks()
+	s.presence.reportTracked()
+	s.presence.meterBatch(arrived)
+	clear(b.steps)
+	b.steps = b.steps[:0]
+	if cap(b.steps) > 256 {
+		b.steps = nil
+	}
+	s.memory.endBatch()
+	return b.lost
+}
+
+func (b *batch) divide(requests []Request) []step {
+	b.steps = slices.Grow(b.steps[:0], len(requests)+2) // a Sync is two steps
+	b.encoding = b.s.settings.current.Encoding
+	for i := range requests {
+		r := &requests[i]
+		first := len(b.steps)
+		if b.s.settings.current.Encoding != 0 {
+			b.decodeStatement(r)
+		}
+		switch r.Kind {
+		case Query:
+			b.querySteps(r)
+			fallthrough
+		case Sync:
+			b.steps = append(b.steps, step{kind: stepFinish, request: r}, step{kind: stepReady, request: r})
+		case Parse:
+			statements, err := b.s.memory.parse(r.SQL)
+			if len(statements) > 1 {
+				err = sqlerr.New(sqlerr.SyntaxError, "cannot insert multiple commands into a prepared statement")
+			}
+			b.steps = append(b.steps, step{request: r, statement: statements[0], err: err})
+		default:
+			b.steps = append(b.steps, step{request: r})
+		}
+		b.steps[first].beginsRequest = true
+	}
+	return b.steps
+}
+
+// isEarlySync reports whether a step is of a Sync that was sent before the data of a COPY, and so counts for nothing. A
+// client cannot know that its Execute starts a COPY, so it sends one Sync at once, and another after the data.
+func (b *batch) isEarlySync(st *step) bool { return b.copiedIn && st.request.Kind == Sync }
+
+func (b *batch) ready(st *step) {
+	s := b.s
+	if b.skip == skipToSync && st.request.Kind != Sync || b.isEarlySync(st) {
+		return
+	}
+	b.skip = skipNothing
+	s.settings.current.Report(&b.reported, s.client.ParameterStatus)
+	b.reported = s.settings.current
+	s.client.ReadyForQuery(s.Status())
+}
+
+// fail reports an error, and ends or spoils the transaction.
+func (b *batch) fail(err error, at *step) {
+	s := b.s
+	b.timer.stop()
+	e := sqlerr.From(err)
+	if errors.Is(err, context.Canceled) && s.presence.parent.Err() != nil && e.Code != sqlerr.OutcomeUnknown {
+		b.lost = s.presence.parent.Err()
+	}
+	if errors.Is(err, context.Canceled) && e.Code == sqlerr.QueryCanceled {
+		e = sqlerr.From(cmp.Or(s.Evicted(), err))
+	}
+	if s.locks.Taken() && e.Code != sqlerr.OutcomeUnknown {
+		b.lost = ordering.ErrLockTaken
+	}
+	if e.Code == sqlerr.InsufficientPrivilege {
+		s.auditor.auditDenial(e)
+	}
+	b.current = nil
+	s.auditor.audited = audited{}
+	if b.lost == nil {
+		s.presence.meterError(e.Code)
+		s.client.Error(s.login.censored(s.presence.explainOutage(e)))
+	}
+	b.skip = skipToSync
+	if at.request.Kind == Query {
+		b.skip = skipQuery
+	}
+	s.spoil()
+	if e.Code == sqlerr.SerializationFailure || e.Code == sqlerr.DeadlockDetected || errors.Is(err, kv.ErrCrowded) {
+		s.runner.loser = s.runner.lastEnded
+	}
+}
+
+// runSteps runs steps until one fails.
+func (b *batch) runSteps(steps []step) error {
+	for i := range steps {
+		if err := b.runStep(&steps[i]); err != nil {
+			b.failedStep = &steps[i]
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batch) runStep(st *step) error {
+	s := b.s
+	s.portals.dropUnnamedFor(st)
+	if st.err != nil {
+		return st.err
+	}
+	s.portals.out.unsentFrom = s.client.Buffered()
+	if b.isEarlySync(st) {
+		return nil
+	} else if st.kind == stepFinish {
+		return s.finishImplicit()
+	}
+	if err := s.presence.ctx.Err(); err != nil { // a batch may be long, and its steps short
+		return err
+	}
+	if s.client.Buffered() > holdBytes { // of answers that are not rows, and so are not streamed
+		if err := s.memory.recount(0); err != nil {
+			return err
+		}
+	}
+	if err := b.checkEncoding(st); err != nil {
+		return err
+	}
+	b.beginTransactionTime(st)
+	s.open()
+	b.inQueryBlock = st.kind == stepSimple && !st.alone
+	b.deadline = time.Time{}
+	s.env.Context = s.presence.ctx
+	s.env.Zone = s.settings.current.Zone
+	s.env.Styles = s.settings.current.Styles
+	if timeout := s.settings.current.StatementTimeout; timeout > 0 {
+		b.beginTimedStep(st, timeout)
+		defer b.endTimedStep(st)
+	}
+	defer s.account.ReleaseScratch()
+	defer s.locks.ReleaseAdvisoryAside()
+	if s.replication.subscriber != nil {
+		return s.replication.subscriber.runStep(st)
+	}
+	return s.confirmStep(st)
+}
