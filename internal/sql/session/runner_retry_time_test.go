@@ -39,7 +39,7 @@ func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
 	c, hook := meddled(t, db)
 	var spent []time.Duration
 	hook.meddle = func() {
-		if bytes.Contains(debug.Stack(), []byte("sql.(*Session).Txn(")) && c.runner.attempt.final {
+		if bytes.Contains(debug.Stack(), []byte("session.(*Session).Txn(")) && c.runner.attempt.final {
 			spent = append(spent, c.runner.queueing.Spent)
 			c.runner.queueing.Spent += time.Second
 		}
