@@ -44,10 +44,11 @@ func main() {
 	if err := rootCommand().ExecuteContext(ctx); err != nil {
 		exit(err)
 	}
+	sayLastWords("")
 }
 
 func exit(err error) {
-	fmt.Fprintln(os.Stderr, "regionfast:", err)
+	sayLastWords(fmt.Sprintln("regionfast:", err))
 	os.Exit(1)
 }
 

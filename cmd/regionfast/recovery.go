@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"os"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -55,7 +53,11 @@ command goes on from where it was, on any machine.
 			}
 			return err
 		}
-		archiver.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+		log, err := becomeDaemon("info", "text")
+		if err != nil {
+			return err
+		}
+		archiver.Log = log.Logger()
 		if err := archiver.Run(ctx); ctx.Err() == nil {
 			return err
 		}

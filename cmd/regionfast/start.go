@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
 	"os"
 	"strconv"
 	"strings"
@@ -48,10 +47,12 @@ SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
 					return fmt.Errorf("--catch-up-rate %w", err)
 				}
 			}
-			if cfg.Log, err = newLogger(logLevel, logFormat); err != nil {
+			log, err := becomeDaemon(logLevel, logFormat)
+			if err != nil {
 				return err
 			}
-			slog.SetDefault(cfg.Log)
+			cfg.Log = log.Logger()
+			cfg.DroppedLines = log.Dropped
 			cfg.SyncStampDir = os.Getenv("REGIONFAST_WITNESS_DIR")
 			cfg.PeersDir = os.Getenv("REGIONFAST_PEERS_DIR")
 			cfg.Abort = exit
@@ -77,20 +78,6 @@ SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&logFormat, "log-format", "text", "text or json")
 	return cmd
-}
-
-func newLogger(level, format string) (*slog.Logger, error) {
-	var least slog.Level
-	if least.UnmarshalText([]byte(level)) != nil {
-		return nil, fmt.Errorf("--log-level %q must be debug, info, warn or error", level)
-	}
-	switch options := (&slog.HandlerOptions{Level: least}); format {
-	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
-	}
-	return nil, fmt.Errorf("--log-format %q must be text or json", format)
 }
 
 func parseSize(text string) (int64, error) {

@@ -89,6 +89,10 @@ groups:
         expr: increase(regionfast_store_background_errors_total[10m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "Flushes or compactions fail on {{ $labels.instance }}. Read its log."}
+      - alert: RegionfastLogDropsLines
+        expr: increase(regionfast_log_dropped_lines_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The collector of the log of {{ $labels.instance }} is too slow, or has gone."}
       - alert: RegionfastCertificateExpiring
         expr: regionfast_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

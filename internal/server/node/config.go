@@ -50,6 +50,7 @@ type Config struct {
 	SyncStampDir string // see package syncstamp
 	PeersDir     string // see syncstamp.PeerList
 	Log          *slog.Logger
+	DroppedLines func() int64 // by Log, or nil
 
 	way  *run.Mode // nil but in tests: see session.Config.Way
 	disk vfs.FS    // nil but in tests, whose disk has a size: see node.space

@@ -55,6 +55,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s := scrape(out)
 	s.add("build_info", "Always 1.", 1, "version", Version(), "region", n.self.Region)
 	s.add("ready", "Whether the node serves SQL.", one(n.state() == Ready))
+	if dropped := n.cfg.DroppedLines; dropped != nil {
+		s.add("log_dropped_lines_total", "Lines of the log that its reader was too slow for, or that could not be written.",
+			float64(dropped()))
+	}
 	if n.keyring != nil {
 		s.add("certificate_expiry_timestamp_seconds", "When the node's certificate, or its authority's, runs out.", float64(n.keyring.Expiry().Unix()))
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/logqueue"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
@@ -208,7 +209,7 @@ func (q *Queue) ChargeOrCount(e Entry) bool {
 
 // Print writes an entry to the node's own log only.
 func (q *Queue) Print(e *Entry) {
-	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
+	q.log.Info(logqueue.AuditMessage, "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
 }
 
 // leaveOut counts an entry that will not be in the table. A stranger's name is only a claim, so it is not kept.
