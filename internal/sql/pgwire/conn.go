@@ -42,6 +42,7 @@ type conn struct {
 	terminated   atomic.Bool   // by pg_terminate_backend
 	progress     atomic.Uint64 // odd while a batch runs
 	lastProgress atomic.Uint64 // what watchForHangUps saw last
+	vigil        vigil
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
@@ -74,7 +75,7 @@ func (c *conn) interrupt() {
 
 func (c *conn) serve() {
 	defer c.server.forget(c)
-	defer c.socket.Close()
+	defer c.closeSocket()
 	defer c.cancel(nil)
 	err := c.guard(c.converse)
 	if c.address != nil {

@@ -9,7 +9,7 @@ import (
 // hangUpInterval is longer than a healthy transfer takes, so those are never looked at.
 const hangUpInterval = 250 * time.Millisecond
 
-// watchForHangUps cancels the statements of clients that have gone, so that their locks are freed.
+// watchForHangUps cancels the statements of clients that have hung up or vanished, so that their locks are freed.
 //
 // The usual way is a second goroutine that reads from each socket while its statement runs, which
 // costs every batch a hand-over between goroutines. Here a batch costs two atomic additions, and only one
@@ -23,9 +23,11 @@ func (s *Server) watchForHangUps(done <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
+		now := time.Now()
 		for _, c := range s.connections() {
-			now := c.progress.Load()
-			if c.lastProgress.Swap(now) == now && now%2 == 1 && hungUp(c.socket) {
+			c.endIfVanished(now)
+			progress := c.progress.Load()
+			if c.lastProgress.Swap(progress) == progress && progress%2 == 1 && hungUp(c.socket) {
 				c.cancel(kv.ErrClientGone)
 			}
 		}

@@ -234,6 +234,9 @@ func (s *Session) Status() byte {
 // InTransaction reports whether a transaction is open, even an implicit one that awaits its Sync.
 func (s *Session) InTransaction() bool { return s.txn.open }
 
+// TCP returns the session's tcp_* parameters.
+func (s *Session) TCP() settings.TCP { return s.settings.current.TCP }
+
 // IdleTimeout returns how long the client may now stay silent (idle_in_transaction_session_timeout), or 0.
 func (s *Session) IdleTimeout() time.Duration {
 	if !s.txn.explicit {

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -83,6 +84,12 @@ var parameters = []parameter{
 	{"statement_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
 	{"lock_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.LockTimeout })},
 	{"idle_in_transaction_session_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.IdleTimeout })},
+	{"tcp_keepalives_idle", strconv.Itoa(defaultIdle), false,
+		keepaliveSeconds(defaultIdle, func(t *TCP) *time.Duration { return &t.Idle })},
+	{"tcp_keepalives_interval", strconv.Itoa(defaultInterval), false,
+		keepaliveSeconds(defaultInterval, func(t *TCP) *time.Duration { return &t.Interval })},
+	{"tcp_keepalives_count", strconv.Itoa(defaultCount), false, keepaliveCount},
+	{"tcp_user_timeout", "0", false, userTimeout},
 	{LogMinDuration, "-1", false, logMinDuration},
 	{"search_path", `"$user", public`, false, searchPath},
 	{"TimeZone", "UTC", true, timeZone},
@@ -345,22 +352,31 @@ func timeZone(v *Values, _, text string) (_ string, err error) {
 var units = []struct {
 	name string
 	size time.Duration
-}{{"d", 24 * time.Hour}, {"h", time.Hour}, {"min", time.Minute}, {"s", time.Second}, {"ms", time.Millisecond}, {"us", time.Microsecond}, {"", time.Millisecond}}
+}{{"d", 24 * time.Hour}, {"h", time.Hour}, {"min", time.Minute}, {"s", time.Second}, {"ms", time.Millisecond}, {"us", time.Microsecond}, {"", 0}}
+
+// wholeUnits reads a length of time, and rounds it to the parameter's own unit, which a bare number is in.
+func wholeUnits(name, text string, own time.Duration) (int64, error) {
+	trimmed := strings.TrimSpace(text)
+	digits := strings.TrimRight(trimmed, "abcdefghijklmnopqrstuvwxyz")
+	n, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+	whole := math.NaN()
+	for _, unit := range units {
+		if err == nil && unit.name == trimmed[len(digits):] {
+			whole = math.Round(n * float64(cmp.Or(unit.size, own)) / float64(own))
+		}
+	}
+	if !(whole >= 0 && whole <= math.MaxInt32) {
+		return 0, invalid(name, text)
+	}
+	return int64(whole), nil
+}
 
 // duration is a parameter in whole milliseconds, with an optional unit.
 func duration(field func(*Values) *time.Duration) func(*Values, string, string) (string, error) {
 	return func(v *Values, name, text string) (string, error) {
-		trimmed := strings.TrimSpace(text)
-		digits := strings.TrimRight(trimmed, "abcdefghijklmnopqrstuvwxyz")
-		n, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
-		ms := math.NaN()
-		for _, unit := range units {
-			if err == nil && unit.name == trimmed[len(digits):] {
-				ms = math.Round(n * float64(unit.size) / float64(time.Millisecond))
-			}
-		}
-		if !(ms >= 0 && ms <= math.MaxInt32) {
-			return "", invalid(name, text)
+		ms, err := wholeUnits(name, text, time.Millisecond)
+		if err != nil {
+			return "", err
 		}
 		d := time.Duration(ms) * time.Millisecond
 		*field(v) = d

@@ -24,6 +24,7 @@ type Values struct {
 	MaxStaleness                               time.Duration
 	LogMinDuration                             time.Duration  // negative if no statement is logged
 	AsOf                                       base.Timestamp // zero for the present
+	TCP                                        TCP
 	types.Styles
 	Zone            *time.Location
 	SearchPath      string
@@ -87,6 +88,7 @@ var byName = func() map[string]*parameter {
 func Defaults() Values {
 	return Values{
 		Zone: time.UTC, SearchPath: `"$user", public`, Path: []string{"$user", "public"}, LogMinDuration: -1,
+		TCP:     TCP{Idle: defaultIdle * time.Second, Interval: defaultInterval * time.Second, Count: defaultCount},
 		changed: new(map[string]string),
 	}
 }

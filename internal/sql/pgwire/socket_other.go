@@ -1,0 +1,17 @@
+//go:build !linux
+
+package pgwire
+
+import (
+	"net"
+	"time"
+)
+
+// hungUp needs POLLRDHUP. Without it a statement runs to its end, as in PostgreSQL by default.
+func hungUp(net.Conn) bool { return false }
+
+// Without these, only keepalives find a vanished client.
+
+func setUserTimeout(net.Conn, time.Duration)    {}
+func setLongestBackoff(net.Conn, time.Duration) {}
+func silenceOf(net.Conn) (time.Duration, bool)  { return 0, false }
