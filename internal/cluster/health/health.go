@@ -44,13 +44,15 @@ const (
 	CannotCatchUp
 	// ReserveSpent: beside DiskFull, it has used half of the room that it kept for deleting.
 	ReserveSpent
+	// CertificateExpired: no client or peer can connect to it anew. That is no sickness, as its links stay up.
+	CertificateExpired
 
 	kinds = iota
 )
 
 var kindNames = [kinds]string{
 	"cannot replicate", "disk full", "slow disk", "slow network", "short of CPU", "overloaded", "cannot catch up",
-	"reserve spent",
+	"reserve spent", "certificate expired",
 }
 
 func (k Kind) String() string {

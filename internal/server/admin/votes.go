@@ -26,8 +26,10 @@ func stays(n kv.NodeStatus) bool { return replicates(n) && !n.Stopping }
 // votes reports whether, besides, it has time, and a disk that works and is known to be current.
 func votes(n kv.NodeStatus) bool { return stays(n) && !n.InDoubt && !n.Unfit }
 
-// dependable reports whether, besides, it has room for new rows.
-func dependable(n kv.NodeStatus) bool { return votes(n) && !n.Health.Has(health.DiskFull) }
+// dependable reports whether, besides, it has room for new rows, and could make its links again if they broke.
+func dependable(n kv.NodeStatus) bool {
+	return votes(n) && !n.Health.Has(health.DiskFull) && !n.Health.Has(health.CertificateExpired)
+}
 
 // except returns a test that also leaves out some nodes.
 func (counts test) except(ids ...base.NodeID) test {

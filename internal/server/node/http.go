@@ -72,6 +72,10 @@ func (n *node) answerReadiness(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, n.whyNotReady(), http.StatusServiceUnavailable)
 		return
 	}
+	if problem := n.certificateProblem(); problem != "" {
+		http.Error(w, "the node is not ready: "+problem, http.StatusServiceUnavailable)
+		return
+	}
 	if left := n.member.Load().replicasToClear(); left > 0 {
 		why := fmt.Sprintf("the node serves SQL, but %d of its replicas may not vote yet, as after a reboot", left)
 		http.Error(w, why, http.StatusServiceUnavailable)

@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
+	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
 	"regionfast/internal/disk/mvcc"
@@ -378,6 +379,7 @@ func (n *node) watch(ctx context.Context, m *member) {
 		if m.serving.Load() {
 			m.clearing.observe(time.Now(), stats.ReplicasInDoubt)
 		}
+		m.core.Health().Set(health.CertificateExpired, n.certificateProblem())
 		n.steerClients(m)
 		view := m.core.Membership().View()
 		if len(view.Members) > 1 {

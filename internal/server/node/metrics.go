@@ -54,7 +54,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	n := c.n
 	s := scrape(out)
 	s.add("build_info", "Always 1.", 1, "version", Version(), "region", n.self.Region)
-	s.add("ready", "Whether the node serves SQL.", one(n.state() == Ready))
+	s.add("ready", "Whether the node serves SQL.", one(n.state() == Ready && n.certificateProblem() == ""))
 	if dropped := n.cfg.DroppedLines; dropped != nil {
 		s.add("log_dropped_lines_total", "Lines of the log that its reader was too slow for, or that could not be written.",
 			float64(dropped()))

@@ -231,6 +231,20 @@ func (n *node) security(certificateRequired bool) *tls.Config {
 	return n.keyring.Server(certificateRequired)
 }
 
+// certificateProblem is a clause for the operator once the node's certificate has run out, and otherwise empty. TLS
+// checks a certificate only when a connection is made, so nothing else in the node notices.
+func (n *node) certificateProblem() string {
+	if n.keyring == nil {
+		return ""
+	}
+	expiry := n.keyring.Expiry()
+	if !time.Now().After(expiry) {
+		return ""
+	}
+	return fmt.Sprintf("its certificate, or that of its authority, ran out at %s, so nobody can connect to it; "+
+		"put new ones in %s", expiry.UTC().Format(time.RFC3339), n.cfg.Certs)
+}
+
 func (n *node) state() State {
 	switch m := n.member.Load(); {
 	case n.cluster.Load() == nil:
