@@ -20,7 +20,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Losing one more region would stop payments."}
       - alert: RegionfastRegionDown
-        expr: max by (region) (regionfast_cluster_nodes{state="live"}) == 0
+        # If the targets have a label "region" of their own, Prometheus renames that of the metric to "exported_region".
+        expr: >-
+          max by (region) (
+            label_replace(regionfast_cluster_nodes{state="live"}, "region", "$1", "exported_region", "(.+)")
+          ) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No node in {{ $labels.region }} is live."}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"os/exec"
 	"regexp"
 	"testing"
 )
@@ -14,5 +15,15 @@ func TestAnAlertWatchesEachCountOfLapsedHolds(t *testing.T) {
 		if !regexp.MustCompile(`expr: .*` + metric + `\) > 0`).Match(rules) {
 			t.Errorf("no alert fires when %s is above zero", metric)
 		}
+	}
+}
+
+func TestAlertsFireOnTheirScrapes(t *testing.T) {
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("this test needs Prometheus's promtool")
+	}
+	if out, err := exec.Command(promtool, "test", "rules", "testdata/alerts.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }
