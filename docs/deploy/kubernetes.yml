@@ -63,6 +63,8 @@ spec:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             # In the machine's memory and not the pod's, so that a new pod does not count as a reboot.
             - {name: REGIONFAST_WITNESS_DIR, value: /witness/regionfast}
+            # It outlives the pod. Leave this volume as it is when you put the data back to a snapshot.
+            - {name: REGIONFAST_PEERS_DIR, value: /peers}
           args:
             - start
             - --region=REGION_NAME
@@ -81,6 +83,7 @@ spec:
           readinessProbe: {httpGet: {path: /health/ready, port: 7480}, periodSeconds: 2}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: peers, mountPath: /peers}
             - {name: certs, mountPath: /certs, readOnly: true}
             - {name: witness, mountPath: /witness}
       volumes:
@@ -89,3 +92,5 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Ti}}}
+    - metadata: {name: peers}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
