@@ -168,7 +168,7 @@ func TestAFollowerThatIsBehindIsNotTakenForAQueue(t *testing.T) {
 		var longest time.Duration
 		for range 20 {
 			l.pass(100 * ms)
-			longest = max(longest, time.Duration(l.in(world.USWest)[0].Stats().QueueDelayMicros)*time.Microsecond)
+			longest = max(longest, l.in(world.USWest)[0].Stats().QueueDelay)
 		}
 		l.require(longest < 5*ms, "us-west measured queues of %v", longest)
 		back.Tune(core.Tuning{Retention: time.Hour, DeadAfter: time.Hour}) // which ends the cap

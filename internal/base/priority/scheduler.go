@@ -89,10 +89,10 @@ type shareTally struct {
 
 // Stats are a scheduler's numbers.
 type Stats struct {
-	BulkMillicores int64 `help:"The CPU that long statements and other bulk work may use now."`
-	BulkMicros     int64 `counter:"" help:"CPU time that bulk work has been charged for."`
-	BulkRestMicros int64 `counter:"" help:"Time for which bulk work has rested, summed over its tasks."`
-	LoginsDelayed  int64 `counter:"" help:"Logins that have waited because transactions had a backlog."`
+	BulkCores     float64       `help:"The CPU that long statements and other bulk work may use now."`
+	BulkCPU       time.Duration `counter:"" help:"CPU time that bulk work has been charged for."`
+	BulkRest      time.Duration `counter:"" help:"Time for which bulk work has rested, summed over its tasks."`
+	LoginsDelayed int64         `counter:"" help:"Logins that have waited because transactions had a backlog."`
 }
 
 // NewScheduler returns the scheduler of a node that has so many cores. A container may have part of one.
@@ -119,7 +119,7 @@ func (s *Scheduler) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats := s.stats
-	stats.BulkMillicores = int64(s.bulkCores * 1000)
+	stats.BulkCores = s.bulkCores
 	return stats
 }
 
@@ -266,8 +266,8 @@ func (s *Scheduler) chargeBulk(line Line, slice time.Duration) time.Duration {
 		rest *= shortBacklogRest
 	}
 	s.round.bulk += slice
-	s.stats.BulkMicros += slice.Microseconds()
-	s.stats.BulkRestMicros += rest.Microseconds()
+	s.stats.BulkCPU += slice
+	s.stats.BulkRest += rest
 	return rest
 }
 

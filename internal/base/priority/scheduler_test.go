@@ -165,13 +165,13 @@ func TestOnlyWorkThatHasRunLongIsBulk(t *testing.T) {
 			ticks int
 			each  time.Duration
 		}{{200, 10 * ms}, {4000, time.Microsecond}, {8000, time.Microsecond}, {4000, time.Microsecond}, {10, 0}} {
-			before := n.scheduler.Stats().BulkMicros
+			before := n.scheduler.Stats().BulkCPU
 			work.Begin()
 			for range statement.ticks {
 				_ = host.Sleep(context.Background(), n, statement.each)
 				work.Tick(context.Background())
 			}
-			charged = append(charged, n.scheduler.Stats().BulkMicros > before)
+			charged = append(charged, n.scheduler.Stats().BulkCPU > before)
 		}
 	})
 	n.run()

@@ -56,11 +56,11 @@ type grant struct {
 
 // Stats are a limiter's numbers.
 type Stats struct {
-	AdmissionWaiting int64 `help:"Transactions that wait for credits now."`
-	AdmissionWaits   int64 `counter:"" help:"Transactions that had to wait for credits."`
-	AdmissionCredits int64 `help:"Credits that this node's own clients hold now, here and at leaseholders."`
-	AdmissionWindow  int64 `help:"Calls that this node's own clients may have under way."`
-	QueueDelayMicros int64 `help:"How long work waits in this node's queues, as the median over 0.4 s."`
+	AdmissionWaiting int64         `help:"Transactions that wait for credits now."`
+	AdmissionWaits   int64         `counter:"" help:"Transactions that had to wait for credits."`
+	AdmissionCredits int64         `help:"Credits that this node's own clients hold now, here and at leaseholders."`
+	AdmissionWindow  int64         `help:"Calls that this node's own clients may have under way."`
+	QueueDelay       time.Duration `help:"How long work waits in this node's queues, as the median over 0.4 s."`
 }
 
 // account is the gateway's credits at one node.
@@ -98,7 +98,7 @@ func (g *Limiter) Stats() Stats {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	stats := g.stats
-	stats.QueueDelayMicros = g.delay.Microseconds()
+	stats.QueueDelay = g.delay
 	stats.AdmissionWindow = int64(g.own.limit)
 	stats.AdmissionCredits = int64(g.own.inUse)
 	for _, a := range g.nodes {

@@ -106,7 +106,7 @@ func (n *nodeTrace) next(ctx context.Context) string {
 		return max(metrics[name]-before.metrics[name], 0) / n.at.Sub(before.at).Seconds()
 	}
 	return fmt.Sprintf("%.1f %3.0f %4.0f %5.0f", rate("process_cpu_seconds_total"),
-		metrics["regionfast_queue_delay_micros"]/1000, metrics["regionfast_admission_window"],
+		metrics["regionfast_queue_delay_seconds"]*1000, metrics["regionfast_admission_window"],
 		rate("regionfast_commits_total"))
 }
 

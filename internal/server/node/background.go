@@ -65,7 +65,7 @@ func (b *background) watch(ctx context.Context, store *mvcc.Store) {
 		b.behind.Store(store.Metrics().ReadAmplification > mostRuns)
 
 		before := charged
-		charged = time.Duration(b.scheduler.Stats().BulkMicros) * time.Microsecond
+		charged = b.scheduler.Stats().BulkCPU
 		giveBackLast := giveBack
 		giveBack = func() {}
 		if charged-before >= muchBulkWork*time.Duration(priority.Cores()) {

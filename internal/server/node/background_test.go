@@ -32,8 +32,8 @@ func TestCompactionsPayUnderAQuotaUnlessTheStoreIsBehind(t *testing.T) {
 		}
 		ok(t, store.Compact(t.Context(), base.Everything))
 		ok(t, store.Close())
-		if paid := b.scheduler.Stats().BulkMicros; paid > 0 != c.pays {
-			t.Errorf("%+v: compactions paid for %d µs", c, paid)
+		if paid := b.scheduler.Stats().BulkCPU; paid > 0 != c.pays {
+			t.Errorf("%+v: compactions paid for %v", c, paid)
 		}
 	}
 }
@@ -42,7 +42,7 @@ func TestOnlyALongStatementIsBulkWork(t *testing.T) {
 	n := newTestNode(t, "us-east").start().awaitReady()
 	hasPaid := func() bool {
 		_, page := get(plainClient, "http://"+n.HTTP+"/metrics?scope=node")
-		return !strings.Contains(page, "regionfast_bulk_micros_total 0\n")
+		return !strings.Contains(page, "regionfast_bulk_cpu_seconds_total 0\n")
 	}
 	n.expect("SELECT count(*) FROM generate_series(1, 20), pg_sleep(0.05)", "20")
 	if hasPaid() {

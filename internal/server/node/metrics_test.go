@@ -1,0 +1,20 @@
+package node
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestMetricsAreInBaseUnits(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	_, page := get(plainClient, "http://"+n.HTTP+"/metrics")
+	if !strings.Contains(page, "\nregionfast_queue_delay_seconds ") {
+		t.Error("the delay of the queues is missing")
+	}
+	otherUnit := regexp.MustCompile(`(?m)^regionfast_\w*(nano|micro|milli|kilo|mega|_ms\b|_minutes|_percent)\w*`)
+	for _, name := range otherUnit.FindAllString(page, -1) {
+		t.Errorf("%s is not in seconds, bytes or another base unit", name)
+	}
+}
