@@ -3,7 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
-	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -16,17 +16,34 @@ import (
 	"regionfast/internal/lab/testbinary"
 )
 
-// startLoggingTo starts a one-node database whose log is a pipe.
-func (m *machine) startLoggingTo(binary string, pipe *os.File) {
+// startLoggingTo starts a one-node database.
+func (m *machine) startLoggingTo(binary string, log io.Writer) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	m.process = exec.CommandContext(ctx, binary, "start", "--data", m.dir+"/data", "--memory", "128MiB",
 		"--listen", m.address(), "--sql", m.ip+":15432", "--http", m.ip+":17480")
-	m.process.Stderr = pipe
+	m.process.Stderr = log
 	m.process.Env = []string{"REGIONFAST_WITNESS_DIR=off", "REGIONFAST_PEERS_DIR=off"}
 	must(m.t, m.process.Start())
 	m.t.Cleanup(func() {
 		cancel()
 		m.process.Wait()
+	})
+}
+
+// awaitMetric waits until a line of the node's metrics begins with a pattern.
+func (m *machine) awaitMetric(pattern string) {
+	m.t.Helper()
+	await(m.t, func() error {
+		response, err := http.Get("http://" + m.ip + ":17480/metrics?scope=node")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		page, _ := io.ReadAll(response.Body)
+		if !regexp.MustCompile(`\n` + pattern).Match(page) {
+			return fmt.Errorf("no metric matches %s", pattern)
+		}
+		return nil
 	})
 }
 
@@ -72,16 +89,7 @@ func TestNeitherTheLogNorAStraySignalStopsANode(t *testing.T) {
 		m := newMachine(t, "")
 		m.startLoggingTo(binary, writer)
 		m.awaitAnswer("SELECT 1", "1")
-		await(t, func() error {
-			response, err := http.Get("http://" + m.ip + ":17480/metrics")
-			must(t, err)
-			defer response.Body.Close()
-			page, _ := io.ReadAll(response.Body)
-			if !regexp.MustCompile(`\nregionfast_log_dropped_lines_total [1-9]`).Match(page) {
-				return errors.New("no line is counted as dropped")
-			}
-			return nil
-		})
+		m.awaitMetric(`regionfast_log_dropped_lines_total [1-9]`)
 		m.stop()
 	})
 

@@ -20,13 +20,27 @@
 //   - Work that mostly costs other tasks and nodes, such as a backup, finds its rate with a Pacer.
 package priority
 
-import "runtime"
+import (
+	"runtime"
+	"sync/atomic"
+)
 
-var cores = runtime.GOMAXPROCS(0)
+var cores atomic.Int64
+
+func init() { cores.Store(int64(runtime.GOMAXPROCS(0))) }
 
 // Cores returns how many cores the process may use, by its affinity and its container's limit. Size things by it,
 // and not by GOMAXPROCS, which follows the load and counts the spare processors.
-func Cores() int { return cores }
+func Cores() int { return int(cores.Load()) }
+
+// SetCores follows a change of the affinity or of the limit, and reports whether the number is a new one.
+func SetCores(count int) (changed bool) {
+	if count == Cores() {
+		return false
+	}
+	changeProcessors(func() { cores.Store(int64(count)) })
+	return true
+}
 
 // Demote moves the calling goroutine to a thread of low priority, for good: only a privileged process could raise it
 // again. The thread ends with the goroutine. It may wait long for a core, so it should hold locks only briefly.

@@ -48,7 +48,7 @@ func changeProcessors(change func()) {
 	processors.Lock()
 	defer processors.Unlock()
 	change()
-	most := cores
+	most := Cores()
 	if processors.borrowers > 0 {
 		most += SpareProcessors
 	}

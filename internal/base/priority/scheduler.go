@@ -60,10 +60,10 @@ const (
 // Scheduler gives logins and bulk work their shares of one node's CPU. It is safe for concurrent use. A nil Scheduler
 // holds nothing back.
 type Scheduler struct {
-	host  host.Host
-	cores float64
+	host host.Host
 
-	mu sync.Mutex
+	mu    sync.Mutex
+	cores float64
 	// A slice of work moves these times on, by as long as it takes the share to cover it. Its task rests until then.
 	loginsPaid, bulkPaid time.Duration
 	linesPaid            map[Line]time.Duration // of the lines that have had work lately
@@ -108,7 +108,17 @@ func (s *Scheduler) Cores() float64 {
 	if s == nil {
 		return 0
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return s.cores
+}
+
+// SetCores follows a change of the node's cores. The shares follow in the next rounds.
+func (s *Scheduler) SetCores(cores float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cores = cores
+	s.obtained = min(s.obtained, cores)
 }
 
 // Stats returns the scheduler's numbers.

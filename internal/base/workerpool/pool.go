@@ -26,11 +26,11 @@ const crowdedJobWait = host.LongestBeat
 // Pool is jobs and their workers. It is safe for concurrent use.
 type Pool struct {
 	host      host.Host
-	cores     int
 	beatUntil atomic.Int64 // on the host's clock: the next beat is then overdue
 	drained   host.Signal  // unfinished has fallen to zero
 
 	mu      sync.Mutex
+	cores   int
 	jobs    []*Job
 	ready   []*Job
 	workers []*worker
@@ -62,6 +62,13 @@ type worker struct {
 
 // New returns a worker pool with no jobs, for so many cores. Zero means plenty.
 func New(h host.Host, cores int) *Pool { return &Pool{host: h, cores: cores, drained: h.NewSignal()} }
+
+// SetCores replaces the number that New was given.
+func (c *Pool) SetCores(cores int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cores = cores
+}
 
 // Add adds a job, before Start. run returns when it should run again if nobody asks sooner, on the host's clock.
 func (c *Pool) Add(run func() (due time.Duration)) *Job {

@@ -277,3 +277,6 @@ func (st *Store) Stats() (sum Stats) {
 	sum.CatchUpReplicas, sum.CatchUpBytesLeft, sum.CatchUpSecondsLeft = st.links.Backlog(st.cfg.Host.Now())
 	return sum
 }
+
+// SetCores replaces Limits.Cores.
+func (st *Store) SetCores(cores int) { st.workers.SetCores(cores) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -64,10 +65,19 @@ func (c *Core) watchQueues(ctx context.Context) {
 		waits[disk] = c.replicas.SyncWait()
 		waits[network] = c.linkWait()
 		waits[oneShard], waits[replication] = c.replicas.TakeRequestWaits()
+		c.followCores()
 		c.grantor.Observe(now, c.steeringDelay(waits, state.strain), c.limiter, c.others())
 		c.tellScheduler(waits[cpu])
 		c.reportOverload(&state, waits, pause+now-due)
 		c.cutOff.Store(c.seemsCutOff())
+	}
+}
+
+// followCores passes a change of the node's cores on to what is sized by them.
+func (c *Core) followCores() {
+	if cores := c.cfg.Scheduler.Cores(); cores != c.grantor.Cores {
+		c.grantor.Cores = cores
+		c.replicas.SetCores(int(math.Ceil(cores)))
 	}
 }
 

@@ -2,8 +2,8 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,16 +25,24 @@ type background struct {
 	scheduler *priority.Scheduler
 	// rationed says that a container's quota limits the node, and not its cores. A thread of low priority then finds a
 	// free core, and uses the quota up like any other.
-	rationed bool
+	rationed atomic.Bool
 	behind   atomic.Bool
 }
 
 func newBackground() *background {
-	quota := groupQuota(os.DirFS("/"))
-	return &background{
-		scheduler: priority.NewScheduler(host.Machine{}, min(quota, float64(priority.Cores()))),
-		rationed:  quota < float64(runtime.NumCPU()),
+	b := &background{scheduler: priority.NewScheduler(host.Machine{}, float64(priority.Cores()))}
+	b.fitTo(ownCPUAllowance())
+	return b
+}
+
+// fitTo sizes the node's work for the CPU that it has now, and reports whether it has other cores than before.
+func (b *background) fitTo(allowed cpuAllowance) (changed bool) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		changed = priority.SetCores(allowed.cores())
 	}
+	b.scheduler.SetCores(min(allowed.quota, float64(priority.Cores())))
+	b.rationed.Store(allowed.quota < float64(allowed.affinity))
+	return changed
 }
 
 // govern has a store that is about to be opened ask for its CPU.
@@ -47,21 +55,22 @@ func (b *background) govern(rows *mvcc.Options) {
 			priority.Demote()
 		}
 	}
-	if b.rationed {
-		rows.FS = pacedFS{rows.FS, b}
-	}
+	rows.FS = pacedFS{rows.FS, b}
 }
 
 // muchBulkWork is how much of each core long statements and the like must use in a second, for Go to get its spare
 // processors. Without those, each step of a commit waits for the end of a slice. It is half of their least share.
 const muchBulkWork = 50 * time.Millisecond
 
-// watch notes whether the store is behind, and whether there is much bulk work, until ctx ends.
-func (b *background) watch(ctx context.Context, store *mvcc.Store) {
+// watch notes the CPU that the node has, whether the store is behind, and whether there is much bulk work, until ctx ends.
+func (b *background) watch(ctx context.Context, store *mvcc.Store, log *slog.Logger) {
 	var charged time.Duration
 	giveBack := func() {}
 	defer func() { giveBack() }()
 	for sleep(ctx, time.Second) {
+		if b.fitTo(ownCPUAllowance()) {
+			log.Info("the number of this node's cores has changed", "cores", priority.Cores())
+		}
 		b.behind.Store(store.Metrics().ReadAmplification > mostRuns)
 
 		before := charged
@@ -76,7 +85,7 @@ func (b *background) watch(ctx context.Context, store *mvcc.Store) {
 	}
 }
 
-// pacedFS makes compactions rest as they write, which is the one place where Pebble lets them. Flushes do not, as they
+// pacedFS makes compactions under a quota rest as they write, the one place where Pebble lets them. Flushes do not, as they
 // are short, and writers soon wait for them.
 type pacedFS struct {
 	vfs.FS
@@ -85,7 +94,7 @@ type pacedFS struct {
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || category != "pebble-compaction" {
+	if err != nil || category != "pebble-compaction" || !fs.background.rationed.Load() {
 		return file, err
 	}
 	b := fs.background

@@ -15,7 +15,8 @@ import (
 
 func TestCompactionsPayUnderAQuotaUnlessTheStoreIsBehind(t *testing.T) {
 	for _, c := range []struct{ rationed, behind, pays bool }{{true, false, true}, {true, true, false}, {}} {
-		b := &background{scheduler: priority.NewScheduler(host.Machine{}, 1), rationed: c.rationed}
+		b := &background{scheduler: priority.NewScheduler(host.Machine{}, 1)}
+		b.rationed.Store(c.rationed)
 		b.behind.Store(c.behind)
 		rows := mvcc.Options{FS: vfs.NewMem(), Dir: "rows"}
 		b.govern(&rows)

@@ -126,7 +126,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	m.tasks.Go(func() { n.watchForFirstCluster(life, m) })
 	m.tasks.Go(func() { m.admitInBatches(life) })
 	m.tasks.Go(func() { m.keepPeerList(life) })
-	m.tasks.Go(func() { m.background.watch(life, m.store) })
+	m.tasks.Go(func() { m.background.watch(life, m.store, m.log) })
 	m.tasks.Go(func() {
 		if err := n.becomeReady(life, m); err != nil && life.Err() == nil {
 			n.fail(err)

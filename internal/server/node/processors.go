@@ -25,12 +25,8 @@ func fitProcessors(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	most := priority.Cores() + priority.SpareProcessors
-	current := min(fewestProcessors, most)
+	current := fewestProcessors
 	priority.WantProcessors(current)
-	if current == most {
-		return
-	}
 	peak := 0
 	at := time.Now()
 	used := cpuTime()
@@ -38,7 +34,7 @@ func fitProcessors(ctx context.Context) {
 	for sleep(ctx, fitEvery) {
 		now := time.Now()
 		total := cpuTime()
-		wanted := wantedProcessors(float64(total-used)/float64(now.Sub(at)), most)
+		wanted := wantedProcessors(float64(total-used)/float64(now.Sub(at)), priority.Cores()+priority.SpareProcessors)
 		at = now
 		used = total
 		peak = max(peak, wanted)
@@ -55,8 +51,6 @@ func fitProcessors(ctx context.Context) {
 func wantedProcessors(coresInUse float64, most int) int {
 	return min(max(int(math.Ceil(coresInUse*1.4))+1, fewestProcessors), most)
 }
-
-func cpuTimePerCore() time.Duration { return cpuTime() / time.Duration(priority.Cores()) }
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
