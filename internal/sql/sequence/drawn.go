@@ -32,11 +32,6 @@ type Era struct {
 	definition base.Timestamp
 }
 
-// Visible returns a copy of what currval and lastval show, with no values to draw again.
-func (d *Drawn) Visible() Drawn {
-	return Drawn{Current: maps.Clone(d.Current), Latest: d.Latest}
-}
-
 // HasSpare reports whether earlier runs of the transaction have left values of a sequence.
 func (d *Drawn) HasSpare(key base.Key) bool { return len(d.spare[key].values) > 0 }
 

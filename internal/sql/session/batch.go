@@ -16,9 +16,7 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// This file divides a batch of requests into steps, and runs those.
-
-// batch is the requests that the session is answering, and how far it has come with them.
+// batch divides the requests that a client has sent together into steps, and runs those.
 type batch struct {
 	s                *Session
 	skip             skipping
@@ -26,8 +24,13 @@ type batch struct {
 	reported         settings.Values // as the client knows them
 	onTransactionEnd func()
 	timer            statementTimer
+	steps            []step
+	batchProgress
+}
 
-	steps          []step
+// batchProgress is how far the running batch has come. It is cleared when the batch ends, so a Sync that comes later has
+// no part in the last statement's time.
+type batchProgress struct {
 	encoding       charset.Encoding // in which its statements were read
 	copiedIn       bool             // it has asked for the data of a COPY
 	failedStep     *step            // where the latest error came; the first of its transaction if it came before any
@@ -110,7 +113,6 @@ func (b *batch) run(ctx context.Context, requests []Request) error {
 	s.env.Work.Begin()
 	s.portals.out.lastComplete = -1
 	s.locks.BeginBatch()
-	b.copiedIn = false
 	defer s.draws.endDrawing()
 	s.runner.endFencedIdle()
 	defer s.runner.beginFencedIdle()
@@ -140,7 +142,7 @@ func (b *batch) run(ctx context.Context, requests []Request) error {
 		}
 	}
 	s.draws.settleDraws()
-	b.timedRequest, b.runningRequest = nil, nil
+	b.batchProgress = batchProgress{}
 	for _, st := range b.steps {
 		if st.copied != nil {
 			st.copied.share.Release(&s.account)
@@ -148,10 +150,6 @@ func (b *batch) run(ctx context.Context, requests []Request) error {
 	}
 	s.presence.publish(nil)
 	b.timer.stop()
-	b.deadline = time.Time{} // a Sync that comes later has no part in that statement's time
-	b.queryText = ""
-	b.current = nil
-	b.failedStep = nil
 	s.login.permitted = nil
 	s.auditor.audited = audited{}
 	s.presence.viewer.ForgetLocks()

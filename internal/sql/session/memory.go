@@ -197,7 +197,7 @@ func (m *sessionMemory) makeRoomForRow(row []types.Value) error {
 func (m *sessionMemory) addSavepoint(name string) error {
 	t := &m.s.txn
 	point := m.s.savepoint(name)
-	before := savepoint{settings: t.settings}
+	before := savepoint{undoPoint: undoPoint{settings: t.settings}}
 	if n := len(t.savepoints); n > 0 {
 		before = t.savepoints[n-1]
 	}

@@ -524,3 +524,6 @@ func countedTag(command string, rows int64) string {
 	}
 	return command + " " + strconv.FormatInt(rows, 10)
 }
+
+// restoreUnnamed replaces the unnamed statement with one whose memory has already been counted.
+func (ps *portals) restoreUnnamed(p prepared) { ps.unnamed = p }

@@ -126,18 +126,7 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	a := &r.attempt
 	a.mayAssume = true
 	a.policy.Mode = run.Member
-	settings := s.settings
-	initial := s.initial
-	unnamed := s.portals.unnamed
-	drawn := s.draws.drawn.Visible()
-	startOver := func() {
-		r.takeBackAnswers()
-		s.settings = settings
-		s.initial = initial
-		s.portals.unnamed = unnamed
-		// The next run draws new values, so that the ids of entries rise with a row's running balance.
-		s.draws.drawn = drawn.Visible()
-	}
+	start := startOfTransaction(s)
 
 	var err error
 	began := time.Now()
@@ -146,7 +135,9 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 		if got.fate == ended {
 			break
 		}
-		startOver()
+		r.takeBackAnswers()
+		start.restore(s)
+		s.draws.drawn.ForgetKept() // the next run draws new values, so that the ids of entries rise with a running balance
 		if !r.shouldRunAgain(err) {
 			break
 		} else if runs == maxMemberRuns {

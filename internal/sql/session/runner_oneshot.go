@@ -32,12 +32,10 @@ func (r *runner) runSome(steps []step) (int, error) {
 	r.asked = s.engine.lease.Moment()       // now, so that a wait for admission counts towards that for witnesses
 	s.batch.beginTransactionTime(&steps[0]) // also for one that is shipped before any step has run here
 	found := r.survey(steps)
-	if !found.oneShot {
-		runAll := s.batch.runSteps
-		if found.onlyOnce && found.mayWrite && len(s.portals.heldCursors) == 0 { // the rows of a held cursor would be lost
-			runAll = r.runOnlyOnce
-		}
-		err := runAll(steps[:found.steps])
+	if found.onlyOnce && found.mayWrite && len(s.portals.heldCursors) == 0 { // the rows of a held cursor would be lost
+		found = shape{steps: found.steps, onlyOnce: true, mayWrite: true}
+	} else if !found.oneShot {
+		err := s.batch.runSteps(steps[:found.steps])
 		if err != nil && s.txn.savepoints == nil || !s.txn.open {
 			r.ticket.End(err)
 		}
@@ -52,20 +50,20 @@ func (r *runner) runSome(steps []step) (int, error) {
 	return found.steps, err
 }
 
+// runOneShot runs a whole transaction as often as it takes. One that has a cursor's statement or a COPY gets a single try,
+// but an error that stands for all of it still comes in place of its answers.
 func (r *runner) runOneShot(steps []step, found shape) error {
 	s := r.s
 	a := &r.attempt
 	r.beginAttempt(found)
 	a.policy.Mode = found.firstMode(r.s.engine)
 	a.portable = r.isPortable()
-	r.queueing.OneShot = true
+	a.final = found.onlyOnce
+	r.queueing.OneShot = found.oneShot
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
 		a.deadline = time.Now().Add(timeout)
 	}
-	txn := s.txn
-	settings := s.settings
-	lasting := s.lastingState()
-	unnamed := s.portals.unnamed
+	start := startOfTransaction(s)
 	var catalogReads catalog.StatementStart
 	if s.txn.open {
 		catalogReads = s.pin.StatementStart()
@@ -120,10 +118,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 		// Answers that rest on assumptions, or are not validated, are never sent, even before an error that ends the
 		// matter. That error then stands for the whole transaction, in place of its first answer.
 		r.takeBackAnswers()
-		s.txn = txn
-		s.settings = settings
-		s.restoreLasting(&lasting)
-		s.portals.unnamed = unnamed
+		start.restore(s)
 		if !s.pin.StartOver(catalogReads) && next.Again {
 			return catalog.ErrOutdated
 		}
@@ -180,26 +175,6 @@ func (r *runner) prepareRerun(cause run.Cause, next run.Decision, found *shape, 
 		return sleep.For(r.s.presence.ctx, rand.N(next.MaxPause))
 	}
 	return nil
-}
-
-// runOnlyOnce runs a whole transaction that writes, and that has a cursor's statement or a COPY. It is never run again,
-// but an error that stands for all of it still comes in place of its answers.
-func (r *runner) runOnlyOnce(steps []step) error {
-	s := r.s
-	a := &r.attempt
-	r.beginAttempt(shape{onlyOnce: true})
-	defer r.endAttempt()
-	txn := s.txn
-	settings := s.settings
-	unnamed := s.portals.unnamed
-	err := s.batch.runSteps(steps)
-	if err != nil && s.batch.lost == nil && !a.answersStand && standsForAll(err) {
-		r.takeBackAnswers()
-		s.txn = txn
-		s.settings = settings
-		s.portals.unnamed = unnamed
-	}
-	return err
 }
 
 // awaitReopening is awaitMigration between attempts, where no statement's context is at hand.

@@ -99,7 +99,7 @@ func (s *Session) query(p *portal, at *step) error {
 
 // replanning runs a statement, and again if it turns out to have been planned with a stale catalog.
 func (s *Session) replanning(run func() error) error {
-	from := s.statementStart()
+	from := startOfStatement(s)
 	for tries := 1; ; tries++ {
 		err := run()
 		isClosed := errors.Is(err, catalog.ErrClosed)
@@ -118,7 +118,7 @@ func (s *Session) replanning(run func() error) error {
 			return err
 		}
 		s.takeBackStep()
-		s.restoreLasting(&from.lasting)
+		from.lasting.restore(s)
 		s.pin.Restart()
 	}
 }
@@ -180,7 +180,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	}
 	t := &s.txn
 	s.run.Params = params
-	s.execution = execution{plan: plan, input: input, to: to, statementStart: s.statementStart()}
+	s.execution = execution{plan: plan, input: input, to: to, statementStart: startOfStatement(s)}
 	defer func() {
 		s.execution.diversion.close()
 		s.execution = execution{}
@@ -201,7 +201,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	if err != nil {
 		if plan.Writes != "" {
 			s.client.Truncate(s.execution.mark)
-			s.runner.keepGaps(s.execution.deferredRows)
+			s.runner.keepGaps(s.execution.gaps)
 		}
 		return 0, err
 	}

@@ -2,7 +2,6 @@ package session
 
 import (
 	"maps"
-	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -102,9 +101,10 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 
 func (s *Session) savepoint(name string) savepoint {
 	t := &s.txn
-	point := savepoint{name: name, catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
-		settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing, uses: s.locks.MarkUses(),
-		advisory: s.locks.Mark(), notified: t.outbox.Len(), listens: t.listens, positions: maps.Clone(t.positions)}
+	point := savepoint{
+		name: name, undoPoint: undoPointOf(s), catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
+		uses: s.locks.MarkUses(), positions: maps.Clone(t.positions),
+	}
 	if t.kv != nil { // or else zero, which is before any write
 		point.writes = t.kv.Savepoint()
 	}
@@ -125,12 +125,7 @@ func (s *Session) returnTo(point savepoint) error {
 	s.locks.KeepAdvisory(point.advisory)
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
 	s.draws.undoOwnPositions(point.positions)
-	t.deferred = point.deferred
-	t.timing = point.timing
-	t.outbox.Truncate(point.notified)
-	t.listens = point.listens
-	t.readOnly = point.readOnly
-	s.restoreSettings(point.settings)
+	point.restore(s)
 	// The key is not rolled back: a transaction that has named one never commits without it.
 	if t.key != "" && t.doomed == nil && point.writes <= t.keyAt {
 		return s.writeKey()

@@ -21,15 +21,17 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// transaction is the state of the open transaction. Its zero value stands for none.
+// transaction is the state of the open transaction. Its zero value stands for none. A field that ROLLBACK TO or a second
+// run of a statement must put back belongs in one of the two structs that it embeds: see txn_lifetimes.go.
 type transaction struct {
+	savepointState
+	statementState
+
 	open          bool
-	explicit      bool // there has been a BEGIN
-	failed        bool // only ROLLBACK will do
-	readOnly      bool
-	queried       bool // so it is too late to stop being read-only
-	statements    int  // that the client has run in it
-	wrote         bool
+	explicit      bool       // there has been a BEGIN
+	failed        bool       // only ROLLBACK will do
+	queried       bool       // so it is too late to stop being read-only
+	statements    int        // that the client has run in it
 	locksRows     bool       // it has begun a plan that writes or locks
 	tookMark      bool       // and has then drawn a value, or read the clock or a sequence's position
 	readPosition  bool       // of a sequence, at any time
@@ -51,9 +53,8 @@ type transaction struct {
 	staleness time.Duration  // the bound under which it has begun to read
 	imported  base.Timestamp // the snapshot that SET TRANSACTION SNAPSHOT has named, or zero
 
-	kv     kv.Txn // begun when first needed, by when its options are known
-	traced kv.Txn // stands in for kv during EXPLAIN ANALYZE
-	key    string
+	kv     kv.Txn       // begun when first needed, by when its options are known
+	traced kv.Txn       // stands in for kv during EXPLAIN ANALYZE
 	keyAt  kv.Savepoint // just before the key was written
 	doomed error        // why it must never commit, whatever savepoint it returns to
 	// explainOccupied, if not nil, gives the error for keys that it has ingested, and that were not vacant.
@@ -66,8 +67,6 @@ type transaction struct {
 	settings   sessionSettings // at its start
 	savepoints []savepoint
 	portals    map[string]*portal // the named ones
-	deferred   []exec.DeferredCheck
-	timing     []timing // from SET CONSTRAINTS, the latest last
 
 	revokes      bool           // a superuser is taking rights away in it
 	revokesFrom  string         // see topicToRevoke
@@ -83,27 +82,7 @@ type transaction struct {
 	level   settings.Level // that the client has named for it, if any
 	lookups lookups
 
-	outbox  *notify.Outbox // nil until its first NOTIFY
-	listens []notify.Change
-
-	timeIsOpen bool // the latest statement has yet to take its time: see batch_clock.go
-}
-
-type savepoint struct {
-	name          string
-	writes        kv.Savepoint
-	catalog       *catalog.Snapshot
-	catalogLocked bool
-	settings      sessionSettings
-	readOnly      bool
-	deferred      []exec.DeferredCheck
-	timing        []timing
-	advisory      int // how many advisory locks the transaction held
-	uses          ordering.UseMark
-	notified      int // the length of the outbox
-	listens       []notify.Change
-	positions     map[base.Key]ownPosition
-	bytes         int // that it and the savepoints before it keep in memory
+	outbox *notify.Outbox // nil until its first NOTIFY
 }
 
 // timing is what SET CONSTRAINTS has said of some constraints, or with no names of all.
@@ -133,7 +112,8 @@ func (s *Session) onlyReads() bool {
 // open starts an implicit transaction, if there is none.
 func (s *Session) open() {
 	if !s.txn.open {
-		s.txn = transaction{open: true, settings: s.settings, readOnly: s.settings.current.DefaultReadOnly}
+		s.txn = transaction{open: true, settings: s.settings}
+		s.txn.readOnly = s.settings.current.DefaultReadOnly
 		s.runner.lastEnded = base.TxnID{}
 		s.env.TxnTime = s.env.StatementTime
 		s.pin.Reset(s.engine.catalog)

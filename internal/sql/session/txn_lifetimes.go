@@ -1,0 +1,135 @@
+package session
+
+import (
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/notify"
+	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/sequence"
+	"regionfast/internal/sql/settings"
+)
+
+// This file says what a session puts back when it undoes some work. The state is grouped by what undoes it, and each
+// group is saved and restored by one assignment. So a new field needs only to be put in the right group.
+//
+//	                  ROLLBACK TO    a statement    the whole transaction    the transaction
+//	                                 runs again     runs again               ends
+//	savepointState    restored       restored       restored                 cleared
+//	statementState                   restored       restored                 cleared
+//	transaction                                     restored                 cleared
+//	lastingState                     restored       restored
+//
+// An assignment shares slices and maps with the copy, so whoever changes one in these groups appends to it or replaces it.
+// What lasts only for a batch of requests is in batchProgress.
+
+// savepointState is the part of a transaction that ROLLBACK TO restores.
+type savepointState struct {
+	readOnly bool
+	deferred []exec.DeferredCheck
+	timing   []timing // from SET CONSTRAINTS, the latest last
+	listens  []notify.Change
+}
+
+// statementState is the part of a transaction that outlasts ROLLBACK TO, but not a discarded run of a statement.
+type statementState struct {
+	key        string // the idempotency key; a discarded run's write of it is undone with its others
+	wrote      bool
+	timeIsOpen bool // the latest statement has yet to take its time: see batch_clock.go
+}
+
+// lastingState is what outlasts a rollback, as in PostgreSQL, but must not outlast a run that is discarded: which
+// custom settings exist, and what currval and lastval say.
+type lastingState struct {
+	initial settings.Values
+	drawn   sequence.Mark
+}
+
+func lastingStateOf(s *Session) lastingState { return lastingState{s.initial, s.draws.drawn.Mark()} }
+
+func (to *lastingState) restore(s *Session) {
+	s.initial = to.initial
+	s.draws.drawn.ReturnTo(to.drawn)
+}
+
+// undoPoint is what a savepoint and the start of a statement both remember.
+type undoPoint struct {
+	savepointState
+	settings sessionSettings
+	notified int // the length of the outbox
+	advisory int // how many advisory locks the transaction held; restore leaves those to its caller
+}
+
+func undoPointOf(s *Session) undoPoint {
+	point := undoPoint{s.txn.savepointState, s.settings, s.txn.outbox.Len(), s.locks.Mark()}
+	point.deferred = slices.Clip(point.deferred)
+	return point
+}
+
+func (to *undoPoint) restore(s *Session) {
+	s.txn.savepointState = to.savepointState
+	s.txn.outbox.Truncate(to.notified)
+	s.restoreSettings(to.settings)
+}
+
+// savepoint is a transaction as SAVEPOINT, or a block with an EXCEPTION clause, found it. See Session.returnTo.
+type savepoint struct {
+	undoPoint
+	name          string
+	writes        kv.Savepoint
+	catalog       *catalog.Snapshot
+	catalogLocked bool
+	uses          ordering.UseMark
+	positions     map[base.Key]ownPosition
+	bytes         int // that it and the savepoints before it keep in memory
+}
+
+// statementStart is the session as a statement found it.
+type statementStart struct {
+	point   undoPoint
+	state   statementState
+	lasting lastingState
+
+	mark, gaps             int // of the answers to the client
+	flushes, unrepeatables int // see canStartOver
+}
+
+func startOfStatement(s *Session) statementStart {
+	return statementStart{
+		point: undoPointOf(s), state: s.txn.statementState, lasting: lastingStateOf(s),
+		mark: s.client.Buffered(), gaps: s.runner.gaps(), flushes: s.portals.out.flushes, unrepeatables: s.unrepeatables,
+	}
+}
+
+// restore takes back all that the statement has done but its writes.
+func (to *statementStart) restore(s *Session) {
+	s.client.Truncate(to.mark)
+	s.runner.keepGaps(to.gaps)
+	s.txn.statementState = to.state
+	to.point.restore(s)
+	to.lasting.restore(s)
+	s.locks.SetAdvisoryAside(to.point.advisory)
+}
+
+// transactionStart is the session as a whole transaction found it. If a transaction was open, it was untouched.
+type transactionStart struct {
+	txn      transaction
+	settings sessionSettings
+	unnamed  prepared
+	lasting  lastingState
+}
+
+func startOfTransaction(s *Session) transactionStart {
+	return transactionStart{s.txn, s.settings, s.portals.unnamed, lastingStateOf(s)}
+}
+
+// restore follows the rollback of a run.
+func (to *transactionStart) restore(s *Session) {
+	s.txn = to.txn
+	s.settings = to.settings
+	s.portals.restoreUnnamed(to.unnamed)
+	to.lasting.restore(s)
+}
