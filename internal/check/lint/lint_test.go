@@ -112,19 +112,6 @@ func TestProtocolCodeAsksItsHost(t *testing.T) {
 	})
 }
 
-func TestOnlyTheRunnerTouchesItsAttempt(t *testing.T) {
-	eachFile(t, func(top, path string, file *ast.File) {
-		ast.Inspect(file, func(n ast.Node) bool {
-			if field, ok := n.(*ast.SelectorExpr); ok && top == "sql" && field.Sel.Name == "attempt" {
-				if owner, ok := field.X.(*ast.SelectorExpr); ok && owner.Sel.Name == "runner" {
-					t.Errorf("%s reaches into the runner's attempt; give the runner a method", path)
-				}
-			}
-			return true
-		})
-	})
-}
-
 func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 	documented := map[string]bool{}
 	eachFile(t, func(_, path string, file *ast.File) {

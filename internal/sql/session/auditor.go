@@ -112,6 +112,27 @@ const maxParameterBytes, fewParameterBytes = 8 << 20, 1 << 10
 // maxRedacted bounds audited.keys, to under 1 MiB.
 const maxRedacted = 16384
 
+func (au *auditor) forgetStatement() { au.audited = audited{} }
+
+// endBatch reports whether a routine of the batch has come to a statement that sets a password.
+func (au *auditor) endBatch() (isSecret bool) {
+	isSecret, au.batchIsSecret = au.batchIsSecret, false
+	return isSecret
+}
+
+// noteCaught takes each error that a routine's handler catches.
+func (au *auditor) noteCaught(e *sqlerr.Error) {
+	if e.Code == sqlerr.InsufficientPrivilege && !e.Raised && au.audited.caught == nil {
+		au.audited.caught = e
+	}
+}
+
+// noteAccessChange comes before a routine's statement about roles or privileges.
+func (au *auditor) noteAccessChange(n *pg.Node) {
+	au.audited.triedPassword = au.audited.triedPassword || access.SetsPassword(n)
+	au.batchIsSecret = au.batchIsSecret || au.audited.triedPassword
+}
+
 // entry describes the statement that the client has sent.
 func (au *auditor) entry(kind audit.Kind, command, detail string) audit.Entry {
 	s := au.s

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/parse"
@@ -28,8 +28,8 @@ type batch struct {
 	batchProgress
 }
 
-// batchProgress is how far the running batch has come. It is cleared when the batch ends, so a Sync that comes later has
-// no part in the last statement's time.
+// batchProgress is how far the running batch has come. It is cleared when the batch ends, so a Sync that comes later
+// has no part in the last statement's time.
 type batchProgress struct {
 	encoding       charset.Encoding // in which its statements were read
 	copiedIn       bool             // it has asked for the data of a COPY
@@ -98,7 +98,7 @@ func (s *Session) OnTransactionEnd(call func()) { s.batch.onTransactionEnd = cal
 
 // keepAnswers says that the answers so far are of ended transactions, so that no error takes them back.
 func (b *batch) keepAnswers() {
-	b.s.portals.out.unsentFrom = b.s.client.Buffered()
+	b.s.out.unsentFrom = b.s.client.Buffered()
 	if b.onTransactionEnd != nil && b.lost == nil {
 		b.onTransactionEnd()
 	}
@@ -111,12 +111,12 @@ func (b *batch) run(ctx context.Context, requests []Request) error {
 	arrived := time.Now()
 	s.env.StatementTime = s.engine.config.WallClock()
 	s.env.Work.Begin()
-	s.portals.out.lastComplete = -1
+	s.out.lastComplete = -1
 	s.locks.BeginBatch()
 	defer s.draws.endDrawing()
 	s.runner.endFencedIdle()
 	defer s.runner.beginFencedIdle()
-	s.presence.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
+	s.presence.beginBatch()
 	steps := b.divide(requests)
 	if len(steps) > 0 {
 		b.timedRequest = steps[0].request
@@ -150,8 +150,8 @@ func (b *batch) run(ctx context.Context, requests []Request) error {
 	}
 	s.presence.publish(nil)
 	b.timer.stop()
-	s.login.permitted = nil
-	s.auditor.audited = audited{}
+	s.login.restorePermitted(nil)
+	s.auditor.forgetStatement()
 	s.presence.viewer.ForgetLocks()
 	s.presence.reportTracked()
 	s.presence.meterBatch(arrived)
@@ -193,6 +193,36 @@ func (b *batch) divide(requests []Request) []step {
 	return b.steps
 }
 
+func (b *batch) addStep(st step) { b.steps = append(b.steps, st) }
+
+// beginStatement notes the statement that the client has sent. It stays current until endStatement, even if it fails.
+func (b *batch) beginStatement(p *portal, at *step) {
+	b.current = p
+	b.queryText = p.statement.source
+	if at.request.Kind == Query { // the statement may be a template, without the literals
+		b.queryText = at.request.SQL
+	}
+}
+
+func (b *batch) endStatement() { b.current = nil }
+
+// noteFailure says in which step an error came.
+func (b *batch) noteFailure(at *step) { b.failedStep = at }
+
+// noteLost says why the client cannot be reached, or nil if it can.
+func (b *batch) noteLost(err error) { b.lost = err }
+
+// askForCopyData sends the answers so far, and asks the client for the data of a COPY.
+func (b *batch) askForCopyData(binary bool, columns int) (data io.Reader, _ error) {
+	s := b.s
+	data, b.lost = s.client.CopyIn(binary, columns)
+	b.copiedIn = true
+	s.runner.holdFromStart()
+	s.out.lastComplete = -1
+	s.out.unsentFrom = 0
+	return data, b.lost
+}
+
 // isEarlySync reports whether a step is of a Sync that was sent before the data of a COPY, and so counts for nothing. A
 // client cannot know that its Execute starts a COPY, so it sends one Sync at once, and another after the data.
 func (b *batch) isEarlySync(st *step) bool { return b.copiedIn && st.request.Kind == Sync }
@@ -226,7 +256,7 @@ func (b *batch) fail(err error, at *step) {
 		s.auditor.auditDenial(e)
 	}
 	b.current = nil
-	s.auditor.audited = audited{}
+	s.auditor.forgetStatement()
 	if b.lost == nil {
 		s.presence.meterError(e.Code)
 		s.client.Error(s.login.censored(s.presence.explainOutage(e)))
@@ -237,7 +267,7 @@ func (b *batch) fail(err error, at *step) {
 	}
 	s.spoil()
 	if e.Code == sqlerr.SerializationFailure || e.Code == sqlerr.DeadlockDetected || errors.Is(err, kv.ErrCrowded) {
-		s.runner.loser = s.runner.lastEnded
+		s.runner.noteLoser()
 	}
 }
 
@@ -258,7 +288,7 @@ func (b *batch) runStep(st *step) error {
 	if st.err != nil {
 		return st.err
 	}
-	s.portals.out.unsentFrom = s.client.Buffered()
+	s.out.unsentFrom = s.client.Buffered()
 	if b.isEarlySync(st) {
 		return nil
 	} else if st.kind == stepFinish {

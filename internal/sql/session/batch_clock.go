@@ -77,6 +77,6 @@ func (b *batch) keepMarks() error {
 	}
 	s.draws.settleDraws() // while it has the lock, or the next holder could draw below its mark
 	s.locks.KeepMarks()
-	s.runner.queueing.Polled = true
+	s.runner.setPolled(true)
 	return nil
 }

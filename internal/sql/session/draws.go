@@ -369,3 +369,16 @@ func (e *Engine) ReleaseSequences(ctx context.Context) {
 	defer cancel()
 	e.sequences.GiveUpRights(ctx)
 }
+
+// noteTxnEnd keeps what settleDraws must wait for.
+func (d *draws) noteTxnEnd() { d.unsettled = max(d.unsettled, d.drawing.TakeUnsettled()) }
+
+// forget is DISCARD SEQUENCES.
+func (d *draws) forget() { d.drawn = sequence.Drawn{} }
+
+// importState takes over the values that a shipped transaction's other session has drawn.
+func (d *draws) importState(state sessionState) {
+	d.drawn.Current = state.currvals
+	d.drawn.Latest = state.lastSequence
+	d.drawing.ContinueFrom(state.drawnUntil)
+}

@@ -1,16 +1,3 @@
-// Package session runs PostgreSQL's SQL on package kv: an Engine for each node, a Session for each connection.
-//
-//	requests --> steps --> one transaction's worth --> parse --> plan --> exec --> kv
-//	             session.go        runner.go             (both cached: statement_plan.go)
-//
-// The idea that matters most is in runner_oneshot.go. When a transaction arrives whole, the session runs it
-// without asking any range whether its rows exist or its balances suffice, holds the answers back, and
-// lets the commit check the assumptions: one round in all. If one was wrong, the answers are taken back and
-// the transaction runs again the slow way, so a client only ever sees what PostgreSQL would have said.
-//
-// The packages below this one each hold a stage: parse, plan, exec; ddl for schema changes; catalog,
-// settings, types and builtin for what they work on. Packages ordering, placing and monitor each own a part of a
-// session's state, and see the rest through a small Env. Package pgwire is above it.
 package session
 
 import (

@@ -73,12 +73,7 @@ func (ld *bulkLoader) copyFrom(n *pg.CopyStmt, options copyio.Options, source st
 	}
 	if err == nil && at.copied == nil {
 		at.copied = &copyData{account: &s.account, binary: options.Binary}
-		at.copied.from, s.batch.lost = s.client.CopyIn(options.Binary, len(fields))
-		s.batch.copiedIn = true
-		s.runner.holdFromStart()
-		s.portals.out.lastComplete = -1
-		err = s.batch.lost
-		s.portals.out.unsentFrom = 0
+		at.copied.from, err = s.batch.askForCopyData(options.Binary, len(fields))
 	}
 	if err != nil {
 		return 0, err

@@ -47,6 +47,9 @@ func (e *Engine) Credentials(ctx context.Context, user string) (scram.StoredCred
 	return scram.StoredCredentials{}, catalog.ErrReplan
 }
 
+// restorePermitted follows the end of a routine's statement, with its caller's plan, or the end of a batch, with nil.
+func (lg *login) restorePermitted(outer *exec.Plan) { lg.permitted = outer }
+
 func (lg *login) logIn() error {
 	s := lg.s
 	defer func() { s.runner.ticket.SetRole(uint64(lg.loginRole)) }()

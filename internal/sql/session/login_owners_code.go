@@ -78,3 +78,35 @@ func (lg *login) unlessRestricted(action string) error {
 	}
 	return nil
 }
+
+// Cascade implements exec.Session. In PostgreSQL a trigger runs the action, and so other triggers can tell it from a
+// client's statement by their depth.
+func (s *Session) Cascade(need access.Need, work func() error) error {
+	s.routines.enterTrigger()
+	defer s.routines.leaveTrigger()
+	defer func(outer catalog.ID) { s.login.confinement.cascader = outer }(s.login.confinement.cascader)
+	s.login.confinement.cascader = cmp.Or(s.login.confinement.cascader, s.login.roleID())
+	owner := need.Object.Header().OwnerID()
+	if owner == catalog.OwnerRole {
+		return s.As(owner, work)
+	}
+	return s.As(owner, func() error {
+		if err := s.login.permit(func() error { return access.Check(s.pin.Snapshot(), s.login.role(), need) }); err != nil {
+			return err
+		}
+		return work()
+	})
+}
+
+// As does some work with the rights of a role, as a SECURITY DEFINER routine of that role's would.
+func (s *Session) As(role catalog.ID, work func() error) error {
+	defer s.login.setDefiner(s.login.definer)
+	s.login.setDefiner(role)
+	return work()
+}
+
+// setDefiner has the session act with the rights of a role, or with its client's again if that is zero.
+func (lg *login) setDefiner(role catalog.ID) { lg.definer = role }
+
+// beginMending marks a session that rebuilds or checks what an upgrade or a recovery has put in doubt.
+func (lg *login) beginMending() { lg.confinement.mending = true }

@@ -50,6 +50,15 @@ func (m *sessionMemory) recount(more int) error {
 	return h.passing.Resize(&s.account, total)
 }
 
+// keepForBatch counts so many bytes until the batch ends.
+func (m *sessionMemory) keepForBatch(bytes int) error {
+	err := m.recount(bytes)
+	if err == nil {
+		m.holds.batch += bytes
+	}
+	return err
+}
+
 // recountLasting is recount for what the session keeps from one batch to the next.
 func (m *sessionMemory) recountLasting(more int) error {
 	s := m.s
@@ -84,11 +93,11 @@ func (m *sessionMemory) endBatch() {
 	m.holds.row = 0
 	s.account.ReleaseScratch()
 	s.run.Params = nil
-	clear(s.portals.out.row)
+	clear(s.out.row)
 	clear(s.runner.names[:cap(s.runner.names)])
-	if cap(s.portals.out.scratch) > streamBytes {
-		s.portals.out.scratch = nil
-		s.portals.out.values = nil
+	if cap(s.out.scratch) > streamBytes {
+		s.out.scratch = nil
+		s.out.values = nil
 	}
 	if !s.txn.open || s.txn.failed && s.txn.savepoints == nil {
 		s.account.ResetWork()
@@ -97,7 +106,7 @@ func (m *sessionMemory) endBatch() {
 	// request for memory then fails.
 	m.recount(0)
 	if m.recountLasting(0) != nil && s.portals.unnamed.statement.bytes() > budget.Allowance {
-		s.portals.unnamed = prepared{} // another session has just taken the memory that this batch gave back
+		s.portals.restoreUnnamed(prepared{}) // another session has just taken the memory that this batch gave back
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -102,30 +101,4 @@ func (e *Engine) ThinCrowds(excess int64) (stopped int) {
 		e.config.Log.Warn("stopping many small sessions, as the node is short of memory", "user", user, "sessions", count)
 	}
 	return stopped
-}
-
-// evict cancels the session's statement. If it has none, or if firmly is set, it ends the connection.
-func (pr *presence) evict(firmly bool) {
-	const patience = 5 // calls, for a statement to notice that it has been cancelled
-	pr.mu.Lock()
-	pr.evictions++
-	terminate := pr.activity.terminate
-	if pr.running && pr.evictions <= patience && !firmly {
-		pr.cancel()
-		terminate = nil
-	}
-	pr.mu.Unlock()
-	if terminate != nil {
-		terminate()
-	}
-}
-
-// Evicted returns an error if Relieve or reclaim has stopped the session since its last batch began.
-func (s *Session) Evicted() error {
-	s.presence.mu.Lock()
-	defer s.presence.mu.Unlock()
-	if s.presence.evictions == 0 {
-		return nil
-	}
-	return budget.Exhausted().WithDetail("Memory was short, and this session was among the largest, or one of a crowd.")
 }

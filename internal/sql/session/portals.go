@@ -27,7 +27,6 @@ type portals struct {
 	checked  checkedPlans
 	unnamed  prepared
 	portal   portal // the unnamed one
-	out      output
 
 	heldCursors    map[string]*portal // WITH HOLD, whose transactions have committed
 	made           int                // numbers the named portals
@@ -165,10 +164,12 @@ func (ps *portals) asReader(c *cursor, run func() error) error {
 	definer, values := s.login.definer, s.settings.current
 	zone, styles := s.env.Zone, s.env.Styles
 	defer func() {
-		s.login.definer, s.settings.current = definer, values
+		s.login.setDefiner(definer)
+		s.settings.current = values
 		s.env.Zone, s.env.Styles = zone, styles
 	}()
-	s.login.definer, s.settings.current = c.definer, c.settings
+	s.login.setDefiner(c.definer)
+	s.settings.current = c.settings
 	s.env.Zone, s.env.Styles = c.settings.Zone, c.settings.Styles
 	return run()
 }
@@ -591,7 +592,7 @@ func (ps *portals) resume(p *portal, limit int) error {
 			return err
 		}
 	}
-	ps.out.lastComplete = ps.s.client.Buffered()
+	ps.s.out.lastComplete = ps.s.client.Buffered()
 	ps.s.client.PortalSuspended()
 	return nil
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -133,4 +134,16 @@ func (c *cursor) move(direction pg.FetchDirection, count int64, visit func([]typ
 		}
 	}
 	return moved, nil
+}
+
+// newCursorName names a cursor that a routine opens without one.
+func (ps *portals) newCursorName() string {
+	ps.unnamedCursors++
+	return fmt.Sprintf("<unnamed portal %d>", ps.unnamedCursors)
+}
+
+// swapUnnamedPortal replaces the unnamed portal without closing it.
+func (ps *portals) swapUnnamedPortal(with portal) (was portal) {
+	was, ps.portal = ps.portal, with
+	return was
 }

@@ -15,7 +15,7 @@ func (s *Session) Warm() {
 	}
 	prefetch.Room(s.runner.names)
 	prefetch.Room(s.portals.portal.formats)
-	prefetch.Room(s.portals.out.fields)
+	prefetch.Room(s.out.fields)
 }
 
 // OnWake sets a function that does the same for the connection's memory, in the middle of a batch.
@@ -37,10 +37,10 @@ func (ps *portals) warmCommon() {
 	prefetch.Value(s.env.Work)
 	prefetch.Room(s.batch.steps)
 	prefetch.Room(ps.portal.values)
-	prefetch.Room(ps.out.row)
-	prefetch.Room(ps.out.ends)
-	prefetch.Room(ps.out.values)
-	prefetch.Room(ps.out.scratch)
+	prefetch.Room(s.out.row)
+	prefetch.Room(s.out.ends)
+	prefetch.Room(s.out.values)
+	prefetch.Room(s.out.scratch)
 	s.pin.Warm()
 	s.run.Warm()
 }

@@ -419,17 +419,17 @@ type output struct {
 }
 
 func (ps *portals) sendColumns(columns []exec.Output, formats []int16) {
-	ps.out.fields = ps.out.fields[:0]
+	ps.s.out.fields = ps.s.out.fields[:0]
 	for i, c := range columns {
-		ps.out.fields = append(ps.out.fields, Field{Name: c.Name, TableOID: c.Table, Column: int16(c.Column),
+		ps.s.out.fields = append(ps.s.out.fields, Field{Name: c.Name, TableOID: c.Table, Column: int16(c.Column),
 			TypeOID: c.Type.Declared(), Size: c.Type.Size, Modifier: c.Type.Mod, Format: formatAt(formats, i)})
 	}
-	ps.s.client.RowDescription(ps.out.fields)
+	ps.s.client.RowDescription(ps.s.out.fields)
 }
 
 // encode returns a row's values as the client gets them, valid until the next call.
 func (ps *portals) encode(columns []exec.Output, formats []int16, row []types.Value) (_ [][]byte, err error) {
-	o := &ps.out
+	o := &ps.s.out
 	if o.scratch == nil || cap(o.scratch) > 64<<10 {
 		o.scratch = make([]byte, 0, 256)
 	}
@@ -493,15 +493,15 @@ func (ps *portals) stream() error {
 	s.pin.Keep() // the client has these rows even if the statement fails, and the transaction returns to a savepoint
 	s.keepReads()
 	s.runner.letAnswersStand()
-	ps.out.lastComplete = -1
-	ps.out.unsentFrom = 0
-	ps.out.flushes++
-	s.batch.lost = s.client.Flush()
+	s.out.lastComplete = -1
+	s.out.unsentFrom = 0
+	s.out.flushes++
+	s.batch.noteLost(s.client.Flush())
 	return s.batch.lost
 }
 
 func (ps *portals) complete(tag string) {
-	ps.out.lastComplete = ps.s.client.Buffered()
+	ps.s.out.lastComplete = ps.s.client.Buffered()
 	ps.s.client.CommandComplete(tag)
 }
 
@@ -527,3 +527,9 @@ func countedTag(command string, rows int64) string {
 
 // restoreUnnamed replaces the unnamed statement with one whose memory has already been counted.
 func (ps *portals) restoreUnnamed(p prepared) { ps.unnamed = p }
+
+// adopt names a statement that a shipped transaction has prepared. Its answers stand, so this cannot be refused.
+func (ps *portals) adopt(name string, p prepared) {
+	ps.s.memory.keepAgain(p.statement, p.bytesAs(name))
+	ps.prepared[name] = new(p)
+}

@@ -93,7 +93,7 @@ func (r *sessionList) all() []*Session {
 	return slices.Collect(maps.Values(r.byID))
 }
 
-// activity is what other sessions may know of one. Session.mu guards it.
+// activity is what other sessions may know of one. presence.mu guards it.
 type activity struct {
 	statement, before      *statement // the running one or the last, and the one before
 	status                 byte
@@ -185,6 +185,13 @@ func (st *statement) shown() string {
 		return secretText
 	}
 	return types.FirstChars(st.source, 1024)
+}
+
+// withActivity lets a function read and change the activity under the mutex. Any goroutine may call it.
+func (pr *presence) withActivity(use func(*activity)) {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	use(&pr.activity)
 }
 
 func (pr *presence) look() (_ activity, running bool) {
@@ -333,4 +340,27 @@ func (pr *presence) showBuild(t *catalog.Table, index *catalog.Index) (count fun
 	}
 	count(0)
 	return count
+}
+
+func (pr *presence) setRunning(parent context.Context, running bool) {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	pr.running = running
+	if running && (parent != pr.parent || pr.ctx.Err() != nil) {
+		if pr.cancel != nil {
+			pr.cancel()
+		}
+		pr.parent = parent
+		pr.evictions = 0
+		pr.ctx, pr.cancel = context.WithCancel(parent)
+	}
+}
+
+// Cancel stops the running statement, if there is one.
+func (s *Session) Cancel() {
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	if s.presence.running {
+		s.presence.cancel()
+	}
 }

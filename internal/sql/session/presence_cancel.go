@@ -3,6 +3,8 @@ package session
 import (
 	"context"
 	"crypto/rand"
+
+	"regionfast/internal/sql/budget"
 )
 
 // This file serves the protocol's cancel requests. One comes on a connection of its own, which a load balancer may
@@ -32,4 +34,30 @@ func (e *Engine) CancelElsewhere(ctx context.Context, pid uint32, key CancelKey)
 	if peers := e.config.Peers; peers != nil {
 		_, _ = peers.Signal(ctx, Signal{PID: pid, Key: &key})
 	}
+}
+
+// evict cancels the session's statement. If it has none, or if firmly is set, it ends the connection.
+func (pr *presence) evict(firmly bool) {
+	const patience = 5 // calls, for a statement to notice that it has been cancelled
+	pr.mu.Lock()
+	pr.evictions++
+	terminate := pr.activity.terminate
+	if pr.running && pr.evictions <= patience && !firmly {
+		pr.cancel()
+		terminate = nil
+	}
+	pr.mu.Unlock()
+	if terminate != nil {
+		terminate()
+	}
+}
+
+// Evicted returns an error if Relieve or reclaim has stopped the session since its last batch began.
+func (s *Session) Evicted() error {
+	s.presence.mu.Lock()
+	defer s.presence.mu.Unlock()
+	if s.presence.evictions == 0 {
+		return nil
+	}
+	return budget.Exhausted().WithDetail("Memory was short, and this session was among the largest, or one of a crowd.")
 }

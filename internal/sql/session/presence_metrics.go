@@ -42,8 +42,7 @@ func (pr *presence) meterError(code sqlerr.Code) {
 // meterBatch comes after a batch's last step.
 func (pr *presence) meterBatch(began time.Time) {
 	s := pr.s
-	secret := s.auditor.batchIsSecret
-	s.auditor.batchIsSecret = false
+	secret := s.auditor.endBatch()
 	if len(s.batch.steps) == 0 {
 		return
 	} else if st := s.batch.steps[0].statement; st != nil && st.command != nil { // a change feed runs for ever

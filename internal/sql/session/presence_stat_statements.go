@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/types"
 	"regionfast/internal/sql/usage"
@@ -37,6 +38,16 @@ type trackedRun struct {
 	took      time.Duration
 	rows      int64
 }
+
+// beginBatch finds out whether statements are tracked.
+func (pr *presence) beginBatch() {
+	pr.tracker.on = pr.s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
+}
+
+func (t *tracker) noteRows(rows int64) { t.rows = rows }
+
+// takeBack forgets the statements of a run that is discarded.
+func (t *tracker) takeBack() { t.runs = t.runs[:t.kept] }
 
 // executeAndTrack is execute, and notes the run if statements are tracked.
 func (pr *presence) executeAndTrack(p *portal, at *step) error {

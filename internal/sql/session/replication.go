@@ -59,7 +59,7 @@ func (rp *replication) replicationStep(r *Request) bool {
 		return false
 	}
 	st := &statement{source: r.SQL, class: classOnlyOnce, command: command}
-	rp.s.batch.steps = append(rp.s.batch.steps, step{kind: stepSimple, request: r, statement: st, err: err, alone: true})
+	rp.s.batch.addStep(step{kind: stepSimple, request: r, statement: st, err: err, alone: true})
 	return true
 }
 
@@ -190,7 +190,7 @@ func (rp *replication) streamChanges(c *feed.Command) error {
 	s.presence.publish(nil)
 	err := s.engine.feeds().Stream(s.presence.ctx, request, conn)
 	if errors.Is(err, feed.ErrBroken) {
-		s.batch.lost = sqlerr.From(err)
+		s.batch.noteLost(sqlerr.From(err))
 	} else if err == nil {
 		s.client.CopyDone()
 		s.portals.complete("COPY 0")

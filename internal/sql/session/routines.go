@@ -33,6 +33,9 @@ type runningRoutines struct {
 	triggerDepth     int
 }
 
+func (r *runningRoutines) enterTrigger() { r.triggerDepth++ }
+func (r *runningRoutines) leaveTrigger() { r.triggerDepth-- }
+
 // Call implements exec.Session.
 func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]types.Value, error) {
 	if err := s.login.permitCall(c, call); err != nil {
@@ -51,36 +54,10 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 	return routine.Call(host{s}, c, r, args)
 }
 
-// Cascade implements exec.Session. In PostgreSQL a trigger runs the action, and so other triggers can tell it from a
-// client's statement by their depth.
-func (s *Session) Cascade(need access.Need, work func() error) error {
-	s.routines.triggerDepth++
-	defer func() { s.routines.triggerDepth-- }()
-	defer func(outer catalog.ID) { s.login.confinement.cascader = outer }(s.login.confinement.cascader)
-	s.login.confinement.cascader = cmp.Or(s.login.confinement.cascader, s.login.roleID())
-	owner := need.Object.Header().OwnerID()
-	if owner == catalog.OwnerRole {
-		return s.As(owner, work)
-	}
-	return s.As(owner, func() error {
-		if err := s.login.permit(func() error { return access.Check(s.pin.Snapshot(), s.login.role(), need) }); err != nil {
-			return err
-		}
-		return work()
-	})
-}
-
-// As does some work with the rights of a role, as a SECURITY DEFINER routine of that role's would.
-func (s *Session) As(role catalog.ID, work func() error) error {
-	defer func(definer catalog.ID) { s.login.definer = definer }(s.login.definer)
-	s.login.definer = role
-	return work()
-}
-
 // Fire implements exec.Session.
 func (s *Session) Fire(c *exec.Context, t *exec.Trigger, old, now types.Value) (types.Value, error) {
-	s.routines.triggerDepth++
-	defer func() { s.routines.triggerDepth-- }()
+	s.routines.enterTrigger()
+	defer s.routines.leaveTrigger()
 	if s.pin.Locked() { // the transaction may have replaced the routine since it deferred the trigger
 		t = new(*t)
 		t.Routine = cmp.Or(catalog.Get[*catalog.Routine](s.pin.Snapshot(), t.Routine.ID), t.Routine)
@@ -105,9 +82,7 @@ type host struct{ *Session }
 
 // Censored is called with each error that a handler catches.
 func (h host) Censored(e *sqlerr.Error) *sqlerr.Error {
-	if e.Code == sqlerr.InsufficientPrivilege && !e.Raised && h.auditor.audited.caught == nil {
-		h.auditor.audited.caught = e
-	}
+	h.auditor.noteCaught(e)
 	return h.login.censored(e)
 }
 
@@ -137,7 +112,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 	h.routines.scopedRoutines++
 	before := make([]string, len(r.Settings))
 	if r.Definer {
-		h.login.definer = r.OwnerID()
+		h.login.setDefiner(r.OwnerID())
 	}
 	for i, setting := range r.Settings {
 		before[i], _ = h.Setting(setting[0])
@@ -148,7 +123,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 		for i, setting := range slices.Backward(r.Settings) {
 			h.endRoutineSetting(setting[0], before[i], &outside)
 		}
-		h.login.definer = definer
+		h.login.setDefiner(definer)
 		h.routines.enclosures--
 		h.routines.scopedRoutines--
 	}
@@ -160,7 +135,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 
 func (h host) Statement(p *exec.Plan, run func() error) error {
 	t := &h.txn
-	defer func(callers *exec.Plan) { h.login.permitted = callers }(h.login.permitted)
+	defer h.login.restorePermitted(h.login.permitted)
 	err := h.login.permitPlan(p)
 	if err == nil && p.Writes != "" {
 		err = h.beginWrite(p)
@@ -216,8 +191,7 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 	case n.GetConstraintsSetStmt() != nil:
 		return h.setConstraints(n.GetConstraintsSetStmt())
 	case access.Tag(n) != "":
-		h.auditor.audited.triedPassword = h.auditor.audited.triedPassword || access.SetsPassword(n)
-		h.auditor.batchIsSecret = h.auditor.batchIsSecret || h.auditor.audited.triedPassword
+		h.auditor.noteAccessChange(n)
 		if access.OnlySetsPassword(n) { // see permitOwnPassword
 			err = h.login.permit(func() error { return access.CheckSuperuser(h.login.role(), "change a password from a routine") })
 		}

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -24,8 +23,7 @@ func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
 		return name, err
 	}
 	if name == "" {
-		h.portals.unnamedCursors++
-		name = fmt.Sprintf("<unnamed portal %d>", h.portals.unnamedCursors)
+		name = h.portals.newCursorName()
 	}
 	p, err := h.portals.newPortal(name)
 	if err != nil {
@@ -108,8 +106,7 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 		}
 	}
 	// The portal that is running the procedure outlives the transaction.
-	unnamed := s.portals.portal
-	s.portals.portal = portal{}
+	unnamed := s.portals.swapUnnamedPortal(portal{})
 	running := maps.Clone(s.txn.portals)
 	maps.DeleteFunc(running, func(_ string, p *portal) bool { return p.cursor != nil })
 	maps.DeleteFunc(s.txn.portals, func(name string, _ *portal) bool { return running[name] != nil })
@@ -120,7 +117,7 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	} else {
 		err = s.batch.keepMarks()
 		s.rollback()
-		s.runner.queueing.Polled = false
+		s.runner.setPolled(false)
 	}
 	if err == nil && commit {
 		s.batch.keepAnswers()
@@ -128,7 +125,7 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	s.open()
 	s.txn.followsCommit = err == nil && commit
 	s.env.TxnTime = s.engine.config.WallClock()
-	s.portals.portal = unnamed
+	s.portals.swapUnnamedPortal(unnamed)
 	s.txn.portals = running
 	s.txn.queried = true
 	s.txn.statements = 1

@@ -153,6 +153,25 @@ func (r *runner) recycle() {
 	}
 }
 
+func (r *runner) noteTxnBegin() { r.lastEnded = base.TxnID{} }
+
+// noteLoser follows an error that tells the client to retry.
+func (r *runner) noteLoser() { r.loser = r.lastEnded }
+
+// setPolled and queueWithoutLimit set kv.Queueing's Polled and Unbounded.
+func (r *runner) setPolled(polled bool) { r.queueing.Polled = polled }
+func (r *runner) queueWithoutLimit()    { r.queueing.Unbounded = true }
+
+// countOnLocks has a commit that writes nothing confirm the row locks that the client may have acted on.
+func (r *runner) countOnLocks() {
+	s := r.s
+	q := &r.queueing
+	q.CountsOnLocks, q.LockedRows = s.txn.locksRows && !r.isOneShot(), nil
+	if q.CountsOnLocks && !s.txn.hasWrites() && !s.pin.Locked() {
+		q.LockedRows = s.pin.KeysOfRows()
+	}
+}
+
 // noteTxnEnd follows a commit or a rollback.
 func (r *runner) noteTxnEnd() {
 	if r.member == nil && !r.holdsBack() { // or else it may run again

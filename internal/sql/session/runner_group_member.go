@@ -72,7 +72,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 		defer s.closeUnlisted()
 		defer s.draws.drawing.End()
 		if steps, ok := s.runner.resumeFrom(&packed); ok {
-			s.presence.tracker.on = e.catalog.Current().Switched(catalog.StatementsSwitch)
+			s.presence.beginBatch()
 			began := s.presence.tracker.begin()
 			got = s.runner.runAsMember(steps)
 			s.presence.tracker.end(began, &steps[0], nil)
@@ -137,7 +137,8 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 		}
 		r.takeBackAnswers()
 		start.restore(s)
-		s.draws.drawn.ForgetKept() // the next run draws new values, so that the ids of entries rise with a running balance
+		// The next run draws new values, so that the ids of entries rise with a row's running balance.
+		s.draws.drawn.ForgetKept()
 		if !r.shouldRunAgain(err) {
 			break
 		} else if runs == maxMemberRuns {
@@ -177,7 +178,7 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
 	s := r.s
 	r.attempt.speculation = speculation{offer: kv.Speculation{Member: r.member.Member}}
-	s.portals.out.lastComplete = -1
+	s.out.lastComplete = -1
 	defer r.stopSpeculating()
 	began := time.Now()
 	worked := func() time.Duration { return time.Since(began) - r.attempt.speculation.excused }

@@ -51,8 +51,8 @@ func (r *runner) takeBackAnswers() {
 	}
 	a.undo = a.undo[:0]
 	a.deferredRows = nil
-	s.portals.out.lastComplete = -1
-	s.presence.tracker.runs = s.presence.tracker.runs[:s.presence.tracker.kept]
+	s.out.lastComplete = -1
+	s.presence.tracker.takeBack()
 }
 
 // onRetry has something undone if the transaction is run again.

@@ -50,8 +50,8 @@ func (r *runner) runSome(steps []step) (int, error) {
 	return found.steps, err
 }
 
-// runOneShot runs a whole transaction as often as it takes. One that has a cursor's statement or a COPY gets a single try,
-// but an error that stands for all of it still comes in place of its answers.
+// runOneShot runs a whole transaction as often as it takes. One that has a cursor's statement or a COPY gets a
+// single try, but an error that stands for all of it still comes in place of its answers.
 func (r *runner) runOneShot(steps []step, found shape) error {
 	s := r.s
 	a := &r.attempt

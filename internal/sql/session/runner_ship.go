@@ -322,21 +322,20 @@ func (r *runner) unpack(got *receipt, steps []step, parsed map[int]prepared) err
 		p, isParse := parsed[i]
 		switch name := steps[i].request.Statement; {
 		case isParse && name != "":
-			s.memory.keepAgain(p.statement, p.bytesAs(name))
-			s.portals.prepared[name] = new(p)
+			s.portals.adopt(name, p)
 		case isParse || steps[i].kind == stepSimple:
-			s.portals.unnamed = p
+			s.portals.restoreUnnamed(p)
 		}
 	}
 	for i := range got.answers {
 		got.answers[i].play(s.client)
 	}
-	s.portals.out.lastComplete = -1
+	s.out.lastComplete = -1
 	if got.err == nil {
 		return nil
 	}
-	s.batch.current = nil
-	s.batch.failedStep = &steps[min(got.steps, len(steps)-1)]
+	s.batch.endStatement()
+	s.batch.noteFailure(&steps[min(got.steps, len(steps)-1)])
 	if got.inBlock { // the error then leaves it open, and failed
 		s.open()
 		s.txn.explicit = true

@@ -91,9 +91,7 @@ func (r *runner) importState(state sessionState) {
 	s.initial.Adopt(state.initial)
 	s.settings.session.Adopt(state.settings)
 	s.settings.current = s.settings.session
-	s.draws.drawn.Current = state.currvals
-	s.draws.drawn.Latest = state.lastSequence
-	s.draws.drawing.ContinueFrom(state.drawnUntil)
+	s.draws.importState(state)
 }
 
 // Code implements codec.Message.

@@ -86,7 +86,7 @@ func (sc *schemaChanges) changeSchema(n *pg.Node, at *step) (tag string, err err
 		return tag, err
 	}
 	at.refusals++
-	s.runner.queueing.Unbounded = true
+	s.runner.queueWithoutLimit()
 	return "", cmp.Or(sleep.For(s.env.Context, time.Duration(at.refusals)*100*time.Millisecond), errRefusedChange)
 }
 
@@ -227,8 +227,8 @@ func (sc *schemaChanges) settleEarly(isDue func(exec.DeferredCheck) bool) error 
 	if err := s.login.unlessRestricted("fire deferred trigger"); err != nil {
 		return err
 	}
-	defer func(definer catalog.ID) { s.login.definer = definer }(s.login.definer)
-	s.login.definer = 0
+	defer s.login.setDefiner(s.login.definer)
+	s.login.setDefiner(0)
 	return s.settleWhere(isDue)
 }
 

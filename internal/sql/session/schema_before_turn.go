@@ -20,7 +20,7 @@ func (sc *schemaChanges) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
 		return nil, nil
 	}
 	at.triesAhead++
-	s.runner.queueing.Unbounded = true // so that it comes to the ordinary way, however long these runs take
+	s.runner.queueWithoutLimit() // so that it comes to the ordinary way, however long these runs take
 	if err := s.freshCatalog(); err != nil {
 		return nil, err
 	}
@@ -97,27 +97,25 @@ func (sc *schemaChanges) claim(table catalog.ID) error {
 		held.loan = sc.newLoan()
 	}
 	s.txn.claimed = true
-	s.presence.mu.Lock()
-	defer s.presence.mu.Unlock()
-	s.presence.activity.claim = held
+	s.presence.withActivity(func(a *activity) { a.claim = held })
 	return nil
 }
 
 func (sc *schemaChanges) endClaim() {
 	if sc.s.txn.claimed {
 		sc.s.txn.claimed = false
-		sc.endClaimIf(func(*loan) bool { return true })
+		sc.endClaimIf(func(*activity) bool { return true })
 	}
 }
 
-// endClaimIf may be called by any goroutine. It calls isOver with s.mu held.
-func (sc *schemaChanges) endClaimIf(isOver func(*loan) bool) {
+// endClaimIf may be called by any goroutine. It calls isOver with presence.mu held.
+func (sc *schemaChanges) endClaimIf(isOver func(*activity) bool) {
 	var ended heldClaim
-	sc.s.presence.mu.Lock()
-	if held := &sc.s.presence.activity.claim; held.txn != nil && isOver(&held.loan) {
-		ended, *held = *held, heldClaim{}
-	}
-	sc.s.presence.mu.Unlock()
+	sc.s.presence.withActivity(func(a *activity) {
+		if a.claim.txn != nil && isOver(a) {
+			ended, a.claim = a.claim, heldClaim{}
+		}
+	})
 	if ended.txn != nil {
 		ended.txn.Rollback()
 	}

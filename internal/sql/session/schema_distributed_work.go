@@ -131,7 +131,7 @@ func (e *Engine) runShare(ctx context.Context, share *rowShare) (int64, error) {
 	origin := ddl.Job{ID: share.Index}.Origin(table)
 	s := e.sessionFor(ctx, current.Snapshot, table, makersSettings(current.Snapshot, table, origin))
 	defer s.closeInternal()
-	s.login.definer = table.OwnerID()
+	s.login.setDefiner(table.OwnerID())
 	s.open()
 	scope := changer{s}.Scope()
 	scope.Snapshot = current.Snapshot

@@ -313,7 +313,7 @@ func (sc *schemaChanges) backfillShare(
 		DB: e.config.DB, Catalog: e.catalog, Bulk: config,
 		NewIndexer: func(ctx context.Context) (*exec.Indexer, func()) {
 			twin := sc.twin(ctx) // for the functions that the index calls
-			twin.login.definer = table.OwnerID()
+			twin.login.setDefiner(table.OwnerID())
 			return exec.NewIndexer(p, *twin.newContext()), twin.closeInternal
 		},
 	})

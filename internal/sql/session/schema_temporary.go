@@ -109,3 +109,6 @@ func (sc *schemaChanges) allTemporary(tables ...*catalog.Table) bool {
 		return schema == nil || schema.Name != sc.tempSchema
 	})
 }
+
+// disownTempSchema keeps a session that has only borrowed another's temporary tables from dropping them when it closes.
+func (sc *schemaChanges) disownTempSchema() { sc.tempSchema = "" }

@@ -166,9 +166,7 @@ func (sc *schemaChanges) startAskingForTurn() (stop context.CancelFunc) {
 }
 
 func (sc *schemaChanges) setWantsTurn(wants bool) {
-	sc.s.presence.mu.Lock()
-	defer sc.s.presence.mu.Unlock()
-	sc.s.presence.activity.wantsTurn = wants
+	sc.s.presence.withActivity(func(a *activity) { a.wantsTurn = wants })
 }
 
 func (sc *schemaChanges) patienceForTurn() time.Duration {
@@ -192,9 +190,7 @@ func (sc *schemaChanges) loan() loan {
 }
 
 func (sc *schemaChanges) setLoan(l loan) {
-	sc.s.presence.mu.Lock()
-	defer sc.s.presence.mu.Unlock()
-	sc.s.presence.activity.loan = l
+	sc.s.presence.withActivity(func(a *activity) { a.loan = l })
 }
 
 // askForTurn tells all nodes now and then that somebody is waiting, until ctx ends.
@@ -238,7 +234,7 @@ func (e *Engine) recallTurn(why monitor.Topic) {
 				"user", s.login.user, "pid", s.id)
 			terminate()
 		}
-		s.schema.endClaimIf(func(l *loan) bool { return s.schema.isUp(l, overdue, math.MaxInt64) })
+		s.schema.endClaimIf(func(a *activity) bool { return s.schema.isUp(&a.claim.loan, a, overdue, math.MaxInt64) })
 	}
 	if !overdue {
 		return
@@ -251,24 +247,24 @@ func (e *Engine) recallTurn(why monitor.Topic) {
 
 // recallable returns the function that ends the session, if it has had the turn for too long, and otherwise nil.
 func (sc *schemaChanges) recallable(overdue bool) (terminate func()) {
-	s := sc.s
-	s.presence.mu.Lock()
-	defer s.presence.mu.Unlock()
-	if !sc.isUp(&s.presence.activity.loan, overdue, turnsOfMigration*s.engine.maxBorrowedTurn) {
-		return nil
-	}
-	return s.presence.activity.terminate
+	sc.s.presence.withActivity(func(a *activity) {
+		if sc.isUp(&a.loan, a, overdue, turnsOfMigration*sc.s.engine.maxBorrowedTurn) {
+			terminate = a.terminate
+		}
+	})
+	return terminate
 }
 
-// isUp reports whether a loan must end, given how long a migration that is at work may keep it. The caller holds s.mu.
-func (sc *schemaChanges) isUp(l *loan, overdue bool, forMigration time.Duration) bool {
+// isUp reports whether a loan must end, given how long a migration that is at work may keep it. It runs inside
+// presence.withActivity.
+func (sc *schemaChanges) isUp(l *loan, a *activity, overdue bool, forMigration time.Duration) bool {
 	s := sc.s
 	if l.since.IsZero() {
 		return false
 	}
-	if s.presence.running || l.idleSince.IsZero() || !l.idleAfter.Equal(s.presence.activity.queried) {
+	if s.presence.running || l.idleSince.IsZero() || !l.idleAfter.Equal(a.queried) {
 		l.idleSince = time.Now()
-		l.idleAfter = s.presence.activity.queried
+		l.idleAfter = a.queried
 	}
 	turn := s.engine.maxBorrowedTurn
 	limit := turn

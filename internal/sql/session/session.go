@@ -41,6 +41,7 @@ type Session struct {
 	env           types.Env
 	run           exec.Context
 	execution     execution
+	out           output
 	bound         boundMethods
 	unrepeatables int       // counts the calls of cannotRepeat
 	excusedAt     time.Time // see excuseIfLeaseIsSilent
@@ -195,29 +196,6 @@ func (s *Session) setInitial(name, value string) (err error) {
 		}
 	}
 	return s.initial.Set(name, value)
-}
-
-func (pr *presence) setRunning(parent context.Context, running bool) {
-	pr.mu.Lock()
-	defer pr.mu.Unlock()
-	pr.running = running
-	if running && (parent != pr.parent || pr.ctx.Err() != nil) {
-		if pr.cancel != nil {
-			pr.cancel()
-		}
-		pr.parent = parent
-		pr.evictions = 0
-		pr.ctx, pr.cancel = context.WithCancel(parent)
-	}
-}
-
-// Cancel stops the running statement, if there is one.
-func (s *Session) Cancel() {
-	s.presence.mu.Lock()
-	defer s.presence.mu.Unlock()
-	if s.presence.running {
-		s.presence.cancel()
-	}
 }
 
 // Status returns what ReadyForQuery would say: 'I', 'T' or 'E'.

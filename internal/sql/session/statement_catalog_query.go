@@ -66,7 +66,7 @@ func (s *Session) runCatalogQuery(plan *exec.Plan, params []types.Value, to sink
 	hashIn := func(other *catalog.Snapshot) (uint64, error) {
 		twin := s.schema.twin(s.env.Context)
 		defer twin.closeInternal()
-		twin.login.definer = role
+		twin.login.setDefiner(role)
 		twin.restoreSettings(settings)
 		twin.pin.Suppose(other)
 		again := newResultHash(plan, nil)

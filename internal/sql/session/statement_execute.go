@@ -90,7 +90,7 @@ func (s *Session) query(p *portal, at *step) error {
 			rows, err = s.runPlan(plan, p.values, nil, (*dataRows)(p))
 		}
 		if err == nil {
-			s.presence.tracker.rows = rows
+			s.presence.tracker.noteRows(rows)
 			s.portals.complete(countedTag(plan.Command, rows))
 		}
 		return err
@@ -279,18 +279,18 @@ func (s *Session) emit() error {
 	} else if e.to == nil || !e.plan.ReturnsRows {
 		return nil
 	}
-	s.portals.out.row = s.portals.out.row[:0]
+	s.out.row = s.out.row[:0]
 	for _, c := range e.plan.Columns {
-		s.portals.out.row = append(s.portals.out.row, s.run.Value(c.Slot))
+		s.out.row = append(s.out.row, s.run.Value(c.Slot))
 	}
 	if s.run.DeferredRow.Row != nil {
-		return s.runner.leaveGap(s.portals.out.row)
+		return s.runner.leaveGap(s.out.row)
 	}
-	if err := s.memory.makeRoomForRow(s.portals.out.row); err != nil {
+	if err := s.memory.makeRoomForRow(s.out.row); err != nil {
 		return err
 	}
 	before := s.client.Buffered()
-	kept, err := e.to.take(s, s.portals.out.row)
+	kept, err := e.to.take(s, s.out.row)
 	if err != nil {
 		return err
 	}

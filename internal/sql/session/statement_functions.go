@@ -86,9 +86,7 @@ type origin struct {
 func (s *Session) SetAddresses(client, server net.Addr) {
 	s.origin.client = client.String()
 	s.origin.server = server.String()
-	s.presence.mu.Lock()
-	defer s.presence.mu.Unlock()
-	s.presence.activity.client = s.origin.client
+	s.presence.withActivity(func(a *activity) { a.client = s.origin.client })
 }
 
 func (s *Session) currentQuery([]types.Value) (types.Value, error) {

@@ -194,10 +194,9 @@ func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams b
 	if err != nil || s.pin.Locked() {
 		return built, err
 	}
-	if err := s.memory.recount(built.Bytes); err != nil {
+	if err := s.memory.keepForBatch(built.Bytes); err != nil {
 		return nil, err
 	}
-	s.memory.holds.batch += built.Bytes
 	scope.Env = nil
 	known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return !p.scope.Same(scope.Snapshot) || !p.Current() })
 	known = append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope, slices.Clone(declared), moreParams})

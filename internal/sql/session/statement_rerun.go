@@ -61,7 +61,7 @@ func (s *Session) keepReads() {
 var errCannotStartOver = fmt.Errorf("%w: the statement has done what it cannot take back", kv.ErrConflict)
 
 func (s *Session) canStartOver(from *statementStart) bool {
-	return s.portals.out.flushes == from.flushes && s.unrepeatables == from.unrepeatables
+	return s.out.flushes == from.flushes && s.unrepeatables == from.unrepeatables
 }
 
 // startOver takes back all that a statement has done but its writes.

@@ -11,7 +11,6 @@ import (
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
-	"regionfast/internal/sql/sequence"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/statistics"
@@ -263,7 +262,7 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 	case pg.DiscardMode_DISCARD_TEMP:
 		return "DISCARD TEMP", s.schema.dropTemporaries(s.schema.tempSchema)
 	case pg.DiscardMode_DISCARD_SEQUENCES:
-		s.draws.drawn = sequence.Drawn{}
+		s.draws.forget()
 		return "DISCARD SEQUENCES", nil
 	}
 	if err := s.outsideBlock(at, "DISCARD ALL"); err != nil {
@@ -278,7 +277,7 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 		return "", err
 	}
 	s.restoreSettings(settingsOf(s.initial))
-	s.draws.drawn = sequence.Drawn{}
+	s.draws.forget()
 	return "DISCARD ALL", s.schema.dropTemporaries(s.schema.tempSchema)
 }
 

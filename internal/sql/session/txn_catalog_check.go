@@ -67,7 +67,7 @@ func (s *Session) confirmStep(st *step) error {
 // withholdUnchecked follows a step that has failed. It takes back the step's answers, unless they are known to hold.
 // A conflict may be the very news that they do not, and a timeout may have come before they were checked.
 func (s *Session) withholdUnchecked(err error) {
-	if s.client.Buffered() == s.portals.out.unsentFrom {
+	if s.client.Buffered() == s.out.unsentFrom {
 		return
 	}
 	hold := true
@@ -96,9 +96,9 @@ func (s *Session) holdsWithoutWaiting() bool {
 
 // takeBackStep drops those of the running step's answers that have not been sent.
 func (s *Session) takeBackStep() {
-	s.client.Truncate(s.portals.out.unsentFrom)
-	if s.portals.out.lastComplete >= s.portals.out.unsentFrom {
-		s.portals.out.lastComplete = -1
+	s.client.Truncate(s.out.unsentFrom)
+	if s.out.lastComplete >= s.out.unsentFrom {
+		s.out.lastComplete = -1
 	}
 }
 

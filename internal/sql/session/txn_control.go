@@ -46,7 +46,7 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 			err = s.validate()
 		}
 		s.rollback()
-		s.runner.queueing.Polled = false
+		s.runner.setPolled(false)
 	} else {
 		tag = "COMMIT"
 		err = s.commit()

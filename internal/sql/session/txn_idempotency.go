@@ -52,9 +52,9 @@ func (s *Session) writeKey() error {
 		return t.doomed
 	}
 	values := []types.Value{types.NewString(t.key), types.NewTimestamptz(s.env.StatementTime)}
-	s.portals.out.scratch = table.AppendRowKey(s.portals.out.scratch[:0], values)
+	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
 	t.keyAt = txn.Savepoint()
-	t.doomed = txn.UseKey(s.env.Context, base.Key(s.portals.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
+	t.doomed = txn.UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
 	t.afterKey = txn.Savepoint()
 	t.notifiedAtKey = t.outbox.Len()
 	return t.doomed

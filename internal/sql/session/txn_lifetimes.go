@@ -23,8 +23,8 @@ import (
 //	transaction                                     restored                 cleared
 //	lastingState                     restored       restored
 //
-// An assignment shares slices and maps with the copy, so whoever changes one in these groups appends to it or replaces it.
-// What lasts only for a batch of requests is in batchProgress.
+// An assignment shares slices and maps with the copy, so whoever changes one in these groups appends to it or
+// replaces it. What lasts only for a batch of requests is in batchProgress.
 
 // savepointState is the part of a transaction that ROLLBACK TO restores.
 type savepointState struct {
@@ -100,7 +100,7 @@ type statementStart struct {
 func startOfStatement(s *Session) statementStart {
 	return statementStart{
 		point: undoPointOf(s), state: s.txn.statementState, lasting: lastingStateOf(s),
-		mark: s.client.Buffered(), gaps: s.runner.gaps(), flushes: s.portals.out.flushes, unrepeatables: s.unrepeatables,
+		mark: s.client.Buffered(), gaps: s.runner.gaps(), flushes: s.out.flushes, unrepeatables: s.unrepeatables,
 	}
 }
 

@@ -21,8 +21,8 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// transaction is the state of the open transaction. Its zero value stands for none. A field that ROLLBACK TO or a second
-// run of a statement must put back belongs in one of the two structs that it embeds: see txn_lifetimes.go.
+// transaction is the state of the open transaction. Its zero value stands for none. A field that ROLLBACK TO or a
+// second run of a statement must put back belongs in one of the two structs that it embeds: see txn_lifetimes.go.
 type transaction struct {
 	savepointState
 	statementState
@@ -114,7 +114,7 @@ func (s *Session) open() {
 	if !s.txn.open {
 		s.txn = transaction{open: true, settings: s.settings}
 		s.txn.readOnly = s.settings.current.DefaultReadOnly
-		s.runner.lastEnded = base.TxnID{}
+		s.runner.noteTxnBegin()
 		s.env.TxnTime = s.env.StatementTime
 		s.pin.Reset(s.engine.catalog)
 	}
@@ -342,8 +342,8 @@ func (s *Session) finishImplicit() error {
 	if err != nil {
 		s.withholdUnchecked(err)
 	}
-	if err != nil && s.portals.out.lastComplete >= 0 {
-		s.client.Truncate(s.portals.out.lastComplete) // a client may take that for success
+	if err != nil && s.out.lastComplete >= 0 {
+		s.client.Truncate(s.out.lastComplete) // a client may take that for success
 	}
 	return err
 }
@@ -416,7 +416,7 @@ func (s *Session) commit() error {
 		err = s.notifier.prepareNotifications()
 	}
 	if err == nil && t.kv != nil {
-		s.countOnLocks()
+		s.runner.countOnLocks()
 		s.presence.committing.Store(true)
 		if s.pin.Locked() {
 			err = s.schema.commitSchemaChange()
@@ -460,15 +460,6 @@ func (s *Session) commit() error {
 	return nil
 }
 
-// countOnLocks has a commit that writes nothing confirm the row locks that the client may have acted on.
-func (s *Session) countOnLocks() {
-	q := &s.runner.queueing
-	q.CountsOnLocks, q.LockedRows = s.txn.locksRows && !s.runner.isOneShot(), nil
-	if q.CountsOnLocks && !s.txn.hasWrites() && !s.pin.Locked() {
-		q.LockedRows = s.pin.KeysOfRows()
-	}
-}
-
 func (s *Session) rollback() {
 	if s.txn.open {
 		s.restoreSettings(s.txn.settings)
@@ -477,7 +468,7 @@ func (s *Session) rollback() {
 }
 
 func (s *Session) end() {
-	s.draws.unsettled = max(s.draws.unsettled, s.draws.drawing.TakeUnsettled())
+	s.draws.noteTxnEnd()
 	s.release()
 	if s.txn.listens != nil { // if the commit failed, it may have subscribed to more
 		s.notifier.listener.Keep(s.notifier.listener.Channels())

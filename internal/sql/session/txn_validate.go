@@ -43,19 +43,15 @@ func (s *Session) validateError(err error) error {
 // executeAndValidate is execute for a statement that the client has sent.
 func (s *Session) executeAndValidate(p *portal, at *step) error {
 	class := p.statement.class
-	s.batch.queryText = p.statement.source
-	if at.request.Kind == Query { // the statement may be a template, without the literals
-		s.batch.queryText = at.request.SQL
-	}
-	s.batch.current = p
-	s.auditor.audited = audited{}
+	s.batch.beginStatement(p, at)
+	s.auditor.forgetStatement()
 	s.presence.viewer.ForgetLocks()
 	err := s.presence.executeAndTrack(p, at)
 	if s.auditor.audited.caught != nil { // only now is it known whether the statement sets a password
 		s.auditor.auditDenial(s.auditor.audited.caught)
 	}
 	if err == nil {
-		s.batch.current = nil
+		s.batch.endStatement()
 	}
 	txn := s.txn.kv
 	if txn == nil || s.Optimistic() || class == classRollbackTo || class == classEmpty {

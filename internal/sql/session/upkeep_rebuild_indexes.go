@@ -151,7 +151,7 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 			s := e.sessionFor(ctx, current, table, mendingSettings(current, table, table.Index(index).Origin))
 			defer s.closeInternal()
 			defer s.schema.endYielding()
-			s.login.confinement.mending = true
+			s.login.beginMending()
 			return s.upkeep.alterIfStale(table, index, change)
 		})
 	}

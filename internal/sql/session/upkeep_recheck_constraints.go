@@ -40,7 +40,7 @@ func (e *Engine) whileDoubted(
 	return e.contain("comparing a table with its definition", func() error {
 		s := e.sessionFor(ctx, current.Snapshot, table, mendingSettings(current.Snapshot, table, nil))
 		defer s.closeInternal()
-		s.login.confinement.mending = true
+		s.login.beginMending()
 		return work(s, table)
 	})
 }

@@ -108,7 +108,7 @@ func (u *upkeep) countExplained(txn kv.Txn, t *catalog.Table, index *catalog.Ind
 	}
 	twin := u.s.schema.twin(ctx)
 	defer twin.closeInternal()
-	twin.login.definer = t.OwnerID()
+	twin.login.setDefiner(t.OwnerID())
 	indexer := exec.NewIndexer(p, *twin.newContext())
 	var gets []kv.Op
 	var values [][]byte
