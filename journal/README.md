@@ -51,6 +51,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Ranges check the age of a cached catalog](schema-barriers.md)
 - [One-shot transactions run on the nearest replica, and are validated by value](speculation.md)
 - [Who gets a lock next](lock-queues.md)
+- [A lock that a client asked for never goes in silence](retained-locks.md)
 - [Interactive transactions on one hot row](interactive-transactions.md)
 - [Results and errors of a transaction that never commits](validating-errors.md)
 

@@ -132,7 +132,7 @@ type LockPolicy interface {
 	// LockTimeout returns how long one wait may take before it fails with ErrLockTimeout, or zero for no limit.
 	LockTimeout() time.Duration
 	// Preempts returns the keys whose holders lose their locks to this transaction after a second or two. Such a holder
-	// fails with ErrConflict if the row is then written, as when a lock is lost with its leaseholder.
+	// fails with ErrConflict if it retains the lock or the row is then written, as after a failover.
 	Preempts() []KeySet
 }
 
@@ -252,7 +252,9 @@ type Txn interface {
 	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
 	// If it is not to wait, another's change counts as a lock. A key may be a row's base.KeyLock instead.
 	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
-	// Retain follows Share. The transaction commits its writes only if it has kept those locks, whether or not it draws.
+	// Retain follows Share or Lock. The transaction commits its writes only if it has kept those locks without a break,
+	// and otherwise fails with ErrConflict. With Queueing.CountsOnLocks, so does one that writes nothing. It passes over
+	// the keys that a speculative run has not really locked.
 	Retain(keys []base.Key)
 	// Unshare gives up a shared lock on which nothing rests any more, whether or not it has been retained or drawn under.
 	Unshare(key base.Key)

@@ -140,7 +140,7 @@ var _ = plant([]plantedBug{
 	{"a sharer draws speculatively", "NoLowerIdCommits", "kv/txn/share.go", "if len(s.sinceDraw) > 0 {",
 		"if s.sinceDraw = nil; false {"},
 	{"a sharer leaves no mark", "ASpeculativeLocker", "kv/txn/share.go", "!ok || !own.Put {", "ok && !own.Put {"},
-	{"a sharer outlasts its lock", "ASharerThatHasDrawn", "kv/txn/buffer/footprint.go", "it.Shares = e.keepsShare()", ""},
+	{"a sharer outlasts its lock", "ASharerThatHasDrawn", "kv/txn/buffer/footprint.go", "it.Retains = e.KeepsLock()", ""},
 	{"a place key is hot in place of its row", "WholeTransactionsThatOnlyLock", "kv/group/hot.go",
 		"cmp.Or(e.PlaceOf, e)", "cmp.Or(e)"},
 	{"a value outlasts the wait for its lock", "AStatementThatHasDrawn", "kv/txn/lock.go",

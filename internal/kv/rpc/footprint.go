@@ -17,7 +17,7 @@ type Mode uint8
 // The modes.
 const (
 	Read   Mode = iota // relies on the row as it was at ReadAt
-	Exists             // relies only on there being a row; a Lock of a base.KeyLock asks if it is still shared
+	Exists             // relies only on there being a row
 	Delta              // makes a row.Delta, which commutes with others
 	Write              // replaces or deletes the row
 )
@@ -33,11 +33,12 @@ type Item struct {
 	// ForUpdate says that the transaction has skipped taking the row's lock, so nobody else may have it.
 	Digest    Digest
 	ForUpdate bool
-	// Shares, for Read and Write, says that the transaction must still have the lock that it took with an empty Delta.
-	Shares bool
-	Absent bool // there must be no row
-	Mode   Mode
-	Rank   uint16 // for a Lock with a Limit: the lowest are preferred
+	// Retains says that the transaction must still have the key's exclusive lock, or the one that it took with an empty
+	// Delta. Otherwise a Prepare or a Lock is refused as Changed. A Lock in mode Exists asks for nothing else.
+	Retains bool
+	Absent  bool // there must be no row
+	Mode    Mode
+	Rank    uint16 // for a Lock with a Limit: the lowest are preferred
 }
 
 // Writes reports whether committing the item makes a new version.
@@ -387,14 +388,18 @@ func (it *Item) ReadWithoutDelta(c *codec.Coder) (writes bool) {
 // codeUpToDelta reports whether a Delta follows.
 func (it *Item) codeUpToDelta(c *codec.Coder) bool {
 	codec.String(c, &it.Key)
-	const hasTrail = 16
+	const hasTrail, retains = 16, 32
 	mode := it.Mode
 	if it.Trail != "" {
 		mode |= hasTrail
 	}
+	if it.Retains && !it.hasConditions() {
+		mode |= retains
+	}
 	codec.Uint(c, &mode)
 	if c.Reading() {
-		it.Mode = mode &^ hasTrail
+		it.Mode = mode &^ (hasTrail | retains)
+		it.Retains = mode&retains != 0
 	}
 	if mode&hasTrail != 0 {
 		codec.String(c, &it.Trail)
@@ -412,9 +417,21 @@ func (it *Item) codeUpToDelta(c *codec.Coder) bool {
 	return it.Mode == Delta
 }
 
+// hasConditions reports whether the item's form has the byte of codeConditions.
+func (it *Item) hasConditions() bool { return it.Mode == Read || it.Mode == Write }
+
+// DropAdmittedConditions takes Retains off the items whose stored form has no room for it. It follows a prepare's admission.
+func (p Footprint) DropAdmittedConditions() {
+	for i := range p.Items {
+		if it := &p.Items[i]; it.Retains && !it.hasConditions() {
+			it.Retains = false
+		}
+	}
+}
+
 // codeConditions takes one byte for an item that has no digest.
 func (it *Item) codeConditions(c *codec.Coder) {
-	const absent, forUpdate, hasDigest, shares = 1, 2, 4, 8
+	const absent, forUpdate, hasDigest, retains = 1, 2, 4, 8
 	var flags uint8
 	if it.Absent {
 		flags |= absent
@@ -425,12 +442,12 @@ func (it *Item) codeConditions(c *codec.Coder) {
 	if it.Digest != "" {
 		flags |= hasDigest
 	}
-	if it.Shares {
-		flags |= shares
+	if it.Retains {
+		flags |= retains
 	}
 	codec.Uint(c, &flags)
 	if c.Reading() {
-		it.Shares = flags&shares != 0
+		it.Retains = flags&retains != 0
 		it.Absent = flags&absent != 0
 		it.ForUpdate = flags&forUpdate != 0
 	}

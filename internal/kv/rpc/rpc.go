@@ -53,7 +53,7 @@ const (
 	RaiseBarrier                // against catalogs from before Time, in the SpanItem; waits for their writes
 	Await                       // the end of any schema change that is committing, and of read leases that a writer has stopped
 	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; with SpanItems, its fences; has no reply
-	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
+	Overtake                    // for Owner's waiting Lock, take away the locks of the additions that are in its way; has no reply
 	Hasten                      // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
 	Vouch                       // for the SpanItems at Time, so that any replica can serve them: see Voucher
 	Fence                       // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
@@ -250,7 +250,7 @@ type Reply struct {
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
 	AllKeys   Packed       // QueryTxn, from the anchor
 	Holders   []base.TxnID // Waiting; and for a Lock with NoWait, one for each exclusive lock that was refused
-	Shared    bool         // Waiting: the Holders only change the row, and have not seen it
+	Shared    bool         // Waiting: an Overtake would get past some of the Holders
 	Credits   int          // Grant
 	Conflicts []Conflict   // Busy, Changed, Unmet: the digests that did not hold, or the rows for ShowFailed
 
@@ -411,7 +411,7 @@ const (
 	Concede                       // it fails, with a conflict, since an addition in the cycle has been overtaken
 	Prevail                       // it fails, with a conflict, since a recall is in the cycle
 	Relent                        // it lets others go first on the rows that it has only added to
-	OvertakeSharers               // it takes away the shared locks that it waits for
+	OvertakeSharers               // it takes away the additions' locks that it waits for, or passes the queue
 	OvertakeFirst                 // the same, by one that has exclusive locks, which the sharers might go on to want
 	Withdraw                      // it gives up its request, and gets the same rows another way if it can
 )

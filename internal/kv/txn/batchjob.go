@@ -273,7 +273,7 @@ func (t *Txn) jobFootprint(part rpc.Footprint) rpc.Footprint {
 		at := t.view.snapshot
 		part.SpanItems = slices.DeleteFunc(part.SpanItems, func(s rpc.SpanItem) bool { return s.ReadAt == at })
 		part.Items = slices.DeleteFunc(part.Items, func(it rpc.Item) bool {
-			return it.Mode == rpc.Read && it.ReadAt == at && !it.Shares
+			return it.Mode == rpc.Read && it.ReadAt == at && !it.Retains
 		})
 	}
 	if t.job.rowByRow || t.buf.Overwrites() || t.buf.Blocks() != nil {
@@ -310,7 +310,7 @@ func (t *Txn) jobFootprint(part rpc.Footprint) rpc.Footprint {
 
 // suitsBlock reports whether an item puts a row, and asks no more than that there is none.
 func suitsBlock(it *rpc.Item) bool {
-	return it.Mode == rpc.Write && it.Row != nil && it.ReadAt == 0 && it.Delta == nil && !it.Shares
+	return it.Mode == rpc.Write && it.Row != nil && it.ReadAt == 0 && it.Delta == nil && !it.Retains
 }
 
 // afterJobAttempt takes an attempt's error. It returns nil if the next attempt is to follow at once.

@@ -20,7 +20,10 @@ type lockState struct {
 	vertex  waits.Vertex // added with its first request for locks
 	habits  []habitUse
 	aheadOf *kv.Habit // while lockAheadOfDraw waits
-	relents int       // see relent.go
+
+	// See relent.go.
+	relents    int
+	awaitedKey base.Key // the base.KeyLock for which the request that is under way could yield its row
 
 	latest   base.Key   // the first of its latest request
 	ceilings []*ceiling // that it has asked for beside that
@@ -395,12 +398,12 @@ func (t *Txn) hold(
 		} else if p != nil {
 			return rpc.Item{Key: e.Key, Mode: rpc.Delta, Delta: p.delta, ReadAt: consistentAt}
 		}
-		return rpc.Item{Key: e.Key, Mode: rpc.Write}
+		return rpc.Item{Key: e.Key, Mode: rpc.Write, Retains: e.KeepsLock()}
 	})
 	if c := t.locks.choice; c != nil && policy == kv.SkipLocked && len(request.Items) > 1 {
 		c.addTo(&request)
 	}
-	t.locks.early, t.locks.shownAt = nil, nil
+	t.locks.early, t.locks.shownAt, t.locks.awaitedKey = nil, nil, ""
 	answers, askedAt, err := t.foreseen(ctx, &request)
 	if answers == nil && err == nil {
 		t.dropForesight(ctx) // so that it waits with no lock that it has taken in vain
@@ -411,7 +414,9 @@ func (t *Txn) hold(
 		askedAt = now.Latest
 		answers, err = t.askForLocks(ctx, request, fresh)
 	}
-	if err == waits.ErrRelents {
+	if err == waits.ErrRelents && t.locks.awaitedKey != "" {
+		return nil, t.yieldRowOf(ctx, t.locks.awaitedKey)
+	} else if err == waits.ErrRelents {
 		if err := t.relent(ctx); err != nil {
 			return nil, err
 		}
@@ -458,6 +463,7 @@ func (t *Txn) hold(
 func (t *Txn) Unlock(key base.Key) {
 	if e := t.buf.Entry(key); e.LockedAt != 0 && !e.Put && e.Delta == nil {
 		e.LockedAt = 0
+		e.Retained = false
 		t.claims.remove(e)
 		t.giveBack(key)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
@@ -52,6 +53,33 @@ func (t *Txn) relent(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// A DELETE or a FOR UPDATE locks its row, and then waits for the sharers of the row's key. In PostgreSQL it holds nothing
+// meanwhile, so one of those sharers can go on to update the row. Here that is a deadlock, which the waiter ends by giving
+// the row back. It then takes the key's lock first, and starts its statement again.
+
+// canYieldRowOf reports whether an awaited key is a base.KeyLock, and nothing rests on the lock of its row yet.
+func (t *Txn) canYieldRowOf(awaited base.Key, request rpc.Footprint) bool {
+	key, isKeyLock := base.RowOfKeyLock(awaited)
+	if !isKeyLock || !t.inStatement {
+		return false
+	}
+	e := t.buf.Entry(key)
+	isLocked := e.LockedAt != 0 || slices.ContainsFunc(request.Items, func(it rpc.Item) bool { return it.Key == key })
+	return isLocked && !e.Put && e.Delta == nil && !e.Shared && !e.KeepsLock()
+}
+
+// yieldRowOf returns errRestart once it has a base.KeyLock without the lock of its row.
+func (t *Txn) yieldRowOf(ctx context.Context, awaited base.Key) error {
+	key, _ := base.RowOfKeyLock(awaited)
+	t.locks.relents++
+	t.locks.lookUps = nil // which are of the request that has made way
+	t.Unlock(key)
+	if _, err := t.lock(ctx, []*buffer.Entry{t.buf.Entry(awaited)}, kv.Wait); err != nil {
+		return err
+	}
+	return errRestart
 }
 
 // goesBackFor reports whether a request is only for rows that the transaction has added to under shared locks.

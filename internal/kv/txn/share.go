@@ -17,7 +17,7 @@ import (
 // keys will not do, and the reader leaves no version. Only the lock itself can give that order.
 //
 // It is the lock that additions share, with nothing to add. Like any lock it may be lost, so a transaction that has
-// drawn under it has its prepare check that it never was: see rpc.Item.Shares.
+// drawn under it has its prepare check that it never was: see rpc.Item.Retains.
 //
 // A writer that locks the same row exclusively may have no real lock, as it speculates or has lost it. It must not
 // commit behind a sharer that has drawn later. So the row's place key is written between each sharer's draw and its
@@ -38,14 +38,6 @@ type shares struct {
 
 	drawnUnder []*buffer.Entry
 	draws      []draw // the latest from each sequence; its claims count drawnUnder
-
-	granted []grant // for confirmLocks
-}
-
-// grant is a shared lock of a table's row, or of that row's key.
-type grant struct {
-	lock *buffer.Entry
-	at   base.Timestamp // the row had no later version then
 }
 
 // Share is as in kv.Txn.
@@ -93,7 +85,6 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 				kept = append(kept, t.buf.Entry(rowKey))
 			case changes[e].granted:
 				t.shares.add(e)
-				t.shares.noteGrant(e, changes[e].holds.until)
 			case !refused[e]: // it has been deleted
 			case policy == kv.SkipLocked:
 				skipped[e.Key] = true
@@ -145,9 +136,6 @@ func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed b
 		if p := exist[e]; anyCounts || !p.granted {
 			changed = max(changed, p.holds.from)
 		}
-		if exist[e].granted {
-			t.shares.noteGrant(t.buf.Entry(base.KeyLock(e.Key)), exist[e].holds.until)
-		}
 	}
 	return changed, err
 }
@@ -161,15 +149,6 @@ func (t *Txn) Unshare(key base.Key) {
 		e.Shared, e.Retained, e.MustRetain = false, false, false
 		t.shares.sinceDraw = slices.DeleteFunc(t.shares.sinceDraw, func(other *buffer.Entry) bool { return other == e })
 		t.giveBack(key)
-	}
-}
-
-// Retain is as in kv.Txn.
-func (t *Txn) Retain(keys []base.Key) {
-	for _, key := range keys {
-		if e := t.buf.Entry(key); e.Shared {
-			e.Retained = true
-		}
 	}
 }
 
@@ -217,12 +196,6 @@ func (s *shares) add(e *buffer.Entry) {
 	e.Shared = true
 	s.sinceDraw = append(s.sinceDraw, e)
 	s.unheld = true
-}
-
-func (s *shares) noteGrant(lock *buffer.Entry, at base.Timestamp) {
-	if lock.Key >= kv.FirstTableKey { // a gate is shared only for the sake of writes
-		s.granted = append(s.granted, grant{lock, at})
-	}
 }
 
 // holdShares comes before a draw. A value that was reserved before a lock was granted may be below one that the row's

@@ -115,6 +115,9 @@ func (t *Txn) remedy(w waiter, share rpc.Footprint, reply *rpc.Reply) rpc.Remedy
 		return rpc.OvertakeFirst
 	case reply.Shared:
 		return rpc.OvertakeSharers
+	case t.locks.relents < maxRelents && t.canYieldRowOf(reply.Key, share):
+		t.locks.awaitedKey = reply.Key
+		return rpc.Relent
 	case t.locks.relents < maxRelents && slices.ContainsFunc(t.locks.habits, t.isPrecaution):
 		return rpc.Relent
 	case t.goesBackFor(share):

@@ -57,6 +57,8 @@ type Session interface {
 	Alone() bool
 	// WouldLoseScanOf reports whether the transaction is unlikely to commit if it reads the whole of a table.
 	WouldLoseScanOf(*catalog.Table) bool
+	// MustLockKeys is that of ordering.Locks.
+	MustLockKeys(*catalog.Table) (bool, error)
 	// IgnoresReferences reports whether TRUNCATE may leave rows that refer to its tables, for a subscription to mend.
 	IgnoresReferences() bool
 	Migration

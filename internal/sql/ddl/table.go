@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
@@ -490,7 +491,7 @@ func (d *change) cutOffBuilds(t *catalog.Table) {
 
 // deleteAll empties a table unless it has over so many keys, and reports whether it did.
 func (d *change) deleteAll(t *catalog.Table, maxKeys int) bool {
-	var keys []base.Key
+	var keys, rows []base.Key
 	for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
 		for rest := index.Span(); !rest.Empty(); {
 			page, after, err := index.Scan(d.Env().Context, d.Txn(), rest, truncateInPlace+1)
@@ -503,10 +504,26 @@ func (d *change) deleteAll(t *catalog.Table, maxKeys int) bool {
 			}
 			rest = after
 		}
+		if index == t.Primary {
+			rows = keys
+		}
 	}
 	d.Truncating(t)
+	d.awaitKeySharers(t, rows)
 	for _, key := range keys {
 		d.Txn().Put(key, nil)
 	}
 	return true
+}
+
+// awaitKeySharers takes the locks that a DELETE of some rows would take against FOR KEY SHARE.
+func (d *change) awaitKeySharers(t *catalog.Table, rows []base.Key) {
+	if len(rows) == 0 || !must(d.MustLockKeys(t)) {
+		return
+	}
+	ops := make([]kv.Op, len(rows))
+	for i, key := range rows {
+		ops[i] = kv.Op{Kind: kv.Lock, Key: base.KeyLock(key)}
+	}
+	check(d.Txn().Do(d.Env().Context, ops))
 }

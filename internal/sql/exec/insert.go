@@ -325,8 +325,10 @@ func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (
 		}
 		holder = locks[0]
 	}
-	if ok, err := on.evaluate(c, t, holder, old); !ok || err != nil {
+	if ok, err := on.evaluate(c, t, holder, old); err != nil {
 		return false, err
+	} else if !ok { // the lock is all that it leaves
+		return false, c.keepLocks([]kv.Op{{Key: holder.Key, Done: true}}, false)
 	}
 	return true, t.write(c, old)
 }

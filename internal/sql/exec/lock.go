@@ -133,8 +133,8 @@ func (r *rowLocker) flush() error {
 	for i, end := range ends {
 		if end > tried {
 			n, err := r.lockSome(ops[tried:])
-			if err == nil && r.OfKeys && !r.Shares {
-				err = r.c.lockKeysOf(ops[tried:tried+n], r.Tables...)
+			if err == nil {
+				err = r.c.keepLocks(ops[tried:tried+n], r.OfKeys && !r.Shares, r.Tables...)
 			}
 			if err != nil {
 				return err
@@ -153,6 +153,27 @@ func (r *rowLocker) flush() error {
 			return err
 		}
 	}
+	return nil
+}
+
+// keepLocks follows the ops of the row locks that a client has asked for, and takes those of their keys too if locksKeys
+// is set. The transaction then fails if it loses any of them.
+func (c *Context) keepLocks(ops []kv.Op, locksKeys bool, tables ...*catalog.Table) error {
+	if locksKeys {
+		if err := c.lockKeysOf(ops, tables...); err != nil {
+			return err
+		}
+	}
+	if c.Session.Optimistic() { // nobody can act on its locks
+		return nil
+	}
+	var keys []base.Key
+	for i := range ops {
+		if ops[i].Done {
+			keys = append(keys, ops[i].Key, base.KeyLock(ops[i].Key))
+		}
+	}
+	c.Session.Txn().Retain(keys)
 	return nil
 }
 

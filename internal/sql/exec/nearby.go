@@ -61,10 +61,10 @@ func (s *Scan) lookUp(c *Context, ops []kv.Op) error {
 		return c.worker.lookUp(s, ops)
 	}
 	err := c.timedRead(s, len(ops), func(txn kv.Txn) error { return c.doIn(txn, ops) })
-	if err != nil || !s.LocksKeys {
+	if err != nil || !s.ForClause {
 		return err
 	}
-	return c.lockKeysOf(ops, s.Table)
+	return c.keepLocks(ops, s.LocksKeys, s.Table)
 }
 
 // vouchForPlan covers all that the statement may read.

@@ -163,10 +163,8 @@ func (a *candidates) confirm(
 // emitAll emits rows that have been locked.
 func (a *candidates) emitAll(s *Scan, locked []kv.Op) error {
 	r := a.of
-	if r.OfKeys {
-		if err := r.c.lockKeysOf(locked, r.Tables...); err != nil {
-			return err
-		}
+	if err := r.c.keepLocks(locked, r.OfKeys, r.Tables...); err != nil {
+		return err
 	}
 	for _, op := range locked {
 		if !op.Done || r.c.writes.touched(op.Key) {

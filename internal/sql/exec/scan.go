@@ -113,8 +113,8 @@ func (s *Scan) readOneRow(c *Context, emit func() error) error {
 	op := &ops[0]
 	s.noteRead(c, 1)
 	err = c.doIn(txn, ops)
-	if err == nil && s.LocksKeys {
-		err = c.lockKeysOf(ops, s.Table)
+	if err == nil && s.ForClause {
+		err = c.keepLocks(ops, s.LocksKeys, s.Table)
 	}
 	if err != nil || op.Row == nil || !op.Done || s.ForClause && c.writes.touched(op.Key) {
 		return err

@@ -9,7 +9,7 @@ import "regionfast/internal/sql/catalog"
 
 // MustLockKeys comes before a statement removes some keys of a table, and reports whether it must lock them.
 func (l *Locks) MustLockKeys(table *catalog.Table) (bool, error) {
-	if !l.hasGate(table) || l.env.IsInternal() {
+	if !l.hasGate(table) {
 		return false, nil
 	}
 	table = l.rootOf(table)

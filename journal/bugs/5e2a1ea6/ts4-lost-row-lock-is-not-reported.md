@@ -41,3 +41,5 @@ It now accepts a change that leaves its tables' rows under their keys (`sql/cata
 `TestAHolderThatWritesNothingOutlastsAChangeThatLeavesItsRow` in `server/node` fails without that.
 A small TRUNCATE deletes rows without the locks of their keys, so a row whose key is shared must still be there, even if that lock has been kept.
 If the key is then inserted again, [its sharer commits](new-truncate-passes-a-shared-key.md), ordered before the TRUNCATE. To count a barrier as a lost lock did not help, since such a TRUNCATE sets none.
+
+**Later.** [One rule](../../retained-locks.md) has replaced this fix and its tests: the commit asks whether the lock itself is still there.

@@ -22,3 +22,5 @@ It never did in 6 runs with a second before its `COMMIT`. B is acknowledged befo
 **Tests.** `TestAHolderThatWritesNothingIsToldThatItsRowHasChanged` and `TestASharerIsToldOfAChangeThatHasOnlyJustCommitted` in `sim`. Both cases of the second fail with only the first fix.
 
 **Cost.** The commit of a transaction that holds rows `FOR SHARE` and writes nothing takes two trips.
+
+**Later.** [One rule](../../retained-locks.md) has replaced this fix and its tests: the commit asks whether the lock itself is still there.

@@ -18,3 +18,5 @@ Without the kill B waits. A holder that also writes gets `40001`. The history is
 **Tests.** The cases of keys in the two tests of TX1.
 
 **Cost.** After such a loss the commit takes two more trips, and also gets `40001` for a change that the lock would have allowed, even one that has yet to commit.
+
+**Later.** [One rule](../../retained-locks.md) has replaced this fix and its tests: the commit asks whether the lock itself is still there.

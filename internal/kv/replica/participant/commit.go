@@ -263,8 +263,10 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	}
 	if status != rpc.OK {
 		p.table.Abandon(record)
+		return status
 	}
-	return status
+	record.DropAdmittedConditions()
+	return rpc.OK
 }
 
 // resolve takes an outcome. A commit is acknowledged only once it is applied, because on that word the

@@ -33,10 +33,16 @@ func (p *Participant) lock(q *Request) {
 			rows = rows[:i]
 			break
 		}
+		it := &q.Items[i]
+		if it.Retains && !p.table.Retains(q.Owner, it.Key) {
+			p.answer(q, rpc.Reply{Status: rpc.Changed})
+			return
+		} else if it.Retains && it.Mode == rpc.Exists {
+			continue
+		}
 		if !p.makeRoomForLock(q) {
 			return
 		}
-		it := &q.Items[i]
 		answer, row, written := p.table.Hold(q.Owner, it, q.Time, wait)
 		if answer == locks.Declined && q.Time < p.lease.MaxUsed() && p.server.collected(q.Time, rpc.Footprint{}) {
 			// It has waited for so long that the row of its time may be gone. Any later one within the lease will do.

@@ -155,8 +155,8 @@ func (p *Participant) unlock(q *Request) {
 	p.Wake()
 }
 
-// overtake ends a deadlock in which a transaction waits here for shared locks. Its request is served ahead of the
-// queue, because a sharer's own waiting request may name the same key, and would take its lock back. An urgent one
+// overtake ends a deadlock in which a transaction waits here for additions, or in a queue. Its request is served ahead of the
+// queue, because an addition's own waiting request may name the same key, and would take its lock back. An urgent one
 // is of a schema change, and takes exclusive locks too.
 func (p *Participant) overtake(request *Request) {
 	owner := request.Owner

@@ -47,7 +47,8 @@ type Entry struct {
 	// See txn/share.go.
 	Shared     bool // it has asked for the shared lock, which a speculative run does not really take
 	MustRetain bool // it has drawn since
-	Retained   bool // it must keep that lock all the same, but relies on no version of the row
+
+	Retained bool // it must keep its lock, shared or exclusive, until it commits: see txn/retain.go
 
 	Write
 	everWritten bool // so the undo log may name it, although Hide has taken its write away
@@ -107,9 +108,10 @@ func (e *Entry) MaterializeDelta() {
 func (w *Write) isWrite() bool { return w.Put || w.Delta != nil }
 
 // Matters reports whether the commit must name the key.
-func (e *Entry) Matters() bool { return e.Put || e.Known() || e.Absent || e.Exists || e.keepsShare() }
+func (e *Entry) Matters() bool { return e.Put || e.Known() || e.Absent || e.Exists || e.KeepsLock() }
 
-func (e *Entry) keepsShare() bool { return e.MustRetain || e.Retained }
+// KeepsLock reports whether the transaction must fail if it has lost the key's lock.
+func (e *Entry) KeepsLock() bool { return e.MustRetain || e.Retained }
 
 // ClaimsWrite reports whether the entry keeps other writers out.
 func (e *Entry) ClaimsWrite() bool { return e.Put || e.ForUpdate || e.LockedAt != 0 }

@@ -46,7 +46,7 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 			it.ReadAt = s.newestAllowed(e)
 		}
 		it.ForUpdate = e.ForUpdate && s.Peeks != nil
-		it.Shares = e.keepsShare()
+		it.Retains = e.KeepsLock()
 		switch {
 		case e.Put:
 			it.Mode = rpc.Write
@@ -54,7 +54,7 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 			if e.Exists && !e.Known() {
 				it.Delta = &row.Delta{Tests: e.Tests} // what an earlier change reported must still hold
 			}
-		case e.Known() || e.Absent || e.keepsShare():
+		case e.Known() || e.Absent || e.MustRetain || e.Retained && !e.Exists:
 			it.Mode = rpc.Read
 		case e.Delta == nil && len(e.Tests) == 0:
 			it.Mode = rpc.Exists

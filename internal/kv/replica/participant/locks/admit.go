@@ -91,7 +91,7 @@ func (t *Table) admitItem(r *state.PreparedTxn, it *rpc.Item, meet func(*Prepare
 	if it.ReadAt != 0 && t.newest(s) > it.ReadAt {
 		return rpc.Changed
 	}
-	if it.Shares && (own == nil || !own.sharing) {
+	if it.Retains && !own.isRetainable() {
 		return rpc.Changed
 	}
 	claimed := it.Mode
@@ -182,7 +182,7 @@ func (t *Table) meetRivals(s *keyState, it *rpc.Item, meet func(*Prepared)) (met
 func conflict(a, b *rpc.Item) bool {
 	switch b.Mode {
 	case rpc.Read:
-		return a.Writes() || a.ForUpdate && b.Shares
+		return a.Writes() || a.ForUpdate && b.Retains
 	case rpc.Exists:
 		return a.Mode == rpc.Write && a.Row == nil
 	default:

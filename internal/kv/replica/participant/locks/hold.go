@@ -33,6 +33,15 @@ func (s *keyState) heldBy(owner base.TxnID) *claim {
 	return nil
 }
 
+// isRetainable reports whether a held claim, which may be nil, is a lock that a client can ask for.
+func (c *claim) isRetainable() bool { return c != nil && (c.sharing || c.Mode == rpc.Write) }
+
+// Retains reports whether a transaction still has the lock that rpc.Item.Retains is about.
+func (t *Table) Retains(owner base.TxnID, key base.Key) bool {
+	s, ok := t.keyStates.Get(key)
+	return ok && s.heldBy(owner).isRetainable()
+}
+
 // lockedAgainst reports whether another transaction holds a lock that keeps out a claim of that mode.
 func (s *keyState) lockedAgainst(owner base.TxnID, mode rpc.Mode) bool {
 	// An exclusive lock is alone, so the first two claims tell.
@@ -54,7 +63,7 @@ func (s *keyState) isChangedByOthers(owner base.TxnID) bool {
 
 // hasCommittingSharer reports whether a record stands for a shared lock, which itself may have been lost since.
 func (s *keyState) hasCommittingSharer() bool {
-	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.Shares })
+	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.Retains })
 }
 
 // hasCommittingLocker reports whether a record stands for an exclusive lock that a speculative run has not really taken.
@@ -116,9 +125,6 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		}
 		return t.holdDelta(s, own, owner, it, at)
 	default:
-		if _, isKeyLock := base.RowOfKeyLock(it.Key); isKeyLock && own != nil && own.sharing {
-			return Granted, nil, 0 // otherwise it is declined, as such a key has no row
-		}
 		// That a row exists is checked again on Prepare, and needs no lock until then. So inserting a
 		// child never waits for an update of its parent.
 		t.load(s)
@@ -199,7 +205,7 @@ func (t *Table) hold(s *keyState, own *claim, owner base.TxnID, it *rpc.Item) {
 	c := &claim{Item: it, keyState: s, owner: owner}
 	c.sharing = own != nil && own.sharing || it.OnlyShares()
 	if c.sharing {
-		s.sharers++
+		t.countSharer(s, 1)
 	}
 	if c.Mode == rpc.Read {
 		s.turn = c
@@ -216,13 +222,20 @@ func (t *Table) hold(s *keyState, own *claim, owner base.TxnID, it *rpc.Item) {
 	t.count(owner, it)
 }
 
+func (t *Table) countSharer(s *keyState, more int) {
+	s.sharers += more
+	if _, isKeyLock := base.RowOfKeyLock(s.key); isKeyLock {
+		t.keySharers += more
+	}
+}
+
 // drop takes a held claim off its key state. Its owner's list keeps it until Release.
 func (t *Table) drop(c *claim) {
 	if c.keyState.turn == c {
 		c.keyState.turn = nil
 	}
 	if c.sharing {
-		c.keyState.sharers--
+		t.countSharer(c.keyState, -1)
 	}
 	c.keyState.held = without(c.keyState.held, c)
 	if c.Mode == rpc.Delta {
@@ -276,7 +289,7 @@ func (t *Table) Unlock(owner base.TxnID, key base.Key) {
 	t.tidy(s)
 }
 
-// Revoke drops all the locks that others hold on a key. Their prepares check the row again, as after a failover.
+// Revoke drops all the locks that others hold on a key. They find that out when they commit, as after a failover.
 func (t *Table) Revoke(key base.Key, except base.TxnID) {
 	s, ok := t.keyStates.Get(key)
 	if !ok {
@@ -290,24 +303,25 @@ func (t *Table) Revoke(key base.Key, except base.TxnID) {
 	t.tidy(s)
 }
 
-// RevokeShared drops the shared locks of others that are in an item's way. Their owners have not seen the row, so they lose
-// nothing but their room in the escrow, and queue again when they commit. Two that change nothing suit each other.
+// RevokeShared drops the additions' locks that are in an item's way. Their owners have not seen the row, so they lose
+// nothing but their room in the escrow, and queue again when they commit. It leaves the locks of kv.Txn.Share.
 func (t *Table) RevokeShared(it *rpc.Item, except base.TxnID) {
 	s, ok := t.keyStates.Get(it.Key)
 	if !ok {
 		return
 	}
 	for _, c := range slices.Clone(s.held) {
-		if c.Mode == rpc.Delta && c.owner != except && (c.Writes() || !it.OnlyShares()) {
+		if c.owner != except && !c.isRetainable() && (c.Writes() || !it.OnlyShares()) {
 			t.drop(c)
 		}
 	}
 	t.tidy(s)
 }
 
-// Holders returns the other transactions that a request for an item may be waiting for, and whether their locks are
-// shared. Prepared claims are left out: they never wait for a lock, so cannot be part of a deadlock.
-func (t *Table) Holders(it *rpc.Item, waiter base.TxnID) (holders []base.TxnID, shared bool) {
+// Holders returns the other transactions that a request for an item may be waiting for. It also reports whether the
+// request would get past one of them after RevokeShared, if it went ahead of the queue. Prepared claims are left out:
+// they never wait for a lock, so cannot be part of a deadlock.
+func (t *Table) Holders(it *rpc.Item, waiter base.TxnID) (holders []base.TxnID, canPass bool) {
 	if f := t.fenceAgainst(waiter, it.Key); f != nil && it.Mode >= rpc.Delta {
 		return []base.TxnID{f.owner}, false
 	}
@@ -321,10 +335,10 @@ func (t *Table) Holders(it *rpc.Item, waiter base.TxnID) (holders []base.TxnID, 
 	for _, c := range s.held {
 		if c.owner != waiter && len(holders) < maxHolders {
 			holders = append(holders, c.owner)
-			shared = c.Mode == rpc.Delta
+			canPass = canPass || c.Mode == rpc.Delta && (!c.sharing || !it.Writes())
 		}
 	}
-	return holders, shared
+	return holders, canPass
 }
 
 // Held returns all the locks and turns that are held, by owner, oldest first.

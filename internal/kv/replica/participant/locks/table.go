@@ -54,6 +54,8 @@ type Table struct {
 	pending   int // undecided
 	barriers  int // undecided
 
+	keySharers int // held claims that share a base.KeyLock
+
 	preloads map[base.TxnID]*preload
 
 	// See size.go.
@@ -256,12 +258,16 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 			t.reserve(s, c.Delta)
 		}
 		if c.Mode == rpc.Delta {
-			// The prepared claim takes over the held one's share of the escrow. An exclusive lock
+			// The prepared claim takes over the held one's share of the escrow. Any other lock
 			// stays, for the next attempt if this one fails.
-			if own := s.heldBy(r.Owner); own != nil && own.Mode == rpc.Delta {
+			if own := s.heldBy(r.Owner); own != nil && !own.isRetainable() {
 				t.drop(own)
 			}
 			s.escrow.add(c.Delta)
+		}
+		if t.keySharers > 0 && c.Mode == rpc.Write && c.Row == nil {
+			// A deletion that has not waited for the sharers of its row's key at least fails their commits.
+			t.Revoke(base.KeyLock(c.Key), r.Owner)
 		}
 	}
 	t.preparedBytes += r.Size()

@@ -1,0 +1,63 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
+)
+
+// Serializability rests on no lock. But a client that has asked for one may guard work outside the database with it, so
+// that lock must never go in silence. Locks live in a leaseholder's memory, and go when it fails, when it takes their
+// gateway for dead, and when a schema change preempts them. One rule covers all of those:
+//
+//	A transaction commits only if the leaseholders still have each lock that it retains.
+//
+// A lock that is there has been there throughout, since every later request for it says rpc.Item.Retains, and is refused
+// once it has gone.
+
+var errRetainedLockLost = fmt.Errorf("%w: a row's lock was lost with its leaseholder, or to a schema change", kv.ErrConflict)
+
+// Retain is as in kv.Txn.
+func (t *Txn) Retain(keys []base.Key) {
+	for _, key := range keys {
+		if e, ok := t.buf.Get(key); ok && e.Asked && (e.Shared || e.LockedAt != 0) {
+			e.Retained = true
+		}
+	}
+}
+
+// confirmLocks does for a commit that writes nothing what its prepares would. It reads no row, and so needs no old
+// version, however long the locks have been held.
+func (t *Txn) confirmLocks(ctx context.Context) error {
+	queueing := t.options.Queueing
+	if queueing == nil || !queueing.CountsOnLocks {
+		return nil
+	}
+	var retained rpc.Footprint
+	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.Retained && key >= kv.FirstTableKey { // a gate is retained only for the sake of writes
+			retained.Items = append(retained.Items, rpc.Item{Key: key, Mode: rpc.Exists, Retains: true})
+		}
+		return true
+	})
+	if retained.Empty() {
+		return nil
+	}
+	if queueing.LockedRows != nil {
+		t.options.Catalog = queueing.LockedRows // it reads nothing more
+	}
+	now, err := t.now(ctx)
+	if err != nil {
+		return err
+	}
+	call := newCall(rpc.Request{Kind: rpc.Lock, Time: now.Latest, Owner: t.owner, Footprint: retained})
+	err = t.call(ctx, call, func(rpc.Footprint, *rpc.Reply) error { return nil })
+	if err == kv.ErrConflict {
+		return errRetainedLockLost
+	}
+	return err
+}
