@@ -2,7 +2,7 @@ package kv
 
 import "context"
 
-// BatchJobs is the part of a Txn that lets it read much of a busy table, and write, and still commit. Fence and
+// BatchJobs is the part of a FullTxn that lets it read much of a busy table, and write, and still commit. Fence and
 // Reserve report whether they have had their effect. Without that the transaction can go on.
 type BatchJobs interface {
 	// Fence waits briefly for the writers of some keys to end, and keeps others out until the transaction does. Like a

@@ -10,6 +10,6 @@ type Choice struct {
 	// ReadAt is when the candidates were read. One that has been written since may be skipped, as if it were locked.
 	// Its Op.Written then says when.
 	ReadAt base.Timestamp
-	// Shares says that the locks are those of Txn.Share, which show no rows.
+	// Shares says that the locks are those of RowLocks.Share, which show no rows.
 	Shares bool
 }

@@ -22,7 +22,7 @@ type Cluster interface {
 	// Discard drops the rows, splits and homes of a span that has not been used after a timestamp, and never will be.
 	// Changes then fails if it is asked about the span from before that timestamp.
 	Discard(ctx context.Context, span base.Span, lastUsed base.Timestamp) error
-	// RaiseBarrier has the ranges of a span turn away every catalog that was read before a timestamp, as Txn.SetBarrier
+	// RaiseBarrier has the ranges of a span turn away every catalog that was read before a timestamp, as WriteBuffer.SetBarrier
 	// does, but holds nobody up. When it returns, any new snapshot has all that such catalogs will ever write there.
 	RaiseBarrier(ctx context.Context, span base.Span, before base.Timestamp) error
 	// Changes reads what has been committed between two timestamps, the later of which some transaction has had for

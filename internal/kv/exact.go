@@ -6,7 +6,7 @@ import (
 	"regionfast/internal/base"
 )
 
-// Exactness lets an optimistic run commit at a timestamp that it has chosen beforehand: see Txn.ExactFrom.
+// Exactness lets an optimistic run commit at a timestamp that it has chosen beforehand: see DrawOrder.ExactFrom.
 type Exactness struct {
 	Allowed bool
 	Misses  int  // earlier runs of the transaction that have failed with ErrMissed
@@ -18,9 +18,9 @@ type Exactness struct {
 	MayReturn bool
 }
 
-// Tick says when a value that follows the cluster's time was drawn: see Txn.DrewInTick.
+// Tick says when a value that follows the cluster's time was drawn: see DrawOrder.DrewInTick.
 type Tick struct {
-	// Behind is as in Txn.Drew.
+	// Behind is as in DrawOrder.Drew.
 	Behind base.Timestamp
 	// Exact, if not zero, is above Behind, and is the only timestamp at which the transaction may commit. Of two values
 	// that have one, the higher has the higher. Any other value that is higher has a Behind at or above it.

@@ -6,7 +6,7 @@ import "sync/atomic"
 // themselves, so it predicts what the next transaction will do, in time to take the right lock at once:
 //
 //   - A Delta whose row is usually read afterwards takes the exclusive lock, as in PostgreSQL. A shared lock would
-//     have to be upgraded, and two upgrades deadlock. So does one that is usually followed by a draw: see Txn.HoldRows.
+//     have to be upgraded, and two upgrades deadlock. So does one that is usually followed by a draw: see DrawOrder.HoldRows.
 //   - A Get whose row is usually written afterwards, and that has lost a race for it, waits for its turn among the
 //     others that do the same. Otherwise all would read one version, and all but one would fail.
 //

@@ -7,12 +7,10 @@ package kv
 
 import (
 	"context"
-	"iter"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv/row"
-	"regionfast/internal/kv/sorted"
 )
 
 // FirstSQLKey is where SQL's keys begin. They end below base.MaxKey.
@@ -25,7 +23,7 @@ const FirstTableKey base.Key = "\x11"
 // recovery takes them all back to one moment.
 var Definitions = base.Prefix(FirstSQLKey + "o")
 
-// PlacePrefix begins the keys by which Txn.Drew keeps its order. They never have rows.
+// PlacePrefix begins the keys by which DrawOrder.Drew keeps its order. They never have rows.
 const PlacePrefix = FirstSQLKey + "p"
 
 // AuditLog holds the rows of the audit log.
@@ -37,7 +35,7 @@ const FirstTransientKey base.Key = "\xf8"
 // DB starts transactions. It is safe for concurrent use.
 type DB interface {
 	// Begin makes no trip. The snapshot is taken by the first read.
-	Begin(Options) Txn
+	Begin(Options) FullTxn
 	// NewTicket returns a place in the queue for admission, for one client. identify returns a number that is the same
 	// when the client sends the same transaction again, which lets a transaction that was refused keep its place.
 	NewTicket(identify func() uint64) Ticket
@@ -138,7 +136,7 @@ type LockPolicy interface {
 
 // Catalog is the cached schema that a transaction's statements were planned with.
 //
-// A CatalogLease keeps the cache true to the transaction's timestamp. Beside that, a schema change calls Txn.SetBarrier
+// A CatalogLease keeps the cache true to the transaction's timestamp. Beside that, a schema change calls WriteBuffer.SetBarrier
 // on the spans of the tables that it changes; those ranges then remember its timestamp, and turn away any request that
 // was planned with a catalog read before that. So nobody reads, even at an old snapshot, rows that were discarded.
 type Catalog interface {
@@ -152,9 +150,17 @@ type Catalog interface {
 
 // Txn is one transaction, for use by one goroutine at a time. It sees its own writes, which are
 // buffered until Commit. It must end with Commit or Rollback, and may then forget the keys that it has used.
+// It has what a transfer needs, and what most callers do. FullTxn has the rest.
 type Txn interface {
-	BulkReads
-	BatchJobs
+	// Do runs operations on distinct or repeated keys, all in one trip, and fills in their results.
+	Do(ctx context.Context, ops []Op) error
+	// Read reads spans at the snapshot, from many ranges at once, and returns a page of the answer.
+	Read(ctx context.Context, q Query) (Page, error)
+	// Scan is Read for one span, which may be empty, and no pushdown. The rest is empty at the end.
+	Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []Pair, rest base.Span, err error)
+	// Put writes a row, or deletes it if value is nil. It makes no trip. The key is usually one that Lock
+	// or Absent has returned; otherwise the write is blind.
+	Put(key base.Key, value []byte)
 
 	// Statement runs one statement. If run fails, its writes are undone. If a lock shows that a row
 	// which this statement has read is out of date, its reads and writes are undone, the snapshot moves
@@ -162,145 +168,35 @@ type Txn interface {
 	// must send nothing to the client before its last Lock or Absent. If run fails and an earlier
 	// transaction has committed under this one's key, the error is ErrKeyUsed instead.
 	Statement(ctx context.Context, run func() error) error
-
-	// KeepReads says that what has been read so far is used beyond the running statement, by a cursor or by the
-	// client. If the statement starts again, those reads are not undone, and must still hold.
-	KeepReads()
-
-	// Validate makes sure that everything the transaction has been told so far held at one timestamp: its snapshot
-	// reads, the rows that it has locked, whether its changes were made, and that its idempotency key is unused.
-	// Otherwise it fails with ErrConflict or ErrKeyUsed. The caller must validate before it shows a client a result or
-	// an error, unless Commit has succeeded. It checks assumptions only in a transaction that speculates.
-	Validate(ctx context.Context) error
-	// Validated reports whether Validate would succeed without a trip, as it does unless others write the same rows.
-	Validated() bool
-
-	// Do runs operations on distinct or repeated keys, all in one trip, and fills in their results.
-	Do(ctx context.Context, ops []Op) error
-	// Read reads spans at the snapshot, from many ranges at once, and returns a page of the answer.
-	Read(ctx context.Context, q Query) (Page, error)
-	// Scan is Read for one span, which may be empty, and no pushdown. The rest is empty at the end.
-	Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []Pair, rest base.Span, err error)
-	// Foresee comes just before a query of a secondary index, whose rows the statement will then Get or Lock. It may
-	// have those share the query's trip, and changes no result.
-	Foresee(ctx context.Context, rows IndexedRows) error
-
-	// RelyOn counts some keys as read at the snapshot, which must have been taken. The caller reads them in other
-	// transactions, at any later times. It makes no trip.
-	RelyOn(KeySet)
-	// Put writes a row, or deletes it if value is nil. It makes no trip. The key is usually one that Lock
-	// or Absent has returned; otherwise the write is blind.
-	Put(key base.Key, value []byte)
-	// Ingest is Put for many rows, at a small part of the cost. Only more of it and Commit may follow, since the
-	// transaction does not see these rows, and RollbackTo does not undo them. It must use their keys in no other way.
-	// Commit does not wait for those keys, and fails with an OccupiedError if they are not vacant. If Ingest fails, the
-	// transaction must be rolled back.
-	Ingest(rows sorted.Block, vacancy Vacancy) error
-
 	// UseKey puts the transaction under an idempotency key: a row that must not exist, and that Commit
 	// writes. It fails with ErrKeyUsed, or under Optimistic leaves that to Commit. It is a write like any other,
 	// which RollbackTo undoes.
 	UseKey(ctx context.Context, key base.Key, value []byte) error
-	// SetBarrier makes this transaction a schema change of the span: see Catalog.
-	SetBarrier(span base.Span)
+
 	// Snapshot returns the timestamp of reads, taking it if there is none yet. It is first moved up to
 	// atLeast, if that is later, which fails with ErrConflict if an earlier read no longer holds. SQL
 	// passes the version of a table's definition, so that it never reads a table as it was before that.
 	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
-
-	// FixSnapshot keeps the snapshot, which must have been taken, where it is. Whatever would move it up fails with
-	// ErrConflict instead. False lets it move again.
-	FixSnapshot(fixed bool)
-	// DefersSnapshot reports whether all reads will be at or above a timestamp with no call of Snapshot, which would wait
-	// for the clock's witnesses. A run that peeks and then writes leaves those to its commit.
-	DefersSnapshot(atLeast base.Timestamp) bool
-
 	// Observed returns the snapshot, and the timestamp of the newest thing that the transaction has learned from a
 	// range, under locks too, if that is later. Each is zero if there is none yet. It makes no trip.
 	Observed() (snapshot, latest base.Timestamp)
 
-	// Newest returns a timestamp at or above the commit of every row that the transaction has been shown, even by a
-	// nearby replica. For a member of a group, that leaves out the rows which other members have written.
-	Newest(ctx context.Context) (base.Timestamp, error)
-
-	// HoldRows comes before Newest and a draw. The transaction's changes so far cease to commute, so that it takes turns
-	// with the others that draw under the same rows, and is not refused for them.
-	HoldRows(ctx context.Context) error
-	// Drew says that the transaction has taken a place in a sequence's order, behind all that have committed, or will, up to a
-	// timestamp. It commits above that, and only if no later one has written a row that it has been shown so far, even
-	// with the same contents, or has drawn from the sequence under a row that both had locked or changed by then. A
-	// group's earlier members count as behind it if it has seen their writes. Commit succeeds only once the timestamp is
-	// past, even if nothing is written.
-	Drew(sequence base.Key, behind base.Timestamp)
-	// ExactFrom takes the place of HoldRows and Newest, for a sequence whose values follow the cluster's time. If the
-	// transaction has only added to its rows, and can commit at a timestamp of the caller's choice, it returns the
-	// earliest. Those additions then go on commuting. Otherwise it returns zero.
-	ExactFrom(ctx context.Context) (base.Timestamp, error)
-	// DrewInTick is Drew for such a sequence. Once one tick is exact, all later ones must be the same, and HoldRows fails
-	// with ErrInexact. So may Commit, or with ErrMissed or ErrLongQueue.
-	DrewInTick(sequence base.Key, tick Tick)
-	// ReadClock comes just before the transaction reads a wall clock. It is HoldRows and Drew, for a sequence whose order
-	// is that in which clocks are read.
-	ReadClock(ctx context.Context) error
-	// NoteLock follows a lock that another transaction has taken for this one's client. As after its own locks, later
-	// statements see all that had committed by then, or else the transaction fails with ErrConflict.
-	NoteLock()
-	// WillLock has a Lock that the statement puts off count for Drew from now on.
-	WillLock(key base.Key)
-	// Share locks rows that have been read, as FOR SHARE does: against Lock, but not against Share or a change that
-	// commutes. If the transaction then draws, it commits only if it has kept those locks. So whoever has had one of the
-	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
-	// If it is not to wait, another's change counts as a lock. A key may be a row's base.KeyLock instead.
-	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
-	// Retain follows Share or Lock. The transaction commits its writes only if it has kept those locks without a break,
-	// and otherwise fails with ErrConflict. With Queueing.CountsOnLocks, so does one that writes nothing. It passes over
-	// the keys that a speculative run has not really locked.
-	Retain(keys []base.Key)
-	// Unshare gives up a shared lock on which nothing rests any more, whether or not it has been retained or drawn under.
-	Unshare(key base.Key)
-	// LockedBy is Share with SkipLocked, but returns the ID of a transaction that has the lock of each row that it skips.
-	LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error)
-
-	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
-	Holds(span base.Span) bool
-	// MayLockRows is false only if the transaction has the lock of no stored row among some keys.
-	MayLockRows(KeySet) bool
-	// ID is zero until the transaction has asked for a lock, or tried to commit.
-	ID() base.TxnID
-
-	// SetCourtesy holds for the transaction's waits for locks, until it is called again.
-	SetCourtesy(Courtesy)
-
-	// LeavePlaces comes before some exclusive locks are given up without a commit. No transaction that has drawn under one of
-	// them by now can then commit. It fails with ErrConflict if one has been lost, and its key written. It skips the keys that a
-	// speculative run has not really locked, since that run's commit does the same. Even with no keys, it waits until the values that it has
-	// drawn no longer lie ahead.
-	LeavePlaces(ctx context.Context, keys []base.Key) error
-	// Unlock gives up the lock of a key that the transaction has not written, and forgets what that lock showed.
-	Unlock(key base.Key)
-
-	// Savepoint marks the present state of the writes, and RollbackTo returns to it. Locks stay.
-	Savepoint() Savepoint
-	RollbackTo(Savepoint)
-	// WrittenSince reports whether a key has a write that RollbackTo would undo.
-	WrittenSince(Savepoint, base.Key) bool
-	// Writes yields the key of each write that RollbackTo(0) would undo, in order, with the savepoint just before it.
-	Writes() iter.Seq2[Savepoint, base.Key]
-	// NextStep begins another step of the commit, and returns its number: see Trail.
-	NextStep() Step
-	// Overwrites is false only if the transaction has written no key of a table twice.
-	Overwrites() bool
-	// Hide has reads see the writes as they were at a savepoint, until show is called. Meanwhile the caller must only
-	// read. If show fails, which it does with ErrConflict, so must the statement.
-	Hide(since Savepoint) (show func() error)
-
-	// WillPrepare reports whether Commit has anything to do, and so will take a timestamp and ask the Guard.
-	WillPrepare() bool
 	// Commit ends the transaction. Every error but ErrAmbiguous means that it did not commit. That
 	// holds for ctx's error too: a cancelled Commit finds out what happened, or says ErrAmbiguous.
 	Commit(ctx context.Context) error
 	// Rollback ends the transaction without waiting. After Commit it does nothing.
 	Rollback()
+}
+
+// FullTxn is a Txn with all its other parts. A function should ask for it only if it needs more than one of them.
+type FullTxn interface {
+	Txn
+	Validation
+	WriteBuffer
+	RowLocks
+	DrawOrder
+	BulkReads
+	BatchJobs
 }
 
 // Recyclable is a Txn whose memory can serve a later one.

@@ -8,19 +8,19 @@ import (
 	"regionfast/internal/base"
 )
 
-// View runs read in a transaction that writes nothing.
-func View[T any](db DB, read func(Txn) (T, error)) (T, error) {
+// View runs read in a transaction that writes nothing. X is Txn or FullTxn, whichever read needs.
+func View[T any, X Txn](db DB, read func(X) (T, error)) (T, error) {
 	txn := db.Begin(Options{})
 	defer txn.Rollback()
-	return read(txn)
+	return read(txn.(X))
 }
 
-// Update runs work in a transaction and commits it. After a conflict it tries again, a few times.
-func Update(ctx context.Context, db DB, work func(Txn) error) (err error) {
+// Update runs work in a transaction and commits it. After a conflict it tries again, a few times. X is as in View.
+func Update[X Txn](ctx context.Context, db DB, work func(X) error) (err error) {
 	const maxTries = 8
 	for range maxTries {
 		txn := db.Begin(Options{})
-		err = work(txn)
+		err = work(txn.(X))
 		if err == nil {
 			err = txn.Commit(ctx)
 		}

@@ -8,7 +8,7 @@ import (
 	"regionfast/internal/kv/row"
 )
 
-// BulkReads is the part of a Txn that reports use. None of it changes what a read returns.
+// BulkReads is the part of a FullTxn that reports and other large reads use. None of it changes what a read returns.
 type BulkReads interface {
 	// Vouch takes at most one trip, after which reads of the spans at the present snapshot stay in this region if they
 	// can. The spans are in order and apart, and only so many ranges of each are covered. With NoWait, it leaves out
@@ -24,6 +24,9 @@ type BulkReads interface {
 	// Sweep counts some keys as read at the snapshot, and returns the means for other goroutines to read them. It
 	// returns nil if only Read can, as when the transaction has written some.
 	Sweep(ctx context.Context, sets []KeySet) (Sweeper, error)
+	// Foresee comes just before a query of a secondary index, whose rows the statement will then Get or Lock. It may
+	// have those share the query's trip, and changes no result.
+	Foresee(ctx context.Context, rows IndexedRows) error
 }
 
 // PieceKind is what Divide knows of a piece.

@@ -239,7 +239,7 @@ type session struct {
 	exactness  kv.Exactness    // for the next run
 	offer      *kv.Speculation // for the next run, or nil
 	speculated bool            // the present run has taken up the offer
-	txn        kv.Txn
+	txn        kv.FullTxn
 	retry      base.TxnID // of the last try, if this is another
 	record     *history.Txn
 	unseen     []history.Step // of a statement that has yet to return

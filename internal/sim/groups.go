@@ -118,7 +118,7 @@ func (s *session) confirm(member kv.Member, verdict error) error {
 }
 
 // onSealed notes the members of a group, so that they can be given its outcome.
-func (c *cluster) onSealed(owner base.TxnID, runs []kv.Txn) {
+func (c *cluster) onSealed(owner base.TxnID, runs []kv.FullTxn) {
 	var members []*history.Txn
 	for i, run := range runs {
 		if t := c.memberRuns[run]; t.Outcome == history.Unknown { // the others only confirm their reads

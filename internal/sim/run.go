@@ -39,7 +39,7 @@ func Run(seed uint64) Result { return run(seed, randomPlan(seed)) }
 func run(seed uint64, p *plan) (result Result) {
 	w := world.New(seed)
 	c := &cluster{World: w, plan: p, rand: w.Rand(), rules: newRules(), wire: wire{
-		groupMembers: map[base.TxnID][]*history.Txn{}, memberRuns: map[kv.Txn]*history.Txn{},
+		groupMembers: map[base.TxnID][]*history.Txn{}, memberRuns: map[kv.FullTxn]*history.Txn{},
 		attempts: map[base.TxnID][]*history.Txn{}, outcomes: map[base.TxnID]base.Timestamp{},
 		acknowledged: map[*history.Txn]base.Timestamp{}, asked: map[uint64]*rpc.Request{},
 		preparedIn: map[uint64]base.RangeID{},

@@ -27,7 +27,7 @@ const lookEvery = 50 * ms
 type wire struct {
 	attempts     map[base.TxnID][]*history.Txn // of clients: one, or the members of a group
 	groupMembers map[base.TxnID][]*history.Txn // by the owner of a group's prepares
-	memberRuns   map[kv.Txn]*history.Txn
+	memberRuns   map[kv.FullTxn]*history.Txn
 	outcomes     map[base.TxnID]base.Timestamp   // as announced; zero for an abort
 	givenUp      map[base.TxnID]base.Timestamp   // see giveUpOutcomes; with any other time that survivors find
 	acknowledged map[*history.Txn]base.Timestamp // the lowest Latest of any node, when the client was told

@@ -76,6 +76,27 @@ func TestSessionDoesNotGrow(t *testing.T) {
 			"The package comment lists the owners.")
 }
 
+// countMethods returns how many methods an interface has, with those that it embeds.
+func (d declarations) countMethods(name string) (count int) {
+	for _, entry := range d.types[name].(*ast.InterfaceType).Methods.List {
+		if entry.Names == nil {
+			count += d.countMethods(types.ExprString(entry.Type))
+		} else {
+			count++
+		}
+	}
+	return count
+}
+
+func TestTransactionsInterfacesDoNotGrow(t *testing.T) {
+	d := declarationsOf(t, "kv")
+	checkLimit(t, "methods of kv.Txn", d.countMethods("Txn"), 10,
+		"It has only what a transfer needs, and fits on a screen. The rest is in the other parts of kv.FullTxn.")
+	checkLimit(t, "methods of kv.FullTxn", d.countMethods("FullTxn"), 57,
+		"Each must be written for kv/txn and kv/memkv, and be right under every wrapper. State that holds for a whole "+
+			"transaction belongs in kv.Options, and that of one operation in kv.Op or kv.Query.")
+}
+
 // owners are the fields of Session that own a part of its state. Each has the files whose names begin with its own.
 var owners = strings.Fields(`auditor batch draws loader login memory notifier portals presence replication routines
 	runner schema upkeep`)

@@ -139,14 +139,14 @@ type doubtfulDB struct {
 }
 
 type doubtfulTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *doubtfulDB
 }
 
-func (db *doubtfulDB) Begin(o kv.Options) kv.Txn { return doubtfulTxn{db.DB.Begin(o), db} }
+func (db *doubtfulDB) Begin(o kv.Options) kv.FullTxn { return doubtfulTxn{db.DB.Begin(o), db} }
 
 func (t doubtfulTxn) Commit(ctx context.Context) error {
-	err := t.Txn.Commit(ctx)
+	err := t.FullTxn.Commit(ctx)
 	if t.db.lies--; t.db.lies >= 0 {
 		return kv.ErrAmbiguous
 	}

@@ -39,7 +39,7 @@ type Config struct {
 	// Announce tells all nodes which keys this executor finds hot.
 	Announce func([]base.Key)
 	// Sealed, which may be nil, tells the simulator the owner of a group's prepares, and the order of its members.
-	Sealed func(owner base.TxnID, runs []kv.Txn)
+	Sealed func(owner base.TxnID, runs []kv.FullTxn)
 }
 
 // Locker is the transaction by which a recall locks rows. It ends any deadlock that it is in by failing.

@@ -172,7 +172,7 @@ func (x *Executor) commit(g *group) error {
 		g.owner = x.cfg.Committer.NewID(now.Latest, 0)
 	}
 	if x.cfg.Sealed != nil {
-		members := make([]kv.Txn, len(g.runs))
+		members := make([]kv.FullTxn, len(g.runs))
 		for i, run := range g.runs {
 			members[i] = run.txn
 		}

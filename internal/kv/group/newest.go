@@ -7,7 +7,7 @@ import (
 	"regionfast/internal/base"
 )
 
-// Newest is as in kv.Txn.
+// Newest is as in kv.DrawOrder.
 func (r *Run) Newest(ctx context.Context) (base.Timestamp, error) {
 	m := r.member
 	// A member sees rows through the writes of those that have joined a group, and so may have seen whatever they have.

@@ -12,7 +12,7 @@ import (
 
 // Transaction is what makes a run's reads and writes.
 type Transaction interface {
-	kv.Txn
+	kv.FullTxn
 	// CommitInGroup calls Run.Join if the run has need of a commit, and may join. It does not end the transaction.
 	CommitInGroup(ctx context.Context) error
 }

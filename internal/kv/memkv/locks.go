@@ -73,7 +73,7 @@ func (t *txn) lock(ctx context.Context, key base.Key, mode lockMode, wait bool) 
 	return nil
 }
 
-// LockedBy implements kv.Txn.
+// LockedBy implements kv.RowLocks.
 func (t *txn) LockedBy(_ context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
@@ -86,7 +86,7 @@ func (t *txn) LockedBy(_ context.Context, keys []base.Key) (map[base.Key]base.Tx
 	return holders, nil
 }
 
-// Unlock implements kv.Txn.
+// Unlock implements kv.RowLocks.
 func (t *txn) Unlock(key base.Key) {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()

@@ -74,7 +74,7 @@ func New() *DB {
 }
 
 // Begin implements kv.DB.
-func (db *DB) Begin(options kv.Options) kv.Txn {
+func (db *DB) Begin(options kv.Options) kv.FullTxn {
 	return &txn{db: db, options: options, snapshot: options.At}
 }
 

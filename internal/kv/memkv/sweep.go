@@ -9,7 +9,7 @@ import (
 	"regionfast/internal/kv/row"
 )
 
-// DivideEvery has kv.Txn.Divide cut spans into pieces of so many keys, so that SQL takes small tables for large ones.
+// DivideEvery has kv.BulkReads.Divide cut spans into pieces of so many keys, so that SQL takes small tables for large ones.
 // With 0, as at first, it cuts none.
 func (db *DB) DivideEvery(keys int) { db.pieceKeys.Store(int64(keys)) }
 

@@ -44,7 +44,7 @@ type Item struct {
 // Writes reports whether committing the item makes a new version.
 func (it *Item) Writes() bool { return it.Mode == Write || it.Mode == Delta && it.Delta.Writes() }
 
-// OnlyShares reports whether an item of a Lock is for kv.Txn.Share.
+// OnlyShares reports whether an item of a Lock is for kv.RowLocks.Share.
 func (it *Item) OnlyShares() bool {
 	return it.Mode == Delta && !it.Delta.Writes() && len(it.Delta.Tests) == 0
 }

@@ -33,7 +33,7 @@ type renewal struct {
 	skipped   bool // and has read at it
 }
 
-// NoteLock is as in kv.Txn.
+// NoteLock is as in kv.RowLocks.
 func (t *Txn) NoteLock() { t.noteLock(true) }
 
 func (t *Txn) noteLock(exclusive bool) {
@@ -104,7 +104,7 @@ func (t *Txn) placesToLeave() (keys []base.Key) {
 	return keys
 }
 
-// LeavePlaces is as in kv.Txn.
+// LeavePlaces is as in kv.DrawOrder.
 func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key) error {
 	if !t.mode.peeks() { // one that does has no real lock
 		if err := t.outwaitDraws(ctx); err != nil {

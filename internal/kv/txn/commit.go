@@ -33,7 +33,7 @@ type attempts struct {
 	shunsLeases bool         // one has been too late for them
 }
 
-// WillPrepare is as in kv.Txn.
+// WillPrepare is as in kv.Validation.
 func (t *Txn) WillPrepare() bool { return !t.buf.NeedsNoPrepare(t.mode.isOptimistic()) }
 
 // Commit ends the transaction.

@@ -52,7 +52,7 @@ type Config struct {
 	// Announce tells all nodes which keys this node's executor finds hot.
 	Announce func([]base.Key)
 	// Sealed, which may be nil, tells the simulator the owner of a group's prepares, and the order of its members.
-	Sealed func(owner base.TxnID, runs []kv.Txn)
+	Sealed func(owner base.TxnID, runs []kv.FullTxn)
 }
 
 // Coordinator is a node's kv.DB. It is safe for concurrent use.
@@ -141,7 +141,7 @@ func (c *Coordinator) Stats() Stats {
 }
 
 // Begin starts a transaction.
-func (c *Coordinator) Begin(options kv.Options) kv.Txn {
+func (c *Coordinator) Begin(options kv.Options) kv.FullTxn {
 	if firstMode(&options) == newMember {
 		return c.beginRun(options.Speculation.Member.(*group.Member), options)
 	}

@@ -17,7 +17,7 @@ import (
 // version from after the reservation of its value. A member's row may rightly have a later one, by the executor's
 // previous group. So the executor itself makes sure that the member has seen the last member that wrote the row.
 
-// Drew is as in kv.Txn. A transaction that does not speculate relies on the versions of what it has seen anyway.
+// Drew is as in kv.DrawOrder. A transaction that does not speculate relies on the versions of what it has seen anyway.
 func (t *Txn) Drew(sequence base.Key, behind base.Timestamp) {
 	t.claims.needLocks = true
 	t.drew(sequence, behind)
@@ -33,7 +33,7 @@ func (t *Txn) drew(sequence base.Key, behind base.Timestamp) {
 // wallClock stands for the nodes' wall clocks where a sequence's key is wanted. No sequence has this key.
 const wallClock base.Key = "clock"
 
-// ReadClock is as in kv.Txn. A reading is a draw that needs no reservation: whoever has committed in the past has read
+// ReadClock is as in kv.DrawOrder. A reading is a draw that needs no reservation: whoever has committed in the past has read
 // its own clock before now.
 func (t *Txn) ReadClock(ctx context.Context) error {
 	if !t.mode.peeks() && len(t.claims.rows) == 0 && t.shares.isEmpty() {

@@ -95,7 +95,7 @@ func (l *lead) mayMove(now, after time.Duration) bool {
 	return now-time.Duration(last) >= after && l.movedAt.CompareAndSwap(last, int64(now))
 }
 
-// ExactFrom is as in kv.Txn.
+// ExactFrom is as in kv.DrawOrder.
 func (t *Txn) ExactFrom(ctx context.Context) (base.Timestamp, error) {
 	if !t.options.Exactness.Allowed || len(t.claims.draws) > 0 || !t.mayBeExact() {
 		return 0, nil
@@ -177,7 +177,7 @@ func (t *Txn) shouldReturn() bool {
 	return !t.member.MeetsLockers(c.rows)
 }
 
-// DrewInTick is as in kv.Txn.
+// DrewInTick is as in kv.DrawOrder.
 func (t *Txn) DrewInTick(sequence base.Key, tick kv.Tick) {
 	if tick.Exact == 0 {
 		t.drew(sequence, tick.Behind)

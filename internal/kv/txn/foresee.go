@@ -32,7 +32,7 @@ type foresight struct {
 	rows  []rpc.Row // one for each item
 }
 
-// Foresee is as in kv.Txn.
+// Foresee is as in kv.BulkReads.
 func (t *Txn) Foresee(ctx context.Context, rows kv.IndexedRows) error {
 	if t.job != nil || len(rows.Entries.Spans) > maxForeseen {
 		return nil

@@ -68,7 +68,7 @@ type draw struct {
 	claims   int
 }
 
-// WillLock is as in kv.Txn.
+// WillLock is as in kv.DrawOrder.
 func (t *Txn) WillLock(key base.Key) { t.claims.add(t.buf.Entry(key)) }
 
 func (c *claims) add(e *buffer.Entry) {
@@ -148,7 +148,7 @@ func (t *Txn) noteClaims(ops []kv.Op) {
 	}
 }
 
-// HoldRows is as in kv.Txn.
+// HoldRows is as in kv.DrawOrder.
 func (t *Txn) HoldRows(ctx context.Context) error {
 	if t.claims.exact != 0 {
 		return kv.ErrInexact

@@ -40,7 +40,7 @@ type shares struct {
 	draws      []draw // the latest from each sequence; its claims count drawnUnder
 }
 
-// Share is as in kv.Txn.
+// Share is as in kv.RowLocks.
 func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) (skipped map[base.Key]bool, err error) {
 	if err := t.account(); err != nil {
 		return nil, err
@@ -140,10 +140,10 @@ func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed b
 	return changed, err
 }
 
-// MayLockRows is as in kv.Txn.
+// MayLockRows is as in kv.RowLocks.
 func (t *Txn) MayLockRows(keys kv.KeySet) bool { return t.buf.MayLockRows(keys) }
 
-// Unshare is as in kv.Txn.
+// Unshare is as in kv.RowLocks.
 func (t *Txn) Unshare(key base.Key) {
 	if e := t.buf.Entry(key); e.Shared {
 		e.Shared, e.Retained, e.MustRetain = false, false, false
@@ -152,7 +152,7 @@ func (t *Txn) Unshare(key base.Key) {
 	}
 }
 
-// LockedBy is as in kv.Txn.
+// LockedBy is as in kv.RowLocks.
 func (t *Txn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
 	_, err := t.Share(ctx, keys, kv.SkipLocked)
 	return t.locks.refusedBy, err

@@ -91,7 +91,7 @@ func (t *Txn) waitForLocks(
 	return err
 }
 
-// SetCourtesy is as in kv.Txn.
+// SetCourtesy is as in kv.RowLocks.
 func (t *Txn) SetCourtesy(courtesy kv.Courtesy) {
 	if courtesy == kv.HasMadeWay {
 		t.locks.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing

@@ -16,7 +16,6 @@ func (t *Txn) Savepoint() kv.Savepoint        { return t.buf.Savepoint() }
 func (t *Txn) RollbackTo(to kv.Savepoint)     { t.buf.RollbackTo(to) }
 func (t *Txn) KeepReads()                     { t.buf.KeepReads() }
 func (t *Txn) NextStep() kv.Step              { return t.buf.NextStep() }
-func (t *Txn) Overwrites() bool               { return t.buf.Overwrites() }
 
 func (t *Txn) Writes() iter.Seq2[kv.Savepoint, base.Key] { return t.buf.Writes() }
 

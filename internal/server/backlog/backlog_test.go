@@ -28,13 +28,13 @@ type history struct {
 }
 
 type present struct {
-	kv.Txn
+	kv.FullTxn
 	now base.Timestamp
 }
 
 func (p present) Snapshot(context.Context, base.Timestamp) (base.Timestamp, error) { return p.now, nil }
 func (p present) Rollback()                                                        {}
-func (h *history) Begin(kv.Options) kv.Txn                                         { return present{now: h.now} }
+func (h *history) Begin(kv.Options) kv.FullTxn                                     { return present{now: h.now} }
 
 func (h *history) Changes(_ context.Context, query kv.ChangeQuery) (kv.ChangePage, error) {
 	if query.After < base.Timestamp(h.held.Load()) {

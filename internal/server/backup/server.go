@@ -394,7 +394,7 @@ type past struct {
 	at base.Timestamp
 }
 
-func (p past) Begin(kv.Options) kv.Txn { return p.DB.Begin(kv.Options{At: p.at}) }
+func (p past) Begin(kv.Options) kv.FullTxn { return p.DB.Begin(kv.Options{At: p.at}) }
 
 var errNotNew = errors.New("the cluster is not new: a backup can be restored only where no table or role has been made, and no idempotency key used")
 
@@ -480,7 +480,7 @@ func whyNotNew(ctx context.Context, txn kv.Txn, backup string) error {
 }
 
 // write reads the claim, so that a request which was held up cannot write over a cluster that has come into use.
-func (s *Server) write(ctx context.Context, txn kv.Txn, q *message) error {
+func (s *Server) write(ctx context.Context, txn kv.FullTxn, q *message) error {
 	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}, {Kind: kv.Get, Key: catalog.RestoredKey}}
 	if err := txn.Do(ctx, ops); err != nil || string(ops[1].Row) == q.text {
 		return err

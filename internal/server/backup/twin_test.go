@@ -19,12 +19,12 @@ import (
 // ahead reports snapshots kv.ClosedAfter late, so that the archive reaches the present of a clock that counts commits.
 type ahead struct{ kv.DB }
 
-func (db ahead) Begin(options kv.Options) kv.Txn { return aheadTxn{db.DB.Begin(options)} }
+func (db ahead) Begin(options kv.Options) kv.FullTxn { return aheadTxn{db.DB.Begin(options)} }
 
-type aheadTxn struct{ kv.Txn }
+type aheadTxn struct{ kv.FullTxn }
 
 func (t aheadTxn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	at, err := t.Txn.Snapshot(ctx, atLeast)
+	at, err := t.FullTxn.Snapshot(ctx, atLeast)
 	return at.Add(kv.ClosedAfter), err
 }
 

@@ -89,8 +89,8 @@ type Config struct {
 	ScriptedRanges    bool             // a test counts on its ranges, so the node adds none for attestations
 	ClocksNeverStop   bool             // see clock.Config.NeverStops
 
-	Spend  func(replica.Work)                    // see replica.Config
-	Sealed func(group base.TxnID, runs []kv.Txn) // see txn.Config
+	Spend  func(replica.Work)                        // see replica.Config
+	Sealed func(group base.TxnID, runs []kv.FullTxn) // see txn.Config
 
 	Observer observe.Observer // see replica.Config
 }

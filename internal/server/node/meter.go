@@ -34,8 +34,8 @@ type meteredDB struct {
 	sampler   sampler
 }
 
-func (db *meteredDB) Begin(options kv.Options) kv.Txn {
-	return &meteredTxn{Txn: db.DB.Begin(options), db: db, sampled: rand.N(sampleOneIn) == 0}
+func (db *meteredDB) Begin(options kv.Options) kv.FullTxn {
+	return &meteredTxn{FullTxn: db.DB.Begin(options), db: db, sampled: rand.N(sampleOneIn) == 0}
 }
 
 func (db *meteredDB) waits() admin.Histogram {
@@ -71,7 +71,7 @@ func (db *meteredDB) note(wait time.Duration, err error) {
 }
 
 type meteredTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db    *meteredDB
 	wrote bool
 
@@ -88,15 +88,15 @@ func (t *meteredTxn) writes(key base.Key) {
 
 // Recycle leaves this handle empty, so that a late call could not reach another client's transaction.
 func (t *meteredTxn) Recycle() {
-	if inner, ok := t.Txn.(kv.Recyclable); ok {
-		t.Txn = nil
+	if inner, ok := t.FullTxn.(kv.Recyclable); ok {
+		t.FullTxn = nil
 		inner.Recycle()
 	}
 }
 
 func (t *meteredTxn) Put(key base.Key, value []byte) {
 	t.writes(key)
-	t.Txn.Put(key, value)
+	t.FullTxn.Put(key, value)
 }
 
 func (t *meteredTxn) Do(ctx context.Context, ops []kv.Op) error {
@@ -105,15 +105,15 @@ func (t *meteredTxn) Do(ctx context.Context, ops []kv.Op) error {
 			t.writes(ops[i].Key)
 		}
 	}
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 func (t *meteredTxn) Commit(ctx context.Context) error {
 	if !t.wrote {
-		return t.Txn.Commit(ctx)
+		return t.FullTxn.Commit(ctx)
 	}
 	began := time.Now()
-	err := t.Txn.Commit(ctx)
+	err := t.FullTxn.Commit(ctx)
 	t.db.note(time.Since(began), err)
 	if t.sampled && err == nil {
 		t.db.sampler.noteWrites(t.keys)

@@ -70,7 +70,7 @@ func (b *build) Refresh(ctx context.Context, barrier base.Timestamp) error {
 	return nil
 }
 
-func (b *build) begin(options kv.Options) kv.Txn {
+func (b *build) begin(options kv.Options) kv.FullTxn {
 	options.Catalog = b
 	return b.job.DB.Begin(options)
 }

@@ -54,7 +54,7 @@ func (s Source) AllHaveParents(
 type finder struct {
 	source         Source
 	span           base.Span
-	txn            kv.Txn
+	txn            kv.FullTxn
 	at             base.Timestamp
 	keys, mostKeys int // that txn remembers
 }

@@ -233,7 +233,7 @@ func (s Source) readPart(ctx context.Context, span base.Span, began base.Timesta
 }
 
 // beginAt returns a transaction that a replica near by may answer.
-func (s Source) beginAt(at base.Timestamp) kv.Txn {
+func (s Source) beginAt(at base.Timestamp) kv.FullTxn {
 	return s.DB.Begin(kv.Options{At: at, MaxStaleness: 1, Catalog: s.Catalog})
 }
 

@@ -199,7 +199,7 @@ func (s *Sink) repeated(runs []sorted.Run) error {
 
 // Ingest gives all the rows to one transaction, and returns them for Taken. Their keys must differ from those that it has
 // written since a savepoint.
-func (s *Sink) Ingest(txn kv.Txn, since kv.Savepoint) (runs []sorted.Run, err error) {
+func (s *Sink) Ingest(txn kv.WriteBuffer, since kv.Savepoint) (runs []sorted.Run, err error) {
 	runs = s.To.Sort()
 	for at, key := range txn.Writes() {
 		if at >= since && slices.ContainsFunc(runs, func(run sorted.Run) bool { return run.Has(key) }) {

@@ -85,7 +85,7 @@ func (p *Pin) NoteStatement(before *Snapshot, gentle bool) {
 
 // Prepare puts the transaction's changes to the catalog, if any, into txn, which is about to commit.
 // allTables is as for Traced.
-func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err error) {
+func (p *Pin) Prepare(ctx context.Context, txn kv.FullTxn, allTables bool) (err error) {
 	p.Keep()
 	if p.private == nil || p.private.Same(p.cached.Snapshot) {
 		return nil

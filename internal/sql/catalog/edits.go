@@ -35,20 +35,20 @@ type EditStart struct {
 }
 
 // BeginEdit comes before such a statement, and EndEdit after it if it succeeds.
-func (p *Pin) BeginEdit(txn kv.Txn) *EditStart {
+func (p *Pin) BeginEdit(txn kv.WriteBuffer) *EditStart {
 	p.editing = &EditStart{txn.Savepoint(), txn.NextStep(), p.Snapshot()}
 	return p.editing
 }
 
 // SplitEdit makes what the statement has done so far an edit of its own. An edit has only the net changes of the tables
 // that it redefines, so the writes of a trigger must stay outside it.
-func (p *Pin) SplitEdit(txn kv.Txn) {
+func (p *Pin) SplitEdit(txn kv.FullTxn) {
 	p.EndEdit(txn, p.editing)
 	*p.editing = EditStart{txn.Savepoint(), txn.NextStep(), p.Snapshot()}
 }
 
 // EndEdit takes what BeginEdit returned.
-func (p *Pin) EndEdit(txn kv.Txn, start *EditStart) {
+func (p *Pin) EndEdit(txn kv.FullTxn, start *EditStart) {
 	before := start.before
 	p.noteTurn(txn, before, start.from)
 	e := &edit{previous: before.lastEdit, writes: start.writes, from: start.from, to: txn.NextStep()}
@@ -144,7 +144,7 @@ type window struct {
 // row, or has written one that a truncation or a rewrite may have taken away. It also does if a feed could not
 // otherwise tell the rows of a load or a rewrite from what follows, or would send a row under later names. And it
 // does if its other statements have written several rows, whose order a feed must keep.
-func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
+func (p *Pin) noteEdits(txn kv.FullTxn, allTables bool) (noted []NotedEdit) {
 	edits := p.edits()
 	var beforeReplacement kv.Savepoint
 	loaded := map[ID]bool{}

@@ -110,7 +110,7 @@ type turn struct {
 
 // noteTurn is called after each statement that has changed the catalog. A turn is marked by a write, so that it has
 // its place among the transaction's others, and is undone with them.
-func (p *Pin) noteTurn(txn kv.Txn, before *Snapshot, step kv.Step) {
+func (p *Pin) noteTurn(txn kv.FullTxn, before *Snapshot, step kv.Step) {
 	t := turn{before: before.Unnoted(), after: p.Snapshot().Unnoted(), step: step}
 	wrote := false
 	for id, object := range t.before.all() {
@@ -179,7 +179,7 @@ func (s *stretch) keysOf(t *Table) (keys []base.Key) {
 }
 
 // stretches divides the transaction, and returns the tables of its turns.
-func (p *Pin) stretches(txn kv.Txn) (list []stretch, tables []ID) {
+func (p *Pin) stretches(txn kv.WriteBuffer) (list []stretch, tables []ID) {
 	current := stretch{start: p.cached.Snapshot}
 	end := func(catalog *Snapshot, at kv.Savepoint, step kv.Step) {
 		slices.Sort(current.keys)
@@ -201,7 +201,7 @@ func (p *Pin) stretches(txn kv.Txn) (list []stretch, tables []ID) {
 }
 
 // writeFeedNote writes the transaction's note, if it needs one.
-func (p *Pin) writeFeedNote(ctx context.Context, txn kv.Txn, allTables bool) error {
+func (p *Pin) writeFeedNote(ctx context.Context, txn kv.FullTxn, allTables bool) error {
 	w := noteWriter{ctx: ctx, txn: txn}
 	var tables []ID
 	if p.turns != nil {
@@ -229,7 +229,7 @@ func (p *Pin) writeFeedNote(ctx context.Context, txn kv.Txn, allTables bool) err
 type noteWriter struct {
 	FeedNote
 	ctx       context.Context
-	txn       kv.Txn
+	txn       kv.FullTxn
 	stretches []stretch
 	bytes     int // of the tables' Rows
 }

@@ -28,7 +28,7 @@ type Client interface {
 	// KeepsSnapshot reports whether the transaction has only read, at a snapshot, and whether it is better off staying
 	// there even if it could move past a schema change.
 	KeepsSnapshot() (may, prefers bool)
-	// ReadsHold is that of such a transaction's kv.Txn.
+	// ReadsHold is that of such a transaction's kv.BatchJobs.
 	ReadsHold(context.Context) bool
 }
 

@@ -43,7 +43,7 @@ type Session interface {
 	As(role catalog.ID, work func() error) error
 	// Permit returns an error unless the user may run a query. Run does not ask.
 	Permit(*exec.Plan) error
-	Txn() kv.Txn
+	Txn() kv.FullTxn
 	Env() *types.Env
 	Run(p *exec.Plan, emit func(row []types.Value) error) error
 	Notice(*sqlerr.Error)

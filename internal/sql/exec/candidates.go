@@ -29,13 +29,13 @@ const (
 // candidates is the reading of a LockRows' Peeks, outside the session's transaction.
 type candidates struct {
 	of  *rowLocker
-	txn kv.Txn
+	txn kv.FullTxn
 
 	spare, missed int
 	begun         bool // the first page has been read
 }
 
-func newCandidates(of *rowLocker, txn kv.Txn) *candidates {
+func newCandidates(of *rowLocker, txn kv.FullTxn) *candidates {
 	return &candidates{of: of, txn: txn, spare: int(of.spare.Load())}
 }
 

@@ -169,12 +169,12 @@ type Output struct {
 
 // Session is what a running plan needs of its session.
 type Session interface {
-	Txn() kv.Txn
+	Txn() kv.FullTxn
 	// Aside begins a transaction beside the session's, at a timestamp or at the present if that is zero. It never commits.
 	// It returns nil if the session's has changed both the schema and some rows.
-	Aside(at base.Timestamp) kv.Txn
+	Aside(at base.Timestamp) kv.FullTxn
 	// Beside is Aside for another goroutine. Its reads fail if a table has been altered since the catalog was read.
-	Beside(at base.Timestamp) kv.Txn
+	Beside(at base.Timestamp) kv.FullTxn
 	Optimistic() bool // see kv.Options.Optimistic
 	// Speculative reports whether a Lock is likely to take no trip: see kv.Speculation.
 	Speculative() bool

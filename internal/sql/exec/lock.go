@@ -258,7 +258,7 @@ func (r *rowLocker) missed(ops []kv.Op) bool {
 }
 
 // beginAside returns the transaction for Peeks, or nil. A sharer is shown the rows of its snapshot, and not the newest.
-func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
+func (l *LockRows) beginAside(c *Context) (_ kv.FullTxn, err error) {
 	var at base.Timestamp
 	if l.Shares {
 		if at, err = c.Session.Txn().Snapshot(c.ctx(), 0); err != nil {

@@ -32,7 +32,7 @@ type vouching struct {
 }
 
 // timedRead makes one of a scan's reads, which is of about so many rows.
-func (c *Context) timedRead(s *Scan, rows int, read func(kv.Txn) error) error {
+func (c *Context) timedRead(s *Scan, rows int, read func(kv.FullTxn) error) error {
 	if s.Lock || s.Stored != 0 || c.plan == nil {
 		return read(s.txn(c))
 	}
@@ -60,7 +60,7 @@ func (s *Scan) lookUp(c *Context, ops []kv.Op) error {
 	if c.worker != nil {
 		return c.worker.lookUp(s, ops)
 	}
-	err := c.timedRead(s, len(ops), func(txn kv.Txn) error { return c.doIn(txn, ops) })
+	err := c.timedRead(s, len(ops), func(txn kv.FullTxn) error { return c.doIn(txn, ops) })
 	if err != nil || !s.ForClause {
 		return err
 	}

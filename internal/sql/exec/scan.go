@@ -214,7 +214,7 @@ func (s *Scan) admit(c *Context, key base.Key, stored []byte) (bool, error) {
 }
 
 // txn returns the transaction that the scan reads through.
-func (s *Scan) txn(c *Context) kv.Txn {
+func (s *Scan) txn(c *Context) kv.FullTxn {
 	if s.Stored != 0 && c.aside != nil {
 		return c.aside.txn
 	}
@@ -306,7 +306,7 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 
 // readPage reads a page that follows so many rows. Totals come from the leaseholders in any case.
 func (s *Scan) readPage(c *Context, q kv.Query, rows int) (page kv.Page, err error) {
-	read := func(txn kv.Txn) (err error) {
+	read := func(txn kv.FullTxn) (err error) {
 		page, err = txn.Read(c.ctx(), q)
 		return err
 	}

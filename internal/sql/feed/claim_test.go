@@ -18,15 +18,17 @@ type paused struct {
 	pause time.Duration
 }
 
-func (db *paused) Begin(options kv.Options) kv.Txn { return pausedTxn{db.DB.Begin(options), db.pause} }
+func (db *paused) Begin(options kv.Options) kv.FullTxn {
+	return pausedTxn{db.DB.Begin(options), db.pause}
+}
 
 type pausedTxn struct {
-	kv.Txn
+	kv.FullTxn
 	pause time.Duration
 }
 
 func (t pausedTxn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	at, err := t.Txn.Snapshot(ctx, atLeast)
+	at, err := t.FullTxn.Snapshot(ctx, atLeast)
 	return at.Add(t.pause), err
 }
 

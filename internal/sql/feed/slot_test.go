@@ -15,7 +15,7 @@ type stalling struct {
 	stall func()
 }
 
-func (db stalling) Begin(options kv.Options) kv.Txn {
+func (db stalling) Begin(options kv.Options) kv.FullTxn {
 	db.stall()
 	return db.DB.Begin(options)
 }

@@ -18,9 +18,9 @@ type isolated struct {
 	cutOff atomic.Bool
 }
 
-type timelessTxn struct{ kv.Txn }
+type timelessTxn struct{ kv.FullTxn }
 
-func (db *isolated) Begin(o kv.Options) kv.Txn {
+func (db *isolated) Begin(o kv.Options) kv.FullTxn {
 	if db.cutOff.Load() {
 		return timelessTxn{db.DB.Begin(o)}
 	}

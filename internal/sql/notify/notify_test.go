@@ -20,16 +20,16 @@ type skewed struct {
 }
 
 type skewedTxn struct {
-	kv.Txn
+	kv.FullTxn
 	ahead time.Duration
 }
 
-func (db *skewed) Begin(o kv.Options) kv.Txn {
+func (db *skewed) Begin(o kv.Options) kv.FullTxn {
 	return skewedTxn{db.DB.Begin(o), time.Duration(db.ahead.Load())}
 }
 
 func (t skewedTxn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	at, err := t.Txn.Snapshot(ctx, atLeast)
+	at, err := t.FullTxn.Snapshot(ctx, atLeast)
 	return at.Add(t.ahead), err
 }
 

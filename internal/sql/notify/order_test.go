@@ -17,14 +17,14 @@ type tied struct {
 }
 
 type tiedTxn struct {
-	kv.Txn
+	kv.FullTxn
 	at base.Timestamp
 }
 
-func (db *tied) Begin(o kv.Options) kv.Txn { return tiedTxn{db.DB.Begin(o), db.at} }
+func (db *tied) Begin(o kv.Options) kv.FullTxn { return tiedTxn{db.DB.Begin(o), db.at} }
 
 func (t tiedTxn) Read(ctx context.Context, query kv.Query) (kv.Page, error) {
-	page, err := t.Txn.Read(ctx, query)
+	page, err := t.FullTxn.Read(ctx, query)
 	for i := range page.Rows {
 		page.Rows[i].Written = t.at
 	}

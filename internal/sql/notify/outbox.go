@@ -29,7 +29,7 @@ type Outbox struct {
 
 	// The rest is set by Write.
 	hub        *Hub
-	txn        kv.Txn
+	txn        kv.FullTxn
 	beforeRows kv.Savepoint
 	deadline   base.Timestamp
 	allowance  time.Duration
@@ -82,7 +82,7 @@ func (o *Outbox) Truncate(n int) {
 
 // Write puts the notifications in a transaction, as its last writes. Each of its attempts to commit must then have a
 // window that has been through Narrow.
-func (o *Outbox) Write(ctx context.Context, hub *Hub, txn kv.Txn) error {
+func (o *Outbox) Write(ctx context.Context, hub *Hub, txn kv.FullTxn) error {
 	now, err := hub.now(ctx)
 	if err != nil {
 		return err

@@ -16,9 +16,9 @@ import (
 // One for a transaction is taken by that transaction. One for the session, or for a transaction that cannot write or
 // whose snapshot must not move, is taken by a transaction of its own. See tokens.go for a lock that is lost.
 type advisoryLock struct {
-	holder kv.Txn // nil if it is the session's transaction
-	count  int    // of session-level acquisitions; zero if it is held for the transaction
-	token  []byte // nil unless it is held for the session, or passToToken has been called
+	holder kv.FullTxn // nil if it is the session's transaction
+	count  int        // of session-level acquisitions; zero if it is held for the transaction
+	token  []byte     // nil unless it is held for the session, or passToToken has been called
 	// table and modes, if LOCK TABLE took it, are what that named. They too change only with the mu of its Locks held.
 	table catalog.ID
 	modes []int32
@@ -54,7 +54,7 @@ func (l *Locks) lockAdvisory(key base.Key, forTxn, wait bool, courtesy kv.Courte
 		if wait {
 			op.Wait = kv.Wait
 		}
-		var txn kv.Txn
+		var txn kv.FullTxn
 		// Another transaction would wait for ever for a gate that this one shares.
 		if forTxn && !l.env.ReadOnly() && !l.env.SnapshotIsFixed() || l.passages.sharesGate(key) {
 			txn = l.env.Txn()

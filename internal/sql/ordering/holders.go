@@ -49,7 +49,7 @@ type heldToken struct {
 
 	watched    bool               // its row has been written, and is to stay
 	stopRelock context.CancelFunc // not nil while the lock is being asked for again
-	relocked   kv.Txn             // that has got the lock back, or nil
+	relocked   kv.FullTxn         // that has got the lock back, or nil
 }
 
 type heldTokens struct {

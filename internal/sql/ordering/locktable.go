@@ -230,7 +230,7 @@ func (l *Locks) probeGateLocks(ctx context.Context) error {
 	if len(p.locked) == 0 {
 		return nil
 	}
-	holders, err := kv.View(l.node.db, func(txn kv.Txn) (map[base.Key]base.TxnID, error) {
+	holders, err := kv.View(l.node.db, func(txn kv.FullTxn) (map[base.Key]base.TxnID, error) {
 		return txn.LockedBy(ctx, slices.Sorted(maps.Keys(p.locked)))
 	})
 	if err != nil {

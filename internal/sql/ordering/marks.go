@@ -14,7 +14,7 @@ import (
 
 // A poller takes a mark under the writers' lock, and no value up to it may commit later. But a writer that speculates has
 // no real lock, and is refused only for what the poller leaves behind. A commit writes the lock's key. A lock that ends in
-// any other way has its place key written instead, before it is released: see kv.Txn.LeavePlaces.
+// any other way has its place key written instead, before it is released: see kv.DrawOrder.LeavePlaces.
 
 // marksTimeout bounds that write. It outlasts a failover.
 const marksTimeout = 15 * time.Second

@@ -64,10 +64,10 @@ type Env interface {
 	MakeRoomForLock() error
 
 	// Txn returns the session's transaction, and begins it if need be. Begun returns nil in that case.
-	Txn() kv.Txn
-	Begun() kv.Txn
+	Txn() kv.FullTxn
+	Begun() kv.FullTxn
 	// Sibling begins another transaction, whose waits count as the session's own.
-	Sibling() kv.Txn
+	Sibling() kv.FullTxn
 	// ReadOnly reports whether the transaction cannot write, and SnapshotIsFixed whether its snapshot must not move.
 	ReadOnly() bool
 	SnapshotIsFixed() bool

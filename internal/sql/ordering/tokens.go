@@ -69,7 +69,7 @@ func (l *Locks) replaceToken(key base.Key, token []byte) (err error) {
 }
 
 // lockPastTokens takes a lock and then calls claim, again and again while that fails with errTokenHeld.
-func (l *Locks) lockPastTokens(txn kv.Txn, lock kv.Op, claim func() error) error {
+func (l *Locks) lockPastTokens(txn kv.FullTxn, lock kv.Op, claim func() error) error {
 	ctx := l.env.Context()
 	for began := time.Now(); ; {
 		if err := txn.Do(ctx, []kv.Op{lock}); err != nil {
@@ -89,7 +89,7 @@ func (l *Locks) lockPastTokens(txn kv.Txn, lock kv.Op, claim func() error) error
 }
 
 // lockForSession takes a lock in a transaction that does nothing else, and returns its new token.
-func (l *Locks) lockForSession(holder kv.Txn, lock kv.Op) (token []byte, _ error) {
+func (l *Locks) lockForSession(holder kv.FullTxn, lock kv.Op) (token []byte, _ error) {
 	err := l.lockPastTokens(holder, lock, func() error {
 		token = l.node.newToken(lock.Key, l.env.ID())
 		err := l.replaceToken(lock.Key, token)
@@ -106,7 +106,7 @@ func (l *Locks) lockForSession(holder kv.Txn, lock kv.Op) (token []byte, _ error
 }
 
 // lockForTransaction takes a lock until a transaction ends.
-func (l *Locks) lockForTransaction(txn kv.Txn, lock kv.Op) error {
+func (l *Locks) lockForTransaction(txn kv.FullTxn, lock kv.Op) error {
 	return l.lockPastTokens(txn, lock, func() error {
 		// The token's row is locked only now, since a waiter must not keep it from the session that holds the lock.
 		for range tokenTries {
@@ -217,7 +217,7 @@ func (l *Locks) GuardTokens(txn kv.Txn, speculates bool) error {
 
 // RelyOnTokens is GuardTokens for a write that the session makes in a transaction apart from its own. It only reads
 // the tokens, since a transaction that has taken the lock holds their rows, and may be waiting for this write.
-func (l *Locks) RelyOnTokens(txn kv.Txn) error {
+func (l *Locks) RelyOnTokens(txn kv.FullTxn) error {
 	if held, err := l.holdsTokens(txn, kv.Get); err != nil || held {
 		return err
 	}

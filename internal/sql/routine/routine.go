@@ -43,7 +43,7 @@ type Session interface {
 	Optimistic() bool
 	// Enter applies a routine's settings and privileges, until leave is called.
 	Enter(*catalog.Routine) (leave func(), _ error)
-	// Validate is kv.Txn.Validate.
+	// Validate is kv.Validation.Validate.
 	Validate() error
 	// Statement checks that a plan may run, and calls run as kv.Txn.Statement does.
 	Statement(p *exec.Plan, run func() error) error

@@ -261,7 +261,7 @@ func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.
 // fails. The fence may add conditions to the transaction that makes the move.
 func (q *Allocators) Set(
 	ctx context.Context, pin *catalog.Pin, table *catalog.Table, to Position,
-	proceed func() error, fence func(kv.Txn) error,
+	proceed func() error, fence func(kv.FullTxn) error,
 ) error {
 	if err := q.lease.OutwaitLost(ctx); err != nil { // first, as every nextval waits for what is taken below
 		return err

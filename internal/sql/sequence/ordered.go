@@ -149,7 +149,7 @@ type Call struct {
 	Ticket kv.Ticket
 }
 
-// Value is what a Call gets. Its transaction must be told, by kv.Txn.DrewInTick if it is Scheduled, or else by Drew.
+// Value is what a Call gets. Its transaction must be told, by kv.DrawOrder.DrewInTick if it is Scheduled, or else by Drew.
 type Value struct {
 	Number    int64
 	Scheduled bool

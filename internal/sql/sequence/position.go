@@ -96,7 +96,7 @@ func (q *Allocators) moveUnlessLocked(
 
 // set is move for a setval, which commits only if the fence holds in its transaction. One whose outcome is unknown is
 // not made again, since the values that others have drawn after it would then come twice.
-func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position, fence func(kv.Txn) error) error {
+func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position, fence func(kv.FullTxn) error) error {
 	// The move commits as a schema change does, so that no node goes on with a block from before.
 	guard := q.lease.Change(catalog.Position(table.ID))
 	for tries := 1; ; tries++ {

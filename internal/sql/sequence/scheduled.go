@@ -214,9 +214,9 @@ func (s *stamps) take(t turn) (place int64, ok bool) {
 	return slot.used - 1, true
 }
 
-// NextExactly is NextInOrder for a transaction whose additions are to go on commuting: see kv.Txn.ExactFrom. It reports
+// NextExactly is NextInOrder for a transaction whose additions are to go on commuting: see kv.DrawOrder.ExactFrom. It reports
 // false if they cannot. Once the stamp is set, it fails with kv.ErrInexact or kv.ErrMissed instead.
-func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.Txn, stamp *Stamp) (_ Value, ok bool, err error) {
+func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.DrawOrder, stamp *Stamp) (_ Value, ok bool, err error) {
 	o := &q.allocatorOf(c.Table).ordered
 	if q.self.Node >= 1<<nodeBits || !q.mayFollowSchedule(o, c) {
 		if !stamp.IsSet() {
@@ -247,7 +247,7 @@ func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.Txn, stamp 
 	return Value{number, true, at}, true, err
 }
 
-func (q *Allocators) setStamp(ctx context.Context, o *ordered, c Call, txn kv.Txn, stamp *Stamp) error {
+func (q *Allocators) setStamp(ctx context.Context, o *ordered, c Call, txn kv.DrawOrder, stamp *Stamp) error {
 	from, err := txn.ExactFrom(ctx)
 	if err != nil || from == 0 {
 		return err

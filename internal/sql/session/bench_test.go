@@ -15,13 +15,13 @@ import (
 // agreeable is a kv.DB that, once it is on, costs nothing: every assumption is right, and every row is there.
 type agreeable struct {
 	kv.DB
-	kv.Txn
+	kv.FullTxn
 	on bool
 }
 
 var someRow = row.Append(nil, row.Field{Column: 2, Kind: row.Integer, Int: 1e12})
 
-func (a *agreeable) Begin(options kv.Options) kv.Txn {
+func (a *agreeable) Begin(options kv.Options) kv.FullTxn {
 	if !a.on {
 		return a.DB.Begin(options)
 	}

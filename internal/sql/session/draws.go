@@ -179,7 +179,7 @@ func (d *draws) drawInOrder(table *catalog.Table, era sequence.Era) (_ int64, er
 	return value.Number, nil
 }
 
-func (d *draws) drawUnderLocks(txn kv.Txn, call sequence.Call) (sequence.Value, error) {
+func (d *draws) drawUnderLocks(txn kv.DrawOrder, call sequence.Call) (sequence.Value, error) {
 	s := d.s
 	s.runner.Asked() // first, so that the locks and the sequence share one trip to the witnesses
 	if err := txn.HoldRows(s.env.Context); err != nil {

@@ -20,11 +20,11 @@ type exactDB struct {
 }
 
 type exactTxn struct {
-	kv.Txn
+	kv.FullTxn
 	ticks *[]kv.Tick
 }
 
-func (db exactDB) Begin(o kv.Options) kv.Txn { return exactTxn{db.DB.Begin(o), db.ticks} }
+func (db exactDB) Begin(o kv.Options) kv.FullTxn { return exactTxn{db.DB.Begin(o), db.ticks} }
 
 func (exactTxn) ExactFrom(context.Context) (base.Timestamp, error) {
 	return base.Timestamp(0).Add(50 * time.Millisecond), nil // some ticks ahead of the store's clock
@@ -64,13 +64,13 @@ type rollbackWatcher struct {
 }
 
 type rollbackWatched struct {
-	kv.Txn
+	kv.FullTxn
 	db       rollbackWatcher
 	hasDrawn bool
 }
 
-func (db rollbackWatcher) Begin(o kv.Options) kv.Txn {
-	return &rollbackWatched{Txn: db.DB.Begin(o), db: db}
+func (db rollbackWatcher) Begin(o kv.Options) kv.FullTxn {
+	return &rollbackWatched{FullTxn: db.DB.Begin(o), db: db}
 }
 
 func (t *rollbackWatched) Drew(_ base.Key, behind base.Timestamp) {
@@ -83,7 +83,7 @@ func (t *rollbackWatched) Rollback() {
 	if t.hasDrawn {
 		*t.db.waitedAtEnd, t.hasDrawn = *t.db.waited, false
 	}
-	t.Txn.Rollback()
+	t.FullTxn.Rollback()
 }
 
 // UA4. Until then the lock's next holder may draw below the mark.

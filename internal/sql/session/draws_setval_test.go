@@ -14,7 +14,7 @@ type unheard struct {
 	meanwhile func()
 }
 
-func (db *unheard) Begin(options kv.Options) kv.Txn {
+func (db *unheard) Begin(options kv.Options) kv.FullTxn {
 	if db.meanwhile == nil || options.Guard == nil {
 		return db.DB.Begin(options)
 	}
@@ -22,13 +22,13 @@ func (db *unheard) Begin(options kv.Options) kv.Txn {
 }
 
 type unheardTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *unheard
 }
 
 func (t unheardTxn) Commit(ctx context.Context) error {
 	meanwhile := t.db.meanwhile
-	if err := t.Txn.Commit(ctx); err != nil || meanwhile == nil {
+	if err := t.FullTxn.Commit(ctx); err != nil || meanwhile == nil {
 		return err
 	}
 	t.db.meanwhile = nil

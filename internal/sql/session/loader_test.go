@@ -33,12 +33,12 @@ type ingesting struct {
 	hadBlocks atomic.Bool // a client's own transaction has ingested some
 }
 
-func (db *ingesting) Begin(options kv.Options) kv.Txn {
-	return &ingestingTxn{Txn: db.DB.Begin(options), db: db, ofClient: options.Guard != nil}
+func (db *ingesting) Begin(options kv.Options) kv.FullTxn {
+	return &ingestingTxn{FullTxn: db.DB.Begin(options), db: db, ofClient: options.Guard != nil}
 }
 
 type ingestingTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db                *ingesting
 	ingests, ofClient bool
 }
@@ -48,14 +48,14 @@ func (t *ingestingTxn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 	if t.ofClient {
 		t.db.hadBlocks.Store(true)
 	}
-	return t.Txn.Ingest(rows, vacancy)
+	return t.FullTxn.Ingest(rows, vacancy)
 }
 
 func (t *ingestingTxn) Commit(ctx context.Context) error {
 	if !t.ingests || t.ofClient || t.db.commit == nil {
-		return t.Txn.Commit(ctx)
+		return t.FullTxn.Commit(ctx)
 	}
-	return t.db.commit(func() error { return t.Txn.Commit(ctx) })
+	return t.db.commit(func() error { return t.FullTxn.Commit(ctx) })
 }
 
 // loader returns a session whose node has tinyLoads.

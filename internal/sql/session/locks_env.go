@@ -17,9 +17,9 @@ func (e lockEnv) ID() uint32                 { return e.s.id }
 func (e lockEnv) Context() context.Context   { return e.s.env.Context }
 func (e lockEnv) LockTimeout() time.Duration { return e.s.settings.current.LockTimeout }
 func (e lockEnv) MakeRoomForLock() error     { return e.s.memory.recountLasting(advisoryLockBytes) }
-func (e lockEnv) Txn() kv.Txn                { return e.s.Txn() }
-func (e lockEnv) Begun() kv.Txn              { return e.s.txn.kv }
-func (e lockEnv) Sibling() kv.Txn            { return e.s.schema.beginSibling(nil) }
+func (e lockEnv) Txn() kv.FullTxn            { return e.s.Txn() }
+func (e lockEnv) Begun() kv.FullTxn          { return e.s.txn.kv }
+func (e lockEnv) Sibling() kv.FullTxn        { return e.s.schema.beginSibling(nil) }
 func (e lockEnv) IsInternal() bool           { return e.s.internal }
 func (e lockEnv) ReadOnly() bool             { return e.s.txn.readOnly }
 func (e lockEnv) SnapshotIsFixed() bool      { return e.s.txn.stale || e.s.txn.exported || e.s.asOf() != 0 }

@@ -21,10 +21,10 @@ func (l *losing) AwaitPast(context.Context, base.Timestamp) error {
 	return nil
 }
 
-func (l *losing) Begin(options kv.Options) kv.Txn { return losingTxn{l.DB.Begin(options), l} }
+func (l *losing) Begin(options kv.Options) kv.FullTxn { return losingTxn{l.DB.Begin(options), l} }
 
 type losingTxn struct {
-	kv.Txn
+	kv.FullTxn
 	cluster *losing
 }
 
@@ -32,7 +32,7 @@ func (t losingTxn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]
 	if t.cluster.lost {
 		return nil, nil
 	}
-	return t.Txn.LockedBy(ctx, keys)
+	return t.FullTxn.LockedBy(ctx, keys)
 }
 
 // Until then a writer could get in, and commit below the snapshot.

@@ -15,12 +15,12 @@ type beforeLock struct {
 	call atomic.Pointer[func()]
 }
 
-func (db *beforeLock) Begin(options kv.Options) kv.Txn {
+func (db *beforeLock) Begin(options kv.Options) kv.FullTxn {
 	return beforeLockTxn{db.DB.Begin(options), db}
 }
 
 type beforeLockTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *beforeLock
 }
 
@@ -31,7 +31,7 @@ func (t beforeLockTxn) Do(ctx context.Context, ops []kv.Op) error {
 			(*call)()
 		}
 	}
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 func TestAnInsertDoesNotLockAHiddenRowThatIsCommittedMeanwhile(t *testing.T) {

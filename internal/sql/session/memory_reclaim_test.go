@@ -85,7 +85,7 @@ type holding struct {
 	last kv.Holder
 }
 
-func (db *holding) Begin(options kv.Options) kv.Txn {
+func (db *holding) Begin(options kv.Options) kv.FullTxn {
 	if options.Holder != nil {
 		db.last = options.Holder
 	}

@@ -77,7 +77,7 @@ func (rp *replication) canShield(t *catalog.Table, p *exec.Plan) bool {
 }
 
 // shielded returns a transaction that is kept from the parts of subscriptions' large transactions.
-func (rp *replication) shielded(txn kv.Txn) kv.Txn {
+func (rp *replication) shielded(txn kv.FullTxn) kv.FullTxn {
 	s := rp.s
 	tables := s.pin.Withheld()
 	if len(tables) == 0 || s.runner.member != nil {

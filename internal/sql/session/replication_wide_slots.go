@@ -65,7 +65,7 @@ type announcing struct {
 	lease kv.CatalogLease
 }
 
-func (db announcing) Begin(options kv.Options) kv.Txn {
+func (db announcing) Begin(options kv.Options) kv.FullTxn {
 	options.Guard = db.lease.Change(catalog.FeedChange())
 	return db.DB.Begin(options)
 }

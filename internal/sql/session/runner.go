@@ -109,7 +109,7 @@ func (s *Session) Speculative() bool {
 }
 
 // beginKV begins the run's transaction in package kv. It adds the options that depend on how that runs.
-func (r *runner) beginKV(options kv.Options, writable bool) kv.Txn {
+func (r *runner) beginKV(options kv.Options, writable bool) kv.FullTxn {
 	a := &r.attempt
 	options.Optimistic = a.policy.Mode.Assumes()
 	options.Speculation = r.speculationOffer()
@@ -136,7 +136,7 @@ func (r *runner) foundKeysInUse() bool { return r.attempt.keysInUse }
 func (r *runner) noteKey() { r.attempt.keyed = true }
 
 // noteRelease follows the end of the run's transaction in package kv.
-func (r *runner) noteRelease(txn kv.Txn) {
+func (r *runner) noteRelease(txn kv.FullTxn) {
 	r.lastEnded = txn.ID()
 	if r.attempt.oneShot {
 		r.attempt.ended, _ = txn.(kv.Recyclable)

@@ -19,14 +19,14 @@ type busy struct {
 	stopped int // payments
 }
 
-func (b *busy) Begin(options kv.Options) kv.Txn { return busyTxn{b.DB.Begin(options), b} }
+func (b *busy) Begin(options kv.Options) kv.FullTxn { return busyTxn{b.DB.Begin(options), b} }
 
 type busyTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *busy
 }
 
-func writesTable(t kv.Txn) (writes bool) {
+func writesTable(t kv.WriteBuffer) (writes bool) {
 	for _, key := range t.Writes() {
 		writes = writes || key >= kv.FirstTableKey
 	}
@@ -43,7 +43,7 @@ type backdating struct{ *busy }
 
 type backdatingTxn struct{ busyTxn }
 
-func (r backdating) Begin(options kv.Options) kv.Txn {
+func (r backdating) Begin(options kv.Options) kv.FullTxn {
 	return backdatingTxn{busyTxn{r.DB.Begin(options), r.busy}}
 }
 
@@ -54,7 +54,7 @@ func (t busyTxn) Commit(ctx context.Context) error {
 	} else if writesTable {
 		t.db.pay()
 	}
-	return t.Txn.Commit(ctx)
+	return t.FullTxn.Commit(ctx)
 }
 
 func TestABatchJobFinishesBesidePayments(t *testing.T) {
@@ -123,10 +123,10 @@ type doubting struct {
 	locked bool
 }
 
-func (d *doubting) Begin(options kv.Options) kv.Txn { return doubtingTxn{d.DB.Begin(options), d} }
+func (d *doubting) Begin(options kv.Options) kv.FullTxn { return doubtingTxn{d.DB.Begin(options), d} }
 
 type doubtingTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *doubting
 }
 
@@ -137,7 +137,7 @@ func (t doubtingTxn) Commit(ctx context.Context) error {
 		t.db.lose = nil
 		return kv.ErrConflict
 	}
-	return t.Txn.Commit(ctx)
+	return t.FullTxn.Commit(ctx)
 }
 
 func TestAReportThatRunsAgainStopsNoWriter(t *testing.T) {
@@ -174,8 +174,8 @@ type working struct {
 	requests []string
 }
 
-func (w *working) Begin(options kv.Options) kv.Txn {
-	return &workingTxn{Txn: w.DB.Begin(options), db: w}
+func (w *working) Begin(options kv.Options) kv.FullTxn {
+	return &workingTxn{FullTxn: w.DB.Begin(options), db: w}
 }
 
 func (w *working) note(request string) {
@@ -185,13 +185,13 @@ func (w *working) note(request string) {
 }
 
 type workingTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db       *working
 	isSecure bool // no payment can make it lose
 }
 
 func (t *workingTxn) Fence(ctx context.Context, sets []kv.KeySet) (ok bool, err error) {
-	if t.isSecure, err = t.Txn.Fence(ctx, sets); t.isSecure {
+	if t.isSecure, err = t.FullTxn.Fence(ctx, sets); t.isSecure {
 		t.db.note("fence")
 	}
 	return t.isSecure, err
@@ -210,7 +210,7 @@ func (t *workingTxn) Do(ctx context.Context, ops []kv.Op) error {
 	if len(ops) > 1000 && ops[0].Kind == kv.Lock && t.isSecure {
 		t.db.note("rows")
 	}
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 func (t *workingTxn) Commit(ctx context.Context) error {
@@ -220,7 +220,7 @@ func (t *workingTxn) Commit(ctx context.Context) error {
 	} else if writesTable && !t.isSecure {
 		t.db.pay()
 	}
-	return t.Txn.Commit(ctx)
+	return t.FullTxn.Commit(ctx)
 }
 
 func TestABatchJobStopsNoMoreThanItMust(t *testing.T) {

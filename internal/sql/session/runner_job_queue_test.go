@@ -19,10 +19,10 @@ type far struct {
 	meanwhile func()
 }
 
-func (f *far) Begin(options kv.Options) kv.Txn { return farTxn{f.DB.Begin(options), f} }
+func (f *far) Begin(options kv.Options) kv.FullTxn { return farTxn{f.DB.Begin(options), f} }
 
 type farTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *far
 }
 
@@ -31,7 +31,7 @@ func (t farTxn) Do(ctx context.Context, ops []kv.Op) error {
 	if slices.ContainsFunc(ops, needsTrip) {
 		t.db.meanwhile()
 	}
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 const jobsTable = `CREATE TABLE jobs (id int PRIMARY KEY, due int, unindexed int); CREATE INDEX ON jobs (due);

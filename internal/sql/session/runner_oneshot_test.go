@@ -140,7 +140,7 @@ type optionsSeen struct {
 	last kv.Options
 }
 
-func (o *optionsSeen) Begin(options kv.Options) kv.Txn {
+func (o *optionsSeen) Begin(options kv.Options) kv.FullTxn {
 	o.last = options
 	return o.DB.Begin(options)
 }

@@ -21,13 +21,13 @@ type aging struct {
 }
 
 type agedTxn struct {
-	kv.Txn
+	kv.FullTxn
 	id base.TxnID
 }
 
 func (t agedTxn) ID() base.TxnID { return t.id }
 
-func (a *aging) Begin(options kv.Options) kv.Txn {
+func (a *aging) Begin(options kv.Options) kv.FullTxn {
 	if options.Queueing == nil {
 		return a.DB.Begin(options)
 	}

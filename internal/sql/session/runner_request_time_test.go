@@ -84,14 +84,14 @@ type sharingTrips struct {
 	strict *atomic.Bool
 }
 
-func (db sharingTrips) Begin(options kv.Options) kv.Txn {
+func (db sharingTrips) Begin(options kv.Options) kv.FullTxn {
 	if options.Began == 0 && db.strict.Load() {
 		return timeless{db.DB.Begin(options)}
 	}
 	return db.DB.Begin(options)
 }
 
-type timeless struct{ kv.Txn }
+type timeless struct{ kv.FullTxn }
 
 func (timeless) Snapshot(context.Context, base.Timestamp) (base.Timestamp, error) {
 	return 0, kv.ErrTooLarge // which nobody tries again

@@ -222,11 +222,11 @@ type overloadedOnce struct {
 }
 
 type unadmittedTxn struct {
-	kv.Txn
+	kv.FullTxn
 	admit func() error
 }
 
-func (db *overloadedOnce) Begin(options kv.Options) kv.Txn {
+func (db *overloadedOnce) Begin(options kv.Options) kv.FullTxn {
 	return unadmittedTxn{db.DB.Begin(options), sync.OnceValue(func() error {
 		if db.admits.Add(-1) == -1 {
 			return kv.ErrOverloaded
@@ -239,7 +239,7 @@ func (t unadmittedTxn) Do(ctx context.Context, ops []kv.Op) error {
 	if err := t.admit(); err != nil {
 		return err
 	}
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 func (t unadmittedTxn) Commit(ctx context.Context) error {
@@ -247,7 +247,7 @@ func (t unadmittedTxn) Commit(ctx context.Context) error {
 		t.Rollback()
 		return err
 	}
-	return t.Txn.Commit(ctx)
+	return t.FullTxn.Commit(ctx)
 }
 
 func TestASchemaChangeOutlastsABriefOverload(t *testing.T) {

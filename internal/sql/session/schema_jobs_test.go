@@ -83,10 +83,10 @@ type buggy struct {
 	bug   func()
 }
 
-func (b *buggy) Begin(options kv.Options) kv.Txn { return buggyTxn{b.DB.Begin(options), b} }
+func (b *buggy) Begin(options kv.Options) kv.FullTxn { return buggyTxn{b.DB.Begin(options), b} }
 
 type buggyTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *buggy
 }
 
@@ -94,7 +94,7 @@ func (t buggyTxn) Do(ctx context.Context, ops []kv.Op) error {
 	if len(ops) > 0 && t.db.table.Primary.Span().Contains(ops[0].Key) {
 		t.db.bug()
 	}
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 func TestAJobThatPanicsIsRemovedAndEndsNoNode(t *testing.T) {

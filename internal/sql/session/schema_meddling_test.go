@@ -52,7 +52,7 @@ func (m *meddling) step() {
 	}
 }
 
-func (m *meddling) Begin(options kv.Options) kv.Txn {
+func (m *meddling) Begin(options kv.Options) kv.FullTxn {
 	m.step()
 	return meddledTxn{m.DB.Begin(options), m}
 }
@@ -63,13 +63,13 @@ func (m *meddling) RaiseBarrier(ctx context.Context, span base.Span, before base
 }
 
 type meddledTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *meddling
 }
 
 func (t meddledTxn) Commit(ctx context.Context) error {
 	t.db.step()
-	return t.Txn.Commit(ctx)
+	return t.FullTxn.Commit(ctx)
 }
 
 func scanAll(db kv.DB, span base.Span) (all []kv.Pair) {

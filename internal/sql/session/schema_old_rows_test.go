@@ -27,7 +27,7 @@ type watching struct {
 	see func(kv.Options)
 }
 
-func (w *watching) Begin(options kv.Options) kv.Txn {
+func (w *watching) Begin(options kv.Options) kv.FullTxn {
 	w.see(options)
 	return w.DB.Begin(options)
 }

@@ -112,7 +112,7 @@ func (sc *schemaChanges) turnAside(guard kv.Guard, work func(kv.Txn) error) erro
 }
 
 // beginSibling begins another transaction whose waits count as the session's own, for lock_timeout and for deadlocks.
-func (sc *schemaChanges) beginSibling(guard kv.Guard) kv.Txn {
+func (sc *schemaChanges) beginSibling(guard kv.Guard) kv.FullTxn {
 	s := sc.s
 	txn := s.engine.config.DB.Begin(kv.Options{Guard: guard, Locking: lockPolicy{s}, Session: s.id})
 	if timeout := (lockPolicy{s}).LockTimeout(); timeout > 0 {

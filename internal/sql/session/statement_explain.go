@@ -152,7 +152,7 @@ func (s *Session) analyze(p *exec.Plan, params []types.Value, o explainOptions) 
 	defer func() { s.run.Meters = nil }()
 	config := &s.engine.config
 	s.Txn()
-	trace := &tracer{Txn: s.txn.kv, ranges: config.Cluster.Ranges(), groups: config.Groups}
+	trace := &tracer{FullTxn: s.txn.kv, ranges: config.Cluster.Ranges(), groups: config.Groups}
 	trace.touched = map[int]bool{}
 	trace.hot = map[base.Key]bool{}
 	for _, node := range config.Cluster.Nodes() {
@@ -203,7 +203,7 @@ func (t *traffic) lines() []string {
 
 // tracer notes where a statement's requests go.
 type tracer struct {
-	kv.Txn
+	kv.FullTxn
 	ranges []kv.RangeStatus
 	region string    // this node's
 	groups kv.Groups // or nil
@@ -246,11 +246,11 @@ func (t *tracer) Do(ctx context.Context, ops []kv.Op) error {
 		t.noteIfHot(op.Key)
 	}
 	t.trip(remote)
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 func (t *tracer) Read(ctx context.Context, q kv.Query) (kv.Page, error) {
-	page, err := t.Txn.Read(ctx, q)
+	page, err := t.FullTxn.Read(ctx, q)
 	for _, span := range q.Spans {
 		t.noteIfHot(span.Start) // by which a contended span is known
 	}
@@ -269,7 +269,7 @@ func (t *tracer) Read(ctx context.Context, q kv.Query) (kv.Page, error) {
 
 func (t *tracer) Vouch(ctx context.Context, spans []base.Span, ranges int, policy kv.WaitPolicy) error {
 	asked := slices.DeleteFunc(slices.Clone(spans), t.IsVouched)
-	err := t.Txn.Vouch(ctx, spans, ranges, policy)
+	err := t.FullTxn.Vouch(ctx, spans, ranges, policy)
 	asked = slices.DeleteFunc(asked, func(span base.Span) bool { return !t.IsVouched(base.Point(span.Start)) })
 	remote := false
 	for _, span := range asked {
@@ -283,7 +283,7 @@ func (t *tracer) Vouch(ctx context.Context, spans []base.Span, ranges int, polic
 
 func (t *tracer) Put(key base.Key, value []byte) {
 	t.touch(base.Point(key))
-	t.Txn.Put(key, value)
+	t.FullTxn.Put(key, value)
 }
 
 // regions returns those of the leaseholders that were asked.

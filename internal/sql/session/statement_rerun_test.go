@@ -15,10 +15,10 @@ type overtaken struct {
 	first func()
 }
 
-func (o *overtaken) Begin(options kv.Options) kv.Txn { return overtakenTxn{o.DB.Begin(options), o} }
+func (o *overtaken) Begin(options kv.Options) kv.FullTxn { return overtakenTxn{o.DB.Begin(options), o} }
 
 type overtakenTxn struct {
-	kv.Txn
+	kv.FullTxn
 	db *overtaken
 }
 
@@ -27,7 +27,7 @@ func (t overtakenTxn) Do(ctx context.Context, ops []kv.Op) error {
 		t.db.first = nil
 		first()
 	}
-	return t.Txn.Do(ctx, ops)
+	return t.FullTxn.Do(ctx, ops)
 }
 
 var requests = []string{

@@ -13,12 +13,12 @@ import (
 // jumpedDB tells a time that is two hours later, as after a forced cold start or two.
 type jumpedDB struct{ kv.DB }
 
-type jumpedTxn struct{ kv.Txn }
+type jumpedTxn struct{ kv.FullTxn }
 
-func (db jumpedDB) Begin(o kv.Options) kv.Txn { return jumpedTxn{db.DB.Begin(o)} }
+func (db jumpedDB) Begin(o kv.Options) kv.FullTxn { return jumpedTxn{db.DB.Begin(o)} }
 
 func (t jumpedTxn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	now, err := t.Txn.Snapshot(ctx, atLeast)
+	now, err := t.FullTxn.Snapshot(ctx, atLeast)
 	return now.Add(2 * time.Hour), err
 }
 

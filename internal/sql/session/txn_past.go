@@ -32,7 +32,7 @@ func init() {
 
 // pastTxn is a transaction whose snapshot must not move up to its catalog's version, as any other's does.
 type pastTxn struct {
-	kv.Txn
+	kv.FullTxn
 	at base.Timestamp
 }
 

@@ -18,7 +18,7 @@ type narrowLease struct {
 
 func (n *narrowLease) CatalogLease() kv.CatalogLease { return lazyLease{n.DB.CatalogLease()} }
 
-func (n *narrowLease) Begin(options kv.Options) kv.Txn {
+func (n *narrowLease) Begin(options kv.Options) kv.FullTxn {
 	if options.MaxStaleness > 0 {
 		n.notBefore = options.NotBefore
 	}

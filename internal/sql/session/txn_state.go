@@ -53,8 +53,8 @@ type transaction struct {
 	staleness time.Duration  // the bound under which it has begun to read
 	imported  base.Timestamp // the snapshot that SET TRANSACTION SNAPSHOT has named, or zero
 
-	kv     kv.Txn       // begun when first needed, by when its options are known
-	traced kv.Txn       // stands in for kv during EXPLAIN ANALYZE
+	kv     kv.FullTxn   // begun when first needed, by when its options are known
+	traced kv.FullTxn   // stands in for kv during EXPLAIN ANALYZE
 	keyAt  kv.Savepoint // just before the key was written
 	doomed error        // why it must never commit, whatever savepoint it returns to
 	// explainOccupied, if not nil, gives the error for keys that it has ingested, and that were not vacant.
@@ -121,7 +121,7 @@ func (s *Session) open() {
 }
 
 // Txn implements exec.Session.
-func (s *Session) Txn() kv.Txn {
+func (s *Session) Txn() kv.FullTxn {
 	t := &s.txn
 	if at := s.wantedPast(); at != 0 && t.kv == nil {
 		// With MaxStaleness a replica in this region may answer. The snapshot is At all the same.
@@ -157,7 +157,7 @@ func (s *Session) Txn() kv.Txn {
 }
 
 // Aside implements exec.Session.
-func (s *Session) Aside(at base.Timestamp) kv.Txn {
+func (s *Session) Aside(at base.Timestamp) kv.FullTxn {
 	if s.pin.Locked() && (s.txn.wrote || s.txn.hasWrites()) { // a statement that is still running may have written
 		return nil
 	}
@@ -165,7 +165,7 @@ func (s *Session) Aside(at base.Timestamp) kv.Txn {
 }
 
 // Beside implements exec.Session.
-func (s *Session) Beside(at base.Timestamp) kv.Txn {
+func (s *Session) Beside(at base.Timestamp) kv.FullTxn {
 	return s.engine.config.DB.Begin(kv.Options{At: at, Catalog: catalogAsOf(s.pin.ReadAt())})
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // A client gets a result, or an error that it will not retry, only if some serial order gives it. A commit sees to
-// that for a transaction that commits. Everything else is validated (see kv.Txn.Validate) before it can leave:
+// that for a transaction that commits. Everything else is validated (see kv.Validation.Validate) before it can leave:
 //
 //   - the answers of an interactive transaction, after each statement;
 //   - those of a whole transaction, only if it fails, rolls back or has to stream them;

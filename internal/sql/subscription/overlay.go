@@ -70,7 +70,7 @@ func byKey(ops []kv.Op) map[base.Key]*kv.Op {
 func (s *shield) overlayRead(ctx context.Context, x withheldIndex, q kv.Query) (kv.Page, error) {
 	q.Pushdown = nil // it would count the parts
 	q.SkipDeleting = false
-	page, err := s.Txn.Read(ctx, q)
+	page, err := s.FullTxn.Read(ctx, q)
 	if err != nil {
 		return page, err
 	}

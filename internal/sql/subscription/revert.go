@@ -198,4 +198,6 @@ func (x withheldIndex) commitOldRows(ctx context.Context, gets []kv.Op, foundAt 
 func hideFromFeeds(txn kv.Txn) { txn.Put(catalog.UndoMarks.Start+base.Key(rand.Text()), nil) }
 
 // before returns a transaction that reads the table as it was before the first part.
-func (x withheldIndex) before() kv.Txn { return x.db.Begin(kv.Options{At: x.table.WithheldSince()}) }
+func (x withheldIndex) before() kv.Txn {
+	return x.db.Begin(kv.Options{At: x.table.WithheldSince()})
+}

@@ -25,7 +25,7 @@ import (
 // the old rows laid over the parts instead: see overlay.go.
 
 // Shield returns a transaction that is kept from the parts in some withheld tables.
-func Shield(txn kv.Txn, db kv.DB, cluster kv.Cluster, tables []*catalog.Table, reader Reader) kv.Txn {
+func Shield(txn kv.FullTxn, db kv.DB, cluster kv.Cluster, tables []*catalog.Table, reader Reader) kv.FullTxn {
 	return &shield{txn, withheldIndexes(db, cluster, tables), reader}
 }
 
@@ -37,7 +37,7 @@ type Reader struct {
 }
 
 type shield struct {
-	kv.Txn
+	kv.FullTxn
 	indexes []withheldIndex
 	reader  Reader
 }
@@ -151,7 +151,7 @@ func (s *shield) doAtPresent(ctx context.Context, ops []kv.Op) (err error) {
 			overlaid = append(overlaid, x)
 		}
 	}
-	err = s.Txn.Do(ctx, ops)
+	err = s.FullTxn.Do(ctx, ops)
 	for i := 0; i < len(overlaid) && err == nil; i++ {
 		err = s.overlayGets(ctx, overlaid[i], ops, keys)
 	}
@@ -228,7 +228,7 @@ func (s *shield) Read(ctx context.Context, q kv.Query) (page kv.Page, _ error) {
 			return s.overlayRead(ctx, x, q)
 		}
 	}
-	return s.Txn.Read(ctx, q)
+	return s.FullTxn.Read(ctx, q)
 }
 
 func (s *shield) Scan(ctx context.Context, span base.Span, limit int, reverse bool) ([]kv.Pair, base.Span, error) {
@@ -239,14 +239,14 @@ func (s *shield) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolic
 	if err := s.clearKeys(ctx, keys); err != nil {
 		return nil, err
 	}
-	return s.Txn.Share(ctx, keys, policy)
+	return s.FullTxn.Share(ctx, keys, policy)
 }
 
 func (s *shield) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
 	if err := s.clearKeys(ctx, keys); err != nil {
 		return nil, err
 	}
-	return s.Txn.LockedBy(ctx, keys)
+	return s.FullTxn.LockedBy(ctx, keys)
 }
 
 // Ingest would judge by the parts whether a key is free.
@@ -256,7 +256,7 @@ func (s *shield) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 			return catalog.ErrAwaitSubscription
 		}
 	}
-	return s.Txn.Ingest(rows, vacancy)
+	return s.FullTxn.Ingest(rows, vacancy)
 }
 
 // A transaction can do without the following, and must on a withheld table.
@@ -267,26 +267,26 @@ func (s *shield) Foresee(ctx context.Context, rows kv.IndexedRows) error {
 			return nil
 		}
 	}
-	return s.Txn.Foresee(ctx, rows)
+	return s.FullTxn.Foresee(ctx, rows)
 }
 
 func (s *shield) Sweep(ctx context.Context, sets []kv.KeySet) (kv.Sweeper, error) {
 	if s.covers(sets) {
 		return nil, nil
 	}
-	return s.Txn.Sweep(ctx, sets)
+	return s.FullTxn.Sweep(ctx, sets)
 }
 
 func (s *shield) Fence(ctx context.Context, sets []kv.KeySet) (bool, error) {
 	if s.covers(sets) {
 		return false, nil
 	}
-	return s.Txn.Fence(ctx, sets)
+	return s.FullTxn.Fence(ctx, sets)
 }
 
 func (s *shield) Reserve(ctx context.Context, sets []kv.KeySet, yields bool) (bool, error) {
 	if s.covers(sets) {
 		return false, nil
 	}
-	return s.Txn.Reserve(ctx, sets, yields)
+	return s.FullTxn.Reserve(ctx, sets, yields)
 }

@@ -143,7 +143,7 @@ func (s *Set) Holds(span base.Span) (holds bool) {
 	return holds
 }
 
-// MayLockRows is as in kv.Txn.
+// MayLockRows is as in kv.RowLocks.
 func (s *Set) MayLockRows(keys kv.KeySet) (may bool) {
 	left := 1000 // a routine's loop may ask after each of its keys
 	s.entries.Ascend(keys.Span.Start, func(key base.Key, e *Entry) bool {

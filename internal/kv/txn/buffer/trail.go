@@ -10,7 +10,7 @@ import (
 // This file gives a commit's writes their trails (see kv.Trail). The undo log already has every write that a later one
 // has replaced, so a transaction keeps nothing more for them than each write's step.
 
-// NextStep is as in kv.Txn.
+// NextStep is as in kv.WriteBuffer.
 func (s *Set) NextStep() kv.Step {
 	s.step++
 	return s.step
@@ -63,7 +63,7 @@ func (s *Set) isOutOfOrder(traced func(base.Key) bool) bool {
 	return descends && rewrites
 }
 
-// Overwrites is as in kv.Txn.
+// Overwrites is false only if the transaction has written no key of a table twice.
 func (s *Set) Overwrites() bool { return s.overwrites }
 
 // eachWrite visits the writes of the traced keys. Those of one key come in their order.

@@ -23,7 +23,7 @@ func (t *Table) rowMatches(it *rpc.Item, at base.Timestamp) bool {
 	return rpc.DigestRow(row) == it.Digest
 }
 
-// isRewritten reports whether an item that relies on its row's version too has a later one: see kv.Txn.Drew.
+// isRewritten reports whether an item that relies on its row's version too has a later one: see kv.DrawOrder.Drew.
 func (t *Table) isRewritten(it *rpc.Item) bool {
 	if it.ReadAt == 0 {
 		return false

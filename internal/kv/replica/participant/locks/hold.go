@@ -304,7 +304,7 @@ func (t *Table) Revoke(key base.Key, except base.TxnID) {
 }
 
 // RevokeShared drops the additions' locks that are in an item's way. Their owners have not seen the row, so they lose
-// nothing but their room in the escrow, and queue again when they commit. It leaves the locks of kv.Txn.Share.
+// nothing but their room in the escrow, and queue again when they commit. It leaves the locks of kv.RowLocks.Share.
 func (t *Table) RevokeShared(it *rpc.Item, except base.TxnID) {
 	s, ok := t.keyStates.Get(it.Key)
 	if !ok {

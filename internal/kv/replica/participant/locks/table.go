@@ -139,7 +139,7 @@ type claim struct {
 	prepared   *Prepared      // nil while only held
 	preparedAt base.Timestamp // its record's, kept here so that a search of a hot row's claims follows no pointer
 	result     []byte         // see workOut
-	sharing    bool           // the lock has been held ever since it was taken for kv.Txn.Share
+	sharing    bool           // the lock has been held ever since it was taken for kv.RowLocks.Share
 }
 
 // Prepared is a record's claims.
