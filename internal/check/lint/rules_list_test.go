@@ -628,7 +628,7 @@ var rules = []rule{
 	},
 	{
 		"A transaction that only reads validates its peeks", "sim.OutdatedPeeksReachNoClient",
-		"kv/txn/validate.go", "if t.mode.peeks() {\n\t\treturn false", "if false {\nreturn false",
+		"kv/txn/validate.go", "if t.hasPeeked {\n\t\treturn false", "if false {\nreturn false",
 	},
 	{
 		"An error after speculation has the guesses before it checked", "sim.ADeclineRestsOnNoWrongGuess",

@@ -47,7 +47,7 @@ func (t *Txn) noteLock(exclusive bool) {
 // renewSnapshot comes before a read at the snapshot, and moves that up if it is due.
 func (t *Txn) renewSnapshot(ctx context.Context) error {
 	v := &t.view
-	if !v.renewal.due || v.fixed || t.mode.peeks() {
+	if !v.renewal.due || v.fixed || t.hasPeeked {
 		return nil
 	} else if t.buf.HasWrites() || v.renewals == maxRenewals {
 		v.renewal.skipped = v.renewal.exclusive
@@ -106,7 +106,7 @@ func (t *Txn) placesToLeave() (keys []base.Key) {
 
 // LeavePlaces is as in kv.DrawOrder.
 func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key) error {
-	if !t.mode.peeks() { // one that does has no real lock
+	if !t.hasPeeked { // one that does has no real lock
 		if err := t.outwaitDraws(ctx); err != nil {
 			return err
 		}

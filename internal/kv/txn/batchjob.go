@@ -191,7 +191,7 @@ func (t *Txn) ReadsHoldIn(ctx context.Context, sets []kv.KeySet) bool {
 
 // ForgetReads is as in kv.BatchJobs.
 func (t *Txn) ForgetReads(ctx context.Context) error {
-	if t.mode.peeks() || t.mode.isMember() || t.view.renewal.skipped { // only its commit can tell whether they hold
+	if t.hasPeeked || t.isMember() || t.view.renewal.skipped { // only its commit can tell whether they hold
 		return nil
 	} else if err := t.Validate(ctx); err != nil {
 		return err
@@ -203,7 +203,7 @@ func (t *Txn) ForgetReads(ctx context.Context) error {
 // Reserve is as in kv.BatchJobs.
 func (t *Txn) Reserve(ctx context.Context, sets []kv.KeySet, yields bool) (bool, error) {
 	spans := t.jobSpans(sets)
-	if spans == nil || t.job != nil || t.mode.isMember() || t.view.fixed || t.buf.Len()+t.buf.Reads() > 0 {
+	if spans == nil || t.job != nil || t.isMember() || t.view.fixed || t.buf.Len()+t.buf.Reads() > 0 {
 		return false, nil
 	} else if err := t.forgoSpeculation(); err != nil {
 		return false, err
@@ -322,7 +322,7 @@ func (t *Txn) afterJobAttempt(err error) error {
 		probe.Hit("a job commits row by row")
 		t.job.rowByRow = true
 		return nil
-	case t.isReserved() && (err == refusal.ErrLate || isBusy && !t.mode.isOptimistic()):
+	case t.isReserved() && (err == refusal.ErrLate || isBusy && !t.mode.Assumes()):
 		return errUnreserved
 	}
 	return err

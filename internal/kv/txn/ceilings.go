@@ -31,7 +31,7 @@ type ceiling struct {
 
 // askForCeilings comes just before a request for locks.
 func (t *Txn) askForCeilings(locks *rpc.Request) {
-	if t.mode != locking || !t.inStatement || t.job != nil {
+	if !t.isLocking() || !t.inStatement || t.job != nil {
 		return
 	}
 	t.locks.latest = locks.First()

@@ -22,7 +22,7 @@ func (t *Txn) readsColumns(op *kv.Op, e *buffer.Entry) bool {
 	if op.Columns == nil || op.Kind != kv.Get || e.Known() || e.Put || e.Absent {
 		return false
 	}
-	isInteractive := t.options.MayWrite && !t.mode.isOptimistic() && t.predicted.offer == nil && !t.mode.isMember()
+	isInteractive := t.options.MayWrite && !t.mode.Assumes() && t.predicted.offer == nil && !t.isMember()
 	if !isInteractive || t.buf.Len() > maxEntriesForColumns || t.takesTurn(op) {
 		return false
 	}

@@ -34,7 +34,7 @@ type attempts struct {
 }
 
 // WillPrepare is as in kv.Validation.
-func (t *Txn) WillPrepare() bool { return !t.buf.NeedsNoPrepare(t.mode.isOptimistic()) }
+func (t *Txn) WillPrepare() bool { return !t.buf.NeedsNoPrepare(t.mode.Assumes()) }
 
 // Commit ends the transaction.
 func (t *Txn) Commit(ctx context.Context) error {
@@ -46,9 +46,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return kv.ErrTooLarge
 	} else if err := t.takePlaces(); err != nil {
 		return err
-	} else if t.mode.isMember() && t.shouldReturn() {
+	} else if t.isMember() && t.shouldReturn() {
 		return kv.ErrCommutes
-	} else if t.mode.isMember() {
+	} else if t.isMember() {
 		return t.CommitInGroup(ctx)
 	} else if err := t.awaitDraws(ctx); err != nil {
 		return err
@@ -109,11 +109,11 @@ func (t *Txn) Commit(ctx context.Context) error {
 			continue
 		case showsRows && t.buf.Blocks() != nil:
 			return occupied(refused.Conflicts)
-		case t.mode.peeks():
+		case t.hasPeeked:
 			return t.loseCommit(err)
 		case showsRows:
 			return t.loseToFailedTests(refused.Conflicts)
-		case t.mode.isOptimistic() && (err == refusal.ErrBusy || err == refusal.ErrUnmet):
+		case t.mode.Assumes() && (err == refusal.ErrBusy || err == refusal.ErrUnmet):
 			t.c.wrongAssumptions.Add(1)
 			return kv.ErrWrongAssumption
 		case err == refusal.ErrBusy && tries < maxAttempts:
@@ -195,7 +195,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	if diskuse.AuditsMakingRoom(call.Footprint) {
 		call.Flags |= rpc.MakesRoom
 	}
-	if t.mode.peeks() {
+	if t.hasPeeked {
 		call.Flags |= rpc.Speculative
 	}
 	if t.mayDeclineSpeculatively() && t.buf.Blocks() == nil {
@@ -206,7 +206,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		After: max(t.attempts.window.After, t.claims.behind), Exact: t.claims.exact,
 		Before: t.withinLeases(t.attempts.window.Before), Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
-		MayAttest: t.mode.assumes() && t.job == nil,
+		MayAttest: t.assumesAlone() && t.job == nil,
 	}
 	if t.isReserved() {
 		terms.After = max(terms.After, terms.Exact) // what it has drawn may need a later timestamp
@@ -228,6 +228,6 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 // be queued behind it, so its messages may take a little longer in order to share packets.
 func (t *Txn) isPlain() bool {
 	const maxPlainKeys, maxPlainBytes = 64, 32 << 10
-	return t.mode.isOptimistic() && !t.locks.vertex.Added() && !t.mode.peeks() && !t.buf.HasBarriers() &&
+	return t.mode.Assumes() && !t.locks.vertex.Added() && !t.hasPeeked && !t.buf.HasBarriers() &&
 		t.buf.Len() <= maxPlainKeys && t.buf.Bytes <= maxPlainBytes
 }

@@ -26,6 +26,7 @@ import (
 	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/kv/txn/commit"
 	"regionfast/internal/kv/txn/heat"
 	"regionfast/internal/kv/txn/readlease"
@@ -142,7 +143,7 @@ func (c *Coordinator) Stats() Stats {
 
 // Begin starts a transaction.
 func (c *Coordinator) Begin(options kv.Options) kv.FullTxn {
-	if firstMode(&options) == newMember {
+	if firstMode(&options) == run.Member {
 		return c.beginRun(options.Speculation.Member.(*group.Member), options)
 	}
 	t := recycled.Get().(*Txn)
@@ -165,7 +166,7 @@ func (t *Txn) begin(c *Coordinator, options kv.Options) {
 	*t = Txn{c: c, options: options, owner: options.Retry, mode: firstMode(&options)}
 	t.view = view{snapshot: options.At, stale: options.At != 0 && options.MaxStaleness > 0}
 	t.predicted.offer = options.Speculation
-	if t.mode.isMember() {
+	if t.isMember() {
 		t.options.Began = base.LongAgo // see group.Executor.NewMember
 	} else if options.Began == 0 {
 		t.options.Began = c.cfg.Clock.Moment()

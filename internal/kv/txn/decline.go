@@ -48,7 +48,7 @@ func (t *Txn) correction(key base.Key) (_ []byte, found bool) {
 
 // speculateOnCorrections starts to speculate if one of the operations changes a corrected row.
 func (t *Txn) speculateOnCorrections(ctx context.Context, ops []kv.Op) error {
-	if t.predicted.offer == nil || len(t.predicted.offer.Corrections) == 0 || !t.mode.assumes() {
+	if t.predicted.offer == nil || len(t.predicted.offer.Corrections) == 0 || !t.assumesAlone() {
 		return nil
 	}
 	for i := range ops {
@@ -63,7 +63,7 @@ func (t *Txn) speculateOnCorrections(ctx context.Context, ops []kv.Op) error {
 // declineByCorrection answers a change whose tests a corrected row fails, and reports whether it has. delta is all
 // that the transaction would have done to the row with that change.
 func (t *Txn) declineByCorrection(op *kv.Op, e *buffer.Entry, delta *row.Delta) bool {
-	if !t.mode.peeks() {
+	if !t.hasPeeked {
 		return false
 	}
 	shown, _ := t.correction(e.Key)

@@ -36,7 +36,7 @@ const wallClock base.Key = "clock"
 // ReadClock is as in kv.DrawOrder. A reading is a draw that needs no reservation: whoever has committed in the past has read
 // its own clock before now.
 func (t *Txn) ReadClock(ctx context.Context) error {
-	if !t.mode.peeks() && len(t.claims.rows) == 0 && t.shares.isEmpty() {
+	if !t.hasPeeked && len(t.claims.rows) == 0 && t.shares.isEmpty() {
 		return nil
 	}
 	if err := t.HoldRows(ctx); err != nil {
@@ -44,7 +44,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 	}
 	// The rows' last writers must be in the past here too, or their places would refuse this transaction. They nearly
 	// always are. A member does not wait in its turn, since the executor knows its own commits.
-	if !t.mode.isMember() && len(t.claims.rows) > 0 {
+	if !t.isMember() && len(t.claims.rows) > 0 {
 		if err := t.c.committer.WaitPast(ctx, t.taskSignal(), t.newestShown()); err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 }
 
 func (t *Txn) relyOnVersions(behind base.Timestamp) {
-	if t.mode.peeks() && (!t.mode.isMember() || !t.member.Rehearsing()) {
+	if t.hasPeeked && (!t.isMember() || !t.member.Rehearsing()) {
 		t.buf.RelyOnVersions(behind)
 	}
 }

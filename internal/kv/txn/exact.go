@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/kv/txn/buffer"
 )
 
@@ -107,7 +108,7 @@ func (t *Txn) ExactFrom(ctx context.Context) (base.Timestamp, error) {
 	if slices.ContainsFunc(t.claims.rows, needsLock) {
 		return 0, nil
 	}
-	if t.options.Exactness.Queues && t.mode == assuming {
+	if t.options.Exactness.Queues && t.mode == run.Assuming {
 		if err := t.queueToAdd(ctx); err != nil {
 			return 0, err
 		}
@@ -153,10 +154,10 @@ func (t *Txn) queueToAdd(ctx context.Context) error {
 func (t *Txn) mayBeExact() bool {
 	rows := t.claims.rows
 	hasLocked := t.locks.hasExclusive || t.locks.vertex.Added() && !t.claims.queued
-	if !t.mode.assumes() || len(rows) == 0 || len(rows) > fewClaims || hasLocked || !t.shares.isEmpty() {
+	if !t.assumesAlone() || len(rows) == 0 || len(rows) > fewClaims || hasLocked || !t.shares.isEmpty() {
 		return false
 	}
-	scanned := t.mode.peeks() && len(t.buf.Peeks.Spans) > 0
+	scanned := t.hasPeeked && len(t.buf.Peeks.Spans) > 0
 	unwritten := func(e *buffer.Entry) bool { return e == nil || !e.Put && (e.Delta == nil || !e.Delta.Writes()) }
 	return !scanned && t.buf.Reads() == 0 && !slices.ContainsFunc(rows, unwritten)
 }

@@ -101,7 +101,7 @@ func (t *Txn) guessRows(ctx context.Context, rows kv.IndexedRows) (keys rpc.Foot
 // wait, so that it changes nothing in the order of the transaction's locks.
 func (t *Txn) readyEarlyLock(request *rpc.Request) bool {
 	now, ok := t.c.cfg.Clock.Now()
-	if !ok || len(request.Items) > 1 || t.mode != locking || !t.inStatement {
+	if !ok || len(request.Items) > 1 || !t.isLocking() || !t.inStatement {
 		return false
 	}
 	t.register(now.Latest)

@@ -35,7 +35,7 @@ type habitUse struct {
 }
 
 func (t *Txn) noteHabits(ops []kv.Op) {
-	if t.mode.isOptimistic() || !t.options.MayWrite {
+	if t.mode.Assumes() || !t.options.MayWrite {
 		return
 	}
 	teaches := len(t.locks.habits)+len(ops) <= maxHabitUses

@@ -13,10 +13,10 @@ import (
 
 // UseKey puts the transaction under an idempotency key.
 func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
-	if t.mode.isMember() {
+	if t.isMember() {
 		return t.useKeyAsMember(ctx, key, value)
 	}
-	if !t.mode.isOptimistic() {
+	if !t.mode.Assumes() {
 		if err := t.forgoSpeculation(); err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func (t *Txn) explain(ctx context.Context, err error) error {
 
 // checkKey reads the idempotency key afresh, and so at or after anything that the transaction has seen.
 func (t *Txn) checkKey(ctx context.Context) error {
-	if t.key == nil || !t.key.Put || t.mode.isOptimistic() {
+	if t.key == nil || !t.key.Put || t.mode.Assumes() {
 		return nil
 	}
 	now, err := t.now(ctx)
@@ -74,7 +74,7 @@ func (t *Txn) readKey(ctx context.Context, call *route.Call, at base.Timestamp) 
 // lookUpKeyIfRepeatsAreCommon returns kv.ErrKeyUsed for an optimistic transaction that it finds to be a repeat. The
 // read waits for an earlier attempt under the key that is still undecided. See heat.Repeats.
 func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
-	if t.key == nil || !t.key.Put || !t.mode.isOptimistic() || !t.c.heat.Repeats.High() {
+	if t.key == nil || !t.key.Put || !t.mode.Assumes() || !t.c.heat.Repeats.High() {
 		return nil
 	}
 	// Only a transaction's first call can be held back or refused. If that were the read, the prepares would pass

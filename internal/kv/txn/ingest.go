@@ -9,7 +9,7 @@ import (
 
 // Ingest adds a block to what the transaction's commit writes.
 func (t *Txn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
-	if t.mode.isMember() || t.mode.peeks() { // their commits know only single rows
+	if t.isMember() || t.hasPeeked { // their commits know only single rows
 		return kv.ErrWrongAssumption
 	} else if rows.Len() == 0 {
 		return nil

@@ -46,7 +46,7 @@ func isLeased(call *route.Call) bool {
 // operations.
 func (t *Txn) findLeasedParents(ctx context.Context, ops []*kv.Op) ([]*kv.Op, error) {
 	held := t.c.leases.Held()
-	if len(held) == 0 || t.mode != locking || t.job != nil {
+	if len(held) == 0 || !t.isLocking() || t.job != nil {
 		return ops, nil
 	}
 	var parents []*buffer.Entry

@@ -97,7 +97,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	} else if done {
 		left = nil
 	}
-	drewEarly := t.inStatement && !t.mode.peeks() && slices.ContainsFunc(left, t.drewBeforeLocking)
+	drewEarly := t.inStatement && !t.hasPeeked && slices.ContainsFunc(left, t.drewBeforeLocking)
 	for len(left) > 0 {
 		answered, err := t.fetchOrPeek(ctx, left)
 		if err != nil {
@@ -105,7 +105,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		}
 		left = slices.DeleteFunc(left, func(op *kv.Op) bool { return answered[op] || t.local(op) })
 	}
-	if t.mode.peeks() {
+	if t.hasPeeked {
 		t.forgoUselessLocks(ops)
 	}
 	t.noteClaims(ops)
@@ -124,7 +124,7 @@ func (t *Txn) local(op *kv.Op) bool {
 		return op.Done
 	}
 	current, ok := e.Current()
-	mine := e.LockedAt != 0 || e.Peeked || e.Put || t.mode.isOptimistic() && e.Absent
+	mine := e.LockedAt != 0 || e.Peeked || e.Put || t.mode.Assumes() && e.Absent
 	if op.Kind == kv.Get || op.Kind == kv.Lock {
 		e.NoteRead()
 	}
@@ -132,16 +132,16 @@ func (t *Txn) local(op *kv.Op) bool {
 	case kv.Get:
 		e.Only = op.Only
 		// That a change found no row says nothing of the snapshot. (Validate would notice too, but only afterwards.)
-		ok = ok && (e.Put || e.Known() || t.mode.isOptimistic())
+		ok = ok && (e.Put || e.Known() || t.mode.Assumes())
 	case kv.Absent:
 		e.Inserting = true
-		if t.mode.assumes() && !ok && !e.Exists {
+		if t.assumesAlone() && !ok && !e.Exists {
 			e.Absent = true
 			mine = true
 		}
 		fallthrough
 	case kv.Lock:
-		ok = mine || op.Kind == kv.Absent && ok && t.mode.isOptimistic()
+		ok = mine || op.Kind == kv.Absent && ok && t.mode.Assumes()
 	case kv.Queue:
 		ok = mine
 		e.LockedAt = 0
@@ -177,7 +177,7 @@ func (t *Txn) localDelta(op *kv.Op, e *buffer.Entry, mine bool) bool {
 		return true
 	}
 	both, ok := e.Combined(op.Delta)
-	if !ok || !t.mode.assumes() || e.Shared && op.Delta.Writes() {
+	if !ok || !t.assumesAlone() || e.Shared && op.Delta.Writes() {
 		return false
 	}
 	if !t.declineByCorrection(op, e, both) {
@@ -513,10 +513,10 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 	check := t.policyCheck(request.Footprint)
 	canWithdraw := func(awaited base.Key) bool { // to do so in vain would put off the end of a deadlock by a second
 		mayHave := func(it rpc.Item) bool { return it.Key != awaited }
-		return t.mode == recalling || t.relocks(awaited) || canReorder && slices.ContainsFunc(fresh.Items, mayHave)
+		return t.recalls || t.relocks(awaited) || canReorder && slices.ContainsFunc(fresh.Items, mayHave)
 	}
 	err := t.waitForLocks(ctx, request, waiter{canWithdraw, check}, keep)
-	if err == waits.ErrWithdrawn && canReorder && t.mode != recalling {
+	if err == waits.ErrWithdrawn && canReorder && !t.recalls {
 		giveBack := func(part rpc.Footprint) {
 			_, outOfOrder := fresh.Cut(firstRangeEnd(part))
 			outOfOrder, _ = outOfOrder.Cut(part.Bounds().End)

@@ -33,7 +33,7 @@ func (t *Txn) CommitInGroup(ctx context.Context) error {
 	}
 	if _, err := t.speculates(ctx); err != nil {
 		return err
-	} else if t.buf.Peeks.Rows == 0 && t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
+	} else if t.buf.Peeks.Rows == 0 && t.buf.NeedsNoPrepare(t.mode.Assumes()) {
 		return t.outwaitDraws(ctx)
 	}
 	if !t.member.Serial() {
@@ -91,7 +91,7 @@ func (t *Txn) useKeyAsMember(ctx context.Context, key base.Key, value []byte) er
 type recallTxn struct{ *Txn }
 
 func (c *Coordinator) beginRecall(id base.TxnID, moved func()) group.Locker {
-	return recallTxn{&Txn{c: c, owner: id, mode: recalling, locks: lockState{onQueueMoved: moved}}}
+	return recallTxn{&Txn{c: c, owner: id, recalls: true, locks: lockState{onQueueMoved: moved}}}
 }
 
 func (r recallTxn) Buffer() *buffer.Set { return &r.buf }

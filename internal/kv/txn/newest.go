@@ -9,7 +9,7 @@ import (
 
 // Newest returns a timestamp at or above the commit of every row that the transaction has been shown.
 func (t *Txn) Newest(ctx context.Context) (base.Timestamp, error) {
-	if t.mode.isMember() {
+	if t.isMember() {
 		return t.member.Newest(ctx)
 	}
 	return max(t.newestShown(), t.claims.above), nil
@@ -24,7 +24,7 @@ func (t *Txn) notePeekedVersions(rows []rpc.Row) {
 	for i := range rows {
 		t.predicted.newestPeeked = max(t.predicted.newestPeeked, rows[i].Written)
 	}
-	if t.mode.isMember() {
+	if t.isMember() {
 		t.member.NoteVersion(t.predicted.newestPeeked)
 	}
 }

@@ -158,7 +158,7 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 	c := &t.claims
 	fresh := c.rows[c.held:]
 	few := len(c.rows) <= fewClaims
-	if few || !t.mode.isOptimistic() || t.mode.peeks() {
+	if few || !t.mode.Assumes() || t.hasPeeked {
 		if err := t.lockAdditions(ctx); err != nil {
 			return err
 		}
@@ -191,7 +191,7 @@ func (t *Txn) lockAdditions(ctx context.Context) error {
 			ops = append(ops, kv.Op{Kind: kv.Lock, Key: e.Key})
 		}
 	}
-	anyOrder := len(ops) > fewClaims || t.mode.isOptimistic()
+	anyOrder := len(ops) > fewClaims || t.mode.Assumes()
 	for len(ops) > 0 {
 		count := 1
 		for count < len(ops) && (anyOrder || ops[count-1].Key < ops[count].Key) {
@@ -226,10 +226,10 @@ func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
 
 // takePlaces comes before the commit, and deletes the place keys. For one that needs no prepare, see afterlock.go.
 func (t *Txn) takePlaces() error {
-	if len(t.claims.draws) == 0 || t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
+	if len(t.claims.draws) == 0 || t.buf.NeedsNoPrepare(t.mode.Assumes()) {
 		return nil
 	}
-	t.claims.needLocks = t.claims.needLocks || t.mode.peeks() && !t.isLikeExact()
+	t.claims.needLocks = t.claims.needLocks || t.hasPeeked && !t.isLikeExact()
 	placed := map[base.Key]int{} // for each sequence, how many of the claims an earlier value was drawn under
 	for _, d := range t.claims.draws {
 		for ; placed[d.sequence] < d.claims; placed[d.sequence]++ {
@@ -256,7 +256,7 @@ func (t *Txn) takePlace(row *buffer.Entry, d draw) {
 	e := t.buf.Entry(placeKey(row.Key))
 	e.PlaceOf = row
 	e.Viewed = t.claims.needLocks
-	if !t.mode.peeks() {
+	if !t.hasPeeked {
 		e.LockedAt = buffer.Earliest(e.LockedAt, d.behind) // as if a lock had shown then that it has no row
 	} else {
 		e.Peeked = true

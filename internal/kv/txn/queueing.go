@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/kv/txn/waits"
 )
 
@@ -135,7 +136,7 @@ func (t *Txn) noteKind(ops []kv.Op) {
 }
 
 func (t *Txn) canShip() bool {
-	if t.options.Exactness.Returned && t.mode == assuming {
+	if t.options.Exactness.Returned && t.mode == run.Assuming {
 		return false
 	}
 	queueing := t.options.Queueing

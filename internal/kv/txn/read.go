@@ -45,7 +45,7 @@ func (t *Txn) now(ctx context.Context) (base.Interval, error) {
 
 // Snapshot returns the timestamp of reads.
 func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	if t.view.snapshot == 0 && !t.buf.HasWrites() && !t.mode.isOptimistic() { // a commit checks the reads of the others
+	if t.view.snapshot == 0 && !t.buf.HasWrites() && !t.mode.Assumes() { // a commit checks the reads of the others
 		if err := t.witnessLocks(ctx); err != nil {
 			return 0, err
 		}
@@ -108,7 +108,7 @@ func (t *Txn) advance(ctx context.Context) error {
 
 // readCall returns the call for a read, without its footprint.
 func (t *Txn) readCall(ctx context.Context, kind rpc.Kind) (*route.Call, error) {
-	if t.mode.peeks() {
+	if t.hasPeeked {
 		return t.peekCall(kind), nil
 	}
 	at, err := t.Snapshot(ctx, 0)
@@ -190,7 +190,7 @@ func (t *Txn) noteGot(e *buffer.Entry, got rpc.Row) {
 
 // disagreement is the error for a row that is not as was assumed or reported.
 func (t *Txn) disagreement() error {
-	if t.mode.isOptimistic() {
+	if t.mode.Assumes() {
 		return kv.ErrWrongAssumption
 	}
 	return refusal.ErrUnmet

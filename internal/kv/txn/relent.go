@@ -85,5 +85,5 @@ func (t *Txn) yieldRowOf(ctx context.Context, awaited base.Key) error {
 // goesBackFor reports whether a request is only for rows that the transaction has added to under shared locks.
 func (t *Txn) goesBackFor(request rpc.Footprint) bool {
 	isNew := func(it rpc.Item) bool { return t.buf.Entry(it.Key).Delta == nil }
-	return t.mode == locking && !slices.ContainsFunc(request.Items, isNew)
+	return t.isLocking() && !slices.ContainsFunc(request.Items, isNew)
 }

@@ -45,7 +45,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	if err := t.account(); err != nil {
 		return nil, err
 	}
-	if !t.mode.peeks() || policy != kv.Wait {
+	if !t.hasPeeked || policy != kv.Wait {
 		if err := t.forgoSpeculation(); err != nil {
 			return nil, err
 		}
@@ -55,7 +55,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	for _, key := range keys {
 		switch e := t.buf.Entry(key); {
 		case e.Shared || e.LockedAt != 0 || e.Put || e.Delta != nil || changes[e] != nil:
-		case t.mode.peeks():
+		case t.hasPeeked:
 			t.shares.add(e)
 		default:
 			entries = append(entries, e)

@@ -37,8 +37,8 @@ type prediction struct {
 // speculates reports whether the next read is to be a peek. The first call decides that for the whole transaction.
 func (t *Txn) speculates(ctx context.Context) (bool, error) {
 	offer := t.predicted.offer
-	if t.mode.peeks() || offer == nil {
-		return t.mode.peeks(), nil
+	if t.hasPeeked || offer == nil {
+		return t.hasPeeked, nil
 	}
 	if !offer.Start() {
 		return false, t.forgoSpeculation()
@@ -46,14 +46,14 @@ func (t *Txn) speculates(ctx context.Context) (bool, error) {
 	// A transaction that only reads is validated at its snapshot, so the caller must confirm its catalog there.
 	snapshot, err := t.snapshotForPeeks(ctx)
 	t.buf.Peeks = &buffer.Peeks{NotBefore: max(snapshot.Add(-maxPeekLag), offer.NotBefore)}
-	t.mode = t.mode.peeking()
+	t.beginPeeking()
 	t.c.speculations.Add(1)
 	return true, err
 }
 
 // snapshotForPeeks is Snapshot. But a run that expects to write waits for no witness, since its commit will.
 func (t *Txn) snapshotForPeeks(ctx context.Context) (base.Timestamp, error) {
-	if t.view.snapshot != 0 || !t.mode.assumes() || t.c.cfg.Clock.Witnessed(t.options.Began) {
+	if t.view.snapshot != 0 || !t.assumesAlone() || t.c.cfg.Clock.Witnessed(t.options.Began) {
 		return t.Snapshot(ctx, 0)
 	}
 	now, err := t.c.now(ctx)
@@ -64,7 +64,7 @@ func (t *Txn) snapshotForPeeks(ctx context.Context) (base.Timestamp, error) {
 
 // DefersSnapshot is as in kv.Validation. A transaction that has not been witnessed has no locks, and has read at no snapshot.
 func (t *Txn) DefersSnapshot(atLeast base.Timestamp) bool {
-	mayPeek := t.mode.assumes() && t.predicted.offer != nil && t.options.MaxStaleness == 0
+	mayPeek := t.assumesAlone() && t.predicted.offer != nil && t.options.MaxStaleness == 0
 	if !mayPeek || t.c.cfg.Clock.Witnessed(t.options.Began) {
 		return false
 	} else if t.view.snapshot != 0 {
@@ -76,7 +76,7 @@ func (t *Txn) DefersSnapshot(atLeast base.Timestamp) bool {
 
 // forgoSpeculation comes before something that cannot be done speculatively.
 func (t *Txn) forgoSpeculation() error {
-	if t.mode.peeks() || t.mode.isMember() {
+	if t.hasPeeked || t.isMember() {
 		return &kv.LostSpeculation{}
 	}
 	t.predicted.offer = nil
@@ -89,13 +89,13 @@ func (t *Txn) screen(ops []kv.Op) error {
 		op := &ops[i]
 		// The workers of a queue would all choose the same job, as none would see the others' locks.
 		needsRealLock := op.Wait == kv.SkipLocked || op.Kind == kv.Queue
-		if needsRealLock || op.Kind != kv.Get && !t.mode.isOptimistic() {
+		if needsRealLock || op.Kind != kv.Get && !t.mode.Assumes() {
 			return t.forgoSpeculation()
 		}
 		if op.Kind == kv.Lock {
 			t.buf.Entry(op.Key).ForUpdate = true
 		}
-		if op.Wait == kv.NoWait && t.mode.isMember() {
+		if op.Wait == kv.NoWait && t.isMember() {
 			t.member.NoteNoWait(op.Key)
 		}
 	}
@@ -124,7 +124,7 @@ func (t *Txn) peek(ctx context.Context, entries []*buffer.Entry) error {
 			return err
 		}
 	}
-	if t.mode.isMember() {
+	if t.isMember() {
 		return t.peekAsMember(ctx, entries)
 	}
 	var unknown []*buffer.Entry
@@ -164,7 +164,7 @@ func (t *Txn) peekCall(kind rpc.Kind) *route.Call {
 	call.Flags = rpc.Stale | rpc.Peek
 	call.Time = t.buf.Peeks.NotBefore
 	call.Owner = t.owner // whose locks are overlooked
-	if t.mode.isMember() {
+	if t.isMember() {
 		call.Owner = t.member.PeekOwner()
 	}
 	return call
@@ -196,7 +196,7 @@ func (t *Txn) countPeeked(rows, bytes int) error {
 
 // outgrowSpeculation ends a run that has read too much to be validated. A member's run goes on, as a rehearsal.
 func (t *Txn) outgrowSpeculation() error {
-	if !t.mode.isMember() {
+	if !t.isMember() {
 		return &kv.LostSpeculation{}
 	}
 	t.member.Rehearse()
@@ -225,7 +225,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*buffer.Entry)
 	if err != nil {
 		return kv.Page{}, err
 	}
-	if t.mode.isMember() {
+	if t.isMember() {
 		stored = t.member.Overlay(stored, covered.Clip(q.Spans), q.Only)
 	}
 	page, covered := t.makePage(q, slices.Clone(stored), covered) // which may reverse them
@@ -341,7 +341,7 @@ func (t *Txn) lose(conflicts []rpc.Conflict, memory *heat.Contention) error {
 // checkUncontended fails if speculation has lately lost on a key. A reader's loss does not stop writers, since a
 // client that sends one transfer after another has no rival, and yet its row is never still.
 func (t *Txn) checkUncontended(key base.Key, forUpdate bool) error {
-	if t.mode.isMember() {
+	if t.isMember() {
 		return nil
 	}
 	onlyReads := !forUpdate && !t.buf.HasWrites()

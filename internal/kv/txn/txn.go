@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
@@ -30,7 +31,9 @@ type Txn struct {
 	signal  host.Signal       // nil until it needs one
 	ticket  *admission.Ticket // nil until its first trip
 
-	mode        mode
+	mode        run.Mode
+	hasPeeked   bool // its rows come from replicas near by, and its buffer has Peeks
+	recalls     bool // it only takes locks for a group, and ends any deadlock that it is in by failing
 	inStatement bool
 	ended       bool
 	isOver      bool  // its latest statement has failed, or it has begun to commit

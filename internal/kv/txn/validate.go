@@ -72,7 +72,7 @@ func (t *Txn) consistentAt() base.Timestamp {
 
 // Validated reports whether all answers so far are known to hold at one timestamp.
 func (t *Txn) Validated() bool {
-	if t.mode.peeks() {
+	if t.hasPeeked {
 		return false
 	}
 	until := t.validUntil()
@@ -83,11 +83,11 @@ func (t *Txn) Validated() bool {
 func (t *Txn) Validate(ctx context.Context) error {
 	if t.Validated() {
 		return nil
-	} else if t.mode.isMember() {
+	} else if t.isMember() {
 		return &kv.LostSpeculation{} // only its group's commit can tell
-	} else if t.mode.peeks() && t.claims.unwitnessed && t.claims.exact != 0 {
+	} else if t.hasPeeked && t.claims.unwitnessed && t.claims.exact != 0 {
 		return &kv.LostSpeculation{} // only a commit can tell whether its ids are in order
-	} else if t.mode.peeks() {
+	} else if t.hasPeeked {
 		return t.validatePeeks(ctx)
 	}
 	at := t.view.seen.from

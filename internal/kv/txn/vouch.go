@@ -105,7 +105,7 @@ func (v *vouchers) add(more []*voucher) {
 
 // vouchers returns those of the present snapshot, or nil.
 func (t *Txn) vouchers() *vouchers {
-	if v := t.view.vouchers; v != nil && v.at == t.view.snapshot && !t.mode.peeks() {
+	if v := t.view.vouchers; v != nil && v.at == t.view.snapshot && !t.hasPeeked {
 		return v
 	}
 	return nil

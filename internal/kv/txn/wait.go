@@ -30,7 +30,7 @@ func (t *Txn) waitForLocks(
 	ctx context.Context, request rpc.Request, w waiter, granted func(rpc.Footprint, *rpc.Reply),
 ) error {
 	// A recall keeps its members from their other rows.
-	if t.locks.vertex.Added() || len(request.Items) > 1 || t.mode == recalling {
+	if t.locks.vertex.Added() || len(request.Items) > 1 || t.recalls {
 		request.Flags |= rpc.Holding
 	}
 	t.register(request.Time)
