@@ -34,10 +34,11 @@ func (c change) weight() int {
 
 type applier struct {
 	*worker
-	session Session
-	queue   *queue
-	at      position
-	held    []Statement // for the parts of a large transaction that have arrived
+	session      Session
+	queue        *queue
+	publications string // those of the stream
+	at           position
+	held         []Statement // for the parts of a large transaction that have arrived
 }
 
 func (a *applier) run(ctx context.Context) error {
@@ -122,7 +123,7 @@ func (a *applier) translate(batch []*transaction, careful bool) (_ []Statement, 
 		if err := m.add(t.commit, t.changes); err != nil {
 			return nil, to, err
 		}
-		to = to.after(t)
+		to = to.after(t, a.publications)
 	}
 	return m.finish(), to, nil
 }
@@ -146,7 +147,12 @@ func (a *applier) reach(committed position) {
 	a.queue.committed.Store(uint64(committed.LSN))
 }
 
-func (p position) after(t *transaction) position {
+// after returns the position that follows a transaction of a stream of some publications.
+func (p position) after(t *transaction, publications string) position {
+	if t.end > p.LSN && p.Publications != publications {
+		p.Publications, p.Last = publications, mark{End: p.LSN}
+	}
+	p.Marked = max(p.Marked, t.marked)
 	if t.end > p.LSN && t.commit != 0 {
 		p.Last = mark{Commit: t.commit, End: t.end, Time: t.committed.UnixMicro()}
 	}

@@ -215,12 +215,12 @@ func (c *copier) storePlans(ctx context.Context, tables ...*tableCopy) error {
 	if len(tables) == 0 {
 		return nil
 	}
-	last, err := c.lastBeforeSnapshot(ctx)
+	written, err := c.markSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	begin := func(m *member) {
-		m.State, m.Since, m.Last, m.Former = stateCopying, c.snapshot.Since, last, formerMark{}
+		m.State, m.Since, m.Marker = stateCopying, c.snapshot.Since, written
 	}
 	return c.editMembers(ctx, begin, tables, func(txn kv.Txn, t *tableCopy) error {
 		keys := c.keys.copyOf(t.id)

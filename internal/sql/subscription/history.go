@@ -18,8 +18,7 @@ import (
 //
 // A fork shows in the history of the source's timeline, or in a log that is too short. Failing both, it shows in the
 // stream, which begins with the last transaction once more, unless the slot has been told of that. A table's copy is
-// ahead of the position, so the stream must also have the last transaction before each snapshot (lookahead.go).
-// What was marked under other publications is looked for in a stream of those (former.go).
+// ahead of the position, so the stream must also have the marker that follows each snapshot (marker.go).
 
 // mark tells a transaction from those of another history. Only its End is set if no more is known.
 type mark struct {
@@ -40,6 +39,7 @@ func (w *worker) connectToSlot(ctx context.Context, at *position) (_ source, con
 	}
 	next := *at
 	confirmed, err = w.reconcile(ctx, from, &next)
+	next.notePublications(w.def.Publications)
 	if err == nil && next != *at {
 		err = w.storePosition(ctx, next, next.System != at.System)
 		*at = next
@@ -102,14 +102,16 @@ func (w *worker) reconcile(ctx context.Context, from source, at *position) (conf
 }
 
 func startOf(system pglogrepl.IdentifySystemResult, slot string, start lsn) position {
-	return position{System: system.SystemID, Timeline: system.Timeline, Slot: slot, LSN: start, Last: mark{End: start}}
+	return position{
+		System: system.SystemID, Timeline: system.Timeline, Slot: slot, LSN: start, Last: mark{End: start}, Marked: start,
+	}
 }
 
 // storePosition also forgets where the tables' copies end, if the position is in another system's log.
 func (w *worker) storePosition(ctx context.Context, at position, isOther bool) error {
 	forget := func(d *definition) {
 		for id, m := range d.Tables {
-			m.Since, m.Last, m.Former = 0, mark{}, formerMark{}
+			m.Since, m.Marker = 0, marker{}
 			d.Tables[id] = m
 		}
 	}
@@ -123,11 +125,11 @@ func (w *worker) storePosition(ctx context.Context, at position, isOther bool) e
 	})
 }
 
-// copiedUpTo returns the end of the latest snapshot from which a table has been copied.
+// copiedUpTo returns the end of the latest snapshot from which a table has been copied, or its marker.
 func (d *definition) copiedUpTo() (end lsn) {
 	for _, m := range d.Tables {
 		if m.State == stateCopied {
-			end = max(end, m.Since)
+			end = max(end, m.Since, m.Marker.From)
 		}
 	}
 	return end
@@ -149,10 +151,11 @@ func (s source) endOfTimeline(ctx context.Context, now pglogrepl.IdentifySystemR
 	return 0, sourceError(ctx, "could not read the publisher's timeline history", err)
 }
 
-// overlap checks the part of a stream that lies before the position, or before a copy's snapshot.
+// overlap checks the part of a stream that lies before the position.
 type overlap struct {
 	start, end lsn
 	awaited    mark // the one transaction that belongs there, until it has come
+	stranger   lsn  // the commit of the open transaction, if that does not belong there unless it is empty
 	passed     bool
 }
 
@@ -164,33 +167,60 @@ func overlapOf(at position, confirmed lsn) *overlap {
 	return &overlap{start: start, end: at.LSN, passed: start >= at.LSN}
 }
 
-// overlapsAfter returns an overlap for each snapshot that is ahead of a position, and from which a table has been copied.
-func (d *definition) overlapsAfter(at lsn) (overlaps []*overlap) {
-	seen := map[lsn]bool{}
-	for _, m := range d.Tables {
-		if m.State != stateCopied || m.Since <= at || m.Last.End == 0 || seen[m.Since] {
-			continue
-		}
-		seen[m.Since] = true
-		o := &overlap{start: m.Last.End, end: m.Since}
-		if m.Last.Commit != 0 && m.Last.End > at {
-			o.start, o.awaited = m.Last.Commit, m.Last
-		}
-		overlaps = append(overlaps, o)
+// checkFormerOverlap checks an overlap under the publications that the position was read with, as the present ones have
+// other transactions. The source decodes by its catalog of that time, so the publications may have been dropped since.
+// It asks on the connection that the stream will use, so the source cannot be put back in between.
+func (s source) checkFormerOverlap(ctx context.Context, at position, o *overlap) error {
+	if o.passed {
+		return nil
 	}
-	return overlaps
+	options := list(s.pluginOptions(at.Publications), func(o [2]string) string { return literal(o[0]) + ", " + literal(o[1]) })
+	// A message begins with a letter for its kind. That of a transaction's start goes on with the place of the commit.
+	transactions, err := ask[struct {
+		Begin   []byte
+		Changes bool
+	}](ctx, s, fmt.Sprintf(`
+		SELECT encode(decode(max(encode(data, 'hex')) FILTER (WHERE kind = 'B'), 'hex'), 'base64') AS begin,
+			bool_or(kind IN ('I', 'U', 'D', 'T')) AS changes
+		FROM pg_logical_slot_peek_binary_changes(%s, '%s', NULL, %s), substr(data, 1, 1) kind
+		GROUP BY xid::text HAVING bool_or(kind = 'B' AND substr(data, 2, 8) >= int8send(%d::int8)) ORDER BY max(lsn)`,
+		literal(at.Slot), o.end, options, uint64(o.start)))
+	if err != nil {
+		return err
+	}
+	for _, t := range transactions {
+		var begin pglogrepl.BeginMessage
+		if err := begin.Decode(t.Begin[1:]); err != nil {
+			return err
+		} else if err := o.begin(&begin); err != nil {
+			return err
+		} else if err := o.change(); err != nil && t.Changes {
+			return err
+		}
+	}
+	return o.reach(o.end)
 }
 
 // begin takes the start of each transaction.
 func (o *overlap) begin(m *pglogrepl.BeginMessage) error {
-	if m.FinalLSN < o.start {
-		return nil
-	} else if m.FinalLSN >= o.end {
+	o.stranger = 0
+	switch {
+	case m.FinalLSN < o.start:
+	case m.FinalLSN >= o.end:
 		return o.reach(m.FinalLSN)
-	} else if m.FinalLSN != o.awaited.Commit || m.CommitTime.UnixMicro() != o.awaited.Time {
-		return errWentBack("it has a commit at %s that it did not have before", m.FinalLSN)
+	case m.FinalLSN == o.awaited.Commit && m.CommitTime.UnixMicro() == o.awaited.Time:
+		o.awaited = mark{}
+	default:
+		o.stranger = m.FinalLSN
 	}
-	o.awaited = mark{}
+	return nil
+}
+
+// change is told that the transaction which began last has a change.
+func (o *overlap) change() error {
+	if o.stranger != 0 {
+		return errWentBack("it has a commit at %s that it did not have before", o.stranger)
+	}
 	return nil
 }
 

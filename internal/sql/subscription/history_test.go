@@ -1,13 +1,11 @@
 package subscription_test
 
 import (
-	"errors"
 	"os/exec"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/lab/localcluster"
 )
 
@@ -126,7 +124,7 @@ func TestASubscriptionStopsIfItsSourceHasLostCopiedRows(t *testing.T) {
 	}
 }
 
-// The slot has moved past the row before its table was followed, so no transaction of any stream stands for it.
+// The slot has moved past the row before its table was followed, so only a marker can stand for it.
 func TestASubscriptionStopsIfItsSourceHasLostRowsOfATableThatItDidNotFollowYet(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
@@ -144,9 +142,46 @@ func TestASubscriptionStopsIfItsSourceHasLostRowsOfATableThatItDidNotFollowYet(t
 	p.from.must("INSERT INTO t VALUES (1)")
 	p.to.must("ALTER SUBSCRIPTION s ENABLE")
 	p.to.await("SELECT NOT subenabled OR EXISTS (TABLE t) FROM pg_subscription")
-	var symptom error
-	if p.to.must("SELECT subenabled AND EXISTS (TABLE added) FROM pg_subscription") == "t" {
-		symptom = errors.New("it goes on with a row that the source has lost")
+	p.to.expect("SELECT subenabled FROM pg_subscription", "f")
+	p.awaitError("has gone back")
+}
+
+// The source goes back between two copies, so the second copy's marker is in its log, and the first one's is not.
+func TestALaterCopyDoesNotHideTheLossOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE slow (id int PRIMARY KEY)")
+	p.from.must("INSERT INTO slow VALUES (1); CREATE TABLE other (id int); CREATE PUBLICATION p FOR TABLE t, slow")
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (enabled = false, disable_on_error)")
+	p.whileStopped(`cp -a "$1" "$1.copy"`)
+	p.from.must("INSERT INTO t VALUES (1)")
+	p.copyOnlyT()
+	p.whileStopped(`rm -r "$1"; mv "$1.copy" "$1"`)
+	p.from.must("INSERT INTO other SELECT generate_series(1, 50000)")
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.awaitError("the marker that a copy left")
+}
+
+// A source that is put back may lose any transaction that had nothing for the subscription. The role is no superuser.
+func TestASubscriptionGoesOnIfItsSourceHasLostOnlyMessages(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY)")
+	p.from.must(`CREATE PUBLICATION p FOR TABLE t; CREATE PUBLICATION q FOR TABLE t;
+		CREATE ROLE reader LOGIN REPLICATION; GRANT SELECT ON t TO reader;
+		ALTER ROLE reader SET default_transaction_read_only = on`)
+	p.connection = " CONNECTION '" + p.from.dsn + "&user=reader' "
+	p.subscribe()
+	for _, publication := range []string{"p", "q"} {
+		p.from.must("INSERT INTO t SELECT count(*) FROM t")
+		p.whileStopped(`cp -a "$1" "$1.copy"`)
+		p.compare("t") // which writes a message
+		p.to.must("ALTER SUBSCRIPTION s DISABLE")
+		p.to.must("ALTER SUBSCRIPTION s SET PUBLICATION " + publication + " WITH (refresh = false)")
+		p.whileStopped(`rm -r "$1"; mv "$1.copy" "$1"`)
+		p.from.must("SELECT pg_logical_emit_message(true, 'other', repeat('x', 5000))")
+		p.to.must("ALTER SUBSCRIPTION s ENABLE")
+		p.from.must("INSERT INTO t SELECT count(*) FROM t")
+		p.compare("t")
 	}
-	knownbug.Expect(t, "C7", symptom)
 }

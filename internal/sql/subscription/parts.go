@@ -37,7 +37,7 @@ func (a *applier) applyPart(ctx context.Context, part *transaction) error {
 			return failedAt(part, err)
 		}
 	}
-	to := a.at.after(part)
+	to := a.at.after(part, a.publications)
 	if err := a.release(ctx, to, func(*catalog.Table) {}); err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -36,15 +38,28 @@ func (w *worker) follow(ctx context.Context, at position) error {
 		return err
 	}
 	defer from.close()
-	if err := w.checkFormerMarks(ctx, from, at, confirmed); err != nil {
-		return err
-	}
 	roots, err := from.roots(ctx)
 	if err != nil {
 		return err
 	}
-	again := overlapOf(at, confirmed)
-	if err := from.startStream(ctx, w.def.Slot, quotedList(w.def.Publications), again.start); err != nil {
+	publications := quotedList(w.def.Publications)
+	again, markers := overlapOf(at, confirmed), w.def.markersAfter(at)
+	if publications != at.Publications {
+		if err := from.checkFormerOverlap(ctx, at, again); err != nil {
+			return err
+		}
+		again = &overlap{start: at.LSN, end: at.LSN, passed: true}
+	}
+	// The position must come to have a last transaction that this stream can show again, and that follows every copy.
+	var own marker
+	if publications != at.Publications || len(markers) == 0 && at.Last.End < w.def.copiedUpTo() {
+		if own, err = from.writeMarker(ctx); err != nil {
+			return err
+		} else if own != (marker{}) {
+			markers = append(markers, own)
+		}
+	}
+	if err := from.startStream(ctx, w.def.Slot, publications, again.start); err != nil {
 		return err
 	}
 	session, err := w.openSession(ctx)
@@ -58,10 +73,10 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	q := &queue{waiting: make(chan *transaction, queueLength)}
 	q.committed.Store(uint64(at.LSN))
 	r := &receiver{
-		worker: w, from: from, queue: q, queued: at.LSN, overlap: again, copies: w.def.overlapsAfter(at.LSN),
-		roots: roots, relations: map[uint32]*relation{}, heard: time.Now(),
+		worker: w, from: from, queue: q, queued: at.LSN, overlap: again, markers: markers,
+		idleFrom: own.Before, roots: roots, relations: map[uint32]*relation{}, heard: time.Now(),
 	}
-	a := &applier{worker: w, session: session, queue: q, at: at}
+	a := &applier{worker: w, session: session, queue: q, publications: publications, at: at}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{r.run, a.run} {
 		group.Go(func() error { return w.Contain("following a subscription", func() error { return run(ctx) }) })
@@ -71,9 +86,22 @@ func (w *worker) follow(ctx context.Context, at position) error {
 
 func quotedList(names []string) string { return list(names, catalog.QuoteAlways) }
 
+// pluginOptions returns the names and values that pgoutput takes. Before version 14 it has no option for messages, and
+// sends a marker's transaction anyway.
+func (s source) pluginOptions(publications string) [][2]string {
+	options := [][2]string{{"proto_version", "1"}, {"publication_names", publications}}
+	var major int
+	_, _ = fmt.Sscanf(s.ParameterStatus("server_version"), "%d", &major) // every server reports it
+	if major >= 14 {
+		options = append(options, [2]string{"messages", "true"})
+	}
+	return options
+}
+
 func (s source) startStream(ctx context.Context, slot, publications string, start lsn) error {
-	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names " + literal(publications)}}
-	err := pglogrepl.StartReplication(ctx, s.PgConn, catalog.QuoteAlways(slot), start, options)
+	arguments := list(s.pluginOptions(publications), func(o [2]string) string { return o[0] + " " + literal(o[1]) })
+	err := pglogrepl.StartReplication(ctx, s.PgConn, catalog.QuoteAlways(slot), start,
+		pglogrepl.StartReplicationOptions{PluginArgs: []string{arguments}})
 	return sourceError(ctx, "could not start WAL streaming", err)
 }
 
@@ -105,6 +133,7 @@ type transaction struct {
 	weight    int
 	sent      time.Time
 	committed time.Time
+	marked    lsn // the From of the marker that it is, if any
 }
 
 // change is one row's, or a TRUNCATE.
@@ -136,7 +165,8 @@ type receiver struct {
 	from      source
 	queue     *queue
 	overlap   *overlap
-	copies    []*overlap
+	markers   awaitedMarkers
+	idleFrom  lsn // below it, only a transaction moves the position
 	roots     map[uint32]*root
 	relations map[uint32]*relation
 	open      *transaction
@@ -196,7 +226,7 @@ func (r *receiver) confirm(ctx context.Context) error {
 
 // passIdle moves the position past log that has nothing for the subscription, so that the source can discard it.
 func (r *receiver) passIdle(ctx context.Context) error {
-	if r.open != nil || r.reached <= r.queued || time.Since(r.queuedAt) < confirmEvery {
+	if r.open != nil || r.reached <= r.queued || r.reached < r.idleFrom || time.Since(r.queuedAt) < confirmEvery {
 		return nil
 	}
 	return r.enqueue(ctx, &transaction{end: r.reached})
@@ -225,7 +255,7 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 			return err
 		}
 		r.reached = keepalive.ServerWALEnd
-		return r.checkHistory(func(o *overlap) error { return o.reach(r.reached) })
+		return cmp.Or(r.overlap.reach(r.reached), r.markers.reach(r.reached))
 	}
 	record, err := pglogrepl.ParseXLogData(data[1:])
 	if err != nil {
@@ -243,7 +273,8 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
 		r.open = &transaction{commit: m.FinalLSN, committed: m.CommitTime}
-		return r.checkHistory(func(o *overlap) error { return o.begin(m) })
+		r.open.marked, err = r.markers.begin(m)
+		return cmp.Or(r.overlap.begin(m), err)
 	case *pglogrepl.CommitMessage:
 		return r.commit(ctx, m.TransactionEndLSN)
 	case *pglogrepl.RelationMessage:
@@ -266,15 +297,6 @@ func (r *receiver) take(ctx context.Context, data []byte) error {
 	return r.add(ctx, c)
 }
 
-func (r *receiver) checkHistory(check func(*overlap) error) error {
-	for _, o := range r.copies {
-		if err := check(o); err != nil {
-			return err
-		}
-	}
-	return check(r.overlap)
-}
-
 var errOutOfOrder = sqlerr.New(sqlerr.ProtocolViolation, "the publisher has sent a message out of order")
 
 func (r *receiver) commit(ctx context.Context, end lsn) error {
@@ -283,6 +305,10 @@ func (r *receiver) commit(ctx context.Context, end lsn) error {
 		return errOutOfOrder
 	}
 	r.open = nil
+	if len(t.changes) == 0 && t.earlier == 0 && t.marked == 0 { // the source may lose this one, and no harm is done
+		r.reached = max(r.reached, end)
+		return nil
+	}
 	t.end = end
 	return r.enqueue(ctx, t)
 }
@@ -291,6 +317,8 @@ func (r *receiver) add(ctx context.Context, c change) error {
 	t := r.open
 	if t == nil || c.relation == nil && c.truncated == nil {
 		return errOutOfOrder
+	} else if err := r.overlap.change(); err != nil {
+		return err
 	}
 	t.changes = append(t.changes, c)
 	t.weight += c.weight()

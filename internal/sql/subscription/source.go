@@ -22,12 +22,13 @@ import (
 
 const connectTimeout = 10 * time.Second
 
-// sourceSettings make the text of values exact, whatever the source's defaults are. The last frees the slot soon after
-// a worker's region has gone silent.
+// sourceSettings make the text of values exact, whatever the source's defaults are. wal_sender_timeout frees the
+// slot soon after a worker's region has gone silent. A marker's commit waits for the source's disk, and for no standby.
 var sourceSettings = map[string]string{
 	"client_encoding": "UTF8", "datestyle": "ISO", "intervalstyle": "postgres", "extra_float_digits": "3",
 	"bytea_output": "hex", "search_path": "", "standard_conforming_strings": "on", "row_security": "off",
 	"statement_timeout": "0", "idle_in_transaction_session_timeout": "0", "wal_sender_timeout": "10s",
+	"synchronous_commit": "local",
 }
 
 // libpqOnly is the options that pgconn would take for settings of the server. Its connections have keepalives anyway.

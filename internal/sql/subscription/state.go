@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -80,8 +81,7 @@ type member struct {
 	State  string
 	// Since is where the snapshot of its copy ends. It has the transactions that committed below that already.
 	Since  lsn
-	Last   mark       `json:",omitzero"` // the last of those that the stream has, if that is known
-	Former formerMark `json:",omitzero"`
+	Marker marker `json:",omitzero"` // follows that snapshot in the source's log
 }
 
 // The states of a member, as in pg_subscription_rel. The last is never stored, as it follows from the position.
@@ -102,10 +102,16 @@ type position struct {
 	At      int64 // when the source sent LSN, in microseconds by its own clock
 
 	// These tell whether the source still has all that: see history.go.
-	Timeline int32      `json:",omitempty"`
-	Last     mark       `json:",omitzero"`  // the last transaction that the source has sent
-	Former   formerMark `json:",omitzero"`  // the last one before a change of the publications
-	WentBack bool       `json:",omitempty"` // it has been seen not to, and that may never show again
+	Timeline     int32  `json:",omitempty"`
+	Last         mark   `json:",omitzero"`  // the last transaction that had a change, or was a marker
+	Publications string `json:",omitempty"` // those of the stream that had Last, and no other change up to LSN
+	Marked       lsn    `json:",omitempty"` // the markers up to here have come
+	WentBack     bool   `json:",omitempty"` // it has been seen not to, and that may never show again
+}
+
+// notePublications completes a position that is new, or that an older release has stored.
+func (p *position) notePublications(followed []string) {
+	p.Publications = cmp.Or(p.Publications, quotedList(followed))
 }
 
 // claim says which node runs the worker. That node writes it every renewEvery. No safety rests on it.

@@ -388,12 +388,9 @@ func (c command) edit(name string, change func(*definition, position) error) err
 				return nil, err
 			}
 		}
-		followed := d.Publications
+		at.notePublications(d.Publications)
+		put(txn, k.position(), at)
 		err = change(d, at)
-		if !slices.Equal(followed, d.Publications) {
-			d.retireMarks(&at, followed)
-			put(txn, k.position(), at)
-		}
 		put(txn, k.definition(), d)
 		return c.Scope().Snapshot, err
 	})

@@ -1,5 +1,7 @@
 # C7. A subscription went on past commits that it never got, after its source had failed over
 
+Status: fixed.
+
 **Found by** an independent test of the connectors.
 
 **How it showed.** A standby that lacked the last commits was promoted. The subscription stopped, and went on by itself once the new log was as long as the old.
@@ -25,36 +27,40 @@ From reading: a subscription that was given a slot of another system kept its ta
 **How it showed.** The source's folder was put back to before a table's copy, with no new timeline and no loss of a streamed transaction. Its log
 had outgrown the copy before the worker connected. The subscription kept rows that the source had lost, and dropped new commits that lay below the copy's snapshot.
 
-**Fix** (`subscription/lookahead.go`). Before it copies from a snapshot, the worker reads the slot up to there, and tells it nothing. Each table keeps the
-place and time of the last transaction. The stream must later have that one, and no other between it and the snapshot.
+The same happened to a table that was added later, if its rows had been written after the last streamed transaction, and the slot had moved past them.
 
-| Option | Why not |
+**Fix** (`subscription/marker.go`). After it takes a snapshot, the worker commits a *marker* at the source: a transaction that has only a logical message.
+Each table keeps the marker of its snapshot. The stream must show that marker, and it then becomes the position's last transaction. So everything that the
+subscription has taken lies before one transaction that the source must be able to show again.
+
+| Option | Verdict |
 | --- | --- |
-| Write a message to the source's log | Its other consumers would get it, and only version 14 and later can send it to us. |
+| **Write a message to the source's log** | Built. We had first ruled it out, as only version 14 and later can send a message. That was a wrong guess: version 13 sends the message's transaction as an empty one, which is enough. |
+| Read the slot up to the snapshot before the copy, and keep the last transaction | Built first, as `lookahead.go` in cb830dda. It decoded the backlog once more, and had nothing to keep for a table that was added later. |
 | Keep a second slot as a mark | It could be left behind, and the source has few. |
 | Copy again after each restart of the source | A crash would cost the whole copy, and a machine's snapshot does not restart it. |
-| `pg_logical_slot_peek_binary_changes` | The source would spool the whole backlog to its disk. |
 
-**Test.** `TestASubscriptionStopsIfItsSourceHasLostCopiedRows`, whose first case was seen to fail without the fix. A crash that loses nothing does not stop the subscription.
+A marker is known by its transaction id, and by bounds for the place and the time of its commit, since version 13 shows no more.
 
-**Cost.** The source decodes the slot's backlog once more for each snapshot, and the copy waits for that and for the slot to be free.
+The stream now asks for messages, so it has those of other programs too. If such a transaction counted as the last one, a failover that had lost only a
+heartbeat would stop the subscription. So only a transaction with a change, or a marker, counts.
 
 ## A change of publications
 
-**How it showed.** The marks are transactions of the stream, so a change of the subscription's publications forgot them. If the folder was put back
+**How it showed.** The last transaction may not be in the stream of the new publications, so a change forgot it. If the folder was put back
 to before that change, and no transaction had been streamed since, the loss stayed unseen.
 
-**Fix** (`subscription/former.go`). Each mark is kept, with the publications that it was made under. Before it streams, the worker looks for it in a stream of those,
-unless the slot has moved past it or a later transaction stands for it. The source decodes by its catalog of that time, so the publications may have been dropped.
+**Fix.** The position names the publications that it was read with. While those differ from the subscription's, the worker checks the last transaction with one
+call of `pg_logical_slot_peek_binary_changes`, unless the slot has moved past it. It then writes a marker, so that the new stream soon has a last transaction of its own.
+The message alone could not replace that check, as we had hoped: the publications can be changed while the source is out of reach.
 
-**Tests.** One case of each of the two tests above fails without the fix. Another drops the former publication, and crashes the source with no loss.
-We also changed the publications 15 times under writes, once each with PostgreSQL 13, 15 and 18. No subscription stopped, and the counts of rows agreed.
+## Tests and cost
 
-**Cost.** The position and each table have one more field. After a change of publications, a connection may read part of the slot twice.
+The five tests of `subscription/history_test.go` pass with PostgreSQL 13, 15 and 18. The one of a table that is added later was an expected failure before.
+One has a role with only `REPLICATION` and `SELECT`, whose transactions are read-only by default.
 
-## What is left
+The source commits one small transaction for each snapshot and each change of publications, and sends the subscription all logical messages.
+A subscription that cb830dda has stored loses the marks of its copies, and gets a marker when it first connects.
 
-A table that is added to a subscription may have rows that were written after the last streamed transaction, and that the slot has moved past.
-If the source is put back to just before those rows, and loses nothing that was streamed, the subscription keeps them.
-`TestASubscriptionStopsIfItsSourceHasLostRowsOfATableThatItDidNotFollowYet` is expected to fail for that. The slot cannot be read there again, so no mark can be made,
-and a slot that has gone back proves nothing, since a crash does that too. A message in the source's log would close the gap, at the price in the table above.
+**Limits.** A standby cannot write a marker. Its timeline, the length of its log and its last transaction are still checked. A source whose wall clock is set back
+during a marker's commit stops the subscription needlessly.
