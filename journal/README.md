@@ -5,7 +5,7 @@ Entries name code as it was called when they were written. [The models](models/R
 
 ## The protocol
 - [Time from a majority of regions](time.md)
-- [A machine that stops with its clock](stopped-clocks.md), [witnesses that take part in a commit](attestations.md), and [the margins that came first](stopped-clocks-by-margins.md)
+- [A machine that stops with its clock](stopped-clocks.md), [witnesses that take part in a commit](attestations.md), [a witness in another region](witness-in-another-region.md), and [the margins that came first](stopped-clocks-by-margins.md)
 - [Leases from support between pairs of nodes](leases.md)
 - [Where a lost region's leases go](spreading-leases.md)
 - [Elections with one candidate](elections.md)

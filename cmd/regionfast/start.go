@@ -71,6 +71,8 @@ SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
 	f.StringSliceVar(&cfg.Join, "join", nil, "the advertised `addresses` of some nodes; this one's may be among them")
 	f.StringVar(&memory, "memory", "", "the `size` to aim for, such as 512MiB (default: a quarter of the machine's)")
 	f.BoolVar(&cfg.ClocksNeverStop, "clocks-never-stop", false, "ask no other node for the time before a transaction; unsafe if a machine can be paused or migrated")
+	f.BoolVar(&cfg.WitnessAbroad, "witness-in-another-region", false,
+		"ask a node of another region for the time too, in case all of this region's machines are paused at once; costs each read a trip there")
 	f.StringVar(&catchUpRate, "catch-up-rate", "", "the most that this node is sent each second to catch up, a `size` (default: what live traffic leaves)")
 	f.StringVar(&cfg.Certs, "certs", "", "a `folder` with ca.crt, node.crt and node.key: require TLS and logins")
 	f.StringVar(&cfg.EncryptionKey, "encryption-key", "", "a `file` from 'regionfast key new': encrypt the data folder")

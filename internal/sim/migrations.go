@@ -140,7 +140,12 @@ func (n *node) seats() (held int) {
 }
 
 // machinesToFreeze returns the nodes of one or two machines. Some other machine must be left to tell the time.
+// With witnesses in other regions, it may return a whole region instead.
 func (c *cluster) machinesToFreeze() (nodes []*node) {
+	cannot := func(n *node) bool { return !n.up() || n.process.Paused() }
+	if c.witnessAbroad && !c.oneIn(3) {
+		return slices.DeleteFunc(c.in(c.victim().region), cannot)
+	}
 	for range oneOf(c.rand, 1, 1, 2) {
 		machine := c.machineOf(c.victim())
 		elsewhere := func(n *node) bool { return c.machineOf(n) != machine }
@@ -149,7 +154,7 @@ func (c *cluster) machinesToFreeze() (nodes []*node) {
 			nodes = append(nodes, more...)
 		}
 	}
-	return slices.DeleteFunc(nodes, func(n *node) bool { return !n.up() || n.process.Paused() })
+	return slices.DeleteFunc(nodes, cannot)
 }
 
 // freezeLength is from a millisecond to three minutes. Few are long, since the clients go on meanwhile.

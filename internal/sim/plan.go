@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"regionfast/internal/kv/replica"
@@ -46,6 +47,7 @@ type plan struct {
 	alwaysUsesProxies bool // see route.Config
 	alwaysRelays      bool // see core.Config
 	clocksNeverStop   bool // see core.Config
+	witnessAbroad     bool // see core.Config
 	scriptedRanges    bool // see core.Config
 	machinePerRegion  bool // the nodes of a region stop together; otherwise each has a machine of its own
 
@@ -101,6 +103,11 @@ func randomPlan(seed uint64) *plan {
 	p.limits.GeneralEvery = []int{0, 0, 0, 0, 1, 3, 10}[seed%7]
 	p.alwaysRelays = seed/3%2 == 0
 	p.machinePerRegion = seed/32%4 == 0
+	// A cluster of two regions would stop with either.
+	p.witnessAbroad = seed%16 == 11 && !p.clocksNeverStop && len(slices.Compact(slices.Sorted(slices.Values(p.nodes)))) > 2
+	if p.witnessAbroad && len(p.nodes) < 8 { // so that some region's nodes would be each other's witnesses
+		p.nodes = append(p.nodes, p.nodes[0], p.nodes[0])
+	}
 	p.echoes = seed%3 != 1
 	p.limits.Cores = int(seed % 3)
 	p.beat = []time.Duration{0, 0, 0, 0, 4 * ms, 8 * ms}[seed/11%6]

@@ -28,6 +28,7 @@ var _ = plant([]plantedBug{
 	{"a lock asks no witness", "APollerThatStops", "kv/txn/afterlock.go", "t.view.lockedAt = t.c.cfg.Clock.Moment()", ""},
 	{"a farewell is ignored", "OneOfThreeNodesThatEnds", "cluster/clock/farewell.go", "s.rounds.panel.gone = from", ""},
 	{"one witness is enough", "ALeaseholderThatStopsWith", "cluster/clock/witnesses.go", "witnessesNeeded = 2", "witnessesNeeded = 1"},
+	{"a region is its own witness", "WithAWitnessAbroad", "cluster/clock/witnesses.go", "return n, i >= 0", "return n, true"},
 	{"a loan is not waited out", "TwoNodesThatWakeCutOff", "cluster/clock/witnesses.go", "l.until <= own.latest", "true"},
 	{"an interval of minutes counts as time", "CommitsGoOnSoonAfter", "cluster/clock/bounds.go", " && !b.isTooWide()", ""},
 	{"a wide interval is taken at once", "AWitnessWithAWide", "cluster/clock/rounds.go", "; wait > 0 {", "; false {"},

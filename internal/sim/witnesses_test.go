@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -161,16 +160,48 @@ func TestAWokenExecutorCommitsAfterWhatWasCommittedMeanwhile(t *testing.T) {
 	})
 }
 
-// The stops of three machines are beyond what docs/guarantees.md assumes.
-func TestALeaseholderThatStopsWithBothItsWitnessesReadsWhatWasCommittedMeanwhile(t *testing.T) {
-	knownbug.Expect(t, "KB10", symptomOf(t, stoppable(threeInTheEast), func(c *cluster) error {
+// abroad has each node take a witness from another region.
+func abroad(change func(*plan)) func(*plan) {
+	return func(p *plan) {
+		stoppable(change)(p)
+		p.witnessAbroad = true
+	}
+}
+
+// Without that option, the stops of three machines are beyond what docs/guarantees.md assumes.
+func TestARegionThatStandsStillReadsWhatWasCommittedMeanwhileOnlyWithAWitnessAbroad(t *testing.T) {
+	story := func(c *cluster) error {
 		c.pin(world.USEast)
 		c.pass(4 * second)
 		old := c.leaseholder("a0")
 		c.freezeCutOff(6*second, second, c.in(world.USEast)...)
 		c.pass(3 * second)
 		return c.readOnWaking(c.in(world.USCentral)[0], old)
-	}))
+	}
+	mustNotShow(t, symptomOf(t, abroad(threeInTheEast), story))
+	if symptomOf(t, stoppable(threeInTheEast), story) == nil {
+		t.Error("the story gives no stale read by default, so it proves nothing of the option")
+	}
+}
+
+func TestAStaleReadKeepsItsBoundAfterItsRegionHasStoodStillWithAWitnessAbroad(t *testing.T) {
+	runScenario(t, abroad(threeInTheEast), func(c *cluster) {
+		west := c.pin(world.USWest)
+		c.pass(6 * second)
+		c.freezeCutOff(8*second, second, c.in(world.USEast)...)
+		c.commitNow(west, writing(1000, "a0"))
+		c.wakeTo(c.in(world.USEast)[0], readingStale(4*second))
+	})
+}
+
+func TestReadsGoOnWhenTheRegionOfTheWitnessAbroadIsLost(t *testing.T) {
+	runScenario(t, abroad(threeInTheEast), func(c *cluster) {
+		east := c.pin(world.USEast)
+		c.pass(4 * second)
+		c.mustEnd(100*ms, "it reads after a trip to the nearest region", east, readingKey("a0"))
+		c.kill(c.in(world.USCentral)[0])
+		c.mustEnd(400*ms, "it finds another witness", east, readingKey("a0"))
+	})
 }
 
 // Two of four nodes have three seats. A third hears that time has fallen back, while the fourth goes by its old replies.

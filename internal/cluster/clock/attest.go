@@ -44,7 +44,7 @@ func (s *Service) Attesters() (pair [witnessesNeeded]Attester, found bool) {
 		nodes = append(nodes, pair[i].Process.Node)
 		machines = append(machines, nearest.reply.machine)
 	}
-	return pair, true
+	return pair, s.rounds.panel.abroad.admits(pair)
 }
 
 // widestAttested is twice the longest round trip between regions. A commit would have to wait a wider interval out.

@@ -37,6 +37,11 @@ type Config struct {
 	// witnesses. That saves each transaction a trip to the second-nearest other machine. It is off by default, since a
 	// stop then gives stale reads. See journal/stopped-clocks.md.
 	NeverStops bool
+	// WitnessAbroad has this node take a witness from another region too, so that it reads nothing stale after all the
+	// machines of its region have stood still with their clocks. Turn it on if those share a host. It is off by default,
+	// since every read then waits for a trip across the WAN, and a region that is cut off loses its stale reads too.
+	// See journal/witness-in-another-region.md.
+	WitnessAbroad bool
 	// Members lists the nodes by id. It must be cheap, and may be stale. It must not need time, and is
 	// called with no lock held.
 	Members func() []Member
@@ -133,6 +138,9 @@ func (s *Service) Start(ctx context.Context) {
 			unreached := s.unreached()
 			s.step(func(now time.Duration) {
 				s.rounds.panel.circle = circleOf(s.cfg.Self.Node, members)
+				if s.cfg.WitnessAbroad {
+					s.rounds.panel.abroad = abroadOf(s.cfg.Self.Node, members)
+				}
 				s.rounds.panel.seat(now, s.m)
 				s.m.noteUnreached(now, members, unreached)
 				period = s.m.tick(now, members)

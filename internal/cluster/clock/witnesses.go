@@ -39,6 +39,7 @@ type panel struct {
 	gone     base.Process  // the last to say farewell, until its node is back
 	borrower base.NodeID   // the last whose loan has held the node up, or zero
 	circle
+	abroad abroad
 }
 
 // A circle is what a node knows of the other members.
@@ -104,6 +105,23 @@ func appendNew[T comparable](list []T, item T) []T {
 
 // choose reports whether some answers are enough, and moves the n that are needed to the front.
 func (p *panel) choose(answers []testimony) (n int, enough bool) {
+	n, enough = p.chooseMachines(answers)
+	if !enough || len(p.abroad.members) == 0 {
+		return n, enough
+	}
+	hearsOtherMachine := len(p.machines) > 0
+	i := slices.IndexFunc(answers, func(t testimony) bool {
+		return t.hasTime && p.abroad.has(t.from) && (t.machine != p.machine || !hearsOtherMachine)
+	})
+	if i < n {
+		return n, i >= 0
+	}
+	answers[n], answers[i] = answers[i], answers[n]
+	return n + 1, true
+}
+
+// chooseMachines is choose with no regard to regions.
+func (p *panel) chooseMachines(answers []testimony) (n int, enough bool) {
 	take := func(fits func(t *testimony) bool) {
 		for i := n; i < len(answers) && n < witnessesNeeded; i++ {
 			if answers[i].hasTime && fits(&answers[i]) {
@@ -189,6 +207,9 @@ func (p *panel) steadySince(chosen []testimony, present base.Timestamp) (since b
 func (p *panel) candidates(list []base.NodeID, turn int) []base.NodeID {
 	for _, holder := range p.holders {
 		list = appendNew(list, holder)
+	}
+	for _, node := range p.abroad.asked {
+		list = appendNew(list, node)
 	}
 	if p.borrower != 0 {
 		list = appendNew(list, p.borrower)

@@ -88,6 +88,7 @@ type Config struct {
 	AlwaysRelays      bool             // the directory and gossip go through a relay even in a small region
 	ScriptedRanges    bool             // a test counts on its ranges, so the node adds none for attestations
 	ClocksNeverStop   bool             // see clock.Config.NeverStops
+	WitnessAbroad     bool             // see clock.Config
 
 	Spend  func(replica.Work)                        // see replica.Config
 	Sealed func(group base.TxnID, runs []kv.FullTxn) // see txn.Config
@@ -187,7 +188,7 @@ func New(cfg Config) (*Core, error) {
 	c.clock = clock.New(clock.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Monotonic: cfg.Monotonic, Members: c.timeServers, Log: cfg.Logger,
 		Unreached: c.unreachedSeeds, Outdated: c.outdated, Confirmed: func() { c.forks.Serve() },
-		Machine: cfg.Machine, NeverStops: cfg.ClocksNeverStop, AnyWay: anyWay{c},
+		Machine: cfg.Machine, NeverStops: cfg.ClocksNeverStop, WitnessAbroad: cfg.WitnessAbroad, AnyWay: anyWay{c},
 		Saved:      clock.Record{Servers: cfg.Log.Note(clockNote), Boots: cfg.Log.Note(bootsNote)},
 		Recovering: len(cfg.Log.Note(clockRecoveryNote)) > 0, Founder: cfg.Founder && cfg.Log.Note(clockNote) == nil,
 		Save: func(saved clock.Record) error {

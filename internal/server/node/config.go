@@ -39,6 +39,7 @@ type Config struct {
 	Memory          int64
 	CatchUpRate     int64 // the most bytes a second that this node takes to catch up, or zero
 	ClocksNeverStop bool  // see clock.Config.NeverStops
+	WitnessAbroad   bool  // see clock.Config
 	Certs           string
 	Insecure        bool
 	// EncryptionKey names the key file of an encrypted data folder.
@@ -74,6 +75,8 @@ func (c Config) check() error {
 	switch {
 	case c.Certs != "" && c.Insecure:
 		return errors.New("--certs and --insecure contradict each other; give one")
+	case c.ClocksNeverStop && c.WitnessAbroad:
+		return errors.New("--clocks-never-stop and --witness-in-another-region contradict each other; give one")
 	case c.Data == "":
 		return errors.New("--data must name a folder")
 	case c.Region != "" && !regionName.MatchString(c.Region):

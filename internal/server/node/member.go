@@ -245,7 +245,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Starts: id.Starts, Acquaintances: id.Acquaintances, Spread: id.Spread,
 		WasReady: m.wasReady.Load, Beats: m.syncStamp.Beats,
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
-		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop,
+		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop, WitnessAbroad: n.cfg.WitnessAbroad,
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,
