@@ -1,27 +1,36 @@
 package sim
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
-	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/sim/history"
 	"regionfast/internal/sim/world"
 )
 
-// salvageACopy commits the row "x" and some others, copies the founder's folder some time later, and splits at "p".
-// Only the left half spreads to new nodes. The copy is put back, and an operator has the right half start from its leftover.
-func (c *cluster) salvageACopy(copiedAfter time.Duration, others ...base.Key) (symptom error) {
+// salvageACopy commits some statements, copies the founder's folder some time later, and splits at "p". Only the left
+// half spreads to new nodes. The copy is put back, and an operator has the right half start from its leftover, after
+// another restart. The rows "q" and "x" must then be as the statements left them.
+func (c *cluster) salvageACopy(copiedAfter time.Duration, statements ...statement) (symptom error) {
 	founder := c.nodes[0]
+	rows := func() (ops []kv.Op) {
+		c.mustAllCommit([]*node{founder}, func(s *session) (err error) {
+			ops, err = s.do(kv.Op{Key: "q"}, kv.Op{Key: "x"})
+			return err
+		})
+		return ops
+	}
+	c.mustAllCommit([]*node{founder}, overwriting("a", "q", "x"))
 	lift := c.sever(bulk, founder)
 	c.grow(world.USCentral, world.USWest)
 	c.pass(5 * second)
-	c.mustAllCommit([]*node{founder}, overwriting(append(others, "x")...))
+	c.mustAllCommit([]*node{founder}, statements...)
 	c.pass(copiedAfter)
 	c.backUp(founder)
+	want := rows()
 	c.must(founder.Cluster().Split, "p")
 	c.sever(func(m world.Message) bool { return replication(m) && m.Port != rpc.Port(1) }, founder)
 	lift()
@@ -31,32 +40,43 @@ func (c *cluster) salvageACopy(copiedAfter time.Duration, others ...base.Key) (s
 	c.filters = nil
 	c.start(founder)
 	c.within(patience, "its replica is cut short", func() bool { return lacksReplica(founder, "x") })
+	c.pass(6 * second)
+	c.kill(founder)
+	c.start(founder)
+	c.pass(6 * second)
 	c.force(founder)
 	c.mustServeAfterOverride(c.nodes)
-	c.mustAllCommit([]*node{founder}, func(s *session) error {
-		ops, err := s.do(kv.Op{Key: "x"})
-		if err == nil && ops[0].Row == nil {
-			symptom = errors.New("a commit from before the copy is gone")
+	for i, op := range rows() {
+		if !history.Same(op.Row, want[i].Row) {
+			symptom = fmt.Errorf("the row %q is not as it was when the folder was copied", op.Key)
 		}
-		return err
-	})
+	}
 	return symptom
 }
 
 func TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit(t *testing.T) {
-	for name, script := range map[string]func(*cluster) error{
-		"with no outcome logged":      func(c *cluster) error { return c.salvageACopy(0) },
-		"a little later":              func(c *cluster) error { return c.salvageACopy(300 * ms) },
-		"with its outcome in the log": func(c *cluster) error { return c.salvageACopy(1500*ms, "a") },
+	for name, story := range map[string]struct {
+		copiedAfter time.Duration
+		statements  []statement
+	}{
+		"with no outcome logged":      {0, []statement{overwriting("x")}},
+		"a little later":              {300 * ms, []statement{overwriting("x")}},
+		"with its outcome in the log": {1500 * ms, []statement{overwriting("a", "x")}},
+		"an addition":                 {0, []statement{adding("x")}},
+		"a transfer":                  {0, []statement{adding("q"), adding("x")}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if err := symptomOf(t, loneAndLossy, script); err != nil {
-				t.Error(err)
-			}
+			mustNotShow(t, symptomOf(t, loneAndLossy, func(c *cluster) error {
+				return c.salvageACopy(story.copiedAfter, story.statements...)
+			}))
 		})
 	}
 }
 
-func TestAnOverrideKeepsACopysUnresolvedCommitOnBothSidesOfASplit(t *testing.T) {
-	knownbug.Expect(t, "UB7", symptomOf(t, loneAndLossy, func(c *cluster) error { return c.salvageACopy(0, "a") }))
+// The copy has only a record, and the left half has long dropped the outcome. docs/guarantees.md lists that as lost.
+func TestAnOverrideAbortsARecordWhoseOutcomeTheOtherRangeHasForgotten(t *testing.T) {
+	story := func(c *cluster) error { return c.salvageACopy(0, overwriting("a", "x")) }
+	if symptomOf(t, loneAndLossy, story) == nil {
+		t.Error("the commit is kept, so the manual can promise more")
+	}
 }

@@ -32,12 +32,12 @@ import (
 // served keeps its own, so that an upgrade can be undone, unless that is below writtenFormat.
 // A test in package lint says when to raise them.
 const (
-	NewestFormat = 15
+	NewestFormat = 16
 	OldestFormat = 11
 )
 
 // writtenFormat is the newest format of anything that this binary writes, however old the folder.
-const writtenFormat = 15
+const writtenFormat = 16
 
 const identityFile = "identity.json"
 

@@ -92,6 +92,19 @@ func (r *Reader) Before(key base.Key, v base.Version) ([]byte, error) {
 	return copyValue(r.it)
 }
 
+// HasVersion reports whether any of a key's versions from a timestamp on passes a test.
+func (r *Reader) HasVersion(key base.Key, from base.Timestamp, passes func(base.Version) bool) (bool, error) {
+	found, err := r.seek(key, base.MaxTimestamp, (*iterator).SeekPrefixGE)
+	for found && versionOf(r.it.Key()).Time >= from {
+		if passes(versionOf(r.it.Key())) {
+			return true, nil
+		}
+		found = r.it.Next()
+		err = r.it.Error()
+	}
+	return false, err
+}
+
 // within lends the iterator to walk, bounded to a span. Meanwhile the reader has none, so that walk
 // may call the reader again.
 func (r *Reader) within(span base.Span, walk func(*iterator)) error {

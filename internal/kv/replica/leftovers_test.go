@@ -113,7 +113,7 @@ func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 	spanOf := func(i int) base.Span { return base.Point(base.Key(fmt.Sprintf("%04d", i))) }
 	for i := range 4 * repair.MaxSwept {
 		w.store.storage.Spans.Set(&directory.Descriptor{ID: 2, Span: spanOf(i)})
-		w.store.storage.Spans.Leave(2, storage.Leftover{Span: spanOf(i), Node: 2}, &w.rows)
+		w.store.storage.Spans.Leave(2, &w.rows, storage.Leftover{Span: spanOf(i), Node: 2})
 		w.rows.ClearFrom(2, spanOf(i).Start)
 	}
 	o := &repair.Order{ID: 7}
@@ -160,7 +160,7 @@ func (w *still) leaveOld(span base.Span, keys ...base.Key) {
 		w.putOld(key)
 	}
 	w.store.storage.Spans.Set(&directory.Descriptor{ID: 8, Span: span})
-	w.store.storage.Spans.Leave(8, storage.Leftover{Span: span, Node: 2, Generation: 1}, &w.rows)
+	w.store.storage.Spans.Leave(8, &w.rows, storage.Leftover{Span: span, Node: 2, Generation: 1})
 	w.rows.ClearFrom(8, span.Start)
 }
 

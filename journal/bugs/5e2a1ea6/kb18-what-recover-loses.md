@@ -1,6 +1,6 @@
 # KB18. `recover` loses the commits that no survivor has
 
-Status: open, and no fix is possible. An independent review of the known bugs listed it, and could not reproduce it.
+Status: a limit, which [the guarantees](../../../docs/guarantees.md#what-recover-can-lose) state. No fix is possible. An independent review of the known bugs listed it, and could not reproduce it.
 
 **How it shows.** On real processes, two of five nodes were killed, and the other three acknowledged a row. One of those was then
 lost, and the disks of two were put back to earlier images. The four waited. After `recover --accept-data-loss` the row was gone.
@@ -19,7 +19,7 @@ it has applied, removes itself from the cluster, and its folder stays as it is (
 nodes at once. But one that has nothing lost can rejoin today, and `TestReplicasInDoubtSayWhomTheyWaitFor` demands that.
 `TestANodeThatHasAppliedWhatAnOverrideGaveUpLeaves` fails without the fix.
 
-**Test.** `TestAnOverrideKeepsACommitThatNoSurvivorHas` in `sim` is expected to fail. `TestAnOverrideLosesNothingWhileThreeDisksAreSound`
+**Test.** `TestAnOverrideLosesACommitThatNoSurvivorHas` in `sim` shows the loss. `TestAnOverrideLosesNothingWhileThreeDisksAreSound`
 cuts the power under load, while only three disks have the last commits, and takes two of those away. It checks the whole history.
 
 **A third, also fixed.** An independent reading found that `Contradicts` looked only at appends. If the log has been cut, the missing node is sent

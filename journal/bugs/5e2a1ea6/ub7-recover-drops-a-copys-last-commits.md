@@ -1,6 +1,6 @@
 # UB7. `recover` drops an old copy's last commit in a range that has split since
 
-Status: partly fixed. Found by an independent test of the late fixes. It is what is left of [TW2](tw2-only-copy-is-set-aside.md).
+Status: fixed. Found by an independent test of the late fixes. It is what is left of [TW2](tw2-only-copy-is-set-aside.md).
 
 **The promise.** The changelog said that `recover` keeps the rows of a folder that was put back while new nodes caught up. The manual allows it "a lagging survivor's rows", but this folder had the commits.
 
@@ -20,19 +20,26 @@ In the simulator the outcome was not on the disk 600 ms after the commit, and wa
 
 In that state `status` says of the right half only that "this node has heard nothing of it", and no log names `recover`. A second reader saw that in a test of one node that grew to two.
 
-**Fix.** As a replica makes a leftover, it plays the rest of its log on a copy of its state, and writes the rows that fall in the leftover (`repair/lastcommits.go`).
-An outcome is a fact even if its entry was never committed. It stops at a split, a merge or a discard. A record with no outcome is committed if it is the whole transaction, lies within the leftover and has no delta.
-No sound range can get those rows: the replica still holds the keys, and a snapshot or a merge replaces all of a leftover's rows.
+**Fix** (`repair/unresolved.go`). An unsafe recovery now treats a leftover as it treats an old replica. As a replica makes a leftover, it plays the rest of its log
+on a copy of its state. The rows go to the store, and the records and outcomes that remain go into the leftover's note. The range that starts from the leftover
+takes them over, and recovers the records as after any failover.
 
-**What stays open.** A commit is still lost if its outcome is not in the log, and it has keys outside the leftover or a delta, as a transfer has. So is one that follows a split, a merge or a discard that the replica had not applied.
-
-| Other design (by argument) | Why it lost |
+| Design | Verdict |
 | --- | --- |
+| **Keep the records and outcomes with the leftover** | Built. The note grows, so the disk's format is 16. Older notes are read as having no records. |
+| Commit a record that is a whole transaction, lies within the leftover and has no delta | Built first, as `lastcommits.go` in cb830dda. A plain `UPDATE` of one row is a delta, and was lost in 4 of 4 runs on real processes. So was every transfer. |
+| Keep only the applied rows, and call the rest [KB18](kb18-what-recover-loses.md) | Simplest, but it loses commits that are whole on a surviving disk. |
 | Commit every record | Another range may have refused the transaction, or committed it at a later timestamp. |
-| Keep the records with the leftover, and let the salvaged range recover them | That would be the whole fix, as long as the other ranges remember the outcome. It changes the disk's format and every path that cuts a leftover, and was not tried. |
 | Have a replica that is behind apply its whole log | The range's sound half may have other entries there. |
 
-**Tests.** `TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit` in `sim` has both cases. It and the two tests in `kv/replica/lastcommits_test.go` fail without the fix.
-On real processes the steps above kept all twelve rows in 3 of 3 runs. `TestAnOverrideKeepsACopysUnresolvedCommitOnBothSidesOfASplit` is expected to fail.
+**A second bug, from reading.** A snapshot that broke off may have brought a row that has a record's addition already. Recovering the record would make the addition
+twice, in an old replica too. So before a range carries on alone, a record gives up each write whose row has a version of that transaction, or a version that is newer than the state.
 
-**Cost.** A replica that makes a leftover reads the unapplied end of its log once, and writes its rows in one batch. No commit's path has changed.
+**What `recover` still loses** is the same with or without a split, and is part of KB18. If the survivor has only the record, its other ranges must still know the outcome.
+They drop an outcome some seconds after every range has applied it, which an old copy later forgets. The record is then aborted.
+We did not have those ranges search their rows for a version of the transaction: that finds nothing once the history is collected, or in a range that was only read.
+
+**Tests.** `TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit` in `sim` restarts the node between the leftover and the recovery. Its addition and its transfer were seen
+to fail without the fix. `TestAnOverrideAbortsARecordWhoseOutcomeTheOtherRangeHasForgotten` shows the limit. `kv/replica/unresolved_test.go` has the note and the second bug.
+
+**Cost.** A replica that makes a leftover reads the unapplied end of its log once. The note has a few seconds of outcomes, and stays in memory. No commit's path has changed.

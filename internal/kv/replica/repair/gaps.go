@@ -229,15 +229,15 @@ func (s *Shard) startEmpty(d *directory.Descriptor) {
 	s.Rows.ClearUnowned(d.Span)
 	s.Config.Logger.Warn("no survivor has a replica of some keys; their rows are lost, and they start again empty",
 		"range", d.ID, "keys", d.Span)
-	s.startAlone(d, now.Earliest)
+	s.startAlone(state.New(d), now.Earliest)
 }
 
 // startAlone starts a range whose only replica is here, with whatever rows its keys have. It holds them already.
-func (s *Shard) startAlone(d *directory.Descriptor, now base.Timestamp) {
-	fresh := state.New(d)
+func (s *Shard) startAlone(fresh *state.State, now base.Timestamp) {
+	d := fresh.Descriptor
 	fresh.Born = now
 	// No change feed or incremental backup may take this for no change.
-	fresh.LastWrite = now
+	fresh.LastWrite = max(fresh.LastWrite, now)
 	fresh.NoteDiscard(now)
 	home := s.node.shard(d.ID)
 	home.Loop.Post(func() {

@@ -29,9 +29,14 @@ func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	if span.Empty() || r.Wiped() || !s.mayNeed(span) {
 		return false
 	}
-	s.writeLastCommits(r, span)
-	left := storage.Leftover{Span: span, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
-	s.Storage.Spans.Leave(d.ID, left, s.Rows)
+	var left []storage.Leftover
+	for _, st := range s.playLog(r, span) {
+		if part := st.Descriptor.Span.Intersect(span); !part.Empty() {
+			l := storage.Leftover{Span: part, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
+			left = append(left, l.Keeping(st))
+		}
+	}
+	s.Storage.Spans.Leave(d.ID, s.Rows, left...)
 	return true
 }
 
@@ -54,7 +59,7 @@ func (s *Shard) leaveMergedRows(r Replica) {
 			newer := func(l storage.Leftover) bool { return storage.CompareAge(l, merged) > 0 }
 			if !slices.ContainsFunc(s.Storage.Spans.LeftWithin(d.Span), newer) && s.Storage.Spans.Take(d) {
 				s.Rows.ImportMerged(right, right.Rows)
-				s.Storage.Spans.Leave(d.ID, merged, s.Rows)
+				s.Storage.Spans.Leave(d.ID, s.Rows, merged.Keeping(right.State))
 				s.Rows.ClearFrom(d.ID, d.Span.Start)
 			}
 		}
@@ -124,5 +129,7 @@ func (s *Shard) OnSalvage(m *wire.Message) {
 	s.salvaged = append(s.salvaged, d.ID)
 	s.Config.Logger.Warn("no survivor has a current replica of some keys; they carry on with the rows of an older one",
 		"range", d.ID, "keys", d.Span)
-	s.startAlone(d, now.Earliest)
+	st := s.Storage.Spans.LeftWithin(d.Span).StateFor(d)
+	s.dropOvertakenWrites(st)
+	s.startAlone(st, now.Earliest)
 }

@@ -334,9 +334,8 @@ func (s *Shard) BecomeSoleVoter(r Replica, newer storage.HeldSpan) {
 	if r.Gone() {
 		return
 	}
-	seized := *r.State()
-	seized.Records, seized.Outcomes = seized.Records.Clone(), seized.Outcomes.Clone() // LeaveRows reads the replica's own
-	if r.State().Applied < commit && !s.passMerge(r, &seized, newer) {
+	seized := r.State().Clone() // LeaveRows reads the replica's own
+	if r.State().Applied < commit && !s.passMerge(r, seized, newer) {
 		return
 	}
 
@@ -363,8 +362,9 @@ func (s *Shard) BecomeSoleVoter(r Replica, newer storage.HeldSpan) {
 
 	// It is a snapshot of itself, at an entry that no log has.
 	seized.Split(&state.Command{Descriptors: halves})
+	s.dropOvertakenWrites(seized)
 	seized.Applied, seized.AppliedTerm = max(r.State().Applied, commit)+1, r.Raft().Term()+Leap
-	s.receiver.InstallOwn(&seized, r.Message(wire.Chunk, r.ID()))
+	s.receiver.InstallOwn(seized, r.Message(wire.Chunk, r.ID()))
 }
 
 // overdueMerge returns the merge that the replica has long been stalled at, or nil. A newer range holds some of its

@@ -127,6 +127,20 @@ func (s *State) Split(m *Command) (born []*State) {
 	return born
 }
 
+// Clone returns a state that commands can change apart from this one.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.Records, clone.Outcomes = s.Records.Clone(), s.Outcomes.Clone()
+	clone.Joined, clone.Young = slices.Clone(s.Joined), slices.Clone(s.Young)
+	return &clone
+}
+
+// Part returns the state of a range that would split off with some of the keys.
+func (s *State) Part(d *directory.Descriptor) *State {
+	before := &directory.Descriptor{Span: base.Span{End: d.Span.Start}}
+	return s.Clone().Split(&Command{Descriptors: []*directory.Descriptor{before, d}})[0]
+}
+
 // Forget drops the outcomes that nobody can need again, and raises the outcome GC threshold over them.
 func (s *State) Forget(finished func(id base.TxnID, outcome base.Timestamp) bool) {
 	s.Outcomes.Drop(func(id base.TxnID, outcome base.Timestamp) bool {

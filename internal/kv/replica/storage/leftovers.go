@@ -6,7 +6,10 @@ import (
 	"strings"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/state"
 )
 
 // A survivor that missed a split or a merge has a replica which an unsafe recovery cuts short or ends, as another
@@ -36,6 +39,28 @@ type Leftover struct {
 	base.Span
 	Node                base.NodeID
 	Generation, Applied uint64 // the replica's
+	// unresolved is a state with the replica's records and outcomes, or empty if it had none. It follows the binary form
+	// in the note, and is never sent.
+	unresolved string
+}
+
+// Keeping returns the leftover with its share of a state's records and outcomes.
+func (l Leftover) Keeping(st *state.State) Leftover {
+	if st.Records.Len()+st.Outcomes.Len() > 0 {
+		l.unresolved = string(codec.Append(nil, st.Part(&directory.Descriptor{Span: l.Span})))
+	}
+	return l
+}
+
+func decodeLeftover(note []byte) (l Leftover, _ error) {
+	var c codec.Coder
+	c.Borrow(slices.Clone(note))
+	l.Code(&c)
+	l.unresolved = string(c.Rest())
+	if c.Err() != nil || l.unresolved == "" {
+		return l, c.Err()
+	}
+	return l, codec.Decode(c.Rest(), new(state.State))
 }
 
 // Code is the binary form.
@@ -53,6 +78,16 @@ func CompareAge(a, b Leftover) int {
 
 // Leftovers are in the order of their keys, unless they are from several nodes.
 type Leftovers []Leftover
+
+// StateFor returns the state with which a range starts from the one of them that has all its keys.
+func (all Leftovers) StateFor(d *directory.Descriptor) *state.State {
+	if len(all) != 1 || all[0].unresolved == "" {
+		return state.New(d)
+	}
+	kept := new(state.State)
+	assert.NoError(codec.Decode([]byte(all[0].unresolved), kept), "decoding a leftover's records")
+	return kept.Part(d)
+}
 
 // around returns the parts of a span that none of them has. They are in order, and all overlap it.
 func (all Leftovers) around(span base.Span) (parts []base.Span) {

@@ -118,23 +118,25 @@ func (s *Spans) release(id base.RangeID, from base.Key, clear func(base.Span)) {
 	}
 }
 
-// Leave makes a leftover of some keys that a range holds. It commits the note with whatever is in the batch.
-func (s *Spans) Leave(id base.RangeID, l Leftover, rows *Rows) {
+// Leave makes leftovers of some keys that a range holds. It commits the notes with whatever is in the batch.
+func (s *Spans) Leave(id base.RangeID, rows *Rows, left ...Leftover) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, h := range s.overlapping(base.Point(l.Start)) {
-		if h.By == id {
-			l.End = min(l.End, h.End)
-			s.cut(l.Span, rows.Batch)
-			s.note(l, rows.Batch)
-			rows.Commit()
+	for _, l := range left {
+		for _, h := range s.overlapping(base.Point(l.Start)) {
+			if h.By == id {
+				l.End = min(l.End, h.End)
+				s.cut(l.Span, rows.Batch)
+				s.note(l, rows.Batch)
+			}
 		}
 	}
+	rows.Commit()
 }
 
 func (s *Spans) note(l Leftover, batch *mvcc.Batch) {
 	s.left.Set(l.End, l)
-	batch.SetMeta(leftoverName(l.End), codec.Append(nil, &l))
+	batch.SetMeta(leftoverName(l.End), append(codec.Append(nil, &l), l.unresolved...))
 }
 
 // LeftWithin returns the leftovers that overlap a span, in order.

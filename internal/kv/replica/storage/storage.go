@@ -66,8 +66,8 @@ func (st *Store) Load() ([]*state.State, error) {
 			return
 		}
 		if isLeftoverName(name) {
-			var l Leftover
-			if err := codec.Decode(value, &l); err != nil {
+			l, err := decodeLeftover(value)
+			if err != nil {
 				malformed = fmt.Errorf("the record %q: %w", name, err)
 			}
 			left = append(left, l)

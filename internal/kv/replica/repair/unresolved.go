@@ -1,0 +1,89 @@
+package repair
+
+import (
+	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
+	"regionfast/internal/kv/rpc"
+)
+
+// A replica's last commits are not rows yet: they are prepare records, or entries that it has not applied. An unsafe
+// recovery treats them alike whether it finds them in a replica or in a leftover. The whole log counts as committed, and
+// the records that remain are recovered as after any failover. So a leftover keeps its records and outcomes.
+
+// playLog puts in the batch the rows that the rest of a replica's log adds to some keys. It returns the states that the
+// log leads to, which are several if it has splits. The replica's own state stays as it is.
+func (s *Shard) playLog(r Replica, span base.Span) (states []*state.State) {
+	st := r.State().Clone()
+	held := s.Storage.Spans.Within(span)
+	if len(held) != 1 || held[0].By != rangeOf(r) || !held[0].Covers(span) || !logContinuesState(r) {
+		return append(states, st)
+	}
+	rows := rowsWithin{span, s.Rows.Batch}
+	for next := st.Applied + 1; next <= r.Log().LastIndex(); {
+		entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
+		if err != nil {
+			break // the log has reported it
+		}
+		next += uint64(len(entries))
+		for i := range entries {
+			switch command := storage.CommandOf(&entries[i]); command.Kind {
+			case state.Prepare:
+				st.AddRecord(state.RecordIn(entries[i].Data))
+			case state.Resolve:
+				st.Resolve(&command, rows)
+			case state.Split:
+				states = append(states, st.Split(&command)...)
+			case state.Merge:
+				st.Merge(&command)
+			case state.Discard:
+				return append(states, st) // later entries would put new rows among those that were dropped
+			}
+		}
+	}
+	return append(states, st)
+}
+
+// logContinuesState is false for a replica that a restart drops because its log is of another age.
+func logContinuesState(r Replica) bool {
+	hard := r.Log().State()
+	term, err := r.Log().Term(r.State().Applied)
+	return hard.Replica == uint64(r.ID()) && !hard.Destroyed && err == nil && term == r.State().AppliedTerm
+}
+
+// dropOvertakenWrites is for a state that is to carry on alone. A snapshot that broke off may have brought rows which
+// have a record's writes already, or later ones, and an addition must not be made twice. Such a record keeps its vote.
+func (s *Shard) dropOvertakenWrites(st *state.State) {
+	s.Rows.Commit()
+	for _, record := range st.SortedRecords() {
+		overtakes := func(v base.Version) bool { return v.Txn == record.Txn || v.Time > st.LastWrite }
+		for i, it := range record.Items {
+			overtaken, err := s.Rows.Reader.HasVersion(it.Key, record.Time, overtakes)
+			assert.NoError(err, "reading a row")
+			if overtaken && it.Writes() {
+				record.Items[i] = rpc.Item{Key: it.Key}
+			}
+		}
+		st.Prepare(record)
+	}
+}
+
+// rowsWithin drops the versions of keys outside a span.
+type rowsWithin struct {
+	span base.Span
+	rows state.Rows
+}
+
+func (w rowsWithin) Put(key base.Key, v base.Version, row []byte) {
+	if w.span.Contains(key) {
+		w.rows.Put(key, v, row)
+	}
+}
+
+func (w rowsWithin) PutTrail(key base.Key, v base.Version, trail string) {
+	if w.span.Contains(key) {
+		w.rows.PutTrail(key, v, trail)
+	}
+}
