@@ -25,6 +25,19 @@ func TestARewriteTruncatesNothingInAFeedWithoutDeletions(t *testing.T) {
 func TestTheFeedSendsACascadeInItsOrder(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()
-	n.run(createTree, fillTree, "CREATE PUBLICATION p FOR TABLE tree")
-	expectKnownAnswer(t, "KB25", n.feedOf(cutTree), cutBySteps, cutByKey)
+	n.run("CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree ON DELETE CASCADE)",
+		"INSERT INTO tree VALUES (2, NULL), (1, 2)", "CREATE PUBLICATION p FOR TABLE tree")
+	expectLines(t, n.feedOf("DELETE FROM tree WHERE id = 2"), "D tree[2 ], D tree[1 ]")
+}
+
+// A consumer that checks the foreign key after each row needs the insertion first. One that checks the unique value
+// needs the update first in the second statement, where PostgreSQL sends it first too.
+func TestTheFeedSendsAnUpsertsInsertionsAndUpdatesInTheirOrder(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t, code int UNIQUE)",
+		"INSERT INTO t VALUES (1, 1, 1)", "CREATE PUBLICATION p FOR TABLE t")
+	const upsert = " ON CONFLICT (id) DO UPDATE SET parent = excluded.parent, code = excluded.code"
+	got := n.feedOf("INSERT INTO t VALUES (2, 2, 2), (1, 2, 1)"+upsert, "INSERT INTO t VALUES (1, 2, 3), (0, 1, 1)"+upsert)
+	expectLines(t, got, "I t[2 2 2], U t[1 2 1]\nU t[1 2 3], I t[0 1 1]")
 }

@@ -13,7 +13,7 @@ func TestOverwrittenRowsAreKeptWhileASlotsPublicationIsMissing(t *testing.T) {
 	nodes := threeRegions(t)
 	n, other := nodes[0], nodes[1]
 	n.run(`CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);
-		CREATE TABLE hidden (id int PRIMARY KEY)`, createTree)
+		CREATE TABLE hidden (id int PRIMARY KEY, filler text)`)
 	endsWith := func(want string) bool {
 		lines, _, err := n.readFeed("admin", "s", 0)
 		ok(t, err)
@@ -24,22 +24,15 @@ func TestOverwrittenRowsAreKeptWhileASlotsPublicationIsMissing(t *testing.T) {
 		if !endsWith(want) {
 			t.Errorf("the feed lacks %s", want)
 		}
-		// A commit without trails is sent in order of key.
-		eventually(t, func() error {
-			n.run(fillTree, cutTree+"; INSERT INTO hidden VALUES (0); DELETE FROM hidden")
-			if !endsWith(cutByKey) {
-				return errors.New("a table that is not published still has trails")
-			}
-			return nil
-		})
+		n.awaitNoTrails("hidden")
 	}
 	other.run("SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
-	n.run("INSERT INTO t VALUES (5); DELETE FROM t WHERE id = 5", "CREATE PUBLICATION p FOR TABLE t, tree")
+	n.run("INSERT INTO t VALUES (5); DELETE FROM t WHERE id = 5", "CREATE PUBLICATION p FOR TABLE t")
 	expect("I t[5], D t[5]")
 	other.run("DROP PUBLICATION p")
-	n.run("INSERT INTO t VALUES (6); DELETE FROM t WHERE id = 6", "CREATE PUBLICATION p FOR TABLE t, tree")
+	n.run("INSERT INTO t VALUES (6); DELETE FROM t WHERE id = 6", "CREATE PUBLICATION p FOR TABLE t")
 	expect("I t[6], D t[6]")
-	n.run("DROP PUBLICATION p; INSERT INTO u VALUES (7); DELETE FROM u", "CREATE PUBLICATION p FOR TABLE t, u, tree")
+	n.run("DROP PUBLICATION p; INSERT INTO u VALUES (7); DELETE FROM u", "CREATE PUBLICATION p FOR TABLE t, u")
 	expect("I u[7], D u[7]")
 }
 

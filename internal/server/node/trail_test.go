@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -117,34 +118,50 @@ func TestTheFeedHasEveryMemberOfAGroupInItsOrder(t *testing.T) {
 	n.expect("SELECT balance FROM accounts", fmt.Sprint(balance))
 }
 
-// A cascade is one statement of two steps, which needs no trails by itself. Without them it is sent in order of key.
-const (
-	createTree        = "CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree ON DELETE CASCADE)"
-	fillTree, cutTree = "INSERT INTO tree VALUES (2, NULL), (1, 2)", "DELETE FROM tree WHERE id = 2"
-	cutByKey          = "D tree[1 ], D tree[2 ]"
-	cutBySteps        = "D tree[2 ], D tree[1 ]"
-)
+// keepsOverwrittenRows reports whether a commit carries a megabyte that it has inserted into a table and deleted again.
+func (n *testNode) keepsOverwrittenRows(table string) bool {
+	sent := func() (bytes float64) {
+		_, page := get(plainClient, "http://"+n.HTTP+"/metrics")
+		for line := range strings.Lines(page) {
+			if strings.HasPrefix(line, "regionfast_network_sent_bytes_total") {
+				value, err := strconv.ParseFloat(strings.Fields(line)[1], 64)
+				ok(n.t, err)
+				bytes += value
+			}
+		}
+		return bytes
+	}
+	before := sent()
+	n.run("INSERT INTO " + table + " SELECT 0, string_agg(md5(i::text), '') FROM generate_series(1, 32768) i; DELETE FROM " + table)
+	return sent()-before > 400<<10 // if it is compressed
+}
+
+func (n *testNode) awaitNoTrails(table string) {
+	n.t.Helper()
+	eventually(n.t, func() error {
+		if n.keepsOverwrittenRows(table) {
+			return errors.New("a table that is not published still has trails")
+		}
+		return nil
+	})
+}
 
 func TestOnlyOverwrittenRowsThatAFeedMayReadLeaveTrails(t *testing.T) {
 	t.Parallel()
 	nodes := threeRegions(t)
 	n, other := nodes[0], nodes[1]
-	n.run("CREATE TABLE t (id int PRIMARY KEY)", createTree, "CREATE PUBLICATION p FOR TABLE tree",
+	n.run("CREATE TABLE t (id int PRIMARY KEY, filler text); CREATE PUBLICATION p",
 		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
-	sends := func(want string) error {
-		n.run(fillTree, cutTree+"; INSERT INTO t VALUES (0); DELETE FROM t")
-		lines, _, err := n.readFeed("admin", "s", 0)
-		if ok(t, err); lines[len(lines)-1] != want {
-			return fmt.Errorf("the feed has %q, and not %q", lines[len(lines)-1], want)
-		}
-		return nil
-	}
+	n.expectFeedFrom("s", 0, "")
 	// A node takes a moment to find out that there is no slot of test_decoding, but none to hear of a new one.
-	eventually(t, func() error { return sends(cutByKey) })
+	n.awaitNoTrails("t")
 	other.run("SELECT lsn FROM pg_create_logical_replication_slot('text', 'test_decoding')")
-	ok(t, sends(cutBySteps))
+	if !n.keepsOverwrittenRows("t") {
+		t.Error("a slot that sends every table would miss a row")
+	}
 	other.run("SELECT pg_drop_replication_slot('text')")
-	eventually(t, func() error { return sends(cutByKey) })
+	n.awaitNoTrails("t")
 	other.run("ALTER PUBLICATION p ADD TABLE t")
-	ok(t, sends(cutBySteps+", I t[0], D t[0]"))
+	n.run("INSERT INTO t VALUES (0, 'a'); DELETE FROM t")
+	n.expectFeedFrom("s", 0, "I t[0 a], D t[0 ]")
 }

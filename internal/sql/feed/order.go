@@ -10,10 +10,11 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// A statement's unique values are checked at its end, but a subscriber checks them after each row. So this
-// file puts the events in an order that frees each unique value before it is taken again: truncations, deletions,
-// updates, and then insertions. Among the updates, the entries of the unique indexes show which row has taken a value
-// from which. That needs no index's expression or predicate to be evaluated.
+// A statement's deletions are sent first, so that a row whose key changes is never there twice. Its other changes follow
+// as they were written. But its unique values are checked at its end, while a subscriber checks them after each row. So
+// if rows may have handed such values on, this file frees each value before it is taken again: updates come before
+// insertions, and among the updates, the entries of the unique indexes show which row has taken a value from which.
+// That needs no index's expression or predicate to be evaluated.
 
 var operationOrder = []catalog.Operations{catalog.Truncate, catalog.Delete, catalog.Update, catalog.Insert}
 
@@ -68,13 +69,17 @@ func (d *decoder) handovers(commit []kv.Change) (from map[base.Key][]base.Key) {
 func (d *decoder) inOrder(events []event, commit []kv.Change) []event {
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.place, b.place) })
 	events = d.splitUntraced(events)
-	if from := withMoves(d.handovers(commit), events); from != nil {
+	from := withMoves(d.handovers(commit), events)
+	if from != nil {
 		events = d.giversFirst(events, from)
 	}
+	byKind := from != nil || slices.ContainsFunc(events, func(e event) bool { return e.untraced || e.rewritten })
 	rank := func(e event) int {
 		place := slices.Index(operationOrder, e.operation)
 		if e.isOfAllRows() || e.operation == catalog.Truncate { // a load comes before the changes of its rows
 			return place - len(operationOrder)
+		} else if !byKind {
+			return min(place, slices.Index(operationOrder, catalog.Update))
 		}
 		return place
 	}

@@ -1,6 +1,6 @@
 # KB25. The feed reordered a transaction's statements
 
-Status: the order is fixed. Joined transactions and repeated ids remain. An independent test of the known issues confirmed it.
+Status: the order is fixed. What remains is listed in [the feed's differences](../../../docs/change-feed.md#how-it-differs-from-postgresqls). An independent test of the known issues confirmed it.
 
 **How it showed.** A transaction inserted a parent, and then a child with a lower key in the same table. The feed sent the
 child first, and PostgreSQL the parent. The feed also joins transactions of one group or microsecond, and repeats
@@ -20,10 +20,30 @@ With no publication, `BenchmarkTransfer` in `sql` took 32.3 to 33.8 µs, and 32.
 **The rows of one statement** went by key too. If a step writes published keys out of their order, each trail now has its write's place, and the feed sorts by that.
 That costs a few bytes for each such row and unique entry. `TestTheFeedSendsAStatementsRowsInTheirOrder` failed before.
 
-**What is left.** We built nothing for these. `TestTheFeedSendsACascadeInItsOrder` and the two tests of `feed/known_test.go` are expected to fail.
+**Cascades and upserts.** Two more orders could break a consumer that checks foreign keys after each row. A lone statement's cascade went by key, so a child's
+`ON UPDATE CASCADE` could come before its parent's update. And an upsert's updates came before its insertions, so a row could refer to one that had not come.
+A commit now has trails whenever its published writes are of several steps, and not only of several statements. Updates and insertions keep their written order, unless a unique value changes hands.
+`TestTheFeedSendsACascadeInItsOrder` and `TestTheFeedSendsAnUpsertsInsertionsAndUpdatesInTheirOrder` failed before. A batch job that cascades in published tables now commits row by row.
 
-- A statement's deletions still come before its updates and insertions. Rows that commit in blocks have no trails, and go by key. So may a lone statement's cascade.
-- Transactions of one microsecond or one group arrive as one. A position is a microsecond, and any node must be able to go on from it. The consumer
-  still gets every change in order, and commits only states that the database has had.
-- An id has 32 bits, and must be the same in every slot and whenever a transaction is sent again. Only the commit's time is known everywhere. A count
-  for each slot would give one transaction different ids, and a count for the cluster would put all commits through one range. The commit's LSN is unique.
+We also tried the written order for deletions. An update of a key then came as an insertion before its deletion, so the row was there twice. Deletions stay first.
+
+## Why the rest is a difference, and no bug
+
+**The order within a statement.** What is still reordered is deletions, rows that hand a unique value on, and rows that commit in blocks.
+
+- One statement both deletes and writes only in a `MERGE`, in a `WITH` query, or by moving a row's key or partition. PostgreSQL takes a `MERGE`'s rows in the order of its join,
+  which the plan decides, and leaves the order of `WITH` queries unspecified. A moved row is a deletion and then an insertion here, as it is there for a partition.
+- The rows of an `UPDATE`, a `DELETE` or an `INSERT ... SELECT` come in PostgreSQL in the order of the plan's scan, so an index scan gives the order of the keys.
+- The rows of a `COPY`, or of a query with `ORDER BY`, do have a fixed order there, which a load in blocks does not keep. But PostgreSQL checks foreign keys only at a statement's end,
+  so its feed has children before their parents too, whenever they were written so. A consumer that is right for every PostgreSQL feed therefore cannot check them after each row.
+  It may check unique values after each row, and the order here never breaks those.
+
+**Joined transactions.** A position is a microsecond, and any node must be able to go on from it with no state but the slot. The members of a group are one commit with one timestamp,
+so no reader of the database has seen a state between them either. The consumer gets every change, in order, and commits only states that the database has had.
+PostgreSQL's own subscriber behaves alike for a joined transaction and for its parts.
+
+**Repeated ids.** An id has 32 bits, and must be the same in every slot and whenever a transaction is sent again. Only the commit's time is known everywhere. A count
+for each slot would give one transaction different ids, and a count for the cluster would put all commits through one range. PostgreSQL's ids come round too, after 2^32 transactions,
+so a consumer cannot take them for unique. The commit's LSN is unique in both.
+
+`feed/differences_test.go` tests the last two.

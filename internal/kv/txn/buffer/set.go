@@ -52,7 +52,6 @@ type Set struct {
 type undo struct {
 	entry *Entry
 	Write
-	opens bool // the write that replaced it was the first of a statement
 }
 
 // Entry returns the entry of a key, which it makes if there is none.
@@ -111,7 +110,7 @@ func (s *Set) SetWrite(e *Entry, w Write) {
 	if s.undo == nil {
 		s.undo = make([]undo, 0, 8)
 	}
-	s.undo = append(s.undo, undo{e, e.Write, s.between})
+	s.undo = append(s.undo, undo{e, e.Write})
 	s.between = false
 	s.Bytes += len(w.Row) + w.Delta.Size()
 	w.after = s.Savepoint()

@@ -24,19 +24,18 @@ func (s *Set) DivideStatements() {
 	}
 }
 
-// SpansStatements reports whether several statements have written traced keys, so that a feed must know their order.
-func (s *Set) SpansStatements(traced func(base.Key) bool) bool {
+// SpansSteps reports whether the last writes of the traced keys are of several steps, so that a feed must know their order.
+func (s *Set) SpansSteps(traced func(base.Key) bool) bool {
 	if traced == nil {
 		return false
 	}
-	var wrote, ended bool
+	var first *Entry
 	for _, u := range s.undo {
-		ended = ended || wrote && u.opens
-		if wrote == ended && traced(u.entry.Key) {
-			if ended {
+		if e := u.entry; (first == nil || e.Step != first.Step) && traced(e.Key) {
+			if first != nil {
 				return true
 			}
-			wrote = true
+			first = e
 		}
 	}
 	return false
@@ -111,7 +110,7 @@ func (list stepWrites) trail(lastStep kv.Step) kv.Trail {
 }
 
 // AddTrails is for the items of a transaction that commits alone. It needs no trails unless it has overwritten a
-// traced key, or has written those in several statements or out of order.
+// traced key, or has written those in several steps or out of order.
 func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
 	if traced == nil {
 		return
@@ -127,7 +126,7 @@ func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
 			}
 		}
 	}
-	if len(replaced) == 0 && !placed && !s.SpansStatements(traced) {
+	if len(replaced) == 0 && !placed && !s.SpansSteps(traced) {
 		return
 	}
 	for i := range items {
@@ -148,7 +147,7 @@ func AddJointTrails(items []rpc.Item, members int, member func(i int) (*Set, fun
 		set, traced := member(i)
 		followsWriter := len(writes) > 0
 		placed := set.isOutOfOrder(traced)
-		needed = needed || placed || set.SpansStatements(traced)
+		needed = needed || placed || set.SpansSteps(traced)
 		set.eachWrite(traced, func(key base.Key, w Write) {
 			w.Step += firstStep
 			lastStep = max(lastStep, w.Step)

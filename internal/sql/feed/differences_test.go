@@ -1,12 +1,10 @@
 package feed
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/catalog"
@@ -38,18 +36,18 @@ func decodeInsertsAt(t *testing.T, times ...base.Timestamp) (sent []*transaction
 	return sent
 }
 
-func TestCommitsOfOneMicrosecondAreSentApart(t *testing.T) {
-	var symptom error
-	if len(decodeInsertsAt(t, 2, 3)) == 1 {
-		symptom = errors.New("two commits are one transaction")
+// docs/change-feed.md lists this among the differences from PostgreSQL.
+func TestCommitsOfOneMicrosecondAreSentAsOneInTheirOrder(t *testing.T) {
+	sent := decodeInsertsAt(t, 2, 3, 2+kv.ChangeTick)
+	if len(sent) != 2 || len(sent[0].events) != 2 || sent[0].events[0].key >= sent[0].events[1].key {
+		t.Errorf("the feed has %+v", sent)
 	}
-	knownbug.Expect(t, "KB25", symptom)
 }
 
-func TestTransactionIDsDoNotRepeatWithinHours(t *testing.T) {
-	var symptom error
-	if sent := decodeInsertsAt(t, 2, 2+kv.ChangeTick<<32); sent[0].xid() == sent[1].xid() {
-		symptom = errors.New("two transactions in a row, 73 minutes apart, have one id")
+// So does it this.
+func TestTransactionIDsComeRoundAfter73MinutesAndLSNsDoNot(t *testing.T) {
+	sent := decodeInsertsAt(t, 2, 2+kv.ChangeTick<<31, 2+kv.ChangeTick<<32)
+	if sent[0].xid() == sent[1].xid() || sent[0].xid() != sent[2].xid() || sent[0].commitLSN() >= sent[2].commitLSN() {
+		t.Errorf("the ids are %d, %d and %d", sent[0].xid(), sent[1].xid(), sent[2].xid())
 	}
-	knownbug.Expect(t, "KB25", symptom)
 }
