@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -72,8 +71,9 @@ func (c *cluster) giveUp(cast []*node, more func()) (away *node, survivors []*no
 	return cast[0], cast[1:]
 }
 
-func TestAnOverrideKeepsACommitThatNoSurvivorHas(t *testing.T) {
-	knownbug.Expect(t, "KB18", symptomOf(t, idleAndLossy, func(c *cluster) (symptom error) {
+// docs/guarantees.md states this limit.
+func TestAnOverrideLosesACommitThatNoSurvivorHas(t *testing.T) {
+	loss := symptomOf(t, idleAndLossy, func(c *cluster) (symptom error) {
 		away, survivors := c.giveUpACommit()
 		c.mustAllCommit(survivors[:1], func(s *session) error {
 			ops, err := s.do(kv.Op{Key: "new"})
@@ -86,7 +86,10 @@ func TestAnOverrideKeepsACommitThatNoSurvivorHas(t *testing.T) {
 		c.removeForGood([]*node{away})
 		c.settle()
 		return symptom
-	}))
+	})
+	if loss == nil {
+		t.Error("the row is there, so some survivor had it")
+	}
 }
 
 // If it followed the new leaders, its rows would differ from the others'.

@@ -1,6 +1,6 @@
 # KB14. After folders were put back, a subscriber skipped commits
 
-Status: fixed, but for a small chance if whole machines are put back and a second reader has used the slot.
+Status: fixed. What remains if whole machines are put back is [a limit](../../docs/guarantees.md#disks-that-go-back), and the last section argues why.
 
 **How it showed.** A node's folder was put back to a copy that was 25 s old. Its PostgreSQL subscriber was refused for some
 seconds, and then went on by itself. It kept a row that was gone, and never got one that had been committed meanwhile.
@@ -62,7 +62,7 @@ That test then had 11,822 and 8,680 positions refused, and none passed.
 | Refuse a reader with no position | See [KB15](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md). |
 
 **Tests.** `TestASecondReaderDoesNotHideALostHistory` in `server/node`, which was seen to fail without the fix, and `TestNoChangeHasTheLSNOfATaggedEnd`.
-`TestASecondReaderNeverHidesALostHistory` shows what is left, and is expected to fail.
+`TestALostPositionPassesIfASecondReaderWasSentTheVerySame` shows what is left.
 
 **Cost.** While a slot is in doubt, a consumer must bring a position that it was sent, that plus one, or the slot's own. A fork has one more field.
 
@@ -76,6 +76,18 @@ With [the memos of KB15](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md),
 tag. It draws another tag, and refuses every position there that lacks its own. `TestAMemoShowsEveryLostPositionAndNoOther` in `sql/feed` plays 1,000
 pairs of histories that use the very same ticks. A sound consumer that resumes from a change's LSN inside a gap is refused too.
 
-If the memo is put back with the folder, the argument above holds, and the expected failure stays. By reading, the LSN of a change has no tag, so
+If the memo is put back with the folder, the argument above holds, and the chance remains. By reading, the LSN of a change has no tag, so
 for a consumer that resumes from one, the tick alone decides: one in 1,000 at that rate. See also [TT2](5e2a1ea6/tt2-sound-subscriber-is-refused.md).
 Not tried: an offset between all of a cluster's LSNs and its timestamps, which rises with the wall clock at each cold start.
+
+## Why the rest is a limit
+
+What is left needs every machine put back with its memos, and a second reader on the slot.
+
+**No rule can remove the chance.** Take two stories that begin with the same disks. In one, the cluster first runs on, a consumer is sent position P, and all machines are put back.
+In the other that never happens. From then on every node has the same bits in both, and no wall clock is trusted, so the nodes can draw the same tag and commit in the same microsecond.
+A reader of the new history is then sent P too. It may reconnect and name P, and the manual promises that it goes on. The first story's consumer sends the very same request.
+So the nodes can only make it unlikely that a position is used twice, by the random bits that an LSN has room for beside the time.
+
+**PostgreSQL gives the same answer, always.** Its log is written again over the same positions after a volume is put back, on the same timeline. `START_REPLICATION` takes any of them,
+with or without a second reader, and skips the new commits below it. The tests of [C7](5e2a1ea6/c7-source-that-went-back.md) do just that to PostgreSQL 13, 15 and 18, which never object.

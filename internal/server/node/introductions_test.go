@@ -130,7 +130,8 @@ func TestAMachineThatIsPutBackWithItsMemoryDoesNotVote(t *testing.T) {
 	stopTogether(t, nodes...)
 }
 
-func TestASnapshotThatNoSurvivorCanKnowOfDoesNotVote(t *testing.T) {
+// docs/guarantees.md states this limit.
+func TestASnapshotThatNoSurvivorCanKnowOfServesItsOldRows(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b", "c", "d", "e")
 	back := nodes[2]
@@ -161,5 +162,7 @@ func TestASnapshotThatNoSurvivorCanKnowOfDoesNotVote(t *testing.T) {
 		}
 		return nil
 	})
-	knownbug.Expect(t, "KB17", symptom)
+	if symptom == nil {
+		t.Error("the node has noticed, so the manual can promise more")
+	}
 }

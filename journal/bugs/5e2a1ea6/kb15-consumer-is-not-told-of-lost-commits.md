@@ -1,6 +1,6 @@
 # KB15. A consumer that names no position is not told of lost commits
 
-Status: fixed where only the folders are put back. No fix is possible if whole machines are put back. An independent test of the known issues confirmed it.
+Status: fixed where only the folders are put back. No fix is possible if whole machines are put back, which is [a limit](../../../docs/guarantees.md#disks-that-go-back). An independent test of the known issues confirmed it.
 
 **How it showed.** A lone node's folder was put back to an earlier copy. `pg_recvlogical` started again with no error, and
 kept a row that the database had lost. Drop the slots when you put folders back.
@@ -14,7 +14,7 @@ The manual promises that the consumer goes on in the first story, so it must in 
 A node could notice that its files were copied, from their inodes and times of birth. We did not build that. It misses snapshots of disks,
 and it would stop the consumers of a folder that has only been moved, which work today.
 
-**Test.** `TestAConsumerThatNamesNoPositionIsToldOfLostCommits` in `server/node` is expected to fail.
+**Test.** `TestAConsumerThatNamesNoPositionGoesOnAfterWholeMachinesArePutBack` in `server/node` shows the limit.
 
 **A second reading** found that the argument does not cover a folder that is put back alone. A position that is kept outside
 the folder, as [the list of peers](kb69-a-founders-copy-serves-alone.md) is, would tell.
@@ -24,7 +24,7 @@ node notes the era, how far it may send and how far the consumer has confirmed, 
 slot lacks is a *gap*. A node reports its gaps to the slots when it starts, so the consumer may come back to any node. If it comes before
 that node is up, its stream ends once the gap is reported. A reader that names no position gets `55000` if a transaction of a gap was confirmed.
 
-`TestAMachineTellsAConsumerWithoutAPositionOfLostCommits` in `server/node` shows it. The expected failure above keeps no memo, as if the whole machine were put back.
+`TestAMachineTellsAConsumerWithoutAPositionOfLostCommits` in `server/node` shows it. The test above keeps no memo, as if the whole machine were put back.
 
 **What else is left.** A reader that was sent lost commits, and had confirmed none, is not told. That is a choice: a reader that only looks
 at a slot confirms nothing either, and to refuse for its sake would stop a consumer that has lost nothing.

@@ -31,6 +31,6 @@ the wall clock comes in both. Only the hypervisor knows the difference. Some sho
 
 **Test.** `TestAMachineThatIsPutBackWithItsMemoryDoesNotVote` in `server/node`, which fails without the fix, and
 `beats_test.go`. No real virtual machine was resumed: the test of a running node overwrites its page.
-`TestASnapshotThatNoSurvivorCanKnowOfDoesNotVote` has what is left as an expected failure.
+`TestASnapshotThatNoSurvivorCanKnowOfServesItsOldRows` shows what is left, which is [a limit](../../../docs/guarantees.md#disks-that-go-back).
 
 **Cost.** Nine bytes in a ping, and 32 KiB more in the stamp page's file. The file of an older release still vouches.
