@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"regionfast/internal/sql/session"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -24,7 +24,7 @@ const (
 // batch decodes messages into requests. Decoding them with pgproto3 would allocate four times for each
 // Bind; here, once a connection has seen its statements, nothing is allocated.
 type batch struct {
-	requests []session.Request
+	requests []frontend.Request
 	size     int
 	params   [][]byte // requests' slices are cut from these two
 	formats  []int16
@@ -52,27 +52,27 @@ func emptied[T any](s []T, keep int) []T {
 
 // add appends one message. Its parameters point into body.
 func (b *batch) add(kind byte, body []byte) error {
-	var r session.Request
+	var r frontend.Request
 	f := fields{rest: body}
 	switch kind {
 	case 'Q':
-		r.Kind, r.SQL = session.Query, string(f.cstring())
+		r.Kind, r.SQL = frontend.Query, string(f.cstring())
 	case 'P':
-		r.Kind, r.Statement, r.SQL = session.Parse, nameOf(f.cstring()), string(f.cstring())
+		r.Kind, r.Statement, r.SQL = frontend.Parse, nameOf(f.cstring()), string(f.cstring())
 		for n := f.uint16(); n > 0 && !f.short; n-- {
 			r.ParamOIDs = append(r.ParamOIDs, uint32(f.int32()))
 		}
 	case 'B':
-		r.Kind, r.Portal, r.Statement = session.Bind, nameOf(f.cstring()), nameOf(f.cstring())
+		r.Kind, r.Portal, r.Statement = frontend.Bind, nameOf(f.cstring()), nameOf(f.cstring())
 		r.ParamFormats, r.Params, r.ResultFormats = b.readFormats(&f), b.readParams(&f), b.readFormats(&f)
 	case 'E':
-		r.Kind, r.Portal, r.MaxRows = session.Execute, nameOf(f.cstring()), max(f.int32(), 0)
+		r.Kind, r.Portal, r.MaxRows = frontend.Execute, nameOf(f.cstring()), max(f.int32(), 0)
 	case 'D':
-		r = b.readTarget(&f, session.DescribeStatement, session.DescribePortal)
+		r = b.readTarget(&f, frontend.DescribeStatement, frontend.DescribePortal)
 	case 'C':
-		r = b.readTarget(&f, session.CloseStatement, session.ClosePortal)
+		r = b.readTarget(&f, frontend.CloseStatement, frontend.ClosePortal)
 	case 'S':
-		r.Kind = session.Sync
+		r.Kind = frontend.Sync
 	case 'F':
 		return sqlerr.New(sqlerr.FeatureNotSupported, "the fast-path function call protocol is not supported")
 	default:
@@ -86,15 +86,15 @@ func (b *batch) add(kind byte, body []byte) error {
 	return nil
 }
 
-func (b *batch) readTarget(f *fields, ifStatement, ifPortal session.RequestKind) session.Request {
+func (b *batch) readTarget(f *fields, ifStatement, ifPortal frontend.RequestKind) frontend.Request {
 	switch string(f.take(1)) {
 	case "S":
-		return session.Request{Kind: ifStatement, Statement: nameOf(f.cstring())}
+		return frontend.Request{Kind: ifStatement, Statement: nameOf(f.cstring())}
 	case "P":
-		return session.Request{Kind: ifPortal, Portal: nameOf(f.cstring())}
+		return frontend.Request{Kind: ifPortal, Portal: nameOf(f.cstring())}
 	}
 	f.short = true
-	return session.Request{}
+	return frontend.Request{}
 }
 
 func (b *batch) readFormats(f *fields) []int16 {

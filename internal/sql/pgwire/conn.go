@@ -19,7 +19,7 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// conn is one client. It implements session.Client.
+// conn is one client. It implements frontend.Client.
 type conn struct {
 	output
 	in           input
@@ -258,7 +258,7 @@ func (c *conn) run() error {
 	return c.ctx.Err()
 }
 
-// CopyIn implements session.Client.
+// CopyIn implements frontend.Client.
 func (c *conn) CopyIn(binary bool, columns int) (io.Reader, error) {
 	c.copyInResponse(binary, columns)
 	return &copyReader{in: &c.in}, c.Flush()

@@ -40,7 +40,7 @@ func (c *conn) pushNotifications() {
 	}
 }
 
-// ReadyForQuery implements session.Client.
+// ReadyForQuery implements frontend.Client.
 func (c *conn) ReadyForQuery(status byte) {
 	if c.listener != nil && status == 'I' {
 		c.notifications(c.listener)

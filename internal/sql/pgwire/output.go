@@ -8,14 +8,14 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionfast/internal/sql/charset"
-	"regionfast/internal/sql/session"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 )
 
 // keptOutput is the largest buffer that a connection keeps once its batch is answered.
 const keptOutput = 8 << 10
 
-// output buffers messages to the client. Its exported methods are those of session.Client.
+// output buffers messages to the client. Its exported methods are those of frontend.Client.
 type output struct {
 	to    io.Writer
 	buf   []byte
@@ -115,7 +115,7 @@ func (o *output) ParameterDescription(oids []uint32) {
 	o.keep((&pgproto3.ParameterDescription{ParameterOIDs: oids}).Encode(o.buf))
 }
 
-func (o *output) RowDescription(fields []session.Field) {
+func (o *output) RowDescription(fields []frontend.Field) {
 	described := make([]pgproto3.FieldDescription, 0, 8)
 	for _, f := range fields {
 		described = append(described, pgproto3.FieldDescription{

@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/charset"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/settings"
@@ -31,11 +32,11 @@ type batch struct {
 // batchProgress is how far the running batch has come. It is cleared when the batch ends, so a Sync that comes later
 // has no part in the last statement's time.
 type batchProgress struct {
-	encoding       charset.Encoding // in which its statements were read
-	copiedIn       bool             // it has asked for the data of a COPY
-	failedStep     *step            // where the latest error came; the first of its transaction if it came before any
-	timedRequest   *Request         // for which the wall clock was last read, while a client's batch runs
-	runningRequest *Request
+	encoding       charset.Encoding  // in which its statements were read
+	copiedIn       bool              // it has asked for the data of a COPY
+	failedStep     *step             // where the latest error came; the first of its transaction if it came before any
+	timedRequest   *frontend.Request // for which the wall clock was last read, while a client's batch runs
+	runningRequest *frontend.Request
 	inQueryBlock   bool      // the running statement is one of several in a Query
 	queryText      string    // what the client sent for the running statement
 	current        *portal   // of the running statement, or of one that has just failed
@@ -48,7 +49,7 @@ type step struct {
 	beginsRequest bool // it is the first of those that its request is divided into
 
 	kind       stepKind
-	request    *Request
+	request    *frontend.Request
 	statement  *statement      // of a Parse or of a stepSimple
 	err        error           // of parsing
 	alone      bool            // a stepSimple is the only statement of its Query
@@ -83,7 +84,7 @@ const (
 // errors and ReadyForQuery itself, and after an error skips requests up to the next Sync. The caller
 // flushes afterwards. An error from Run ends the connection: a *sqlerr.Error is to be sent as FATAL.
 // Cancelling ctx stops the running statement, as when the client has gone.
-func (s *Session) Run(ctx context.Context, requests []Request) error {
+func (s *Session) Run(ctx context.Context, requests []frontend.Request) error {
 	for {
 		n := inOneEncoding(requests)
 		if err := s.batch.run(ctx, requests[:n]); err != nil || n == len(requests) {
@@ -104,7 +105,7 @@ func (b *batch) keepAnswers() {
 	}
 }
 
-func (b *batch) run(ctx context.Context, requests []Request) error {
+func (b *batch) run(ctx context.Context, requests []frontend.Request) error {
 	s := b.s
 	s.presence.setRunning(ctx, true)
 	defer s.presence.setRunning(ctx, false)
@@ -164,7 +165,7 @@ func (b *batch) run(ctx context.Context, requests []Request) error {
 	return b.lost
 }
 
-func (b *batch) divide(requests []Request) []step {
+func (b *batch) divide(requests []frontend.Request) []step {
 	b.steps = slices.Grow(b.steps[:0], len(requests)+2) // a Sync is two steps
 	b.encoding = b.s.settings.current.Encoding
 	for i := range requests {
@@ -174,12 +175,12 @@ func (b *batch) divide(requests []Request) []step {
 			b.decodeStatement(r)
 		}
 		switch r.Kind {
-		case Query:
+		case frontend.Query:
 			b.querySteps(r)
 			fallthrough
-		case Sync:
+		case frontend.Sync:
 			b.steps = append(b.steps, step{kind: stepFinish, request: r}, step{kind: stepReady, request: r})
-		case Parse:
+		case frontend.Parse:
 			statements, err := b.s.memory.parse(r.SQL)
 			if len(statements) > 1 {
 				err = sqlerr.New(sqlerr.SyntaxError, "cannot insert multiple commands into a prepared statement")
@@ -199,7 +200,7 @@ func (b *batch) addStep(st step) { b.steps = append(b.steps, st) }
 func (b *batch) beginStatement(p *portal, at *step) {
 	b.current = p
 	b.queryText = p.statement.source
-	if at.request.Kind == Query { // the statement may be a template, without the literals
+	if at.request.Kind == frontend.Query { // the statement may be a template, without the literals
 		b.queryText = at.request.SQL
 	}
 }
@@ -225,11 +226,11 @@ func (b *batch) askForCopyData(binary bool, columns int) (data io.Reader, _ erro
 
 // isEarlySync reports whether a step is of a Sync that was sent before the data of a COPY, and so counts for nothing. A
 // client cannot know that its Execute starts a COPY, so it sends one Sync at once, and another after the data.
-func (b *batch) isEarlySync(st *step) bool { return b.copiedIn && st.request.Kind == Sync }
+func (b *batch) isEarlySync(st *step) bool { return b.copiedIn && st.request.Kind == frontend.Sync }
 
 func (b *batch) ready(st *step) {
 	s := b.s
-	if b.skip == skipToSync && st.request.Kind != Sync || b.isEarlySync(st) {
+	if b.skip == skipToSync && st.request.Kind != frontend.Sync || b.isEarlySync(st) {
 		return
 	}
 	b.skip = skipNothing
@@ -262,7 +263,7 @@ func (b *batch) fail(err error, at *step) {
 		s.client.Error(s.login.censored(s.presence.explainOutage(e)))
 	}
 	b.skip = skipToSync
-	if at.request.Kind == Query {
+	if at.request.Kind == frontend.Query {
 		b.skip = skipQuery
 	}
 	s.spoil()

@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -23,12 +24,12 @@ var maySetEncoding = regexp.MustCompile(`(?i)client_encoding|\bset\s+(\w+\s+)?na
 
 // inOneEncoding returns how many requests can be read before any of them runs. That ends at a statement which is not
 // ASCII, and comes after one that looks as if it set the encoding. checkEncoding sees to what does not look so.
-func inOneEncoding(requests []Request) int {
+func inOneEncoding(requests []frontend.Request) int {
 	searched := 0
 	for i := 1; i < len(requests); i++ {
 		if isASCII(requests[i].SQL) {
 			continue
-		} else if slices.ContainsFunc(requests[searched:i], func(r Request) bool { return maySetEncoding.MatchString(r.SQL) }) {
+		} else if slices.ContainsFunc(requests[searched:i], func(r frontend.Request) bool { return maySetEncoding.MatchString(r.SQL) }) {
 			return i
 		}
 		searched = i
@@ -46,7 +47,7 @@ func (b *batch) checkEncoding(at *step) error {
 }
 
 // decodeStatement converts the text of a request.
-func (b *batch) decodeStatement(r *Request) {
+func (b *batch) decodeStatement(r *frontend.Request) {
 	if text, err := b.s.settings.current.Encoding.Decode(nil, []byte(r.SQL)); err == nil {
 		r.SQL = string(text)
 	} else {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"regionfast/internal/sql/frontend"
 )
 
 // statementTimer is the context that statement_timeout ends. As in PostgreSQL, a Bind shares one with the Describe and
@@ -24,7 +26,7 @@ func (t *statementTimer) stop() {
 // beginTimedStep gives a step its deadline. The caller calls endTimedStep.
 func (b *batch) beginTimedStep(st *step, timeout time.Duration) {
 	t := &b.timer
-	if kind := st.request.Kind; t.ctx == nil || kind != DescribePortal && kind != Execute {
+	if kind := st.request.Kind; t.ctx == nil || kind != frontend.DescribePortal && kind != frontend.Execute {
 		t.stop()
 		t.deadline = cmp.Or(b.s.runner.deadline(), time.Now().Add(timeout))
 		t.ctx, t.cancel = context.WithDeadline(b.s.presence.ctx, t.deadline)
@@ -34,7 +36,7 @@ func (b *batch) beginTimedStep(st *step, timeout time.Duration) {
 }
 
 func (b *batch) endTimedStep(st *step) {
-	if kind := st.request.Kind; kind != Bind && kind != DescribePortal {
+	if kind := st.request.Kind; kind != frontend.Bind && kind != frontend.DescribePortal {
 		b.timer.stop()
 	}
 	b.s.env.Context = b.s.presence.ctx

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -60,7 +61,7 @@ func (noClient) ParseComplete()                      {}
 func (noClient) BindComplete()                       {}
 func (noClient) CloseComplete()                      {}
 func (noClient) ParameterDescription([]uint32)       {}
-func (noClient) RowDescription([]Field)              {}
+func (noClient) RowDescription([]frontend.Field)     {}
 func (noClient) NoData()                             {}
 func (noClient) DataRow([][]byte)                    {}
 func (noClient) CommandComplete(string)              {}

@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -186,3 +187,16 @@ func transfer(key string, payer, payee, amount int) string {
 func transferred(key string) string {
 	return "BEGIN; " + key + "; SELECT 1; UPDATE 1; UPDATE 1; INSERT 0 1; INSERT 0 2; COMMIT"
 }
+
+// The tests spell out many requests, so they use these names without their package's.
+type (
+	Request = frontend.Request
+	Field   = frontend.Field
+	Client  = frontend.Client
+)
+
+const (
+	Query, Parse, Bind, Execute, Sync = frontend.Query, frontend.Parse, frontend.Bind, frontend.Execute, frontend.Sync
+	DescribeStatement, DescribePortal = frontend.DescribeStatement, frontend.DescribePortal
+	CloseStatement, ClosePortal       = frontend.CloseStatement, frontend.ClosePortal
+)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/types"
 )
@@ -13,7 +14,7 @@ import (
 // template (see parse.Template) if that works without a hitch, and otherwise as it was written.
 
 // querySteps appends a step for each statement of a Query.
-func (b *batch) querySteps(r *Request) {
+func (b *batch) querySteps(r *frontend.Request) {
 	s := b.s
 	if s.replication.replicates && s.replication.replicationStep(r) {
 		return

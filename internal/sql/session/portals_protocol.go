@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -37,7 +38,7 @@ func (ps *portals) admit(st *statement) error {
 // dropUnnamedFor ends the unnamed statement if a step replaces it. That comes first, so that a Bind never finds the
 // old statement after the new one has failed.
 func (ps *portals) dropUnnamedFor(st *step) {
-	if st.kind == stepSimple || st.request.Kind == Parse && st.request.Statement == "" {
+	if st.kind == stepSimple || st.request.Kind == frontend.Parse && st.request.Statement == "" {
 		ps.unnamed = prepared{}
 	}
 }
@@ -60,7 +61,7 @@ func (ps *portals) simple(st *step) error {
 func (ps *portals) extended(st *step) error {
 	s := ps.s
 	switch r := st.request; r.Kind {
-	case Parse:
+	case frontend.Parse:
 		p, err := ps.prepare(st.statement, r.ParamOIDs)
 		if err == nil {
 			err = ps.name(r.Statement, p)
@@ -69,17 +70,17 @@ func (ps *portals) extended(st *step) error {
 			return err
 		}
 		s.client.ParseComplete()
-	case Bind:
+	case frontend.Bind:
 		return ps.bind(r)
-	case DescribeStatement:
+	case frontend.DescribeStatement:
 		return ps.describeStatement(r.Statement)
-	case DescribePortal:
+	case frontend.DescribePortal:
 		p, err := ps.portalNamed(r.Portal)
 		if err != nil {
 			return err
 		}
 		return ps.describe(&p.prepared, p.formats)
-	case Execute:
+	case frontend.Execute:
 		p, err := ps.portalNamed(r.Portal)
 		if err == nil {
 			err = ps.admit(p.statement)
@@ -88,10 +89,10 @@ func (ps *portals) extended(st *step) error {
 			return err
 		}
 		return s.executeAndValidate(p, st)
-	case CloseStatement:
+	case frontend.CloseStatement:
 		ps.forget(r.Statement)
 		s.client.CloseComplete()
-	case ClosePortal:
+	case frontend.ClosePortal:
 		ps.closePortal(r.Portal)
 		s.client.CloseComplete()
 	}
@@ -274,7 +275,7 @@ func formatAt(formats []int16, i int) int16 {
 	return formats[min(i, len(formats)-1)]
 }
 
-func checkBind(r *Request, p *prepared) error {
+func checkBind(r *frontend.Request, p *prepared) error {
 	switch {
 	case len(r.ParamFormats) > 1 && len(r.ParamFormats) != len(r.Params):
 		return sqlerr.New(sqlerr.ProtocolViolation, "bind message has %d parameter formats but %d parameters", len(r.ParamFormats), len(r.Params))
@@ -293,7 +294,7 @@ func checkBind(r *Request, p *prepared) error {
 	return nil
 }
 
-func (ps *portals) bind(r *Request) (err error) {
+func (ps *portals) bind(r *frontend.Request) (err error) {
 	from := ps.preparedNamed(r.Statement)
 	if from == nil {
 		return noSuchStatement(r.Statement)
@@ -328,7 +329,7 @@ func (ps *portals) bind(r *Request) (err error) {
 	return nil
 }
 
-func (ps *portals) bindValues(p *portal, r *Request) error {
+func (ps *portals) bindValues(p *portal, r *frontend.Request) error {
 	s := ps.s
 	for i, data := range r.Params {
 		if err := s.env.Reserve(len(data)); err != nil {
@@ -411,7 +412,7 @@ type output struct {
 	ends    []int
 	values  [][]byte
 	row     []types.Value
-	fields  []Field
+	fields  []frontend.Field
 	// lastComplete is where in the client's buffer the last CommandComplete starts, or -1.
 	lastComplete int
 	flushes      int
@@ -421,8 +422,10 @@ type output struct {
 func (ps *portals) sendColumns(columns []exec.Output, formats []int16) {
 	ps.s.out.fields = ps.s.out.fields[:0]
 	for i, c := range columns {
-		ps.s.out.fields = append(ps.s.out.fields, Field{Name: c.Name, TableOID: c.Table, Column: int16(c.Column),
-			TypeOID: c.Type.Declared(), Size: c.Type.Size, Modifier: c.Type.Mod, Format: formatAt(formats, i)})
+		ps.s.out.fields = append(ps.s.out.fields, frontend.Field{
+			Name: c.Name, TableOID: c.Table, Column: int16(c.Column),
+			TypeOID: c.Type.Declared(), Size: c.Type.Size, Modifier: c.Type.Mod, Format: formatAt(formats, i),
+		})
 	}
 	ps.s.client.RowDescription(ps.s.out.fields)
 }

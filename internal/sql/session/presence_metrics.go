@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/usage"
@@ -70,10 +71,10 @@ func (pr *presence) shownBatch() string {
 	for _, at := range pr.s.batch.steps {
 		st := at.statement
 		switch name := at.request.Statement; at.request.Kind {
-		case Parse:
+		case frontend.Parse:
 			parsed[name] = st
 			continue
-		case Bind:
+		case frontend.Bind:
 			st = cmp.Or(parsed[name], cmp.Or(pr.s.portals.prepared[name], new(prepared)).statement)
 		}
 		if st == nil || last != nil && st.source == last.source { // the statements of one string share their source

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/feed"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -53,7 +54,7 @@ func mayReplicate(role *catalog.Role) error {
 }
 
 // replicationStep reports whether a Query is a command of the replication protocol, and if so adds its step.
-func (rp *replication) replicationStep(r *Request) bool {
+func (rp *replication) replicationStep(r *frontend.Request) bool {
 	command, err := feed.ParseCommand(r.SQL)
 	if command == nil && err == nil {
 		return false

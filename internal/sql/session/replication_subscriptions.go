@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/subscription"
@@ -148,7 +149,7 @@ type subscriber struct {
 	of        catalog.ID // its subscription
 	session   *Session
 	work      []subscription.Statement
-	byRequest map[*Request]*subscription.Statement
+	byRequest map[*frontend.Request]*subscription.Statement
 	finish    func(kv.Txn) error
 	stop      context.CancelFunc
 	rows      int // that its statements have returned
@@ -192,20 +193,21 @@ func (c *subscriber) Commit(ctx context.Context, work []subscription.Statement, 
 	return cmp.Or(lost, c.err)
 }
 
-func (c *subscriber) requests() []Request {
-	c.byRequest = map[*Request]*subscription.Statement{}
+func (c *subscriber) requests() []frontend.Request {
+	c.byRequest = map[*frontend.Request]*subscription.Statement{}
 	if load := &c.work[0]; load.Data != nil { // a Sync before the data of a COPY would not count
-		requests := []Request{{Kind: Query, SQL: load.SQL}}
+		requests := []frontend.Request{{Kind: frontend.Query, SQL: load.SQL}}
 		c.byRequest[&requests[0]] = load
 		return requests
 	}
 	const perStatement = 3
-	var requests []Request
+	var requests []frontend.Request
 	for _, s := range c.work {
-		requests = append(requests, Request{Kind: Parse, SQL: s.SQL}, Request{Kind: Bind, Params: s.Params},
-			Request{Kind: Execute})
+		requests = append(requests, frontend.Request{Kind: frontend.Parse, SQL: s.SQL},
+			frontend.Request{Kind: frontend.Bind, Params: s.Params},
+			frontend.Request{Kind: frontend.Execute})
 	}
-	requests = append(requests, Request{Kind: Sync})
+	requests = append(requests, frontend.Request{Kind: frontend.Sync})
 	for i := range perStatement * len(c.work) {
 		c.byRequest[&requests[i]] = &c.work[i/perStatement]
 	}
@@ -238,7 +240,7 @@ func (c *subscriber) runStep(st *step) error {
 		return sqlerr.New(sqlerr.FeatureNotSupported,
 			"cannot replicate into relation %q while row-level security is forced on its owner", table.Name)
 	}
-	if statement.Check != nil && st.request.Kind == Execute {
+	if statement.Check != nil && st.request.Kind == frontend.Execute {
 		if err := s.asStatement(func() error { return statement.Check(s.Txn(), s.Scope().Tree(table)) }); err != nil {
 			return err
 		}

@@ -3,6 +3,8 @@ package session
 import (
 	"context"
 	"hash/maphash"
+
+	"regionfast/internal/sql/frontend"
 )
 
 var fingerprintSeed = maphash.MakeSeed()
@@ -31,7 +33,7 @@ func (r *runner) fingerprint() uint64 {
 	hash.SetSeed(fingerprintSeed)
 	for i := range s.batch.steps {
 		request := s.batch.steps[i].request
-		if request.Kind == Query && s.batch.steps[i].kind == stepReady {
+		if request.Kind == frontend.Query && s.batch.steps[i].kind == stepReady {
 			hash.WriteString(request.SQL)
 		}
 		for _, param := range request.Params {

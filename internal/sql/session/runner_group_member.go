@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -65,7 +66,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 	var packed shipment
 	var got receipt
 	if codec.Decode(request, &packed) == nil {
-		client := &answerLog{}
+		client := &frontend.AnswerLog{}
 		s := e.newSession(client)
 		s.runner.member = &membership{Member: member, patience: maxSpeculationTime}
 		s.presence.setRunning(ctx, true)
@@ -78,7 +79,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 			s.presence.tracker.end(began, &steps[0], nil)
 			s.presence.reportTracked()
 		}
-		got.answers = client.answers
+		got.answers = *client
 		got.contended = member.Contended()
 		got.spent = s.runner.queueing.Spent
 	}

@@ -2,6 +2,8 @@ package session
 
 import (
 	"slices"
+
+	"regionfast/internal/sql/frontend"
 )
 
 // This file looks ahead at the steps of a transaction, to tell whether it is whole and how it may run.
@@ -31,6 +33,11 @@ type binding struct {
 	statement *statement
 }
 
+// planningRequests may plan a statement, and execute none.
+var planningRequests = []frontend.RequestKind{
+	frontend.Parse, frontend.Bind, frontend.DescribeStatement, frontend.DescribePortal,
+}
+
 // survey looks ahead to the end of the transaction. One that has begun counts as whole if it has not yet
 // read or written, as after a BEGIN that came by itself.
 func (r *runner) survey(steps []step) shape {
@@ -45,7 +52,7 @@ func (r *runner) survey(steps []step) shape {
 		st, executes := r.foresee(step)
 		ended = step.kind == stepFinish && found.implicit
 		if !executes {
-			plans := slices.Contains([]RequestKind{Parse, Bind, DescribeStatement, DescribePortal}, step.request.Kind)
+			plans := slices.Contains(planningRequests, step.request.Kind)
 			found.lingers = found.lingers || plans && found.statements > 0
 			continue
 		}
@@ -105,12 +112,12 @@ func (r *runner) foresee(step *step) (st *statement, executes bool) {
 	switch {
 	case step.kind == stepSimple:
 		st = step.statement
-	case request.Kind == Execute:
+	case request.Kind == frontend.Execute:
 		st = find(true, request.Portal)
-	case request.Kind == Parse:
+	case request.Kind == frontend.Parse:
 		*names = append(*names, binding{false, request.Statement, step.statement})
 		return nil, false
-	case request.Kind == Bind:
+	case request.Kind == frontend.Bind:
 		*names = append(*names, binding{true, request.Portal, find(false, request.Statement)})
 		return nil, false
 	default:
@@ -137,7 +144,7 @@ func (r *runner) refusedStatement() (refused *statement) {
 		switch {
 		case executes:
 			refused = executed
-		case st.request.Kind == Parse, st.request.Kind == Bind:
+		case st.request.Kind == frontend.Parse, st.request.Kind == frontend.Bind:
 			refused = r.names[len(r.names)-1].statement
 		}
 		if st == s.batch.failedStep {

@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -244,9 +245,9 @@ func (r *runner) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok bo
 			return nil, nil, false
 		}
 		switch request.Kind {
-		case CloseStatement, ClosePortal:
+		case frontend.CloseStatement, frontend.ClosePortal:
 			return nil, nil, false
-		case Parse:
+		case frontend.Parse:
 			p, ok := r.prepareAside(st.statement, request.ParamOIDs)
 			if !ok || !r.canName(request.Statement, &p) {
 				return nil, nil, false
@@ -256,7 +257,7 @@ func (r *runner) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok bo
 			}
 			parsed[i] = p
 			names = append(names, request.Statement)
-		case Bind, DescribeStatement:
+		case frontend.Bind, frontend.DescribeStatement:
 			if slices.Contains(names, request.Statement) {
 				continue
 			}
@@ -327,9 +328,7 @@ func (r *runner) unpack(got *receipt, steps []step, parsed map[int]prepared) err
 			s.portals.restoreUnnamed(p)
 		}
 	}
-	for i := range got.answers {
-		got.answers[i].play(s.client)
-	}
+	got.answers.Play(s.client)
 	s.out.lastComplete = -1
 	if got.err == nil {
 		return nil

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -25,7 +26,7 @@ type shipment struct {
 	began          int64 // now(), in nanoseconds
 	state          sessionState
 	statements     []shippedStatement // that its requests bind, and do not parse themselves
-	requests       []Request
+	requests       []frontend.Request
 	steps          int           // how many of the requests' steps it is
 	spent          time.Duration // see kv.Queueing
 	mayReturn      bool          // see kv.Exactness
@@ -52,7 +53,7 @@ type receipt struct {
 	contended bool // see kv.Member
 	steps     int  // that have succeeded
 	inBlock   bool // the error came between BEGIN and COMMIT
-	answers   []answer
+	answers   frontend.AnswerLog
 	err       *sqlerr.Error // nil if it has committed
 	state     sessionState
 	spent     time.Duration // see kv.Queueing
@@ -111,37 +112,13 @@ func (m *shipment) Code(c *codec.Coder) {
 		codec.Uints(c, &st.declared)
 		codec.String(c, &st.signature)
 	})
-	codec.Slice(c, &m.requests, (*Request).code)
+	codec.Slice(c, &m.requests, (*frontend.Request).Code)
 	codec.Uint(c, &m.steps)
 	codec.Uint(c, &m.spent)
 	c.Bool(&m.mayReturn)
 }
 
 func (m *shipment) beganAt() time.Time { return time.Unix(0, m.began) }
-
-func (r *Request) code(c *codec.Coder) {
-	codec.Uint(c, &r.Kind)
-	codec.String(c, &r.Statement)
-	codec.String(c, &r.Portal)
-	codec.String(c, &r.SQL)
-	codec.Uints(c, &r.ParamOIDs)
-	codeValues(c, &r.Params)
-	codec.Slice(c, &r.ParamFormats, codeInt16)
-	codec.Slice(c, &r.ResultFormats, codeInt16)
-	codec.Uint(c, &r.MaxRows)
-}
-
-func codeValues(c *codec.Coder, values *[][]byte) {
-	codec.Slice(c, values, func(value *[]byte, c *codec.Coder) { c.Bytes(value) })
-}
-
-func codeInt16(n *int16, c *codec.Coder) {
-	unsigned := uint16(*n)
-	codec.Uint(c, &unsigned)
-	if c.Reading() {
-		*n = int16(unsigned)
-	}
-}
 
 func (state *sessionState) code(c *codec.Coder) {
 	text := func(s *string, c *codec.Coder) { codec.String(c, s) }
@@ -176,17 +153,8 @@ func (r *receipt) Code(c *codec.Coder) {
 	c.Bool(&r.contended)
 	codec.Uint(c, &r.steps)
 	c.Bool(&r.inBlock)
-	codec.Slice(c, &r.answers, (*answer).code)
-	codec.Optional(c, &r.err, codeError)
+	r.answers.Code(c)
+	codec.Optional(c, &r.err, frontend.CodeError)
 	r.state.code(c)
 	codec.Uint(c, &r.spent)
-}
-
-func codeError(e *sqlerr.Error, c *codec.Coder) {
-	codec.String(c, &e.Code)
-	for _, text := range []*string{&e.Message, &e.Detail, &e.Hint, &e.Constraint, &e.Table, &e.Column, &e.Schema} {
-		codec.String(c, text)
-	}
-	codec.Uint(c, &e.Position)
-	c.Bool(&e.Raised)
 }

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/placing"
@@ -25,7 +26,7 @@ import (
 // of the owners at its end, and only that owner's files change it. See the package comment.
 type Session struct {
 	engine   *Engine
-	client   Client
+	client   frontend.Client
 	internal bool // no client has opened it
 	id       uint32
 	database catalog.ID
@@ -73,7 +74,7 @@ type boundMethods struct {
 
 // NewSession opens a session with the parameters of a client's startup message ("user", "database",
 // "options", and settings), and tells the client the ParameterStatus values. Errors are *sqlerr.Error.
-func (e *Engine) NewSession(ctx context.Context, startup map[string]string, client Client) (*Session, error) {
+func (e *Engine) NewSession(ctx context.Context, startup map[string]string, client frontend.Client) (*Session, error) {
 	s := e.newSession(client)
 	s.login.user = startup["user"]
 	s.account.Reclaim = s.memory.reclaim
@@ -96,7 +97,7 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 	return s, nil
 }
 
-func (e *Engine) newSession(client Client) *Session {
+func (e *Engine) newSession(client frontend.Client) *Session {
 	s := &Session{engine: e, client: client, initial: settings.Defaults()}
 	s.login = login{s: s}
 	s.auditor = auditor{s: s}

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/frontend"
 )
 
 // A transaction plans with its node's cached catalog, and its pin notes what it reads there. Nothing that rests on
@@ -58,7 +59,7 @@ func (s *Session) confirmStep(st *step) error {
 	} else if err != nil {
 		s.withholdUnchecked(err)
 	}
-	if st.kind == stepSimple || st.request.Kind == Execute {
+	if st.kind == stepSimple || st.request.Kind == frontend.Execute {
 		s.pin.EndStatement()
 	}
 	return err

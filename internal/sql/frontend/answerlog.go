@@ -1,4 +1,4 @@
-package session
+package frontend
 
 import (
 	"bytes"
@@ -9,14 +9,14 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// answerLog is the Client of a shipped transaction. It keeps the answers, which the gateway plays to the real client.
+// AnswerLog is the Client of a shipped transaction. It keeps the answers, which the gateway plays to the real client.
 // A transaction that would need any other part of the protocol is not shipped, or is sent back before it gets that far.
-type answerLog struct{ answers []answer }
+type AnswerLog struct{ answers []answer }
 
 // answer is one message for the client.
 type answer struct {
 	kind   answerKind
-	end    int    // the answerLog's Buffered after it
+	end    int    // the AnswerLog's Buffered after it
 	text   string // a command's tag, or a notice's severity
 	oids   []uint32
 	fields []Field
@@ -42,28 +42,28 @@ const (
 // answerBytes is about what an answer takes in memory, apart from its values.
 const answerBytes = 128
 
-func (r *answerLog) add(a answer, bytes int) {
+func (r *AnswerLog) add(a answer, bytes int) {
 	a.end = r.Buffered() + answerBytes + bytes
 	r.answers = append(r.answers, a)
 }
 
-func (r *answerLog) ParseComplete()   { r.add(answer{kind: parseComplete}, 0) }
-func (r *answerLog) BindComplete()    { r.add(answer{kind: bindComplete}, 0) }
-func (r *answerLog) NoData()          { r.add(answer{kind: noData}, 0) }
-func (r *answerLog) EmptyQuery()      { r.add(answer{kind: emptyQueryResponse}, 0) }
-func (r *answerLog) PortalSuspended() { r.add(answer{kind: portalSuspended}, 0) }
+func (r *AnswerLog) ParseComplete()   { r.add(answer{kind: parseComplete}, 0) }
+func (r *AnswerLog) BindComplete()    { r.add(answer{kind: bindComplete}, 0) }
+func (r *AnswerLog) NoData()          { r.add(answer{kind: noData}, 0) }
+func (r *AnswerLog) EmptyQuery()      { r.add(answer{kind: emptyQueryResponse}, 0) }
+func (r *AnswerLog) PortalSuspended() { r.add(answer{kind: portalSuspended}, 0) }
 
-func (r *answerLog) CommandComplete(tag string) { r.add(answer{kind: commandComplete, text: tag}, 0) }
+func (r *AnswerLog) CommandComplete(tag string) { r.add(answer{kind: commandComplete, text: tag}, 0) }
 
-func (r *answerLog) ParameterDescription(oids []uint32) {
+func (r *AnswerLog) ParameterDescription(oids []uint32) {
 	r.add(answer{kind: parameterDescription, oids: slices.Clone(oids)}, 4*len(oids))
 }
 
-func (r *answerLog) RowDescription(fields []Field) {
+func (r *AnswerLog) RowDescription(fields []Field) {
 	r.add(answer{kind: rowDescription, fields: slices.Clone(fields)}, 64*len(fields))
 }
 
-func (r *answerLog) DataRow(values [][]byte) {
+func (r *AnswerLog) DataRow(values [][]byte) {
 	row := answer{kind: dataRow, values: make([][]byte, len(values))}
 	size := 0
 	for i, value := range values {
@@ -73,20 +73,20 @@ func (r *answerLog) DataRow(values [][]byte) {
 	r.add(row, size)
 }
 
-func (r *answerLog) Notice(severity string, notice *sqlerr.Error) {
+func (r *AnswerLog) Notice(severity string, notice *sqlerr.Error) {
 	size := len(notice.Message) + len(notice.Detail) + len(notice.Hint) +
 		len(notice.Constraint) + len(notice.Table) + len(notice.Column) + len(notice.Schema)
 	r.add(answer{kind: noticeResponse, text: severity, notice: new(*notice)}, size)
 }
 
-func (r *answerLog) Buffered() int {
+func (r *AnswerLog) Buffered() int {
 	if len(r.answers) == 0 {
 		return 0
 	}
 	return r.answers[len(r.answers)-1].end
 }
 
-func (r *answerLog) Truncate(n int) {
+func (r *AnswerLog) Truncate(n int) {
 	for r.Buffered() > n {
 		r.answers = r.answers[:len(r.answers)-1]
 	}
@@ -94,18 +94,24 @@ func (r *answerLog) Truncate(n int) {
 
 const notShipped = "a shipped transaction has used a part of the protocol that only its gateway has"
 
-func (*answerLog) CloseComplete()                      { panic(notShipped) }
-func (*answerLog) ParameterStatus(_, _ string)         { panic(notShipped) }
-func (*answerLog) Error(*sqlerr.Error)                 { panic(notShipped) }
-func (*answerLog) ReadyForQuery(byte)                  { panic(notShipped) }
-func (*answerLog) CopyOutResponse(bool, int)           { panic(notShipped) }
-func (*answerLog) CopyData([]byte)                     { panic(notShipped) }
-func (*answerLog) CopyDone()                           { panic(notShipped) }
-func (*answerLog) InsertDataRow(int, [][]byte)         { panic(notShipped) }
-func (*answerLog) Flush() error                        { panic(notShipped) }
-func (*answerLog) CopyIn(bool, int) (io.Reader, error) { panic(notShipped) }
+func (*AnswerLog) CloseComplete()                      { panic(notShipped) }
+func (*AnswerLog) ParameterStatus(_, _ string)         { panic(notShipped) }
+func (*AnswerLog) Error(*sqlerr.Error)                 { panic(notShipped) }
+func (*AnswerLog) ReadyForQuery(byte)                  { panic(notShipped) }
+func (*AnswerLog) CopyOutResponse(bool, int)           { panic(notShipped) }
+func (*AnswerLog) CopyData([]byte)                     { panic(notShipped) }
+func (*AnswerLog) CopyDone()                           { panic(notShipped) }
+func (*AnswerLog) InsertDataRow(int, [][]byte)         { panic(notShipped) }
+func (*AnswerLog) Flush() error                        { panic(notShipped) }
+func (*AnswerLog) CopyIn(bool, int) (io.Reader, error) { panic(notShipped) }
 
-// play gives an answer to a client.
+// Play gives the answers to a client.
+func (r *AnswerLog) Play(client Client) {
+	for i := range r.answers {
+		r.answers[i].play(client)
+	}
+}
+
 func (a *answer) play(client Client) {
 	switch a.kind {
 	case parseComplete:
@@ -131,6 +137,9 @@ func (a *answer) play(client Client) {
 	}
 }
 
+// Code implements codec.Message.
+func (r *AnswerLog) Code(c *codec.Coder) { codec.Slice(c, &r.answers, (*answer).code) }
+
 func (a *answer) code(c *codec.Coder) {
 	codec.Uint(c, &a.kind)
 	codec.String(c, &a.text)
@@ -145,5 +154,5 @@ func (a *answer) code(c *codec.Coder) {
 		codeInt16(&f.Format, c)
 	})
 	codeValues(c, &a.values)
-	codec.Optional(c, &a.notice, codeError)
+	codec.Optional(c, &a.notice, CodeError)
 }

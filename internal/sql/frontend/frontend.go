@@ -1,8 +1,14 @@
-package session
+// Package frontend is the two sides of a client's conversation with its session: the requests that come in, and the
+// Client that takes the answers. PostgreSQL's protocol calls the client the frontend.
+//
+// Package pgwire decodes requests from a socket, and implements Client for it. A transaction that is shipped to another
+// node has no socket there. So its requests can be encoded, and its Client is an AnswerLog, which travels back.
+package frontend
 
 import (
 	"io"
 
+	"regionfast/internal/base/codec"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -33,6 +39,19 @@ type Request struct {
 	ParamFormats      []int16  // as on the wire: none, one for all, or one each
 	ResultFormats     []int16
 	MaxRows           int // 0: all
+}
+
+// Code implements codec.Message, for a transaction that is shipped.
+func (r *Request) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Kind)
+	codec.String(c, &r.Statement)
+	codec.String(c, &r.Portal)
+	codec.String(c, &r.SQL)
+	codec.Uints(c, &r.ParamOIDs)
+	codeValues(c, &r.Params)
+	codec.Slice(c, &r.ParamFormats, codeInt16)
+	codec.Slice(c, &r.ResultFormats, codeInt16)
+	codec.Uint(c, &r.MaxRows)
 }
 
 // Field describes one column of a result.
