@@ -24,7 +24,7 @@ restart. But the first transaction to end shows that no draw follows, and those 
 
 That still left a draw that nothing has foretold, and we thought that only locking every addition at once would mend it. But the
 transaction in the way has locked its row only as a precaution, and its client has seen nothing of it. So in a cycle it now turns its
-write back into an addition, and queues again (`kv/txn/relent.go`). If it has read that row or drawn under it, one of the two must
+write back into an addition, and queues again (`kv/txn/requeue.go`). If it has read that row or drawn under it, one of the two must
 fail. That is now `40001`, as for any lock that was lost, and as PostgreSQL's SERIALIZABLE says to the second writer of a row.
 
 **Test.** `TestAdditionsInOneOrderThatDrawDoNotDeadlock`, `TestAdditionsThatDrawKeepTheHabitOfLocking`,

@@ -44,7 +44,8 @@ var retired = map[string]string{
 	"heir": "transferee or successor", "sieve": "pushdown", "fleeting": "DropOnCommit", "chore": "job or work",
 	"lobby": "preauth", "roster": "membership", "crew": "workerpool", "keeper": "time server",
 	"courting": "merge request", "welcoming": "merge accept", "bequest": "merge payload", "confess": "report",
-	"leisure": "idle tick", "squeeze": "compress",
+	"leisure": "idle tick", "squeeze": "compress", "bequeathing": "merge payload",
+	"errand": "remote task or side request", "relent": "requeue", "concede": "fail", "prevail": "fail",
 }
 
 var wordOfIdentifier = regexp.MustCompile(`[A-Z]?[a-z]+`)

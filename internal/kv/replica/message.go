@@ -102,7 +102,7 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 		r.shard.repair.OnAudited(r.outside(), m)
 	case wire.Diverged:
 		r.shard.repair.OnDiverged(r.outside(), m)
-	case wire.MergeRequest, wire.MergeAccept, wire.Bequeathing:
+	case wire.MergeRequest, wire.MergeAccept, wire.MergePayload:
 		if r.lead != nil {
 			r.lead.shape.OnNeighbour(m)
 		}

@@ -408,9 +408,9 @@ type Remedy uint8
 // The remedies.
 const (
 	Abort           Remedy = iota // it fails
-	Concede                       // it fails, with a conflict, since an addition in the cycle has been overtaken
-	Prevail                       // it fails, with a conflict, since a recall is in the cycle
-	Relent                        // it lets others go first on the rows that it has only added to
+	FailAsOvertaken               // it fails, with a conflict, since an addition in the cycle has been overtaken
+	FailForRecall                 // it fails, with a conflict, since a recall is in the cycle
+	Requeue                       // it lets others go first on the rows that it has only added to
 	OvertakeSharers               // it takes away the additions' locks that it waits for, or passes the queue
 	OvertakeFirst                 // the same, by one that has exclusive locks, which the sharers might go on to want
 	Withdraw                      // it gives up its request, and gets the same rows another way if it can

@@ -22,7 +22,7 @@ import (
 
 // ceiling is one such request, which runs in the background.
 type ceiling struct {
-	errand
+	sideRequest
 	asked base.Span
 
 	vacant base.Span // has no row from since up to at

@@ -154,9 +154,10 @@ func (c *Coordinator) Begin(options kv.Options) kv.FullTxn {
 
 var recycled = sync.Pool{New: func() any { return new(Txn) }}
 
-// Recycle implements kv.Recyclable. Other tasks may still know one that has had a group, an errand or locks.
+// Recycle implements kv.Recyclable. Other tasks may still know one that has had a group, a side request
+// or locks.
 func (t *Txn) Recycle() {
-	if t.ended && !t.inStatement && t.member == nil && !t.sentErrand && !t.locks.vertex.Added() {
+	if t.ended && !t.inStatement && t.member == nil && !t.sentSideRequest && !t.locks.vertex.Added() {
 		*t = Txn{}
 		recycled.Put(t)
 	}

@@ -20,7 +20,7 @@ const maxEarlyItems = 64
 
 // earlyRecheck is a Recheck that runs in the background, while its transaction waits for a lock.
 type earlyRecheck struct {
-	errand
+	sideRequest
 	locked []*buffer.Entry // whose rows it checks, beside all snapshot reads
 }
 

@@ -26,7 +26,7 @@ const maxForeseen = 128
 
 // foresight is the request for such rows.
 type foresight struct {
-	errand
+	sideRequest
 	locks bool
 	asked rpc.Footprint
 	rows  []rpc.Row // one for each item

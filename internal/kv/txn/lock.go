@@ -21,8 +21,8 @@ type lockState struct {
 	habits  []habitUse
 	aheadOf *kv.Habit // while lockAheadOfDraw waits
 
-	// See relent.go.
-	relents    int
+	// See requeue.go.
+	requeues   int
 	awaitedKey base.Key // the base.KeyLock for which the request that is under way could yield its row
 
 	latest   base.Key   // the first of its latest request
@@ -414,10 +414,10 @@ func (t *Txn) hold(
 		askedAt = now.Latest
 		answers, err = t.askForLocks(ctx, request, fresh)
 	}
-	if err == waits.ErrRelents && t.locks.awaitedKey != "" {
+	if err == waits.ErrRequeues && t.locks.awaitedKey != "" {
 		return nil, t.yieldRowOf(ctx, t.locks.awaitedKey)
-	} else if err == waits.ErrRelents {
-		if err := t.relent(ctx); err != nil {
+	} else if err == waits.ErrRequeues {
+		if err := t.requeue(ctx); err != nil {
 			return nil, err
 		}
 		return t.hold(ctx, entries, changes, policy)

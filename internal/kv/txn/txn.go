@@ -31,14 +31,14 @@ type Txn struct {
 	signal  host.Signal       // nil until it needs one
 	ticket  *admission.Ticket // nil until its first trip
 
-	mode        run.Mode
-	hasPeeked   bool // its rows come from replicas near by, and its buffer has Peeks
-	recalls     bool // it only takes locks for a group, and ends any deadlock that it is in by failing
-	inStatement bool
-	ended       bool
-	isOver      bool  // its latest statement has failed, or it has begun to commit
-	sentErrand  bool  // whose task may outlast it
-	restarts    uint8 // of the running statement
+	mode            run.Mode
+	hasPeeked       bool // its rows come from replicas near by, and its buffer has Peeks
+	recalls         bool // it only takes locks for a group, and ends any deadlock that it is in by failing
+	inStatement     bool
+	ended           bool
+	isOver          bool  // its latest statement has failed, or it has begun to commit
+	sentSideRequest bool  // whose task may outlast it
+	restarts        uint8 // of the running statement
 
 	buf      buffer.Set
 	key      *buffer.Entry // the idempotency key

@@ -85,7 +85,7 @@ func (t *Txn) waitForLocks(
 	} else if err == kv.ErrDeadlock {
 		c.deadlocks.Add(1)
 	}
-	if t.locks.courtesy != kv.StandsFirm && (err == waits.ErrWithdrawn || err == waits.ErrRelents) {
+	if t.locks.courtesy != kv.StandsFirm && (err == waits.ErrWithdrawn || err == waits.ErrRequeues) {
 		return kv.ErrMadeWay
 	}
 	return err
@@ -106,22 +106,22 @@ func (t *Txn) remedy(w waiter, share rpc.Footprint, reply *rpc.Reply) rpc.Remedy
 	case t.locks.courtesy == kv.MakesWayFirst:
 		return rpc.Withdraw
 	case t.locks.courtesy == kv.MakesWayLast:
-		return rpc.Relent
+		return rpc.Requeue
 	case t.locks.insists && !reply.Shared:
-		return rpc.Prevail
+		return rpc.FailForRecall
 	case w.canWithdraw(reply.Key) && !t.locks.insists:
 		return rpc.Withdraw
 	case reply.Shared && t.locks.hasExclusive:
 		return rpc.OvertakeFirst
 	case reply.Shared:
 		return rpc.OvertakeSharers
-	case t.locks.relents < maxRelents && t.canYieldRowOf(reply.Key, share):
+	case t.locks.requeues < maxRequeues && t.canYieldRowOf(reply.Key, share):
 		t.locks.awaitedKey = reply.Key
-		return rpc.Relent
-	case t.locks.relents < maxRelents && slices.ContainsFunc(t.locks.habits, t.isPrecaution):
-		return rpc.Relent
+		return rpc.Requeue
+	case t.locks.requeues < maxRequeues && slices.ContainsFunc(t.locks.habits, t.isPrecaution):
+		return rpc.Requeue
 	case t.goesBackFor(share):
-		return rpc.Concede
+		return rpc.FailAsOvertaken
 	}
 	return rpc.Abort
 }

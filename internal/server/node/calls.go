@@ -30,7 +30,7 @@ const spareTimeout = 15 * time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod, errandMethod:
+	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod, taskMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -85,11 +85,11 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		return decoded(ctx, request, func(ctx context.Context, muster ordering.Muster) ([]string, error) {
 			return m.engine.Muster(ctx, muster), nil
 		})
-	case errandMethod:
+	case taskMethod:
 		if !m.serving.Load() {
 			return nil, n.notYet()
 		}
-		return decoded(ctx, request, m.engine.RunErrand)
+		return decoded(ctx, request, m.engine.RunRemoteTask)
 	case backup.Method:
 		if !m.serving.Load() {
 			return nil, n.notYet()

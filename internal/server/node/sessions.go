@@ -20,7 +20,7 @@ const (
 	signalMethod   = "signal"  // session.Signal: session.Signalled
 	musterMethod   = "muster"  // ordering.Muster: names
 	catalogMethod  = "catalog" // session.CatalogNews: nothing
-	errandMethod   = "errand"  // session.Errand: a count of rows
+	taskMethod     = "task"    // session.RemoteTask: a count of rows
 
 	sessionsTimeout = 5 * time.Second
 )
@@ -97,7 +97,7 @@ func (p peers) Tell(ctx context.Context, news session.CatalogNews) {
 	wg.Wait()
 }
 
-func (p peers) Send(ctx context.Context, to base.NodeID, errand session.Errand) (rows int64, _ error) {
+func (p peers) Send(ctx context.Context, to base.NodeID, task session.RemoteTask) (rows int64, _ error) {
 	address := p.liveAddress(to)
 	if address == "" {
 		return 0, fmt.Errorf("%w: node %d is not live", kv.ErrUnavailable, to)
@@ -109,7 +109,7 @@ func (p peers) Send(ctx context.Context, to base.NodeID, errand session.Errand) 
 		}
 		hangUp()
 	}()
-	err := p.n.dialer.Call(ctx, address, errandMethod, errand, &rows)
+	err := p.n.dialer.Call(ctx, address, taskMethod, task, &rows)
 	return rows, err
 }
 

@@ -152,8 +152,8 @@ type Peers interface {
 	Muster(context.Context, ordering.Muster) []string
 	// Tell calls Engine.Hear on each of them, and on this node, and waits for those that answer.
 	Tell(context.Context, CatalogNews)
-	// Send calls Engine.RunErrand on one of them. It fails once that node is no longer live.
-	Send(context.Context, base.NodeID, Errand) (rows int64, _ error)
+	// Send calls Engine.RunRemoteTask on one of them. It fails once that node is no longer live.
+	Send(context.Context, base.NodeID, RemoteTask) (rows int64, _ error)
 }
 
 var idleStates = map[byte]string{'I': "idle", 'T': "idle in transaction", 'E': "idle in transaction (aborted)"}

@@ -46,7 +46,7 @@ func (e *Engine) subscriptions() *subscription.Node {
 	return &subscription.Node{
 		ID: e.config.Node, DB: e.config.DB, Cluster: e.config.Cluster, Catalog: e.catalog, Log: e.config.Log,
 		Open: e.openSubscriber, EditCatalog: e.editCatalog, Contain: e.contain, CommitBytes: e.loadSizes.oneCommit,
-		Others: e.errandNodes, Send: e.sendLane, FeedsAllTables: e.wideSlots.mayExist,
+		Others: e.taskNodes, Send: e.sendLane, FeedsAllTables: e.wideSlots.mayExist,
 	}
 }
 

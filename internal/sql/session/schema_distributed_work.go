@@ -49,7 +49,7 @@ func (e *Engine) spansToShare(t *catalog.Table) (spans []base.Span) {
 
 // mayShare reports whether a plan on a table's rows is worth sharing, and would be the same on another node.
 func (sc *schemaChanges) mayShare(t *catalog.Table, p *exec.Plan) bool {
-	return !sc.s.pin.Locked() && !p.UsesRoutine && len(sc.s.engine.spansToShare(t)) > 1 && sc.s.engine.errandNodes() != nil
+	return !sc.s.pin.Locked() && !p.UsesRoutine && len(sc.s.engine.spansToShare(t)) > 1 && sc.s.engine.taskNodes() != nil
 }
 
 // shareOut has all the shares of a table done, some by own on the session's goroutine. Both that and count, which is for
@@ -71,20 +71,20 @@ func (sc *schemaChanges) shareOut(
 			close(waiting)
 		}
 	}
-	var errands bulk.Tasks
-	errands.Begin(s.env.Context)
-	defer errands.Cancel()
-	nodes := s.engine.errandNodes()
+	var tasks bulk.Tasks
+	tasks.Begin(s.env.Context)
+	defer tasks.Cancel()
+	nodes := s.engine.taskNodes()
 	firsts := make([]*rowShare, min(len(nodes), len(spans)-1))
 	for i := range firsts {
 		firsts[i] = <-waiting
 	}
 	for i, first := range firsts {
 		node := nodes[i]
-		errands.Go(func(ctx context.Context) error {
+		tasks.Go(func(ctx context.Context) error {
 			for share := first; share != nil; share = nextShare(ctx, waiting) {
-				errand := Errand{Share: share, Start: []byte(share.Span.Start), End: []byte(share.Span.End)}
-				rows, err := s.engine.config.Peers.Send(ctx, node, errand)
+				task := RemoteTask{Share: share, Start: []byte(share.Span.Start), End: []byte(share.Span.End)}
+				rows, err := s.engine.config.Peers.Send(ctx, node, task)
 				if err != nil {
 					repeated.Store(true)
 					share.Again = true

@@ -15,7 +15,7 @@ import (
 	"regionfast/internal/sql/monitor"
 )
 
-// helpers runs the errands for every other node on one engine. It loses the answers to some.
+// helpers runs the remote tasks for every other node on one engine. It loses the answers to some.
 type helpers struct {
 	Peers
 	engine     *Engine
@@ -29,13 +29,13 @@ func (*helpers) Survey(context.Context, monitor.Topic) ([]monitor.Report, []base
 	return nil, nil
 }
 
-func (h *helpers) Send(ctx context.Context, _ base.NodeID, errand Errand) (int64, error) {
-	var received Errand
-	sent, _ := json.Marshal(errand)
+func (h *helpers) Send(ctx context.Context, _ base.NodeID, task RemoteTask) (int64, error) {
+	var received RemoteTask
+	sent, _ := json.Marshal(task)
 	if err := json.Unmarshal(sent, &received); err != nil {
 		return 0, err
 	}
-	rows, err := h.engine.RunErrand(ctx, received)
+	rows, err := h.engine.RunRemoteTask(ctx, received)
 	if err == nil && h.done.Add(1)%h.losesEvery == 0 {
 		return 0, errors.New("the node has died")
 	}
@@ -74,7 +74,7 @@ func shareWork(t *testing.T, change, lastRow string, losesEvery int64) {
 	checkIndexes(c, db, "t")
 	checkNothingIsLeft(c, db)
 	if t.Failed() || peers.done.Load() == 0 && lastRow == "0, 0, 0" {
-		t.Fatalf("%s with the row (%s), after %d errands of which 1 in %d was lost", change, lastRow, peers.done.Load(),
+		t.Fatalf("%s with the row (%s), after %d tasks of which 1 in %d was lost", change, lastRow, peers.done.Load(),
 			losesEvery)
 	}
 }

@@ -8,30 +8,30 @@ import (
 	"regionfast/internal/sql/subscription"
 )
 
-// Errand is a part of one node's bulk work that another does. If that fails for any reason, the first does the part itself,
-// and so finds any error that its client is to have. It has a Share or a Lane.
-type Errand struct {
+// RemoteTask is a part of one node's bulk work that another does. If that fails for any reason, the first does the
+// part itself, and so finds any error that its client is to have. It has a Share or a Lane.
+type RemoteTask struct {
 	Share *rowShare          `json:",omitempty"`
 	Lane  *subscription.Lane `json:",omitempty"`
 
 	Start, End []byte // of the Share's span, which is not text
 }
 
-// RunErrand returns how many rows it has read for a Share.
-func (e *Engine) RunErrand(ctx context.Context, errand Errand) (rows int64, err error) {
+// RunRemoteTask returns how many rows it has read for a Share.
+func (e *Engine) RunRemoteTask(ctx context.Context, task RemoteTask) (rows int64, err error) {
 	err = e.contain("doing another node's bulk work", func() (err error) {
-		if errand.Lane != nil {
-			return e.subscriptions().RunLane(ctx, *errand.Lane)
+		if task.Lane != nil {
+			return e.subscriptions().RunLane(ctx, *task.Lane)
 		}
-		errand.Share.Span = base.Span{Start: base.Key(errand.Start), End: base.Key(errand.End)}
-		rows, err = e.runShare(ctx, errand.Share)
+		task.Share.Span = base.Span{Start: base.Key(task.Start), End: base.Key(task.End)}
+		rows, err = e.runShare(ctx, task.Share)
 		return err
 	})
 	return rows, err
 }
 
-// errandNodes returns the others that may be given errands, those of this region first.
-func (e *Engine) errandNodes() (nodes []base.NodeID) {
+// taskNodes returns the others that may be given remote tasks, those of this region first.
+func (e *Engine) taskNodes() (nodes []base.NodeID) {
 	if e.config.Peers == nil {
 		return nil
 	}
@@ -53,6 +53,6 @@ func (e *Engine) errandNodes() (nodes []base.NodeID) {
 }
 
 func (e *Engine) sendLane(ctx context.Context, to base.NodeID, lane subscription.Lane) error {
-	_, err := e.config.Peers.Send(ctx, to, Errand{Lane: &lane})
+	_, err := e.config.Peers.Send(ctx, to, RemoteTask{Lane: &lane})
 	return err
 }

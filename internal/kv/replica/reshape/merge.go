@@ -184,7 +184,7 @@ func (l *Range) tickFrozen() {
 	case left.ID == l.state.Into.ID && left.Leased && s.Loop.Now >= l.merging.requestAt:
 		l.merging.requestAt = s.Loop.Now + mergeAgreementTTL
 		l.sendLocksLeft(left)
-		l.sendToRange(wire.Bequeathing, left.ID, left.Publisher.Node, codec.Append(nil, l.MergePayload()))
+		l.sendToRange(wire.MergePayload, left.ID, left.Publisher.Node, codec.Append(nil, l.MergePayload()))
 	}
 }
 
@@ -195,7 +195,7 @@ func (l *Range) OnNeighbour(m *wire.Message) {
 	other := m.Descriptor
 	switch {
 	case other == nil:
-	case m.Kind == wire.Bequeathing:
+	case m.Kind == wire.MergePayload:
 		if b := new(state.MergePayload); codec.Decode(m.Body, b) == nil && b.State != nil && b.Into != nil {
 			l.Inherit(b)
 		}

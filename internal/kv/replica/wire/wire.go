@@ -49,7 +49,7 @@ const (
 	Diverged            // ... and a majority's to something else
 	MergeRequest        // to the range on the left: see package reshape
 	MergeAccept         // ... its agreement
-	Bequeathing         // ... and the frozen range's state and rows
+	MergePayload        // ... and the frozen range's state and rows
 	Committed           // in an election: the entry at (LogTerm, Index) is
 	PreVote             // the pre-vote round: see lease.Kind for this and the next three
 	PreVoteGranted      // ... Nonce is the voter's term

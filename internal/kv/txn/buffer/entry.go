@@ -33,7 +33,7 @@ type Entry struct {
 	Selected  bool // a Lock has had a use for its row: see kv.Op.Selects
 	ForUpdate bool // it would have been locked, had the transaction not speculated
 
-	// An operation has named it, and another has. A check that the row exists does not count. See txn/relent.go.
+	// An operation has named it, and another has. A check that the row exists does not count. See txn/requeue.go.
 	Used, UsedAgain bool
 
 	// See txn/drew.go.

@@ -33,14 +33,14 @@ const (
 // ErrWithdrawn ends a wait whose transaction has chosen rpc.Withdraw.
 var ErrWithdrawn = errors.New("the request for locks was withdrawn")
 
-// ErrRelents ends a wait whose transaction has chosen rpc.Relent.
-var ErrRelents = errors.New("the request for locks has made way")
+// ErrRequeues ends a wait whose transaction has chosen rpc.Requeue.
+var ErrRequeues = errors.New("the request for locks has made way")
 
 // errOvertaken is not kv.ErrDeadlock, since in PostgreSQL the others would have waited for the addition.
 var errOvertaken = fmt.Errorf("%w: one transaction has locked a row that another had added to", kv.ErrConflict)
 
-// errPrevailedOver is not kv.ErrDeadlock, since the cycle may exist only because a recall locks for many at once.
-var errPrevailedOver = fmt.Errorf("%w: it held a row for which older transactions had long waited", kv.ErrConflict)
+// errForRecall is not kv.ErrDeadlock, since the cycle may exist only because a recall locks for many at once.
+var errForRecall = fmt.Errorf("%w: it held a row for which older transactions had long waited", kv.ErrConflict)
 
 // Verdict returns why the wait is to end, once a deadlock has been found.
 func (v *Vertex) Verdict() error {
@@ -131,9 +131,9 @@ func (v *Vertex) passToSibling(q rpc.Question) []rpc.Question {
 func (v *Vertex) closeCycle(probe rpc.Question) []rpc.Question {
 	switch {
 	case probe.Round < v.wait.firstRound: // it is of an earlier wait
-	case probe.Remedy == rpc.Prevail:
-		v.endWait(errPrevailedOver)
-	case probe.Remedy == rpc.Concede:
+	case probe.Remedy == rpc.FailForRecall:
+		v.endWait(errForRecall)
+	case probe.Remedy == rpc.FailAsOvertaken:
 		v.endWait(errOvertaken)
 	case probe.Remedy != rpc.Abort:
 		return []rpc.Question{{About: probe.Breaker, Kind: rpc.BreakCycle}}
@@ -155,8 +155,8 @@ func (v *Vertex) breakCycle() (overtakes []rpc.Request) {
 		switch share.remedy {
 		case rpc.Withdraw:
 			v.endWait(ErrWithdrawn)
-		case rpc.Relent:
-			v.endWait(ErrRelents)
+		case rpc.Requeue:
+			v.endWait(ErrRequeues)
 		case rpc.OvertakeSharers, rpc.OvertakeFirst:
 			overtakes = append(overtakes, rpc.Request{Kind: rpc.Overtake, Owner: v.owner, Footprint: share.Outline()})
 		}

@@ -19,8 +19,8 @@ import (
 //
 // U's client has seen nothing of a. So U turns its write back into an addition, and queues for a again, behind T.
 
-// maxRelents bounds how often a transaction does so. It does not help if the deadlock is over other rows.
-const maxRelents = 2
+// maxRequeues bounds how often a transaction does so. It does not help if the deadlock is over other rows.
+const maxRequeues = 2
 
 // isPrecaution reports whether a row's exclusive lock has served only for one addition, which would have commuted.
 func (t *Txn) isPrecaution(use habitUse) bool {
@@ -33,8 +33,8 @@ func (t *Txn) isPrecaution(use habitUse) bool {
 	return unseen && undrawn && use.delta.Fits(e.Stored) && bytes.Equal(e.Row, use.delta.Apply(e.Stored))
 }
 
-// relent gives those locks up, and takes them again in the same order.
-func (t *Txn) relent(ctx context.Context) error {
+// requeue gives those locks up, and takes them again in the same order.
+func (t *Txn) requeue(ctx context.Context) error {
 	var given []*buffer.Entry
 	for _, use := range t.locks.habits {
 		if t.isPrecaution(use) {
@@ -43,7 +43,7 @@ func (t *Txn) relent(ctx context.Context) error {
 			given = append(given, use.entry)
 		}
 	}
-	t.locks.relents++
+	t.locks.requeues++
 	lookUps := t.locks.lookUps // which are of the request that has made way
 	t.locks.lookUps = nil
 	defer func() { t.locks.lookUps = lookUps }()
@@ -73,7 +73,7 @@ func (t *Txn) canYieldRowOf(awaited base.Key, request rpc.Footprint) bool {
 // yieldRowOf returns errRestart once it has a base.KeyLock without the lock of its row.
 func (t *Txn) yieldRowOf(ctx context.Context, awaited base.Key) error {
 	key, _ := base.RowOfKeyLock(awaited)
-	t.locks.relents++
+	t.locks.requeues++
 	t.locks.lookUps = nil // which are of the request that has made way
 	t.Unlock(key)
 	if _, err := t.lock(ctx, []*buffer.Entry{t.buf.Entry(awaited)}, kv.Wait); err != nil {

@@ -12,12 +12,12 @@ import (
 	"regionfast/internal/kv/txn/commit"
 )
 
-// maxErrandBytes bounds the rows that an errand keeps, since nothing counts their memory.
-const maxErrandBytes = 256 << 10
+// maxSideRequestBytes bounds the rows that a side request keeps, since nothing counts their memory.
+const maxSideRequestBytes = 256 << 10
 
-// errand is a request that travels beside a transaction's own, for an answer that it will probably need next. If the
-// errand fails, the transaction asks in the ordinary way.
-type errand struct {
+// sideRequest travels beside a transaction's own request, for an answer that it will probably need next. If it fails,
+// the transaction asks in the ordinary way.
+type sideRequest struct {
 	at    base.Timestamp // of the request
 	done  host.Signal
 	ended atomic.Bool
@@ -26,9 +26,9 @@ type errand struct {
 }
 
 // start sends a request in the background. take gets each answer that is no refusal, on another task.
-func (e *errand) start(t *Txn, request rpc.Request, take func(rpc.Footprint, *rpc.Reply)) {
+func (e *sideRequest) start(t *Txn, request rpc.Request, take func(rpc.Footprint, *rpc.Reply)) {
 	c := t.c
-	t.sentErrand = true
+	t.sentSideRequest = true
 	e.at = request.Time
 	e.done = c.cfg.Host.NewSignal()
 	call := newCall(request)
@@ -48,7 +48,7 @@ func (e *errand) start(t *Txn, request rpc.Request, take func(rpc.Footprint, *rp
 		for i := range reply.Rows {
 			bytes += len(reply.Rows[i].Row)
 		}
-		if bytes > maxErrandBytes {
+		if bytes > maxSideRequestBytes {
 			err = kv.ErrTooLarge
 		} else if err == nil {
 			take(share, reply)
@@ -63,8 +63,8 @@ func (e *errand) start(t *Txn, request rpc.Request, take func(rpc.Footprint, *rp
 	})
 }
 
-// await reports whether the errand has succeeded.
-func (e *errand) await(ctx context.Context) bool {
+// await reports whether the side request has succeeded.
+func (e *sideRequest) await(ctx context.Context) bool {
 	for !e.ended.Load() && ctx.Err() == nil {
 		e.done.Wait(ctx, commit.Grace)
 	}
