@@ -40,6 +40,7 @@ const (
 	fewWaiters, longWait = 32, 5 * time.Second
 	// CreditLife is how long a call keeps its credits while it may be waiting for a lock or for an election. That costs
 	// no node anything, so it must not keep others out. A commit that is merely slow keeps them until it ends.
+	// Credits that no call uses lapse after as long: see lapse.go.
 	CreditLife = 500 * time.Millisecond
 )
 

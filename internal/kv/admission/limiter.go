@@ -34,6 +34,7 @@ type Limiter struct {
 	lanes    [lanes]lane // for shipments
 	refusals refusals
 	misses   misses
+	lapses   lapses
 	delay    time.Duration // the lasting one in the node's queues
 	stats    Stats
 
@@ -194,6 +195,7 @@ func (g *Limiter) setOwnLimit(limit int, delay time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.applyUnread(now)
+	g.takeBackLapsed(now)
 	g.own.limit = limit
 	g.delay = delay
 	g.serve(&g.own, now)
@@ -263,6 +265,7 @@ func (g *Limiter) take(t *Ticket, now time.Duration) {
 		need.inUse = need.account.inUse
 	}
 	t.holdsNeeds = true
+	g.setLapse(t, now)
 }
 
 // giveBack returns whatever credits a ticket holds.
@@ -275,7 +278,12 @@ func (g *Limiter) giveBack(t *Ticket, now time.Duration) {
 			g.serve(need.account, now)
 		}
 	}
+	g.giveBackOwn(t, now)
+}
+
+func (g *Limiter) giveBackOwn(t *Ticket, now time.Duration) {
 	if t.holdsOwn {
+		g.lapses.remove(t)
 		t.holdsOwn = false
 		g.own.inUse--
 		t.role.inUse--

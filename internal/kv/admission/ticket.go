@@ -26,7 +26,7 @@ type Ticket struct {
 	enteredAt   time.Duration // when this try first asked for a credit, or zero
 	lane        *lane         // in which it last got a credit
 	shippedAt   time.Duration // when that was
-	holding     bool          // the task's own record of holdsOwn || holdsNeeds
+	holding     bool          // the task's own record of holdsOwn || holdsNeeds, unless those have lapsed
 
 	// These are guarded by the limiter's mutex.
 	needs                []need
@@ -35,6 +35,7 @@ type Ticket struct {
 	passed               int      // how many accounts have let it through: the gateway's own first, and then needs
 	waitsAt              *account // or nil
 	place                int      // in that account's queue
+	lapsePlace           int      // in the limiter's lapses, from 1; or zero
 	room                 [4]need  // for needs
 }
 
@@ -78,6 +79,9 @@ func (t *Ticket) acquire(ctx context.Context, nodes []base.NodeID) error {
 	g.mu.Lock()
 	sameNode := func(n need, node base.NodeID) bool { return n.node == node }
 	if t.holdsNeeds && slices.EqualFunc(t.needs, nodes, sameNode) { // to return them first would let another in
+		if len(nodes) > 0 {
+			g.lapses.remove(t)
+		}
 		g.mu.Unlock()
 		return nil
 	}

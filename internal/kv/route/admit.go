@@ -69,6 +69,7 @@ func (r *Router) Enter(ctx context.Context, ticket *admission.Ticket, signal hos
 	slices.SortFunc(c.Items, func(a, b rpc.Item) int { return cmp.Compare(a.Key, b.Key) }) // in case ranges were merging
 	err := r.admit(ctx, c, ticket)
 	c.LeaveCredits()
+	ticket.KeepForLater()
 	return err
 }
 
