@@ -47,6 +47,10 @@ func (sc *schemaChanges) dropTemporaries(schema string) error {
 			return err
 		}
 	}
+	// As in PostgreSQL this is no write, so that a pool can reset a session that has made itself read-only.
+	readOnly := sc.s.txn.readOnly
+	defer func() { sc.s.txn.readOnly = readOnly }()
+	sc.s.txn.readOnly = false
 	return sc.changeCatalog("DISCARD TEMP", func() error { return ddl.DropTemporaries(changer{sc.s}, schema) })
 }
 
