@@ -81,6 +81,7 @@ type Account struct {
 	scratch      Share // the working space of the function that is running
 	scratchBytes int
 	refusals     int
+	spares       spares
 	allowances   int64 // its part of the Pool's
 }
 

@@ -402,6 +402,9 @@ func (c *Context) Grow(bytes int) error {
 	return c.share.Cover(c.Env.Account(), int(c.used))
 }
 
+// shrink gives the node back what the statement has ceased to hold.
+func (c *Context) shrink() { c.share.Shrink(c.Env.Account(), int(c.used)) }
+
 // tick fails if the statement has been cancelled. It is called for each call of a function, and once a row by operators
 // that could otherwise run long without a trip. One call can take a second, so every tick looks.
 func (c *Context) tick() error {

@@ -92,8 +92,12 @@ func (s *Scan) Run(c *Context, emit func() error) error {
 
 // readsOneRow reports whether the scan only ever reads or locks one primary key.
 func (s *Scan) readsOneRow() bool {
-	return s.Point && s.Cache == 0 && s.Search == nil && s.Index == s.Table.Primary && len(s.Ranges) == 1 &&
-		!slices.ContainsFunc(s.Ranges[0].Equal, func(term KeyTerm) bool { return term.Many })
+	return s.Cache == 0 && s.Search == nil && s.Index == s.Table.Primary && s.hasOneKey()
+}
+
+// hasOneKey reports whether the scan looks up one whole, unique key.
+func (s *Scan) hasOneKey() bool {
+	return s.Point && len(s.Ranges) == 1 && !slices.ContainsFunc(s.Ranges[0].Equal, func(term KeyTerm) bool { return term.Many })
 }
 
 // readOneRow is run for a scan that readsOneRow, without the pages and the batches.
@@ -284,8 +288,18 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 				return err
 			}
 		}
-		if err := s.resolve(c, page.Rows, visit); err != nil {
+		count := len(page.Rows)
+		rest := s.unvisitedOf(c, &q, &page)
+		if rest == nil {
+			err = s.resolve(c, page.Rows, visit)
+		} else {
+			err = rest.visitAll(visit)
+		}
+		if err != nil {
 			return err
+		} else if rest != nil && rest.isCut {
+			rest.goOnAfter(&q)
+			continue
 		}
 		if c.aside.comeFrom(s) { // so that spare rows never cost a trip of their own
 			if err := c.aside.of.flushAhead(); err != nil {
@@ -294,7 +308,7 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 		}
 		// A filter above has turned rows down, so ask for more each time.
 		q.Spans = page.Rest
-		if len(page.Rows) >= q.Limit {
+		if count >= q.Limit {
 			q.Limit *= 4
 			if q.Limit > BatchRows {
 				q.Limit = 0
@@ -385,15 +399,19 @@ func bytesOfRows(ops []kv.Op) (bytes int) {
 	return bytes
 }
 
-// resolve visits the rows of a page of the index, fetching them first if it is a secondary one. They count as memory
-// meanwhile, which is for as long as a cursor, or a client that does not read, likes.
-func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
-	bytes := 0
+func bytesOfPage(page []kv.Pair) (bytes int) {
 	for i := range page {
 		if page[i].Written != 0 { // the transaction counts its own
 			bytes += len(page[i].Key) + len(page[i].Row)
 		}
 	}
+	return bytes
+}
+
+// resolve visits the rows of a page of the index, fetching them first if it is a secondary one. They count as memory
+// meanwhile.
+func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
+	bytes := bytesOfPage(page)
 	defer c.Grow(-bytes)
 	if err := c.Grow(bytes); err != nil {
 		return err
@@ -414,11 +432,8 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 		selects = s.selects(c)
 	}
 	for batch := firstLookUps; len(page) > 0; {
-		ops := make([]kv.Op, min(len(page), batch))
-		for i := range ops {
-			ops[i] = s.rowOp(c, s.Table.RowKeyOf(page[i].Key, page[i].Row), selects)
-		}
-		if err := s.lookUp(c, ops); err != nil {
+		ops, err := s.fetch(c, page[:min(len(page), batch)], selects)
+		if err != nil {
 			return err
 		}
 		if err := s.visitFetched(c, page, ops, visit); err != nil {
@@ -430,6 +445,15 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 	return nil
 }
 
+// fetch looks up the rows that some entries of a secondary index name.
+func (s *Scan) fetch(c *Context, entries []kv.Pair, selects *row.Pushdown) ([]kv.Op, error) {
+	ops := make([]kv.Op, len(entries))
+	for i := range ops {
+		ops[i] = s.rowOp(c, s.Table.RowKeyOf(entries[i].Key, entries[i].Row), selects)
+	}
+	return ops, s.lookUp(c, ops)
+}
+
 // visitFetched visits the rows that the first of some entries of a secondary index have led to.
 func (s *Scan) visitFetched(c *Context, entries []kv.Pair, ops []kv.Op, visit visitor) error {
 	bytes := bytesOfRows(ops)
@@ -437,21 +461,22 @@ func (s *Scan) visitFetched(c *Context, entries []kv.Pair, ops []kv.Op, visit vi
 	if err := c.Grow(bytes); err != nil {
 		return err
 	}
-	for i, op := range ops {
-		if s.ForClause && c.writes.touched(op.Key) {
-			continue
-		}
-		if !op.Done {
-			continue
-		}
-		if op.Row == nil {
-			return sqlerr.New(sqlerr.DataCorrupted, "index %q has an entry for a row that table %q lacks", s.Index.Name, s.Table.Name)
-		}
-		if err := visit(entries[i].Key, kv.Pair{Key: op.Key, Row: op.Row}); err != nil {
+	for i := range ops {
+		if err := s.visitOp(c, entries[i].Key, &ops[i], visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// visitOp visits the row that one entry has led to.
+func (s *Scan) visitOp(c *Context, entry base.Key, op *kv.Op, visit visitor) error {
+	if !op.Done || s.ForClause && c.writes.touched(op.Key) {
+		return nil
+	} else if op.Row == nil {
+		return sqlerr.New(sqlerr.DataCorrupted, "index %q has an entry for a row that table %q lacks", s.Index.Name, s.Table.Name)
+	}
+	return visit(entry, kv.Pair{Key: op.Key, Row: op.Row})
 }
 
 // VirtualScan reads a virtual table, or the one row of a sequence.

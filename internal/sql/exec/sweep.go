@@ -1,14 +1,9 @@
 package exec
 
 import (
-	"cmp"
-	"context"
-	"iter"
 	"slices"
-	"sync"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/priority"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/types"
@@ -17,7 +12,7 @@ import (
 // A sweep runs a pipeline over a large table on many cores. The session's goroutine cuts the table into pieces, and takes
 // their results in order. So rows, and the first error, are those of a run on one core.
 //
-//	session --pieces--> workers, each with a Context of its own (worker.go)
+//	session --pieces--> workers (dispatch.go), each with a Context of its own (worker.go)
 //	        <--rows---  or only the first rows in some order, or none if they go into groups (groups.go)
 //	        <--asks---  for what only the session can do, such as to build a join's table
 
@@ -28,6 +23,8 @@ const (
 	maxWorkers = 24
 	// A piece's rows are handed over in batches of batchBytes, and a worker waits once batchesAhead have not been taken.
 	batchBytes, batchesAhead = 128 << 10, 16
+	// The one worker of a sweep whose rows are taken slowly waits once slowBatchesAhead have not been.
+	slowBatchesAhead, slowWorkerBytes = 1, 512<<10 + 3*batchBytes
 	// workerBytes is about the most that a worker holds for the rows that it reads and hands over.
 	workerBytes = 1<<20 + batchBytes*batchesAhead
 	// A sweep's workers take at most one part in memoryShares of the memory that is free.
@@ -39,7 +36,8 @@ type sweep struct {
 	c            *Context // the session's
 	root, source Node
 	stretches    []piece // all that is to be read, in order
-	workers      int
+	workers      int     // that it is planned for
+	reserved     int     // the memory that it has taken for workers
 	// isHere says that most of the rows seem to be in large ranges, of which this node has replicas.
 	isHere bool
 
@@ -57,15 +55,6 @@ type piece struct {
 	span   base.Span
 	filter *row.Pushdown
 	rows   [][]types.Value
-}
-
-// job is a piece that is given to a worker.
-type job struct {
-	piece
-	number  int
-	batches chan *buffer // closed at the end, after the next two are set
-	err     error
-	panic   any
 }
 
 // planSweep returns nil unless a tree is a pipeline over a large table, and workers can run it.
@@ -195,6 +184,10 @@ func (s *sweep) try(run func() error) (done bool, _ error) {
 	if s == nil {
 		return false, nil
 	}
+	defer s.reserve(0)
+	if s.reserve(s.workers*workerBytes) != nil { // before any trip, in which others might take the memory
+		return false, nil
+	}
 	if ok, err := s.begin(); !ok {
 		return err != nil, err
 	}
@@ -204,6 +197,13 @@ func (s *sweep) try(run func() error) (done bool, _ error) {
 	}
 	s.c.largeJoins = append(s.c.largeJoins, s.tooLarge)
 	return false, nil
+}
+
+// reserve sets how much memory the sweep has for its workers.
+func (s *sweep) reserve(bytes int) error {
+	more := bytes - s.reserved
+	s.reserved = bytes
+	return s.c.Grow(more)
 }
 
 // begin readies the transaction, and reports whether that lets workers read.
@@ -235,47 +235,6 @@ func (s *sweep) run(work func(*worker) error, take func(*buffer) error) error {
 	return s.runOver(pieces, work, take)
 }
 
-func (s *sweep) runOver(pieces iter.Seq[piece], work func(*worker) error, take func(*buffer) error) error {
-	c := s.c
-	defer c.Grow(-s.workers * workerBytes)
-	if err := c.Grow(s.workers * workerBytes); err != nil {
-		return err
-	}
-	ahead := s.workers
-	if take == nil { // a piece that is done holds nothing, so the others need not wait for a slow one
-		ahead *= 32
-	}
-	queue := make(chan *job, ahead)
-	stop := s.startWorkers(queue, work)
-	defer stop()
-
-	var pending []*job
-	number, vouchedAt := 0, 0
-	for next := range pieces {
-		if len(pending) == ahead {
-			if err := s.await(pending[0], take); err != nil {
-				return err
-			}
-			pending = pending[1:]
-		}
-		if next.scan != nil && number-vouchedAt >= manyPieces && !c.Session.Txn().IsVouched(next.span) {
-			vouchedAt = number
-			if err := s.vouchFrom(next); err != nil {
-				return err
-			}
-		}
-		pending = append(pending, &job{piece: next, number: number, batches: make(chan *buffer, batchesAhead)})
-		queue <- pending[len(pending)-1]
-		number++
-	}
-	for _, j := range pending {
-		if err := s.await(j, take); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // vouchFrom covers the rest of a piece's table. That may have more ranges than were covered at first, or one that has split.
 func (s *sweep) vouchFrom(next piece) error {
 	rest := base.Span{Start: next.span.Start, End: base.MaxKey}
@@ -286,59 +245,6 @@ func (s *sweep) vouchFrom(next piece) error {
 		}
 	}
 	return s.c.Session.Txn().Vouch(s.c.ctx(), rest.Clip(spans), mostVouched, kv.Wait)
-}
-
-// startWorkers returns the function that ends them.
-func (s *sweep) startWorkers(queue chan *job, work func(*worker) error) (stop func()) {
-	// A cursor outlives the context of the statement that opens it, so only the session watches that.
-	ctx, cancel := context.WithCancel(context.Background())
-	s.asks = make(chan func() error)
-	s.tables = map[*Join]builtTable{}
-	s.lookUps = map[int]lookUps{}
-	s.leftRows = map[*Join]int{}
-	priority.AddTasks(s.workers)
-	var running sync.WaitGroup
-	workers := make([]*worker, s.workers)
-	for i := range workers {
-		workers[i] = s.newWorker(ctx, i)
-		running.Go(func() {
-			for j := range queue {
-				workers[i].do(j, work)
-			}
-		})
-	}
-	return func() {
-		cancel()
-		close(queue)
-		running.Wait()
-		priority.AddTasks(-s.workers)
-		for _, w := range workers {
-			w.end()
-		}
-		for _, built := range s.tables {
-			built.release(s.c)
-		}
-	}
-}
-
-// await takes a job's batches until it has ended, and meanwhile does what any worker asks for.
-func (s *sweep) await(j *job, take func(*buffer) error) (err error) {
-	for err == nil {
-		select {
-		case batch, more := <-j.batches:
-			if !more && j.panic != nil {
-				panic(j.panic)
-			} else if !more {
-				return cmp.Or(j.err, s.c.tick())
-			}
-			err = take(batch)
-		case asked := <-s.asks:
-			err = asked()
-		case <-s.c.ctx().Done():
-			err = context.Cause(s.c.ctx())
-		}
-	}
-	return err
 }
 
 // gather emits the rows that a tree, which has the sweep's pipeline in it, gives for each piece.

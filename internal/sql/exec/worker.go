@@ -23,12 +23,12 @@ type worker struct {
 	err       error  // of an earlier piece, which may have left the groups unfit for use
 }
 
-func (s *sweep) newWorker(ctx context.Context, number int) *worker {
+func (s *sweep) newWorker(ctx context.Context, number int, statement *types.Env) *worker {
 	c := s.c
 	w := &worker{sweep: s, number: number, tables: map[*Join][]hashTable{}}
 	w.Env = &types.Env{
 		Context: ctx, Work: c.Env.Work.Fork(), Memory: c.Env.Account().Fork(), Names: borrowedNames{w},
-		Zone: c.Env.Zone, Styles: c.Env.Styles, TxnTime: c.Env.TxnTime, StatementTime: c.Env.StatementTime,
+		Zone: statement.Zone, Styles: statement.Styles, TxnTime: statement.TxnTime, StatementTime: statement.StatementTime,
 	}
 	w.Params = slices.Clone(c.Params)
 	// The room at the ends keeps the values that two workers write out of one line of the processor's cache.
@@ -162,7 +162,7 @@ func (w *worker) handOver(slots []Slot, run func(emit func() error) error) error
 		full := batch
 		batch = &buffer{values: make([]types.Value, 0, len(full.values)+len(slots))}
 		defer w.Grow(-full.bytes)
-		for range min(max(full.bytes/batchBytes, 1), batchesAhead+1) {
+		for range min(max(full.bytes/batchBytes, 1), cap(w.job.batches)+1) {
 			select {
 			case w.job.batches <- full:
 				full = new(buffer)
@@ -172,7 +172,12 @@ func (w *worker) handOver(slots []Slot, run func(emit func() error) error) error
 		}
 		return nil
 	}
+	skip := w.job.skip
 	err := run(func() error {
+		if skip > 0 {
+			skip--
+			return nil
+		}
 		if err := batch.add(&w.Context, slots); err != nil || batch.bytes < batchBytes {
 			return err
 		}

@@ -85,9 +85,11 @@ const (
 // flushes afterwards. An error from Run ends the connection: a *sqlerr.Error is to be sent as FATAL.
 // Cancelling ctx stops the running statement, as when the client has gone.
 func (s *Session) Run(ctx context.Context, requests []frontend.Request) error {
+	s.runner.endOutsideWait()
 	for {
 		n := inOneEncoding(requests)
 		if err := s.batch.run(ctx, requests[:n]); err != nil || n == len(requests) {
+			s.runner.beginOutsideWait()
 			return err
 		}
 		requests = requests[n:]
@@ -216,12 +218,14 @@ func (b *batch) noteLost(err error) { b.lost = err }
 // askForCopyData sends the answers so far, and asks the client for the data of a COPY.
 func (b *batch) askForCopyData(binary bool, columns int) (data io.Reader, _ error) {
 	s := b.s
+	s.runner.beginOutsideWait()
 	data, b.lost = s.client.CopyIn(binary, columns)
+	s.runner.endOutsideWait()
 	b.copiedIn = true
 	s.runner.holdFromStart()
 	s.out.lastComplete = -1
 	s.out.unsentFrom = 0
-	return data, b.lost
+	return outsideReader{&s.runner, data}, b.lost
 }
 
 // isEarlySync reports whether a step is of a Sync that was sent before the data of a COPY, and so counts for nothing. A

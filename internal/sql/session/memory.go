@@ -79,6 +79,8 @@ func (m *sessionMemory) recountLasting(more int) error {
 // Reading tells the session that the connection is about to hold so many bytes of the client's messages in all. With
 // zero, it says that the last batch has been answered. An error ends the connection.
 func (s *Session) Reading(bytes int) error {
+	s.runner.endOutsideWait()
+	defer s.runner.beginOutsideWait()
 	s.memory.holds.input = bytes
 	if err := s.memory.recount(0); bytes > 0 {
 		return err

@@ -499,7 +499,7 @@ func (ps *portals) stream() error {
 	s.out.lastComplete = -1
 	s.out.unsentFrom = 0
 	s.out.flushes++
-	s.batch.noteLost(s.client.Flush())
+	s.batch.noteLost(s.runner.awaitOutside(s.client.Flush))
 	return s.batch.lost
 }
 

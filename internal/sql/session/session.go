@@ -235,6 +235,7 @@ func (s *Session) Close() {
 
 // closeUnlisted is Close for a session that is not in the membership table.
 func (s *Session) closeUnlisted() {
+	s.runner.endOutsideWait()
 	s.rollback()
 	if s.notifier.listener != nil {
 		s.notifier.listener.Keep(nil)

@@ -102,7 +102,7 @@ func (s *Session) sleepSeconds(seconds float64) error {
 		return err
 	}
 	s.draws.endDrawing()
-	return sleep.For(s.env.Context, length)
+	return s.runner.awaitOutside(func() error { return sleep.For(s.env.Context, length) })
 }
 
 func (s *Session) sleepFor(args []types.Value) (types.Value, error) {
