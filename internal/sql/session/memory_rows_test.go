@@ -1,26 +1,30 @@
 package session
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/faketime"
 )
 
+// The clock is a fake one, since an idle cursor soon lets go of those rows.
 func TestTheRowsThatACursorHasReadAheadAreCounted(t *testing.T) {
-	c, _ := open(t, "CREATE TABLE docs (id int PRIMARY KEY, kind int, body text)", "CREATE INDEX ON docs (kind)",
-		"INSERT INTO docs SELECT g, 1, repeat('x', 100000) FROM generate_series(1, 40) g")
-	for _, rows := range []string{"true", "kind = 1", "id IN (" + listOf(40, "#", ", ") + ")"} {
-		c.must("BEGIN")
-		refused := false
-		for i := 0; i < 20 && !refused; i++ {
-			got := c.ask("DECLARE c%d CURSOR FOR SELECT length(body) FROM docs WHERE %s; MOVE 20 c%[1]d", i, rows)
-			refused = strings.Contains(got, "ERROR 53200")
+	faketime.Test(t, func(t *testing.T) {
+		c, _ := open(t, "CREATE TABLE docs (id int PRIMARY KEY, kind int, body text)", "CREATE INDEX ON docs (kind)",
+			"INSERT INTO docs SELECT g, 1, repeat('x', 100000) FROM generate_series(1, 40) g")
+		for _, rows := range []string{"true", "kind = 1", "id IN (" + listOf(40, "#", ", ") + ")"} {
+			c.must("BEGIN")
+			for i := range int64(4) {
+				c.must(fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT length(body) FROM docs WHERE %s; MOVE 20 c%[1]d", i, rows))
+				if held := c.account.Held(); held < (i+1)*4_000_000 {
+					t.Errorf("WHERE %.10s: %d cursors hold 4 MB each, and count %d bytes", rows, i+1, held)
+				}
+			}
+			c.must("ROLLBACK")
 		}
-		if !refused {
-			t.Errorf("WHERE %.10s: twenty cursors hold 4 MB each", rows)
-		}
-		c.must("ROLLBACK")
-	}
+	})
 }
 
 func TestARowThatIsReadByKeyIsCountedOnce(t *testing.T) {
