@@ -112,7 +112,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
 - [PostgreSQL as the oracle for whole statements](sql-oracle.md)
 - [Functions and triggers, over a transaction that has one version of each row](routines.md)
-- [Row security, SET ROLE and materialized views](row-security.md)
+- [Row security, SET ROLE and materialized views](row-security.md), and [look-ups under READ COMMITTED](look-ups-under-read-committed.md)
 - [Changing the schema of a busy table, in a transaction too](online-changes.md)
 - [`RETURNING balance` without a lock](late-answers.md)
 - [Revoking a privilege from a cache that has no lease](privileges.md)

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/sorted"
 	"regionfast/internal/kv/txn/buffer"
@@ -169,14 +170,32 @@ func (t *Txn) ReadsHold(ctx context.Context) bool {
 }
 
 // TryAdvance is as in kv.BatchJobs.
-func (t *Txn) TryAdvance(ctx context.Context) bool { return t.advance(ctx) == nil }
+func (t *Txn) TryAdvance(ctx context.Context) bool {
+	return t.advanceWith(ctx, t.readInPart(func(base.Key) bool { return true })) == nil
+}
+
+// readInPart returns the entries of some keys for which a Get of columns is answered from what has been reported.
+func (t *Txn) readInPart(among func(base.Key) bool) (entries []*buffer.Entry) {
+	isOfColumn := func(test row.Test) bool { return test.Comparison == row.Same }
+	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		isRead := e.Delta == nil || slices.ContainsFunc(e.Tests, isOfColumn)
+		if e.Reported() && e.ReportedAt != 0 && !e.Put && isRead && among(key) {
+			entries = append(entries, e)
+		}
+		return true
+	})
+	return entries
+}
 
 // ReadsHoldIn is as in kv.BatchJobs.
 func (t *Txn) ReadsHoldIn(ctx context.Context, sets []kv.KeySet) bool {
 	reads := t.buf.ReadsAt(t.view.snapshot, t.buf.Reads())
+	isWithin := func(key base.Key) bool {
+		return slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Contains(key) && set.Only.Holds(key) })
+	}
 	var within rpc.Footprint
 	for _, item := range reads.Items {
-		if slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Contains(item.Key) && set.Only.Holds(item.Key) }) {
+		if isWithin(item.Key) {
 			within.Items = append(within.Items, item)
 		}
 	}
@@ -186,7 +205,7 @@ func (t *Txn) ReadsHoldIn(ctx context.Context, sets []kv.KeySet) bool {
 		}
 	}
 	now, err := t.c.now(ctx)
-	return err == nil && t.recheck(ctx, now.Latest, within, nil) == nil
+	return err == nil && t.recheck(ctx, now.Latest, within, t.readInPart(isWithin)) == nil
 }
 
 // ForgetReads is as in kv.BatchJobs.

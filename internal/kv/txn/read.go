@@ -85,7 +85,10 @@ func (t *Txn) FixSnapshot(fixed bool) { t.view.fixed = fixed }
 var errSnapshotFixed = fmt.Errorf("%w: a row has changed since the snapshot that was exported", kv.ErrConflict)
 
 // advance moves the snapshot up to the present, if all that has been read still holds there.
-func (t *Txn) advance(ctx context.Context) error {
+func (t *Txn) advance(ctx context.Context) error { return t.advanceWith(ctx, nil) }
+
+// advanceWith is advance, if what some entries have been told holds at the new snapshot too.
+func (t *Txn) advanceWith(ctx context.Context, reported []*buffer.Entry) error {
 	if t.view.fixed {
 		return errSnapshotFixed
 	}
@@ -95,7 +98,7 @@ func (t *Txn) advance(ctx context.Context) error {
 		return err
 	}
 	at := max(now.Latest, t.view.seen.from)
-	if err := t.recheck(ctx, at, t.readsToRecheck(), nil); err != nil {
+	if err := t.recheck(ctx, at, t.readsToRecheck(), reported); err != nil {
 		return err
 	}
 	t.view.snapshot = max(t.view.snapshot, at)

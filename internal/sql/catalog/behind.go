@@ -109,16 +109,30 @@ func (p *Pin) isBehind() bool {
 }
 
 // CanCatchUp reports whether the transaction's earlier statements would be the same with the present catalog. If not,
-// its snapshot cannot move up. It returns that catalog too.
-func (p *Pin) CanCatchUp(ctx context.Context) (can bool, present *Snapshot, _ error) {
+// its snapshot cannot move up.
+func (p *Pin) CanCatchUp(ctx context.Context) (bool, error) {
 	if p.private != nil {
-		return true, p.Snapshot().Unnoted(), nil
+		return true, nil
 	}
 	current, err := p.store.confirmed(ctx, p.asked(), p.watched())
-	if err != nil {
-		return false, nil, err
+	return err == nil && p.canAdopt(current), err
+}
+
+// WatchReads begins to collect what is read of the catalog from now on, after the reads of a plan, which may be nil.
+func (p *Pin) WatchReads(plan *Reads) {
+	p.reads.recent = new(kv.Footprint)
+	clear(p.reads.included[:])
+	p.reads.include(plan)
+}
+
+// WatchedReadsHold reports whether the present catalog gives the same answers as the pin's to all that has been read since
+// WatchReads. The pin stays where it is.
+func (p *Pin) WatchedReadsHold(ctx context.Context) (bool, error) {
+	if p.private != nil || p.reads.recent == nil {
+		return true, nil
 	}
-	return p.canAdopt(current), current.Snapshot, nil
+	current, err := p.store.confirmed(ctx, p.asked(), p.reads.recent)
+	return err == nil && !p.store.writesBetween(p.cached.Snapshot, current.Snapshot).Overlaps(p.reads.recent), err
 }
 
 // ReadsOldRows reports whether the pin has stayed behind a change that gave a table or one of its indexes other keys.

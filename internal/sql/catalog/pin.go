@@ -91,6 +91,7 @@ func (p *Pin) Reset(store *Store) {
 		reads = Reads{}
 	}
 	reads.rewind(readsMark{})
+	reads.recent = nil
 	*p = Pin{Client: p.Client, store: store, view: p.view, reads: reads, used: p.used[:0], lastSchema: p.lastSchema}
 	p.moveTo(store.Current())
 	p.raised = false

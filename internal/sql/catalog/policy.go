@@ -41,7 +41,7 @@ var PolicyCommands = map[string]PolicyCommand{
 
 // Policies returns a table's policies, in order of name.
 func (s *Snapshot) Policies(table ID) []*Table {
-	s.reads.note(changeEntry, 0, "") // any change may add one, but a forthcoming view does not
+	s.reads.note(policiesEntry, table, "")
 	all := All[*Table](s.Unnoted())
 	list := slices.DeleteFunc(all, func(t *Table) bool { return t.Policy == nil || t.Policy.Table != table })
 	slices.SortFunc(list, func(a, b *Table) int { return cmp.Compare(a.Policy.Name, b.Policy.Name) })

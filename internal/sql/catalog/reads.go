@@ -24,6 +24,7 @@ const (
 	gateEntry              // is this table's gate open? Only LOCK TABLE writes it
 	feedEntry              // which tables do change feeds read? See FeedChange
 	demandsEntry           // what must a writer of this table obey?
+	policiesEntry          // which policies has this table?
 )
 
 // entry is the FNV-1a hash of its arguments. It must be the same on every node.
@@ -87,6 +88,8 @@ type Reads struct {
 	// included are the plans whose reads were added last. It spares a loop from adding them again at every lap.
 	included [8]*Reads
 	next     int // the place in included that is used next
+
+	recent *kv.Footprint // if not nil, it gets what is read too: see Pin.WatchReads
 }
 
 func (r *Reads) note(kind byte, id ID, name string) {
@@ -95,11 +98,20 @@ func (r *Reads) note(kind byte, id ID, name string) {
 	}
 }
 
-func (r *Reads) add(entry uint64) { r.footprint.Add(entry) }
+func (r *Reads) add(entry uint64) {
+	r.footprint.Add(entry)
+	if r.recent != nil {
+		r.recent.Add(entry)
+	}
+}
 
 func (r *Reads) noteAll() {
-	if r != nil && !r.sealed {
-		r.footprint.All = true
+	if r == nil || r.sealed {
+		return
+	}
+	r.footprint.All = true
+	if r.recent != nil {
+		r.recent.All = true
 	}
 }
 
@@ -115,6 +127,9 @@ func (r *Reads) include(other *Reads) {
 	r.included[r.next] = other
 	r.next = (r.next + 1) % len(r.included)
 	r.footprint.Merge(&other.footprint)
+	if r.recent != nil {
+		r.recent.Merge(&other.footprint)
+	}
 }
 
 // readsMark is a state of a Reads, which only grows.
@@ -255,6 +270,9 @@ func addObject(writes *kv.Footprint, object Object) {
 	writes.Add(entry(nameEntry, key.parent, key.name))
 	if table, ok := object.(*Table); ok {
 		addIndexes(writes, table)
+		if table.Policy != nil {
+			writes.Add(entry(policiesEntry, table.Policy.Table, ""))
+		}
 		for _, fk := range table.ForeignKeys {
 			writes.Add(entry(referencesEntry, fk.Parent, ""))
 		}

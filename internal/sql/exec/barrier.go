@@ -30,6 +30,11 @@ func (c *Context) CallsForPolicy(r *catalog.Routine) bool {
 	return c.plan != nil && slices.Contains(c.plan.PolicyCalls, r)
 }
 
+// CallsForView reports whether a routine is among the ViewCalls of the running plan.
+func (c *Context) CallsForView(r *catalog.Routine) bool {
+	return c.plan != nil && slices.Contains(c.plan.ViewCalls, r)
+}
+
 // A new row may have the key of one that is hidden. To lock that key would hold up the hidden row's owner until
 // the transaction ends, even after an error, since a savepoint keeps locks. So there a key is read first.
 

@@ -92,6 +92,9 @@ type Plan struct {
 	PolicyReads *catalog.Table     // one that a policy's subquery reads, or nil
 	PolicyUses  []*catalog.Table   // those of Uses that policies reach, with partitions and through views
 	PolicyCalls []*catalog.Routine // that policies call
+	// These are the same for the views that may show different rows to different roles: see plan/lookups.go.
+	ViewLookups []*catalog.Table
+	ViewCalls   []*catalog.Routine
 	// Borrowed are those that a view reads as its owner, and combines with other rows, a routine's result or the present.
 	Borrowed []*catalog.Table
 	// ReadsPresent says that it asks for something which has no past, such as the time or a role's memberships.

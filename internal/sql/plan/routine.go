@@ -264,6 +264,8 @@ func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
 	b.noteStatementTime(r)
 	if len(b.inPolicies) > 0 {
 		b.plan.PolicyCalls = append(b.plan.PolicyCalls, r)
+	} else if b.viewOwner != 0 {
+		b.plan.ViewCalls = append(b.plan.ViewCalls, r)
 	}
 	if r.Volatility != catalog.Immutable {
 		b.plan.Calls = true

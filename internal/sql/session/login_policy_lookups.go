@@ -3,37 +3,37 @@ package session
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"reflect"
 	"slices"
-	"strings"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
-	"regionfast/internal/sql/partition"
 	"regionfast/internal/sql/settings"
 )
 
-// A policy may look a role up in a table of members or tokens. Whoever asks for READ COMMITTED counts on the deletion of
-// such a row taking effect at the next statement, though a transaction here has one snapshot. So that statement first
-// moves the snapshot up. If earlier reads do not allow it, what the policies have read must still hold.
+// A guard is a policy, another role's SECURITY DEFINER routine, or a view that lends its owner's rights. It may look a role
+// up in a table of members or tokens. Whoever asks for READ COMMITTED counts on the loss of such a right taking effect at
+// the next statement, though a transaction here has one snapshot. So a statement with a guard obeys one rule:
+//
+//	It first moves the snapshot to the present. If earlier reads forbid that, then the rows that its guards have read, and
+//	all that it has read of the catalog, must still be the same at the present. Otherwise it fails with a conflict.
+//
+// Both kinds of reads are noted as they happen, so the rule needs no list of the ways in which a right can go.
 
-// lookups has the tables whose reads are to be checked before the next answer.
+// lookups is what a transaction under READ COMMITTED knows of its guards.
 type lookups struct {
-	tables             []*catalog.Table
+	areDue bool             // they have to be checked before the next answer
+	tables []*catalog.Table // that they have read
+
 	statement          int  // that the rest is about
+	tookSnapshot       bool // it began with none
 	hasTried, isBehind bool // to move the snapshot, and in vain
-	present            *catalog.Snapshot
-	compared           []*catalog.Table // with that
-	isRedefined        bool             // a relation or a routine that a policy has used means something else there
-	// A plan counts as a look-up if it uses a table that is named in the text of the routines which policies have called.
-	called      []catalog.ID
-	routines    string
-	isOpenEnded bool // every later plan counts, as they have dynamic SQL, or read a view that calls others
+	viewsLend          bool // the views of one of its plans read a table that the role could not
 }
 
-var errLookupChanged = fmt.Errorf("%w: a row that a policy has looked up has changed", kv.ErrConflict)
+var errLookupChanged = fmt.Errorf(
+	"%w: a row or a definition that a policy, a view or a SECURITY DEFINER routine relies on has changed", kv.ErrConflict)
 
 // noteLookups comes before each plan runs.
 func (lg *login) noteLookups(p *exec.Plan) error {
@@ -43,97 +43,98 @@ func (lg *login) noteLookups(p *exec.Plan) error {
 	}
 	l := &s.txn.lookups
 	if l.statement != s.txn.statements {
-		*l = lookups{tables: l.tables, statement: s.txn.statements}
-	}
-	if !l.hasTried && (p.PolicyUses != nil || p.PolicyCalls != nil) {
-		if err := s.engine.lease.Witness(s.env.Context, s.runner.Asked()); err != nil {
-			return err
+		*l = lookups{areDue: l.areDue, tables: l.tables, statement: s.txn.statements, tookSnapshot: !lg.hasSnapshot()}
+		if !l.areDue {
+			s.pin.WatchReads(p.CatalogReads)
 		}
-		canMove, present, err := s.pin.CanCatchUp(s.env.Context)
+	}
+	tables, isGuarded := lg.lookupsOf(p)
+	if !isGuarded {
+		return nil
+	}
+	if !l.hasTried {
+		moved, err := lg.moveToPresent(p)
 		if err != nil {
 			return err
 		}
-		snapshot, _ := s.txn.kv.Observed()
-		outer := s.execution.plan
-		isScanning := len(s.txn.portals) > 0 || outer != nil && outer != p && outer.Stored()
 		l.hasTried = true
-		l.present = present
-		l.isBehind = snapshot != 0 && (isScanning || !canMove || !s.txn.kv.TryAdvance(s.env.Context))
+		l.isBehind = !moved
 	}
 	if !l.isBehind {
 		return nil
 	}
-	in := s.pin.Snapshot().Unnoted()
-	tables := p.PolicyUses
-	if l.isOpenEnded || slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return catalog.HasWord(l.routines, t.Name) }) {
-		tables = p.Uses
-		l.isOpenEnded = l.isOpenEnded || p.Calls && slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return t.View != nil })
-	}
+	l.areDue = true
 	for _, t := range tables {
-		if !in.Same(l.present) && !slices.Contains(l.compared, t) {
-			l.compared = append(l.compared, t)
-			l.isRedefined = l.isRedefined || hasOtherSources(t, in, l.present) || hasOtherNamesakes(t, in, l.present)
-		}
 		if t.Kind == catalog.Stored && !slices.Contains(l.tables, t) {
 			l.tables = append(l.tables, t)
-		}
-	}
-	for _, r := range p.PolicyCalls {
-		if !slices.Contains(l.called, r.ID) {
-			l.called = append(l.called, r.ID)
-			reached := reachedFrom(r.ID, in)
-			l.isRedefined = l.isRedefined || reached != reachedFrom(r.ID, l.present)
-			l.routines += " " + strings.ToLower(reached)
-			l.isOpenEnded = l.isOpenEnded || catalog.HasWord(l.routines, "execute")
 		}
 	}
 	return nil
 }
 
-// hasOtherSources reports whether a relation takes its rows or its columns from elsewhere in a later catalog.
-func hasOtherSources(t *catalog.Table, in, later *catalog.Snapshot) bool {
-	if catalog.IsSystem(t) || t.Kind == catalog.Sequence {
+// lookupsOf returns the tables that a plan reads for a guard, and reports whether it is part of a guard or has one.
+func (lg *login) lookupsOf(p *exec.Plan) (tables []*catalog.Table, isGuarded bool) {
+	s := lg.s
+	l := &s.txn.lookups
+	runsAsOther := lg.confinement.cascader == 0 && lg.gainsRightsOf(lg.definer)
+	if runsAsOther || s.routines.policyCalls > 0 || s.routines.viewCalls > 0 && l.viewsLend {
+		return p.Uses, true
+	}
+	if (p.ViewLookups != nil || p.ViewCalls != nil) && slices.ContainsFunc(p.Uses, lg.cannotRead) {
+		l.viewsLend = true
+		return slices.Concat(p.PolicyUses, p.ViewLookups), true
+	}
+	callsDefiner := slices.ContainsFunc(p.Needs, func(need access.Need) bool {
+		r, isRoutine := need.Object.(*catalog.Routine)
+		return isRoutine && r.Definer && lg.gainsRightsOf(r.OwnerID())
+	})
+	return p.PolicyUses, p.PolicyUses != nil || p.PolicyCalls != nil || callsDefiner
+}
+
+// caller returns the role that the client acts as, or nil if that has been dropped.
+func (lg *login) caller() *catalog.Role {
+	return catalog.Get[*catalog.Role](lg.s.pin.Snapshot(), lg.callerID())
+}
+
+// gainsRightsOf reports whether a role, which may be zero, can have rights that the client lacks.
+func (lg *login) gainsRightsOf(role catalog.ID) bool {
+	return role != 0 && role != lg.callerID() && access.CheckSuperuser(lg.caller(), "") != nil
+}
+
+// cannotRead reports whether a table has rows that the client could not select by itself.
+func (lg *login) cannotRead(t *catalog.Table) bool {
+	return t.Kind == catalog.Stored && !access.ReadsAll(lg.s.pin.Snapshot(), lg.caller(), t)
+}
+
+// moveToPresent comes before the first plan of a statement that has a guard. It reports whether the statement's snapshot
+// and its catalog are, or will be, from after the statement began.
+func (lg *login) moveToPresent(p *exec.Plan) (bool, error) {
+	s := lg.s
+	if err := s.engine.lease.Witness(s.env.Context, s.runner.Asked()); err != nil {
+		return false, err
+	}
+	if canMove, err := s.pin.CanCatchUp(s.env.Context); !canMove {
+		return false, err
+	} else if s.txn.lookups.tookSnapshot {
+		return true, nil
+	}
+	outer := s.execution.plan
+	isScanning := len(s.txn.portals) > 0 || outer != nil && outer != p && outer.Stored()
+	return !isScanning && s.txn.kv.TryAdvance(s.env.Context), nil
+}
+
+func (lg *login) hasSnapshot() bool {
+	txn := lg.s.txn.kv
+	if txn == nil {
 		return false
 	}
-	now := catalog.Get[*catalog.Table](later, t.ID)
-	isGone := func(c *catalog.Column) bool {
-		return !slices.ContainsFunc(now.Columns, func(kept *catalog.Column) bool { return kept.ID == c.ID && kept.Name == c.Name })
-	}
-	if now == nil || slices.ContainsFunc(t.Columns, isGone) {
-		return true
-	} else if t.Partitioning == nil {
-		return !reflect.DeepEqual(now.View, t.View) ||
-			t.View != nil && !slices.Equal(in.WithCallees(t.View.Query), later.WithCallees(t.View.Query))
-	}
-	return !slices.EqualFunc(t.Partitioning.Parts, now.Partitioning.Parts, func(a, b partition.Part) bool { return a.Table == b.Table })
-}
-
-// hasOtherNamesakes reports whether a routine that finds a table by its name may find another in a later catalog.
-func hasOtherNamesakes(t *catalog.Table, in, later *catalog.Snapshot) bool {
-	schemasOfNamesakes := func(s *catalog.Snapshot) map[catalog.ID]string {
-		found := map[catalog.ID]string{}
-		for _, other := range catalog.All[*catalog.Table](s) {
-			if schema := catalog.Get[*catalog.Schema](s, other.Parent); other.Name == t.Name && schema != nil {
-				found[other.ID] = schema.Name
-			}
-		}
-		return found
-	}
-	return !maps.Equal(schemasOfNamesakes(in), schemasOfNamesakes(later))
-}
-
-// reachedFrom returns the text of a routine, and of those that it may call.
-func reachedFrom(routine catalog.ID, in *catalog.Snapshot) string {
-	r := catalog.Get[*catalog.Routine](in, routine)
-	if r == nil {
-		return ""
-	}
-	return strings.Join(in.WithCallees(in.RoutineText(r)), " ")
+	snapshot, _ := txn.Observed()
+	return snapshot != 0
 }
 
 func (lg *login) expectsFreshLookups() bool {
 	s := lg.s
-	return lg.asksForReadCommitted() && s.txn.kv != nil && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
+	return lg.asksForReadCommitted() && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
 }
 
 // asksForReadCommitted goes by the default of the transaction's start, and by one that was set in its query string.
@@ -154,22 +155,26 @@ func (lg *login) chainedLevel() settings.Level {
 // confirmLookups is a part of validate.
 func (lg *login) confirmLookups() error {
 	s := lg.s
-	if s.txn.lookups.isRedefined {
-		return errLookupChanged
+	l := &s.txn.lookups
+	if !l.areDue {
+		return nil
 	}
 	var sets []kv.KeySet
-	for _, t := range s.txn.lookups.tables {
+	for _, t := range l.tables {
 		for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
 			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.Member()})
 		}
 	}
 	if sets != nil && !s.txn.kv.ReadsHoldIn(s.env.Context, sets) {
 		return errLookupChanged
-	} else if slices.ContainsFunc(s.txn.lookups.tables, s.pin.ReadsOldRows) { // no later write shows in those
+	} else if slices.ContainsFunc(l.tables, s.pin.ReadsOldRows) { // no later write shows in those
 		return errLookupChanged
+	} else if holds, err := s.pin.WatchedReadsHold(s.env.Context); !holds {
+		return cmp.Or(err, errLookupChanged)
 	}
 	if s.execution.plan == nil { // or else it is streaming, and may look up more
-		s.txn.lookups.tables = nil
+		l.areDue = false
+		l.tables = nil
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ type runningRoutines struct {
 	scopedRoutines   int            // routines with SET or SECURITY DEFINER
 	callersStaleness time.Duration  // regionfast.max_staleness outside those routines
 	policyCalls      int            // routines that a policy has called
+	viewCalls        int            // routines that a view has called
 	loops            []func() error // see host.BeforeEnd
 	triggerDepth     int
 }
@@ -45,6 +46,10 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 	if c.CallsForPolicy(r) {
 		s.routines.policyCalls++
 		defer func() { s.routines.policyCalls-- }()
+	}
+	if c.CallsForView(r) {
+		s.routines.viewCalls++
+		defer func() { s.routines.viewCalls-- }()
 	}
 	defer func(outer bool) { s.routines.calledUnderKey = outer }(s.routines.calledUnderKey)
 	s.routines.calledUnderKey = s.txn.key != ""

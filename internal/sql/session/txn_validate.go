@@ -64,7 +64,7 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 		err = s.validate()
 	}
 	s.runner.noteUnvalidated(heldBack && !txn.Validated())
-	if !heldBack && (!txn.Validated() || s.txn.lookups.tables != nil) {
+	if !heldBack && (!txn.Validated() || s.txn.lookups.areDue) {
 		s.takeBackStep()
 	}
 	return err

@@ -19,3 +19,5 @@ level there too. To fail such a report whenever a looked-up row changes would re
 client's own request, and its bound holds. `REVOKE` stops all of them.
 
 **Cost.** One or two trips for each such statement but a transaction's first. Nothing for any other.
+
+**Later.** [One rule](../../look-ups-under-read-committed.md) has replaced the search of routines' texts, and the comparisons of definitions.

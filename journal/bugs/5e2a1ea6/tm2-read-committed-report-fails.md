@@ -23,3 +23,5 @@ counts as a look-up only if it uses a table that the policy's routines name. One
 is missed.
 
 **Test.** `TestAPolicyThatLooksNothingUpFailsNoReport` fails without the fix.
+
+**Later.** [One rule](../../look-ups-under-read-committed.md) has replaced the search of routines' texts, and the comparisons of definitions.

@@ -17,3 +17,5 @@ counts as a look-up.
 **Test.** `TestADeletedMemberSeesNoMoreRows` fails without the fix.
 
 **Cost.** Under such a policy, a routine in the select list can again fail a READ COMMITTED report.
+
+**Later.** [One rule](../../look-ups-under-read-committed.md) has replaced the search of routines' texts, and the comparisons of definitions.

@@ -23,3 +23,5 @@ that its policies reach with those of the present catalog, and gets `40001` if o
 **Test.** `TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows` in `server/node`. All its eight cases were seen to fail without the fix.
 
 **Cost.** Such a statement also fails after a partition has been added to a table that its policy reads. Only READ COMMITTED pays.
+
+**Later.** [One rule](../../look-ups-under-read-committed.md) has replaced the search of routines' texts, and the comparisons of definitions.

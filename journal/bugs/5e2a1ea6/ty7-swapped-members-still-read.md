@@ -21,3 +21,5 @@ The same was seen once after replacing a function that a view calls, where the p
 **Test.** The last two cases of `TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows`, which were seen to fail without the fix.
 
 **Cost.** Such a statement also fails if another schema has meanwhile got a table of that name.
+
+**Later.** [One rule](../../look-ups-under-read-committed.md) has replaced the search of routines' texts, and the comparisons of definitions.

@@ -19,3 +19,5 @@ Five seconds later, her query of `docs` still gets the rows. Each form showed in
 **Fix.** A looked-up table also counts as redefined if one of its columns has been dropped or renamed.
 
 **Test.** A case of `TestAMemberThatIsRemovedInAnyWaySeesNoMoreRows`, which was seen to fail without the fix.
+
+**Later.** [One rule](../../look-ups-under-read-committed.md) has replaced the search of routines' texts, and the comparisons of definitions.
