@@ -731,7 +731,7 @@ var rules = []rule{
 	},
 	{
 		"A snapshot moves only if its reads still hold", "sim.Seeds",
-		"kv/txn/read.go", "t.recheck(ctx, at, t.readsToRecheck(), nil)", "t.recheck(ctx, at, rpc.Footprint{}, nil)",
+		"kv/txn/read.go", "t.recheck(ctx, at, t.readsToRecheck(), reported)", "t.recheck(ctx, at, rpc.Footprint{}, nil)",
 	},
 	{
 		"Attempts have ids of their own", "kv/txn/commit.IDsAreUnique",
