@@ -33,8 +33,8 @@ func (t *Txn) drew(sequence base.Key, behind base.Timestamp) {
 // wallClock stands for the nodes' wall clocks where a sequence's key is wanted. No sequence has this key.
 const wallClock base.Key = "clock"
 
-// ReadClock is as in kv.DrawOrder. A reading is a draw that needs no reservation: whoever has committed in the past has read
-// its own clock before now.
+// ReadClock is as in kv.DrawOrder. A reading is a draw that needs no reservation: whoever has committed in the past has
+// read its own clock before now.
 func (t *Txn) ReadClock(ctx context.Context) error {
 	if !t.hasPeeked && len(t.claims.rows) == 0 && t.shares.isEmpty() {
 		return nil

@@ -62,7 +62,8 @@ func (t *Txn) snapshotForPeeks(ctx context.Context) (base.Timestamp, error) {
 	return now.Latest, err
 }
 
-// DefersSnapshot is as in kv.Validation. A transaction that has not been witnessed has no locks, and has read at no snapshot.
+// DefersSnapshot is as in kv.Validation. A transaction that has not been witnessed has no locks, and has read at no
+// snapshot.
 func (t *Txn) DefersSnapshot(atLeast base.Timestamp) bool {
 	mayPeek := t.assumesAlone() && t.predicted.offer != nil && t.options.MaxStaleness == 0
 	if !mayPeek || t.c.cfg.Clock.Witnessed(t.options.Began) {

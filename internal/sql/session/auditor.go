@@ -243,7 +243,8 @@ func (au *auditor) isAuditedGuest() bool {
 
 // onlyCounts reports whether a change has been counted in place of its entry, as a guest has used up its share.
 func (au *auditor) onlyCounts(command string) bool {
-	return !au.s.internal && au.isAuditedGuest() && !au.s.engine.auditQueue.ChargeOrCount(au.likelyEntry(audit.Schema, command))
+	return !au.s.internal && au.isAuditedGuest() &&
+		!au.s.engine.auditQueue.ChargeOrCount(au.likelyEntry(audit.Schema, command))
 }
 
 // namesOnlyTemporary reports whether all the tables that a statement names are temporary. The statement may be nil.

@@ -36,8 +36,8 @@
 //	memory       what the session counts against the node's memory
 //	presence     what other sessions see of it, cancellation, and metrics
 //
-// New state goes to the owner that changes it. If it ends with the transaction, it goes in type transaction instead, and
-// txn_lifetimes.go says where, so that a savepoint or a retry restores it.
+// New state goes to the owner that changes it. If it ends with the transaction, it goes in type transaction instead,
+// and txn_lifetimes.go says where, so that a savepoint or a retry restores it.
 //
 // The packages below this one each hold a stage: parse, plan, exec; ddl for schema changes; catalog,
 // settings, types and builtin for what they work on. Packages ordering, placing and monitor each own a part of a

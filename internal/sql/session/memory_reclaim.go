@@ -110,7 +110,8 @@ func (m *sessionMemory) hogs(bytes int64, pool contested) (chosen []*Session) {
 	for _, other := range s.engine.sessionList.all() {
 		byRole[other.login.loginRole] += pool.held(other)
 		// A commit goes on without its session. And no ordinary role may stop a superuser.
-		if other != s && pool.weight(other) > 0 && !other.presence.committing.Load() && (s.login.superuser || !other.login.superuser) {
+		if other != s && pool.weight(other) > 0 && !other.presence.committing.Load() &&
+			(s.login.superuser || !other.login.superuser) {
 			holders = append(holders, holder{other, pool.weight(other)})
 		}
 	}
@@ -118,7 +119,8 @@ func (m *sessionMemory) hogs(bytes int64, pool contested) (chosen []*Session) {
 	lacking := pool.used() + bytes - pool.limit
 	for _, h := range holders {
 		unfair := byRole[h.login.loginRole] > unfairFactor*(byRole[s.login.loginRole]+bytes)
-		if h.login.loginRole == s.login.loginRole { // it need only be true of one session, since the role is competing with itself
+		// It need only be true of one session, since the role is competing with itself.
+		if h.login.loginRole == s.login.loginRole {
 			unfair = h.weight > max(pool.limit/2, unfairFactor*(pool.weight(s)+bytes))
 		}
 		if !unfair {

@@ -32,7 +32,7 @@ type presence struct {
 	viewer  monitor.Viewer
 
 	committing atomic.Bool
-	readsFrom  atomic.Int64 // a base.Timestamp at or below its transaction's snapshot, or zero: see presence_snapshot_hold.go
+	readsFrom  atomic.Int64 // a base.Timestamp at or below its transaction's snapshot, or zero: see holdSnapshot
 
 	mu        sync.Mutex // guards the fields below
 	evictions int        // how often Relieve has chosen the session, since ctx was made

@@ -316,7 +316,8 @@ func (c *subscriber) CopyIn(bool, int) (io.Reader, error) {
 
 // IgnoresReferences implements ddl.Session.
 func (c changer) IgnoresReferences() bool {
-	return c.replication.subscriber != nil && slices.ContainsFunc(c.replication.subscriber.work, func(s subscription.Statement) bool {
+	subscriber := c.replication.subscriber
+	return subscriber != nil && slices.ContainsFunc(subscriber.work, func(s subscription.Statement) bool {
 		return s.IgnoresReferences
 	})
 }

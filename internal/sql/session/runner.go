@@ -12,13 +12,13 @@ import (
 // runner runs a session's transactions, each as often as it takes, and owns all that lasts from one run to the next.
 //
 //	look ahead --> admission --> run the steps --> commit, and let the answers go
-//	runner_lookahead.go   runner_admission.go       ^       |
-//	                              |       v
-//	                            take back the answers (runner_held_answers.go), and ask package kv/run what comes next (runner_oneshot.go)
+//	                               ^       |
+//	                               |       v
+//	                             take back the answers, and ask package kv/run what comes next
 //
-// A run may speculate (runner_speculate.go), leave gaps in its answers (runner_returning.go), wait for gates (runner_gate_wait.go), or be
-// shipped (runner_ship.go and runner_group_member.go). The rest of the session runs one step at a time. It asks the runner what kind of run
-// that is in, and tells it of whatever cannot be taken back, but never touches its attempt.
+// That loop is in runner_oneshot.go. A run may speculate, leave gaps in its answers for RETURNING, wait for gates, or
+// be shipped, and each of those has a file. The rest of the session runs one step at a time. It asks the runner what
+// kind of run that is in, and tells it of whatever cannot be taken back, but never touches its attempt.
 type runner struct {
 	s       *Session
 	attempt attempt

@@ -168,7 +168,8 @@ func (r *runner) fencing(table *catalog.Table, rows int) exec.Fencing {
 
 func (r *runner) mayFence(table *catalog.Table) bool {
 	s := r.s
-	return r.attempt.job.mayLock(tableReads{table: table, role: s.login.roleID(), caller: s.login.callerID()}, s.pin.Snapshot())
+	read := tableReads{table: table, role: s.login.roleID(), caller: s.login.callerID()}
+	return r.attempt.job.mayLock(read, s.pin.Snapshot())
 }
 
 // hasWritten reports whether a plan of a one-shot run has, even in a transaction that has since ended.

@@ -21,9 +21,10 @@ import (
 )
 
 // A one-shot transaction that comes to a contended row is shipped to the executor of hot rows (see kv.Groups). This
-// file is the gateway's side, and runner_group_member.go the executor's. The client's own requests travel, with its session's
-// role, settings and prepared statements. The executor opens a session like it, and sends back that session's answers.
-// It may also send the transaction back without having committed it, and that then runs with locks, or commutes.
+// file is the gateway's side, and runner_group_member.go the executor's. The client's own requests travel, with its
+// session's role, settings and prepared statements. The executor opens a session like it, and sends back that session's
+// answers. It may also send the transaction back without having committed it, and that then runs with locks, or
+// commutes.
 
 const (
 	// maxShippedBytes bounds a shipment, and maxShippedSteps the messages in it.

@@ -82,7 +82,8 @@ func (p *prepared) signature() string {
 func (r *runner) exportState() sessionState {
 	s := r.s
 	return sessionState{
-		s.settings.session.Changes(), s.initial.Changes(), s.draws.drawn.Current, s.draws.drawn.Latest, s.draws.drawing.Until(),
+		s.settings.session.Changes(), s.initial.Changes(),
+		s.draws.drawn.Current, s.draws.drawn.Latest, s.draws.drawing.Until(),
 	}
 }
 

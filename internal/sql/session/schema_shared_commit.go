@@ -53,7 +53,8 @@ func (sc *schemaChanges) mayChangeTogether() bool {
 
 func (sc *schemaChanges) isLike(other *Session) bool {
 	s := sc.s
-	return s.login.loginRole == other.login.loginRole && s.database == other.database && s.login.sessionUser() == other.login.sessionUser() &&
+	return s.login.loginRole == other.login.loginRole && s.database == other.database &&
+		s.login.sessionUser() == other.login.sessionUser() &&
 		s.settings.current.Role == other.settings.current.Role &&
 		maps.Equal(s.settings.current.Changes(), other.settings.current.Changes())
 }

@@ -151,7 +151,8 @@ func (sc *schemaChanges) queueForTurn(lock func() error) error {
 }
 
 func (sc *schemaChanges) newLoan() loan {
-	return loan{since: time.Now(), login: sc.s.login.loginRole, migrates: access.Migrates(sc.s.pin.Snapshot().Unnoted(), sc.s.login.role())}
+	migrates := access.Migrates(sc.s.pin.Snapshot().Unnoted(), sc.s.login.role())
+	return loan{since: time.Now(), login: sc.s.login.loginRole, migrates: migrates}
 }
 
 // startAskingForTurn has askForTurn run for the session.

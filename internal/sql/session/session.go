@@ -22,8 +22,8 @@ import (
 
 // Session is one connection's state. Only Cancel may be called concurrently with other methods.
 //
-// It runs statements and controls transactions itself, and holds what all its parts need. All other state belongs to one
-// of the owners at its end, and only that owner's files change it. See the package comment.
+// It runs statements and controls transactions itself, and holds what all its parts need. All other state belongs to
+// one of the owners at its end, and only that owner's files change it. See the package comment.
 type Session struct {
 	engine   *Engine
 	client   frontend.Client
@@ -115,7 +115,8 @@ func (e *Engine) newSession(client frontend.Client) *Session {
 		s.id = processID(e.config.Node, e.sessions.Add(1))
 	}
 	s.env = types.Env{
-		Clock: s.batch.readClock, SettleStatementTime: s.batch.settleStatementTime, Names: names{s}, Session: s, Memory: &s.account,
+		Clock: s.batch.readClock, SettleStatementTime: s.batch.settleStatementTime,
+		Names: names{s}, Session: s, Memory: &s.account,
 	}
 	s.origin.nodeStarted = types.NewTimestamptz(e.started).Int()
 	s.account.Pool = &e.budget

@@ -148,7 +148,8 @@ func (s *Session) permitThen(at base.Timestamp, p *exec.Plan) error {
 	}
 	for _, need := range p.Needs {
 		r, isRoutine := need.Object.(*catalog.Routine)
-		if isRoutine && (s.routines.policyCalls > 0 || slices.Contains(p.PolicyCalls, r)) && cmp.Or(r.Generic, r).Written > at {
+		if isRoutine && (s.routines.policyCalls > 0 || slices.Contains(p.PolicyCalls, r)) &&
+			cmp.Or(r.Generic, r).Written > at {
 			return refusal(r)
 		}
 	}
