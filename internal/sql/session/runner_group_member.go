@@ -127,7 +127,8 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	a := &r.attempt
 	a.mayAssume = true
 	a.policy.Mode = run.Member
-	start := startOfTransaction(s)
+	var start transactionStart
+	start.save(s)
 
 	var err error
 	began := time.Now()

@@ -63,7 +63,8 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
 		a.deadline = time.Now().Add(timeout)
 	}
-	start := startOfTransaction(s)
+	var start transactionStart
+	start.save(s)
 	var catalogReads catalog.StatementStart
 	if s.txn.open {
 		catalogReads = s.pin.StatementStart()

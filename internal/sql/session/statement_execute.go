@@ -99,7 +99,8 @@ func (s *Session) query(p *portal, at *step) error {
 
 // replanning runs a statement, and again if it turns out to have been planned with a stale catalog.
 func (s *Session) replanning(run func() error) error {
-	from := startOfStatement(s)
+	var from statementStart
+	from.save(s)
 	for tries := 1; ; tries++ {
 		err := run()
 		isClosed := errors.Is(err, catalog.ErrClosed)
@@ -180,7 +181,8 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	}
 	t := &s.txn
 	s.run.Params = params
-	s.execution = execution{plan: plan, input: input, to: to, statementStart: startOfStatement(s)}
+	s.execution = execution{plan: plan, input: input, to: to}
+	s.execution.save(s)
 	defer func() {
 		s.execution.diversion.close()
 		s.execution = execution{}

@@ -14,7 +14,7 @@ import (
 func (s *Session) asStatement(run func() error) error {
 	r := statementRuns.Get().(*statementRun)
 	r.session = s
-	r.from = startOfStatement(s)
+	r.from.save(s)
 	r.work = run
 	err := s.Txn().Statement(s.env.Context, r.attempt)
 	*r = statementRun{attempt: r.attempt}

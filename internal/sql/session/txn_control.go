@@ -99,12 +99,13 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	return "ROLLBACK", s.draws.reopenSequences(s.draws.mayYetMove)
 }
 
-func (s *Session) savepoint(name string) savepoint {
+func (s *Session) savepoint(name string) (point savepoint) {
 	t := &s.txn
-	point := savepoint{
-		name: name, undoPoint: undoPointOf(s), catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
-		uses: s.locks.MarkUses(), positions: maps.Clone(t.positions),
-	}
+	point.save(s)
+	point.name = name
+	point.catalog, point.catalogLocked = s.pin.Snapshot(), s.pin.Locked()
+	point.uses = s.locks.MarkUses()
+	point.positions = maps.Clone(t.positions)
 	if t.kv != nil { // or else zero, which is before any write
 		point.writes = t.kv.Savepoint()
 	}

@@ -25,6 +25,8 @@ import (
 //
 // An assignment shares slices and maps with the copy, so whoever changes one in these groups appends to it or
 // replaces it. What lasts only for a batch of requests is in batchProgress.
+//
+// Each statement saves several of these, and they are large. So save fills one in place, and does not return it.
 
 // savepointState is the part of a transaction that ROLLBACK TO restores.
 type savepointState struct {
@@ -48,7 +50,10 @@ type lastingState struct {
 	drawn   sequence.Mark
 }
 
-func lastingStateOf(s *Session) lastingState { return lastingState{s.initial, s.draws.drawn.Mark()} }
+func (to *lastingState) save(s *Session) {
+	to.initial = s.initial
+	to.drawn = s.draws.drawn.Mark()
+}
 
 func (to *lastingState) restore(s *Session) {
 	s.initial = to.initial
@@ -63,10 +68,12 @@ type undoPoint struct {
 	advisory int // how many advisory locks the transaction held; restore leaves those to its caller
 }
 
-func undoPointOf(s *Session) undoPoint {
-	point := undoPoint{s.txn.savepointState, s.settings, s.txn.outbox.Len(), s.locks.Mark()}
-	point.deferred = slices.Clip(point.deferred)
-	return point
+func (to *undoPoint) save(s *Session) {
+	to.savepointState = s.txn.savepointState
+	to.deferred = slices.Clip(to.deferred)
+	to.settings = s.settings
+	to.notified = s.txn.outbox.Len()
+	to.advisory = s.locks.Mark()
 }
 
 func (to *undoPoint) restore(s *Session) {
@@ -97,11 +104,12 @@ type statementStart struct {
 	flushes, unrepeatables int // see canStartOver
 }
 
-func startOfStatement(s *Session) statementStart {
-	return statementStart{
-		point: undoPointOf(s), state: s.txn.statementState, lasting: lastingStateOf(s),
-		mark: s.client.Buffered(), gaps: s.runner.gaps(), flushes: s.out.flushes, unrepeatables: s.unrepeatables,
-	}
+func (to *statementStart) save(s *Session) {
+	to.point.save(s)
+	to.state = s.txn.statementState
+	to.lasting.save(s)
+	to.mark, to.gaps = s.client.Buffered(), s.runner.gaps()
+	to.flushes, to.unrepeatables = s.out.flushes, s.unrepeatables
 }
 
 // restore takes back all that the statement has done but its writes.
@@ -122,8 +130,11 @@ type transactionStart struct {
 	lasting  lastingState
 }
 
-func startOfTransaction(s *Session) transactionStart {
-	return transactionStart{s.txn, s.settings, s.portals.unnamed, lastingStateOf(s)}
+func (to *transactionStart) save(s *Session) {
+	to.txn = s.txn
+	to.settings = s.settings
+	to.unnamed = s.portals.unnamed
+	to.lasting.save(s)
 }
 
 // restore follows the rollback of a run.
