@@ -118,8 +118,7 @@ type cursor struct {
 	stop    func()
 	err     error
 
-	rows     [][]types.Value
-	dropped  int64       // rows that came before those
+	keptRows
 	position int64       // of the current row, from 1
 	scroll   bool        // no row is dropped
 	forward  bool        // NO SCROLL
@@ -131,10 +130,6 @@ type cursor struct {
 	readAhead *exec.ReadAhead // until PostgreSQL would have called the routines that it has
 	fetcher   *exec.Context   // of the routine that is fetching from it, or nil
 	claiming  *exec.Context   // of its query, if that locks rows as they are fetched
-
-	account *budget.Account
-	share   budget.Share // covers bytes
-	bytes   int          // of rows
 
 	// The session as it was when the client last read from the query, or a routine opened it: see asReader.
 	reader      catalog.ID
@@ -175,23 +170,16 @@ func (ps *portals) asReader(c *cursor, run func() error) error {
 }
 
 func (ps *portals) newCursor(p *portal, command string) *cursor {
-	return &cursor{command: command, account: &ps.s.account, share: budget.Share{Small: p.hold},
-		keptSetting: budget.Share{Small: true}}
+	rows := keptRows{account: &ps.s.account, share: budget.Share{Small: p.hold}}
+	return &cursor{command: command, keptRows: rows, keptSetting: budget.Share{Small: true}}
 }
 
 func (c *cursor) close() {
 	if c.stop != nil {
 		c.stop()
 	}
-	c.share.Release(c.account)
+	c.dropAll()
 	c.keptSetting.Release(c.account)
-}
-
-func (c *cursor) keep(row []types.Value) error {
-	size := exec.SizeOf(row)
-	c.rows = append(c.rows, row)
-	c.bytes = c.bytes + size
-	return c.share.Cover(c.account, c.bytes)
 }
 
 // expect says how many rows are about to be fetched, or 0 for all.
@@ -203,7 +191,7 @@ func (c *cursor) expect(rows int) {
 
 // reach runs the query until it has given row n or has ended, and returns how many rows it has given.
 func (c *cursor) reach(n int64) (int64, error) {
-	for c.err == nil && c.next != nil && c.dropped+int64(len(c.rows)) < n {
+	for c.err == nil && c.next != nil && c.count() < n {
 		next := c.next
 		c.next = nil // so that a function which the query calls cannot drain it
 		if row, err, ok := next(); ok {
@@ -214,7 +202,7 @@ func (c *cursor) reach(n int64) (int64, error) {
 			}
 		}
 	}
-	count := c.dropped + int64(len(c.rows))
+	count := c.count()
 	if count >= n && isDataError(c.err) { // it lies further on
 		return count, nil
 	}
@@ -230,7 +218,7 @@ func isDataError(err error) bool {
 // checkReadAhead fails if a move to row n would give what routines computed from tables that have changed since.
 func (c *cursor) checkReadAhead(n int64) error {
 	ahead := c.readAhead
-	if ahead != nil && (!ahead.EachRow || !c.staged && n >= c.dropped+int64(len(c.rows))) { // this is the last that counts
+	if ahead != nil && (!ahead.EachRow || !c.staged && n >= c.count()) { // this is the last that counts
 		c.readAhead = nil
 	}
 	return ahead.Err()
@@ -246,11 +234,8 @@ func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 		return nil, false, err
 	}
 	const remembered = 256 << 10
-	if !c.scroll && !c.staged && c.bytes > remembered && c.next != nil && c.position == c.dropped+int64(len(c.rows)) && n > c.position {
-		c.share.Release(c.account)
-		c.rows = nil
-		c.dropped = c.position
-		c.bytes = 0
+	if !c.scroll && !c.staged && c.bytes+c.spilledBytes > remembered && c.next != nil && c.position == c.count() && n > c.position {
+		c.dropAll()
 	}
 	c.skipChanged(n)
 	count, err := c.reach(n)
@@ -259,7 +244,8 @@ func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 	if err != nil || c.position == 0 || c.position > count {
 		return nil, false, err
 	}
-	return c.rows[n-c.dropped-1], true, nil
+	row, err := c.row(n)
+	return row, err == nil, err
 }
 
 // openCursor starts a portal's query, of which so many rows are sure to be fetched.
@@ -299,7 +285,8 @@ func (ps *portals) openCursor(p *portal, asked int) error {
 			s.Txn() // which settles the time that it reads, though it may come to its tables only later
 		}
 		c := ps.newCursor(p, plan.Command)
-		run := s.newContext()
+		c.spilling = ps.s.Spilling()
+		run := ps.s.newContext()
 		if claims {
 			c.claiming = run
 			c.expect(asked)
@@ -383,7 +370,7 @@ func (ps *portals) cursorInStages(p *portal, rows [][]types.Value, finish *exec.
 		}
 		return row, err, ok || err != nil
 	}
-	return cmp.Or(c.share.Cover(c.account, c.bytes), ps.noteReader(c))
+	return cmp.Or(c.cover(), ps.noteReader(c))
 }
 
 // finishRow runs the second stage of a cursor's query for one row, which its condition may reject.

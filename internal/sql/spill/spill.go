@@ -1,4 +1,4 @@
-// Package spill keeps on the disk the rows of a sort that does not fit in memory.
+// Package spill keeps on the disk the rows of a sort or of a cursor that do not fit in memory.
 //
 //	Folder (a node's) --> File (one sort's) --> Run, Run, ... (each written once, and read in order)
 //
@@ -33,7 +33,7 @@ type Folder struct {
 	// Room returns how many bytes all Files together may take now.
 	Room func() int64
 
-	used, written atomic.Int64
+	used, written, files atomic.Int64
 }
 
 // Used returns how many bytes the open Files take.
@@ -66,6 +66,7 @@ func (d *Folder) Create() (*File, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, failure(errors.Join(err, file.Close()))
 	}
+	d.files.Add(1)
 	return &File{folder: d, file: file, cipher: block, writer: bufio.NewWriterSize(nil, 2*bufferBytes)}, nil
 }
 
@@ -73,6 +74,7 @@ func (d *Folder) Create() (*File, error) {
 func (f *File) Close() {
 	_ = f.file.Close() // nothing in it is needed any more
 	f.folder.used.Add(-f.size)
+	f.folder.files.Add(-1)
 }
 
 // stream returns the cipher of the run that starts at an offset.
