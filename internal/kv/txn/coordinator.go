@@ -69,7 +69,8 @@ type Coordinator struct {
 	replicas  Replicas
 	lead      lead
 
-	memory atomic.Int64 // that transactions have reserved
+	memory     atomic.Int64 // that transactions have reserved
+	laterLimit atomic.Int64 // see SetMemory
 
 	commits, retries, wrongAssumptions, deadlocks, overloaded, keyLookUps atomic.Int64
 	speculations, lostSpeculations, contendedSpeculations                 atomic.Int64

@@ -55,7 +55,12 @@ func (c *Coordinator) takeMemory(bytes int64) bool {
 	return true
 }
 
-func (c *Coordinator) memoryLimit() int64 { return cmp.Or(c.cfg.Memory, UsualMemory) }
+// SetMemory replaces Config.Memory.
+func (c *Coordinator) SetMemory(bytes int64) { c.laterLimit.Store(bytes) }
+
+func (c *Coordinator) memoryLimit() int64 {
+	return cmp.Or(c.laterLimit.Load(), c.cfg.Memory, UsualMemory)
+}
 
 // arrivals is the rows that one call has brought so far.
 type arrivals struct {

@@ -374,6 +374,9 @@ func Reentrant(port host.Port) bool { return port == host.ReplyPort || port >= h
 // DB returns the node's transactions.
 func (c *Core) DB() kv.DB { return c.txns }
 
+// SetTxnMemory replaces Config.TxnMemory.
+func (c *Core) SetTxnMemory(bytes int64) { c.txns.SetMemory(bytes) }
+
 // Membership returns who is in the cluster.
 func (c *Core) Membership() *membership.Table { return c.membership }
 

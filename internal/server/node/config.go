@@ -53,8 +53,9 @@ type Config struct {
 	Log          *slog.Logger
 	DroppedLines func() int64 // by Log, or nil
 
-	way  *run.Mode // nil but in tests: see session.Config.Way
-	disk vfs.FS    // nil but in tests, whose disk has a size: see node.space
+	way          *run.Mode    // nil but in tests: see session.Config.Way
+	disk         vfs.FS       // nil but in tests, whose disk has a size: see node.space
+	systemMemory func() int64 // nil but in tests
 	// closeTimeout is zero but in tests. No exit frees their files, so they wait longer than stopTimeout on a busy machine.
 	closeTimeout time.Duration
 }

@@ -65,7 +65,8 @@ type member struct {
 	clients   *pgwire.Server
 	tasks     taskHost
 
-	background *background
+	background  *background
+	firstLimits memoryLimits // with which it was opened
 
 	filesMu sync.Mutex // keeps a scrape off files that are being closed
 	closed  bool
@@ -232,7 +233,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		},
 		Removed: func(replaced bool) { n.removed(m, replaced) }})
 	// An hour's log at full load is some 10 GB. If the disk fills all the same, the log goes first.
-	room := ownLimits(n.cfg.Memory)
+	room := n.cfg.memoryLimits()
+	m.firstLimits = room
 	limits := replica.DefaultLimits
 	limits.Cores = priority.Cores()
 	limits.LockBytes = room.transactions
@@ -295,7 +297,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	if err := m.engine.Start(ctx); err != nil {
 		return fmt.Errorf("cannot load the catalog: %w", err)
 	}
-	go ownLimits(n.cfg.Memory).guardHeap(ctx, m.engine)
+	go n.guardMemory(ctx, m)
 	if id := n.dir.Identity; id.Encrypted && id.Served {
 		// An older version made no record, and an unsafe recovery may lose one. A restart does not wait for the commit.
 		m.tasks.Go(func() { m.noteEncrypted(ctx) })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -26,15 +27,18 @@ const maxRowCacheBytes = 512 << 20
 // DefaultMemory is a quarter of what the machine, or the process's container, has.
 func DefaultMemory() int64 { return max(systemMemory()/4, minMemory) }
 
+// machineMemory is the latest reading, which stands while the process has no descriptor to spare for another.
+var machineMemory atomic.Int64
+
 // systemMemory is the least of what the machine has, and what its container and its resource limits allow the process.
 func systemMemory() int64 {
-	total := int64(4 << 30) // where there is no /proc to ask
 	if info, err := os.ReadFile("/proc/meminfo"); err == nil {
 		var kibibytes int64
 		if _, err := fmt.Sscanf(string(info), "MemTotal: %d", &kibibytes); err == nil {
-			total = kibibytes << 10
+			machineMemory.Store(kibibytes << 10)
 		}
 	}
+	total := cmp.Or(machineMemory.Load(), 4<<30) // where there is no /proc to ask
 	return min(total, groupLimit(os.DirFS("/")), addressLimit())
 }
 
@@ -87,7 +91,12 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
+	readAt := time.Now()
 	for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
+		if time.Since(readAt) >= limitsEvery {
+			readAt = time.Now()
+			room = ownLimits(memory)
+		}
 		live := liveBytes()
 		debug.SetMemoryLimit(room.fitHeap(heapLimit(memory, live), live))
 	}

@@ -86,12 +86,38 @@ func (l memoryLimits) relieve(engine reliever, live int64) (stopped int) {
 	return stopped
 }
 
-// guardHeap watches the live heap until ctx ends.
-func (l memoryLimits) guardHeap(ctx context.Context, engine reliever) {
-	for sleep(ctx, 100*time.Millisecond) {
-		if l.relieve(engine, liveBytes()) > 0 {
+// limitsEvery is how often the system's limits are read again, which an operator may change while the node runs.
+const limitsEvery = time.Second
+
+// memoryLimits returns the node's limits as they are now.
+func (c Config) memoryLimits() memoryLimits {
+	if c.systemMemory != nil {
+		return divideMemory(c.Memory, c.systemMemory())
+	}
+	return ownLimits(c.Memory)
+}
+
+// guardMemory watches the live heap and the system's limits until ctx ends.
+func (n *node) guardMemory(ctx context.Context, m *member) {
+	limits := m.firstLimits
+	for readAt := time.Now(); sleep(ctx, 100*time.Millisecond); {
+		if time.Since(readAt) >= limitsEvery {
+			readAt = time.Now()
+			limits = m.followLimits(limits, n.cfg.memoryLimits())
+		}
+		if limits.relieve(m.engine, liveBytes()) > 0 {
 			sleep(ctx, 100*time.Millisecond) // for them to stop
 			runtime.GC()                     // or the same reading would stop others
 		}
 	}
+}
+
+func (m *member) followLimits(before, now memoryLimits) memoryLimits {
+	if now != before {
+		m.engine.SetStatementMemory(now.statements)
+		m.core.SetTxnMemory(now.transactions)
+		m.log.Warn("the system's limit on this node's memory has changed; the store keeps its part of --memory until a restart",
+			"heap_mib", now.heap>>20, "statements_mib", now.statements>>20, "transactions_mib", now.transactions>>20)
+	}
+	return now
 }

@@ -3,7 +3,8 @@ package budget
 import "testing"
 
 func TestAllowancesDoNotAddUpWithoutEnd(t *testing.T) {
-	pool := &Pool{Limit: 128 << 20}
+	pool := new(Pool)
+	pool.SetLimit(128 << 20)
 	hog, other := &Account{Pool: pool}, &Account{Pool: pool}
 	fill := func() (shares []*Share) {
 		for len(shares) < 10_000 {
@@ -16,7 +17,7 @@ func TestAllowancesDoNotAddUpWithoutEnd(t *testing.T) {
 		return shares
 	}
 	shares := fill()
-	if held := int64(len(shares)) * Allowance; held != 2*pool.Limit {
+	if held := int64(len(shares)) * Allowance; held != 2*pool.Limit() {
 		t.Fatalf("shares within their allowance hold %d MiB", held>>20)
 	}
 	if err := new(Share).Cover(other, SmallAllowance); err != nil {

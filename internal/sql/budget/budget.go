@@ -26,7 +26,7 @@ const (
 
 // Pool is the memory that all of a node's sessions share. It is safe for concurrent use.
 type Pool struct {
-	Limit int64
+	limit atomic.Int64
 	used  atomic.Int64
 
 	allowances atomic.Int64 // how many Shares have the whole Allowance
@@ -35,20 +35,26 @@ type Pool struct {
 // leastAllowances is how many whole Allowances even the smallest Pool has: 64 MiB. A larger one has as much as its Limit.
 const leastAllowances = 256
 
+// Limit returns how much may be taken.
+func (p *Pool) Limit() int64 { return p.limit.Load() }
+
+// SetLimit may be called at any time. What has been taken beyond a lower limit stays until it is released.
+func (p *Pool) SetLimit(bytes int64) { p.limit.Store(bytes) }
+
 // Used returns how much has been taken.
 func (p *Pool) Used() int64 { return p.used.Load() }
 
 // Take counts bytes as used until they are released. If that would pass the limit, it fails and counts nothing.
-func (p *Pool) Take(bytes int64) error { return p.takeUpTo(p.Limit, bytes) }
+func (p *Pool) Take(bytes int64) error { return p.takeUpTo(p.Limit(), bytes) }
 
 // TakeReserved is Take for a small need, which may use a further quarter of the limit that large ones cannot.
-func (p *Pool) TakeReserved(bytes int64) error { return p.takeUpTo(p.Limit+p.Limit/4, bytes) }
+func (p *Pool) TakeReserved(bytes int64) error { return p.takeUpTo(p.Limit()+p.Limit()/4, bytes) }
 
 func (p *Pool) takeUpTo(limit, bytes int64) error {
 	for {
 		used := p.used.Load()
 		if used+bytes > limit {
-			return Exhausted().WithDetail("The sessions on this node may hold %d MiB in all.", p.Limit>>20)
+			return Exhausted().WithDetail("The sessions on this node may hold %d MiB in all.", p.Limit()>>20)
 		}
 		if p.used.CompareAndSwap(used, used+bytes) {
 			return nil
@@ -114,7 +120,7 @@ func (a *Account) addHeld(bytes int64) {
 
 // takeAllowance reports whether one more of the session's Shares may have the whole Allowance.
 func (a *Account) takeAllowance() bool {
-	if a.Pool.allowances.Add(1) > max(a.Pool.Limit/Allowance, leastAllowances) {
+	if a.Pool.allowances.Add(1) > max(a.Pool.Limit()/Allowance, leastAllowances) {
 		a.Pool.allowances.Add(-1)
 		return false
 	}

@@ -94,5 +94,5 @@ func (a *Account) EndWait() {
 
 // HasRoomToSpare reports whether so many more bytes would leave a quarter of the Pool to those who cannot do without.
 func (a *Account) HasRoomToSpare(bytes int) bool {
-	return a == nil || a.Pool.Used()+int64(bytes) <= a.Pool.Limit/4*3
+	return a == nil || a.Pool.Used()+int64(bytes) <= a.Pool.Limit()/4*3
 }

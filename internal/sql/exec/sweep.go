@@ -100,7 +100,7 @@ func (c *Context) affordableWorkers() int {
 	if account == nil {
 		return c.cores()
 	}
-	return min(c.cores(), int((account.Pool.Limit-account.Pool.Used())/memoryShares/workerBytes))
+	return min(c.cores(), int((account.Pool.Limit()-account.Pool.Used())/memoryShares/workerBytes))
 }
 
 // maySweep is false where something else may come between a statement's reads, or may depend on their order.

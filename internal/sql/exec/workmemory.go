@@ -41,7 +41,7 @@ func (c *Context) gauge() memoryGauge {
 	if account == nil || c.Session == nil {
 		return memoryGauge{share: math.MaxInt}
 	}
-	share := cmp.Or(c.Session.Spilling().WorkMemory, int(account.Pool.Limit/operatorShares))
+	share := cmp.Or(c.Session.Spilling().WorkMemory, int(account.Pool.Limit()/operatorShares))
 	return memoryGauge{pool: account.Pool, share: share, unused: max(c.share.Taken()-int(c.used), 0)}
 }
 
@@ -50,8 +50,8 @@ func (g memoryGauge) affordable(held int) int {
 	if g.pool == nil {
 		return math.MaxInt
 	}
-	free := int(g.pool.Limit-g.pool.Used()) + g.unused + held
-	return max((free-int(g.pool.Limit/reserveShares))/2, free/scarceShares, leastWorkMemory)
+	free := int(g.pool.Limit()-g.pool.Used()) + g.unused + held
+	return max((free-int(g.pool.Limit()/reserveShares))/2, free/scarceShares, leastWorkMemory)
 }
 
 func (g memoryGauge) sortIsFull(bytes int) bool { return bytes > min(g.share, g.affordable(bytes)) }

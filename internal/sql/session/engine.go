@@ -142,9 +142,9 @@ func NewEngine(config Config) *Engine {
 	e.auditQueue = audit.NewQueue(config.DB, config.Log)
 	e.usage.Limit = maxTracked
 	e.statistics = statistics.NewCollector(config.DB, config.Cluster)
-	e.budget.Limit = cmp.Or(config.StatementMemory, config.Memory/2)
+	e.budget.SetLimit(cmp.Or(config.StatementMemory, config.Memory/2))
 	e.largePage.Bytes = int(config.Memory / 16)
-	e.loadSizes = loadSizesFor(e.budget.Limit, config.TransactionMemory)
+	e.loadSizes = loadSizesFor(e.budget.Limit(), config.TransactionMemory)
 	if config.LeastLoads || alwaysLeastLoads {
 		e.loadSizes = leastLoadSizes
 		e.config.Spilling.WorkMemory = cmp.Or(config.Spilling.WorkMemory, 200) // a row or two

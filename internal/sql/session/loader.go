@@ -252,7 +252,7 @@ func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {
 func (ld *bulkLoader) bulkConfig(share *budget.Share) (bulk.Config, error) {
 	const shortestRun = 256 << 10
 	e := ld.s.engine
-	spare := int(e.budget.Limit/4*3 - e.budget.Used()) // the jobs of a restore must leave room for other statements
+	spare := int(e.budget.Limit()/4*3 - e.budget.Used()) // the jobs of a restore must leave room for other statements
 	run := min(e.loadSizes.runBytes, max(spare/3/bulk.RunsHeld, shortestRun))
 	pressure := func() time.Duration { return e.config.Scheduler.Pressure(e.config.Queueing()) }
 	config := bulk.Config{

@@ -423,7 +423,7 @@ func (in *copyInput) letsDataGo() bool {
 	e := in.s.engine
 	in.demand(in.data.bytes, 0)
 	allFit := e.copyDemand.ofStatements.Load() <= int64(e.loadSizes.oneStatement)
-	if in.s.runner.isOneShot() && allFit && e.budget.Used() <= e.budget.Limit/4*3 {
+	if in.s.runner.isOneShot() && allFit && e.budget.Used() <= e.budget.Limit()/4*3 {
 		return false
 	}
 	in.s.runner.letAnswersStand()

@@ -36,7 +36,7 @@ type contested struct {
 func (m *sessionMemory) reclaim(bytes int64) bool {
 	e := m.s.engine
 	return m.makeRoom(bytes, contested{
-		limit: e.budget.Limit, used: e.budget.Used, shared: e.statements.pinnedByRole,
+		limit: e.budget.Limit(), used: e.budget.Used, shared: e.statements.pinnedByRole,
 		held:   func(s *Session) int64 { return s.account.Held() },
 		weight: func(s *Session) int64 { return s.account.Held() + s.memory.holds.pinned.Load() },
 	})

@@ -15,6 +15,9 @@ import (
 // nothing by either measure, so it goes on even if the memory is held by something that is not SQL at all.
 const leastCulprit = 4 << 20
 
+// SetStatementMemory replaces Config.StatementMemory.
+func (e *Engine) SetStatementMemory(bytes int64) { e.budget.SetLimit(bytes) }
+
 // Relieve stops the sessions that are most likely to be holding so many bytes too much, and returns how many. A running
 // statement is cancelled with 53200. A session that is idle, or has ignored an earlier call, loses its connection.
 func (e *Engine) Relieve(excess int64) (stopped int) {

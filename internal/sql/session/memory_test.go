@@ -170,7 +170,7 @@ func TestWhatASessionKeepsIsCountedUntilItCloses(t *testing.T) {
 
 		// Even with nothing left at all, a transfer is parsed, prepared and run.
 		pool := &payer.engine.budget
-		rest := pool.Limit - pool.Used()
+		rest := pool.Limit() - pool.Used()
 		pool.Force(rest)
 		payer.expect(transfer("key", 1, 2, 3), transferred("key"))
 		payer.expect("PREPARE pay AS UPDATE accounts SET balance = balance + 1 WHERE id = $1", "PREPARE")

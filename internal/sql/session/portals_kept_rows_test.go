@@ -21,7 +21,7 @@ func withDisk(t *testing.T, room int64) (conn, *spill.Folder) {
 
 func TestACursorThatMustKeepItsRowsSpillsThem(t *testing.T) {
 	c, folder := withDisk(t, 1<<30)
-	c.engine.budget.Limit = 3 << 20
+	c.engine.budget.SetLimit(3 << 20)
 	for _, statements := range [][]string{
 		{"DECLARE c CURSOR WITH HOLD FOR SELECT * FROM t"},
 		{"BEGIN", "DECLARE c NO SCROLL CURSOR FOR SELECT * FROM t", "INSERT INTO other VALUES (1)"},

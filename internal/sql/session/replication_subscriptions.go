@@ -292,7 +292,7 @@ func (c *subscriber) IsCrowded() bool {
 			transactions += other.memory.holds.txns.Load()
 		}
 	}
-	return statements > e.budget.Limit/noticeable || transactions > int64(e.loadSizes.oneCommit)/noticeable
+	return statements > e.budget.Limit()/noticeable || transactions > int64(e.loadSizes.oneCommit)/noticeable
 }
 
 // beforeCommit is called in each try at the transaction.

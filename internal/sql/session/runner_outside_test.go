@@ -74,7 +74,7 @@ func exportable(t *testing.T, pieceKeys int) conn {
 	db := memkv.New()
 	db.DivideEvery(pieceKeys)
 	c := connect(t, newEngine(t, db, db))
-	c.engine.budget.Limit = 1 << 30
+	c.engine.budget.SetLimit(1 << 30)
 	c.must("CREATE TABLE t (id int PRIMARY KEY, k int, at timestamptz, memo text)", "CREATE INDEX ON t (k)",
 		"CREATE TABLE few (id int PRIMARY KEY, name text)", "INSERT INTO few SELECT i, i::text FROM generate_series(0, 40) i",
 		fmt.Sprintf(`INSERT INTO t SELECT i, i * 7919 %% 5003, '2020-01-01', repeat(md5(i::text), 13)
@@ -148,7 +148,7 @@ func TestSheddingChangesNoAnswer(t *testing.T) {
 			}
 
 			c.client = c.out
-			others := c.engine.budget.Limit - 8<<20
+			others := c.engine.budget.Limit() - 8<<20
 			c.engine.budget.Force(others)
 			if got := c.ask("%s", query); got != want {
 				t.Errorf("with little memory, %s gave %d bytes for %d", query, len(got), len(want))
@@ -164,7 +164,7 @@ func TestSheddingChangesNoAnswer(t *testing.T) {
 func TestAScanTakesShortPagesWhenMemoryIsShort(t *testing.T) {
 	c := exportable(t, 0)
 	c.must("CREATE TABLE wide AS SELECT id, repeat(memo, 5) AS memo FROM t WHERE id <= 1000")
-	others := c.engine.budget.Limit - 100<<10
+	others := c.engine.budget.Limit() - 100<<10
 	c.engine.budget.Force(others)
 	c.expect("SELECT count(*) FROM wide WHERE md5(memo) <> ''", "1000; SELECT 1")
 }

@@ -129,7 +129,7 @@ func TestAStatementsPictureOfTheLocksIsCounted(t *testing.T) {
 	holder, _ := open(t, "SELECT count(pg_advisory_lock(n)) FROM generate_series(1, 4000) n")
 	watcher := connect(t, holder.engine)
 	watcher.must("SELECT count(*) FROM pg_locks")
-	holder.engine.budget.Force(holder.engine.budget.Limit)
+	holder.engine.budget.Force(holder.engine.budget.Limit())
 	watcher.expect("SELECT pg_blocking_pids(1)", "ERROR 53200")
 }
 
@@ -179,7 +179,7 @@ func TestParametersCountAgainstARolesChangesOfItsPassword(t *testing.T) {
 
 func TestCompilingALargePatternIsCounted(t *testing.T) {
 	c, _ := open(t)
-	c.engine.budget.Force(c.engine.budget.Limit)
+	c.engine.budget.Force(c.engine.budget.Limit())
 	c.expect(`SELECT 'x' ~ repeat('\w', 201)`, "ERROR 53200")
 	c.expect(`SELECT 'a@b.c' ~ '^\w+@\w+\.\w+$'`, "t; SELECT 1")
 }
@@ -194,7 +194,7 @@ func TestALongSearchIsCountedEvenIfItsPatternIsCached(t *testing.T) {
 	for _, s := range searches {
 		c.expect(fmt.Sprintf(s.query, "'!'", s.pattern), "f; SELECT 1")
 	}
-	c.engine.budget.Force(c.engine.budget.Limit)
+	c.engine.budget.Force(c.engine.budget.Limit())
 	for _, s := range searches {
 		c.expect(fmt.Sprintf(s.query, s.long, s.pattern), "ERROR 53200")
 		c.expect(fmt.Sprintf(s.query, "'!'", s.pattern), "f; SELECT 1")

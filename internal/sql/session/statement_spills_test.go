@@ -67,7 +67,7 @@ func TestOperatorsSpillWhoeverHasTakenTheMemory(t *testing.T) {
 	db := memkv.New()
 	c := wideEntries(t, newEngine(t, db, db))
 	pool := &c.engine.budget
-	taken := pool.Limit - pool.Used() - 3<<20 // which leaves little but room for a page of rows
+	taken := pool.Limit() - pool.Used() - 3<<20 // which leaves little but room for a page of rows
 	pool.Force(taken)
 	defer pool.Release(taken)
 	for _, query := range []string{
@@ -86,7 +86,7 @@ func TestASortThatFitsDoesNotSpillToAFullDisk(t *testing.T) {
 	c := wideEntries(t, newEngine(t, db, db))
 	c.engine.config.Spilling.Folder.Room = func() int64 { return 0 }
 	pool := &c.engine.budget
-	pool.Force(pool.Limit * 3 / 4)
-	defer pool.Release(pool.Limit * 3 / 4)
+	pool.Force(pool.Limit() * 3 / 4)
+	defer pool.Release(pool.Limit() * 3 / 4)
 	c.expect("SELECT count(*) FROM (SELECT memo FROM e WHERE id <= 1500 ORDER BY memo OFFSET 0) s", "1500; SELECT 1")
 }
