@@ -15,8 +15,8 @@ func TestTheExamplesOfDeploymentsKeepToTheManual(t *testing.T) {
 		{"Containerfile", "keep the list of peers on a volume", `REGIONFAST_PEERS_DIR=/peers\nVOLUME .*/peers`},
 		{"kubernetes.yml", "keep the list of peers on a volume of its own",
 			`(?s)REGIONFAST_PEERS_DIR, value: /peers.*name: peers, mountPath: /peers.*volumeClaimTemplates.*name: peers`},
-		{"haproxy.cfg", "find an idle client that has vanished", `(?m)^ *clitcpka-idle 10s$`},
-		{"haproxy.cfg", "find a client that vanishes during an answer", `(?m)^ *bind .* tcp-ut 22s$`},
+		{"haproxy.cfg", "find an idle client that has vanished", `(?m)^ *clitcpka-idle 6s$`},
+		{"haproxy.cfg", "find a client that vanishes during an answer", `(?m)^ *bind .* tcp-ut 14s$`},
 	} {
 		text, err := os.ReadFile("../../../docs/deploy/" + c.file)
 		ok(t, err)
