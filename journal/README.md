@@ -3,6 +3,31 @@
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
 Entries name code as it was called when they were written. [The models](models/README.md) that they quote can be run.
 
+## Read these first
+
+These twenty entries explain most of the design, in this order.
+
+1. [Prior art, and what is different here](prior-art.md)
+2. [Time from a majority of regions](time.md)
+3. [Leases from support between pairs of nodes](leases.md)
+4. [Elections with one candidate](elections.md)
+5. [A commit in one round](commit.md)
+6. [Thousands of additions a second to one row](hot-rows.md)
+7. [Running a transaction whole, with its answers held back](whole-transactions-in-sql.md)
+8. [Group commit for rows that are read and then written](group-commit.md)
+9. [A machine that stops with its clock](stopped-clocks.md)
+10. [A replica whose disk may be old](old-disks.md)
+11. [A directory of ranges that is stored nowhere](directory.md)
+12. [Placing replicas by consistent hashing](placement.md)
+13. [One Raft log for all of a node's ranges](raft-log.md)
+14. [Merging sorted runs by size](sorted-runs.md)
+15. [Catching up in the bandwidth that live traffic leaves](catching-up.md)
+16. [How an overload ends by itself](credits.md)
+17. [A lease on the catalog](catalog-lease.md)
+18. [Where a transfer's CPU goes](speed.md)
+19. [The simulator, and how to know that it can fail](simulator.md)
+20. [The cluster at its real size](full-size.md)
+
 ## The protocol
 - [Time from a majority of regions](time.md)
 - [A machine that stops with its clock](stopped-clocks.md), [witnesses that take part in a commit](attestations.md), [a witness in another region](witness-in-another-region.md), and [the margins that came first](stopped-clocks-by-margins.md)

@@ -6,7 +6,7 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 ## Open
 
-These are all the known issues, worst first. [The README](../../README.md#known-issues) repeats them.
+These are all the known issues, worst first. [The manual](../../docs/known-issues.md) gives their symptoms and remedies.
 
 - [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
   So does a running snapshot from before the growth, whatever its `--join`.

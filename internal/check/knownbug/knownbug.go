@@ -22,7 +22,7 @@ func Expect(t testing.TB, bug string, symptom error) {
 	strict := os.Getenv("REGIONFAST_KNOWN_BUGS") == "fail"
 	switch {
 	case symptom == nil && !strict:
-		t.Errorf("known bug %s did not show; if it is mended, make this an ordinary test, and update the README", bug)
+		t.Errorf("known bug %s did not show; if it is mended, make this an ordinary test, and update docs/known-issues.md", bug)
 	case symptom != nil && strict:
 		t.Errorf("known bug %s: %v", bug, symptom)
 	case symptom != nil:
