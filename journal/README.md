@@ -192,6 +192,7 @@ These twenty entries explain most of the design, in this order.
 - [Five regions on one machine](the-relay-between-regions.md)
 
 ## The rest
+- [The changelog of the builds up to cb830dda](changes-up-to-cb830dda.md)
 - [Backups from a store that forgets after five minutes](backups.md)
 - [A change feed without a log to read](change-feed.md)
 - [Following a live PostgreSQL](subscriptions.md)

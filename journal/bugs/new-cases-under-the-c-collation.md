@@ -19,7 +19,7 @@ or passed rows by a `CHECK`. To heed the clause there would make them disagree w
 whether its expressions heed collations. An older one begins to at its next change, unless it has an expression that
 might then give other results. An older IMMUTABLE function ignores them too, until it is given another body: a first
 version of this fix forgot those, and a unique index on one let a duplicate in. Older builds did not record a column's
-clause at all, so that cannot be recovered. [The changelog](../../CHANGELOG.md) says what to do about each.
+clause at all, so that cannot be recovered. [The upgrade steps](../../docs/older-builds.md) say what to do about each.
 
 A first fix refused such letters with `0A000`, but only where a query wrote the clause on the argument itself. One
 refusal is left, since Go's regular expressions cannot ignore case for ASCII alone inside brackets: `x ~* '[é]'`.
