@@ -1,7 +1,11 @@
 package pgwire
 
 import (
+	"bufio"
 	"context"
+	"io"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +60,25 @@ func TestAVanishedClientLosesItsLocks(t *testing.T) {
 			_, err := other.Exec(ctx, "SELECT pg_advisory_lock(1)")
 			f.must(err)
 		})
+	}
+}
+
+// In the end the kernel would give up too, but at the default settings only after minutes.
+func TestItIsTheServerThatGivesUpAClientWithAnAnswerOnItsWay(t *testing.T) {
+	t.Parallel()
+	logged, log := io.Pipe()
+	defer logged.Close()
+	f := serveOn(t, loopback(t), Config{Log: slog.New(slog.NewTextHandler(log, nil))})
+	conn := f.connect()
+	f.exec(conn, "SET tcp_keepalives_idle = 3; SET tcp_keepalives_interval = 1; SET tcp_keepalives_count = 1")
+	f.send(conn, &pgproto3.Query{String: moreThanFitsOnTheWay})
+	_, err := conn.PgConn().ReceiveMessage(t.Context())
+	f.must(err)
+	time.Sleep(time.Second) // for its window to fill
+	f.goDeaf(conn)
+	defer time.AfterFunc(time.Minute, func() { logged.Close() }).Stop()
+	if line, _ := bufio.NewReader(logged).ReadString('\n'); !strings.Contains(line, "has vanished") {
+		t.Errorf("the server has logged %q", line)
 	}
 }
 
