@@ -132,6 +132,8 @@ These twenty entries explain most of the design, in this order.
 - [How a SQL value is held](values.md)
 - [Reading a transaction whole off the wire](wire-protocol.md)
 - [Keeping one statement from killing a node](memory-limits.md)
+- [Work that waits for a client holds no credit and little memory](waiting-outside.md)
+- [Telling a vanished client from one that pauses](vanished-clients.md)
 - [A storm of new connections](connection-storms.md)
 - [Priorities inside a node](priorities.md)
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
@@ -192,6 +194,7 @@ These twenty entries explain most of the design, in this order.
 - [Five regions on one machine](the-relay-between-regions.md)
 
 ## The rest
+- [A log that holds nobody up](log-queue.md)
 - [The changelog of the builds up to cb830dda](changes-up-to-cb830dda.md)
 - [Backups from a store that forgets after five minutes](backups.md)
 - [A change feed without a log to read](change-feed.md)
