@@ -1,6 +1,12 @@
 package subscription_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/lab/wan"
+)
 
 // inParts ends a transaction so that it is applied in parts, if the pair has been readied by limitCommits.
 const inParts = `; INSERT INTO padded SELECT lpad(i::text, 100000) FROM generate_series(1, 150) i;
@@ -84,4 +90,25 @@ func TestNoLimitEndsTheHoldOnTheRowsFromBeforeTheParts(t *testing.T) {
 	elsewhere.must("SELECT pg_create_logical_replication_slot('later', 'pgoutput')")
 	elsewhere.await("SELECT wal_status = 'lost' FROM pg_replication_slots")
 	p.to.expect(isHeld, "t")
+}
+
+// The link is cut while the source has more of the transaction to send than the worker's queue holds.
+func TestTablesOpenWhenTheSourceFallsSilentAmidThePartsOfATransaction(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.limitCommits()
+	p.to.must(`CREATE FUNCTION waits() RETURNS bool LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(1) IS NOT NULL';
+		ALTER TABLE last ADD CONSTRAINT waits CHECK (waits())`)
+	p.connection = " CONNECTION '" + p.postgres.DSN(wan.USEast) + "' "
+	p.subscribe()
+	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
+	p.check(err)
+	p.check(blocker.Exec(t.Context(), "SELECT pg_advisory_lock(1)").Close())
+	p.from.must("SELECT" + inParts + "; INSERT INTO padded SELECT lpad(i::text, 100000) FROM generate_series(1, 800) i")
+	p.to.await("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted")
+	p.postgres.WAN.Partition([][]int{{0}, {1, 2, 3, 4}}, false)
+	p.check(blocker.Close(t.Context()))
+	p.to.await("SELECT last_error LIKE '%has fallen silent%' FROM regionfast.subscriptions")
+	p.to.must("INSERT INTO padded VALUES (0)")
+	p.to.expect("SELECT n FROM padded", "0")
 }

@@ -27,6 +27,9 @@ const (
 	confirmEvery = 100 * time.Millisecond
 	// sourceTimeout is how long the source may be silent. It is PostgreSQL's wal_receiver_timeout.
 	sourceTimeout = time.Minute
+	// While tables are closed for a transaction's parts, a source that is silent for probeAfter must take a new connection
+	// within probeTimeout. That is ten trips across the WAN, and opens the tables within 10 s of the loss of its region.
+	probeAfter, probeTimeout = time.Second, 3 * time.Second
 	// queueLength is how many transactions may wait: over a second of all that PostgreSQL can commit.
 	queueLength = 1 << 16
 )
@@ -174,7 +177,7 @@ type receiver struct {
 	queuedAt  time.Time
 	reached   lsn // what the source has said that it has sent, outside a transaction
 
-	sent, heard, confirmed time.Time
+	sent, heard, confirmed, probed time.Time
 }
 
 func (r *receiver) run(ctx context.Context) error {
@@ -203,8 +206,37 @@ func (r *receiver) run(ctx context.Context) error {
 		}
 		if err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || time.Since(r.heard) > sourceTimeout) {
 			return sourceError(ctx, what, err)
+		} else if err != nil && r.keepsWritersWaiting() {
+			if err := r.probe(ctx); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// keepsWritersWaiting reports whether the source has fallen silent amid a transaction whose parts have closed tables.
+func (r *receiver) keepsWritersWaiting() bool {
+	isSilent := time.Since(r.heard) > probeAfter && time.Since(r.probed) > probeAfter
+	return isSilent && r.open != nil && len(withheldBy(r.meta.ID, r.scope().Snapshot)) > 0
+}
+
+// probe fails if the source cannot be reached. Its silence alone proves nothing, since it may be decoding a long run of
+// changes that are not published. A refusal shows that it is there.
+func (r *receiver) probe(ctx context.Context) error {
+	config, err := parseConnection(r.def.Connection)
+	if err != nil {
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, err := pgconn.ConnectConfig(limited, config)
+	r.probed = time.Now()
+	if err == nil {
+		source{conn}.close()
+	} else if _, isRefusal := errors.AsType[*pgconn.PgError](err); !isRefusal {
+		return sourceError(ctx, "the publisher has fallen silent amid a large transaction", err)
+	}
+	return nil
 }
 
 // confirm tells the source the committed position, if that is due.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,11 +23,20 @@ const (
 	renewEvery = time.Second
 	// claimLife is how long after the last renewal another node takes over.
 	claimLife = 5 * time.Second
+	// deadClaimLife is the same for a node that is not live. Writers may be waiting for its tables, and must get them
+	// well within the 10 s that the loss of a region may take.
+	deadClaimLife = 2 * renewEvery
 	// retryAfter is the pause after an error. It is PostgreSQL's wal_retrieve_retry_interval.
 	retryAfter = 5 * time.Second
 )
 
 func (c claim) lapsed(now base.Timestamp) bool { return now.Sub(c.At) > claimLife }
+
+// isAbandoned reports whether another node may take over. A claim for no node only lapses.
+func (c claim) isAbandoned(now base.Timestamp, nodes func() []kv.NodeStatus) bool {
+	isDead := func(n kv.NodeStatus) bool { return n.ID == c.Node && !n.Live }
+	return c.lapsed(now) || now.Sub(c.At) > deadClaimLife && slices.ContainsFunc(nodes(), isDead)
+}
 
 // all returns the subscriptions of every database.
 func all(snapshot *catalog.Snapshot) (list []catalog.Meta) {
@@ -131,7 +141,7 @@ func (w *worker) takeOver(ctx context.Context, txn kv.Txn) error {
 	now, err := txn.Snapshot(ctx, 0)
 	if err != nil {
 		return err
-	} else if held.Node != w.ID && !held.lapsed(now) {
+	} else if held.Node != w.ID && !held.isAbandoned(now, w.Cluster.Nodes) {
 		return errNotFree
 	}
 	var d definition

@@ -30,6 +30,21 @@ Before the third run the worker was made to take fewer keys at once after a conf
 
 **Cost.** Until the parts are undone, each access to those tables takes one more trip, and the first use of a key a commit. Hot rows do not commit in groups there.
 
-**What is left.** Writers wait while the parts are applied, and for a minute if only the source falls silent. A backup still fails after two minutes.
+**Two waits for a timeout.** The next worker waited 5 s for the dead one's claim to lapse. It now takes over after 2 s if that node is not live. No safety rests on the claim.
+We repeated the harder test on eight shared cores, with the builds taking turns. All eight clients were already waiting when the region was lost.
+
+| Seconds after the loss, in two runs each | Before | After |
+| --- | --- | --- |
+| The tables open | 5.8, 7.1 | 4.5, 4.7 |
+| The first waiting payment ends | 8.0, 9.1 | 7.1, 6.2 |
+| The last waiting payment ends | 9.8, 11.7 | 9.4, 8.7 |
+
+A later payment took 0.6 to 3.8 s in both builds, and most if its keys had yet to be undone. So the margin to 10 s is small.
+
+And if only the source fell silent, as when its region is lost, the tables stayed closed for the stream's timeout of a minute. After a second of silence amid the parts, the worker now
+opens another connection, and gives the parts up if the source does not answer that within 3 s. A shorter timeout for the stream would not do: a source that is decoding a long
+run of unpublished changes is silent too, and that transaction would be undone and tried again for ever. `TestTablesOpenWhenTheSourceFallsSilentAmidThePartsOfATransaction` cuts that link.
+
+**What is left.** Writers wait while the parts are applied. A backup still fails after two minutes.
 Schema changes, scans of over 16 MiB of the parts outside READ ONLY, and sequences that they have restarted wait for the undoing.
 `TestAWriterOfAnotherRowDoesNotWaitForASubscriptionsParts` is expected to fail.
