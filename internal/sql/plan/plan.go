@@ -106,6 +106,7 @@ type builder struct {
 	paramsReadAs   map[slot]*types.Type           // see inferDomain
 	firstReturned  map[slot]*expr                 // see returningFirst
 	takenForText   map[*expr]bool                 // parameters that had no type when ROW(...) took them
+	lateFields     map[slot]types.Field           // where those have ended up; see buildTypingRows
 
 	// See limits.go.
 	share            budget.Share // covers plan.Bytes while the plan is being built
@@ -141,6 +142,7 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	b.arrayed = map[catalog.ID]types.Collation{}
 	b.elementDomains = map[*expr]catalog.ID{}
 	b.takenForText = map[*expr]bool{}
+	b.lateFields = map[slot]types.Field{}
 	b.paramsReadAs = map[slot]*types.Type{}
 	b.env = &types.Env{Names: literalNames{o.Scope.Unchecked(), b}}
 	if session := o.Scope.Env; session != nil {
@@ -220,7 +222,7 @@ func (b *builder) parse(sql string) *pg.Node {
 
 // Statement plans a SELECT, INSERT, UPDATE, DELETE, MERGE, CALL, DO or NOTIFY.
 func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
-	return build(o, func(b *builder) *exec.Plan {
+	return buildTypingRows(o, func(b *builder) *exec.Plan {
 		q := b.statement(statement, b.outermost())
 		if o.MaxRows > 0 && q.command == "SELECT" {
 			q.root = firstRows(q.root, o.MaxRows)

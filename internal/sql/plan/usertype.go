@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -140,6 +141,37 @@ func (b *builder) inferDomain(e *expr, oid types.OID) {
 	}
 }
 
+// buildTypingRows is build for a statement whose parameters may have no types. A parameter is read by the type of the
+// place where it ends up, but ROW(...) must take it for text before that place is known. So if such a parameter has
+// ended up in a field, the statement is bound again with the field's type declared for it. Each round types at least
+// one more parameter, so the rounds end.
+func buildTypingRows(o Options, bind func(b *builder) *exec.Plan) (*exec.Plan, error) {
+	fields := map[slot]types.Field{}
+	for {
+		var late map[slot]types.Field
+		p, err := build(o, func(b *builder) *exec.Plan {
+			late = b.lateFields
+			for param, field := range fields {
+				b.declareAs(param, field)
+			}
+			return bind(b)
+		})
+		if len(late) == 0 {
+			return p, err
+		}
+		maps.Copy(fields, late)
+	}
+}
+
+// declareAs gives a parameter the type of a field, and the modifier of the field's domain.
+func (b *builder) declareAs(param slot, field types.Field) {
+	for len(b.Params) <= int(param) {
+		b.Params = append(b.Params, nil)
+	}
+	b.inferDomain(&expr{Op: exec.Param, Slot: param, Type: types.Unknown}, field.Domain)
+	b.Params[param] = field.Type.Base()
+}
+
 // returningFirst binds an UPDATE's RETURNING, after its SET. PostgreSQL analyses them in the other order, so for inferDomain
 // a use in RETURNING is the first, unless the parameter had a type before SET.
 func (b *builder) returningFirst(beforeSet []*types.Type, bind func() *query) *query {
@@ -251,12 +283,10 @@ func (b *builder) asRow(items []*expr, to *types.Type, context types.Coercion, l
 		if item.Op == exec.Const && item.Type == types.Text {
 			item = b.passLiteral(item, relabel(item, types.Unknown))
 		} else if item.Op == exec.Param && item.Type == types.Text {
-			isOfDomain := b.takenForText[item] && field.Domain != 0 && field.Type.Mod >= 0
-			item = b.asType(item, field.Type.Base(), types.Explicit, location)
-			if isOfDomain { // it is too late for inferDomain, but the value must still fit
-				b.plan.ReusesParam = true
-				item = b.asType(item, field.Type, types.Assignment, location)
+			if _, noted := b.lateFields[item.Slot]; b.takenForText[item] && !noted {
+				b.lateFields[item.Slot] = field
 			}
+			item = b.asType(item, field.Type.Base(), types.Explicit, location)
 		}
 		b.inferDomain(item, field.Domain)
 		row.Args = append(row.Args, b.asType(item, field.Type, context, location))
