@@ -201,6 +201,7 @@ func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
 	}
 	if sortBy != nil {
 		root = &exec.Sort{Input: root, Keys: sortBy}
+		sel.reuseVolatileKeys(early)
 	}
 	if s.DistinctClause != nil {
 		d := &exec.Distinct{Input: root}
@@ -383,6 +384,36 @@ func (b *builder) order(by *pg.SortBy) types.Order {
 		}
 	}
 	return Order(direction, by.SortbyNulls)
+}
+
+// reuseVolatileKeys has the targets that are computed after the sort take a volatile key's value wherever they repeat
+// its expression, as PostgreSQL's do. So SELECT nextval('s'), nextval('s') ORDER BY 1 makes one call.
+func (s *selection) reuseVolatileKeys(keys []*target) {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key *target) bool { return !volatile(key.expr) })
+	if len(keys) == 0 {
+		return
+	}
+	var reuse func(e *expr) *expr
+	reuse = func(e *expr) *expr {
+		if !volatile(e) {
+			return e
+		}
+		if i := slices.IndexFunc(keys, func(key *target) bool { return equal(key.expr, e) }); i >= 0 {
+			return relabel(keys[i].column.ref(), e.Type)
+		}
+		copied := *e
+		copied.Args = make([]*expr, len(e.Args))
+		for i, arg := range e.Args {
+			copied.Args[i] = reuse(arg)
+		}
+		return &copied
+	}
+	for _, t := range s.targets {
+		if t.column == nil && volatile(t.expr) {
+			s.plan.ReusesParam = true // two literals may be equal where the parameters that stand for them are not
+			t.expr = inDomain(reuse(t.expr), t.expr.Domain)
+		}
+	}
 }
 
 func (s *selection) sortKeys(list []*pg.Node) (keys []sortKey) {

@@ -16,10 +16,6 @@ var wrongAnswers = map[string][]string{
 	"descriptions.sql":             {"pg_get_constraintdef:text", "CHECK ((state <> 'x'))", "SELECT 1"},
 	"k44_accepted.sql":             {"?column?:int4", "1", "SELECT 1"},
 	"k44_column_beside_a_star.sql": {"ERROR 2BP01"},
-
-	"sl18_call_like_a_sort_key.sql":   {"a:int8 | b:int8", "1 | 2", "SELECT 1"},
-	"sl18_label_after_a_rename.sql":   {"i:int4", "2", "SELECT 1"},
-	"sl18_return_query_of_a_join.sql": {"array_agg:_int4", "{-1}", "SELECT 1"},
 }
 
 // Each script in testdata/known has PostgreSQL's answers, and shows a bug that is still open. Only its last step may
