@@ -206,7 +206,9 @@ class Cluster:
             f.write(WRAPPER.format(bin=BIN, folder=folder, flags=f"--encryption-key {folder}/key" if encrypted else ""))
         os.chmod(folder + "/regionfast", 0o755)
         rig = subprocess.Popen([RIG, "up", "--system", "regionfast", "--bin", folder + "/regionfast", "--nodes-per-region", str(per_region),
-                                "--dir", folder + "/rig", "--net", NET, "--memory", memory, "--for", "2h"], stderr=open(folder + "/rig.log", "w"))
+                                "--dir", folder + "/rig", "--net", NET, "--memory", memory, "--for", "2h",
+                                "--one-machine"],  # a node's own mount namespace would keep the others' disks mounted
+                               stderr=open(folder + "/rig.log", "w"))
         cleanups.append(lambda: (rig.terminate(), rig.wait()))
         while not os.path.exists(folder + "/rig/cluster.json"):
             if rig.poll() is not None:

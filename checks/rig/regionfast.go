@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"regionfast/internal/lab/proc"
 )
 
 const replicasPerRange = 5
@@ -26,6 +28,12 @@ func newRegionfast(r *rig) (*regionfast, error) {
 	bin, err := exec.LookPath(r.opts.bin)
 	if err != nil {
 		return nil, fmt.Errorf("--bin: %w", err)
+	}
+	if !r.opts.oneMachine {
+		if err := proc.CheckBootIDs(); err != nil {
+			log.Printf("all nodes will count as one machine, since they cannot have boot ids of their own: %v", err)
+			r.opts.oneMachine = true
+		}
 	}
 	var seeds []string
 	for _, n := range r.nodes {
@@ -64,7 +72,10 @@ func (s *regionfast) command(_ context.Context, n *node) (*exec.Cmd, error) {
 		cmd.Args = append(cmd.Args, "--memory", s.opts.memory)
 	}
 	cmd.Env = append(os.Environ(), "REGIONFAST_WALL_CLOCK_OFFSET_FILE="+n.clockFile())
-	return cmd, nil
+	if s.opts.oneMachine {
+		return cmd, nil
+	}
+	return cmd, proc.GiveBootID(cmd, n.bootIDFile())
 }
 
 func (s *regionfast) stopSignal() syscall.Signal { return syscall.SIGTERM }

@@ -69,6 +69,8 @@ Further workloads, for --with:
 	flags.BoolVar(&o.Untimed, "untimed", false, "do not hold recovery to 10 s and restart to 20 s, on a slow machine")
 	flags.IntVar(&o.Cluster.NodesPerRegion, "nodes-per-region", 1, "node processes to start in each region")
 	flags.StringVar(&o.Cluster.Memory, "memory", "512MiB", "each node's --memory")
+	flags.BoolVar(&o.Cluster.OwnMachines, "own-machines", true,
+		"give each node its own boot id, so that it counts as a machine, where namespaces are allowed")
 	flags.StringVar(&o.Cluster.Binary, "bin", "", "run the nodes of this other build")
 	flags.StringVar(&o.Dir, "dir", "", "leave the results in this empty `folder` (default: a new temporary one)")
 	flags.StringVar(&clusterFile, "cluster", "", "start nothing and break nothing, but record the running cluster that this JSON `file` describes, for --duration")

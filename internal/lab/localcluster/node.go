@@ -120,6 +120,11 @@ func (n *Node) start(witnessed bool) error {
 	cmd.Args = append(cmd.Args, n.flags...)
 	cmd.Env = append(os.Environ(), "REGIONFAST_WITNESS_DIR="+witness, "REGIONFAST_WALL_CLOCK_OFFSET_FILE="+c.path(n, ".clock"))
 	cmd.Env = append(cmd.Env, c.config.Env...)
+	if c.config.OwnMachines && proc.CheckBootIDs() == nil {
+		if err := proc.GiveBootID(cmd, c.path(n, ".boot-id")); err != nil {
+			return err
+		}
+	}
 	cmd.Stdout = log
 	cmd.Stderr = log
 	n.noteCrash()
