@@ -20,24 +20,25 @@ func deadlockAmong(t *testing.T, sessions ...<-chan string) (symptom error) {
 	return symptom
 }
 
-// When the locker makes way, the payer races with the writer for the turnstile. A second table has the writer lose.
+// The locker makes way for the writer. The payer must stay queued meanwhile, or it would wait for the writer's row.
 func TestAQueuedPaymentDoesNotFailAWritersLockTable(t *testing.T) {
-	n := nodeWithRows(t)
-	n.run("CREATE TABLE second ()")
-	delayer := n.openSession("BEGIN", "LOCK second IN SHARE UPDATE EXCLUSIVE MODE")
-	writer := n.openSession("BEGIN", "UPDATE rows SET v = 0 WHERE id = 1")
-	locked := n.openSession("BEGIN").later("LOCK rows IN SHARE MODE; COMMIT")
-	n.awaitWaiters("1")
-	payer := n.openSession("BEGIN", "SET LOCAL lock_timeout = '60s'")
-	entered := payer.later("UPDATE rows SET v = 0 WHERE id = 2")
-	n.awaitWaiters("2")
-	written := writer.later("LOCK rows, second IN SHARE ROW EXCLUSIVE MODE; COMMIT")
-	if got := <-entered; got != "UPDATE 1" {
-		t.Fatalf("the payer got %s; if TV4 is mended, make this an ordinary test", got)
+	for _, mode := range []string{"SHARE", "SHARE ROW EXCLUSIVE"} {
+		t.Run(mode, func(t *testing.T) {
+			n := nodeWithRows(t)
+			writer := n.openSession("BEGIN", "UPDATE rows SET v = 0 WHERE id = 1")
+			locked := n.openSession("BEGIN").later("LOCK rows IN SHARE MODE; COMMIT")
+			n.awaitWaiters("1")
+			payer := n.openSession("BEGIN")
+			paid := payer.later("UPDATE rows SET v = 2 WHERE id = 1")
+			n.awaitWaiters("2")
+			written := writer.later("LOCK rows IN " + mode + " MODE; COMMIT")
+			ok(t, deadlockAmong(t, written))
+			if got := <-paid; got != "UPDATE 1" {
+				t.Fatalf("the payer got %s", got)
+			}
+			ok(t, deadlockAmong(t, payer.later("COMMIT"), locked))
+		})
 	}
-	paid := payer.later("UPDATE rows SET v = 2 WHERE id = 1; COMMIT")
-	delayer.ends("COMMIT", "")
-	knownbug.Expect(t, "TV4", deadlockAmong(t, written, locked, paid))
 }
 
 func TestALockerInsertsTheKeyOfAnUndoneInsert(t *testing.T) {

@@ -35,16 +35,41 @@ func (l *Locks) LockTables(tables []*catalog.Table, mode int32, wait bool) error
 		if !errors.Is(err, kv.ErrMadeWay) {
 			return err
 		}
-		l.KeepAdvisory(mark)
-		var ids []catalog.ID
-		for _, table := range tables {
-			ids = append(ids, table.ID)
-		}
-		if err := l.awaitStandIns(l.muster(ids, use), kv.HasMadeWay); err != nil {
+		if err := l.makeWay(tables, use, mark); err != nil {
 			return err
 		}
 	}
 	return l.lockTables(tables, mode, wait, use, kv.StandsFirm)
+}
+
+// makeWay gives back the locks that have been taken since a mark, and returns once the users of some tables have ended.
+//
+// It keeps the turnstiles until a second deadlock shows that a user waits for one. That user then gets it ahead of those
+// who are queued to pass it. They would otherwise come in, and might wait for the user's rows while it waits for them.
+func (l *Locks) makeWay(tables []*catalog.Table, use Use, mark int) error {
+	var ids []catalog.ID
+	for _, table := range tables {
+		ids = append(ids, table.ID)
+	}
+	closed := keysOf(turnstiles(ids, use), catalog.GateKey)
+	var kept, others []base.Key
+	for _, key := range l.forTxn[mark:] {
+		if slices.Contains(closed, key) {
+			kept = append(kept, key)
+		} else {
+			others = append(others, key)
+		}
+	}
+	if kept != nil {
+		l.forTxn = slices.Concat(l.forTxn[:mark], kept, others)
+		l.KeepAdvisory(mark + len(kept))
+		if err := l.awaitStandIns(l.muster(ids, use), kv.HasMadeWay, kv.MakesWayLast); !errors.Is(err, kv.ErrMadeWay) {
+			l.KeepAdvisory(mark)
+			return err
+		}
+	}
+	l.KeepAdvisory(mark)
+	return l.awaitStandIns(l.muster(ids, use), kv.HasMadeWay)
 }
 
 // LockAtOnce is LockTables for a job that has not asked for the lock. It refuses the writers under way, since in PostgreSQL

@@ -157,13 +157,16 @@ func (l *Locks) awaitUsers(tables []catalog.ID, use Use, wait bool, courtesy kv.
 	return true, nil
 }
 
-func (l *Locks) awaitStandIns(names []string, courtesy kv.Courtesy) error {
+// awaitStandIns sets some courtesies in turn, so that another can follow kv.HasMadeWay.
+func (l *Locks) awaitStandIns(names []string, courtesies ...kv.Courtesy) error {
 	var ops []kv.Op
 	for _, name := range names {
 		ops = append(ops, kv.Op{Kind: kv.Lock, Key: standInKey(name)})
 	}
 	txn := l.env.Sibling()
 	defer txn.Rollback()
-	txn.SetCourtesy(courtesy)
+	for _, courtesy := range courtesies {
+		txn.SetCourtesy(courtesy)
+	}
 	return txn.Do(l.env.Context(), ops)
 }
