@@ -1,6 +1,6 @@
 # KB46. A schema change took 15.5 s after a region's loss
 
-Status: partly fixed. A REINDEX no longer causes it, but a rewrite does.
+Status: partly fixed. A REINDEX no longer causes it, nor does the rewrite of a large table by a statement of its own. A rewrite inside a transaction block still does.
 
 **How it showed.** `regionfast verify --with all --seed 8211766` at 6634b882 called promise 3 broken.
 us-east was cut off at 77.6 s. Rows took writes within 2 s, but the probe's schema change ended at 93.1 s.
@@ -42,15 +42,34 @@ With the fix it took 3.8 s.
 stepwise CREATE INDEX, and once reported a key that was left behind. A backfill that races a rewrite's discard would leak space so.
 It turned out to be [a fault of the store in memory](5e2a1ea6/kb52-keys-left-in-a-test.md).
 
-## A rewrite still holds the turn
+## A rewrite held the turn too
 
 At fc9ab64e that seed gave [16.0, 9.8, 5.3 and 3.9 s](../results/2027-01-09-promise-3.md). The last three runs logged who had the turn.
 In that of 9.8 s, an `ALTER TABLE ... TYPE` had it from 2.4 to 8.6 s after the cut, and the probe was next. In the two quick ones no rewrite was ahead of the probe.
 Other rewrites held it for 6 to 7 s. In the run of 16.0 s no load began for 11 s, which fits rewrites too.
 
-A rewrite would have to give the turn back between its steps, as a REINDEX does. That has not been built, because a reading of the code found no small way.
-A REINDEX can let go because its copy is in the catalog, every writer keeps that current, and any node can finish it. A rewrite has no such copy. Its rows go to a load that ends with its
-transaction, behind a table that the same transaction has closed. The way that ADD PRIMARY KEY works ahead of its turn is nearer, but it serves only tables that nobody is writing.
-`TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable` in `sql` is expected to fail.
+We first thought that a rewrite would have to give the turn back between its steps, as a REINDEX does, and found no small way to that. A REINDEX can let go because its copy
+is in the catalog, every writer keeps that current, and any node can finish it. A rewrite's rows go to a load that ends with its transaction.
 
-**Known issue.** A schema change waits for the rewrite of any table that is ahead of it. After a region's loss that has taken 16 s.
+**Fix.** The rewrite needs the turn only because it closes its table by a mark in the catalog. LOCK TABLE keeps writers out with no turn. So a rewrite that is a transaction by itself
+now locks its table, and then does its work ahead of its turn, as ADD PRIMARY KEY already did for a table at rest (`sql/ddl/ahead.go`). It takes the turn only to reserve its keys and to commit.
+Its right answer does not rest on that lock: the transaction relies on all the table's rows, and starts again if a writer has got in.
+
+On five real nodes with real round trips, one client rewrote a table of 60,000 rows again and again, beside six payers and three transactions of 2 s. Another sent a CREATE FUNCTION
+each second for 75 s, and us-east was cut off after 35 s. Each line is one run, and both ran at once on eight shared cores.
+
+| | CREATE FUNCTION before the cut | The first after the cut | Later ones | The rewrites | Payments, and the slowest |
+| --- | --- | --- | --- | --- | --- |
+| cb830dda | up to 5.3 s | 12.3 s | up to 9.0 s | 4.5 to 10.6 s | 825, 7.6 s |
+| With the fix | up to 0.9 s | 4.5 s | up to 1.6 s | 4.1 to 11.7 s | 709 and one `40001`, 8.6 s |
+
+Every acknowledged payment was in the table in both. 56 forms of ALTER TABLE on 12,000 rows or more gave PostgreSQL 15's rows and errors, with foreign keys, partitions, domains and sequences.
+
+**Cost.** The table's writers are kept out for a little longer, and join no group for 4 s afterwards, as after any LOCK TABLE. A rewrite starts again if a type is made or changed meanwhile,
+or a routine if it uses any. After three tries it takes the turn as before.
+
+**What is left.** These still hold the turn while they work: a rewrite inside a transaction block, one of a table of up to 10,000 rows, one that draws from a sequence or calls a routine that is not IMMUTABLE, and one whose statement
+also adds an index or a constraint or has to check a large table's foreign key. A published table that fits in one commit is locked first, and holds the turn only while that commit is made.
+
+**Test.** `TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable` and `TestARewriteOfABusyTableHoldsUpNoOtherSchemaChange` in `sql/session`, and
+`TestARewriteThatHasNoTurnKeepsItsWritersOut` in `server/node`. `TestASchemaChangeDoesNotWaitForARewriteInABlock` is expected to fail.

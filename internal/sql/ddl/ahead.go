@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -23,6 +24,9 @@ import (
 //
 // The transaction relies on all the rows that the tasks have read, so it commits only if the tables have stayed at rest.
 // Small tables have no tasks, and are read by the transaction itself.
+//
+// A rewrite keeps its table's writers out in any case. So that of a large table does not wait for it to be at rest, but
+// locks it as LOCK TABLE would, and then works ahead too.
 
 // Ahead is the work that has been done for a statement before its turn.
 type Ahead struct {
@@ -32,6 +36,11 @@ type Ahead struct {
 	large      map[catalog.ID]bool
 	tasks      []*task
 	reads      []*catalog.Table // whose rows the tasks read
+
+	mayLock   bool         // the statement may rewrite tables
+	locks     bool         // it keeps the writers of atRest out
+	rewritten []catalog.ID // the large tables, in its rehearsal
+	inTurn    int          // how many of those are left to the statement's own commit
 }
 
 // task is some work on the rows of large tables.
@@ -54,9 +63,32 @@ func MayWorkAhead(n *pg.Node) bool {
 	if _, ok := Online(n); ok {
 		return !n.GetIndexStmt().GetConcurrent() // which asks that even the rarest writer be spared
 	}
+	return addsPrimaryKey(n) || mayRewriteColumns(n)
+}
+
+func addsPrimaryKey(n *pg.Node) bool {
 	commands := n.GetAlterTableStmt().GetCmds()
 	return len(commands) == 1 &&
 		commands[0].GetAlterTableCmd().GetDef().GetConstraint().GetContype() == pg.ConstrType_CONSTR_PRIMARY
+}
+
+// mayRewriteColumns reports whether a statement only changes types and defaults, or adds one column that a function fills.
+func mayRewriteColumns(n *pg.Node) (may bool) {
+	commands := n.GetAlterTableStmt().GetCmds()
+	for _, node := range commands {
+		switch command := node.GetAlterTableCmd(); command.GetSubtype() {
+		case pg.AlterTableType_AT_AlterColumnType:
+			may = true
+		case pg.AlterTableType_AT_AddColumn:
+			parse.Each(node, func(*pg.FuncCall) { may = true })
+			parse.Each(node, func(c *pg.Constraint) { may = may || c.Contype == pg.ConstrType_CONSTR_GENERATED })
+			return may && len(commands) == 1
+		case pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_DropNotNull:
+		default:
+			return false
+		}
+	}
+	return may
 }
 
 // WorkAhead returns nil if the statement must be run in the ordinary way. That is also how most errors are found.
@@ -64,9 +96,18 @@ func WorkAhead(s Session, n *pg.Node) (*Ahead, error) {
 	r := &rehearsal{Session: s, scope: s.Scope()}
 	r.scope.Snapshot = s.Committed()
 	a := &Ahead{rehearsing: true, in: s.Committed(), large: map[catalog.ID]bool{}}
+	a.locks = mayRewriteColumns(n)
+	a.mayLock = a.locks || addsPrimaryKey(n)
 	r.ahead = a
 	if _, err := a.Finish(r, n); err != nil || a.atRest == nil {
 		return nil, s.Env().Context.Err()
+	}
+	if a.locks {
+		if !a.onlyRewrites() {
+			return nil, nil
+		} else if err := a.keepWritersOut(s); err != nil {
+			return nil, err
+		}
 	}
 	if a.reads != nil {
 		if err := s.RelyOn(a.reads...); err != nil {
@@ -88,6 +129,43 @@ func WorkAhead(s Session, n *pg.Node) (*Ahead, error) {
 	return a, nil
 }
 
+// onlyRewrites reports whether the statement rewrites large tables, each once, and has no other task. That would read a
+// table before its rewrite had filled it.
+func (a *Ahead) onlyRewrites() bool {
+	distinct := slices.Compact(slices.Sorted(slices.Values(a.rewritten)))
+	return len(distinct) > 0 && len(distinct) == len(a.tasks)+a.inTurn
+}
+
+// putsOffRewrite reports whether this is the rehearsal of a statement that will lock a table, and then rewrite it in one
+// commit. The turn is then held for that commit, but not while the table's writers finish.
+func (d *change) putsOffRewrite(t *catalog.Table) bool {
+	a := d.ahead
+	if a == nil || !a.rehearsing || !a.locks {
+		return false
+	}
+	a.rewritten = append(a.rewritten, t.ID)
+	a.inTurn++
+	return true
+}
+
+// keepWritersOut locks the tables that are to be at rest, and fails if one has been altered during the wait for that.
+func (a *Ahead) keepWritersOut(s Session) error {
+	var tables []*catalog.Table
+	for _, id := range a.atRest {
+		tables = append(tables, catalog.Get[*catalog.Table](a.in, id))
+	}
+	if err := s.LockOutWriters(tables); err != nil {
+		return err
+	} else if slices.ContainsFunc(tables, func(t *catalog.Table) bool { return !s.Committed().Has(t) }) {
+		return errAheadInVain
+	}
+	return nil
+}
+
+// Locks reports whether the transaction has locked tables for the work, so that no other can run its statement.
+// The receiver may be nil.
+func (a *Ahead) Locks() bool { return a != nil && a.locks }
+
 // Finish runs the statement, in the same transaction, once that has the turn. It reports whether the change may commit
 // gently, which it may if no rows have moved. The receiver may be nil.
 func (a *Ahead) Finish(s Session, n *pg.Node) (gently bool, err error) {
@@ -98,7 +176,7 @@ func (a *Ahead) Finish(s Session, n *pg.Node) (gently bool, err error) {
 		if a == nil {
 			return
 		}
-		gently = true
+		gently = !a.locks
 		for _, t := range d.tables() {
 			if was := catalog.Get[*catalog.Table](d.before.Snapshot, t.ID); was != t {
 				gently = gently && was != nil && t.Kind == catalog.Stored && was.Primary.Number == t.Primary.Number
@@ -165,25 +243,32 @@ func (d *change) isLarge(t *catalog.Table) bool {
 	return must(d.Large(t))
 }
 
-// expectAtRest ends a rehearsal if others are writing a table, or changing it.
+// expectAtRest ends a rehearsal if others are changing a table, or are writing it and cannot be locked out.
 func (d *change) expectAtRest(t *catalog.Table) {
 	a := d.ahead
 	if !a.rehearsing || slices.Contains(a.atRest, t.ID) {
 		return
 	}
 	isOfTable := func(job Job) bool { return job.Table == t.ID || job.Parent == t.ID }
-	if t.PendingElements != nil || t.Withholding != nil || d.temporary(t) ||
-		slices.ContainsFunc(Unfinished(a.in), isOfTable) ||
-		t.Partitioning == nil && must(d.IsWritten(catalog.Get[*catalog.Table](a.in, t.ID))) {
+	committed := catalog.Get[*catalog.Table](a.in, t.ID)
+	if committed == nil || t.PendingElements != nil || t.Withholding != nil || d.temporary(t) ||
+		slices.ContainsFunc(Unfinished(a.in), isOfTable) {
 		check(errNotAhead)
+	}
+	if !a.locks && t.Partitioning == nil && must(d.IsWritten(committed)) {
+		if !a.mayLock {
+			check(errNotAhead)
+		}
+		a.locks = true
 	}
 	a.atRest = append(a.atRest, t.ID)
 }
 
-// doneAhead returns the result of a task. A rehearsal only notes the task, and gets zero.
-func (d *change) doneAhead(about []any, reads []*catalog.Table, work func() (uint32, error)) (uint32, error) {
+// doneAhead returns the result of a task. A rehearsal only notes the task, and gets zero. mayCall is false only if the
+// task is known to use no routine.
+func (d *change) doneAhead(about []any, mayCall bool, reads []*catalog.Table, work func() (uint32, error)) (uint32, error) {
 	a := d.ahead
-	text := string(must(json.Marshal(append(about, d.Scope().Leaps()))))
+	text := string(must(json.Marshal(append(about, mayCall, d.Scope().Leaps()))))
 	if a.rehearsing {
 		a.tasks = append(a.tasks, &task{about: text, in: d.Scope().Snapshot, work: work, err: errAheadInVain})
 		a.reads = append(a.reads, reads...)
@@ -191,7 +276,7 @@ func (d *change) doneAhead(about []any, reads []*catalog.Table, work func() (uin
 	}
 	done := first(a.tasks, func(t *task) bool { return t.about == text })
 	if done == nil || !slices.Equal(userTypes(a.in), userTypes(d.Committed())) ||
-		!slices.Equal(catalog.All[*catalog.Routine](a.in), catalog.All[*catalog.Routine](d.Committed())) {
+		mayCall && !slices.Equal(catalog.All[*catalog.Routine](a.in), catalog.All[*catalog.Routine](d.Committed())) {
 		return 0, errAheadInVain
 	}
 	if done.err != nil {
@@ -216,16 +301,19 @@ func entriesOf(x *catalog.Index) catalog.Index {
 	return bare
 }
 
-// rewriteAhead calls load, or has that done ahead if the statement works so.
-func (d *change) rewriteAhead(old, t *catalog.Table, load func() (space uint32, _ error)) (space uint32, _ error) {
+// rewriteAhead calls load, which runs a plan, or has that done ahead if the statement works so.
+func (d *change) rewriteAhead(old, t *catalog.Table, p *exec.Plan, load func() (uint32, error)) (space uint32, _ error) {
 	if d.ahead == nil {
 		return load()
+	}
+	if d.ahead.rehearsing {
+		d.ahead.rewritten = append(d.ahead.rewritten, t.ID)
 	}
 	about := []any{"rewrite", layoutOf(old), layoutOf(t), t.Checks}
 	for _, x := range t.Indexes {
 		about = append(about, entriesOf(x))
 	}
-	return d.doneAhead(about, []*catalog.Table{old}, load)
+	return d.doneAhead(about, p.UsesRoutine, []*catalog.Table{old}, load)
 }
 
 // fillIndexAhead is fillIndex for a large table. The index gets the number of a load.
@@ -239,7 +327,7 @@ func (d *change) fillIndexAhead(t *catalog.Table, index *catalog.Index) {
 	}
 	wanted := entriesOf(index)
 	wanted.Number = 0
-	number := must(d.doneAhead([]any{"index", layoutOf(t), wanted}, []*catalog.Table{t}, func() (uint32, error) {
+	number := must(d.doneAhead([]any{"index", layoutOf(t), wanted}, true, []*catalog.Table{t}, func() (uint32, error) {
 		number := must(d.BeginIndexLoad(t))
 		d.loadIndex(renumber(number))
 		return number, nil
@@ -261,7 +349,7 @@ func (d *change) vetKeyAhead(child *catalog.Table, key *catalog.ForeignKey) {
 	}
 	about := []any{"parents", layoutOf(child), layoutOf(parent), entriesOf(parent.Index(key.ParentIndex)),
 		key.Columns, key.ParentColumns, key.MatchFull}
-	must(d.doneAhead(about, []*catalog.Table{child, parent}, func() (uint32, error) {
+	must(d.doneAhead(about, true, []*catalog.Table{child, parent}, func() (uint32, error) {
 		if !must(d.AllHaveParents(d.Scope(), child, key)) {
 			return 0, errNotAhead
 		}

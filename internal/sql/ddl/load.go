@@ -29,6 +29,9 @@ type Loading interface {
 	MayBeFed(*catalog.Table) bool
 	// IsWritten reports whether other transactions have written a table's rows in the last few seconds.
 	IsWritten(*catalog.Table) (bool, error)
+	// LockOutWriters locks some tables until the transaction ends, and then moves it to the present catalog. It waits for
+	// the writers under way only briefly.
+	LockOutWriters([]*catalog.Table) error
 	// CopyPlacement gives a table the splits and homes that it had under other keys, of the same form.
 	CopyPlacement(from, to *catalog.Table) error
 	// BeginLoad reserves a space for each of some tables, until the transaction ends, and returns the first.
@@ -95,8 +98,14 @@ func (d *change) pagesOf(t *catalog.Table, large bool) Pages {
 // rewriteByLoad copies the rows of a table that has been renumbered, and reports false if it leaves that to the caller.
 func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node) (done bool, _ error) {
 	t := d.table(old.ID)
-	if !d.isLarge(old) || !exec.Loadable(must(plan.RewriteGiven(d.Scope(), old, t, using))) {
+	if !d.isLarge(old) {
 		return false, nil
+	}
+	p := must(plan.RewriteGiven(d.Scope(), old, t, using))
+	if !exec.Loadable(p) {
+		return false, nil
+	} else if d.ahead != nil && d.ahead.rehearsing && p.Effects { // such as a draw from a sequence that is yet to be made
+		check(errNotAhead)
 	}
 	was := catalog.Get[*catalog.Table](d.before.Snapshot, old.ID)
 	before := old.LoadedSince(was)
@@ -107,7 +116,7 @@ func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node
 	how.SameRows = before.SameRows && len(using) == 0 && slices.EqualFunc(was.Columns, t.Columns, sameColumn)
 	// A feed sends only the differences of one commit.
 	if (!how.SameRows || d.holds(old)) && d.MayBeFed(old) && !must(d.Huge(old)) {
-		return false, nil
+		return d.putsOffRewrite(t), nil
 	}
 	move := func(space uint32) *catalog.Table {
 		return d.edit(t.ID, func(t *catalog.Table) { moveTo(t, space, how) })
@@ -116,7 +125,7 @@ func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node
 		space := must(d.BeginLoad(t))
 		return space, d.loadRows(old, move(space), using, true)
 	}
-	space, err := d.rewriteAhead(old, t, load)
+	space, err := d.rewriteAhead(old, t, p, load)
 	if space != 0 {
 		how.Ended, _ = d.Txn().Observed()
 		move(space)

@@ -31,6 +31,9 @@ func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 	for _, lock := range p.s.runner.chosenLocks() { // the table's other writers would wait behind that job
 		sets = append(sets, kv.KeySet{Span: base.Point(catalog.GateKey(lock.table))})
 	}
+	if p.s.txn.rewritesAhead { // likewise
+		sets = append(sets, kv.KeySet{Span: catalog.Gates})
+	}
 	if !pin.Locked() {
 		return sets
 	}

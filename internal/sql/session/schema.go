@@ -114,7 +114,7 @@ func (sc *schemaChanges) trySchemaChange(n *pg.Node, at *step) (tag string, err 
 		switch ahead, err := sc.workAhead(n, at); {
 		case err != nil:
 			return "", err
-		case (ahead != nil || ddl.IsBrief(n)) && !at.hasLed && sc.mayChangeTogether():
+		case (ahead != nil || ddl.IsBrief(n)) && !ahead.Locks() && !at.hasLed && sc.mayChangeTogether():
 			at.hasLed = true // if it runs again, the others may be why
 			return tag, sc.changeTogether(n, ahead)
 		case ahead != nil:

@@ -45,6 +45,15 @@ func (sc *schemaChanges) runAhead(n *pg.Node, ahead *ddl.Ahead) error {
 	})
 }
 
+// LockOutWriters implements ddl.Session.
+func (c changer) LockOutWriters(tables []*catalog.Table) error {
+	c.txn.rewritesAhead = true
+	if err := c.locks.LockTables(tables, shareMode, true); err != nil {
+		return err
+	}
+	return c.freshCatalog()
+}
+
 // truncatesNothing reports whether a statement truncates a table that is empty, and so is done. That is how pg_restore
 // begins each transaction that loads one.
 func (sc *schemaChanges) truncatesNothing(n *pg.Node) (bool, error) {

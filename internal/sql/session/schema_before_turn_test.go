@@ -28,6 +28,9 @@ var changesAhead = map[string]string{
 	"ALTER TABLE t ADD PRIMARY KEY (v)":              "SELECT FROM t GROUP BY v + 0 HAVING count(v) <> 1",
 	"ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES p": "SELECT FROM t WHERE v + 0 NOT IN (SELECT id + 0 FROM p)",
 	"ALTER TABLE t ADD CHECK (v > 0)":                "SELECT FROM t WHERE v + 0 <= 0",
+
+	"ALTER TABLE t ALTER id TYPE numeric USING id + 0":               "SELECT WHERE false",
+	"ALTER TABLE t ADD twice int GENERATED ALWAYS AS (v * 2) STORED": "SELECT FROM t WHERE twice <> v * 2",
 }
 
 func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
@@ -87,7 +90,7 @@ func meddleAhead(t *testing.T, rows int, rested time.Duration, change, broken, m
 	} else if want := plain.ask("%s", change); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
-	const all = "SELECT * FROM t ORDER BY id + 0"
+	const all = "SELECT id, v FROM t ORDER BY id + 0"
 	other.expect(all, plain.ask(all))
 	checkIndexes(other, db, "t")
 	checkNothingIsLeft(other, db)

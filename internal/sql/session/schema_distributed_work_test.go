@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/monitor"
+	"regionfast/internal/sql/ordering"
 )
 
 // helpers runs the remote tasks for every other node on one engine. It loses the answers to some.
@@ -24,6 +25,8 @@ type helpers struct {
 }
 
 func (*helpers) Tell(context.Context, CatalogNews) {}
+
+func (*helpers) Muster(context.Context, ordering.Muster) []string { return nil }
 
 func (*helpers) Survey(context.Context, monitor.Topic) ([]monitor.Report, []base.NodeID) {
 	return nil, nil

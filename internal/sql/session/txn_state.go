@@ -68,13 +68,14 @@ type transaction struct {
 	savepoints []savepoint
 	portals    map[string]*portal // the named ones
 
-	revokes      bool           // a superuser is taking rights away in it
-	revokesFrom  string         // see topicToRevoke
-	awaitsTurn   bool           // it is a borrower that is in the queue for the catalog's lock
-	borrowedTurn bool           // it has asked for the catalog's lock, and its client is no superuser: see schema_turn.go
-	truncated    []catalog.ID   // see lockPolicy.Preempts
-	foundEmpty   *catalog.Table // see truncatesNothing
-	claimed      bool           // it may have a heldClaim
+	revokes       bool           // a superuser is taking rights away in it
+	revokesFrom   string         // see topicToRevoke
+	awaitsTurn    bool           // it is a borrower that is in the queue for the catalog's lock
+	borrowedTurn  bool           // it has asked for the catalog's lock, and its client is no superuser: see schema_turn.go
+	truncated     []catalog.ID   // see lockPolicy.Preempts
+	rewritesAhead bool           // likewise
+	foundEmpty    *catalog.Table // see truncatesNothing
+	claimed       bool           // it may have a heldClaim
 
 	positions map[base.Key]ownPosition // by the keys of their sequences
 

@@ -1,0 +1,23 @@
+package node
+
+import "testing"
+
+// The rewrite locks its table and then queues for the turn, which another session keeps from it.
+func TestARewriteThatHasNoTurnKeepsItsWritersOut(t *testing.T) {
+	n := nodeWithRows(t)
+	n.run("INSERT INTO rows SELECT g, g FROM generate_series(101, 12000) g")
+	idle := n.openSession("BEGIN", "UPDATE rows SET v = 0 WHERE id = 1")
+	holder := n.openSession("BEGIN", "CREATE TABLE unrelated ()")
+	rewritten := n.openSession().later("ALTER TABLE rows ALTER v TYPE text")
+	n.awaitValue("SELECT count(*) FROM pg_locks WHERE granted AND mode = 'ShareLock' AND relation = 'rows'::regclass", "1")
+	n.awaitWaiters("1")
+	written := n.openSession().later("UPDATE rows SET v = NULL WHERE id = 2")
+	n.awaitWaiters("2")
+	n.expect("SELECT count(v) FROM rows", "12000")
+	holder.ends("COMMIT", "")
+	if change, write := <-rewritten, <-written; change != "ALTER TABLE" || write != "UPDATE 1" {
+		t.Fatalf("the rewrite ended with %s, and the writer with %s", change, write)
+	}
+	idle.ends("COMMIT", "40001")
+	n.expect("SELECT count(v) || ' ' || min(v) FROM rows", "11999 1")
+}
