@@ -24,7 +24,7 @@ that shows everybody the same is no guard, since reports read busy tables throug
 
 **The comparison with PostgreSQL 15.** We ran 46 forms of guard and removal, each with a free snapshot, a pinned one, a pinned one in a READ ONLY transaction, and after
 the same query. They included procedures, triggers, cursors, COPY, notices, handlers, aggregates, domains, overloads and look-ups in `pg_class`. The first run leaked in one form:
-a view that looked up a fixed name, and was no barrier. That is why a subquery in a view's filter now counts. In two forms PostgreSQL itself went on showing the rows, and we did not.
+a view that looked up a fixed name, and was no barrier. So a subquery in a view's filter was made to count. An independent test then leaked through one in a UNION, and one that masked a column, so any subquery now does. In two forms PostgreSQL itself went on showing the rows, and we did not.
 
 **Wrong guess.** The reads of the catalog were expected to be precise already. But a table's list of policies was noted as depending on every change, so the first version failed a report after
 any `CREATE TABLE`. That list now has an entry of its own, which also spares transactions under row security the conflicts with unrelated schema changes.

@@ -37,9 +37,11 @@ const guardedSchema = `
 	CREATE VIEW by_join AS SELECT s.* FROM secrets s, members WHERE name = current_user AND state IS NOT NULL;
 	CREATE VIEW by_target AS SELECT (SELECT id FROM secrets) FROM members WHERE name = current_user AND state IS NOT NULL;
 	CREATE VIEW by_filter AS SELECT * FROM secrets WHERE EXISTS (SELECT FROM members WHERE state IS NOT NULL);
+	CREATE VIEW by_union AS SELECT id FROM secrets WHERE EXISTS (SELECT FROM members WHERE state IS NOT NULL) UNION SELECT 0 WHERE false;
+	CREATE VIEW by_mask AS SELECT CASE WHEN EXISTS (SELECT FROM members WHERE state IS NOT NULL) THEN v END AS v FROM secrets;
 	CREATE VIEW by_view AS TABLE by_join;
 	CREATE VIEW joined AS SELECT s.id FROM secrets s, hot;
-	GRANT SELECT ON members, policed, hot, by_call, by_barrier, by_join, by_target, by_filter, by_view, joined TO app;
+	GRANT SELECT ON members, policed, hot, by_call, by_barrier, by_join, by_target, by_filter, by_union, by_mask, by_view, joined TO app;
 	GRANT UPDATE ON hot, by_filter TO app`
 
 // inGuardedSchema makes a copy of guardedSchema. It returns a session of its owner, and one that acts as app.
@@ -61,6 +63,7 @@ func TestEveryGuardStopsARoleWhoseRightHasGone(t *testing.T) {
 	callers := []string{"TABLE policed", "SELECT by_routine()", "SELECT FROM hot, by_caller()", "TABLE by_call"}
 	all := append([]string{
 		"SELECT by_columns()", "TABLE by_barrier", "TABLE by_join", "TABLE by_target", "TABLE by_filter", "TABLE by_view",
+		"TABLE by_union", "SELECT FROM by_mask WHERE v IS NOT NULL",
 	}, callers...)
 	const stillRead = "SELECT FROM public.rows WHERE id = 1"
 	n := nodeWithRows(t)

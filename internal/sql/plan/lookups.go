@@ -14,8 +14,8 @@ import (
 // A view can stand in for a policy: it reads with its owner's rights, and shows a role only the rows that some table of
 // members allows. This file finds the tables that a view may consult in that way, for exec.Plan.ViewLookups.
 //
-// A view can guard rows if it is a security barrier, if its answer can depend on who asks or when, or if it filters one
-// table by a subquery. Any other, such as a plain join, shows all its readers the same.
+// A view can guard rows if it is a security barrier, if its answer can depend on who asks or when, or if any of its
+// expressions has a subquery. Any other, such as a plain join, shows all its readers the same.
 
 // asksWho reports whether a built-in function is one by which a view can tell its readers apart.
 func asksWho(f *builtin.Func) bool {
@@ -31,9 +31,13 @@ func (b *builder) tally() tally { return tally{len(b.scans), b.routines, b.prese
 func (b *builder) noteReadView(view *catalog.Table, before tally) {
 	scans := b.scans[before.scans:]
 	before.scans = len(b.scans)
-	if b.onlyFilters(view, scans) {
+	if len(scans) < 2 { // whose rows can decide only about themselves
+		return
+	}
+	query := b.parse(view.View.Query)
+	if onlyFilters(view, query.GetSelectStmt(), scans[0]) {
 		b.addViewLookups(view, scans[1:])
-	} else if view.View.Barrier || b.tally() != before {
+	} else if view.View.Barrier || b.tally() != before || hasSubLink(query) {
 		b.addViewLookups(view, scans)
 	}
 }
@@ -54,20 +58,17 @@ func (b *builder) addViewLookups(view *catalog.Table, scans []*exec.Scan) {
 	}
 }
 
-// onlyFilters reports whether a view shows nothing but rows of the first of its scans, as a policy does. Those rows then
-// decide only about themselves.
-func (b *builder) onlyFilters(view *catalog.Table, scans []*exec.Scan) bool {
-	if len(scans) < 2 {
-		return len(scans) == 1
-	}
-	s := b.parse(view.View.Query).GetSelectStmt()
+// onlyFilters reports whether a view shows nothing but rows of its first scan, as a policy does. Those rows then decide
+// only about themselves.
+func onlyFilters(view *catalog.Table, s *pg.SelectStmt, first *exec.Scan) bool {
 	if len(s.FromClause) != 1 || s.FromClause[0].GetRangeVar() == nil || s.WithClause != nil {
 		return false
 	}
 	source := view.View.SourceAt(s.FromClause[0].GetRangeVar().Location)
-	only := source != nil && source.Table == scans[0].Table.ID
-	for _, target := range s.TargetList {
-		parse.Each(target, func(*pg.SubLink) { only = false })
-	}
-	return only
+	return source != nil && source.Table == first.Table.ID && !slices.ContainsFunc(s.TargetList, hasSubLink)
+}
+
+func hasSubLink(n *pg.Node) (has bool) {
+	parse.Each(n, func(*pg.SubLink) { has = true })
+	return has
 }
