@@ -1,6 +1,12 @@
 package node
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
 
 func TestTheFeedSendsAStatementsRowsInTheirOrder(t *testing.T) {
 	t.Parallel()
@@ -40,4 +46,37 @@ func TestTheFeedSendsAnUpsertsInsertionsAndUpdatesInTheirOrder(t *testing.T) {
 	const upsert = " ON CONFLICT (id) DO UPDATE SET parent = excluded.parent, code = excluded.code"
 	got := n.feedOf("INSERT INTO t VALUES (2, 2, 2), (1, 2, 1)"+upsert, "INSERT INTO t VALUES (1, 2, 3), (0, 1, 1)"+upsert)
 	expectLines(t, got, "I t[2 2 2], U t[1 2 1]\nU t[1 2 3], I t[0 1 1]")
+}
+
+// Each load is large enough to commit in blocks, by key, if it were alone. docs/change-feed.md gives this remedy.
+func TestALoadInATransactionBlockIsSentInItsOrder(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (id int PRIMARY KEY, v text); CREATE PUBLICATION p FOR TABLE t",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+	conn, err := pgconn.Connect(t.Context(), "postgres://admin@"+n.SQL+"/regionfast")
+	ok(t, err)
+	defer conn.Close(t.Context())
+	filler := strings.Repeat("x", 40)
+	var file strings.Builder
+	var want []string
+	for id := 6000; id > 0; id-- {
+		want = append(want, fmt.Sprintf("I t[%d %s]", id, filler))
+		if id > 3000 {
+			fmt.Fprintf(&file, "%d\t%s\n", id, filler)
+		}
+	}
+	run := func(sql string) { ok(t, conn.Exec(t.Context(), sql).Close()) }
+	run("BEGIN")
+	_, err = conn.CopyFrom(t.Context(), strings.NewReader(file.String()), "COPY t FROM STDIN")
+	ok(t, err)
+	run("COMMIT")
+	run("BEGIN")
+	run("INSERT INTO t SELECT id, '" + filler + "' FROM generate_series(3000, 1, -1) id")
+	run("COMMIT")
+	got, _, err := n.readFeed("admin", "s", 0)
+	ok(t, err)
+	if strings.Join(got, ", ") != strings.Join(want, ", ") {
+		t.Errorf("the feed begins with %.200q", got)
+	}
 }

@@ -27,16 +27,23 @@ A commit now has trails whenever its published writes are of several steps, and 
 
 We also tried the written order for deletions. An update of a key then came as an insertion before its deletion, so the row was there twice. Deletions stay first.
 
-## Why the rest is a difference, and no bug
+## Why the rest is a difference
 
 **The order within a statement.** What is still reordered is deletions, rows that hand a unique value on, and rows that commit in blocks.
 
 - One statement both deletes and writes only in a `MERGE`, in a `WITH` query, or by moving a row's key or partition. PostgreSQL takes a `MERGE`'s rows in the order of its join,
   which the plan decides, and leaves the order of `WITH` queries unspecified. A moved row is a deletion and then an insertion here, as it is there for a partition.
 - The rows of an `UPDATE`, a `DELETE` or an `INSERT ... SELECT` come in PostgreSQL in the order of the plan's scan, so an index scan gives the order of the keys.
-- The rows of a `COPY`, or of a query with `ORDER BY`, do have a fixed order there, which a load in blocks does not keep. But PostgreSQL checks foreign keys only at a statement's end,
-  so its feed has children before their parents too, whenever they were written so. A consumer that is right for every PostgreSQL feed therefore cannot check them after each row.
-  It may check unique values after each row, and the order here never breaks those.
+
+**Loads are a choice, and no proof.** We first argued that no consumer can rely on a load's order, since PostgreSQL's feed has children before their parents too.
+A second reader accepted the rest of this section, and refuted that. It covers only foreign keys: PostgreSQL sends a `COPY` in the order of its file under every plan, and an outbox may rely on it.
+A `COPY` of 3,000 rows with random keys came with 1,495 inversions. No change is lost, and no unique value is broken.
+
+| Option | Verdict |
+| --- | --- |
+| **Say so, with the remedy of a transaction block** | Chosen. `TestALoadInATransactionBlockIsSentInItsOrder` tests the remedy. |
+| No blocks for published tables | Not built. A key then takes about 400 bytes of a commit's memory in place of 120, so loads of a ledger that has a feed, which work today, would slow down or be refused. A load that exceeds one commit would still go by key. |
+| Store each row's place in its block | Not built. It would be the whole fix, and changes the form of blocks and of their versions. |
 
 **Joined transactions.** A position is a microsecond, and any node must be able to go on from it with no state but the slot. The members of a group are one commit with one timestamp,
 so no reader of the database has seen a state between them either. The consumer gets every change, in order, and commits only states that the database has had.
