@@ -15,11 +15,10 @@ type RowLocks interface {
 	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
 	// LockedBy is Share with SkipLocked, but returns the ID of a transaction that has the lock of each row that it skips.
 	LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error)
-	// Retain follows Share or Lock. The transaction commits its writes only if it has kept those locks without a break,
-	// and otherwise fails with ErrConflict. With Queueing.CountsOnLocks, so does one that writes nothing. It passes over
-	// the keys that a speculative run has not really locked.
-	Retain(keys []base.Key)
-
+	// Retain follows Share or Lock. The transaction commits its writes only if it has kept the key's lock without a break,
+	// and otherwise fails with ErrConflict. With Queueing.CountsOnLocks, so does one that writes nothing. It does nothing
+	// for a key that is not really locked, as in a speculative run.
+	Retain(key base.Key)
 	// Unshare gives up a shared lock on which nothing rests any more, whether or not it has been retained or drawn under.
 	Unshare(key base.Key)
 	// Unlock gives up the lock of a key that the transaction has not written, and forgets what that lock showed.

@@ -22,9 +22,9 @@ func sharingAll(keys ...base.Key) statement {
 	}
 }
 
-func retaining(keys ...base.Key) statement {
+func retaining(key base.Key) statement {
 	return func(s *session) error {
-		s.txn.Retain(keys)
+		s.txn.Retain(key)
 		return nil
 	}
 }

@@ -540,7 +540,7 @@ func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy) (map[base.Key]bo
 
 func (t *txn) Foresee(context.Context, kv.IndexedRows) error { return nil }
 
-func (t *txn) Retain([]base.Key) {}
+func (t *txn) Retain(base.Key) {}
 
 func (t *txn) Unshare(base.Key) {}
 

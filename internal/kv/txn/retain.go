@@ -22,11 +22,9 @@ import (
 var errRetainedLockLost = fmt.Errorf("%w: a row's lock was lost with its leaseholder, or to a schema change", kv.ErrConflict)
 
 // Retain is as in kv.RowLocks.
-func (t *Txn) Retain(keys []base.Key) {
-	for _, key := range keys {
-		if e, ok := t.buf.Get(key); ok && e.Asked && (e.Shared || e.LockedAt != 0) {
-			e.Retained = true
-		}
+func (t *Txn) Retain(key base.Key) {
+	if e, ok := t.buf.Get(key); ok && e.Asked && (e.Shared || e.LockedAt != 0) {
+		e.Retained = true
 	}
 }
 

@@ -328,7 +328,8 @@ func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (
 	if ok, err := on.evaluate(c, t, holder, old); err != nil {
 		return false, err
 	} else if !ok { // the lock is all that it leaves
-		return false, c.keepLocks([]kv.Op{{Key: holder.Key, Done: true}}, false)
+		c.retain(holder.Key)
+		return false, nil
 	}
 	return true, t.write(c, old)
 }

@@ -79,6 +79,8 @@ func (c *Context) lockKeysOf(rows []kv.Op, tables ...*catalog.Table) error {
 	for i, row := range of {
 		if err != nil || !keys[i].Done {
 			c.passOver(&rows[row])
+		} else {
+			c.retain(keys[i].Key)
 		}
 	}
 	return err
@@ -110,6 +112,11 @@ func (l *LockRows) shareKeys(c *Context, ops []kv.Op) error {
 			keys = slices.Concat(keys[:len(ops)], rows)
 		}
 	}
-	_, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait)
-	return err
+	if _, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		c.retain(key)
+	}
+	return nil
 }

@@ -164,17 +164,19 @@ func (c *Context) keepLocks(ops []kv.Op, locksKeys bool, tables ...*catalog.Tabl
 			return err
 		}
 	}
-	if c.Session.Optimistic() { // nobody can act on its locks
-		return nil
-	}
-	var keys []base.Key
 	for i := range ops {
 		if ops[i].Done {
-			keys = append(keys, ops[i].Key, base.KeyLock(ops[i].Key))
+			c.retain(ops[i].Key)
 		}
 	}
-	c.Session.Txn().Retain(keys)
 	return nil
+}
+
+// retain has the transaction keep a lock, unless it is optimistic. Nobody can act on the locks of such a run.
+func (c *Context) retain(key base.Key) {
+	if !c.Session.Optimistic() {
+		c.Session.Txn().Retain(key)
+	}
 }
 
 // lockSome runs ops from the first on, and returns how many. It stops once it has the rows that are wanted.

@@ -150,7 +150,9 @@ func (l *Locks) shareGates(closed []Passage, policy kv.WaitPolicy) error {
 	} else if _, err := l.env.Txn().Share(l.env.Context(), keys, policy); err != nil {
 		return err
 	}
-	l.env.Txn().Retain(keys)
+	for _, key := range keys {
+		l.env.Txn().Retain(key)
+	}
 	return nil
 }
 
