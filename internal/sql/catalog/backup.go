@@ -34,7 +34,7 @@ func AsRestored(key base.Key, row []byte, at base.Timestamp) ([]byte, error) {
 	var c counters
 	err := decode(row, &c)
 	c.Inherited += at
-	return encode(c), err
+	return encodeOver(row, c), err
 }
 
 // InheritedTime returns what must be added to the cluster's time, for it to follow on from that of a restored backup.

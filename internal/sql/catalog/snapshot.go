@@ -18,6 +18,8 @@ type Snapshot struct {
 }
 
 type contents struct {
+	unknownIn map[base.Key][]byte // the rows that have fields which this binary does not know: see unknown.go
+
 	counters counters
 	version  base.Timestamp // when the stored catalog that it comes from was written; 0 if it never was
 	objects  *sharded[idKey, Object]
@@ -243,7 +245,7 @@ func (s *Snapshot) copy() *Snapshot { return s.withObjects(new(*s.objects)) }
 func (s *Snapshot) withObjects(objects *sharded[idKey, Object]) *Snapshot {
 	s.reads.noteAll()
 	return &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects, bytes: s.bytes,
-		lastEdit: s.lastEdit}}
+		lastEdit: s.lastEdit, unknownIn: s.unknownIn}}
 }
 
 // Measure returns the stored size of a transaction's own snapshot, and how much that has grown since an earlier one.

@@ -282,6 +282,7 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 		s.objects[i] = maps.Clone(part)
 	}
 	s.version = version.Written
+	s.unknownIn = map[base.Key][]byte{}
 	if err := decode(version.Row, &s.counters); err != nil {
 		return nil, err
 	}
@@ -295,11 +296,18 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 		s.bytes += int64(len(pair.Row))
 		if object := oldByKey[pair.Key]; object != nil && object.Header().Written == pair.Written {
 			s.objects.put(idKey(object.Header().ID), object)
+			if whole, ok := old.unknownIn[pair.Key]; ok {
+				s.unknownIn[pair.Key] = whole
+			}
 			continue
 		}
 		var o stored
-		if err := decode(pair.Row, &o); err != nil {
-			return nil, err
+		if !decodeKnown(pair.Row, &o) {
+			o = stored{}
+			if err := decode(pair.Row, &o); err != nil {
+				return nil, err
+			}
+			s.unknownIn[pair.Key] = pair.Row
 		}
 		switch {
 		case o.Database != nil:
@@ -426,7 +434,7 @@ func write(
 		} else if o.Table != nil {
 			o.Revision = changes
 		}
-		txn.Put(objectKey(id), encode(o))
+		txn.Put(objectKey(id), encodeOver(before.unknownIn[objectKey(id)], o))
 	}
 	for id, object := range before.all() {
 		if after.byID(id) == nil {
@@ -442,6 +450,6 @@ func write(
 	}
 	next := after.counters
 	next.Changes = changes
-	txn.Put(versionKey, encode(next))
+	txn.Put(versionKey, encodeOver(ops[0].Row, next))
 	return nil
 }
