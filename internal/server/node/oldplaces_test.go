@@ -11,7 +11,9 @@ import (
 // that build could keep one.
 func TestThePlacesOfEarlierBuildsAreRestored(t *testing.T) {
 	t.Parallel()
-	for build, archived := range map[string]bool{"eb4638d": false, "a1363c0": true, "85308f66": true, "5e2a1ea6": true} {
+	for build, archived := range map[string]bool{
+		"eb4638d": false, "a1363c0": true, "85308f66": true, "5e2a1ea6": true, "cb830dda": true,
+	} {
 		a := openArchive(t, filepath.Join("testdata", "places", build))
 		chain, want := chainOf(t, a, 0), "full incremental"
 		if archived {
