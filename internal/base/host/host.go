@@ -95,19 +95,21 @@ type Port uint8
 
 // The ports.
 const (
-	ClockPort Port = iota
-	LivenessPort
-	MembershipPort
-	DirectoryPort
-	ReplyPort       // answers to a gateway's requests
-	CoordinatorPort // questions about a gateway's transactions
-	CatalogPort     // notices of schema changes, and their acknowledgements
-	ShipPort        // contended transactions, on their way to the executor and back
-	ChangesPort     // reads of what has changed, and their replies
-	DetourPort      // any of those, by way of a third node
-	HealthPort      // probes of the connections that replication uses
-	GuarantorPort   // grants of leases on the catalog
-	ShardPort       // shard i of a node's replicas has ShardPort + i; keep it last
+	ClockPort       Port = 0
+	LivenessPort    Port = 1
+	MembershipPort  Port = 2
+	DirectoryPort   Port = 3
+	ReplyPort       Port = 4  // answers to a gateway's requests
+	CoordinatorPort Port = 5  // questions about a gateway's transactions
+	CatalogPort     Port = 6  // notices of schema changes, and their acknowledgements
+	ShipPort        Port = 7  // contended transactions, on their way to the executor and back
+	ChangesPort     Port = 8  // reads of what has changed, and their replies
+	DetourPort      Port = 9  // any of those, by way of a third node
+	HealthPort      Port = 10 // probes of the connections that replication uses
+	GuarantorPort   Port = 11 // grants of leases on the catalog
+
+	// Shard i of a node's replicas has ShardPort + i. Every other port is below these.
+	ShardPort Port = 128
 )
 
 // MaxMessage is the longest message that a Network carries.

@@ -40,16 +40,18 @@ var versions = []struct{ name, file, constants string }{
 	{"backup format", "server/backup/archive.go", `(?:newest|oldest)Format`},
 }
 
-// These are beginnings of paths. Any other file that uses package codec or encoding/binary is taken to reach the wire.
+// These are beginnings of paths. Any other file that lays out bytes is taken to reach the disk.
 const (
-	backedUp = "base/codec/ kv/row/row.go sql/catalog/ sql/types/ server/backup/rows.go server/backup/archive.go"
-	stored   = "disk/raftlog/ disk/mvcc/ disk/datadir/ kv/replica/state/ kv/replica/storage/ " +
-		"kv/replica/support.go kv/replica/repair/recovery.go kv/replica/repair/unsaferecovery.go " +
-		"cluster/clock/servertable.go cluster/membership/member.go cluster/directory/descriptor.go " +
-		"kv/row/delta.go kv/rpc/footprint.go"
+	backedUp = "base/codec/ kv/row/row.go kv/changes.go kv/trail.go sql/catalog/ sql/partition/ sql/sequence/ sql/types/ " +
+		"server/backup/rows.go server/backup/archive.go server/backup/segment.go server/backup/receipt.go"
+	neverStored = "network/ cluster/detour/ cluster/health/ cluster/liveness/ cluster/clock/message.go " +
+		"cluster/directory/publish.go cluster/directory/inbox.go kv/cataloglease/notices.go kv/catchup/ kv/changes/ " +
+		"kv/replica/arrivals.go kv/replica/locktransfer.go kv/replica/loop/ kv/replica/wire/ kv/route/ kv/ship/ " +
+		"kv/row/group.go kv/row/pushdown.go kv/rpc/rpc.go kv/rpc/voucher.go " +
+		"server/backup/client.go server/backup/server.go server/node/join.go sql/frontend/ sql/session/runner_shipment.go"
 	// Every function of these counts.
 	byHand = "base/codec/ kv/row/row.go disk/mvcc/key.go sql/types/key.go sql/types/field.go server/backup/rows.go"
-	asJSON = "sql/partition/partition.go " +
+	asJSON = "sql/partition/partition.go sql/feed/slot.go sql/subscription/state.go " +
 		"sql/catalog/catalog.go sql/catalog/role.go disk/datadir/datadir.go server/backup/archive.go " +
 		"network/transport/handshake.go cluster/membership/admit.go server/node/join.go"
 	notOurs = "lab/ sim/ sql/pgwire/ server/node/sqllistener.go sql/builtin/ sql/copyio/ sql/session/engine.go sql/types/binary.go"
@@ -62,10 +64,10 @@ func among(list, path string) bool {
 func reachOf(path string) reach {
 	if among(backedUp, path) {
 		return inBackups
-	} else if among(stored, path) {
-		return onDisk
+	} else if among(neverStored, path) {
+		return onTheWire
 	}
-	return onTheWire
+	return onDisk
 }
 
 // layout spells out the parts of a file that say where bytes go, without comments or formatting.
@@ -83,8 +85,10 @@ func layout(path string, file *ast.File) string {
 				part = append(part, n)
 			}
 		case *ast.StructType:
+			tagged := func(field *ast.Field) bool { return field.Tag != nil && strings.Contains(field.Tag.Value, "json:") }
+			isJSON := among(asJSON, path) || among("sql/catalog/", path) && slices.ContainsFunc(n.Fields.List, tagged)
 			for _, field := range n.Fields.List {
-				if among(asJSON, path) && (field.Names == nil || field.Names[0].IsExported()) {
+				if isJSON && (field.Names == nil || field.Names[0].IsExported()) {
 					part = append(part, field)
 				}
 			}

@@ -11,10 +11,10 @@ import (
 type tag uint8
 
 const (
-	messageTag tag = iota
-	questionTag
-	answerTag
-	farewellTag // a timeAnswer to no question
+	messageTag  tag = 0
+	questionTag tag = 1
+	answerTag   tag = 2
+	farewellTag tag = 3 // a timeAnswer to no question
 )
 
 // A timeQuestion asks a witness for its time.

@@ -82,10 +82,10 @@ func panelsKey(p base.Process) base.Key { return panelsPrefix + holderKey(p)[len
 
 // The kinds of guarantorMessage, with the meaning of the timestamp that each gives for a holder.
 const (
-	askKind     kind = iota // the sender read its row at this timestamp, and found no mark
-	grantKind               // the receiver has a grant until this
-	stopKind                // the holder's row was marked at this
-	stoppedKind             // no grant to the holder from before its mark goes beyond this
+	askKind     kind = 0 // the sender read its row at this timestamp, and found no mark
+	grantKind   kind = 1 // the receiver has a grant until this
+	stopKind    kind = 2 // the holder's row was marked at this
+	stoppedKind kind = 3 // no grant to the holder from before its mark goes beyond this
 )
 
 // guarantorMessage travels on host.GuarantorPort. Any may be lost, late or repeated.

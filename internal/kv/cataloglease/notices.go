@@ -16,12 +16,12 @@ import (
 type kind uint8
 
 const (
-	noticeKind kind = iota // the sender may commit a change to Writes below Time
-	probeKind              // asks for an ack as a notice does, but binds the holder to nothing
-	ackKind                // the sender has vouched for timestamps up to Time
-	doneKind               // the change committed at Time, or never will if that is zero
-	openKind               // the sender may commit changes below Time, to any entries but the Writes of the ack
-	recallKind             // asks for the end of the sender's open notices
+	noticeKind kind = 0 // the sender may commit a change to Writes below Time
+	probeKind  kind = 1 // asks for an ack as a notice does, but binds the holder to nothing
+	ackKind    kind = 2 // the sender has vouched for timestamps up to Time
+	doneKind   kind = 3 // the change committed at Time, or never will if that is zero
+	openKind   kind = 4 // the sender may commit changes below Time, to any entries but the Writes of the ack
+	recallKind kind = 5 // asks for the end of the sender's open notices
 )
 
 // maxEntries bounds a notice at about 40 kB. A larger change is announced as one to everything.

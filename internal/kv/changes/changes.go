@@ -62,9 +62,9 @@ type Status uint8
 
 // The statuses.
 const (
-	Unresolved Status = iota // it may lack writes, so ask again or ask another
-	Resolved                 // it has every write
-	Collected                // it holds the lease, and versions that the query needs are gone
+	Unresolved Status = 0 // it may lack writes, so ask again or ask another
+	Resolved   Status = 1 // it has every write
+	Collected  Status = 2 // it holds the lease, and versions that the query needs are gone
 )
 
 // Service is one node's reader of changes, and answers the readers of other nodes. It is safe for concurrent use.

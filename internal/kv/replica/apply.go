@@ -111,6 +111,8 @@ func (r *replica) applyRare(command state.Command) {
 	case state.Describe:
 		r.state.NoteBirths(&command)
 		r.describe(command.Descriptors[0])
+	default:
+		assert.That(command.Kind == 0, "nothing applies a command of kind %d", command.Kind)
 	}
 }
 

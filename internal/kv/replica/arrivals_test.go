@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -126,4 +128,16 @@ func TestAnAppendIsTakenAndAcknowledgedWithoutAllocating(t *testing.T) {
 	if allocations >= 1 || r.log.LastIndex() != m.After.Index {
 		t.Errorf("it allocates %v times, and has %d of %d", allocations, r.log.LastIndex(), m.After.Index)
 	}
+}
+
+func TestAnUnknownCommandStopsTheNode(t *testing.T) {
+	w := newStill(t)
+	r := w.caughtUp()
+	defer func() {
+		if failure := fmt.Sprint(recover()); !strings.Contains(failure, "command of kind 99, which this binary does not know") {
+			t.Errorf("it ends with %s", failure)
+		}
+	}()
+	w.hearTyped(1, w.nextAppend(r, &state.Command{Kind: 99}))
+	r.raft.ApplyLate()
 }

@@ -16,10 +16,10 @@ type Mode uint8
 
 // The modes.
 const (
-	Read   Mode = iota // relies on the row as it was at ReadAt
-	Exists             // relies only on there being a row
-	Delta              // makes a row.Delta, which commutes with others
-	Write              // replaces or deletes the row
+	Read   Mode = 0 // relies on the row as it was at ReadAt
+	Exists Mode = 1 // relies only on there being a row
+	Delta  Mode = 2 // makes a row.Delta, which commutes with others
+	Write  Mode = 3 // replaces or deletes the row
 )
 
 // Item is one key of a request, with the conditions under which the transaction may commit.

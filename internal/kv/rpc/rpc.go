@@ -23,7 +23,8 @@ import (
 )
 
 // Shards is how many independent loops a node divides its ranges among. It is the same on every node,
-// so that a shard's messages for a peer all go to one shard there, as one batch.
+// so that a shard's messages for a peer all go to one shard there, as one batch. It is therefore part of the protocol.
+// It is in nothing that is stored, and the ports have room for 128.
 const Shards = 8
 
 // Port returns the port of a range's shard.
@@ -37,32 +38,34 @@ type Kind uint8
 
 // The kinds of request.
 const (
-	Get             Kind = iota // the Items' rows at Time; with Txn, as they were just before that attempt committed at Time
-	Scan                        // the rows of the SpanItems, which are in order, at Time
-	Recheck                     // that what was read still holds at Time, and that Items with no ReadAt meet their conditions then
-	Lock                        // each Item in its mode, for Owner; if that is Read, wait for a turn and then Get
-	Release                     // Owner's locks; has no reply
-	Prepare                     // attempt Txn, at a timestamp no lower than its id's; at exactly Time, if that is set
-	Resolve                     // attempt Txn committed at Time, or aborted if that is zero
-	QueryTxn                    // after attempt Txn
-	CollectOutcomes             // answer once no record at or below Time is left, or can come
-	Split                       // at each Item's key
-	SetHome                     // of the ranges that the SpanItem holds
-	Discard                     // the ranges that the SpanItem holds, whose rows are from Time or before
-	Unpin                       // the range that starts at each Item's key, so that it may be merged away
-	RaiseBarrier                // against catalogs from before Time, in the SpanItem; waits for their writes
-	Await                       // the end of any schema change that is committing, and of read leases that a writer has stopped
-	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; with SpanItems, its fences; has no reply
-	Overtake                    // for Owner's waiting Lock, take away the locks of the additions that are in its way; has no reply
-	Hasten                      // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
-	Vouch                       // for the SpanItems at Time, so that any replica can serve them: see Voucher
-	Fence                       // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
-	LeaseReads                  // of the range that the SpanItem is: a Voucher that holds up to the reply's Time, which lies ahead
-	Ceiling                     // of the SpanItem: the end of it that has no row from the reply's Time to the request's, as Rest
-	Survey                      // any replica names, as Rows, keys that cut the SpanItems into pieces of about PieceBytes
+	Get             Kind = 0  // the Items' rows at Time; with Txn, as they were just before that attempt committed at Time
+	Scan            Kind = 1  // the rows of the SpanItems, which are in order, at Time
+	Recheck         Kind = 2  // that what was read still holds at Time, and that Items with no ReadAt meet their conditions then
+	Lock            Kind = 3  // each Item in its mode, for Owner; if that is Read, wait for a turn and then Get
+	Release         Kind = 4  // Owner's locks; has no reply
+	Prepare         Kind = 5  // attempt Txn, at a timestamp no lower than its id's; at exactly Time, if that is set
+	Resolve         Kind = 6  // attempt Txn committed at Time, or aborted if that is zero
+	QueryTxn        Kind = 7  // after attempt Txn
+	CollectOutcomes Kind = 8  // answer once no record at or below Time is left, or can come
+	Split           Kind = 9  // at each Item's key
+	SetHome         Kind = 10 // of the ranges that the SpanItem holds
+	Discard         Kind = 11 // the ranges that the SpanItem holds, whose rows are from Time or before
+	Unpin           Kind = 12 // the range that starts at each Item's key, so that it may be merged away
+	RaiseBarrier    Kind = 13 // against catalogs from before Time, in the SpanItem; waits for their writes
+	Await           Kind = 14 // the end of any schema change that is committing, and of read leases that a writer has stopped
+	Unlock          Kind = 15 // Owner's waiting Lock, and its locks on the Items but those in mode Exists; with SpanItems, its fences; has no reply
+	Overtake        Kind = 16 // for Owner's waiting Lock, take away the locks of the additions that are in its way; has no reply
+	Hasten          Kind = 17 // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
+	Vouch           Kind = 18 // for the SpanItems at Time, so that any replica can serve them: see Voucher
+	Fence           Kind = 19 // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
+	LeaseReads      Kind = 20 // of the range that the SpanItem is: a Voucher that holds up to the reply's Time, which lies ahead
+	Ceiling         Kind = 21 // of the SpanItem: the end of it that has no row from the reply's Time to the request's, as Rest
+	Survey          Kind = 22 // any replica names, as Rows, keys that cut the SpanItems into pieces of about PieceBytes
 
-	kinds // how many there are
 )
+
+// kinds is the lowest number that no Kind has had.
+const kinds = 23
 
 // IsUrgent reports whether a message for a shard begins with a request that is no step of a commit. Such a request can
 // be answered without a trip to another region, so a wait of milliseconds would be most of its time.
@@ -85,22 +88,22 @@ type Flags uint16
 
 // The flags.
 const (
-	Resent      Flags = 1 << iota // another copy of this Prepare may get through, so a refusal must be replicated
-	Urgent                        // this Prepare is of a schema change, which counts as older than all others; this Overtake takes all locks on its Items
-	Recovered                     // this Resolve is not the gateway's own word
-	Stale                         // any replica that is sure of the answer may give it
-	Reverse                       // Scan from the end
-	NoWait                        // Lock what is free, and skip the rest; Vouch only if no outcome must be waited for; Scan past rows that are being deleted
-	Holding                       // this Lock's transaction has others, so its wait may be part of a deadlock; this read is of Owner, which has a reservation
-	Peek                          // with Stale: a replica that has closed Time answers with its assumption at the newest rows
-	Speculative                   // this Prepare's transaction has peeked, here or in another range
-	ByProxy                       // this Prepare or Resolve may travel by way of a proxy: see package route
-	Unpinned                      // the ranges that this Split starts may be merged away again
-	ShowFailed                    // if this Prepare is Unmet, the reply shows the rows that fail its changes' tests
-	OutcomeOnly                   // the reply to this QueryTxn need not list the participants
-	ShowRow                       // if this Lock must wait, it is told so at once, and is shown the row that it waits for
-	Vouched                       // this Get or Scan has a Voucher
-	MakesRoom                     // this Prepare's entries of the audit log describe a change that a full disk takes: see package diskuse
+	Resent      Flags = 1 << 0  // another copy of this Prepare may get through, so a refusal must be replicated
+	Urgent      Flags = 1 << 1  // this Prepare is of a schema change, which counts as older than all others; this Overtake takes all locks on its Items
+	Recovered   Flags = 1 << 2  // this Resolve is not the gateway's own word
+	Stale       Flags = 1 << 3  // any replica that is sure of the answer may give it
+	Reverse     Flags = 1 << 4  // Scan from the end
+	NoWait      Flags = 1 << 5  // Lock what is free, and skip the rest; Vouch only if no outcome must be waited for; Scan past rows that are being deleted
+	Holding     Flags = 1 << 6  // this Lock's transaction has others, so its wait may be part of a deadlock; this read is of Owner, which has a reservation
+	Peek        Flags = 1 << 7  // with Stale: a replica that has closed Time answers with its assumption at the newest rows
+	Speculative Flags = 1 << 8  // this Prepare's transaction has peeked, here or in another range
+	ByProxy     Flags = 1 << 9  // this Prepare or Resolve may travel by way of a proxy: see package route
+	Unpinned    Flags = 1 << 10 // the ranges that this Split starts may be merged away again
+	ShowFailed  Flags = 1 << 11 // if this Prepare is Unmet, the reply shows the rows that fail its changes' tests
+	OutcomeOnly Flags = 1 << 12 // the reply to this QueryTxn need not list the participants
+	ShowRow     Flags = 1 << 13 // if this Lock must wait, it is told so at once, and is shown the row that it waits for
+	Vouched     Flags = 1 << 14 // this Get or Scan has a Voucher
+	MakesRoom   Flags = 1 << 15 // this Prepare's entries of the audit log describe a change that a full disk takes: see package diskuse
 )
 
 // Request is one range's share of a call.
@@ -202,29 +205,42 @@ func CodeParty(p *base.Party, c *codec.Coder) {
 // Status says how a request went.
 type Status uint8
 
-// The statuses. From Busy on, each is a refusal: to a Prepare, it says that this attempt can never commit.
+// The statuses. The second group is the refusals.
 const (
-	OK        Status = iota
-	Elsewhere        // not looked at: this replica has no lease, or not these keys
-	Dropped          // the lease was lost with the request under way
-	Stored           // not an answer: one replica has synced this Prepare's entry
-	Grant            // not an answer, and for no request: how many Credits the gateway has at this node
-	Waiting          // not an answer: this Lock waits for Holders
+	OK        Status = 0
+	Elsewhere Status = 1 // not looked at: this replica has no lease, or not these keys
+	Dropped   Status = 2 // the lease was lost with the request under way
+	Stored    Status = 3 // not an answer: one replica has synced this Prepare's entry
+	Grant     Status = 4 // not an answer, and for no request: how many Credits the gateway has at this node
+	Waiting   Status = 5 // not an answer: this Lock waits for Holders
 
-	Busy          // met another transaction's lock; worth another attempt
-	Changing      // a schema change is committing, or a read lease has yet to end: see Await
-	Changed       // something that was read no longer holds
-	Unmet         // a row was or was not there, or failed a test
-	SchemaChanged // the schema changed at Time
-	TooOld        // versions of that age have been collected
-	Overloaded    // too much is queued
-	DiskFull
-	TooLarge    // the rows that would result from this Prepare do not fit in a log entry
-	Backlogged  // too much in this range waits for other transactions' outcomes
-	Late        // the record's timestamp would not be below the request's Before
-	OutOfMemory // the leaseholder's node has no room for the locks or the commit of so large a transaction
-	Unattested  // the leaseholder is not the witness that an Attestation names, or cannot be one now
+	Busy          Status = 6  // met another transaction's lock; worth another attempt
+	Changing      Status = 7  // a schema change is committing, or a read lease has yet to end: see Await
+	Changed       Status = 8  // something that was read no longer holds
+	Unmet         Status = 9  // a row was or was not there, or failed a test
+	SchemaChanged Status = 10 // the schema changed at Time
+	TooOld        Status = 11 // versions of that age have been collected
+	Overloaded    Status = 12 // too much is queued
+	DiskFull      Status = 13
+	TooLarge      Status = 14 // the rows that would result from this Prepare do not fit in a log entry
+	Backlogged    Status = 15 // too much in this range waits for other transactions' outcomes
+	Late          Status = 16 // the record's timestamp would not be below the request's Before
+	OutOfMemory   Status = 17 // the leaseholder's node has no room for the locks or the commit of so large a transaction
+	Unattested    Status = 18 // the leaseholder is not the witness that an Attestation names, or cannot be one now
 )
+
+// statuses is the lowest number that no Status has had.
+const statuses = 19
+
+// IsRefusal reports whether the request was looked at and turned down. To a Prepare, it says that this attempt can
+// never commit.
+func (s Status) IsRefusal() bool {
+	switch s {
+	case OK, Elsewhere, Dropped, Stored, Grant, Waiting:
+		return false
+	}
+	return true
+}
 
 // LongestHandover is the most that one holder of a lock counts for, in the time that a queue has taken or will take.
 // So a queue is never too long because of a few slow holders.
@@ -289,6 +305,9 @@ type Row struct {
 func (r *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
 	codec.Uint(c, &r.Status)
+	if c.Reading() && r.Status >= statuses {
+		c.Fail()
+	}
 	codec.Uint(c, &r.For)
 	codec.Uint(c, &r.Time)
 	switch r.Status {
@@ -390,16 +409,16 @@ type QuestionKind uint8
 
 // The kinds of question.
 const (
-	StillWanted QuestionKind = iota // Range has held its locks for a while, and is sent a Release if it is over
-	StartProbe                      // an older transaction has begun to wait for it, which may have closed a cycle
-	Probe                           // Initiator waits for it, perhaps through others
-	BreakCycle                      // it is in a deadlock, and is to use its Remedy
-	HasEnded                        // it holds a lock for which Initiator will not wait, and which it may have released already
-	HolderRuns                      // the answer, to the transaction that asked: Initiator is the holder
-	HolderEnded                     // the other answer
-	Hurry                           // Initiator has long waited for it, and lends it an Age
-	HolderMoves                     // the answer, if any: the holder is at work, or waits in a queue that moves
-	GiveWay                         // as StillWanted, but the node of Range needs the memory of its locks for others
+	StillWanted QuestionKind = 0 // Range has held its locks for a while, and is sent a Release if it is over
+	StartProbe  QuestionKind = 1 // an older transaction has begun to wait for it, which may have closed a cycle
+	Probe       QuestionKind = 2 // Initiator waits for it, perhaps through others
+	BreakCycle  QuestionKind = 3 // it is in a deadlock, and is to use its Remedy
+	HasEnded    QuestionKind = 4 // it holds a lock for which Initiator will not wait, and which it may have released already
+	HolderRuns  QuestionKind = 5 // the answer, to the transaction that asked: Initiator is the holder
+	HolderEnded QuestionKind = 6 // the other answer
+	Hurry       QuestionKind = 7 // Initiator has long waited for it, and lends it an Age
+	HolderMoves QuestionKind = 8 // the answer, if any: the holder is at work, or waits in a queue that moves
+	GiveWay     QuestionKind = 9 // as StillWanted, but the node of Range needs the memory of its locks for others
 )
 
 // Remedy is how a waiting transaction can end a deadlock. A higher one is preferred.
@@ -407,13 +426,13 @@ type Remedy uint8
 
 // The remedies.
 const (
-	Abort           Remedy = iota // it fails
-	FailAsOvertaken               // it fails, with a conflict, since an addition in the cycle has been overtaken
-	FailForRecall                 // it fails, with a conflict, since a recall is in the cycle
-	Requeue                       // it lets others go first on the rows that it has only added to
-	OvertakeSharers               // it takes away the additions' locks that it waits for, or passes the queue
-	OvertakeFirst                 // the same, by one that has exclusive locks, which the sharers might go on to want
-	Withdraw                      // it gives up its request, and gets the same rows another way if it can
+	Abort           Remedy = 0 // it fails
+	FailAsOvertaken Remedy = 1 // it fails, with a conflict, since an addition in the cycle has been overtaken
+	FailForRecall   Remedy = 2 // it fails, with a conflict, since a recall is in the cycle
+	Requeue         Remedy = 3 // it lets others go first on the rows that it has only added to
+	OvertakeSharers Remedy = 4 // it takes away the additions' locks that it waits for, or passes the queue
+	OvertakeFirst   Remedy = 5 // the same, by one that has exclusive locks, which the sharers might go on to want
+	Withdraw        Remedy = 6 // it gives up its request, and gets the same rows another way if it can
 )
 
 // Code is the question's binary form.
@@ -421,15 +440,16 @@ func (q *Question) Code(c *codec.Coder) {
 	c.Txn(&q.About)
 	codec.Uint(c, &q.Kind)
 	codec.Uint(c, &q.Range)
-	if q.Kind == Probe {
+	switch q.Kind {
+	case Probe:
 		c.Txn(&q.Initiator)
 		codec.Uint(c, &q.Round)
 		c.Txn(&q.Breaker)
 		codec.Uint(c, &q.Remedy)
-	} else if q.Kind >= HasEnded {
+	case HasEnded, HolderRuns, HolderEnded, HolderMoves, GiveWay:
 		c.Txn(&q.Initiator)
-	}
-	if q.Kind == Hurry {
+	case Hurry:
+		c.Txn(&q.Initiator)
 		codec.Uint(c, &q.Age)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyTheStepsOfACommitAreNotUrgent(t *testing.T) {
-	for kind := range kinds {
+	for kind := range Kind(kinds) {
 		for _, id := range []uint64{0, 300, math.MaxUint64} {
 			message := codec.Append([]byte{RequestTag}, &Request{ID: id, Range: 1 << 60, Kind: kind})
 			if got, want := IsUrgent(message), kind != Prepare && kind != Resolve; got != want {

@@ -354,16 +354,16 @@ type kind uint8
 
 const (
 	// From a gateway.
-	request kind = iota
-	poll
-	cancel
+	request kind = 0
+	poll    kind = 1
+	cancel  kind = 2
 	// From an executor.
-	running
-	reply
-	unready    // it has not run, as this node runs no transactions
-	overloaded // it has not run, as too many others do
-	unknown    // it has not arrived, or has ended
-	news
+	running    kind = 3
+	reply      kind = 4
+	unready    kind = 5 // it has not run, as this node runs no transactions
+	overloaded kind = 6 // it has not run, as too many others do
+	unknown    kind = 7 // it has not arrived, or has ended
+	news       kind = 8
 )
 
 type message struct {

@@ -136,7 +136,7 @@ func (t *Txn) checkedCall(
 			now := t.c.cfg.Host.Now()
 			t.options.Queueing.NoteSilence(now - heardAt)
 			heardAt = now
-			if reply.Status >= rpc.Busy {
+			if reply.Status.IsRefusal() {
 				return refusal.Of(reply)
 			}
 			if call.Flags&rpc.Peek != 0 {

@@ -34,8 +34,8 @@ const (
 // the first and still speaks the one before, so that a cluster can be upgraded a node at a time.
 // A test in package lint fails when an encoding changes, and says what to do.
 const (
-	NewestProtocol = 24
-	OldestProtocol = 24
+	NewestProtocol = 25
+	OldestProtocol = 25
 )
 
 type hello struct {

@@ -21,39 +21,39 @@ type op uint8
 
 // The requests, with what they take and return. Each may be repeated.
 const (
-	opBegin   op = iota // returns at, its wall clock, ranges, a receipt, and the cluster's id as text
-	opHold              // at
-	opRelease           // at
-	opRead              // at, a span, limit, the cap in bytes: returns rows, pause, and the rest of the span
-	opConfirm           // at, receipts: fails unless the reads can be trusted; returns a receipt, and the id as text
-	opCheck             // text names the backup: fails unless opClaim would succeed; returns nodes
-	opClaim             // text
-	opSplit             // at the starts of spans
-	opUnpin             // the same
-	opHome              // a span, text: returns text if there is no such region
-	opWrite             // text, rows
-	opFinish            // text, rows
+	opBegin   op = 0  // returns at, its wall clock, ranges, a receipt, and the cluster's id as text
+	opHold    op = 1  // at
+	opRelease op = 2  // at
+	opRead    op = 3  // at, a span, limit, the cap in bytes: returns rows, pause, and the rest of the span
+	opConfirm op = 4  // at, receipts: fails unless the reads can be trusted; returns a receipt, and the id as text
+	opCheck   op = 5  // text names the backup: fails unless opClaim would succeed; returns nodes
+	opClaim   op = 6  // text
+	opSplit   op = 7  // at the starts of spans
+	opUnpin   op = 8  // the same
+	opHome    op = 9  // a span, text: returns text if there is no such region
+	opWrite   op = 10 // text, rows
+	opFinish  op = 11 // text, rows
 	// since, at, spans, the cap in bytes: returns rows, pause and the rest of the spans; or limit -1 if it cannot tell
-	opChanges
-	opDescribe     // returns nodes, and the cluster's id as text
-	opBeginArchive // text names the hold: returns its position as at, since, a receipt, and yes if it is new
+	opChanges      op = 12
+	opDescribe     op = 13 // returns nodes, and the cluster's id as text
+	opBeginArchive op = 14 // text names the hold: returns its position as at, since, a receipt, and yes if it is new
 	// text, at, receipts, the last density as bytes: returns a segment as data, its density, the present as at, nodes
 	// With yes, it also does opAnyEncrypted.
-	opArchive
-	opMoveArchive  // text, at, receipts: returns nodes
-	opStopArchive  // text
-	opClaimed      // returns the claim of an unfinished restore as text
-	opDiscard      // text, a span
-	opCheckHistory // receipts, at: fails if the cluster lacks one of them, or has yet to reach that timestamp
-	opReceipt      // receipts: fails if the cluster lacks one of them; returns a new one
-	opAnyEncrypted // returns yes if the folder of any node is
+	opArchive      op = 15
+	opMoveArchive  op = 16 // text, at, receipts: returns nodes
+	opStopArchive  op = 17 // text
+	opClaimed      op = 18 // returns the claim of an unfinished restore as text
+	opDiscard      op = 19 // text, a span
+	opCheckHistory op = 20 // receipts, at: fails if the cluster lacks one of them, or has yet to reach that timestamp
+	opReceipt      op = 21 // receipts: fails if the cluster lacks one of them; returns a new one
+	opAnyEncrypted op = 22 // returns yes if the folder of any node is
 
 	// These are a worker's. They take the files of a chain, and a node needs the place too, with its keys as data.
 	// They return the spans that are left.
 	// at, the parent's as since, spans, the cap in bytes, a folder as text: returns files, pause, and the bytes read
-	opCopy
-	opVerify // nothing more
-	opLoad   // text, a span
+	opCopy   op = 23
+	opVerify op = 24 // nothing more
+	opLoad   op = 25 // text, a span
 )
 
 func (m *message) lacksArguments() bool {

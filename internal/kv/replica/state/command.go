@@ -12,15 +12,24 @@ type Kind uint8
 
 // The kinds of command. An entry with no data does nothing.
 const (
-	Prepare      Kind = iota + 1 // adds Record
-	Resolve                      // settles Txn, whether or not it has a record
-	Split                        // replaces the descriptor with the first of Descriptors, and starts a range for each other
-	Describe                     // replaces the descriptor
-	Discard                      // replaces the descriptor, and drops every row
-	Freeze                       // the range serves nothing until it is merged into the first of Descriptors; with none, it thaws
-	Merge                        // replaces the descriptor, and takes in MergePayload
-	RaiseBarrier                 // raises the schema barrier to Time
+	Prepare      Kind = 1 // adds Record
+	Resolve      Kind = 2 // settles Txn, whether or not it has a record
+	Split        Kind = 3 // replaces the descriptor with the first of Descriptors, and starts a range for each other
+	Describe     Kind = 4 // replaces the descriptor
+	Discard      Kind = 5 // replaces the descriptor, and drops every row
+	Freeze       Kind = 6 // the range serves nothing until it is merged into the first of Descriptors; with none, it thaws
+	Merge        Kind = 7 // replaces the descriptor, and takes in MergePayload
+	RaiseBarrier Kind = 8 // raises the schema barrier to Time
 )
+
+// IsKnown reports whether this binary can apply such a command.
+func (k Kind) IsKnown() bool {
+	switch k {
+	case Prepare, Resolve, Split, Describe, Discard, Freeze, Merge, RaiseBarrier:
+		return true
+	}
+	return false
+}
 
 // Command is the content of a log entry. The leaseholder has made every decision before it proposes
 // one, so applying it checks nothing and reads no row.

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base/assert"
@@ -17,6 +19,10 @@ func DecodeCommand(c *codec.Coder, e *raftpb.Entry) (command state.Command) {
 	data := consensus.CommandIn(e)
 	if len(data) == 0 {
 		return command
+	}
+	if !state.Kind(data[0]).IsKnown() { // to skip it would leave this replica with other rows than the rest
+		assert.NoError(fmt.Errorf("entry %d has a command of kind %d, which this binary does not know; "+
+			"a newer release wrote it, so start the node with that release", e.Index, data[0]), "reading a range's log")
 	}
 	c.Borrow(data)
 	if state.Kind(data[0]) != state.Prepare { // only a record is short-lived

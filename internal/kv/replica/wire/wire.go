@@ -16,7 +16,6 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/catchup"
-	"regionfast/internal/kv/rpc"
 )
 
 // Kind says what a message means.
@@ -24,56 +23,59 @@ type Kind uint8
 
 // The comments name the fields that each kind uses. One that begins with dots goes on from the line above.
 const (
-	Raft           Kind = rpc.RequestTag + 1 + iota
-	Missing             // there is no such replica here, so send a snapshot; its log, if any, starts after (LogTerm, Index)
-	Release             // the leader of Term has given its lease up
-	Released            // ... and this follower knows
-	RecoveryReport      // this replica may have lost state
-	RecoveryProof       // the entry at (Term, Index) was committed without it, after run Nonce said so
-	Poll                // how far have you got? Index is the ID of the order that it relies on, if any
-	Polled              // ... to Term, with the log ending at (LogTerm, Index)
-	Chunk               // number Index of snapshot Nonce
-	Installed           // ... is durable, and the replica has applied Index
-	ChunkRefused        // ... is not wanted now; if LogTerm is set, the range of that id has some of its keys
-	Announce            // for the whole shard: see closed.go
-	ResendUpdates       // an announcement was lost
-	Overridden          // for the whole node: see repair/unsaferecovery.go
-	Claiming            // may this replica, whose log ends at (LogTerm, Index), carry on alone?
-	Consenting          // ... yes, up to where Descriptor starts; Index is set if it has dropped its replica
-	Probe               // follows a turn of catching up: see package transfer
-	ProbeGreeted        // ... with more of those to come
-	Probed              // ... and all before it is on the disk
-	Stalled             // this replica has a log, and yet needs a snapshot of at least Index, or has had it: see stall.go
-	Auditing            // what do the rows of generation Index sum to, at timestamp LogTerm?
-	Audited             // ... to Index
-	Diverged            // ... and a majority's to something else
-	MergeRequest        // to the range on the left: see package reshape
-	MergeAccept         // ... its agreement
-	MergePayload        // ... and the frozen range's state and rows
-	Committed           // in an election: the entry at (LogTerm, Index) is
-	PreVote             // the pre-vote round: see lease.Kind for this and the next three
-	PreVoteGranted      // ... Nonce is the voter's term
-	PreVoteRefused
-	Withdrawn // ... Nonce is the nominee
-	HeldLocks // to the replica that is to have the lease: see locktransfer.go
+	Raft           Kind = 1
+	Missing        Kind = 2  // there is no such replica here, so send a snapshot; its log, if any, starts after (LogTerm, Index)
+	Release        Kind = 3  // the leader of Term has given its lease up
+	Released       Kind = 4  // ... and this follower knows
+	RecoveryReport Kind = 5  // this replica may have lost state
+	RecoveryProof  Kind = 6  // the entry at (Term, Index) was committed without it, after run Nonce said so
+	Poll           Kind = 7  // how far have you got? Index is the ID of the order that it relies on, if any
+	Polled         Kind = 8  // ... to Term, with the log ending at (LogTerm, Index)
+	Chunk          Kind = 9  // number Index of snapshot Nonce
+	Installed      Kind = 10 // ... is durable, and the replica has applied Index
+	ChunkRefused   Kind = 11 // ... is not wanted now; if LogTerm is set, the range of that id has some of its keys
+	Announce       Kind = 12 // for the whole shard: see closed.go
+	ResendUpdates  Kind = 13 // an announcement was lost
+	Overridden     Kind = 14 // for the whole node: see repair/unsaferecovery.go
+	Claiming       Kind = 15 // may this replica, whose log ends at (LogTerm, Index), carry on alone?
+	Consenting     Kind = 16 // ... yes, up to where Descriptor starts; Index is set if it has dropped its replica
+	Probe          Kind = 17 // follows a turn of catching up: see package transfer
+	ProbeGreeted   Kind = 18 // ... with more of those to come
+	Probed         Kind = 19 // ... and all before it is on the disk
+	Stalled        Kind = 20 // this replica has a log, and yet needs a snapshot of at least Index, or has had it: see stall.go
+	Auditing       Kind = 21 // what do the rows of generation Index sum to, at timestamp LogTerm?
+	Audited        Kind = 22 // ... to Index
+	Diverged       Kind = 23 // ... and a majority's to something else
+	MergeRequest   Kind = 24 // to the range on the left: see package reshape
+	MergeAccept    Kind = 25 // ... its agreement
+	MergePayload   Kind = 26 // ... and the frozen range's state and rows
+	Committed      Kind = 27 // in an election: the entry at (LogTerm, Index) is
+	PreVote        Kind = 28 // the pre-vote round: see lease.Kind for this and the next three
+	PreVoteGranted Kind = 29 // ... Nonce is the voter's term
+	PreVoteRefused Kind = 30
+	Withdrawn      Kind = 31 // ... Nonce is the nominee
+	HeldLocks      Kind = 32 // to the replica that is to have the lease: see locktransfer.go
 
-	InventoryRequest // for the whole node: which keys do you hold? See repair/gaps.go
-	Inventoried      // ... these; Index counts the missing nodes that it takes for members
+	InventoryRequest Kind = 33 // for the whole node: which keys do you hold? See repair/gaps.go
+	Inventoried      Kind = 34 // ... these; Index counts the missing nodes that it takes for members
 
-	ChunkDelayed // the rest of snapshot Nonce waits for its turn
+	ChunkDelayed Kind = 35 // the rest of snapshot Nonce waits for its turn
 
-	RollCall     // for the whole shard: which of your ranges do not rely on these nodes? See repair/rollcall.go
-	RollCalled   // ... those with these keys
-	LearnersSeen // ... by all that this replica has stored, they are only learners in Descriptor
+	RollCall     Kind = 36 // for the whole shard: which of your ranges do not rely on these nodes? See repair/rollcall.go
+	RollCalled   Kind = 37 // ... those with these keys
+	LearnersSeen Kind = 38 // ... by all that this replica has stored, they are only learners in Descriptor
 
-	Salvage // for the whole node: under order Nonce, start Descriptor with the rows that you have. See repair/leftovers.go
+	Salvage Kind = 39 // for the whole node: under order Nonce, start Descriptor with the rows that you have. See repair/leftovers.go
 
-	Wanted // a request waits for the range to have a leader
+	Wanted Kind = 40 // a request waits for the range to have a leader
 
 	// These two are not Messages: see typed.go.
-	AppendKind
-	AckKind
+	AppendKind Kind = 41
+	AckKind    Kind = 42
 )
+
+// kinds is the lowest number that no Kind has had.
+const kinds = 43
 
 // Message is what one replica says to another. Those for one node and shard travel in a row.
 type Message struct {
@@ -102,7 +104,9 @@ func (m *Message) Sender() directory.ReplicaID { return directory.ReplicaID(m.Fr
 // Receiver is To, likewise.
 func (m *Message) Receiver() directory.ReplicaID { return directory.ReplicaID(m.To) }
 
-func (m *Message) ofPreVoteRound() bool { return m.Kind >= PreVote && m.Kind <= Withdrawn }
+func (m *Message) ofPreVoteRound() bool {
+	return m.Kind == PreVote || m.Kind == PreVoteGranted || m.Kind == PreVoteRefused || m.Kind == Withdrawn
+}
 
 // OfElection reports whether the message travels on the Control class, where it waits behind no range's log.
 func (m *Message) OfElection() bool {
@@ -128,6 +132,8 @@ func (m *Message) Answer(kind Kind) *Message {
 func (m *Message) Code(c *codec.Coder) {
 	if !c.Reading() {
 		codec.Uint(c, &m.Kind)
+	} else if m.Kind >= kinds {
+		c.Fail()
 	}
 	codec.Uint(c, &m.Range)
 	codec.Uint(c, &m.To)

@@ -57,9 +57,12 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 		if status == rpc.Waiting && verdict == rpc.Waiting && r.Items[i].Writes() {
 			t.enqueue(r.Items[i].Key, prepareQueued)
 		}
-		if status > rpc.Waiting || verdict == rpc.Busy {
+		if status.IsRefusal() {
+			verdict = status
+		}
+		if verdict.IsRefusal() {
 			t.tidyAll(r.Items[:i+1])
-			return max(status, verdict)
+			return verdict
 		}
 	}
 	if verdict == rpc.OK {
