@@ -29,6 +29,7 @@ These twenty entries explain most of the design, in this order.
 20. [The cluster at its real size](full-size.md)
 
 ## The protocol
+- [One cluster version that only rises](rolling-upgrades.md)
 - [Time from a majority of regions](time.md)
 - [A machine that stops with its clock](stopped-clocks.md), [witnesses that take part in a commit](attestations.md), [a witness in another region](witness-in-another-region.md), and [the margins that came first](stopped-clocks-by-margins.md)
 - [Leases from support between pairs of nodes](leases.md)

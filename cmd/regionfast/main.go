@@ -23,6 +23,7 @@ func commands() []*cobra.Command {
 		statusCommand(),
 		nodeCommand(),
 		regionCommand(),
+		upgradeCommand(),
 		recoverCommand(),
 		backupCommand(),
 		archiveCommand(),

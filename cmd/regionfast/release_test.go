@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,20 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"regionfast/internal/disk/datadir"
-	"regionfast/internal/lab/testbinary"
-	"regionfast/internal/network/transport"
-	"regionfast/internal/server/admin"
 )
 
 // These tests run real binaries, as processes.
@@ -45,53 +36,6 @@ func await(t *testing.T, try func() error) {
 		if time.Now().After(deadline) {
 			t.Fatal(try())
 		}
-	}
-}
-
-// release builds a binary whose protocols and disk formats run from oldest to newest, counted from this one's newest.
-func release(t *testing.T, oldest, newest int) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for file, present := range map[string]int{"network/transport/handshake.go": transport.NewestProtocol, "disk/datadir/datadir.go": datadir.NewestFormat} {
-		path, _ := filepath.Abs("../../internal/" + file)
-		source, err := os.ReadFile(path)
-		must(t, err)
-		for name, step := range map[string]int{"Oldest": oldest, "Newest": newest} {
-			source = regexp.MustCompile(`(`+name+`(Protocol|Format) = )\d+`).ReplaceAll(source, fmt.Append(nil, "${1}", present+step))
-		}
-		replace[path] = filepath.Join(dir, filepath.Base(file))
-		must(t, os.WriteFile(replace[path], source, 0o600))
-	}
-	if newest > 0 {
-		changeFrames(t, dir, replace)
-	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
-	must(t, os.WriteFile(dir+"/overlay.json", overlay, 0o600))
-	return testbinary.Build(t, "-buildvcs=false", "-ldflags=-s", "-overlay", dir+"/overlay.json")
-}
-
-// changeFrames gives the next protocol a layout of its own: two fields of every frame's header change places. A node
-// that used it with an older peer, or did not with a newer, would have each of its frames refused.
-func changeFrames(t *testing.T, dir string, replace map[string]string) {
-	swap := func(header string) string {
-		return fmt.Sprintf("if h := %s; c.version > %d && len(h) >= headerSize { for i := 4; i < 8; i++ "+
-			"{ h[i], h[i+4] = h[i+4], h[i] } }\n", header, transport.NewestProtocol)
-	}
-	const peek = "func() []byte { h, _ := r.Peek(headerSize); return h }()"
-	for file, before := range map[string]map[string]string{
-		"link.go":       {"size += len(f)": swap("f")},
-		"connection.go": {"if _, err := c.conn.Write(receipt)": swap("receipt"), "f, err = readFrame(r)": swap(peek)},
-	} {
-		path, _ := filepath.Abs("../../internal/network/transport/" + file)
-		source, err := os.ReadFile(path)
-		must(t, err)
-		for line, addition := range before {
-			if bytes.Count(source, []byte(line)) != 1 {
-				t.Fatalf("%s no longer has %q just once", file, line)
-			}
-			source = bytes.Replace(source, []byte(line), []byte(addition+line), 1)
-		}
-		replace[path] = filepath.Join(dir, file)
-		must(t, os.WriteFile(replace[path], source, 0o600))
 	}
 }
 
@@ -176,7 +120,7 @@ func (m *machine) fingerprint() string {
 
 func TestReleases(t *testing.T) {
 	present, next, afterNext := release(t, 0, 0), release(t, 0, 1), release(t, 1, 2)
-	t.Run("a rolling upgrade loses nothing, and a release cannot be skipped", func(t *testing.T) { testUpgrade(t, present, next, afterNext) })
+	t.Run("an upgrade rolls forward and back, is finalized, and loses nothing", func(t *testing.T) { testUpgrade(t, present, next, afterNext) })
 	t.Run("damaged rows end the node with a sentence", func(t *testing.T) {
 		testDamage(t, present, "CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 200000) i", 0)
 	})
@@ -184,78 +128,6 @@ func TestReleases(t *testing.T) {
 		testDamage(t, present, "CREATE TABLE t AS SELECT string_agg(md5(i::text), '') FROM generate_series(1, 400000) i GROUP BY i % 2", 4<<20)
 	})
 	t.Run("the founder can be lost as soon as anything is promised", func(t *testing.T) { testLostFounder(t, present) })
-}
-
-func testUpgrade(t *testing.T, present, next, afterNext string) {
-	nodes := []*machine{newMachine(t, "a"), newMachine(t, "b"), newMachine(t, "c")}
-	join := nodes[0].address() + "," + nodes[1].address() + "," + nodes[2].address()
-	for _, m := range nodes {
-		m.join = join
-		m.start(present)
-	}
-	await(t, func() error {
-		_, err := admin.Client{Address: nodes[0].address()}.Init(t.Context(), admin.InitRequest{})
-		return err
-	})
-	const settled = "SELECT bool_and(healthy AND cardinality(replica_nodes) >= 3) FROM regionfast.ranges"
-	nodes[0].awaitAnswer("CREATE TABLE IF NOT EXISTS payments (id int PRIMARY KEY)", "")
-
-	var acknowledged atomic.Int64
-	var client sync.WaitGroup
-	ctx, stop := context.WithCancel(t.Context())
-	defer client.Wait()
-	defer stop()
-	client.Go(func() {
-		for try := 0; ctx.Err() == nil; try++ {
-			_, err := nodes[try%len(nodes)].query(fmt.Sprintf("INSERT INTO payments VALUES (%d)", acknowledged.Load()+1))
-			if refusal, ok := errors.AsType[*pgconn.PgError](err); err == nil || ok && refusal.Code == "23505" {
-				acknowledged.Add(1)
-			}
-			time.Sleep(5 * time.Millisecond)
-		}
-	})
-	serves := func() {
-		goal := acknowledged.Load() + 10
-		await(t, func() error {
-			if acknowledged.Load() < goal {
-				return errors.New("the cluster takes no payments")
-			}
-			return nil
-		})
-	}
-	for _, m := range nodes {
-		for _, other := range nodes {
-			other.awaitAnswer(settled, "t")
-		}
-		m.stop()
-		serves()
-		before := m.fingerprint()
-		if m.start(afterNext).refuses("upgrade one release at a time"); m.fingerprint() != before {
-			t.Error("a binary that is too new changed the folder")
-		}
-		m.start(next).awaitAnswer(settled, "t")
-		serves()
-		if m == nodes[0] { // the others still speak only the present protocol
-			stranger := newMachine(t, "b")
-			stranger.join = nodes[1].address()
-			stranger.start(afterNext).refuses("protocol versions")
-		}
-	}
-	stop()
-	client.Wait()
-	n := acknowledged.Load()
-	nodes[0].awaitAnswer(fmt.Sprint("SELECT count(*) FROM payments WHERE id <= ", n), fmt.Sprint(n))
-
-	nodes[1].stop() // and back again
-	nodes[1].start(present).awaitAnswer(settled, "t")
-
-	young := newMachine(t, "a")
-	young.start(next).awaitAnswer("SELECT 1", "1")
-	young.stop()
-	before := young.fingerprint()
-	if young.start(present).refuses("use a newer one"); young.fingerprint() != before {
-		t.Error("a binary that is too old changed the folder")
-	}
 }
 
 // testDamage flips a bit in each file of rows that has at least so many bytes.

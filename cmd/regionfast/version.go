@@ -2,13 +2,13 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"runtime"
 
 	"github.com/spf13/cobra"
 
-	"regionfast/internal/base/exprversion"
+	"regionfast/internal/cluster/upgrade"
 	"regionfast/internal/disk/datadir"
-	"regionfast/internal/network/transport"
 	"regionfast/internal/server/node"
 )
 
@@ -21,9 +21,22 @@ func versionCommand() *cobra.Command {
 	}
 }
 
+// versionText is read by 'upgrade check' of other releases, so its lines must stay as they are. More may be added.
 func versionText() string {
-	return fmt.Sprintf("regionfast %s (%s %s/%s)\nnode protocol: %d to %d\ndisk format:   %d to %d\nexpressions:   %v\n",
-		node.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH,
-		transport.OldestProtocol, transport.NewestProtocol, datadir.OldestFormat, datadir.NewestFormat,
-		exprversion.Current)
+	b := node.ThisBinary()
+	return fmt.Sprintf("regionfast %s (%s %s/%s)\nnode protocol: %d to %d\ndisk format:   %d to %d\nexpressions:   %s\n",
+		b.Build, runtime.Version(), runtime.GOOS, runtime.GOARCH,
+		b.Oldest, b.Newest, datadir.OldestFormat, datadir.NewestFormat, b.Expressions)
+}
+
+var versionLines = regexp.MustCompile(`(?s)^regionfast (\S+) .*\nnode protocol: ([^\n]*).*\nexpressions: +([^\n]*)`)
+
+func parseVersionText(text string) (b upgrade.Binary, ok bool) {
+	parts := versionLines.FindStringSubmatch(text)
+	if parts == nil {
+		return b, false
+	}
+	b.Build, b.Expressions = parts[1], parts[3]
+	_, err := fmt.Sscanf(parts[2], "%d to %d", &b.Oldest, &b.Newest)
+	return b, err == nil
 }

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 )
@@ -22,7 +21,7 @@ import (
 // testdata/layouts has a digest of each source file that lays bytes out, in a file of its own, so that changes to two
 // sources never conflict. A digest cannot see a change of meaning alone, nor one in how messages are strung together.
 
-var layoutsFlag = flag.String("layouts", "", "record changed layouts as 'incompatible', which raises the versions, or as 'compatible'")
+var layoutsFlag = flag.String("layouts", "", "'compatible' records the changed layouts and the new numbers")
 
 // reach is how far a layout goes. Each implies those before it: rows are on disks, and what is on disks travels.
 type reach int
@@ -33,12 +32,7 @@ const (
 	inBackups
 )
 
-// versions has, for each reach, what it is called and the constants that number it.
-var versions = []struct{ name, file, constants string }{
-	{"node protocol", "network/transport/handshake.go", `(?:Newest|Oldest)Protocol`},
-	{"disk format", "disk/datadir/datadir.go", `(?:Newest|Oldest)Format`},
-	{"backup format", "server/backup/archive.go", `(?:newest|oldest)Format`},
-}
+func (r reach) String() string { return [...]string{"the wire", "the disk", "backups"}[r] }
 
 // These are beginnings of paths. Any other file that lays out bytes is taken to reach the disk.
 const (
@@ -51,7 +45,8 @@ const (
 		"server/backup/client.go server/backup/server.go server/node/join.go sql/frontend/ sql/session/runner_shipment.go"
 	// Every function of these counts.
 	byHand = "base/codec/ kv/row/row.go disk/mvcc/key.go sql/types/key.go sql/types/field.go server/backup/rows.go"
-	asJSON = "sql/partition/partition.go sql/feed/slot.go sql/subscription/state.go " +
+	asJSON = "cluster/upgrade/upgrade.go " +
+		"sql/partition/partition.go sql/feed/slot.go sql/subscription/state.go " +
 		"sql/catalog/catalog.go sql/catalog/role.go disk/datadir/datadir.go server/backup/archive.go " +
 		"network/transport/handshake.go cluster/membership/admit.go server/node/join.go"
 	notOurs = "lab/ sim/ sql/pgwire/ server/node/sqllistener.go sql/builtin/ sql/copyio/ sql/session/engine.go sql/types/binary.go"
@@ -132,21 +127,6 @@ func spell(node ast.Node) string {
 	return text.String()
 }
 
-func raise(t *testing.T, upTo reach) {
-	for _, v := range versions[:upTo+1] {
-		source, err := os.ReadFile(internal + v.file)
-		constant := regexp.MustCompile(`(` + v.constants + ` = )(\d+)`)
-		if err != nil || !constant.Match(source) {
-			t.Fatalf("%s has no %s: %v", v.file, v.constants, err)
-		}
-		newest, _ := strconv.Atoi(string(constant.FindSubmatch(source)[2]))
-		if err := os.WriteFile(internal+v.file, constant.ReplaceAll(source, fmt.Append(nil, "${1}", newest+1)), 0o644); err != nil {
-			t.Fatal(err)
-		}
-		t.Logf("the %s is now %d", v.name, newest+1)
-	}
-}
-
 // digests is the folder that has the digest of a/b.go in a/b.go.txt.
 const digests = "testdata/layouts/"
 
@@ -200,16 +180,12 @@ func TestLayoutsChangeOnlyWithTheirVersions(t *testing.T) {
 	for path := range changed {
 		farthest = max(farthest, reachOf(path))
 	}
-	switch *layoutsFlag {
-	case "incompatible":
-		raise(t, farthest)
-	case "compatible":
-	default:
-		t.Fatalf(`The layout of bytes may have changed in %s, which reaches the %s.
-If an older binary would misread the new bytes, or this one the old, raise the versions, so that the two refuse each other:
-	go test ./internal/check/lint -run Layouts -layouts=incompatible
-If the bytes are the same, or you have raised only Newest by hand and still speak and read the version before:
-	go test ./internal/check/lint -run Layouts -layouts=compatible`, strings.Join(slices.Sorted(maps.Keys(changed)), ", "), versions[farthest].name)
+	if *layoutsFlag != "compatible" {
+		t.Fatalf(`The layout of bytes may have changed in %s, which reaches %v.
+The previous release must read all that this one writes until an upgrade is finalized. So unless the bytes are the same,
+write the new ones only where a version.Gate allows it: see "Changing a message, a record or an expression" in
+CONTRIBUTING.md. Then record the change:
+	go test ./internal/check/lint -layouts=compatible`, strings.Join(slices.Sorted(maps.Keys(changed)), ", "), farthest)
 	}
 	for path, digest := range changed {
 		if err := recordDigest(path, digest); err != nil {

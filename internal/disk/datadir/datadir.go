@@ -21,23 +21,31 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 )
 
-// The formats of the folder that this binary can read. A new folder gets the first, and one that has
-// served keeps its own, so that an upgrade can be undone, unless that is below writtenFormat.
-// A test in package lint says when to raise them.
+// The formats of the folder that this binary can read. A folder gets the first when its cluster reaches
+// version.Newest.
 const (
 	NewestFormat = 16
 	OldestFormat = 11
 )
 
-// writtenFormat is the newest format of anything that this binary writes, however old the folder.
-const writtenFormat = 16
+// previousFormat is what this binary writes until then, so that an upgrade can be undone.
+const previousFormat = 16
+
+func formatAt(v version.Version) int {
+	if v < version.Newest {
+		return previousFormat
+	}
+	return NewestFormat
+}
 
 const identityFile = "identity.json"
 
@@ -46,9 +54,11 @@ type Identity struct {
 	Format int
 	// Checksum is of the whole file, with zeros in its own place. Every format from 2 on has it in this form.
 	Checksum string
-	Cluster  string
-	Node     base.NodeID
-	Region   string
+	// ClusterVersion is the highest that the node had heard of when this was saved. Before version 25 there was none.
+	ClusterVersion version.Version
+	Cluster        string
+	Node           base.NodeID
+	Region         string
 	// Regions is in how many the founder knew nodes to be waiting. The other nodes have none.
 	Regions int `json:",omitempty"`
 	// Encrypted tells a folder that has lost its keys from one that never had any.
@@ -79,6 +89,9 @@ type Dir struct {
 	dataKey string // for Identity.DataKey, once Unlock has been called
 
 	lock *os.File
+
+	saving         sync.Mutex // orders the writes of identity.json, and guards clusterVersion
+	clusterVersion version.Version
 }
 
 // Open locks a folder, making it if need be. If it refuses the folder, it has changed nothing in it.
@@ -113,6 +126,7 @@ func (d *Dir) Close() { d.lock.Close() }
 
 func (d *Dir) readIdentity() error {
 	d.Identity = nil
+	d.clusterVersion = version.Oldest
 	file := filepath.Join(d.Path, identityFile)
 	data, err := os.ReadFile(file)
 	if errors.Is(err, os.ErrNotExist) {
@@ -120,24 +134,31 @@ func (d *Dir) readIdentity() error {
 	} else if err != nil {
 		return fmt.Errorf("cannot use the data folder: %w", err)
 	}
-	var version struct {
-		Format   int
-		Checksum string
+	var head struct {
+		Format         int
+		Checksum       string
+		ClusterVersion version.Version
 	} // all that every format has in common
 	id := new(Identity)
 	damaged := fmt.Errorf("%s is damaged; restore it, or %s", file, startAfresh)
-	switch err := json.Unmarshal(data, &version); {
-	case version.Checksum != "" && checksum(bytes.Replace(data, []byte(version.Checksum), []byte(noChecksum), 1)) != version.Checksum:
+	switch err := json.Unmarshal(data, &head); {
+	case head.Checksum != "" && checksum(bytes.Replace(data, []byte(head.Checksum), []byte(noChecksum), 1)) != head.Checksum:
 		return damaged
-	case err == nil && version.Format > NewestFormat:
-		return fmt.Errorf("the data folder %s has format %d, and this binary reads only up to %d; use a newer one", d.Path, version.Format, NewestFormat)
-	case err == nil && version.Format < OldestFormat:
+	case err == nil && head.ClusterVersion > version.Newest:
+		return fmt.Errorf("cannot use the data folder %s: %w", d.Path, version.Superseded(head.ClusterVersion, version.Newest))
+	case err == nil && head.ClusterVersion != 0 && head.ClusterVersion < version.Oldest:
+		return fmt.Errorf("the data folder %s has version %d, and this binary reads only from %d; "+
+			"upgrade one release at a time, and finalize each", d.Path, head.ClusterVersion, version.Oldest)
+	case err == nil && head.Format > NewestFormat:
+		return fmt.Errorf("the data folder %s has format %d, and this binary reads only up to %d; use a newer one", d.Path, head.Format, NewestFormat)
+	case err == nil && head.Format < OldestFormat:
 		return fmt.Errorf("the data folder %s has format %d, and this binary reads only from %d; keep the folder, "+
 			"and upgrade one release at a time, or take a backup with the old binary and restore it into a new cluster",
-			d.Path, version.Format, OldestFormat)
+			d.Path, head.Format, OldestFormat)
 	case err != nil || json.Unmarshal(data, id) != nil || id.Cluster == "" || id.Node == 0 || id.Checksum == "":
 		return damaged
 	}
+	d.clusterVersion = max(id.ClusterVersion, version.Oldest)
 	d.Identity = id
 	if !id.Served {
 		return nil
@@ -200,13 +221,46 @@ func (d *Dir) retiredFile(id base.NodeID) string { return filepath.Join(d.nodeDi
 
 // Save durably gives the folder an identity, or updates the one that it has.
 func (d *Dir) Save(id Identity) error {
+	d.saving.Lock()
+	defer d.saving.Unlock()
 	if _, err := os.Stat(d.nodeDir(id.Node)); err == nil && d.Identity == nil {
 		return fmt.Errorf("%s holds the data of an earlier node; move it away", d.nodeDir(id.Node))
 	}
 	_, err := os.Stat(filepath.Join(d.Path, ringFile))
 	id.Encrypted = err == nil
 	id.DataKey = d.dataKey
-	id.Format = NewestFormat
+	if err := d.write(&id, d.clusterVersion); err != nil {
+		return err
+	}
+	d.Identity = &id
+	return nil
+}
+
+// ClusterVersion returns the version at which the node must start.
+func (d *Dir) ClusterVersion() version.Version {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	return d.clusterVersion
+}
+
+// RaiseVersion durably notes the cluster's version, and the format that goes with it. Older binaries then refuse the
+// folder. Any task may call it, as it leaves Identity as it is.
+func (d *Dir) RaiseVersion(v version.Version) error {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	if v <= d.clusterVersion {
+		return nil
+	}
+	err := d.write(new(*d.Identity), v)
+	if err == nil {
+		d.clusterVersion = v
+	}
+	return err
+}
+
+func (d *Dir) write(id *Identity, v version.Version) error {
+	id.ClusterVersion = v
+	id.Format = formatAt(v)
 	data, err := id.encode()
 	if err != nil {
 		return err
@@ -221,7 +275,6 @@ func (d *Dir) Save(id Identity) error {
 	if err := os.Rename(file+".new", file); err != nil {
 		return err
 	}
-	d.Identity = &id
 	return syncPaths(d.Path, filepath.Join(d.Path, ".."))
 }
 
@@ -234,7 +287,7 @@ func (id *Identity) encode() ([]byte, error) {
 
 // RaiseFormat comes before the first record is written, and has older binaries refuse a folder that they could then misread.
 func (d *Dir) RaiseFormat() error {
-	if d.Identity.Format >= writtenFormat {
+	if d.Identity.Format >= previousFormat && d.Identity.ClusterVersion != 0 {
 		return nil
 	}
 	return d.Save(*d.Identity)
@@ -258,6 +311,7 @@ func (d *Dir) SetAside() error {
 	}
 	old := d.NodeDir()
 	d.Identity = nil
+	d.clusterVersion = version.Oldest
 	return syncPaths(old, d.Path)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 )
 
 // side says which end of a connection this node is.
@@ -29,9 +30,9 @@ type connection struct {
 	peer     base.Process
 	class    host.Class
 	side     side
-	version  int       // of the protocol, as agreed; a build that speaks two chooses its encoding by this
-	number   uint64    // of an accepted connection: a later one replaces an earlier one
-	adopted  time.Time // guarded by peer.mu
+	version  version.Version // the newest that both ends speak; only the layout of frames may depend on it
+	number   uint64          // of an accepted connection: a later one replaces an earlier one
+	adopted  time.Time       // guarded by peer.mu
 	counters *counters
 	failure  atomic.Pointer[error] // the first
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/exprversion"
+	"regionfast/internal/base/version"
 )
 
 // Dialer opens connections to nodes. The zero Dialer uses no TLS and any local address.
@@ -48,8 +49,8 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 		return nil, welcome{}, err
 	}
 	stop := context.AfterFunc(ctx, func() { abort(raw) })
-	h.Oldest = OldestProtocol
-	h.Newest = NewestProtocol
+	h.Oldest = version.Oldest
+	h.Newest = version.Newest
 	h.Expressions = exprversion.Current
 	conn, w, err := d.exchange(raw, h)
 	if !stop() {

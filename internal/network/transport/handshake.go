@@ -11,11 +11,13 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 )
 
-// A connection opens like this. The handshake is JSON, so that any two versions can tell each other no.
+// A connection opens like this. The handshake is JSON, so that any two versions can tell each other no, and so that a
+// release can add fields to it, which others pass over.
 //
 //	dialler:  preamble, [TLS handshake], hello
 //	listener: welcome: a refusal, the result of a call, or its run
@@ -30,16 +32,8 @@ const (
 	maxWelcome       = 64 << 20
 )
 
-// The versions of the node protocol that this binary speaks. A release that changes the protocol raises
-// the first and still speaks the one before, so that a cluster can be upgraded a node at a time.
-// A test in package lint fails when an encoding changes, and says what to do.
-const (
-	NewestProtocol = 25
-	OldestProtocol = 25
-)
-
 type hello struct {
-	Oldest, Newest int
+	Oldest, Newest version.Version // that the binary speaks
 	Expressions    exprversion.Version
 	Peer           *peerHello      `json:",omitempty"`
 	Method         string          `json:",omitempty"`
@@ -60,11 +54,14 @@ type peerHello struct {
 type Introduction struct {
 	Account fork.Account
 	Heard   uint64 // the last beat of the other: see syncstamp.Beats
+
+	// Version is the cluster's, as far as the sender knows. So no node takes messages before it has noted that.
+	Version version.Version
 }
 
 type welcome struct {
 	Refusal     *Refusal        `json:",omitempty"`
-	Version     int             `json:",omitempty"`
+	Version     version.Version `json:",omitempty"`
 	Incarnation uint32          `json:"Run,omitempty"`
 	Told        *Introduction   `json:",omitempty"` // to a peer, also with a refusal that follows from it
 	Reply       json.RawMessage `json:",omitempty"`
@@ -115,17 +112,17 @@ func asRefusal(err error) (r *Refusal) {
 }
 
 // agree returns the newest version that both sides speak.
-func agree(h hello) (int, *Refusal) {
-	version := min(h.Newest, NewestProtocol)
-	if version < max(h.Oldest, OldestProtocol) {
+func agree(h hello) (version.Version, *Refusal) {
+	agreed := min(h.Newest, version.Newest)
+	if agreed < max(h.Oldest, version.Oldest) {
 		return 0, Refuse(Incompatible, "that node speaks protocol versions %d to %d and this binary %d to %d; upgrade one release at a time",
-			OldestProtocol, NewestProtocol, h.Oldest, h.Newest)
+			version.Oldest, version.Newest, h.Oldest, h.Newest)
 	}
 	if h.Expressions != exprversion.Current {
 		return 0, Refuse(Incompatible, "that node evaluates expressions by %v, and this binary by %v; use one build for all",
 			exprversion.Current, h.Expressions)
 	}
-	return version, nil
+	return agreed, nil
 }
 
 func writeJSON(w io.Writer, v any) error {

@@ -28,6 +28,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/membership"
 )
 
@@ -51,6 +52,8 @@ type Config struct {
 	// connection. An error keeps the two apart. Both may be nil, and neither may wait.
 	Introduce func(to base.NodeID) Introduction
 	Meet      func(membership.Member, Introduction) error
+	// Gate, if not nil, is told the cluster's version by each peer. It keeps out the binaries that do not read that.
+	Gate *version.Gate
 	// Reentrant, if not nil, reports whether the Receiver may be called for a port by whoever sends to it. The node's
 	// messages to itself are then delivered within Send, which saves waking a goroutine.
 	Reentrant func(host.Port) bool
@@ -198,6 +201,7 @@ func (n *Network) watch() {
 		for id, p := range *n.peers.Load() {
 			m, _ := view.Member(id)
 			p.watch(m.Status == membership.Removed)
+			p.dropBelow(n.activeVersion())
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/membership"
 )
 
@@ -174,22 +175,26 @@ func (n *Network) vet(h *peerHello) *Refusal {
 	return nil
 }
 
-func (n *Network) introduce(to base.NodeID) Introduction {
-	if n.cfg.Introduce == nil {
-		return Introduction{}
+func (n *Network) introduce(to base.NodeID) (told Introduction) {
+	if n.cfg.Introduce != nil {
+		told = n.cfg.Introduce(to)
 	}
-	return n.cfg.Introduce(to)
+	told.Version = n.activeVersion()
+	return told
 }
 
-func (n *Network) judge(peer membership.Member, told Introduction) error {
-	if n.cfg.Meet == nil {
-		return nil
+func (n *Network) judge(peer membership.Member, told Introduction) (err error) {
+	if n.cfg.Meet != nil {
+		err = n.cfg.Meet(peer, told)
 	}
-	return n.cfg.Meet(peer, told)
+	if err == nil && n.cfg.Gate != nil {
+		err = n.cfg.Gate.Learn(told.Version)
+	}
+	return err
 }
 
 // serve finishes the handshake with a peer, calls established, and delivers its messages until the connection ends.
-func (n *Network) serve(conn net.Conn, h *peerHello, version int, established func()) {
+func (n *Network) serve(conn net.Conn, h *peerHello, agreed version.Version, established func()) {
 	if !n.enter() {
 		return
 	}
@@ -208,10 +213,10 @@ func (n *Network) serve(conn net.Conn, h *peerHello, version int, established fu
 	p := n.peer(h.From.ID)
 	c := &connection{
 		conn: conn, peer: base.Process{Node: p.id, Incarnation: h.Incarnation}, class: h.Class,
-		side: accepted, version: version, number: p.hellos.Add(1), counters: &n.counters[h.Class],
+		side: accepted, version: agreed, number: p.hellos.Add(1), counters: &n.counters[h.Class],
 	}
 	asked := p.runsSeen()
-	if writeJSON(conn, welcome{Version: version, Incarnation: n.cfg.Self.Incarnation, Told: &told}) != nil {
+	if writeJSON(conn, welcome{Version: agreed, Incarnation: n.cfg.Self.Incarnation, Told: &told}) != nil {
 		return
 	}
 	// The dialler's first frame follows at once. It is the answer that meet needs.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/exprversion"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
@@ -88,10 +90,10 @@ func TestHandlerKnowsWhoCalls(t *testing.T) {
 
 func TestVersionsMustOverlap(t *testing.T) {
 	n := startNode(t, 1, options{})
-	for h, want := range map[[2]int]bool{
-		{OldestProtocol, NewestProtocol + 1}:     true,
-		{NewestProtocol + 1, NewestProtocol + 2}: false,
-		{OldestProtocol - 1, OldestProtocol - 1}: false,
+	for h, want := range map[[2]version.Version]bool{
+		{version.Oldest, version.Newest + 1}:     true,
+		{version.Newest + 1, version.Newest + 2}: false,
+		{version.Oldest - 1, version.Oldest - 1}: false,
 	} {
 		greeting := hello{Oldest: h[0], Newest: h[1], Expressions: exprversion.Current, Method: "who"}
 		_, _, err := Dialer{}.exchange(must(net.Dial("tcp", n.member.Address)), greeting)
@@ -103,7 +105,7 @@ func TestVersionsMustOverlap(t *testing.T) {
 
 func TestABinaryWithOtherTimeZonesIsRefused(t *testing.T) {
 	n := startNode(t, 1, options{})
-	greeting := hello{Oldest: OldestProtocol, Newest: NewestProtocol, Expressions: exprversion.Current, Method: "who"}
+	greeting := hello{Oldest: version.Oldest, Newest: version.Newest, Expressions: exprversion.Current, Method: "who"}
 	greeting.Expressions.Zones = "2024a"
 	_, _, err := Dialer{}.exchange(must(net.Dial("tcp", n.member.Address)), greeting)
 	if ReasonOf(err) != Incompatible || !strings.Contains(err.Error(), "tzdata 2024a") {
@@ -127,5 +129,20 @@ func TestStrangersCannotLockANodeOut(t *testing.T) {
 	sendUntilHeard(t, a, b, "through the crowd")
 	for _, conn := range strangers {
 		awaitHangUp(t, conn)
+	}
+}
+
+func TestAHelloMayHaveFieldsOfALaterRelease(t *testing.T) {
+	n := startNode(t, 1, options{})
+	conn := must(net.Dial("tcp", n.member.Address))
+	defer conn.Close()
+	must(conn.Write([]byte(plainPreamble)))
+	greeting := struct {
+		hello
+		Later []string
+	}{hello{Oldest: version.Oldest, Newest: version.Newest + 1, Expressions: exprversion.Current, Method: "who"}, []string{"x"}}
+	var w welcome
+	if err := errors.Join(writeJSON(conn, greeting), readJSON(conn, maxWelcome, &w)); err != nil || w.Refusal != nil {
+		t.Errorf("it says %v, %v", w.Refusal, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/version"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
 )
@@ -120,9 +121,11 @@ func (s *Server) serve(raw net.Conn, established func()) {
 		_, _ = io.CopyN(io.Discard, raw, maxBeforeHello)
 		return
 	}
-	version, refusal := agree(h)
+	agreed, refusal := agree(h)
 	switch network := s.network.Load(); {
 	case refusal != nil:
+	case h.Peer == nil && network != nil && agreed < network.activeVersion(): // a peer is told in the Introduction
+		refusal = Refuse(Incompatible, "%v", version.Superseded(network.activeVersion(), h.Newest))
 	case h.Stream:
 		established()
 		s.serveStream(conn, caller, h)
@@ -137,7 +140,7 @@ func (s *Server) serve(raw net.Conn, established func()) {
 		s.unanswered.Store(&PeerCall{Cluster: h.Peer.Cluster, From: h.Peer.From.Address, To: h.Peer.To, At: time.Now()})
 		refusal = Refuse(NotYet, "the node at that address is starting, or waiting to join")
 	default:
-		network.serve(conn, h.Peer, version, established)
+		network.serve(conn, h.Peer, agreed, established)
 		return
 	}
 	_ = writeJSON(conn, welcome{Refusal: refusal})

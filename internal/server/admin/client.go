@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/cluster/upgrade"
 	"regionfast/internal/network/transport"
 )
 
@@ -31,6 +32,9 @@ const (
 	RecoverMethod      = "recover"  // nothing: nothing
 	LoginMethod        = "login"    // nothing: the URL that logs a browser in
 	AnnounceMethod     = "announce" // Announcement: nothing
+
+	UpgradeStatusMethod = "upgrade status"   // nothing: upgrade.Status
+	FinalizeMethod      = "upgrade finalize" // nothing: the upgrade.Status from before it
 )
 
 // InitRequest asks a waiting node to found a cluster.
@@ -128,6 +132,16 @@ func (c Client) AcceptRegion(ctx context.Context, region string) error {
 func (c Client) Recover(ctx context.Context) error {
 	_, err := call[any](ctx, c, RecoverMethod, nil)
 	return err
+}
+
+// UpgradeStatus returns the cluster's version, and its members' binaries. Unlike Status, it needs a transaction.
+func (c Client) UpgradeStatus(ctx context.Context) (upgrade.Status, error) {
+	return call[upgrade.Status](ctx, c, UpgradeStatusMethod, nil)
+}
+
+// FinalizeUpgrade raises the cluster's version, and returns the status from before that.
+func (c Client) FinalizeUpgrade(ctx context.Context) (upgrade.Status, error) {
+	return call[upgrade.Status](ctx, c, FinalizeMethod, nil)
 }
 
 // Announcement is for the audit log. It describes a command that a node would know only by its many small requests.

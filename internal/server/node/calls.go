@@ -43,7 +43,7 @@ func (n *node) answer(ctx context.Context, caller transport.Caller, method strin
 			n.auditCommand(ctx, caller, audit.Denied, method, "")
 			return nil, transport.Refuse(transport.Denied, "only the user admin may run operator commands")
 		}
-		if method != admin.StatusMethod {
+		if method != admin.StatusMethod && method != admin.UpgradeStatusMethod {
 			return n.obeyAudited(ctx, caller, method, request)
 		}
 	}
@@ -101,6 +101,10 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		return decoded(ctx, request, n.decommission)
 	case admin.AcceptMethod:
 		return decoded(ctx, request, m.acceptRegion)
+	case admin.UpgradeStatusMethod:
+		return m.upgrades.Status(ctx)
+	case admin.FinalizeMethod:
+		return m.upgrades.Finalize(ctx)
 	case admin.RecoverMethod:
 		m.log.Warn("an operator has forced recovery; acknowledged commits may be lost")
 		m.core.ForceRecovery()

@@ -16,9 +16,11 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/priority"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/membership"
+	"regionfast/internal/cluster/upgrade"
 	"regionfast/internal/disk/datadir"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
@@ -58,6 +60,8 @@ type member struct {
 	seeds     []string // see findSeeds
 	network   *transport.Network
 	core      *core.Core
+	gate      *version.Gate
+	upgrades  *upgrade.Service
 	db        *meteredDB
 	engine    *session.Engine
 	backups   *backup.Server
@@ -194,6 +198,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if err := n.dir.RaiseFormat(); err != nil {
 		return nil, err
 	}
+	if m.gate, err = n.openGate(m, fresh && id.Node == membership.FounderID); err != nil {
+		return nil, err
+	}
 	cluster, err := strconv.ParseUint(id.Cluster, 16, 64)
 	if err != nil {
 		return nil, err
@@ -226,7 +233,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		}
 	}
 	m.network = transport.NewNetwork(transport.Config{Cluster: id.Cluster, Self: m.self, Dialer: n.dialer, Log: m.log,
-		Reentrant: core.Reentrant, Introduce: m.introduce,
+		Reentrant: core.Reentrant, Introduce: m.introduce, Gate: m.gate,
 		Meet: func(peer membership.Member, told transport.Introduction) error { return n.meet(m, peer, told) },
 		Outdated: func(why error) {
 			n.fail(fmt.Errorf("%w, so %s may lack what that has promised; run only one of the two", why, n.cfg.Data))
@@ -258,6 +265,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		return nil, err
 	}
 	m.core.KeepHistoryFrom(0) // until the holds have been read
+	m.upgrades = m.newUpgrades()
 	m.db = &meteredDB{DB: m.core.DB()}
 	m.backlogs = backlog.New(backlog.Config{DB: m.core.DB(), Cluster: m.core.Cluster(), Folder: n.dir.NodeDir(),
 		Room: n.roomForBacklogs, Go: m.tasks.Go, Log: m.log})
@@ -323,9 +331,11 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	}
 	m.wasReady.Store(true)
 	close(n.admitting)
+	awaitReport := m.followVersion(ctx)
 	if err := m.awaitFormed(ctx); err != nil {
 		return err
 	}
+	awaitReport()
 	m.tasks.Go(func() { n.followSettings(ctx, m) })
 	m.tasks.Go(func() { m.keepHouse(ctx) })
 	m.backlogs.Start(ctx)

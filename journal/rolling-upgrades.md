@@ -1,0 +1,36 @@
+# One cluster version that only rises
+
+**Problem, and how we knew.** Every upgrade so far needed all nodes to stop, for about 10 s with five nodes. Going back meant
+restoring a backup, and a trial lost all 4,683 transfers since the upgrade. A review of cb830dda found what stood in the way.
+No encoder knew what the cluster could read. Kinds, statuses and ports were positions in lists. A message that could not be
+parsed dropped all behind it. A replica skipped an unknown command. One function encoded both requests and prepared records.
+A rewrite of a catalog object dropped its unknown fields.
+
+## The last incompatible change
+
+| Question | Choice | Why not the other |
+| --- | --- | --- |
+| `rpc.Shards` | It stays part of the protocol. The shards' ports begin at 128. | Announcements of closed timestamps are numbered for each pair of shards, and a receiver would have to cut every batch apart. |
+| Unknown fields of the catalog | A rewrite carries them over by comparing three JSON trees: the old row, the old row as this binary understands it, and the new row. | A field for the rest in each of some twenty structs would be forgotten in the next one. To refuse the rewrite would lock a table for good if an old build had left a retired field in it. |
+
+## The version
+
+| Option | Verdict |
+| --- | --- |
+| A version for each connection | It cannot serve: a log entry is encoded once for all followers, and stays on the disk. |
+| The version in the gossiped table of members | Two operators, or a node that goes back, would race with no transaction to order them. |
+| Two phases, in which every node first pledges never to go back | It closes the race below, but cannot finalize while a node is down. |
+| **A row for the version, and a row for each node's report** | Finalizing is one transaction. |
+
+A node notes the version in its folder before it uses it, and tells it in every handshake. So a node that joins or comes back has
+noted it before it takes a message. A node polls the row only while its binary is ahead of the cluster, so a settled cluster pays
+one read for each start of a node, and nothing else.
+
+**The race that remains.** A node can be given its old binary between its report and `finalize`. If it is connected, `finalize`
+sees that from the handshake and refuses. Otherwise the version rises, and the node stops when it hears of that, from the row or
+from a peer. Until then it drops the new messages, and stops at a new command. It loses nothing, and serves again with the new binary.
+
+**Left for later.** A change of expressions or of time zones still needs all nodes to stop. The handshake can stay as it is for
+that: a release that carries both sets of rules can name the old one until the version rises. No backup or archive format has
+changed under a version yet, so their writers do not ask for it. The simulator raises the version amid its faults, but its two
+binaries are the same code. Only `TestReleases` mixes builds that differ.
