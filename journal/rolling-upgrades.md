@@ -13,6 +13,40 @@ A rewrite of a catalog object dropped its unknown fields.
 | `rpc.Shards` | It stays part of the protocol. The shards' ports begin at 128. | Announcements of closed timestamps are numbered for each pair of shards, and a receiver would have to cut every batch apart. |
 | Unknown fields of the catalog | A rewrite carries them over by comparing three JSON trees: the old row, the old row as this binary understands it, and the new row. | A field for the rest in each of some twenty structs would be forgotten in the next one. To refuse the rewrite would lock a table for good if an old build had left a retired field in it. |
 
+## Lengths, and a request's own form
+
+These two are built, in [a patch](results/message-lengths.patch), and are **not in the product yet.** Until they are, a message that
+cannot be parsed drops those behind it in its batch, uncounted, and a footprint has one form for requests and for records.
+
+| Question | Choice | Why not the other |
+| --- | --- | --- |
+| Lengths | One varint before each reply and each replica's message. The writer reserves one byte, and moves a message of 128 bytes or more. | Two fixed bytes would spare the move, but cost every acknowledgement a second byte. |
+| A length for requests | None. A request travels alone, so the transport's length is its own. Its first byte is zero, which no length is. | It would cost a byte or two and protect nothing. |
+| Bytes after a message's last field | They make it unreadable. | To pass over them would let a field be added without the gate, and be ignored in silence. |
+| Requests and records | The stored form stays. A request has a new one, with a set of flags for each item. | Two copies of one form would have gained nothing today. |
+
+`BenchmarkReplication` with 3,000 ranges gave these for a prepare and its outcome on five replicas. The machine was busy, so the
+four alternating runs show only that there is no large cost.
+
+| | CPU, µs | Requests, bytes | Replies, bytes | Between replicas, bytes | Allocations |
+| --- | --- | --- | --- | --- | --- |
+| Without | 37.3; 47.2; 46.5; 43.1 | 215 | 32 | 930 | 33 |
+| With | 43.2; 42.7; 42.3; 43.4 | 207 | 34 | 943 | 33 |
+
+**What failed.** With the patch, two tests of `sim` miss their limits at their one seed, and all its others pass.
+`TestLosingARegionUnderLoadEndsInNoCollapse` has a p99 of 303 ms in its last seconds, and allows 300.
+`TestSurvivorsOfALossAtThePeakGoOnCommitting` commits 136 transfers a second, needs 141, and is not normal again in time. The patch reaches them
+only through the 8 ns that a simulated link takes for a byte, after which a run goes another way. Both also fail without it, at other seeds:
+
+| Failures at seeds 1 to 12 | `EndsInNoCollapse` | `GoOnCommitting` | Mean commits a second in the latter |
+| --- | --- | --- | --- |
+| Without | 1 | 1 | 168 |
+| With | 2 | 3 | 165 |
+
+So many runs cannot tell the two apart. The system has little margin there: after the loss its p99 stays at 290 to 303 ms, and
+[logins that are given up](logins-after-a-loss.md) keep an overload going. We found no fix for either, and did not vary the bytes until
+the seed passed. The patch is best applied before the first release. After that it needs new ports and the gate below.
+
 ## The version
 
 | Option | Verdict |
