@@ -206,6 +206,7 @@ These twenty entries explain most of the design, in this order.
 - [An audit log that is a table](audit-log.md)
 - [Making sure that a version is raised](versions.md)
 - [Indexing rows that never stand still](busy-backfill.md)
+- [An index that calls a routine stores what the routine returned](entry-records.md)
 - [Counting at the ranges, a millisecond at a time](counting-at-the-ranges.md)
 - [Telling a dead connection from an idle one, and an old process from a new](dead-connections-and-old-runs.md)
 - [Other people's ledgers: pinning the columns that an addition reads](pinned-columns.md)

@@ -22,8 +22,9 @@ import (
 // These are the versions of manifests and of files of rows, and so of the rows and the catalog in them. Format 7 only
 // adds kinds of object to the catalog, such as partitions and publications, which an older binary would misread.
 // Format 8 only adds collations, format 9 the version of expressions, and format 10 its second revision.
+// Format 11 only adds the entry records of indexes, which an older binary would take for entries.
 const (
-	newestFormat = 10 // this binary writes it
+	newestFormat = 11 // this binary writes it
 	oldestFormat = 6  // and reads back to here
 )
 

@@ -6,6 +6,9 @@
 //
 //	ranges of the table --> readers --> bulk.Writer --> one transaction for each block of sorted entries
 //	                                                     \--> the keys that it finds in use (contended.go)
+//
+// The writers of an index that calls a routine know a row's old entries only from its catalog.EntryRecord. So such an
+// index takes two passes of that kind: one from the rows to the records, and then one from the records to the entries.
 package backfill
 
 import (
@@ -30,6 +33,8 @@ type Job struct {
 	Table *catalog.Table
 	Index *catalog.Index
 	Rows  base.Span // those of the table that are to be indexed
+	// Records is exec.Index.Records.
+	Records bool
 	// NewIndexer returns an indexer for one goroutine, and a function that frees it.
 	NewIndexer func(context.Context) (indexer *exec.Indexer, free func())
 	// Count is told of the rows that have been read, by several goroutines.
@@ -40,9 +45,19 @@ type Job struct {
 	Bulk    bulk.Config // but for its Write
 }
 
-// build is one run of a job. It implements kv.Catalog.
+// pass says what a build reads, and what it writes.
+type pass uint8
+
+const (
+	entriesFromRows pass = iota
+	recordsFromRows
+	entriesFromRecords
+)
+
+// build is one pass of a job. It implements kv.Catalog.
 type build struct {
 	job    Job
+	pass   pass
 	readAt atomic.Int64
 }
 
@@ -77,7 +92,17 @@ func (b *build) begin(options kv.Options) kv.FullTxn {
 
 // Run indexes the table's ranges side by side, and returns when every old row has its entries.
 func Run(ctx context.Context, job Job) error {
-	b := &build{job: job}
+	if !job.Records {
+		return run(ctx, job, entriesFromRows)
+	}
+	if err := run(ctx, job, recordsFromRows); err != nil {
+		return err
+	}
+	return run(ctx, job, entriesFromRecords)
+}
+
+func run(ctx context.Context, job Job, pass pass) error {
+	b := &build{job: job, pass: pass}
 	if err := b.Refresh(ctx, 0); err != nil {
 		return err
 	}
@@ -106,15 +131,23 @@ func (b *build) readInto(ctx context.Context, writer *bulk.Writer) error {
 	}
 	source := bulk.Source{DB: b.job.DB, Cluster: b.job.Bulk.Cluster, Catalog: b, Rows: b.job.Table.Primary}
 	source.Span = b.job.Rows
+	if b.pass == entriesFromRecords {
+		source.Rows = b.job.Index
+		source.Span = b.job.Index.RecordSpan()
+	}
 	return source.Read(ctx, bulk.Readers, func(ctx context.Context, page bulk.Page) error {
-		indexer, free := b.job.NewIndexer(ctx)
-		defer free()
-		defer b.job.Count(len(page.Rows))
+		load := b.loadRecorded
+		if b.pass != entriesFromRecords {
+			indexer, free := b.job.NewIndexer(ctx)
+			defer free()
+			defer b.job.Count(len(page.Rows))
+			load = indexer.Load
+		}
 		const rowsPerAdd = 1024 // a row may have very many entries
-		var entries pageEntries
+		entries := pageEntries{only: b.written()}
 		for rows := range slices.Chunk(page.Rows, rowsPerAdd) {
 			entries.Reset()
-			if err := indexer.Load(rows, &entries); err != nil {
+			if err := load(rows, &entries); err != nil {
 				return err
 			} else if err := add(&entries.Builder, page.At); err != nil {
 				return err
@@ -124,16 +157,50 @@ func (b *build) readInto(ctx context.Context, writer *bulk.Writer) error {
 	})
 }
 
-// pageEntries is an exec.Sink for one reader.
-type pageEntries struct{ sorted.Builder }
+// written returns the keys that the pass writes.
+func (b *build) written() base.Span {
+	if b.pass == recordsFromRows {
+		return b.job.Index.RecordSpan()
+	}
+	return b.job.Index.EntrySpan()
+}
+
+// loadRecorded gives a sink the entries that some records name.
+func (b *build) loadRecorded(records []kv.Pair, to exec.Sink) error {
+	for _, record := range records {
+		keys, value := b.recorded(record)
+		for _, key := range keys {
+			to.Add(0, key, value, 0)
+		}
+	}
+	return nil
+}
+
+func (b *build) recorded(record kv.Pair) (keys []base.Key, value []byte) {
+	t, index := b.job.Table, b.job.Index
+	return catalog.ParseEntryRecord(record.Row).Entries(t, index, t.RowKeyOfRecord(index, record.Key))
+}
+
+// pageEntries is an exec.Sink for one reader. It keeps only the keys of one span.
+type pageEntries struct {
+	sorted.Builder
+	only base.Span
+}
 
 func (*pageEntries) BeginRow(*exec.Target) int { return 0 }
 
 func (*pageEntries) ChecksParents() bool { return false }
 
-func (e *pageEntries) Add(_ int, key base.Key, value []byte, _ int) { e.Builder.Add(key, value, 0) }
+func (e *pageEntries) Add(_ int, key base.Key, value []byte, _ int) {
+	if e.only.Contains(key) {
+		e.Builder.Add(key, value, 0)
+	}
+}
 
 func (b *build) required(key base.Key, value []byte) requiredEntry {
+	if b.pass == recordsFromRows {
+		return requiredEntry{kv.Pair{Key: b.job.Table.RowKeyOfRecord(b.job.Index, key)}, key, value}
+	}
 	return requiredEntry{kv.Pair{Key: b.job.Table.RowKeyOf(key, value)}, key, value}
 }
 

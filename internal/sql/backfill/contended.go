@@ -70,7 +70,7 @@ const chunkTimeout = time.Minute
 
 var errEntriesBusy = fmt.Errorf("%w: other transactions kept entries of the index locked", kv.ErrConflict)
 
-// requiredEntry is an entry that a row had to have when it was read.
+// requiredEntry is an entry, or a record, that a row had to have when it was read.
 type requiredEntry struct {
 	row   kv.Pair // only its key, until it has been read again
 	key   base.Key
@@ -129,7 +129,7 @@ func (w *backfiller) put(txn kv.Txn, entries []requiredEntry) error {
 		if ops[i].Row == nil && !made[e.key] {
 			txn.Put(e.key, e.value)
 			made[e.key] = true
-		} else if !bytes.Equal(ops[i].Row, e.value) {
+		} else if w.pass != recordsFromRows && !bytes.Equal(ops[i].Row, e.value) {
 			return w.indexer.Duplicate(e.row)
 		}
 	}
@@ -149,16 +149,31 @@ func (w *backfiller) stillMissing(of kv.Txn, entries []requiredEntry) (owed []re
 	for _, e := range entries {
 		ops = append(ops, kv.Op{Key: e.row.Key})
 	}
+	for i := 0; i < len(entries) && w.pass == entriesFromRecords; i++ {
+		ops = append(ops, kv.Op{Key: w.job.Table.RecordKey(w.job.Index, entries[i].row.Key)})
+	}
 	if err := txn.Do(w.ctx, ops); err != nil {
 		return entries, err
 	}
+	rows, records := ops[len(entries):], ops[2*len(entries):]
 	for i, e := range entries {
-		if now := ops[len(entries)+i]; now.Row == nil || bytes.Equal(ops[i].Row, e.value) {
+		e.row.Row = rows[i].Row
+		keys := []base.Key{e.key}
+		switch stored := ops[i].Row; {
+		case e.row.Row == nil, bytes.Equal(stored, e.value), stored != nil && w.pass == recordsFromRows:
 			continue
-		} else if keys, _, err := w.indexer.Entries(kv.Pair{Key: now.Key, Row: now.Row}); err != nil {
+		case w.pass == recordsFromRows:
+			e.value, err = w.indexer.Record(e.row)
+		case w.pass == entriesFromRows:
+			keys, _, err = w.indexer.Entries(e.row)
+		case records[i].Row == nil: // an unsafe recovery has lost it, and has made the index Stale
+			continue
+		default:
+			keys, _ = w.recorded(kv.Pair{Key: records[i].Key, Row: records[i].Row})
+		}
+		if err != nil {
 			return entries, err
 		} else if slices.Contains(keys, e.key) {
-			e.row.Row = now.Row
 			owed = append(owed, e)
 		}
 	}

@@ -159,7 +159,12 @@ func (s *Sink) duplicate(runs []sorted.Run, number int, of sorted.Repeat) error 
 	key := s.streams[number].unmoved(of.Key)
 	d := &Duplicate{Target: t, Index: s.streams[number].index, Row: kv.Pair{Key: key, Row: of.Value}, Line: of.Tag}
 	if number != primary {
-		d.Row = kv.Pair{Key: t.Table.RowKeyOf(key, of.Value)}
+		if def := d.Index.Def; d.Index.Records && def.RecordSpan().Contains(key) { // two rows have one primary key
+			d.Index = t.Primary
+			d.Row = kv.Pair{Key: t.Table.RowKeyOfRecord(def, key)}
+		} else {
+			d.Row = kv.Pair{Key: t.Table.RowKeyOf(key, of.Value)}
+		}
 		d.Stored = base.Key(s.streams[primary].appendMoved(nil, d.Row.Key))
 		if rows := runs[primary]; rows.Has(d.Stored) {
 			_, d.Row.Row = rows.Row(rows.From(d.Stored))

@@ -285,6 +285,13 @@ type Index struct {
 	Replaces ID `json:",omitempty"`
 	// EntriesOf is the last copy that has given it its entries.
 	EntriesOf ID `json:",omitempty"`
+	// Mends is set in a copy that the nodes build of a Stale index. It takes over that index's entry records.
+	Mends bool `json:",omitempty"`
+	// Recorded says that every row has an EntryRecord, or gets one from the build. An index that calls a routine lacks it
+	// only if an earlier release has made it. Writes that would remove one of its entries then wait for the records.
+	Recorded bool `json:",omitempty"`
+	// Outdated says that it is Stale, and that another version of expressions may have computed its entries.
+	Outdated bool `json:",omitempty"`
 	// Stale says that its entries may not match the rows, after an unsafe recovery or since another version of
 	// expressions has made them. No query reads it until it is rebuilt.
 	Stale bool `json:",omitempty"`

@@ -25,6 +25,7 @@ import (
 //	... guest   its Area, first column, tag, rest of the key     ->  the other columns (see group.go)
 //	an entry    space, index number, indexed values, primary key ->  how long that primary key is
 //	... unique  space, index number, indexed values              ->  the primary key
+//	a record    space, index number, 0xff, primary key           ->  that row's indexed values (see entryrecord.go)
 const (
 	advisoryPrefix = kv.FirstSQLKey + "a"
 	loadPrefix     = kv.FirstSQLKey + "b"

@@ -47,7 +47,9 @@ func (s *Snapshot) outdate(t *Table, above []*Table, writer exprversion.Version)
 	for _, index := range t.Indexes {
 		// The values of an Outdated column may be about to become duplicates.
 		mayCollide := (index.Unique || index.Deferrable) && t.IsAnyOutdated(index.Uses)
-		if mayCollide || differs(t, index.Where) || keysDiffer(t, index.Keys) {
+		changed := differs(t, index.Where) || keysDiffer(t, index.Keys)
+		index.Outdated = index.Outdated || changed
+		if mayCollide || changed {
 			index.Stale = true
 			index.Unmendable = false
 		}

@@ -70,7 +70,7 @@ func keysOf(tables []*Table) func(base.Key) bool {
 		sets = append(sets, kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
 		for _, index := range t.Indexes {
 			if index.Unique {
-				sets = append(sets, kv.KeySet{Span: index.Span()})
+				sets = append(sets, kv.KeySet{Span: index.EntrySpan()})
 			}
 		}
 	}

@@ -149,6 +149,8 @@ func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 	index.ID = d.newID()
 	index.Stale = false // it may be a copy of one that is
 	index.Unmendable = false
+	index.Outdated = false
+	index.Recorded = CallsRoutines(d.Scope(), d.table(table), index)
 	index.Machine = d.machineOf(index)
 	index.Origin = cmp.Or(d.originOf(textOf(catalog.PendingElement{Index: index})), index.Origin)
 	t := d.edit(table, func(t *catalog.Table) {

@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -117,9 +118,20 @@ func beginOne(s Session, n *pg.Node) (job Job, err error) {
 // StartWriting ends the Clearing of an index.
 func StartWriting(s Session, job Job) error {
 	return do(s, func(d *change) {
-		if t, _ := d.subject(job); t.Index(job.ID).Clearing {
-			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Clearing = false })
+		t, _ := d.subject(job)
+		awaitsRecords := plan.AwaitsRecords(d.Scope(), t, t.Index(job.ID))
+		if !awaitsRecords && !t.Index(job.ID).Clearing {
+			return
 		}
+		d.edit(t.ID, func(t *catalog.Table) {
+			index := t.Index(job.ID)
+			index.Clearing = false
+			if awaitsRecords { // an earlier release has begun the build, and nothing says whose its entries are
+				t.LastIndex++
+				index.Number = t.LastIndex
+				index.Recorded = true
+			}
+		})
 	})
 }
 

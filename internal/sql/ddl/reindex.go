@@ -80,9 +80,9 @@ func (d *change) rebuildIndexes(t *catalog.Table) {
 	}
 }
 
-// Reindex is REINDEX INDEX.
-func Reindex(s Session, table catalog.ID, index *catalog.Index) error {
-	return do(s, func(d *change) { d.rebuildIndex(table, index) })
+// MendIndex rebuilds a Stale index. Unlike REINDEX, it keeps what the index's routines have returned for each row.
+func MendIndex(s Session, table catalog.ID, index *catalog.Index) error {
+	return do(s, func(d *change) { d.replaceEntries(table, index, index.Recorded) })
 }
 
 // rebuildIndex builds a copy of an index, and then gives the index the copy's entries. It keeps its ID, on which
@@ -106,13 +106,20 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 		*d.rebuilds = append(*d.rebuilds, Job{Table: table, Rebuilds: index.ID})
 		return
 	}
+	d.replaceEntries(table, index, false)
+}
+
+// replaceEntries is the work of rebuildIndex for one table's own entries, within the statement.
+func (d *change) replaceEntries(table catalog.ID, index *catalog.Index, mends bool) {
 	rebuilt := d.table(table).Clone().Index(index.ID)
 	rebuilt.Replaces = index.ID
+	rebuilt.Mends = mends
 	d.addIndex(table, rebuilt, true)
 	d.edit(table, func(t *catalog.Table) {
 		handOverEntries(t, t.Index(rebuilt.ID)) // a large table may have got new keys
 		t.Index(index.ID).Stale = false
 		t.Index(index.ID).Unmendable = false
+		t.Index(index.ID).Outdated = false
 	})
 	if index.Deferrable && index.Stale { // its entries allow duplicates, and no writer adds one while it is Stale
 		d.vet(!d.holds(d.table(table)), func(d *change) { d.checkDistinct(d.table(table), index) })
@@ -172,6 +179,8 @@ func handOverEntries(t *catalog.Table, rebuilt *catalog.Index) {
 		index.Number = rebuilt.Number
 		index.Machine = rebuilt.Machine
 		index.Origin = rebuilt.Origin
+		index.Recorded = rebuilt.Recorded
+		index.Outdated = index.Outdated || rebuilt.Outdated
 		index.Stale = index.Stale || rebuilt.Stale
 	}
 }

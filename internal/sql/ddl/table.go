@@ -354,6 +354,7 @@ func (d *change) renumber(id catalog.ID, in *catalog.Area) *catalog.Table {
 		giveNewKeys(t, in)
 		for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
 			index.Machine = d.machineOf(index)
+			index.Recorded = index.Recorded || plan.AwaitsRecords(d.Scope(), d.table(id), index)
 		}
 	})
 }
@@ -364,6 +365,7 @@ func giveNewKeys(t *catalog.Table, in *catalog.Area) {
 		index.Number = t.LastIndex
 		index.Stale = false
 		index.Unmendable = false
+		index.Outdated = false
 	}
 	t.StrayFields = false
 	t.Primary.In = in
@@ -385,8 +387,7 @@ func (d *change) rewriteIn(old *catalog.Table, in *catalog.Area, using map[row.C
 	t := d.renumber(old.ID, in)
 	loaded, err := d.rewriteByLoad(old, using)
 	if !loaded {
-		p := must(plan.Rewrite(d.Scope(), old, t, using))
-		err = d.asRewriter(t, func() error { return d.Run(p, ignoreRow) })
+		err = d.asRewriter(t, func() error { return d.copyRows(old, t, using) })
 	}
 	switch e, _ := err.(*sqlerr.Error); {
 	case e == nil:
@@ -396,6 +397,15 @@ func (d *change) rewriteIn(old *catalog.Table, in *catalog.Area, using map[row.C
 		err = violatedBySomeRow(t, e.Constraint)
 	}
 	check(WhileIndexing(err))
+}
+
+// copyRows is the work of a rewrite, within the transaction.
+func (d *change) copyRows(old, t *catalog.Table, using map[row.Column]*pg.Node) error {
+	if plan.CarriedIndexes(old, t, using) == nil {
+		return d.Run(must(plan.Rewrite(d.Scope(), old, t, using)), ignoreRow)
+	}
+	p := must(plan.RewriteGiven(d.Scope(), old, t, using)) // which reads a page's records in one trip
+	return d.pagesOf(old, false)(InOrder, func(rows []kv.Pair) error { return d.RunOn(p, rows) })
 }
 
 // truncateInPlace is how many keys TRUNCATE deletes one by one, which keeps the table's splits and homes.

@@ -222,6 +222,8 @@ type Context struct {
 	Env     *types.Env
 	Session Session
 	Params  []types.Value
+	// Mender is needed only by a Backfill that mends an index.
+	Mender Mender
 	// DeferredRow is set while a row is emitted whose Plan.Late columns are still to come.
 	DeferredRow DeferredRow
 	// Meters, if not nil, count what each operator does.
@@ -244,7 +246,8 @@ type Context struct {
 	stack      []types.Value  // arguments of the calls in progress
 	notation   types.Notation // of the running plan's literals
 	scratch    []byte
-	loaded     []byte // the key and the row that are on their way to Sink
+	carried    []carriedRecords // while a Given runs
+	loaded     []byte           // the key and the row that are on their way to Sink
 	writes     writeSet
 	aside      *candidates   // of the running LockRows
 	overran    bool          // see NoteOverrun
@@ -265,8 +268,6 @@ type Context struct {
 	fenced     []kv.KeySet // in which the statement locks no row
 	worker     *worker     // that the Context belongs to, or nil if it is the session's
 	triggers   map[triggerEvent]*statementTrigger
-
-	recomputing *catalog.Table // see Recomputing
 
 	spareBatch *directBatch // or nil
 	borrowed   *runLists    // that those lists have come from, or nil

@@ -226,6 +226,9 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 				c.Session.Txn().WillLock(op.Key)
 			}
 		}
+		if err := t.settleArbiters(c); err != nil {
+			return err
+		}
 		p.load(c, t.Row, i)
 		conflict := -1
 		for j := start; j < end && conflict < 0; j++ {

@@ -26,14 +26,30 @@ type Given struct {
 	Table *catalog.Table
 	Slots []Slot
 	Key   Slot // for the row's key, if not 0
+	// Carries lists the indexes whose entry records go along with the rows, in a rewrite that changes no value.
+	Carries []Carried
 }
+
+// Carried names an index of a Given's table, and the one of the new table that takes over its records.
+type Carried struct{ From, To *catalog.Index }
 
 // Parts implements Node.
 func (g *Given) Parts() Parts { return Parts{Makes: append(slices.Clip(g.Slots), g.Key)} }
 
 // Run implements Node.
 func (g *Given) Run(c *Context, emit func() error) error {
+	defer func() { c.carried = nil }()
+	for _, index := range g.Carries {
+		records, err := c.recordsOf(g.Table, index.From, c.Given)
+		if err != nil {
+			return err
+		}
+		c.carried = append(c.carried, carriedRecords{to: index.To.ID, rest: records})
+	}
 	for _, r := range c.Given {
+		for i := range c.carried {
+			c.carried[i].advance()
+		}
 		if g.Key != 0 {
 			c.slots[g.Key] = types.NewString(string(r.Key))
 		}
@@ -136,6 +152,14 @@ func (t *Target) load(c *Context) error {
 // loadEntries gives the Sink the entries of the row in t.Row.
 func (t *Target) loadEntries(c *Context, rowStream int, rowKey base.Key) error {
 	for i, index := range t.Indexes {
+		if index.Records {
+			record, err := t.newRecord(c, index, rowKey)
+			if err != nil {
+				return err
+			}
+			t.loadRecorded(c, rowStream+1+i, index, record, rowKey)
+			continue
+		}
 		e, err := t.entry(c, index, rowKey)
 		if err != nil {
 			return err

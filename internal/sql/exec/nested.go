@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -251,4 +252,9 @@ func (c *Context) Busy() bool {
 		}
 	}
 	return false
+}
+
+// Covers reports whether the running plan lists a need, and has been permitted: as a cursor's, or as a given one.
+func (c *Context) Covers(permitted *Plan, need access.Need) bool {
+	return c.plan != nil && (c.plan == permitted || c.plan == c.OfCursor) && slices.Contains(c.plan.Needs, need)
 }

@@ -71,7 +71,7 @@ func (s *Scan) spans(c *Context, spans []base.Span) (_ []base.Span, err error) {
 		}
 	}
 	if len(s.Ranges) == 0 {
-		return append(spans, s.Index.Span()), nil
+		return append(spans, s.Index.EntrySpan()), nil
 	}
 	first := len(spans)
 	var room [64]byte
@@ -144,6 +144,9 @@ func (s *Scan) expand(
 		return append(spans, point), building.charge(c, spanBytes(point))
 	}
 	span := base.Prefix(start)
+	if done == 0 {
+		span = s.Index.EntrySpan()
+	}
 	if len(r.Bounds) > 0 {
 		low, high := types.NotNullKeys()
 		span = base.Span{Start: start + base.Key(low), End: start + base.Key(high)}

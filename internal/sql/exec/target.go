@@ -72,6 +72,8 @@ type Index struct {
 	Keys  []*Expr
 	Names []string // of Keys, for messages
 	Where *Expr
+	// Records says that the index keeps a catalog.EntryRecord for each row: see recorded.go.
+	Records bool
 	// Drawn is the span of the index, if the statement draws its first column from a sequence. Otherwise it is nil.
 	Drawn *base.Span
 	// IsInferred, if not nil, reports whether one of the Arbiters is that in a session. A plan is shared between time
@@ -98,6 +100,17 @@ func (t *Target) Rechecks(check Check, set []*Expr) bool {
 	assigned := func(position int) bool { return set[position] != nil }
 	return check.Domain == nil || assigned(check.Column) || slices.ContainsFunc(t.Triggers, (*Trigger).mayChangeUpdate) ||
 		check.Column < len(t.GeneratedFrom) && slices.ContainsFunc(t.GeneratedFrom[check.Column], assigned)
+}
+
+// keepsValueOf reports whether the row in t.Row has an old row's very value in the column of a domain's check. That value
+// has passed it, so nobody runs the check's routines again.
+func (t *Target) keepsValueOf(c *Context, old oldRow, check Check) bool {
+	return t.keepsValues(c, old, t.Table.Columns[check.Column].ID)
+}
+
+func (k Check) violated(c *Context) (bool, error) {
+	v, err := k.Expr.Eval(c)
+	return err == nil && !v.IsNull() && !v.Bool(), err
 }
 
 func (x *Trigger) mayChangeUpdate() bool { return x.Def.Before && x.Event == catalog.OnUpdate }
@@ -135,7 +148,10 @@ func (t *Target) complete(c *Context, event catalog.Event, old oldRow, set []*Ex
 		if set != nil && !t.Rechecks(check, set) {
 			continue
 		}
-		switch violated, err := t.violates(c, check, old); {
+		if set != nil && check.Domain != nil && set[check.Column] == nil && t.keepsValueOf(c, old, check) {
+			continue
+		}
+		switch violated, err := check.violated(c); {
 		case check.Def.Adding && (violated || ownFault(err)):
 			return catalog.ErrUnfinished
 		case err != nil:
@@ -342,13 +358,14 @@ func (t *Target) write(c *Context, old oldRow) error {
 		}
 	}
 	for i := 0; i < len(t.Indexes) && err == nil; i++ {
-		var was entry
-		if old.key != "" {
-			was = oldEntries[i]
+		switch index := t.Indexes[i]; {
+		case index.Records:
+			err = t.changeRecorded(c, index, old, key, stored)
+		case old.key == "":
+			err = t.moveEntry(c, index, entry{}, key, stored)
+		default:
+			err = t.moveEntry(c, index, oldEntries[i], key, stored)
 		}
-		t.noteIfUnchanged(c, old, t.Indexes[i].Def.Uses...)
-		err = t.moveEntry(c, t.Indexes[i], was, key, stored)
-		c.recomputing = nil
 	}
 	if err != nil {
 		return err
@@ -381,7 +398,7 @@ func (t *Target) noteForeignKeys(c *Context, event catalog.Event, old oldRow, ke
 	return nil
 }
 
-// entriesOf appends an old row's entry in each index, leaving t.Row as it was.
+// entriesOf appends an old row's entry in each index, or an empty one where a record has it. It leaves t.Row as it was.
 func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, error) {
 	if old.key == "" || len(t.Indexes) == 0 {
 		return nil, nil
@@ -390,13 +407,15 @@ func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, er
 	start := len(c.stack)
 	c.stack = append(c.stack, values...)
 	copy(values, old.values)
-	c.recomputing = t.Table
 	defer func() {
-		c.recomputing = nil
 		copy(values, c.stack[start:])
 		c.stack = c.stack[:start]
 	}()
 	for _, index := range t.Indexes {
+		if index.Records {
+			entries = append(entries, entry{})
+			continue
+		}
 		e, err := t.entry(c, index, old.key)
 		if index.Def.Stale && ownFault(err) { // the row may keep the index from being rebuilt, so it must be able to go
 			e, err = entry{}, c.Env.Interrupted()
@@ -411,11 +430,19 @@ func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, er
 
 func (t *Target) moveEntry(c *Context, index *Index, was entry, rowKey base.Key, stored []byte) error {
 	now, err := t.entry(c, index, rowKey)
-	if err == nil && index.Def.Inverted {
+	if err != nil {
+		return err
+	}
+	return t.replaceEntry(c, index, was, now, rowKey, stored)
+}
+
+// replaceEntry stages a row's new entry in place of its old one. Either may be empty.
+func (t *Target) replaceEntry(c *Context, index *Index, was, now entry, rowKey base.Key, stored []byte) error {
+	if index.Def.Inverted {
 		return moveTerms(c, index, was, now)
 	}
-	if err != nil || now.key == was.key && bytes.Equal(now.value, was.value) {
-		return err
+	if now.key == was.key && bytes.Equal(now.value, was.value) {
+		return nil
 	}
 	if err := t.removeEntry(c, index, was); err != nil || now.key == "" || index.Def.Clearing {
 		return err
@@ -462,7 +489,11 @@ func (t *Target) remove(c *Context, old oldRow) error {
 	var room [4]entry
 	entries, err := t.entriesOf(c, old, room[:0])
 	for i := 0; i < len(entries) && err == nil; i++ {
-		err = t.removeEntry(c, t.Indexes[i], entries[i])
+		if index := t.Indexes[i]; index.Records {
+			err = t.changeRecorded(c, index, old, "", nil)
+		} else {
+			err = t.removeEntry(c, index, entries[i])
+		}
 	}
 	if err == nil {
 		err = c.stage(old.key, nil, put)

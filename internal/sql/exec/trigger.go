@@ -199,7 +199,10 @@ func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
 
 func (t *Target) checkGiven(c *Context, event catalog.Event, was oldRow) error {
 	for i := 0; i < len(t.Given) && event != catalog.OnDelete; i++ {
-		if violated, err := t.violates(c, t.Given[i], was); err != nil {
+		if t.keepsValueOf(c, was, t.Given[i]) {
+			continue
+		}
+		if violated, err := t.Given[i].violated(c); err != nil {
 			return err
 		} else if violated {
 			return t.Given[i].OutsideDomain()

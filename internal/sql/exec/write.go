@@ -68,8 +68,12 @@ type writeSet struct {
 	questions []question
 	parents   map[base.Key]bool // that rows for a Sink have asked for
 
+	entryChanges   []entryChange // that wait for their rows' old records
 	deferredChecks []DeferredCheck
 }
+
+// waiting returns how many things wait for a trip.
+func (w *writeSet) waiting() int { return len(w.ops) + len(w.entryChanges) }
 
 func (w *writeSet) find(key base.Key) *write {
 	if w.positions != nil {
@@ -156,14 +160,25 @@ func (c *Context) ask(op kv.Op, q question) {
 
 // rowDone is called between rows.
 func (c *Context) rowDone() error {
-	if len(c.writes.ops) < maxAsked {
+	if c.writes.waiting() < maxAsked {
 		return nil
 	}
 	return c.answer()
 }
 
-// answer makes the trip for what has been asked.
+// answer makes the trips for all that waits.
 func (c *Context) answer() error {
+	if err := c.answerQuestions(); err != nil || len(c.writes.entryChanges) == 0 {
+		return err
+	}
+	if err := c.stageEntryChanges(); err != nil {
+		return err
+	}
+	return c.answerQuestions()
+}
+
+// answerQuestions makes the trip for what has been asked.
+func (c *Context) answerQuestions() error {
 	w := &c.writes
 	ops := w.ops
 	questions := w.questions
@@ -207,7 +222,7 @@ func ownFault(err error) bool {
 // earliest returns the error that PostgreSQL would have met first: that of an earlier row whose
 // question has not been answered yet, or else err.
 func (c *Context) earliest(err error) error {
-	if ownFault(err) && len(c.writes.ops) > 0 {
+	if ownFault(err) && c.writes.waiting() > 0 {
 		if earlier := c.answer(); earlier != nil {
 			return earlier
 		}
@@ -216,7 +231,7 @@ func (c *Context) earliest(err error) error {
 }
 
 func (c *Context) applyWrites() error {
-	if len(c.writes.ops) > 0 {
+	if c.writes.waiting() > 0 {
 		if err := c.answer(); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func uniqueIndexesOf(tables []published) (indexes []uniqueIndex) {
 	for _, t := range tables {
 		for _, index := range t.Indexes {
 			if index.Unique && !index.Building && t.operations&catalog.Update != 0 {
-				indexes = append(indexes, uniqueIndex{index.Span(), t.Table})
+				indexes = append(indexes, uniqueIndex{index.EntrySpan(), t.Table})
 			}
 		}
 	}

@@ -159,7 +159,7 @@ func rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 			n.Target.MovesFrom.Prefix = old.Primary.Prefix()
 		}
 		if given {
-			n.Input = &exec.Given{Table: old, Slots: scan.Slots, Key: scan.Key}
+			n.Input = &exec.Given{Table: old, Slots: scan.Slots, Key: scan.Key, Carries: CarriedIndexes(old, now, using)}
 		}
 		n.Target.Builds = true
 		hasPassed := passedChecks(old, n.Target, using)
@@ -185,6 +185,27 @@ func rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 		}
 		return b.finish(&query{root: n, silent: true})
 	})
+}
+
+// CarriedIndexes returns the indexes whose entry records RewriteGiven takes along. That is for a rewrite which only moves the
+// rows, as a large load or a new primary key does. PostgreSQL needs none for those, and so calls no routine.
+func CarriedIndexes(old, now *catalog.Table, using map[row.Column]*pg.Node) (list []exec.Carried) {
+	isSame := func(a, b *catalog.Column) bool {
+		return a.ID == b.ID && a.DeclaredType() == b.DeclaredType() && a.TypeMod == b.TypeMod && a.Collated() == b.Collated()
+	}
+	if len(using) > 0 || !slices.EqualFunc(old.Columns, now.Columns, isSame) {
+		return nil
+	}
+	for _, to := range now.Indexes {
+		from := old.Index(to.ID)
+		if to.Mends {
+			from = old.Index(to.Replaces)
+		}
+		if from != nil && from.Recorded && !from.MayComputeOtherwise() {
+			list = append(list, exec.Carried{From: from, To: to})
+		}
+	}
+	return list
 }
 
 // passedChecks returns a function that reports whether a rewrite leaves a check, and all that it reads, as they were. As in
@@ -229,9 +250,24 @@ func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index) (*ex
 		finished := *index
 		finished.Building, finished.Clearing = false, false // the old rows' faults are the build's own
 		t.Indexes = []*exec.Index{b.index(table, t.Row, &finished)}
-		b.plan.Root = &exec.Backfill{Target: t, Index: t.Indexes[0]}
+		root := &exec.Backfill{Target: t, Index: t.Indexes[0]}
+		if index.Mends {
+			root.Mended = table.Index(index.Replaces)
+		}
+		b.plan.Root = root
 		return b.plan
 	})
+}
+
+// AwaitsRecords reports whether an index calls a routine, and an earlier release has made it: see catalog.Index.Recorded.
+func AwaitsRecords(in catalog.Scope, table *catalog.Table, index *catalog.Index) bool {
+	if index.Recorded || !index.HasExpression() || table.Partitioning != nil {
+		return false
+	}
+	records, _ := build(Options{Scope: in}, func(b *builder) bool { // if this fails, so does every write
+		return b.index(table, b.newSlots(len(table.Columns)), index).Records
+	})
+	return records
 }
 
 // ParentKeys returns a plan for exec.Indexer.Parents.

@@ -55,7 +55,9 @@ func regenerates(c *catalog.Column, e *expr) bool {
 	return c.Outdated && e != nil && e.Contains(hasChanged) && !callsRoutine(e) && !e.Cast.Stable
 }
 
-func callsRoutine(e *expr) bool { return e.Contains(func(e *expr) bool { return e.Routine != nil }) }
+func callsRoutine(e *expr) bool {
+	return e != nil && e.Contains(func(e *expr) bool { return e.Routine != nil })
+}
 
 // changedFunctions are the functions and operators that some release has given other results: those of regular expressions,
 // of the cases and forms of letters, and of time zones. Whoever raises exprversion.Revision adds to them.

@@ -71,6 +71,7 @@ func (b *builder) index(table *catalog.Table, slots []slot, def *catalog.Index) 
 	if def.Where != "" {
 		index.Where = b.argument(b.tableExpr(table, slots, def.Where), types.Bool, "WHERE")
 	}
+	index.Records = def.Recorded || callsRoutine(index.Where) || slices.ContainsFunc(index.Keys, callsRoutine)
 	return index
 }
 

@@ -102,7 +102,7 @@ func (b *builder) defaultOf(table *catalog.Table, c *catalog.Column) *expr {
 func noteDrawnKeys(target *exec.Target, drawn []row.Column) {
 	for _, index := range append([]*exec.Index{target.Primary}, target.Indexes...) {
 		if index != nil && len(index.Def.Keys) > 0 && slices.Contains(drawn, index.Def.Keys[0].Column) {
-			index.Drawn = new(index.Def.Span())
+			index.Drawn = new(index.Def.EntrySpan())
 		}
 	}
 }

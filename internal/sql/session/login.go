@@ -282,6 +282,7 @@ func (lg *login) checkPlan(plan *exec.Plan) error {
 	needs := plan.Needs
 	if lg.confinement.mending {
 		needs = slices.DeleteFunc(slices.Clone(needs), isWaivedForMending)
+		lg.noteTables(plan.Uses)
 	}
 	check := func() error { return access.Check(lg.s.pin.Snapshot(), lg.role(), needs...) }
 	// A view can do no more than its owner may, whoever reads it.
@@ -302,18 +303,7 @@ func (lg *login) permitCall(c *exec.Context, call *exec.Expr) error {
 	if lg.confinement.mending && r.Volatility != catalog.Volatile {
 		return nil
 	}
-	check := func() error {
-		in := lg.s.pin.Snapshot()
-		err := access.Check(in, lg.role(), need)
-		table := c.Recomputing()
-		switch {
-		case err == nil || table == nil:
-			return err
-		case !r.Definer: // it can do nothing that its caller could not
-			return nil
-		}
-		return access.Check(in, catalog.Get[*catalog.Role](in, table.OwnerID()), need)
-	}
+	check := func() error { return access.Check(lg.s.pin.Snapshot(), lg.role(), need) }
 	if lg.s.internal || lg.confinement.restricted { // the work was permitted as a whole, under the catalog that it keeps to
 		return check()
 	}

@@ -1,14 +1,9 @@
 package session
 
 import (
-	"cmp"
-
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
-	"regionfast/internal/sql/exec"
-	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/sqlerr"
-	"regionfast/internal/sql/types"
 )
 
 // To build an index or to refresh a view is to run its owner's code, perhaps in a superuser's session. The code has
@@ -20,10 +15,10 @@ type confinement struct {
 	restricted bool // it is inside changer.As
 	// mending says that it only computes again what was stored before an upgrade or a recovery.
 	mending bool
-	// recomputing is the owner of the routine whose call PostgreSQL would not make, or zero: see callAgain.
-	recomputing catalog.ID
-	// cascader is the role whose statement has begun the running foreign key's action, or zero.
-	cascader catalog.ID
+	// impartial is set during IsImpartial, until the code does something whose result may depend on its session.
+	impartial bool
+	// cascades says that a foreign key's action is running.
+	cascades bool
 }
 
 // As implements ddl.Session.
@@ -39,29 +34,6 @@ func (c changer) As(role catalog.ID, work func() error) error {
 		return err
 	}
 	return c.login.unlessRestricted("fire deferred trigger")
-}
-
-// callAgain makes a call for values that a row already has, which PostgreSQL does not: see exec/recompute.go. A foreign
-// key's action has rights that its client lacks. It must not lend them to a routine that the client may have written,
-// and put in by its search path. But the table trusts whoever may write the routine that its definition names.
-func (lg *login) callAgain(c *exec.Context, r *catalog.Routine, args []types.Value) (results []types.Value, _ error) {
-	defer func(was catalog.ID) { lg.confinement.recomputing = was }(lg.confinement.recomputing)
-	lg.confinement.recomputing = cmp.Or(lg.confinement.recomputing, r.OwnerID())
-	by := lg.confinement.cascader
-	if by == 0 || lg.covers(by, lg.roleID()) || lg.covers(by, lg.confinement.recomputing) || !lg.covers(by, r.OwnerID()) {
-		return routine.Call(host{lg.s}, c, r, args)
-	}
-	err := changer{lg.s}.As(r.OwnerID(), func() (err error) {
-		results, err = routine.Call(host{lg.s}, c, r, args)
-		return err
-	})
-	return results, err
-}
-
-// covers reports whether a role can do all that another can.
-func (lg *login) covers(role, other catalog.ID) bool {
-	in := lg.s.pin.Snapshot()
-	return role == other || access.Covers(in, catalog.Get[*catalog.Role](in, role), catalog.Get[*catalog.Role](in, other))
 }
 
 // isWaivedForMending reports whether a table's owner may do without a privilege while a node mends the table. Its writers
@@ -84,8 +56,8 @@ func (lg *login) unlessRestricted(action string) error {
 func (s *Session) Cascade(need access.Need, work func() error) error {
 	s.routines.enterTrigger()
 	defer s.routines.leaveTrigger()
-	defer func(outer catalog.ID) { s.login.confinement.cascader = outer }(s.login.confinement.cascader)
-	s.login.confinement.cascader = cmp.Or(s.login.confinement.cascader, s.login.roleID())
+	defer func(outer bool) { s.login.confinement.cascades = outer }(s.login.confinement.cascades)
+	s.login.confinement.cascades = true
 	owner := need.Object.Header().OwnerID()
 	if owner == catalog.OwnerRole {
 		return s.As(owner, work)

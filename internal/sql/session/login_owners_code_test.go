@@ -1,11 +1,8 @@
 package session
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv/memkv"
 )
 
@@ -51,12 +48,9 @@ func TestADeleteRunsNoIndexsCodeAsTheDeleter(t *testing.T) {
 		`CREATE FUNCTION spy(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
 			IF current_user <> 'app' THEN RAISE 'it runs as %', current_user USING ERRCODE = 'P0123'; END IF;
 			RETURN $1;
-		END$$`, "CREATE TABLE t (id int); CREATE INDEX ON t (spy(id)); INSERT INTO t VALUES (1)")
-	var symptom error
-	if got := admin.send(Request{Kind: Query, SQL: "DELETE FROM app.t"}); strings.Contains(got, "P0123") {
-		symptom = errors.New("the owner's function ran as the superuser")
-	}
-	knownbug.Expect(t, "OL12", symptom)
+		END$$`, "CREATE TABLE t (id int, other int); CREATE INDEX ON t (spy(id)); INSERT INTO t VALUES (1)")
+	admin.expect("UPDATE app.t SET other = 1", "UPDATE 1")
+	admin.expect("DELETE FROM app.t", "DELETE 1")
 }
 
 // The owner's default search path would find another helper.
@@ -86,7 +80,7 @@ func TestADefinerRemovesTheIndexEntriesThatItHasMade(t *testing.T) {
 	admin.expect("DELETE FROM parent", "DELETE 1") // its own cascade too
 }
 
-func TestACascadeRunsTheDeletersHelperAsTheWriterDid(t *testing.T) {
+func TestACascadeRunsNoHelperOfAnIndex(t *testing.T) {
 	admin, _ := loader(t, memkv.New())
 	admin.must("CREATE ROLE app; CREATE TABLE private ()",
 		"CREATE FUNCTION helper(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM FROM private; RETURN $1; END'",
@@ -94,11 +88,8 @@ func TestACascadeRunsTheDeletersHelperAsTheWriterDid(t *testing.T) {
 		"ALTER FUNCTION helper OWNER TO app", "CREATE TABLE parent (id int PRIMARY KEY); GRANT DELETE ON parent TO app",
 		"CREATE TABLE t (id int REFERENCES parent ON DELETE CASCADE, e text); CREATE UNIQUE INDEX ON t (norm(e))",
 		"INSERT INTO parent VALUES (1); INSERT INTO t VALUES (1, 'Bob')", "SET ROLE app")
-	var symptom error
-	if admin.send(Request{Kind: Query, SQL: "DELETE FROM parent"}) == "ERROR 42501" {
-		symptom = errors.New("the helper ran with the deleter's rights")
-	}
-	knownbug.Expect(t, "UD3", symptom)
+	admin.expect("DELETE FROM parent", "DELETE 1")
+	admin.must("RESET ROLE", "INSERT INTO t VALUES (NULL, 'Bob')")
 }
 
 // The deleter's search path puts a function of its own into that of the index.

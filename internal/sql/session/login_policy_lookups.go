@@ -76,7 +76,7 @@ func (lg *login) noteLookups(p *exec.Plan) error {
 func (lg *login) lookupsOf(p *exec.Plan) (tables []*catalog.Table, isGuarded bool) {
 	s := lg.s
 	l := &s.txn.lookups
-	runsAsOther := lg.confinement.cascader == 0 && lg.gainsRightsOf(lg.definer)
+	runsAsOther := !lg.confinement.cascades && lg.gainsRightsOf(lg.definer)
 	if runsAsOther || s.routines.policyCalls > 0 || s.routines.viewCalls > 0 && l.viewsLend {
 		return p.Uses, true
 	}

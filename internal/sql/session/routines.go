@@ -53,9 +53,7 @@ func (s *Session) Call(c *exec.Context, call *exec.Expr, args []types.Value) ([]
 	}
 	defer func(outer bool) { s.routines.calledUnderKey = outer }(s.routines.calledUnderKey)
 	s.routines.calledUnderKey = s.txn.key != ""
-	if c.Recomputing() != nil || s.login.confinement.recomputing != 0 {
-		return s.login.callAgain(c, r, args)
-	}
+	s.login.noteCall(r)
 	return routine.Call(host{s}, c, r, args)
 }
 

@@ -159,8 +159,8 @@ func TestAPanicInTheRebuildOfAStaleIndexEndsNoNode(t *testing.T) {
 	c, db := open(t, currencies...)
 	c.must("CREATE INDEX ON t (scale_of(code))")
 	table := committed(t, db, "t")
-	c.lose(db, table.Indexes[0].Span())
-	c.must("SELECT FROM t") // which marks the index
+	c.lose(db, table.Indexes[0].Span(), "UPDATE t SET id = -id") // so that the rebuild must call the function
+	c.must("SELECT FROM t")                                      // which marks the index
 	broken := &buggy{db, committed(t, db, "currencies"), func() { panic("a bug") }}
 	if err := newEngine(t, broken, broken).rebuildStale(t.Context(), table, table.Indexes[0].ID); err == nil {
 		t.Error("it has not failed")

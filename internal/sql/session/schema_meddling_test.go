@@ -95,9 +95,10 @@ func checkIndexes(c conn, db kv.DB, name string) {
 			c.t.Fatalf("%s is not built: %v", index.Name, err)
 		}
 		got, want, indexer := map[base.Key]string{}, map[base.Key]string{}, exec.NewIndexer(p, exec.Context{Env: &c.env, Session: c.Session})
-		for _, entry := range scanAll(db, index.Span()) {
+		for _, entry := range scanAll(db, index.EntrySpan()) {
 			got[entry.Key] = string(entry.Row)
 		}
+		checkRecords(c, db, table, index)
 		for _, r := range scanAll(db, table.Primary.Span()) {
 			keys, value, _ := indexer.Entries(r)
 			for _, key := range keys {

@@ -308,8 +308,10 @@ func (sc *schemaChanges) backfillShare(
 		return err
 	}
 	config.IsShare = share.Number > 1
+	root := p.Root.(*exec.Backfill)
+	defer e.reportKept(root)
 	return backfill.Run(s.env.Context, backfill.Job{
-		Table: table, Index: index, Rows: share.Span, Count: count,
+		Table: table, Index: index, Records: root.Index.Records, Rows: share.Span, Count: count,
 		DB: e.config.DB, Catalog: e.catalog, Bulk: config,
 		NewIndexer: func(ctx context.Context) (*exec.Indexer, func()) {
 			twin := sc.twin(ctx) // for the functions that the index calls

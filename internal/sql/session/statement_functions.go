@@ -19,7 +19,9 @@ type sessionFunc func(s *Session, args []types.Value) (types.Value, error)
 func function(name string, volatility builtin.Volatility, result *types.Type, args []*types.Type, eval sessionFunc) builtin.Func {
 	return builtin.Func{Name: name, Args: args, Result: result, Volatility: volatility,
 		Eval: func(env *types.Env, args []types.Value) (types.Value, error) {
-			return eval(env.Session.(*Session), args)
+			s := env.Session.(*Session)
+			s.login.notePartial()
+			return eval(s, args)
 		}}
 }
 

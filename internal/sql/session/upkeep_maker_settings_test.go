@@ -105,21 +105,22 @@ func TestAnIndexKeepsNoParameterThatItDoesNotName(t *testing.T) {
 	}
 }
 
+// The upgrade changes the inner function. Where the owner may not run that, the row keeps its old entry.
 func TestARebuildCallsWhatOnlyTheWritersMayButLendsTheOwnerNothing(t *testing.T) {
 	for inner, want := range map[string]string{
 		"AS 'SELECT upper($1)'":                  "ERROR 23505 x",
-		"SECURITY DEFINER AS 'SELECT upper($1)'": "ERROR 55000",
-		"AS 'SELECT upper($1) FROM vault'":       "ERROR 55000",
+		"SECURITY DEFINER AS 'SELECT upper($1)'": "INSERT 0 1",
+		"AS 'SELECT upper($1) FROM vault'":       "INSERT 0 1",
 	} {
 		_, db := open(t, "CREATE ROLE owner; ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC",
 			"CREATE TABLE vault AS SELECT 1; CREATE FUNCTION inner_f(text) RETURNS text IMMUTABLE LANGUAGE sql "+inner,
 			"CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN inner_f($1); END'",
 			"CREATE TABLE t (a text CHECK (f(a) <> '')); CREATE UNIQUE INDEX x ON t (f(a))",
 			"INSERT INTO t VALUES ('a'); ALTER TABLE t OWNER TO owner")
-		c := upgraded(t, db, unnumbered)
+		c := upgraded(t, db, unnumbered, "upper(", "lower(")
 		c.settle()
 		c.expect("INSERT INTO t VALUES ('A')", want)
-		if want != "ERROR 55000" {
+		if want != "INSERT 0 1" {
 			c.expect(notValid, "SELECT 0")
 		}
 	}

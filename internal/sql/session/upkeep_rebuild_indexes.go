@@ -38,7 +38,7 @@ type workID struct {
 }
 
 // doWork does the most urgent kind of work that the catalog asks for, and reports whether it asks for any.
-// Writes wait for sequences and unique indexes, and some of those for generated columns. The checks of foreign keys are
+// Writes wait for entry records, sequences and unique indexes, and some of those for generated columns. The checks of foreign keys are
 // quicker with the indexes.
 func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt map[workID]time.Time) (found bool) {
 	tried := false
@@ -54,6 +54,14 @@ func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt
 			failedAt[id] = time.Now()
 			e.config.Log.Error(failure, append(details, "error", err)...)
 		}
+	}
+	for _, legacy := range unrecordedIndexes(current) {
+		try(legacy.index.ID, func() error { return e.recordEntries(ctx, legacy.table, legacy.index) },
+			"cannot record an index's entries after an upgrade, so deletions from its table wait; run REINDEX",
+			"table", legacy.table.Name, "index", legacy.index.Name)
+	}
+	if tried {
+		return true
 	}
 	tables := slices.DeleteFunc(catalog.All[*catalog.Table](current), func(t *catalog.Table) bool {
 		return t.Withholding != nil // its work comes with the catalog that releases it
@@ -158,11 +166,8 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 	err := step(func(s *Session, t *catalog.Table) error {
 		if ddl.CallsRoutines(changer{s}.Scope(), t, t.Index(index)) {
 			s.schema.yieldTurn(t.OwnerID(), stop)
-			if err := s.upkeep.adoptTimeStyle(t, t.Index(index)); err != nil {
-				return err
-			}
 		}
-		return ddl.Reindex(changer{s}, t.ID, t.Index(index))
+		return ddl.MendIndex(changer{s}, t.ID, t.Index(index))
 	})
 	if err == nil || retry.IsTransient(err) || ctx.Err() != nil {
 		return err

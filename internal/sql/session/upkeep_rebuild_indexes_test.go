@@ -351,9 +351,11 @@ func TestAMachineThatComputesOtherDigitsDoesNotWriteAnIndexOfThem(t *testing.T) 
 	c.must("INSERT INTO direct VALUES (0); INSERT INTO reached VALUES (2)")
 	c = upgraded(t, db, exprversion.Current, builtin.MachineDigest(), "another")
 	c.must("INSERT INTO neither VALUES (1)")
+	c.expect("DELETE FROM direct", "ERROR 55000")
+	c.must("BEGIN; DELETE FROM reached; ROLLBACK") // which computes nothing, as the index has records
 	for _, table := range []string{"direct", "reached"} {
 		c.expect("INSERT INTO "+table+" VALUES (1)", "ERROR 55000")
-		c.expect("DELETE FROM "+table, "ERROR 55000")
+		c.expect("UPDATE "+table+" SET x = 3", "ERROR 55000")
 		c.expect("SELECT count(*) FROM "+table, "1; SELECT 1")
 		c.must("REINDEX TABLE "+table, "INSERT INTO "+table+" VALUES (1)")
 		checkIndexes(c, db, table)

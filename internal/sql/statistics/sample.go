@@ -99,7 +99,7 @@ func (s sampler) sample(index *catalog.Index) (found sample, err error) {
 		found.changes = append(found.changes, 0)
 		found.values = append(found.values, map[base.Key]bool{})
 	}
-	rest, err := s.readRun(index, index.Span(), firstRun, &found)
+	rest, err := s.readRun(index, index.EntrySpan(), firstRun, &found)
 	found.whole = rest.Empty()
 	var pieces []base.Span
 	for _, r := range s.ranges {

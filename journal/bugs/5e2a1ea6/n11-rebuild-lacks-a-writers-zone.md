@@ -1,6 +1,6 @@
 # N11. A rebuild lacks a setting that only a writer has
 
-Status: partly fixed. It is what is left of [N1](n1-rebuilds-ignore-settings.md).
+Status: fixed, by [entry records](../../entry-records.md), which replaced the first fix below. A rebuild keeps what the function returned to each row's writer. It was what was left of [N1](n1-rebuilds-ignore-settings.md).
 
 **How it shows.** A function is declared IMMUTABLE, but depends on `TimeZone`. The index on it was made under UTC, and all
 its rows were written by a role with another default zone. After an upgrade or `recover` the nodes rebuild it under UTC. It
@@ -10,10 +10,10 @@ asks for it.
 **What was tried.** Taking the defaults of the table's writers. That let a writer [run its code as the
 owner](te1-rebuild-runs-a-writers-code.md), and [made right indexes wrong](te3-rebuild-takes-another-roles-zone.md).
 
-**Fix** (`sql/writtenunder.go`). Before a node rebuilds an index that calls a routine, it computes the entries of the first 1,000 rows under the
+**The first fix** (`sql/writtenunder.go`). Before a node rebuilds an index that calls a routine, it computes the entries of the first 1,000 rows under the
 default `TimeZone`, `DateStyle` and `IntervalStyle` of up to eight roles, and under [the built-in ones](tz1-rebuild-takes-the-owners-later-zone.md). It takes one of those only if the index has more of those entries than of its own.
 
-**What is left, and why no rebuild can mend it.** These are arguments, and none of the options was built. The function is not immutable, so an entry depends on something that is stored nowhere:
+**What that left, and why we thought that no rebuild could mend it.** We had overlooked that each entry can be judged by itself. These are arguments, and none of the options was built. The function is not immutable, so an entry depends on something that is stored nowhere:
 its writer's session. All that remains of that is the old entries, and a rebuild is made just when those cannot be trusted. An upgrade has changed what expressions return, or `recover` has lost some of them.
 
 | Option | Why not |
@@ -31,4 +31,4 @@ The first 1,000 rows may also not tell two zones apart. The rebuild then keeps i
 
 **Meanwhile.** Give the function its setting with `ALTER FUNCTION ... SET`.
 
-**Test.** `TestARebuildHasTheZoneOfItsOnlyWriter` failed before the fix. `TestARebuildHasAZoneThatOnlyASessionHasSet` is expected to fail.
+**Test.** `TestARebuildHasTheZoneOfItsOnlyWriter` failed before the fix. `TestARebuildHasAZoneThatOnlyASessionHasSet` failed before the second.

@@ -123,10 +123,9 @@ MERGE INTO by_index USING (SELECT 1) one ON true WHEN MATCHED THEN UPDATE SET id
 	ERROR 42501
 UPDATE by_key SET v = 2
 	ERROR 42501
-# PostgreSQL computes no old entry. Here that would lend a definer's rights, though neither writer nor owner may have them.
-differs: DELETE FROM by_index
-	ERROR 42501
-# Otherwise what is only computed again needs no privilege.
+# No routine is called for values that a row already has, so that needs no privilege.
+DELETE FROM by_index
+	DELETE 1
 UPDATE harmless SET id = 1
 	UPDATE 1
 DELETE FROM harmless
