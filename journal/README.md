@@ -58,6 +58,7 @@ These twenty entries explain most of the design, in this order.
 - [A replica whose disk may be old](old-disks.md)
 - [Any two disks, with no operator](two-lost-disks.md)
 - [Can a rebooted node tell that its disk is current?](telling-a-current-disk.md)
+- [One rule for copies from before a cluster grew](timelines.md)
 - [Who may take the last of a disk](full-disks.md)
 - [Shrinking a cluster, and regions that nobody asked for](shrinking.md)
 - [A sick node loses its leases](sick-nodes.md)

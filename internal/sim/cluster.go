@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
+	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
@@ -43,7 +44,8 @@ type cluster struct {
 
 	unclosed []*mvcc.Store
 	reshaped Reshaped
-	damaged  bool // a scenario has changed rows behind the replicas' backs
+	damaged  bool        // a scenario has changed rows behind the replicas' backs
+	forking  base.NodeID // is cut off, and has a history of its own, which the rules must not see
 
 	events []string
 	err    error // the first violation
@@ -54,6 +56,8 @@ type node struct {
 	membership.Member
 	region          world.Region
 	joined          []membership.Member // as its admission told
+	identity        identity
+	verdicts        []fork.Verdict // that have ended its runs
 	disk            folder
 	backup, earlier folder // the last two copies
 	syncStamp       *syncstamp.Page
@@ -67,7 +71,8 @@ type node struct {
 	supportPeriod time.Duration // of its next run; zero: a server's
 
 	// The present run, or the last.
-	process *world.Process
+	process   *world.Process
+	withdrawn bool // it is about to end, as its folder is an old copy
 	*core.Core
 	log     *raftlog.Log
 	rows    *mvcc.Store
@@ -108,12 +113,12 @@ func (c *cluster) running() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.up() })
 }
 
-func (c *cluster) addNode(m membership.Member, region world.Region, all []membership.Member) {
+func (c *cluster) addNode(m membership.Member, region world.Region, all []membership.Member, id identity) {
 	if c.node(m.ID) != nil {
 		c.fail("two nodes are admitted as n%d", m.ID)
 		return
 	}
-	n := &node{Member: m, region: region, joined: all, disk: newFolder(), backup: newFolder(), earlier: newFolder(), syncStamp: new(syncstamp.Page)}
+	n := &node{Member: m, region: region, joined: all, identity: id, disk: newFolder(), backup: newFolder(), earlier: newFolder(), syncStamp: new(syncstamp.Page)}
 	c.nodes = append(c.nodes, n)
 	c.start(n)
 }
@@ -148,9 +153,10 @@ func (c *cluster) start(n *node) {
 	rows := openRows(n.disk.rows, n.witness)
 	n.witness.opened(log, rows)
 	w := syncstamp.New(n.syncStamp, p.Random())
-	inDoubt := !w.Vouches(log.Stamp()) && !fresh
+	inDoubt := !w.Vouches(log.Stamp()) && !fresh || n.identity.behind
 	log.SetRun(w.Incarnation())
 	n.process = p
+	n.withdrawn = false
 	n.log = log
 	n.rows = rows
 	n.catalog = &catalog{}
@@ -159,6 +165,7 @@ func (c *cluster) start(n *node) {
 	n.scheduler = c.schedulerOf(p)
 	n.Core, err = core.New(core.Config{
 		Self: p.ID(), Founder: fresh && n.ID == membership.FounderID, Members: n.joined, Recovering: inDoubt, Seeds: seeds,
+		Timelines: n.identity.timelines, Behind: n.identity.behind, TellTimelines: c.timelineTeller(n, p),
 		ExactCheckpoints: true, // the plan chooses them
 		Host:             p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
 		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
@@ -175,7 +182,11 @@ func (c *cluster) start(n *node) {
 	c.serveShipments(n)
 	c.logEvent("%v starts in %v, in doubt: %t", n, n.region, inDoubt)
 	heardAt := map[base.NodeID]time.Duration{} // when each node was last heard as a member
+	hasMet := c.handshaker(n)
 	p.Listen(func(from base.Process, port host.Port, message []byte) {
+		if !hasMet(from) {
+			return
+		}
 		// The transport learns of a node from its handshake, and soon stops talking to one that has been removed.
 		m, known := n.Membership().View().Member(from.Node)
 		if sender := c.node(from.Node); !known && sender != nil {
@@ -191,6 +202,9 @@ func (c *cluster) start(n *node) {
 	n.Start(ctx)
 	c.askSeeds(n, n.Core, seeds)
 	c.retireIfLeaving(n)
+	if n.identity.behind {
+		c.endBehind(n)
+	}
 }
 
 // kill ends a node's process. Its machine keeps the stamp page, and what was written but not synced.
@@ -296,16 +310,20 @@ func (c *cluster) join(regions []world.Region, address string) {
 func (c *cluster) admit(regions []world.Region, applicants []membership.Applicant) {
 	c.joining++
 	var admitted, all []membership.Member
+	var inherited identity
 	c.command(func(ctx context.Context, n *node) error {
 		these, table, err := n.steward().Admit(ctx, applicants...)
+		if err != nil {
+			return err
+		}
+		id, err := c.bequeath(ctx, n)
 		if err == nil {
-			admitted = these
-			all = table
+			admitted, all, inherited = these, table, id
 		}
 		return err
 	}, func() {
 		for i, m := range admitted {
-			c.addNode(m, regions[i], all)
+			c.addNode(m, regions[i], all, inherited)
 		}
 		c.joining--
 	})

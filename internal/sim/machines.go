@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"regionfast/internal/cluster/fork"
 	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/server/core"
 )
@@ -56,7 +57,7 @@ func (c *cluster) askSeeds(n *node, run *core.Core, seeds []string) {
 		i := slices.IndexFunc(c.nodes, func(other *node) bool { return other.Address == address })
 		if i < 0 {
 			n.process.Go(func() { run.SeedAnswered(address, nil) })
-		} else if seed := c.nodes[i]; c.answers(seed, n) {
+		} else if seed := c.nodes[i]; c.answers(seed, n) && (!c.handshakes || c.compareTimelines(n, seed, (*fork.Guard).Hear)) {
 			members := seed.Membership().View().Members
 			n.process.Go(func() { run.SeedAnswered(address, members) })
 		}

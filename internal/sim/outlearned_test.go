@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -85,19 +83,12 @@ func TestASoleVoterThatLacksASplitWaitsForAnOverride(t *testing.T) {
 }
 
 func TestASoleVoterThatLacksOnlyRowsWaitsForAnOverride(t *testing.T) {
-	knownbug.Expect(t, "UB2", symptomOf(t, loneAndLossy, func(c *cluster) (symptom error) {
-		founder := c.putBackAmidGrowth(func() {})
-		c.forced = true // or the rules of Raft would end the run first
-		c.pass(10 * second)
-		c.mustAllCommit([]*node{founder}, func(s *session) error {
-			ops, err := s.do(kv.Op{Key: "new"})
-			if err == nil && ops[0].Row == nil {
-				symptom = errors.New("it serves without an acknowledged row")
-			}
-			return err
-		})
-		return symptom
-	}))
+	runScenario(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) {
+		founder := c.putBackAmidGrowth(func() { c.pass(second) })
+		c.mustSay(founder, "this disk is an old copy")
+		c.force(founder)
+		c.mustServeAfterOverride(c.nodes)
+	})
 }
 
 // No disk is old, so no range may wait for an operator.

@@ -40,6 +40,7 @@ type plan struct {
 	bursts   bool // of a heavy load, besides
 	ships    bool // contended one-shot transactions go to the executor of hot rows
 
+	handshakes        bool // nodes compare their timelines: see timelines.go
 	echoes            bool // see cluster.intercept
 	delaysExact       bool // the prepares of exact commits are often late
 	holdsUnhurried    bool // see world.World

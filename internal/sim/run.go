@@ -83,7 +83,7 @@ func (c *cluster) found() {
 	c.logEvent("limits %+v, dead after %v, syncs take %v", c.limits, c.deadAfter, c.syncTime)
 	regions := c.plan.nodes
 	founder := membership.Founder(membership.Member{Region: regions[0].String(), Address: "founder"})
-	c.addNode(founder, regions[0], []membership.Member{founder})
+	c.addNode(founder, regions[0], []membership.Member{founder}, identity{})
 	c.Every(lookEvery, func() {
 		c.lowestLatest()
 		c.checkLeases()

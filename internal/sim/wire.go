@@ -67,6 +67,9 @@ func (c *cluster) intercept(m world.Message) (fate world.Fate) {
 	if limit := cmp.Or(int(c.limits.Sizes), host.MaxMessage); len(m.Data) > limit {
 		c.fail("n%d sent %d bytes to port %d, and the limit is %d", m.From.Node, len(m.Data), m.Port, limit)
 	}
+	if m.From.Node == c.forking {
+		return fate
+	}
 	inner := unwrap(m)
 	repeatable := inner.Port != host.ShipPort
 	request := isRequest(inner)

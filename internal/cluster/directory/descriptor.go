@@ -138,6 +138,15 @@ func (d *Descriptor) Voters() [][]base.NodeID {
 	return [][]base.NodeID{half(Outgoing)}
 }
 
+// FewestVoters returns the size of the smaller of the sets that Voters returns.
+func (d *Descriptor) FewestVoters() int {
+	var count [Outgoing + 1]int
+	for _, r := range d.Replicas {
+		count[r.Role]++
+	}
+	return count[Voter] + min(count[Incoming], count[Outgoing])
+}
+
 // Code is the descriptor's binary form.
 func (d *Descriptor) Code(c *codec.Coder) {
 	codec.Uint(c, &d.ID)

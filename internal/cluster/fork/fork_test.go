@@ -1,167 +1,261 @@
 package fork
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/cluster/membership"
 )
 
-// A folder is what a node stores. Copying the value copies the folder.
-type folder struct {
-	self      Node
-	members   []Node
-	everyone  []Node // as of its last admission
-	removed   base.NodeID
-	inherited []Start
-	saved     []byte
-	guard     *Guard // of its last run
+// A machine is a node with its folder. All nodes of one history share a list of members.
+type machine struct {
+	*Guard
+	id              base.NodeID
+	rand            *rand.Rand
+	members         *[]membership.Member
+	inherited       Timelines
+	written, synced []byte
+	voters          int
 }
 
-func newFounder() *folder { return &folder{self: Node{ID: 1}, members: []Node{{ID: 1}}} }
+func found(seed uint64) *machine {
+	m := &machine{id: 1, rand: rand.New(rand.NewPCG(seed, 0)), members: &[]membership.Member{{ID: 1}}, voters: 1}
+	return m.start(false).serve()
+}
 
-func (f *folder) start(random *rand.Rand) {
-	f.guard = New(Config{
-		Self: f.self, Run: random.Uint32(), Members: func() []Node { return f.members }, Inherited: f.inherited,
-		Saved: f.saved, Save: func(saved []byte) { f.saved = saved },
-		Admitted: f.admitted, WasReady: func() bool { return true },
+func (m *machine) start(recovering bool) *machine {
+	m.synced = m.written
+	m.Guard = New(Config{
+		Self: m.id, Members: func() []membership.Member { return *m.members }, Random: m.rand.Uint64, Voters: m.voters,
+		Recovering: recovering, Inherited: m.inherited, Saved: m.written, Save: func(saved []byte) { m.written = saved },
 	})
+	return m
 }
 
-func (f *folder) admitted() []Node {
-	if f.removed != 0 {
-		return f.everyone
-	}
-	return f.members
+func (m *machine) reboot() *machine {
+	m.written = m.synced
+	return m.start(true)
 }
 
-func (f *folder) admit(random *rand.Rand, id int) *folder {
-	self := Node{base.NodeID(id), random.Uint64()}
-	f.members = append(slices.Clone(f.members), self)
-	f.everyone = f.members
-	joined := &folder{self: self, members: f.members, inherited: f.guard.Account().Starts}
-	joined.start(random)
-	return joined
+func (m *machine) serve() *machine {
+	m.Serve()
+	return m.step(m.voters)
 }
 
-func connect(dialler, listener *folder) [2]Verdict {
-	listeners := listener.guard.Meet(dialler.guard.Account())
-	return [2]Verdict{dialler.guard.Meet(listener.guard.Account()), listeners}
+func (m *machine) step(voters int) *machine {
+	m.voters = voters
+	m.Observe(voters)
+	m.store()
+	return m
 }
 
-func mustConnect(t *testing.T, seed uint64, some, others []*folder) {
+func (m *machine) store() {
+	_ = m.Store(func() error { m.synced = m.written; return nil })
+}
+
+func (m *machine) admit() *machine {
+	id := base.NodeID(len(*m.members) + 1)
+	*m.members = append(*m.members, membership.Member{ID: id, Token: m.rand.Uint64()})
+	m.Admit()
+	m.store()
+	return (&machine{id: id, rand: m.rand, members: m.members, inherited: m.Account().Timelines, voters: Enough}).start(false)
+}
+
+// snapshot returns a copy of the machine with its memory.
+func (m *machine) snapshot() *machine {
+	c := *m
+	members := slices.Clone(*m.members)
+	c.members = &members
+	c.start(false)
+	c.serving, c.durable = m.serving, m.durable
+	return &c
+}
+
+func (m *machine) meet(peer *machine) (own, peers Verdict) {
+	told := m.Account()
+	return m.Meet(peer.Account()), peer.Meet(told)
+}
+
+func (m *machine) tell(t *testing.T, peers ...*machine) {
 	t.Helper()
-	for _, a := range some {
-		for _, b := range others {
-			if a != b && connect(a, b) != [2]Verdict{} {
-				t.Fatalf("seed %d: nodes %d and %d of one history refuse each other", seed, a.self.ID, b.self.ID)
-			}
+	for _, peer := range peers {
+		if heard, answered := peer.Hear(m.Account()), m.Hear(peer.Account()); heard != Sound || answered != Sound {
+			t.Fatalf("n%d tells n%d, with the verdicts %d and %d", m.id, peer.id, heard, answered)
 		}
 	}
 }
 
-// grow restarts the nodes of a cluster at random as it grows to five. It returns them, and copies of all the folders
-// from one moment when it was small. Only the node that admits another knows of it at first.
-func grow(t *testing.T, seed uint64, random *rand.Rand) (nodes, copies []*folder) {
-	nodes = []*folder{newFounder()}
-	nodes[0].start(random)
-	nodes[0].guard.Serve()
-	for len(nodes) < 5 {
-		if len(nodes) <= maxSmall && (copies == nil || random.IntN(4) == 0) {
-			copies = nil
-			for _, f := range nodes {
-				copies = append(copies, new(*f))
-			}
-		}
-		f := nodes[random.IntN(len(nodes))]
-		if random.IntN(4) == 0 {
-			f = f.admit(random, len(nodes)+1)
-			nodes = append(nodes, f)
-		} else {
-			f.start(random)
-		}
-		mustConnect(t, seed, []*folder{f}, nodes)
-		f.guard.Serve()
+func (m *machine) mustBe(t *testing.T, want Verdict, peer *machine) {
+	t.Helper()
+	if own, peers := m.meet(peer); own != want || (peers == Sound) != (want == Sound) || peers > Apart {
+		t.Fatalf("the verdicts on n%d and n%d are %d and %d, and the first should be %d", m.id, peer.id, own, peers, want)
 	}
-	return nodes, copies
 }
 
-func TestCopiesAreRefusedExactlyIfTheyHaveServed(t *testing.T) {
-	for seed := range uint64(2000) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		nodes, copies := grow(t, seed, random)
-		sound := nodes[len(copies):]
-		served := seed%2 == 0
-		for run := range 1 + random.IntN(3) {
-			for _, f := range copies {
-				f.start(random)
+func TestWhatBecomesOfACopyOfTheLoneFounder(t *testing.T) {
+	for name, c := range map[string]struct {
+		use              func(*machine) *machine
+		halfGrown, grown Verdict
+	}{
+		"it waits":                   {(*machine).reboot, Behind, Outgrown},
+		"it serves":                  {func(m *machine) *machine { return m.reboot().serve() }, Forked, Forked},
+		"it serves, and is rebooted": {func(m *machine) *machine { return m.reboot().serve().reboot() }, Forked, Forked},
+		"it is resumed":              {func(m *machine) *machine { return m }, Forked, Forked},
+		"it is resumed and restarts": {func(m *machine) *machine { return m.start(false) }, Forked, Outgrown},
+		"it is resumed and admits":   {func(m *machine) *machine { m.admit(); return m.reboot() }, Forked, Forked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			founder := found(1)
+			first, second := c.use(founder.snapshot()), c.use(founder.snapshot())
+			peer := founder.admit()
+			founder.admit()
+			first.mustBe(t, c.halfGrown, peer)
+			founder.step(Enough).tell(t, peer)
+			second.mustBe(t, c.grown, peer)
+			if c.grown == Forked {
+				second.store()
+				second.reboot().mustBe(t, Forked, peer)
 			}
-			mustConnect(t, seed, copies, copies)
-			for _, f := range copies {
-				if served && run == 0 {
-					f.guard.Serve()
+		})
+	}
+}
+
+func TestASoleVotersCopyIsFoundOutThoughItKnowsEveryMember(t *testing.T) {
+	founder := found(1)
+	peer := founder.admit()
+	founder.admit()
+	founder.tell(t, peer)
+	plain, resumed := founder.snapshot(), founder.snapshot()
+	resumed.held[peer.id] = founder.held[peer.id]
+	for range 2 {
+		founder.step(1).tell(t, peer)
+	}
+	for range 100 {
+		resumed.step(1)
+	}
+	plain.reboot().mustBe(t, Behind, peer)
+	resumed.mustBe(t, Forked, peer)
+}
+
+func TestACopyOfOneOfTwoVotersIsBehindUnlessItsPartnerIsCurrent(t *testing.T) {
+	founder := found(1)
+	partner := founder.admit()
+	founder.step(2).tell(t, partner)
+	first, second := founder.snapshot(), founder.snapshot()
+	learner := founder.admit()
+	founder.tell(t, partner)
+	first.mustBe(t, Sound, partner)
+	second.reboot().mustBe(t, Behind, learner)
+}
+
+func TestANodeThatHasFollowedAForkIsKeptOut(t *testing.T) {
+	founder := found(1)
+	cutOff, sound := founder.admit(), founder.admit()
+	resumed := founder.snapshot()
+	founder.tell(t, sound)
+	founder.step(1).step(Enough).tell(t, sound)
+	resumed.mustBe(t, Sound, cutOff)
+	resumed.step(1).tell(t, cutOff)
+	cutOff.mustBe(t, Apart, sound)
+}
+
+func TestTwoHistoriesThatHaveBothGrownStayApart(t *testing.T) {
+	founder := found(1)
+	resumed := founder.snapshot()
+	var thirds []*machine
+	for _, m := range []*machine{founder, resumed} {
+		m.admit()
+		third := m.admit()
+		m.step(Enough).tell(t, third)
+		thirds = append(thirds, third)
+	}
+	resumed.mustBe(t, Apart, thirds[0])
+	thirds[1].mustBe(t, Apart, thirds[0])
+}
+
+func TestTheLastStepMayBeTakenTwice(t *testing.T) {
+	founder := found(1)
+	absent, other := founder.admit(), founder.admit()
+	founder.tell(t, other)
+	early := founder.snapshot()
+	founder.step(1).step(Enough).tell(t, absent)
+	early.reboot().mustBe(t, Sound, other)
+	early.serve().step(Enough).mustBe(t, Sound, absent)
+}
+
+func TestFoldersOfAReleaseWithoutTimelines(t *testing.T) {
+	upgraded := func(id base.NodeID, voters, members int) *machine {
+		all := []membership.Member{{ID: 1}, {ID: 2, Token: 2}, {ID: 3, Token: 3}}[:members]
+		return (&machine{id: id, rand: rand.New(rand.NewPCG(1, 0)), members: &all, voters: voters}).start(true)
+	}
+	founder, peer := upgraded(1, Enough, 3), upgraded(2, Enough, 3)
+	upgraded(1, 1, 1).mustBe(t, Forked, peer)
+	founder.mustBe(t, Sound, peer)
+	founder.serve().tell(t, peer)
+	upgraded(1, 1, 1).mustBe(t, Outgrown, peer)
+	upgraded(1, 1, 3).mustBe(t, Outgrown, peer)
+	upgraded(1, Enough, 3).mustBe(t, Sound, peer)
+}
+
+// A cluster grows, shrinks and grows again, while nodes lose power between any two steps.
+func TestOnlyCopiesAreTakenForCopies(t *testing.T) {
+	for seed := range uint64(1000) {
+		nodes := []*machine{found(seed)}
+		random := nodes[0].rand
+		var copies []*machine
+		for range 60 {
+			m, peer := nodes[random.IntN(len(nodes))], nodes[random.IntN(len(nodes))]
+			switch random.IntN(7) {
+			case 0:
+				if len(nodes) < maxTimelines {
+					nodes = append(nodes, m.admit().serve())
+				}
+			case 1:
+				m.Observe(1 + random.IntN(len(nodes)))
+			case 2:
+				m.store()
+			case 3:
+				m.reboot().Serve()
+			case 4:
+				if m.id == 1 && m.own().Length > 0 && m.own().Voters < Enough {
+					m.store()
+					copies = append(copies, m.snapshot())
+				}
+			default:
+				if m != peer {
+					m.mustBe(t, Sound, peer)
 				}
 			}
 		}
-		if !served {
-			mustConnect(t, seed, sound[len(sound)-1:], copies)
-			copies[0].guard.Serve()
-			mustConnect(t, seed, sound, copies)
-			continue
+		for len(nodes) < Enough {
+			nodes = append(nodes, nodes[0].step(1).admit())
 		}
-		for _, old := range copies {
-			for _, f := range sound {
-				if connect(f, old) != [2]Verdict{PeerHasLeft, SelfHasLeft} || connect(old, f) != [2]Verdict{SelfHasLeft, PeerHasLeft} {
-					t.Fatalf("seed %d: node %d and the copy of node %d do not see the fork", seed, f.self.ID, old.self.ID)
-				}
+		nodes[0].step(1).step(Enough).tell(t, nodes[1:]...)
+		for _, c := range copies {
+			if own, peers := c.reboot().meet(nodes[1+random.IntN(len(nodes)-1)]); own < Outgrown || peers != Apart {
+				t.Fatalf("seed %d: the verdicts on a copy and its peer are %d and %d", seed, own, peers)
 			}
 		}
 	}
 }
 
-func TestANodeIsNoForkAfterManyRestartsOfItsOnlyPeer(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	first := newFounder()
-	first.start(random)
-	first.guard.Serve()
-	nodes := []*folder{first, first.admit(random, 2)}
-	for range 3 * maxStarts {
-		nodes[1].start(random)
-		mustConnect(t, 1, nodes, nodes)
-		nodes[1].guard.Serve()
-	}
-	nodes = append(nodes, nodes[1].admit(random, 3))
-	mustConnect(t, 1, nodes, nodes)
-	if starts := len(first.guard.Account().Starts); starts != maxStarts {
-		t.Errorf("it keeps %d starts", starts)
-	}
-}
-
-func TestALoneFounderThatIsResumedAfterTheGrowthHasForked(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	first := newFounder()
-	first.start(random)
-	first.guard.Serve()
-	snapshot := *first // an admission changes nothing in the guard that they share
-	second := first.admit(random, 2)
-	second.admit(random, 3)
-
-	*first = snapshot
-	for _, when := range []string{"once resumed", "after a restart"} {
-		if verdicts := connect(second, first); verdicts != [2]Verdict{PeerHasLeft, SelfHasLeft} {
-			t.Errorf("%s: %v", when, verdicts)
+func TestAnAccountFitsAHandshake(t *testing.T) {
+	var told, heard Account
+	for id := range base.NodeID(maxTimelines) {
+		line := Timeline{Of: id + 1, Length: 1 << 30}
+		for range 2 * maxBranches {
+			line = line.branched(1<<32-1, 1)
 		}
-		first.start(random)
+		told.Timelines = told.Timelines.with(line)
 	}
-}
-
-func TestANodeThatIsAloneAgainIsNoForkForMeetingItsFormerPeer(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	first := newFounder()
-	first.start(random)
-	first.guard.Serve()
-	nodes := []*folder{first, first.admit(random, 2)}
-	first.members, first.removed = first.members[:1], 2
-	mustConnect(t, 1, nodes, nodes)
+	text, err := json.Marshal(told)
+	if err != nil || len(text) > 3<<10 || json.Unmarshal(text, &heard) != nil {
+		t.Fatalf("it takes %d bytes (%v)", len(text), err)
+	}
+	if !slices.Equal(heard.Timelines.of(maxTimelines).Branches, told.Timelines.of(maxTimelines).Branches) {
+		t.Errorf("%v is read as %v", told, heard)
+	}
 }

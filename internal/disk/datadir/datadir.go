@@ -70,10 +70,8 @@ type Identity struct {
 	// Members is the membership table at admission, this node included. The log has a later one, if the node got that
 	// far.
 	Members []membership.Member
-	// Starts, Acquaintances and Spread are what the node that admitted this one knew: see fork.History.
-	Starts        []fork.Start        `json:",omitempty"`
-	Acquaintances []fork.Acquaintance `json:",omitempty"`
-	Spread        base.NodeID         `json:",omitempty"`
+	// Timelines are those of the node that admitted this one, or that found its folder to be an old copy.
+	Timelines fork.Timelines `json:",omitempty"`
 	// Behind says that the data is known to be an older copy. It lasts until the node is ready, when the log knows.
 	Behind bool `json:",omitempty"`
 	// MovingTo is the folder to which StartOver has yet to move the data.

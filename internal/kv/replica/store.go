@@ -53,7 +53,8 @@ type Store struct {
 	repair  *repair.Node
 	reports loop.Throttle // see mayReport
 
-	unreported unreportedCounts
+	unreported          unreportedCounts
+	fewestVotersAtStart int
 
 	support supportPeriod
 	// mayVote is set once any promise that an earlier run gave has lapsed.
@@ -98,7 +99,9 @@ func Open(cfg Config) (*Store, error) {
 	if err := st.storage.TakeUp(states); err != nil {
 		return nil, err
 	}
+	st.fewestVotersAtStart = noReplicas
 	for _, s := range states {
+		st.fewestVotersAtStart = min(st.fewestVotersAtStart, s.Descriptor.FewestVoters())
 		shard := st.shard(s.Descriptor.ID)
 		shard.loop.Post(func() { shard.open(s, lease.Voter{}) })
 	}

@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv"
@@ -196,6 +197,8 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 	if first := &ranges[0]; first.Healthy && !c.timeIsAsSafeAs(first) {
 		first.Healthy = false
 		first.AwaitsTime = true
+	} else if len(first.Replicas) >= fork.Enough && c.cfg.TellTimelines != nil && c.forks.IsSmall(c.live) {
+		first.Healthy = false // this node could not yet tell that an old copy's data is needed no more
 	}
 	return ranges
 }

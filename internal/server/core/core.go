@@ -43,16 +43,13 @@ import (
 
 // Config is what a node's protocol needs from around it.
 type Config struct {
-	Self          base.Process
-	Founder       bool                // start a new cluster, unless the disk shows that this has been done
-	Members       []membership.Member // known at the start, this node included
-	Recovering    bool                // the disk may be an older copy
-	Behind        bool                // it is known to be one
-	Seeds         []string            // addresses at which other members may be; see SeedAnswered
-	Starts        []fork.Start        // see Inheritance
-	Acquaintances []fork.Acquaintance // the same
-	Spread        base.NodeID         // the same
-	WasReady      func() bool         // see fork.Config; nil means never
+	Self       base.Process
+	Founder    bool                // start a new cluster, unless the disk shows that this has been done
+	Members    []membership.Member // known at the start, this node included
+	Recovering bool                // the disk may be an older copy
+	Behind     bool                // it is known to be one
+	Seeds      []string            // addresses at which other members may be; see SeedAnswered
+	Timelines  fork.Timelines      // see fork.Config.Inherited
 
 	Host      host.Host
 	Network   host.Network
@@ -64,6 +61,9 @@ type Config struct {
 	Synced    func()           // called after each sync of the log, before anything relies on it
 	Beats     *syncstamp.Beats // or nil
 	Logger    *slog.Logger
+	// TellTimelines gives a peer the fork guard's account, and gives the guard that peer's. It is nil only where nodes
+	// have no handshake, as in most simulated runs.
+	TellTimelines func(context.Context, membership.Member) error
 	// CPUTime returns the CPU time that the node has used, divided by the number of its cores. If it is nil, the node
 	// never says that it has room for more leases.
 	CPUTime func() time.Duration
@@ -102,7 +102,7 @@ const (
 	clockNote         = "clock"
 	clockRecoveryNote = "clock doubt"
 	bootsNote         = "boots"
-	historyNote       = "history"
+	timelinesNote     = "timelines"
 )
 
 // Core is a node's protocol. It is safe for concurrent use.
@@ -138,7 +138,6 @@ type Core struct {
 	seeds        seeds
 	offerAt      atomic.Int64 // see offerMembership
 	heardBeat    atomic.Bool  // since the last of its own
-	spreadSynced base.NodeID  // belongs to watchSpread
 
 	draining atomic.Bool
 	stopping atomic.Int32 // how many commands are finding out whether the node may stop, or have said that it may
@@ -269,7 +268,6 @@ func New(cfg Config) (*Core, error) {
 	c.health = c.newMonitor()
 	c.membership.Merge(cfg.Members...)
 	c.forks = c.newForkGuard()
-	c.spreadSynced, _ = c.forks.Spread()
 	c.survey()
 	return c, nil
 }
@@ -307,7 +305,6 @@ func (c *Core) Start(ctx context.Context) {
 		for signal := c.cfg.Host.NewSignal(); ctx.Err() == nil; signal.Wait(ctx, 100*time.Millisecond) {
 			c.survey()
 			c.beat()
-			c.watchSpread()
 			if !c.cfg.ScriptedRanges {
 				c.attesters.keepRanges()
 			}
@@ -329,6 +326,9 @@ func (c *Core) Start(ctx context.Context) {
 	}
 	if c.cfg.CPUSupply != nil {
 		c.cfg.Host.Go(func() { c.balance(ctx) })
+	}
+	if c.cfg.TellTimelines != nil {
+		c.cfg.Host.Go(func() { c.keepTimeline(ctx) })
 	}
 	c.txns.Committer().StartSweeps(ctx, c.LeadsFirstRange)
 	c.directory.Start(ctx)

@@ -30,7 +30,7 @@ const spareTimeout = 15 * time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod, taskMethod:
+	case probeMethod, joinMethod, timelineMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod, taskMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -69,6 +69,8 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		return nil, n.notYet()
 	}
 	switch method {
+	case timelineMethod:
+		return decoded(ctx, request, n.hearTimelines)
 	case vitalsMethod:
 		return n.vitals(m), nil
 	case sessionsMethod:

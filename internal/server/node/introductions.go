@@ -19,20 +19,16 @@ var errPutBack = errors.New("this machine has been put back to a snapshot")
 
 // An oldCopyError ends a run whose folder is from before the cluster grew: see rejoin.
 type oldCopyError struct {
-	members  []membership.Member
-	history  fork.History
-	outgrown bool
+	members   []membership.Member
+	timelines fork.Timelines
+	outgrown  bool
 }
 
 func (*oldCopyError) Error() string { return "the data folder is a copy from before the cluster grew" }
 
-// introductionSync is how long a handshake waits for the disk, after a node has joined.
-const introductionSync = 500 * time.Millisecond
-
 // introduce is transport.Config.Introduce.
 func (m *member) introduce(to base.NodeID) transport.Introduction {
-	account := m.core.Forks().Introduce(func() error { return m.syncWithin(introductionSync) })
-	return transport.Introduction{Account: account, Heard: m.syncStamp.Beats.Heard(to)}
+	return transport.Introduction{Account: m.core.Forks().Account(), Heard: m.syncStamp.Beats.Heard(to)}
 }
 
 func (m *member) syncWithin(timeout time.Duration) error {
@@ -43,7 +39,7 @@ func (m *member) syncWithin(timeout time.Duration) error {
 
 // meet is transport.Config.Meet.
 func (n *node) meet(m *member, peer membership.Member, told transport.Introduction) error {
-	if err := n.compareHistories(m, peer.Address, told.Account, peer); err != nil {
+	if err := n.obeyVerdict(m, m.core.Forks().Meet(told.Account), peer.Address, told.Account, peer); err != nil {
 		return err
 	}
 	if !m.syncStamp.Beats.Check(told.Heard) {
@@ -53,25 +49,62 @@ func (n *node) meet(m *member, peer membership.Member, told transport.Introducti
 	return nil
 }
 
-// compareHistories must succeed before this node takes anything from a peer, even the members that it has named. A node
+// obeyVerdict must succeed before this node takes anything from a peer, even the members that it has named. A node
 // that turns out to be the one at fault stops.
-func (n *node) compareHistories(m *member, address string, peer fork.Account, named ...membership.Member) error {
-	verdict := m.core.Forks().Meet(peer)
-	switch own := m.core.Forks().Account(); {
-	case verdict == fork.PeerHasLeft:
-		return fmt.Errorf("node %d has served by itself, from a copy of its folder from before the cluster grew", peer.Of.ID)
-	case verdict == fork.SelfHasLeft:
+func (n *node) obeyVerdict(m *member, verdict fork.Verdict, address string, peer fork.Account, named ...membership.Member) error {
+	switch verdict {
+	case fork.Apart:
+		return fmt.Errorf("nodes %d and %d do not have one history, as a folder has been put back to a copy from before "+
+			"the cluster grew; if that lasts, see 'A disk is an old copy' in the manual", m.self.Node, peer.Of)
+	case fork.Forked:
 		_ = m.syncWithin(stopTimeout) // so that its next start knows too. It must stop in any case
-		return n.withdraw(m, fmt.Errorf("the folder %s of node %d is a copy from before node %d at %s joined, and has since "+
-			"served by itself, so it cannot be part of that cluster again; move it aside, as it alone has what it committed "+
-			"meanwhile, and start the node with the others in --join", n.cfg.Data, m.self.Node, peer.Of.ID, address))
-	case own.HasForgotten(peer):
+		return n.withdraw(m, fmt.Errorf("the folder %s of node %d is a copy from before the cluster grew, as node %d at %s "+
+			"shows, and has since served by itself, or may have, so it cannot be part of that cluster again; move it aside, "+
+			"as it alone has what it committed meanwhile, and start the node with the others in --join",
+			n.cfg.Data, m.self.Node, peer.Of, address))
+	case fork.Behind, fork.Outgrown:
 		members := membership.NewView(slices.Concat(m.core.Membership().View().Members, named)...).Members
-		return n.withdraw(m, &oldCopyError{members, peer.History, own.IsOutgrown(peer)})
-	case peer.HasForgotten(own):
-		return fmt.Errorf("node %d has yet to notice that its folder is a copy from before the cluster grew", peer.Of.ID)
+		return n.withdraw(m, &oldCopyError{members, peer.Timelines, verdict == fork.Outgrown})
 	}
 	return nil
+}
+
+// timelineNews is what a node tells a peer that it has already met, after a step of its timeline.
+type timelineNews struct {
+	Cluster string
+	Account fork.Account
+}
+
+// tellTimelines is core.Config.TellTimelines.
+func (n *node) tellTimelines(ctx context.Context, m *member, to membership.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var answer fork.Account
+	news := timelineNews{*n.cluster.Load(), m.core.Forks().Account()}
+	if err := n.dialer.Call(ctx, to.Address, timelineMethod, news, &answer); err != nil {
+		return err
+	}
+	if answer.Of != to.ID {
+		return fmt.Errorf("node %d is no longer at %s", to.ID, to.Address)
+	}
+	return n.obeyVerdict(m, m.core.Forks().Hear(answer), to.Address, answer, to)
+}
+
+// hearTimelines answers tellTimelines, once it has stored the news.
+func (n *node) hearTimelines(ctx context.Context, news timelineNews) (fork.Account, error) {
+	m := n.member.Load()
+	peer, known := m.core.Membership().View().Member(news.Account.Of)
+	if news.Cluster != *n.cluster.Load() || !known || peer.Status == membership.Removed {
+		return fork.Account{}, transport.Refuse(transport.NotYet, "node %d knows of no such member", m.self.Node)
+	}
+	// A caller that is at fault needs the answer to find that out.
+	if verdict := m.core.Forks().Hear(news.Account); verdict != fork.Apart {
+		if err := n.obeyVerdict(m, verdict, peer.Address, news.Account, peer); err != nil {
+			return fork.Account{}, err
+		}
+	}
+	answer := m.core.Forks().Account()
+	return answer, m.core.Sync(ctx)
 }
 
 // withdraw ends the run, and returns why.
@@ -86,7 +119,7 @@ func (n *node) withdraw(m *member, why error) error {
 func (n *node) rejoin(old *oldCopyError) error {
 	id := *n.dir.Identity
 	id.Members = old.members
-	id.Starts, id.Acquaintances, id.Spread = old.history.Starts, old.history.Acquaintances, old.history.Spread
+	id.Timelines = old.timelines
 	if !old.outgrown {
 		id.Behind = true
 		if err := n.dir.Save(id); err != nil {
@@ -98,7 +131,7 @@ func (n *node) rejoin(old *oldCopyError) error {
 	}
 	aside, err := n.dir.StartOver(datadir.Identity{
 		Cluster: id.Cluster, Node: id.Node, Region: id.Region, Members: id.Members,
-		Starts: id.Starts, Acquaintances: id.Acquaintances, Spread: id.Spread,
+		Timelines: id.Timelines,
 	})
 	if err != nil {
 		return fmt.Errorf("%v, and cannot be set aside: %w", old, err)

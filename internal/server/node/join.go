@@ -16,9 +16,10 @@ import (
 
 // Calls between nodes, each with its request and reply.
 const (
-	probeMethod  = "probe"  // probeRequest: probeReply
-	joinMethod   = "join"   // membership.Applicant: admission
-	vitalsMethod = "vitals" // nothing: admin.Vitals
+	probeMethod    = "probe"    // probeRequest: probeReply
+	joinMethod     = "join"     // membership.Applicant: admission
+	timelineMethod = "timeline" // timelineNews: fork.Account
+	vitalsMethod   = "vitals"   // nothing: admin.Vitals
 )
 
 const (
@@ -67,10 +68,10 @@ type claim struct {
 }
 
 type admission struct {
-	Cluster string
-	Self    membership.Member
-	Members []membership.Member
-	History fork.History
+	Cluster   string
+	Self      membership.Member
+	Members   []membership.Member
+	Timelines fork.Timelines
 }
 
 // candidate is the state of a node that is not yet a member.
@@ -299,7 +300,7 @@ func (c *complaint) due() bool {
 func (n *node) adopt(a admission, regions int) error {
 	id := datadir.Identity{
 		Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members,
-		Starts: a.History.Starts, Acquaintances: a.History.Acquaintances, Spread: a.History.Spread,
+		Timelines: a.Timelines,
 	}
 	if err := n.dir.Save(id); err != nil {
 		return fmt.Errorf("cannot write to the data folder: %w", err)
@@ -344,11 +345,11 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 func (n *node) admissionOf(ctx context.Context, self membership.Member, all []membership.Member) (admission, error) {
 	m := n.member.Load()
 	m.savePeerList(ctx)
-	history, err := m.core.Inheritance(ctx)
+	timelines, err := m.core.Inheritance(ctx)
 	if err != nil {
 		return admission{}, transport.Refuse(transport.NotYet, "%v", err)
 	}
-	return admission{Cluster: *n.cluster.Load(), Self: self, Members: all, History: history}, nil
+	return admission{Cluster: *n.cluster.Load(), Self: self, Members: all, Timelines: timelines}, nil
 }
 
 // checkAddress sees that it is the applicant who answers at its address, since whoever else has that is to be removed.

@@ -77,7 +77,6 @@ type member struct {
 
 	applications chan application
 	unformed     atomic.Pointer[error] // why it last waited for a new cluster to form
-	wasReady     atomic.Bool           // datadir.Identity.Served
 	serving      atomic.Bool
 	clearing     clearing
 	draining     atomic.Bool
@@ -215,7 +214,6 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		return nil, err
 	}
 	founder := id.Node == membership.FounderID && !id.Served && len(id.Members) == 1 // and not starting over
-	m.wasReady.Store(id.Served && !id.Behind)                                        // or it would be found to be behind again
 	run, syncs := m.raftLog.Stamp()
 	inDoubt := !m.syncStamp.Vouches(run, syncs) && !fresh && !(founder && syncs == 0) || id.Behind
 	m.raftLog.SetRun(m.syncStamp.Incarnation())
@@ -251,9 +249,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	}
 	m.core, err = core.New(core.Config{
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Behind: id.Behind, Seeds: m.seeds,
-		Starts: id.Starts, Acquaintances: id.Acquaintances, Spread: id.Spread,
-		WasReady: m.wasReady.Load, Beats: m.syncStamp.Beats,
-		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
+		Timelines: id.Timelines, Beats: m.syncStamp.Beats,
+		TellTimelines: func(ctx context.Context, to membership.Member) error { return n.tellTimelines(ctx, m, to) },
+		Host:          &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop, WitnessAbroad: n.cfg.WitnessAbroad,
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
@@ -329,7 +327,6 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 			return fmt.Errorf("cannot write to the data folder: %w", err)
 		}
 	}
-	m.wasReady.Store(true)
 	close(n.admitting)
 	awaitReport := m.followVersion(ctx)
 	if err := m.awaitFormed(ctx); err != nil {

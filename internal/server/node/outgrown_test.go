@@ -47,13 +47,13 @@ func resumedAndRebooted(t *testing.T, size, grownSize int) (nodes []*testNode) {
 	var folders []string
 	histories := make([][]byte, size)
 	for i, n := range nodes {
-		n.editLog(func(log *raftlog.Log) { histories[i] = log.Note("history") })
+		n.editLog(func(log *raftlog.Log) { histories[i] = log.Note("timelines") })
 		folders = append(folders, n.Data)
 	}
 	putBack := snapshotOf(t, folders...)
 	growTo(grownSize)
-	for _, n := range nodes[size:] {
-		n.awaitLog(fmt.Sprint("as_far_as=", grownSize))
+	for _, n := range nodes[:size] {
+		n.awaitLog(fmt.Sprint("fewest_voters=", grownSize))
 	}
 	nodes[0].expect("INSERT INTO t VALUES (2)", "")
 	stopTogether(t, nodes...)
@@ -65,8 +65,8 @@ func resumedAndRebooted(t *testing.T, size, grownSize int) (nodes []*testNode) {
 		nodes[0].expect("UPDATE t SET id = 3 WHERE id = 3", "")
 	}
 	stopTogether(t, nodes[:size]...)
-	for i, n := range nodes[:size] { // a resumed process takes no new start
-		n.editLog(func(log *raftlog.Log) { log.SetNote("history", histories[i]) })
+	for i, n := range nodes[:size] { // a resumed process takes no step of its timeline
+		n.editLog(func(log *raftlog.Log) { log.SetNote("timelines", histories[i]) })
 		ok(t, os.RemoveAll(n.SyncStampDir))
 		n.Join = []string{nodes[grownSize-1].Listen}
 	}

@@ -24,7 +24,7 @@ func (n *node) askSeed(ctx context.Context, m *member, seed string) {
 		request := probeRequest{Cluster: cluster, Digest: m.core.Membership().View().Digest}
 		reply, err := n.probe(ctx, seed, request)
 		if err == nil && (reply.Cluster != cluster ||
-			reply.HasMembers && n.compareHistories(m, seed, reply.Account, reply.Members...) == nil) {
+			reply.HasMembers && n.obeyVerdict(m, m.core.Forks().Hear(reply.Account), seed, reply.Account, reply.Members...) == nil) {
 			m.core.SeedAnswered(seed, reply.Members)
 		}
 		sleep(ctx, delay)

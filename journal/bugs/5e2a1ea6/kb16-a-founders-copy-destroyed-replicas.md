@@ -1,6 +1,6 @@
 # KB16. A founder's old copy made four sound nodes lose a commit
 
-Status: fixed. Found by an independent run of the known bugs on the real programs.
+Status: fixed. [Timelines](../../timelines.md) have since replaced the way in which a copy is found out. Found by an independent run of the known bugs on the real programs.
 
 **How it showed.** A node was started with no `--join`, and four joined it. Its folder was put back to a copy from before
 that, and it started first, so it [served alone](kb69-a-founders-copy-serves-alone.md). Then the others started. All four

@@ -1,6 +1,6 @@
 # KB69. A founder's old copy serves alone
 
-Status: fixed where only the data folder is old. It is open where the whole machine is, and no fix is possible there.
+Status: fixed where only the data folder is old. Where the whole machine is, no fix is possible, and the guarantees state that as a limit.
 Found by an independent run of the known bugs on the real programs.
 
 **How it showed.** The folder of a cluster's first node was put back to a copy from before the cluster grew. Its `--join` named
@@ -32,7 +32,7 @@ too, and lacks the row. It [stops when it meets another node](kb16-a-founders-co
 folder keeps what it committed. `regionfast status` warns of a node whose `--join` names no other.
 
 **Test.** `TestAFoundersCopyWaitsForThePeersThatItsMachineHasListed` in `server/node` fails without the fix.
-`TestAFoundersCopyThatHasServedAloneStopsAndHarmsNobody` runs with no list, and has what is left as an expected failure.
+`TestAFoundersCopyThatHasServedAloneStopsAndHarmsNobody` runs with no list, and checks that limit.
 
 **Cost.** A node with peers writes one small file outside its folder, by default under `/var/tmp`. The first five admissions wait
 for it to be synced. To go back to one node on purpose, from such a copy, the operator must remove that file, which the log names.

@@ -1,6 +1,6 @@
 # TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own
 
-Status: fixed but for a cluster that is still growing, which the last section describes. Such a node still serves alone until it meets another, as in [KB69](kb69-a-founders-copy-serves-alone.md).
+Status: fixed by [timelines](../../timelines.md), which replace both fixes on this page. What is left while a cluster still grows is a limit in the guarantees.
 An independent test of the operator's tools found it, on a real virtual machine.
 
 **How it showed.** A snapshot was taken of a running machine whose node was the only one. The cluster grew to five, and the snapshot
@@ -56,4 +56,4 @@ unless the first node that it meets knows that every range has reached a later m
 Its ranges that have no other voter wait for `recover`. In the others its log can disagree with theirs at one term and index, so its rows can differ until the comparison of replicas finds that.
 
 To close this, such a replica would have to drop its log once another voter is found. That would delete the only copy of the forked commits, and we did not try it.
-`TestAResumedFounderBringsNoRowsIntoAHalfGrownCluster` in `cluster/fork` is expected to fail.
+With timelines, such a node exits unless its machine has been rebooted too.

@@ -1,6 +1,6 @@
 # TW2. A founder set the only copy of its rows aside
 
-Status: fixed. Found by an independent test of the fixes of old folders and connectors. [The second fix of TL3](tl3-resumed-founder-rejoins.md) brought it, and names the wait as a cost.
+Status: fixed. [Timelines](../../timelines.md) have since replaced the way in which a copy is found out. Found by an independent test of the fixes of old folders and connectors. [The second fix of TL3](tl3-resumed-founder-rejoins.md) brought it, and names the wait as a cost.
 
 **The promise.** [The manual](../../../docs/operations.md) says to start an old copy as usual, and to delete `outgrown-NUMBER` unless the copy has served clients.
 

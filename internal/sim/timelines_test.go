@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"regionfast/internal/cluster/fork"
+	"regionfast/internal/cluster/membership"
+	"regionfast/internal/disk/syncstamp"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
+)
+
+// image is all that a machine has stored at one moment.
+type image struct {
+	disk      folder
+	syncStamp *syncstamp.Page
+	identity  identity
+	joined    []membership.Member
+}
+
+func (c *cluster) imageOf(n *node) image {
+	c.logEvent("an image is taken of %v", n)
+	page := new(syncstamp.Page)
+	if run, syncs := n.log.Stamp(); run != 0 {
+		syncstamp.New(page, run).Note(run, syncs)
+	}
+	return image{n.disk.written(), page, n.identity, n.joined}
+}
+
+func (c *cluster) putBack(n *node, i image) {
+	c.kill(n)
+	c.logEvent("%v is put back to its image", n)
+	n.disk, n.syncStamp, n.identity, n.joined = i.disk.written(), i.syncStamp, i.identity, i.joined
+}
+
+// growUnderFaults grows a cluster of one or two to three or five, and returns an image of the founder from some moment
+// before the end of that. No disk goes back meanwhile, so no folder may be taken for an old copy.
+func (c *cluster) growUnderFaults() (early image) {
+	founder := c.nodes[0]
+	early = c.imageOf(founder)
+	c.churn(c.Now() + 10*second)
+	if c.oneIn(2) {
+		c.severFor(c.upTo(8*second), bulk, founder)
+	}
+	regions := []world.Region{world.USEast, world.USCentral, world.USWest, world.EUWest, world.EUCentral}
+	c.join(regions[len(c.nodes):oneOf(c.rand, 3, 5)], "")
+	imageAt := c.rand.IntN(8)
+	for step := range 6 {
+		c.pass(c.upTo(3 * second))
+		if step == imageAt {
+			early = c.imageOf(founder)
+		}
+		stop := oneOf(c.rand, c.kill, c.cutPower, func(*node) {})
+		for _, n := range slices.Clone(c.nodes) {
+			if c.oneIn(3) {
+				stop(n)
+			}
+		}
+		c.startAll()
+	}
+	c.within(patience, "the nodes join", func() bool { return c.joining == 0 })
+	c.settle()
+	for _, n := range c.nodes {
+		if len(n.verdicts) > 0 {
+			c.fail("%v has only been restarted, and was taken for an old copy", n)
+		}
+	}
+	return early
+}
+
+// eachGrowth takes -seeds and -first, and runs a tenth as many as TestSeeds, from a cluster of some size.
+func eachGrowth(t *testing.T, size int, change func(*plan), script episode) {
+	runScenarioUnder(t, *first, (*seeds+9)/10, func(p *plan) {
+		p.handshakes, p.nodes, p.limits.MergeAfter = true, p.nodes[:size], 200*ms
+		change(p)
+	}, script)
+}
+
+// The clients' whole history is checked, so nothing may be lost, and no operator is needed.
+func TestAGrownClusterTakesBackAnyCopyOfItsFounder(t *testing.T) {
+	for size := 1; size <= 2; size++ {
+		eachGrowth(t, size, func(p *plan) { p.clients = 3 }, func(c *cluster) {
+			founder := c.nodes[0]
+			c.putBack(founder, c.growUnderFaults())
+			c.cutPower(founder)
+			if c.oneIn(3) {
+				for _, n := range c.nodes {
+					c.cutPower(n)
+				}
+			}
+			c.startAll()
+			c.settle()
+		})
+	}
+}
+
+// forkAlone has a founder that has been put back commit some rows, out of everybody's reach, and reports whether
+// it could. It is left as a snapshot that was resumed and then lost power, which has taken no step of its timeline.
+func (c *cluster) forkAlone(founder *node, early image) (forked bool) {
+	c.forced = true // the rules of Raft do not hold across two histories
+	c.Partition(ids(c.nodes[:1]), ids(c.nodes[1:]), world.Drop)
+	c.putBack(founder, early)
+	c.pass(second) // until what the others have sent is lost
+	c.start(founder)
+	all := c.nodes
+	c.nodes, c.forking = all[1:], founder.ID // nor do those of time
+	defer func() { c.nodes, c.forking = all, 0 }()
+	timelines := founder.log.Note("timelines")
+	c.pass(second)
+	_ = founder.Clock().Force() // a resumed process has its time already
+	c.pass(6 * second)
+	for range 10 { // so that its log may be the longer one
+		k := c.send(founder, &order{statements: []statement{overwriting("forked")}})
+		c.pass(100 * ms)
+		forked = forked || k.done && k.err == nil
+	}
+	founder.log.SetNote("timelines", timelines)
+	founder.process.Go(func() { _ = founder.Sync(context.Background()) })
+	c.pass(second)
+	c.cutPower(founder)
+	return forked
+}
+
+func TestNoRowOfAResumedFounderReachesAGrownCluster(t *testing.T) {
+	eachGrowth(t, 1, func(p *plan) { p.clients, p.lossy = 0, true }, func(c *cluster) {
+		founder := c.nodes[0]
+		early := c.growUnderFaults()
+		c.mustAllCommit([]*node{founder}, overwriting("new"))
+		forked := c.forkAlone(founder, early)
+		c.Heal()
+
+		c.start(founder)
+		c.pass(5 * second)
+		if forked && !slices.Contains(founder.verdicts, fork.Outgrown) {
+			c.fail("the founder has kept the data of its own history")
+		}
+		c.settle()
+		c.mustAllCommit(c.nodes, func(s *session) error {
+			ops, err := s.do(kv.Op{Key: "new"}, kv.Op{Key: "forked"})
+			if err == nil && (ops[0].Row == nil || ops[1].Row != nil) {
+				c.fail("the cluster's own row is %q, and the fork's is %q", ops[0].Row, ops[1].Row)
+			}
+			return err
+		})
+	})
+}
