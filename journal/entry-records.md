@@ -69,6 +69,7 @@ This is evidence and no proof: a routine that compares its zone's offset with on
 
 They get their records from their entries, in place, and no routine is called. Queries and inserts use the index meanwhile. Writes that would remove an entry wait, which keeps the unrecorded entries still.
 To mark them stale instead would have stopped inserts into every unique one. An entry with no row, two entries for one row or a missing one make the index stale, so what UD3 left behind is mended too.
+A table that a subscription withholds gets its records only after its release, since its entries may be undone. No subscription withholds a table that is waiting for them.
 
 ## What went
 

@@ -160,6 +160,17 @@ func Unfinished(s *catalog.Snapshot) (jobs []Job) {
 	return jobs
 }
 
+// Unrecorded returns those of a table's finished indexes that wait for their entry records: see catalog.Index.Recorded.
+func Unrecorded(s *catalog.Snapshot, t *catalog.Table) (indexes []*catalog.Index) {
+	for _, index := range t.Indexes {
+		in := catalog.Scope{Snapshot: s, DatabaseID: catalog.Get[*catalog.Schema](s, t.Parent).Parent}
+		if !index.Building && plan.AwaitsRecords(in, t, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 func (d *change) subject(job Job) (t *catalog.Table, name string) {
 	t = d.table(job.Table)
 	if t != nil {

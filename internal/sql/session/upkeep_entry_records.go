@@ -8,19 +8,19 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
-	"regionfast/internal/sql/plan"
 )
 
 // This file is what an upgrade does for the indexes that call routines: see catalog.EntryRecord.
 
-// unrecordedIndexes returns the finished indexes that an earlier release has made, and that need records.
+// unrecordedIndexes returns the indexes that an earlier release has made, and that can get their records now. A withheld
+// table's cannot, since its rows and entries may yet be put back.
 func unrecordedIndexes(s *catalog.Snapshot) (list []staleIndex) {
 	for _, table := range catalog.All[*catalog.Table](s) {
-		for _, index := range table.Indexes {
-			in := catalog.Scope{Snapshot: s, DatabaseID: catalog.Get[*catalog.Schema](s, table.Parent).Parent}
-			if !index.Building && plan.AwaitsRecords(in, table, index) {
-				list = append(list, staleIndex{table, index})
-			}
+		if table.Withholding != nil {
+			continue
+		}
+		for _, index := range ddl.Unrecorded(s, table) {
+			list = append(list, staleIndex{table, index})
 		}
 	}
 	return list

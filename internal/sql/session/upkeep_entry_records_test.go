@@ -173,3 +173,12 @@ func TestARecoveryKeepsTheEntriesOfUnchangedRows(t *testing.T) {
 		})
 	}
 }
+
+func TestAWithheldTableGetsNoRecordsOfEntriesThatMayBeUndone(t *testing.T) {
+	_, db := open(t, saltedFunctions, "CREATE TABLE t (e text); CREATE INDEX x ON t (salted(e)); INSERT INTO t VALUES ('a')")
+	c := withoutRecords(t, db, exprversion.Current, `"Name":"t",`, `"Name":"t","Withholding":{"Subscription":1,"Whole":1},`)
+	c.settle()
+	if records := scanAll(db, committed(t, db, "t").Indexes[0].RecordSpan()); len(records) > 0 {
+		t.Errorf("it has %d records", len(records))
+	}
+}

@@ -95,6 +95,8 @@ func (w *worker) withhold(ctx context.Context, id catalog.ID) error {
 				return nil, errBusy("another subscription is writing table %q", t.Name)
 			case slices.ContainsFunc(jobs, func(job ddl.Job) bool { return job.Table == t.ID || job.Parent == t.ID }):
 				return nil, errBusy("an index or a constraint is being added to table %q", t.Name)
+			case ddl.Unrecorded(in, t) != nil: // its deletions would wait for work that waits for its release
+				return nil, errBusy("an index of table %q is being brought up to date after an upgrade", t.Name)
 			}
 			t = t.Clone()
 			t.Withholding = mark
