@@ -124,7 +124,7 @@ func (s *Server) serve(raw net.Conn, established func()) {
 	agreed, refusal := agree(h)
 	switch network := s.network.Load(); {
 	case refusal != nil:
-	case h.Peer == nil && network != nil && agreed < network.activeVersion(): // a peer is told in the Introduction
+	case h.Peer == nil && network != nil && s.isSuperseded(h): // a peer is told in the Introduction
 		refusal = Refuse(Incompatible, "%v", version.Superseded(network.activeVersion(), h.Newest))
 	case h.Stream:
 		established()

@@ -56,8 +56,13 @@ func (s *Server) serveStream(conn net.Conn, caller Caller, h hello) {
 	for err == nil {
 		conn.SetDeadline(time.Now().Add(streamIdle))
 		var request []byte
-		if request, err = readMessage(conn, maxStreamMessage); err == nil {
-			err = writeMessage(conn, answer(s.ctx, request))
+		if request, err = readMessage(conn, maxStreamMessage); err != nil || s.isSuperseded(h) {
+			return // a caller that is too old learns why when it dials again
 		}
+		reply := answer(s.ctx, request)
+		if s.isSuperseded(h) { // the reply may be in a form that it cannot read
+			return
+		}
+		err = writeMessage(conn, reply)
 	}
 }

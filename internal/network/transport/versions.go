@@ -17,6 +17,12 @@ func (n *Network) activeVersion() version.Version {
 	return n.cfg.Gate.Active()
 }
 
+// isSuperseded reports whether a caller's binary does not read the cluster's version.
+func (s *Server) isSuperseded(h hello) bool {
+	network := s.network.Load()
+	return network != nil && h.Newest < network.activeVersion()
+}
+
 // Speaks returns the newest version that a peer has in common with this node, or zero if it has no connection.
 func (n *Network) Speaks(id base.NodeID) (speaks version.Version) {
 	for c := range n.peer(id).eachConnection {
