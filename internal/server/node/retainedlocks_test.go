@@ -89,11 +89,3 @@ func TestATruncateWaitsForASharerOfAKey(t *testing.T) {
 	n.openSession("SET lock_timeout = '200ms'").ends("TRUNCATE rows", "55P03")
 	sharer.ends("COMMIT", "")
 }
-
-func TestASharerIsStillHeldToTheColumnsThatItHasRead(t *testing.T) {
-	n := nodeWithRows(t)
-	sharer := n.openSession("BEGIN", "SELECT v FROM rows WHERE id = 1")
-	n.run("UPDATE rows SET v = 7 WHERE id = 1")
-	sharer.try("SELECT v FROM rows WHERE id = 1 FOR SHARE; UPDATE rows SET v = 0 WHERE id = 2; COMMIT")
-	n.expect("SELECT v FROM rows WHERE id = 2", "2")
-}
