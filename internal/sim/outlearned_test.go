@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -89,6 +90,31 @@ func TestASoleVoterThatLacksOnlyRowsWaitsForAnOverride(t *testing.T) {
 		c.force(founder)
 		c.mustServeAfterOverride(c.nodes)
 	})
+}
+
+// The founder has taken no step of its timeline since the copy. docs/guarantees.md states this limit.
+func TestASoleVoterServesFromACopyOfItsLastStep(t *testing.T) {
+	loss := symptomOf(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) (symptom error) {
+		founder := c.putBackAmidGrowth(func() {})
+		c.forced = true // or the rules of Raft would end the run first
+		c.pass(10 * second)
+		if len(founder.verdicts) > 0 {
+			c.force(founder)
+			c.mustServeAfterOverride(c.nodes)
+			return nil
+		}
+		c.mustAllCommit([]*node{founder}, func(s *session) error {
+			ops, err := s.do(kv.Op{Key: "new"})
+			if err == nil && ops[0].Row == nil {
+				symptom = errors.New("it serves without an acknowledged row")
+			}
+			return err
+		})
+		return symptom
+	})
+	if loss == nil {
+		t.Error("the copy was noticed, so the manual can promise more")
+	}
 }
 
 // No disk is old, so no range may wait for an operator.

@@ -1,6 +1,6 @@
 # UB2. A founder's copy from amid the growth leaves replicas that differ, and are called healthy
 
-Status: fixed. [Timelines](../../timelines.md) close what the last section left. Found by an independent test of the late fixes. It is [TW2](tw2-only-copy-is-set-aside.md) in another form, and release 5e2a1ea6 has it too.
+Status: fixed, but for a stated limit. [Timelines](../../timelines.md) close most of what the last section left. Found by an independent test of the late fixes. It is [TW2](tw2-only-copy-is-set-aside.md) in another form, and release 5e2a1ea6 has it too.
 
 **The promise.** [The manual](../../../docs/operations.md) says to start an old copy as usual, as its replicas do not vote until they have caught up.
 A cluster that `status` calls healthy survives the loss of a region.
@@ -34,3 +34,5 @@ On real processes the steps above then left five ranges waiting, and after `reco
 **What that left.** A range that no other node has been given, and that has not changed its descriptor since the copy, still carries on from the copy without a word.
 Its later commits were on that disk alone, and no other replica can differ from it. With only the first half of the fix, one of eight ranges did that in a real run.
 To find it out, the others would have to remember how far the founder's disk had got. They now do, and `TestASoleVoterThatLacksOnlyRowsWaitsForAnOverride` passes.
+A copy from within the founder's last step, which takes about 200 ms, still goes unnoticed. [The guarantees](../../../docs/guarantees.md#disks-that-go-back) state that limit, and
+`TestASoleVoterServesFromACopyOfItsLastStep` shows it.
