@@ -119,3 +119,22 @@ func TestASharerOfAKeyIsToldOnlyOfADeletionThatHasPassedIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAdditionDoesNotPassASharerOfItsRow(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustCommit(setting(10, "a0"))
+		c.pin(world.USWest)
+		holder := c.send(c.in(world.USEast)[0], &order{
+			prompt: true, limited: true,
+			statements: []statement{sharingAll("a0"), retaining("a0"), pausing(8 * second), countingOnLocks},
+		})
+		c.pass(second)
+		adder := c.send(c.in(world.EUCentral)[0], &order{prompt: true, statements: []statement{crediting("a0")}})
+		c.pass(5 * second)
+		if adder.done {
+			t.Error("the addition has ended while the row was shared")
+		}
+		c.mustEndWith(holder, nil)
+		c.mustEndWith(adder, nil)
+	})
+}
