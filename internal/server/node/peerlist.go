@@ -19,7 +19,6 @@ import (
 type peerList struct {
 	mu sync.Mutex
 	*syncstamp.PeerList
-	isAhead bool // at the start, it named nodes that the folder did not know
 }
 
 const noPeerList = "cannot keep a list of peers outside the data folder; " +
@@ -41,8 +40,7 @@ func (n *node) findSeeds(m *member) []string {
 			forgotten = append(forgotten, address)
 		}
 	}
-	m.peerList.isAhead = len(forgotten) > 0
-	if m.peerList.isAhead {
+	if len(forgotten) > 0 {
 		m.log.Warn("the data folder is a copy from before some nodes joined, so they count as if they were in --join; "+
 			"if they are gone for good, remove the list and start again", "nodes", forgotten, "list", m.peerList.Path())
 	}

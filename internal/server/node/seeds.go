@@ -2,13 +2,8 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"syscall"
 	"time"
-
-	"regionfast/internal/cluster/fork"
-	"regionfast/internal/server/core"
 )
 
 // maxSeedRetry is the longest pause between two probes of a seed. So 1,000 nodes that cannot become ready cost it
@@ -31,19 +26,9 @@ func (n *node) askSeed(ctx context.Context, m *member, seed string) {
 		if err == nil && (reply.Cluster != cluster ||
 			reply.HasMembers && n.obeyVerdict(m, m.core.Forks().Hear(reply.Account), seed, reply.Account, reply.Members...) == nil) {
 			m.core.SeedAnswered(seed, reply.Members)
-		} else if errors.Is(err, syscall.ECONNREFUSED) && m.hasMerelyRestartedSmall() {
-			m.core.SeedAnswered(seed, nil)
 		}
 		sleep(ctx, delay)
 	}
-}
-
-// hasMerelyRestartedSmall reports whether this is a node of a cluster of one or two, whose machine vouches for its folder
-// and knows of no other peer. It need not wait for an address at which no node runs. Were it an old copy after all, its
-// whole machine would be one, with its memory, which is a limit in docs/guarantees.md.
-func (m *member) hasMerelyRestartedSmall() bool {
-	members := core.CountMembers(m.raftLog, m.core.Membership().View().Members)
-	return members < fork.Enough && m.core.Forks().Vouched() && !m.peerList.isAhead
 }
 
 // tellMembers adds to a probe's reply what askSeed wants.

@@ -52,17 +52,7 @@ func TestALoneFolderServesOnlyOnceItsSeedsHaveAnswered(t *testing.T) {
 		}
 		return nil
 	})
-	first.stop() // a restart does not make the machine vouch for the folder
-	first.start().awaitLog(other.Listen + " do not answer")
 	other.Join = first.Join
 	other.start()
 	first.awaitReady()
-}
-
-func TestASmallClusterRestartsBesideASilentAddress(t *testing.T) {
-	t.Parallel()
-	n, silent := newTestNode(t, "a"), newTestNode(t, "b")
-	n.start().awaitReady().stop()
-	n.Join = []string{n.Listen, silent.Listen}
-	n.start().awaitReady()
 }

@@ -1,6 +1,6 @@
 # KB40. A cluster of one or two nodes does not start while an address in `--join` is silent
 
-Status: fixed for a mere restart beside an address that refuses connections. After a reboot the wait must stay. An independent test of the known issues confirmed it.
+Status: open. An independent test of the known issues confirmed it.
 
 **How it showed.** Two nodes had a third address in `--join`, whose node had never run. Both restarted, and served nothing
 for the 45 s of the test. Start that node, or take it out of `--join`.
@@ -9,7 +9,7 @@ for the 45 s of the test. Start that node, or take it out of `--join`.
 the cost of [the fix of R3](../r3-early-copies-serve-alone.md). [An attempt to skip the wait](../../telling-a-current-disk.md) after a mere
 restart let old folders serve.
 
-**Why no fix is free.** Nodes A and B have C in `--join`, and are stopped. Compare two runs.
+**Why no fix is safe.** Nodes A and B have C in `--join`, and are stopped. Compare two runs.
 
 1. They are started again. C has never run.
 2. Their folders are copied to two other machines, and started there. C joins, and a row commits. Those machines are stopped, C is cut off,
@@ -18,10 +18,8 @@ restart let old folders serve.
 A and B have the same folders, stamp pages, lists of peers and flags in both runs, and no word from C in either. If they serve in the first, they lack the row
 in the second, where only two disks are old and `--join` is as the guarantees ask. An address that refuses connections shows nothing, as C may only be restarting.
 
-**Fix.** An old image of a lone database is now an accepted limit, and the second run is one: both machines come back with their memory, and with no sign of the growth.
-So a node of a cluster of one or two no longer waits for an address that refuses connections, if its machine vouches for its folder and lists no other peer.
-It still waits after a reboot, with a folder that has been put back, and for an address that does not answer at all, as in a partition.
+**Test.** `TestASmallClusterRestartsBesideASilentAddress` in `server/node` is expected to fail.
 
-**Cost.** The second run now serves old rows, if C's machine is up and its process is not. Those nodes exit when they meet C.
-
-**Test.** `TestASmallClusterRestartsBesideASilentAddress` in `server/node` fails without the fix.
+**A fix that was taken back.** Commit 1e6aa062 let a small cluster start after a mere restart beside an address that refuses connections.
+With it, the former machines of a cluster that has since grown, if resumed with their memory, served old rows while the later nodes' processes were down.
+That traded a wait for a wrong answer, so it was reverted.
