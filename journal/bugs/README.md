@@ -8,40 +8,22 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The manual](../../docs/known-issues.md) gives their symptoms and remedies.
 
-- [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md) (partly fixed), if its machine has lost the list of its peers too, and its `--join` names none of them.
-  So does a running snapshot from before the growth, whatever its `--join`.
-- [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md) (partly fixed). It still does beside two nodes that have both been away since.
-- [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
-  It still does if it is restarted first, and the others have not been given every range.
-- [UB7. `recover` drops an old copy's last commit in a range that has split since](5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md) (partly fixed).
-  It comes from [a test of the late fixes of old copies, indexes and subscriptions](5e2a1ea6/test-of-late-fixes-of-copies-and-indexes.md).
 - [UB2. A founder's copy from amid the growth left replicas that differed](5e2a1ea6/ub2-copy-from-amid-the-growth.md) (partly fixed).
-  A range that no other node has been given may still go back to the copy without a word.
-- [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md) (open), if three of a range's disks are gone or old.
-- [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md) (partly fixed).
-  If all machines are put back to earlier images, and a second reader uses a slot before its consumer does, that consumer is
-  not told by a chance of about one in 250,000, or one in 255 once that history is collected. Drop the slots when you put folders back.
-- [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md) (partly fixed), if whole machines are put back, or it had confirmed none of them.
-- [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md) (open).
-  No rule can prevent that and also survive two failures. [The guarantees](../../docs/guarantees.md#a-machine-that-stops-with-its-clock) state the assumption.
-- [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md) (partly fixed), if an IMMUTABLE function depends on its search path, or on what its session has set.
-- [UD3. A cascade leaves index entries behind if the deleter owns a helper of the index's function](5e2a1ea6/ud3-cascade-and-a-helper.md) (open), and that depends on its role.
-  It comes from [a test of the last fixes](5e2a1ea6/test-of-the-last-fixes.md).
+  A copy from the last second before a sole voter stopped still loses that second's commits in silence.
+- [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
+  Amid the growth, a snapshot that has served and has then been rebooted still passes for a plain copy.
+- [UB7. `recover` drops an old copy's last commit in a range that has split since](5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md) (partly fixed).
+  A commit across ranges is still lost if the other ranges have forgotten its outcome.
 - [KB25. The feed reordered a transaction's statements](5e2a1ea6/kb25-feed-reorders-statements.md) (partly fixed).
-  It sends one statement's changes by kind, and its cascades and bulk rows by key, joins the transactions of one microsecond or group, and repeats ids after 73 minutes.
-- [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md) (partly fixed), if that is put back and loses only rows which a table had before it was added to the subscription.
+  A large load's rows still come in the order of their keys.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md) (partly fixed). It still runs them as the deleter.
 - [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
   An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
-- [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md) (partly fixed), if its row stays unchanged.
-- [A small TRUNCATE passes FOR KEY SHARE](5e2a1ea6/new-truncate-passes-a-shared-key.md) (open)
-  It comes from [a test of the late fixes of statements and locks](5e2a1ea6/test-of-the-late-fixes-of-locks.md).
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
-- [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (open)
+- [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (partly fixed)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
   That lasts for about 4 s.
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed).
@@ -52,7 +34,7 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
 - [Z2, AU2. Logins that were given up kept an overload going](5e2a1ea6/z2-logins-after-a-loss.md) (partly fixed).
   Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 10 to 19 s.
 - [KB46. A schema change waits for the rewrite of any table](new-schema-change-slow-after-a-loss.md) (partly fixed).
-  After a region's loss that has taken 16 s.
+  It still does if the rewrite is in a transaction block. After a region's loss that has taken 16 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
 - [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
 - [K33, K35, KB31. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
@@ -87,7 +69,6 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
   An UPDATE or a DELETE by key still waits for a locked row that fails only a condition
   with a subquery, a routine, a function that is not immutable, or another table's column. Under `lock_timeout` it then fails with `55P03`.
 - [SL16. Schema changes got `40001` after `pg_export_snapshot`](5e2a1ea6/sl16-schema-change-after-an-export.md) (partly fixed). The rewrite of a large table still does, and TRUNCATE of an empty one.
-- [SL18. Three rare statements answer otherwise than PostgreSQL](5e2a1ea6/sl18-three-answers-differ.md) (open)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open).
   A few stalls of up to some seconds, and one of minutes after every node had lost power under load, have been seen once
   and not explained. So have a wait of 26 s and a few `40P01`s beside large migrations. None gave a wrong answer.
@@ -95,6 +76,30 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
   A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are accepted.
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed).
   The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's internals.
+
+## Limits and differences
+
+These are stated in [the guarantees](../../docs/guarantees.md) or in the manual, and each page has its argument.
+
+- [KB69. A founder's old copy serves alone](5e2a1ea6/kb69-a-founders-copy-serves-alone.md)
+- [KB17. A machine that was put back to a snapshot voted at once](5e2a1ea6/kb17-a-snapshot-voted-at-once.md)
+- [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md)
+- [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md)
+- [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md)
+- [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md)
+- [SL18. Three rare statements answer otherwise than PostgreSQL](5e2a1ea6/sl18-three-answers-differ.md)
+
+## Fixed since cb830dda
+
+- [V1, V2. A member read on after its right had gone](cb830dda/v1-v2-member-reads-after-its-right-has-gone.md)
+- [V3. A parameter in a ROW was stored as zero](cb830dda/v3-row-for-a-part-stores-zero.md)
+- [W1 to W12. Faults in operation](cb830dda/w1-w12-faults-in-operation.md), but for W8, an outbox that slows with its deleted rows
+- [N11. A rebuild lacks a setting that only a writer has](5e2a1ea6/n11-rebuild-lacks-a-writers-zone.md)
+- [UD3. A cascade leaves index entries behind if the deleter owns a helper of the index's function](5e2a1ea6/ud3-cascade-and-a-helper.md)
+- [OL12. A DELETE ran an index's functions with the wrong role's rights](5e2a1ea6/ol12-delete-runs-an-indexs-code.md)
+- [C7. A subscription keeps rows that its source has lost](5e2a1ea6/c7-source-that-went-back.md)
+- [UA2. A deadlock takes a shared lock away, and nobody is told](5e2a1ea6/ua2-deadlock-takes-a-shared-lock.md)
+- [A small TRUNCATE passes FOR KEY SHARE](5e2a1ea6/new-truncate-passes-a-shared-key.md)
 
 ## Fixed since 5e2a1ea6
 
