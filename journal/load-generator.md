@@ -39,3 +39,20 @@ under way had been caught by it. It now ends a second earlier.
 **Does it agree with others?** Against PostgreSQL 15 over the same round trips it gave a median of 83 ms and a p99 of 159 to 182 ms at light
 load, and a peak of 141 transfers/s without early release (steps of 4 s, 50,000 accounts). A separately written generator had measured 83 ms,
 160 ms, and 116 to 158.
+
+## Pools as applications have them
+
+**Problem.** A study of slow nodes found three faults in the clients. A request that dialled ignored a connection that came free meanwhile. A shunned
+node's whole share went to the next node in the list. And each probe of a recovered node used up one dead connection, so that the node stayed unused for up to 90 s.
+
+**Options.** With a line of waiting requests, each arrival can start a dial of its own, or the pool can keep as many dials under way as there are requests in the line.
+The first would dial for every arrival while anybody waits, which is more than the old client did. We built the second. A request now waits a second in all for a
+connection, where it could wait a second for each of a place in the pool, a turn to dial and the dial.
+
+**Mistakes.** The first request for a secure node's profile took its certificate from pgx's parsed settings, which have none until pgx connects. That commit landed
+with its test failing, and was mended two minutes later. Making the ordinary role the default also changed the workload of `TestATransferAllocatesLittle`, whose
+statement-by-statement transfer went from 129 allocations to about 162, against a bound of 165. That test runs as the superuser again. The difference is a real cost of an
+ordinary role with one node in a region, and no test bounds it yet.
+
+The pool's tests were written with the new pool, and cannot be compiled against the old one, so they were not seen to fail.
+[The figures](results/2027-01-10-mended-client.md) have both clients.
