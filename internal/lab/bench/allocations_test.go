@@ -44,7 +44,8 @@ func checkAllocations(t *testing.T, config localcluster.Config, workload ledger.
 	err := WithCluster(t.Context(), config, func(ctx context.Context, c *localcluster.Cluster) error {
 		quiet := func(string, int64, int64) {}
 		target := Local(c)
-		bank, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: target.Endpoints()})
+		// The bounds were set for the superuser, who skips the checks of rights.
+		bank, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: target.Endpoints(), AsAdmin: true})
 		if err != nil {
 			return err
 		}
