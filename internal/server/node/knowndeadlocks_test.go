@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"regionfast/internal/check/knownbug"
@@ -22,7 +23,8 @@ func deadlockAmong(t *testing.T, sessions ...<-chan string) (symptom error) {
 
 // The locker makes way for the writer. The payer must stay queued meanwhile, or it would wait for the writer's row.
 func TestAQueuedPaymentDoesNotFailAWritersLockTable(t *testing.T) {
-	for _, mode := range []string{"SHARE", "SHARE ROW EXCLUSIVE"} {
+	const rounds = 8 // the bug is a race, which about one round in three shows
+	for _, mode := range slices.Repeat([]string{"SHARE", "SHARE ROW EXCLUSIVE"}, rounds) {
 		t.Run(mode, func(t *testing.T) {
 			n := nodeWithRows(t)
 			writer := n.openSession("BEGIN", "UPDATE rows SET v = 0 WHERE id = 1")
