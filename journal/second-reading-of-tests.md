@@ -201,3 +201,27 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
   In three, a node gave up closing its files after 3 s. A real one then exits, but in a test the next start finds them locked. Any test that restarts a node could fail so, and they now have 30 s.
   The fourth, and 4 of 14 further runs, had reached the state of [UB7](bugs/5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md), as the table was split off only after the copy. It now has its range before that.
   The assertions are the same, and ten crowded runs of both sizes passed.
+
+## From d4729bc3 to 2a5c898d
+
+| Change | As strict as before? |
+| --- | --- |
+| Tests follow renamed packages, types, fields, metrics and notes (ce1914aa, 94ee8b47, 6e66e547, 4c890825, 3b5112cd). | Yes. No assertion changed. |
+| `TestFramesForATransfer` counts once its clients have logged in, and fails on too few messages (e3df16b1). | Stricter. |
+| New guards, releases and cases are added to existing tests (868289df, 6ea83656, fb445f63, 77e6cdb8). The proxy's example has shorter times (5296baf7). | Stricter. |
+| `TestAHolderCommitsOnlyIfItHasKeptItsLock` replaces two tests of lost locks (9c74a00a). | Stricter about lost locks, since its rival leaves no trace. Three cases that committed after a failover now get `40001`, which is the new rule's price. The case of an addition that waits for a sharer was dropped. The reader put it back (ad462a6d). |
+| One random plan in sixteen takes a witness from another region, and KB10's expected failure is an ordinary test (83a8c745). | Stricter. It demands both the right answer with the option, and the stale one without it. Those seeds no longer replay their earlier runs. |
+| The tests of a leftover compare values, restart once more, and have two more cases (84ec0027). | Stricter. But UB7's expected failure, a commit on both sides of the split, still loses that commit, and is now a test of a documented limit. |
+| Two tests of trails count bytes, where they looked at a cascade's order (cf733d46). | Yes. A megabyte that is overwritten shows in the bytes, and one test demands both answers of that measure. |
+| The expected failures of KB14, KB15, KB17, KB18 and KB69 demand the documented answer (0a345a83, b88cd637). | Yes. The steps are the same, and any other answer fails. |
+| TV4's test is an ordinary one, and no longer forces its race with a second table (d2919c16). | No, at first: it showed the bug in about one run of three. It now plays eight rounds (2a5c898d), which would all miss in about 4 runs of 100 at that rate. What is left of TV4 has no test. |
+| UB2's test lets a second pass before the folder is put back (b88cd637). | No. The reader ran it with the old timing, and the commit was still lost in silence. The guarantees state that limit. The reader added a test of it, with the old steps (b59d7b94). |
+| The simulator can compare timelines in handshakes, and its rules ignore a node whose history a scenario has forked (b88cd637). | Yes. Both are off unless a scenario asks for them. |
+| KB40's expected failure became an ordinary test (1e6aa062), and that was reverted with its fix (67c7c4cc). | Yes. The tests are exactly as before. |
+| A test of cursors demands that their rows are counted, where it demanded a refusal (9524ef02). | Yes for the counting. It no longer shows that many cursors are refused, since they now take short pages. |
+| Four tests of indexes on routines expect that nothing is called (861d4e55). | Yes. The expected failures of OL12 and UD3 are ordinary tests, and the others lose the records or change the function, so that a call would still show. |
+| `TestASharerIsStillHeldToTheColumnsThatItHasRead` is gone (528e084e). | Nothing is lost, by its author's word: it was new, and passed with its rule taken out. So no test is known to cover that rule. |
+| `TestWorkAheadIsRightWhateverHappensAtAnyStep` has two more changes, and compares `id, v` where it compared `*` (e870fe7c). | Stricter, but it does not compare the column that one of the new changes adds. |
+| The benchmark sends transfers as an ordinary role (2c6fac55). `TestATransferAllocatesLittle` followed that by accident, and runs as the superuser again (5b9af28c). | Stricter for the benchmarks. That test has its old role and its old bounds, so nothing bounds an ordinary role's allocations. |
+| The benchmark's client has new pools (adae810e). | No assertion or limit of a test changed. But the load differs: a shunned node's share is spread evenly, and a recovered node is used sooner, which is easier on the survivors of a loss. A request now waits for a connection once, where it could wait three times, which is harder. So figures of losses can be compared only under one client. |
+| Each node of the rig and of `verify` has its own boot id, and disks are mounted in a namespace of their own (984b3f7a, 7b37c779). | Yes. The reader made these changes, so another read them. The checks that unmount disks still count as one machine. |
