@@ -51,7 +51,7 @@ connection, where it could wait a second for each of a place in the pool, a turn
 
 **Mistakes.** The first request for a secure node's profile took its certificate from pgx's parsed settings, which have none until pgx connects. That commit landed
 with its test failing, and was mended two minutes later. Making the ordinary role the default also changed the workload of `TestATransferAllocatesLittle`, whose
-statement-by-statement transfer went from 129 allocations to about 162, against a bound of 165. That test runs as the superuser again, and its first three rounds then gave 174, 200 and 150.
+statement-by-statement transfer went from 129 allocations to about 162, against a bound of 165. That test runs as the superuser again, and its first three rounds then gave 174, 200 and 150. At the same time cb830dda gave 190, 198 and 164.
 The count is too noisy to say how much of the difference was the role's, and we did not bisect it. No test bounds an ordinary role's allocations yet.
 
 The pool's tests were written with the new pool, and cannot be compiled against the old one, so they were not seen to fail.

@@ -91,6 +91,8 @@ These are stated in [the guarantees](../../docs/guarantees.md) or in the manual,
 
 ## Fixed since cb830dda
 
+[An outside test](cb830dda/outside-test-of-the-fixes.md) tried to break these fixes on real nodes.
+
 - [V1, V2. A member read on after its right had gone](cb830dda/v1-v2-member-reads-after-its-right-has-gone.md)
 - [V3. A parameter in a ROW was stored as zero](cb830dda/v3-row-for-a-part-stores-zero.md)
 - [W1 to W12. Faults in operation](cb830dda/w1-w12-faults-in-operation.md), but for W8, an outbox that slows with its deleted rows
