@@ -18,8 +18,8 @@ admits a node or meets one. While later members wait for their votes, the first 
 | --- | --- |
 | It has all of that. | It carries on. |
 | It lacks the end, but its replicas had three voters, or had two of which that peer is the other. | It carries on, and the recovery of each replica does the rest. |
-| It lacks the end, and every range has since had more voters. | It sets its data aside, and starts again with none. |
-| It lacks the end, and some range has gained no voter. | It keeps its data, and those ranges wait for `recover`. |
+| It lacks the end, and every range has since had more voters: three, or two if the copy knows no other member. | It sets its data aside, and starts again with none. |
+| It lacks the end, and that is not so. | It keeps its data, and those ranges wait for `recover`. |
 | It has gone another way, or lacks the end and has been serving. | It exits. |
 
 **Why that is safe.**
@@ -51,6 +51,9 @@ admits a node or meets one. While later members wait for their votes, the first 
 **Wrong guesses.** The last step first had a random id like the others. A founder that is put back when only an absent node has heard of that step takes it again, and that node would have
 been shut out for good. So its id comes from the members' tokens. We also meant to keep the eight newest timelines, which would have dropped a founder that outlives eight other nodes.
 And we first let every copy with two voters carry on. An older test on real nodes then failed, in which both of them are put back while a third catches up.
+That test later failed again on a busy machine, where the founder's copy dated from before the second node had its vote. The founder set its data aside because every range had since
+had two voters, but the second voter had been put back too, so no replica of the table was left in service. Our first fix still trusted the second node's own account, and failed one run in four,
+probably because an old folder learns newer timelines from others. A copy that knows a second member now keeps its data until every range has had three voters.
 
 **Tests.** `TestAGrownClusterTakesBackAnyCopyOfItsFounder` grows a simulated cluster under kills and losses of power, demands that no folder is taken for a copy, puts the founder
 back to any moment, and checks the clients' whole history. `TestNoRowOfAResumedFounderReachesAGrownCluster` lets the copy commit first. Three planted bugs show that these and

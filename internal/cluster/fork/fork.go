@@ -56,6 +56,9 @@ func (a Account) judge(peer Account) Verdict {
 	if own.Length == 0 {
 		own.Voters = a.Voters
 	}
+	// If a range's only other voter is the partner, that folder may have been put back too. Even the partner's
+	// own account does not rule that out, since an old folder learns the newer timelines of others.
+	mayBeOnlyCopy := own.Voters >= known.Voters || known.Voters == 2 && a.Partner != 0
 	switch {
 	case a.Lone && known.Length == 0: // the peer joined under a release that had no timelines
 		return Forked
@@ -69,9 +72,9 @@ func (a Account) judge(peer Account) Verdict {
 		return Sound
 	case own.Voters == 2 && known.Voters == 2 && peer.Of == a.Partner: // it can have committed nothing without that peer
 		return Sound
-	case a.Serving, a.Vouched && own.Voters >= known.Voters: // its whole machine has been put back
+	case a.Serving, a.Vouched && mayBeOnlyCopy: // its whole machine has been put back
 		return Forked
-	case own.Voters >= known.Voters:
+	case mayBeOnlyCopy:
 		return Behind
 	}
 	return Outgrown

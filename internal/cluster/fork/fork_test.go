@@ -151,6 +151,16 @@ func TestACopyOfOneOfTwoVotersIsBehindUnlessItsPartnerIsCurrent(t *testing.T) {
 	second.reboot().mustBe(t, Behind, learner)
 }
 
+func TestASoleVotersCopyKeepsItsDataWhileItsPartnerIsTheOnlyOtherVoter(t *testing.T) {
+	founder := found(1)
+	partner := founder.admit()
+	first, second := founder.snapshot(), founder.snapshot()
+	learner := founder.admit()
+	founder.step(2).tell(t, partner, learner)
+	first.reboot().mustBe(t, Behind, learner)
+	second.reboot().mustBe(t, Behind, partner)
+}
+
 func TestANodeThatHasFollowedAForkIsKeptOut(t *testing.T) {
 	founder := found(1)
 	cutOff, sound := founder.admit(), founder.admit()

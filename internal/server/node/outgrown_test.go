@@ -138,9 +138,13 @@ func (n *testNode) awaitAllLive(nodes int) {
 
 func TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{1, 2} {
-		t.Run(fmt.Sprint("of ", size), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		size int
+		rate int64 // at which the nodes catch up until their folders are copied
+	}{"of 1": {1, 0}, "of 2": {2, 0}, "of 2, before the second has the table": {2, 1 << 10}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			size := c.size
 			var nodes []*testNode
 			var folders []string
 			add := func(rate int64) {
@@ -150,16 +154,26 @@ func TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven(t *testing.T) {
 				}
 				nodes = append(nodes, n.start().awaitReady())
 			}
-			for i := range size {
+			add(0)
+			if c.rate == 0 && size == 2 {
 				add(0)
-				folders = append(folders, nodes[i].Data)
 			}
 			// Or the table is split off after the copy, and every range that the copy knows may be small enough to spread.
 			nodes[0].run("CREATE TABLE t (id int PRIMARY KEY, filler text)", "SELECT regionfast.split_at('t', k) FROM unnest(ARRAY[1, 30001]) k",
 				"INSERT INTO t SELECT id, md5(id::text) || md5((-id)::text) FROM generate_series(1, 30000) id")
+			if c.rate > 0 {
+				add(c.rate)
+			}
 			stopTogether(t, nodes...)
+			for _, n := range nodes {
+				folders = append(folders, n.Data)
+				n.CatchUpRate = 0
+			}
 			putBack := snapshotOf(t, folders...)
 			startAll(nodes)
+			if c.rate > 0 {
+				nodes[0].awaitLog("fewest_voters=2")
+			}
 			add(1 << 10)   // so that the table would take it a quarter of an hour
 			if size == 2 { // a start makes sure that both are known to have heard of the third
 				nodes[0].awaitAllLive(len(nodes))
