@@ -54,6 +54,7 @@ And we first let every copy with two voters carry on. An older test on real node
 That test later failed again on a busy machine, where the founder's copy dated from before the second node had its vote. The founder set its data aside because every range had since
 had two voters, but the second voter had been put back too, so no replica of the table was left in service. Our first fix still trusted the second node's own account, and failed one run in four,
 probably because an old folder learns newer timelines from others. A copy that knows a second member now keeps its data until every range has had three voters.
+A founder whose `--join` named its own node by another address than the advertised one judged its folder by its own account, and exited at `init` as an old copy. A node now knows its own answer by its process's token.
 
 **Tests.** `TestAGrownClusterTakesBackAnyCopyOfItsFounder` grows a simulated cluster under kills and losses of power, demands that no folder is taken for a copy, puts the founder
 back to any moment, and checks the clients' whole history. `TestNoRowOfAResumedFounderReachesAGrownCluster` lets the copy commit first. Three planted bugs show that these and

@@ -23,7 +23,8 @@ func (n *node) askSeed(ctx context.Context, m *member, seed string) {
 	for delay := minRetry; ctx.Err() == nil && !m.core.Ready(); delay = min(2*delay, maxSeedRetry) {
 		request := probeRequest{Cluster: cluster, Digest: m.core.Membership().View().Digest}
 		reply, err := n.probe(ctx, seed, request)
-		if err == nil && (reply.Cluster != cluster ||
+		isSelf := reply.Token == n.token // under another name; its own account says nothing about its folder
+		if err == nil && (isSelf || reply.Cluster != cluster ||
 			reply.HasMembers && n.obeyVerdict(m, m.core.Forks().Hear(reply.Account), seed, reply.Account, reply.Members...) == nil) {
 			m.core.SeedAnswered(seed, reply.Members)
 		}

@@ -36,6 +36,16 @@ func TestAClusterWhoseNodesAllChangeTheirAddressesStarts(t *testing.T) {
 	}
 }
 
+func TestAFounderThatReachesItselfUnderAnotherNameIsNotTakenForACopy(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "a")
+	n.Join = []string{strings.Replace(n.Listen, ":", ":0", 1)} // the same port, spelt otherwise
+	n.start().awaitLog("waiting for 'regionfast init'")
+	_, err := n.admin().Init(t.Context(), admin.InitRequest{})
+	ok(t, err)
+	n.awaitReady().expect("SELECT 1", "1")
+}
+
 func TestALoneFolderServesOnlyOnceItsSeedsHaveAnswered(t *testing.T) {
 	t.Parallel()
 	first, other := newTestNode(t, "a"), newTestNode(t, "b")
