@@ -19,3 +19,14 @@ The author of timelines had run only the reproductions that concern old copies, 
 
 **KB44** loses a region on four cores. Its longest wait was 11.9 s at 2a5c898d, which fails. Later, side by side on the busy machine, it was 6.0 s at 3bb495e5
 and 17.8 s at cb830dda. It has not been run on a quiet machine.
+
+## What they cost a transfer
+
+Nothing measurable. The two builds took turns on a quiet machine, three times each, with young clusters.
+
+    regionfast bench ledger --secure --nodes-per-region 3 --cores-per-region 3 --accounts 500000 --ranges 6000 --memory 3GiB --rate 10000 --duration 15s
+
+| Build | CPU, µs | p99, ms | Allocations |
+| --- | --- | --- | --- |
+| 5d905bcf, before the fixes | 1,078; 1,072; 1,066 | 165.6; 164.4; 165.1 | 135; 133; 136 |
+| 3bb495e5 | 1,072; 1,040; 1,060 | 164.6; 163.1; 164.1 | 138; 135; 135 |
