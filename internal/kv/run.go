@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/latency"
 )
 
 // View runs read in a transaction that writes nothing. X is Txn or FullTxn, whichever read needs.
@@ -45,7 +46,9 @@ func NowAfter(ctx context.Context, db DB, moment base.Moment) (base.Timestamp, e
 
 // Witness is base.WitnessedClock.Witness, with this package's errors.
 func Witness(ctx context.Context, clock base.WitnessedClock, moment base.Moment) error {
+	wait := latency.Begin(ctx, latency.Clock)
 	err := clock.Witness(ctx, moment)
+	wait.End(0)
 	if err == nil || errors.Is(err, ctx.Err()) {
 		return err
 	}

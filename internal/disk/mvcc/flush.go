@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"regionfast/internal/base/latency"
 )
 
 // view is the files, and the arenas that a read must lay over them. It never changes, but is replaced.
@@ -196,6 +198,8 @@ func (s *Store) startFlush() {
 }
 
 func (s *Store) flush(oldest *arena) {
+	latency.Flush.Begin()
+	defer latency.Flush.End()
 	if s.background != nil {
 		s.background()
 		defer s.backgroundDone()

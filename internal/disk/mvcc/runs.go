@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/latency"
 )
 
 // Each flush makes a sorted run. About four runs of a size are merged into one, and all go into the bottom once they are
@@ -284,6 +285,8 @@ func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
 	defer func() { <-s.turns }()
 	endStep := s.beginStep(m)
 	defer endStep()
+	latency.Merge.Begin()
+	defer latency.Merge.End()
 	began := time.Now()
 	done := make(chan error)
 	go func() {

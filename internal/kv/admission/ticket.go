@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/base/prefetch"
 )
 
@@ -128,6 +129,7 @@ func (t *Ticket) takeOrWait(ctx context.Context, mayOverdraw bool) error {
 
 // wait queues for the credits that the ticket needs.
 func (t *Ticket) wait(ctx context.Context) error {
+	defer latency.Begin(ctx, latency.Admission).End(0)
 	g := t.limiter
 	t.NoteDelay()
 	if t.signal == nil {

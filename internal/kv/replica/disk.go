@@ -43,6 +43,9 @@ func (st *Store) Stalled() bool {
 	return st.surrendering.Load() || st.syncer.StepAge() > config.StalledAfter
 }
 
+// SyncAge returns how long the present sync has taken, or zero if there is none.
+func (st *Store) SyncAge() time.Duration { return st.syncer.Age() }
+
 // SyncWait returns the present sync's age, scaled to count as much as a wait in a shard. A long sync holds more.
 func (st *Store) SyncWait() time.Duration { return st.syncer.Age() / 4 }
 

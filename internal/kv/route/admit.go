@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
@@ -133,6 +134,11 @@ func (r *Router) locate(c *Call, nodes []base.NodeID) (_ []base.NodeID, served b
 const wantEvery = 500 * time.Millisecond
 
 func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admission.Ticket) error {
+	var awaited base.NodeID
+	if c.unserved != nil {
+		awaited = c.unserved.Publisher.Node
+	}
+	defer latency.Begin(ctx, latency.Election).End(awaited)
 	ticket.NoteDelay()
 	r.awaiting.Add(1)
 	defer r.awaiting.Add(-1)

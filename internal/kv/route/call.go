@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/rpc"
@@ -57,6 +58,7 @@ type Call struct {
 	wentAsBulk  bool // a request was too large for the Live connection
 
 	movedFrom base.NodeID // the last leaseholder that a request has had to leave
+	heardLast base.NodeID // the leaseholder of the last share that was answered
 
 	// The table has the ids of its requests, and guards the fields below.
 	table    *table
@@ -194,6 +196,27 @@ func (c *Call) SetAllKeys(outline *rpc.Footprint) {
 func (c *Call) Follow(earlier *Call) {
 	c.ranges = append(c.rangeRoom[:0], earlier.ranges...)
 	c.news = earlier.rangesNews
+}
+
+// Awaited returns the leaseholder that Do waited for longest, or zero.
+func (c *Call) Awaited() base.NodeID {
+	for _, l := range c.subRequests {
+		if !l.done && l.entry != nil && !c.trouble {
+			return l.entry.Publisher.Node
+		}
+	}
+	return c.heardLast
+}
+
+// stage returns what a client that waits for the call is waiting for.
+func (c *Call) stage() latency.Stage {
+	switch c.Kind {
+	case rpc.Prepare:
+		return latency.Prepare
+	case rpc.Lock:
+		return latency.Lock
+	}
+	return latency.Read
 }
 
 // ForgetRanges follows a change of the footprint after Admit.

@@ -20,6 +20,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
@@ -113,6 +114,8 @@ type Handlers struct {
 
 // Do sends the call, and returns once every range has answered.
 func (r *Router) Do(ctx context.Context, c *Call, h Handlers) error {
+	wait := latency.Begin(ctx, c.stage())
+	defer func() { wait.End(c.Awaited()) }()
 	defer r.endCall(c)
 	defer r.abandon(c)
 	c.holding = h.BeforeLast != nil
@@ -258,6 +261,7 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 			default:
 				l.id = 0
 				l.done = true
+				c.heardLast = l.entry.Publisher.Node
 				left += r.askForRest(c, l, reply, now) - 1
 			}
 			giveUp = max(giveUp, now+patience)

@@ -158,6 +158,7 @@ type Cost struct {
 	RelayCores        float64 `json:"relay_cores"`
 	RelayLatePercent  float64 `json:"relay_late_percent"`
 	Work              Work    `json:"work,omitzero"`
+	Tail              Tail    `json:"tail,omitzero"`
 }
 
 // judge works out the figures that follow from the others.
@@ -379,6 +380,9 @@ func (r *ledgerRun) finish(ctx context.Context, step *Step) error {
 	} else {
 		r.Note("%s", step.line())
 	}
+	if r.Trace && step.Cost.Tail.Slow > 0 {
+		r.Note("%v", step.Cost.Tail)
+	}
 	r.traceWaits(step.Timeline)
 	if step.Outage != nil { // now, as the check may never end after a collapse
 		r.Note("(unchecked) %v", step.Outage.Verdict)
@@ -492,8 +496,8 @@ func (r *ledgerRun) meter(ctx context.Context) (stop func() Cost) {
 			cost.RelayCores, cost.NetworkBytes = relay.CPU.Seconds()/elapsed, relay.TotalBytes()
 			cost.RelayLatePercent = 100 * float64(relay.LateWrites) / float64(max(1, relay.Writes))
 			stopWatching(&cost)
-			cost.Work = stopCounting()
 		}
+		cost.Work, cost.Tail = stopCounting()
 		return cost
 	}
 }

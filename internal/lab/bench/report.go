@@ -174,6 +174,9 @@ func (s Step) writeTable(w io.Writer) {
 			c.Work.Prepares*each, c.Work.Messages*each, c.Work.Frames*each)
 		fmt.Fprintf(w, "%.1f packets between nodes, %.2f log syncs.\n", c.Work.Packets*each, c.Work.Syncs*each)
 	}
+	if c.Tail.Slow > 0 {
+		fmt.Fprintln(w, c.Tail)
+	}
 	if c.MostMemory > 0 && s.Outage == nil {
 		fmt.Fprintf(w, "  Most memory in a node: %d MiB. Elections: %d.\n", c.MostMemory>>20, c.Elections)
 	} else if c.MostMemory > 0 {

@@ -20,7 +20,8 @@ import (
 const traceLegend = "Each second: the generator's cores; its new connections, timeouts, refusals and attempts that " +
 	"found no connection; and for the first node of each region: cores, queueing delay in ms, window, commits."
 
-// metrics returns a node's own metrics by name. Series that differ only in their labels are summed.
+// metrics returns a node's own metrics by name. Series that differ only in their labels are summed, and are also
+// there one by one, with their labels.
 func (n Node) metrics(ctx context.Context) (map[string]float64, error) {
 	page, err := call(ctx, "http://"+n.HTTP+"/metrics?scope=node", nil)
 	values := map[string]float64{}
@@ -29,6 +30,9 @@ func (n Node) metrics(ctx context.Context) (map[string]float64, error) {
 		name, _, _ := strings.Cut(series, "{")
 		value, _ := strconv.ParseFloat(text, 64)
 		values[name] += value
+		if name != series {
+			values[series] = value
+		}
 	}
 	return values, err
 }

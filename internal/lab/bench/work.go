@@ -26,8 +26,9 @@ type Work struct {
 	Preemptions float64 `json:"thread_preemptions"`
 }
 
-// workSoFar sums the nodes' counters. It returns false unless every node has answered.
-func (t *Target) workSoFar(ctx context.Context) (sum Work, ok bool) {
+// workSoFar sums the nodes' counters, and also returns each node's. It returns false unless every node has answered.
+func (t *Target) workSoFar(ctx context.Context) (sum Work, byNode []map[string]float64, ok bool) {
+	byNode = make([]map[string]float64, len(t.Nodes))
 	counters := map[string]*float64{
 		"regionfast_prepares_total":              &sum.Prepares,
 		"regionfast_network_sent_messages_total": &sum.Messages,
@@ -53,26 +54,27 @@ func (t *Target) workSoFar(ctx context.Context) (sum Work, ok bool) {
 		metrics, err := t.Nodes[i].metrics(ctx)
 		mu.Lock()
 		defer mu.Unlock()
+		byNode[i] = metrics
 		for name, counter := range counters {
 			*counter += metrics[name]
 		}
 		return err
 	})
-	return sum, err == nil
+	return sum, byNode, err == nil
 }
 
 // countWork starts to count, and returns the function that ends it. A step in which nodes are lost is not counted,
 // since their counters start again.
-func (r *ledgerRun) countWork(ctx context.Context) (stop func() Work) {
+func (r *ledgerRun) countWork(ctx context.Context) (stop func() (Work, Tail)) {
 	if r.Team.Part > 0 || r.Lose != "" || len(r.Await) > 0 || r.target.Postgres || r.target.Nodes[0].HTTP == "" {
-		return func() Work { return Work{} }
+		return func() (Work, Tail) { return Work{}, Tail{} }
 	}
-	before, hadBefore := r.target.workSoFar(ctx)
+	before, nodesBefore, hadBefore := r.target.workSoFar(ctx)
 	start := time.Now()
-	return func() Work {
-		after, hasAfter := r.target.workSoFar(ctx)
+	return func() (Work, Tail) {
+		after, nodesAfter, hasAfter := r.target.workSoFar(ctx)
 		if !hadBefore || !hasAfter {
-			return Work{}
+			return Work{}, Tail{}
 		}
 		seconds := time.Since(start).Seconds()
 		return Work{
@@ -88,6 +90,6 @@ func (r *ledgerRun) countWork(ctx context.Context) (stop func() Work) {
 			Writes:      (after.Writes - before.Writes) / seconds,
 			Wakeups:     (after.Wakeups - before.Wakeups) / seconds,
 			Preemptions: (after.Preemptions - before.Preemptions) / seconds,
-		}
+		}, tailBetween(r.target.Nodes, nodesBefore, nodesAfter)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/detour"
@@ -70,6 +71,8 @@ type Config struct {
 	// CPUSupply returns the CPU time that the node has used, and that which it could have had. If it is nil, the node
 	// takes no part in evening out the load.
 	CPUSupply func() (used, offered time.Duration)
+	// Delays, if not nil, is told how long work waits, many times a second.
+	Delays func(latency.Delays)
 	// Tempo, if not nil, has a busy node replicate in batches.
 	Tempo host.Tempo
 	// Scheduler, if not nil, is told of the node's load, and needs CPU for that.

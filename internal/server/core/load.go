@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/kv/admission"
@@ -65,6 +66,13 @@ func (c *Core) watchQueues(ctx context.Context) {
 		waits[disk] = c.replicas.SyncWait()
 		waits[network] = c.linkWait()
 		waits[oneShard], waits[replication] = c.replicas.TakeRequestWaits()
+		if c.cfg.Delays != nil {
+			c.cfg.Delays(latency.Delays{
+				latency.CPU: now - due, latency.Shards: max(c.replicas.ShardWait(), waits[oneShard]),
+				latency.Sync: c.replicas.SyncAge(), latency.Links: waits[network] * linkDiscount,
+				latency.Replication: waits[replication] * admission.QueuesOfACommit,
+			})
+		}
 		c.followCores()
 		c.grantor.Observe(now, c.steeringDelay(waits, state.strain), c.limiter, c.others())
 		c.tellScheduler(waits[cpu])
@@ -189,8 +197,10 @@ func (c *Core) linkWait() time.Duration {
 	if len(waits) == 0 {
 		return 0
 	}
-	return waits[len(waits)/2] / 4
+	return waits[len(waits)/2] / linkDiscount
 }
+
+const linkDiscount = 4
 
 // steeringDelay returns the delay by which admission sizes its windows. While most peers have short queues, waits for
 // this node's own cores count half.

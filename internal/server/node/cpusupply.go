@@ -23,10 +23,10 @@ func (s *cpuSupply) read() (used, offered time.Duration) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	used = cpuTime()
-	idle, known := idleTime()
+	idle := readCoreUse().idle
 	if !s.at.IsZero() {
 		most := now.Sub(s.at) * time.Duration(priority.Cores()) // a container's limit may be below its cores
-		if known && idle >= s.idle {
+		if idle > 0 && idle >= s.idle {
 			most = min(most, used-s.used+idle-s.idle)
 		}
 		s.offered += most
@@ -37,35 +37,55 @@ func (s *cpuSupply) read() (used, offered time.Duration) {
 	return used, s.offered
 }
 
-// idleTime returns for how long the cores that this process may run on have been idle, if the system says.
-func idleTime() (idle time.Duration, known bool) {
-	idle, _, _ = coreTimes()
-	return idle, idle > 0
+// coreUse is how the cores that this process may run on have spent their time. It has no cores if the system does not
+// say.
+type coreUse struct {
+	at    time.Time
+	cores int
+	// They have been idle, have run threads of low priority, and have waited for a hypervisor.
+	idle, niced, stolen time.Duration
 }
 
-// coreTimes returns for how long those cores have been idle, for how long they have run threads of low priority, and
-// how many they are. All are zero if the system does not say.
-func coreTimes() (idle, niced time.Duration, cores int) {
+func readCoreUse() coreUse {
+	use := coreUse{at: time.Now()}
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0, 0
+		return use
 	}
 	machine, err := fs.Stat()
 	if err != nil {
-		return 0, 0, 0
+		return use
 	}
 	self, err := fs.Self()
 	if err != nil {
-		return 0, 0, 0
+		return use
 	}
 	status, err := self.NewStatus()
 	if err != nil {
-		return 0, 0, 0
+		return use
 	}
+	use.cores = len(status.CpusAllowedList)
 	for _, core := range status.CpusAllowedList {
 		times := machine.CPU[int64(core)]
-		idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
-		niced += time.Duration(times.Nice * float64(time.Second))
+		use.idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
+		use.niced += time.Duration(times.Nice * float64(time.Second))
+		use.stolen += time.Duration(times.Steal * float64(time.Second))
 	}
-	return idle, niced, len(status.CpusAllowedList)
+	return use
+}
+
+// coreShares are parts of all the cores' time, from 0 to 1.
+type coreShares struct{ idle, niced, stolen float64 }
+
+// since returns the shares between two readings, or zeros if those cannot be compared.
+func (u coreUse) since(before coreUse) coreShares {
+	if u.cores == 0 || u.cores != before.cores {
+		return coreShares{}
+	}
+	whole := float64(u.at.Sub(before.at)) * float64(u.cores)
+	return coreShares{
+		idle:   float64(u.idle-before.idle) / whole,
+		niced:  float64(u.niced-before.niced) / whole,
+		stolen: float64(u.stolen-before.stolen) / whole,
+	}
 }

@@ -1,13 +1,19 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/base/latency"
 )
 
 // metric returns the value of a series, which is named with its labels. It is -1 if there is none.
@@ -80,5 +86,44 @@ func TestSlowStatementsAreLogged(t *testing.T) {
 	n.awaitLog("AS unnamed; SELECT 3")
 	if log := n.logged.text(); strings.Contains(log, "unlogged") {
 		t.Errorf("the log has too much:\n%s", log)
+	}
+}
+
+func TestASlowStatementSaysWhatItWaitedFor(t *testing.T) {
+	n := nodeWithRows(t)
+	holder := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
+	waiter := n.openSession("SET log_min_duration_statement = 200", "SET lock_timeout = 400", "BEGIN")
+	before := n.metric(`slow_statement_seconds_total{stage="lock"}`)
+	waiter.ends("SELECT FROM rows WHERE id = 1 FOR UPDATE", "55P03")
+	holder.ends("ROLLBACK", "")
+	n.awaitMetric(`slow_statement_seconds_total{stage="lock"}`, before+0.2, 1e9)
+	n.awaitMetric(`slow_statements_by_node_total{node_id="1"}`, 1, 1e9)
+	if log := n.logged.text(); !regexp.MustCompile(`waits_ms=\S*lock:\d{3,}\S* longest_at_node=1 `).MatchString(log) {
+		t.Errorf("the log does not name the lock:\n%s", log)
+	}
+}
+
+func TestLongQueuesAreLoggedWithTheUpkeepBesideThem(t *testing.T) {
+	var record queueRecord
+	var logged logBuffer
+	go record.keep(t.Context(), slog.New(slog.NewTextHandler(&logged, nil)), func() bool { return true })
+	latency.Merge.Begin()
+	defer latency.Merge.End()
+	eventually(t, func() error {
+		if record.read().all[0] == 0 {
+			return errors.New("no interval has had short queues")
+		}
+		return nil
+	})
+	record.note(latency.Delays{latency.Sync: 3 * longDelay, latency.Links: time.Millisecond})
+	eventually(t, func() error {
+		if text := logged.text(); !regexp.MustCompile(`sync:120,links:1,.*merge:\d+`).MatchString(text) {
+			return fmt.Errorf("the log has %q", text)
+		}
+		return nil
+	})
+	totals := record.read()
+	if long := totals.all[1]; totals.long != (latency.Delays{latency.Sync: long}) || totals.upkeep[latency.Merge][1] != long {
+		t.Errorf("the totals are %+v", totals)
 	}
 }

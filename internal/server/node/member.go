@@ -69,6 +69,7 @@ type member struct {
 	clients   *pgwire.Server
 	tasks     taskHost
 
+	queues      queueRecord
 	background  *background
 	firstLimits memoryLimits // with which it was opened
 
@@ -130,6 +131,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	m.tasks.Go(func() { n.watchForFirstCluster(life, m) })
 	m.tasks.Go(func() { m.admitInBatches(life) })
 	m.tasks.Go(func() { m.keepPeerList(life) })
+	m.tasks.Go(func() { m.queues.keep(life, m.log, m.serving.Load) })
 	m.tasks.Go(func() { m.background.watch(life, m.store, m.log) })
 	m.tasks.Go(func() {
 		if err := n.becomeReady(life, m); err != nil && life.Err() == nil {
@@ -256,7 +258,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,
-		Tempo: &tempo{Network: m.network}, Room: &n.room,
+		Tempo: &tempo{Network: m.network}, Room: &n.room, Delays: m.queues.note,
 	})
 	if err != nil {
 		m.network.Close()

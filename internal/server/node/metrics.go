@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"net/http"
 	"reflect"
 	"regexp"
@@ -11,7 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/sql/session"
@@ -19,7 +22,7 @@ import (
 )
 
 // metricsHandler reads every figure at the scrape, so no hot path knows of Prometheus. No metric has a label
-// for each range or peer.
+// for each range, and only one has a bounded number of labels for peers.
 //
 // The figures of the whole cluster take a walk through every range, which is slow at 60,000 ranges.
 // /metrics?scope=node leaves them out, for those who scrape many nodes, or scrape often.
@@ -79,6 +82,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.commits(m.db)
 	s.statements(m.engine)
+	s.slowness(m)
 	s.network(m)
 	s.disk(m)
 	s.health(m.core.Health().Report())
@@ -156,6 +160,37 @@ func (s scrape) statements(engine *session.Engine) {
 	for code, count := range metered.Errors {
 		s.add("sql_errors_total", "Statements of this node's clients that failed.", float64(count), "sqlstate", string(code))
 	}
+}
+
+func (s scrape) slowness(m *member) {
+	slow := m.engine.SlowWaits()
+	s.add("slow_statements_total", "Statements that took "+latency.Slow.String()+" or more.", float64(slow.Count))
+	for stage, spent := range slow.Spent {
+		s.add("slow_statement_seconds_total", "What the slow statements waited for.", spent.Seconds(),
+			"stage", latency.Stage(stage).String())
+	}
+	byNode := map[base.NodeID]uint64{}
+	for node, count := range slow.ByNode {
+		byNode[cmp.Or(node, m.self.Node)] += count
+	}
+	for node, count := range byNode {
+		s.add("slow_statements_by_node_total", "The slow statements, by the node that each waited for longest.",
+			float64(count), "node_id", strconv.Itoa(int(node)))
+	}
+
+	queues := m.queues.read()
+	for queue, long := range queues.long {
+		s.add("long_queue_seconds_total", "For how long work has waited "+longDelay.String()+" or more in a queue.",
+			long.Seconds(), "queue", latency.Queue(queue).String())
+	}
+	const help = "For how long each kind of upkeep has run, by whether the node's own queues were long then."
+	for long, label := range []string{"short", "long"} {
+		s.add("upkeep_seconds_total", help, queues.all[long].Seconds(), "kind", "any_or_none", "queues", label)
+		for kind, ran := range queues.upkeep {
+			s.add("upkeep_seconds_total", help, ran[long].Seconds(), "kind", latency.Upkeep(kind).String(), "queues", label)
+		}
+	}
+	s.add("stopped_seconds_total", "For how long Go's runtime has stopped all of the node's work.", queues.stopped.Seconds())
 }
 
 func (s scrape) commits(db *meteredDB) {

@@ -53,23 +53,22 @@ func (t *tempo) Period() time.Duration {
 
 // coreGauge measures how full a node's cores are.
 type coreGauge struct {
-	at          time.Time
-	spare, used time.Duration // the readings at that time
+	coreUse
+	used time.Duration // by this process at that time, for each core
 }
 
 // busy returns the share since the last call. Other programs count, but work of low priority does not.
 func (g *coreGauge) busy() float64 {
-	idle, niced, cores := coreTimes()
 	before := *g
-	*g = coreGauge{at: time.Now(), spare: idle + niced, used: cpuTimePerCore()}
+	*g = coreGauge{readCoreUse(), cpuTimePerCore()}
 	if before.at.IsZero() {
 		return 0
 	}
-	elapsed := g.at.Sub(before.at).Seconds()
-	if cores == 0 || cores > priority.Cores() { // a container's quota is the limit
-		return (g.used - before.used).Seconds() / elapsed
+	if g.cores == 0 || g.cores > priority.Cores() { // a container's quota is the limit
+		return (g.used - before.used).Seconds() / g.at.Sub(before.at).Seconds()
 	}
-	return 1 - (g.spare-before.spare).Seconds()/elapsed/float64(cores)
+	spare := g.since(before.coreUse)
+	return 1 - spare.idle - spare.niced
 }
 
 // periodFor returns the period for cores that are so full, from 0 to 1, given the round trips to the other nodes.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/sql/copyio"
 	"regionfast/internal/sql/notify"
@@ -43,11 +44,12 @@ type conn struct {
 	progress     atomic.Uint64 // odd while a batch runs
 	lastProgress atomic.Uint64 // what watchForHangUps saw last
 	vigil        vigil
+	trace        latency.Trace
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, in: input{from: socket}, output: output{to: socket}}
-	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.ctx, c.cancel = context.WithCancelCause(latency.With(context.Background(), &c.trace))
 	c.atRest.Store(true)
 	c.leavePreauth = s.arriving.Enter(stranger{c})
 	return c

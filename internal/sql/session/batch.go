@@ -157,7 +157,7 @@ func (b *batch) run(ctx context.Context, requests []frontend.Request) error {
 	s.auditor.forgetStatement()
 	s.presence.viewer.ForgetLocks()
 	s.presence.reportTracked()
-	s.presence.meterBatch(arrived)
+	s.presence.meterBatch(ctx, arrived)
 	clear(b.steps)
 	b.steps = b.steps[:0]
 	if cap(b.steps) > 256 {

@@ -2,9 +2,11 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"strings"
 	"time"
 
+	"regionfast/internal/base/latency"
 	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
@@ -19,6 +21,9 @@ const maxLogged = 16
 
 // Metered returns how long this node's clients have waited for their statements, and their errors.
 func (e *Engine) Metered() usage.Counts { return e.meter.Read() }
+
+// SlowWaits returns what the slow ones among those have waited for.
+func (e *Engine) SlowWaits() latency.Sums { return e.meter.Slow.Read() }
 
 // SessionStates returns how many of this node's sessions are in each state of pg_stat_activity.
 func (e *Engine) SessionStates() map[string]int {
@@ -41,16 +46,20 @@ func (pr *presence) meterError(code sqlerr.Code) {
 }
 
 // meterBatch comes after a batch's last step.
-func (pr *presence) meterBatch(began time.Time) {
+func (pr *presence) meterBatch(ctx context.Context, began time.Time) {
 	s := pr.s
+	took := time.Since(began)
+	waits := latency.Take(ctx, took)
 	secret := s.auditor.endBatch()
 	if len(s.batch.steps) == 0 {
 		return
 	} else if st := s.batch.steps[0].statement; st != nil && st.command != nil { // a change feed runs for ever
 		return
 	}
-	took := time.Since(began)
 	s.engine.meter.NoteDuration(s.id, took)
+	if took >= latency.Slow {
+		s.engine.meter.Slow.Add(waits)
+	}
 	if limit := s.settings.current.LogMinDuration; limit < 0 || took < limit {
 		return
 	}
@@ -59,7 +68,8 @@ func (pr *presence) meterBatch(began time.Time) {
 			text = secretText
 		}
 		s.engine.config.Log.Info("slow statement", "duration_ms", float64(took.Microseconds())/1000, "pid", s.id,
-			"user", s.login.user, "statement", text)
+			"user", s.login.user, "waits_ms", waits.String(), "longest_at_node", cmp.Or(waits.Node, s.engine.config.Node),
+			"statement", text)
 	}
 }
 

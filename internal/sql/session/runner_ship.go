@@ -13,6 +13,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/frontend"
@@ -207,7 +208,9 @@ func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt,
 		return got, err
 	}
 	s.presence.committing.Store(true)
+	wait := latency.Begin(ctx, latency.Executor)
 	reply, err := s.engine.config.Groups.Ship(ctx, request)
+	wait.End(0)
 	s.presence.committing.Store(false)
 	if err == nil {
 		if malformed := codec.Decode(reply, &got); malformed != nil {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"regionfast/internal/base/latency"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -14,6 +15,8 @@ var DurationBounds = [...]float64{.001, .005, .02, .05, .075, .1, .15, .2, .3, .
 // Meter counts what a node's clients have waited for, and their errors. It is safe for concurrent use. Sessions count
 // in different stripes, so that they seldom share a lock or a cache line.
 type Meter struct {
+	Slow latency.Tally
+
 	stripes [64]struct {
 		sync.Mutex
 		Counts

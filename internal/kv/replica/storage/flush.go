@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/kv/replica/config"
 )
 
@@ -33,10 +34,16 @@ type Flusher struct {
 }
 
 // BeginSaving has the next flush wait a little for a shard that is saving its states.
-func (f *Flusher) BeginSaving() { f.saving.Add(1) }
+func (f *Flusher) BeginSaving() {
+	f.saving.Add(1)
+	latency.Checkpoint.Begin()
+}
 
 // EndSaving undoes BeginSaving.
-func (f *Flusher) EndSaving() { f.saving.Add(-1) }
+func (f *Flusher) EndSaving() {
+	f.saving.Add(-1)
+	latency.Checkpoint.End()
+}
 
 // After has the flusher's task call done once every batch that is committed now is durable. The flush may be put off
 // by a delay.

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/latency"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
@@ -141,7 +142,9 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		}
 	}
 
+	wait := latency.Begin(ctx, latency.Prepare) // the call outlasts ctx, and so cannot count this itself
 	result.Slow, err = c.sendPrepares(call, handlers, terms.Bytes, terms.WasSlow)
+	wait.End(call.Awaited())
 	result.Conflicts = heard.conflicts
 	err = cmp.Or(heard.firstRefusal, err)
 	refused := heard.firstRefusal != nil
@@ -164,7 +167,9 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		return result, err
 	}
 	if err == nil {
+		wait = latency.Begin(ctx, latency.Clock)
 		err = c.WaitPast(c.life, signal, heard.at)
+		wait.End(0)
 	}
 	if err != nil {
 		probe.Hit("a gateway cannot tell its commit's outcome")
