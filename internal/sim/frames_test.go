@@ -17,19 +17,19 @@ import (
 // On a real cluster, how many messages share a frame depends on how starved its machines are. This counts them in
 // simulated time, with no CPU budget. At 15 nodes a region each layout takes some minutes and 3 GB:
 //
-//	go test ./internal/sim -run TestFramesForATransfer -frames 15 -v -timeout 0
+//	go test ./internal/sim -run TestFramesInALargeCluster -frames 15 -v -timeout 0
 var (
-	framesNodes = flag.Int("frames", 0, "run TestFramesForATransfer with so many nodes in each region")
+	framesNodes = flag.Int("frames", 0, "run TestFramesInALargeCluster with so many nodes in each region")
 	framesRate  = flag.Float64("frames-rate", 400, "transfers a second for each node there")
 )
 
 // frameCounter packs messages into frames as a busy node's transport does: a link writes what has gathered, and its
 // next Live frame is at least a millisecond later, or two if it is for another region.
 type frameCounter struct {
-	writtenAt map[frameLink]time.Duration // of the link's latest frame, which may be in the future
-	regionOf  func(base.NodeID) world.Region
-	messages  int
-	frames    map[string]int // by what their first message is
+	writtenAt                map[frameLink]time.Duration // of the link's latest frame, which may be in the future
+	regionOf                 func(base.NodeID) world.Region
+	transfers, messages, all int
+	frames                   map[string]int // by what their first message is
 }
 
 type frameLink struct {
@@ -52,7 +52,12 @@ func (f *frameCounter) note(now time.Duration, m world.Message) {
 		}
 		f.writtenAt[link] = max(now, last+gap)
 	}
+	f.all++
 	switch m = unwrap(m); {
+	case link.class == host.Control:
+		f.frames["control"]++
+	case m.Port == host.ClockPort:
+		f.frames["witnesses"]++
 	case isRequest(m):
 		f.frames["requests"]++
 	case m.Port == host.ReplyPort:
@@ -64,60 +69,74 @@ func (f *frameCounter) note(now time.Duration, m world.Message) {
 	}
 }
 
+// framesOfALedger offers transfers to a cluster, and counts their frames.
+func framesOfALedger(t *testing.T, nodesPerRegion int, ratePerNode float64, layout ledgerLayout) *frameCounter {
+	const warmUp, measured = 1500 * ms, 800 * ms // outcomes are acknowledged up to 1.4 s after the commit
+	p := &plan{
+		limits: replica.DefaultLimits, deadAfter: time.Hour, orphanedAfter: time.Minute,
+		syncTime: 2 * ms, hotRows: 1, holdsUnhurried: true,
+	}
+	for i := range nodesPerRegion * world.Regions {
+		p.nodes = append(p.nodes, world.Region(i%world.Regions))
+	}
+	counter := &frameCounter{writtenAt: map[frameLink]time.Duration{}, frames: map[string]int{}}
+	p.episodes = []episode{func(c *cluster) {
+		rate := ratePerNode * float64(len(p.nodes))
+		c.settle()
+		l := c.openLedger(rate, layout)
+		c.pass(5 * second) // until the news of the splits has spread, and pings are no longer hurried
+		for _, n := range c.nodes {
+			l.openAll(n) // or the clients would still be logging in when the count ends
+		}
+		l.offer(rate)
+		c.pass(warmUp)
+		counter.regionOf = func(id base.NodeID) world.Region { return c.node(id).region }
+		before := len(l.payments)
+		c.tap = func(m world.Message) { counter.note(c.Now(), m) }
+		c.pass(measured)
+		c.tap = nil
+		counter.transfers = len(l.payments) - before
+		l.close()
+	}}
+	if result := run(*first, p); result.Err != nil {
+		t.Fatalf("%.2000v", result.Err)
+	}
+	t.Log(counter.report())
+	if counter.messages < 8*counter.transfers { // one range's four followers are each sent a record, and answer
+		t.Errorf("only %d messages were counted, so most transfers were not sent", counter.messages)
+	}
+	return counter
+}
+
+// The bounds are a tenth above what was counted when they were set.
 func TestFramesForATransfer(t *testing.T) {
+	const mostFrames, mostOnControl = 14.0, 0.5
+	f := framesOfALedger(t, 3, 300, ledgerLayout{rangesPerRegion: 12, together: true})
+	if all, control := f.each(f.all), f.each(f.frames["control"]); all > mostFrames || control > mostOnControl {
+		t.Errorf("a transfer takes %.1f frames, %.1f of them on Control; the bounds are %.1f and %.1f",
+			all, control, mostFrames, mostOnControl)
+	}
+}
+
+func TestFramesInALargeCluster(t *testing.T) {
 	if *framesNodes == 0 {
 		t.Skip("takes minutes; run it with -frames")
 	}
-	const warmUp, measured = 1500 * ms, 800 * ms // outcomes are acknowledged up to 1.4 s after the commit
 	for name, layout := range map[string]ledgerLayout{
 		"apart":    {rangesPerRegion: 200},
 		"together": {rangesPerRegion: 400, together: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			p := &plan{
-				limits: replica.DefaultLimits, deadAfter: time.Hour, orphanedAfter: time.Minute,
-				syncTime: 2 * ms, hotRows: 1, holdsUnhurried: true,
-			}
-			for i := range *framesNodes * world.Regions {
-				p.nodes = append(p.nodes, world.Region(i%world.Regions))
-			}
-			p.episodes = []episode{func(c *cluster) {
-				rate := *framesRate * float64(len(p.nodes))
-				c.settle()
-				l := c.openLedger(rate, layout)
-				c.pass(5 * second) // until the news of the splits has spread, and pings are no longer hurried
-				for _, n := range c.nodes {
-					l.openAll(n) // or the clients would still be logging in when the count ends
-				}
-				l.offer(rate)
-				c.pass(warmUp)
-				counter := &frameCounter{writtenAt: map[frameLink]time.Duration{}, frames: map[string]int{}}
-				counter.regionOf = func(id base.NodeID) world.Region { return c.node(id).region }
-				before := len(l.payments)
-				c.tap = func(m world.Message) { counter.note(c.Now(), m) }
-				c.pass(measured)
-				c.tap = nil
-				transfers := len(l.payments) - before
-				t.Log(counter.report(transfers))
-				if counter.messages < 8*transfers { // one range's four followers are each sent a record, and answer
-					t.Errorf("only %d messages were counted, so most transfers were not sent", counter.messages)
-				}
-				l.close()
-			}}
-			if result := run(*first, p); result.Err != nil {
-				t.Errorf("%.2000v", result.Err)
-			}
-		})
+		t.Run(name, func(t *testing.T) { framesOfALedger(t, *framesNodes, *framesRate, layout) })
 	}
 }
 
-func (f *frameCounter) report(transfers int) string {
-	each := func(count int) float64 { return float64(count) / float64(transfers) }
-	text, frames := "", 0
+func (f *frameCounter) each(count int) float64 { return float64(count) / float64(f.transfers) }
+
+func (f *frameCounter) report() string {
+	text := ""
 	for _, kind := range slices.Sorted(maps.Keys(f.frames)) {
-		text += fmt.Sprintf(", %s %.1f", kind, each(f.frames[kind]))
-		frames += f.frames[kind]
+		text += fmt.Sprintf(", %s %.1f", kind, f.each(f.frames[kind]))
 	}
 	return fmt.Sprintf("%d transfers, each with %.1f messages in %.1f frames%s",
-		transfers, each(f.messages), each(frames), text)
+		f.transfers, f.each(f.messages), f.each(f.all), text)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 )
 
 // A small cluster waits for a silent node until that has lost its time (loans.go). One that ends in good order spares it
@@ -18,7 +19,7 @@ func (s *Service) Leave() {
 	farewell := timeAnswer{past: s.Past()}
 	farewell.Code(s.beginMessage(farewellTag))
 	for _, node := range s.rounds.panel.candidates(slices.Clone(s.rounds.witnesses), 0) {
-		s.sendMessage(s.cfg.AnyWay, node)
+		s.sendMessage(s.cfg.AnyWay, node, host.Control)
 	}
 }
 

@@ -19,13 +19,15 @@ const (
 
 // A timeQuestion asks a witness for its time.
 type timeQuestion struct {
-	run   uint32
-	round base.Moment
+	run    uint32
+	round  base.Moment
+	shared bool // see sharing.go
 }
 
 func (q *timeQuestion) Code(c *codec.Coder) {
 	codec.Uint(c, &q.run)
 	codec.Uint(c, &q.round)
+	c.Bool(&q.shared)
 }
 
 // A timeAnswer is a witness's time, read after the question arrived.

@@ -37,6 +37,7 @@ type rounds struct {
 	witnesses []base.NodeID
 	sought    base.Moment   // the search that found them, until it has found the spare one too
 	trip      time.Duration // that the last round took
+	sharing   sharing
 
 	askedAt, searchedAt time.Duration
 	searches            int
@@ -51,6 +52,7 @@ type round struct {
 	number   base.Moment
 	askedAt  time.Duration
 	searches bool
+	shared   bool
 	answers  []testimony
 }
 
@@ -139,12 +141,19 @@ func (r *rounds) release(pick func(*waiter) bool) {
 // askIfDue sends a round if one is due, and sees to it that the task looks when the next is.
 func (s *Service) askIfDue(now time.Duration) {
 	r := &s.rounds
-	if len(r.waiters) > 0 && now >= s.nextRoundAt() {
+	if len(r.waiters) > 0 && (now >= s.nextRoundAt() || s.mayOverlap(now)) {
 		s.ask(now)
 	}
 	if len(r.waiters) > 0 {
 		s.tendBy(s.nextRoundAt())
 	}
+}
+
+// mayOverlap reports whether somebody waits for a round that would cost no frame. No timer is set for such a one.
+func (s *Service) mayOverlap(now time.Duration) bool {
+	r := &s.rounds
+	sharedLast := len(r.open) > 0 && r.open[len(r.open)-1].shared && r.sharing.works(now)
+	return sharedLast && r.wanted >= s.Moment() && now >= r.askedAt+max(sharedRoundGap, r.trip/roundsPerTrip)
 }
 
 // nextRoundAt returns when a round is due, given that somebody waits.
@@ -153,6 +162,8 @@ func (s *Service) nextRoundAt() time.Duration {
 	switch {
 	case len(r.open) == 0:
 		return 0
+	case r.open[len(r.open)-1].shared && !r.sharing.works(r.askedAt): // a trial, which probably fails
+		return r.askedAt + roundGap
 	case r.wanted >= s.Moment():
 		return min(r.askedAt+max(roundGap, r.trip/roundsPerTrip), r.lateAt())
 	}
@@ -170,7 +181,8 @@ func (s *Service) ask(now time.Duration) {
 	searches := len(r.witnesses) == 0 || now >= r.searchedAt+searchEvery || len(r.open) > 0 && now >= r.lateAt()
 	number := base.Moment(s.nextRound.Add(1) - 1)
 	r.askedAt = now
-	r.open = append(r.open, round{number: number, askedAt: now, searches: searches})
+	shared := !searches && r.panel.areNeighbours(r.witnesses) && r.sharing.begin(now)
+	r.open = append(r.open, round{number: number, askedAt: now, searches: searches, shared: shared})
 	if s.tryToEnd(now, len(r.open)-1) { // a node that is alone needs no answer
 		return
 	}
@@ -180,10 +192,10 @@ func (s *Service) ask(now time.Duration) {
 		r.searches++
 		asked = r.panel.candidates(slices.Clone(asked), int(s.cfg.Self.Node)+r.searches)
 	}
-	question := timeQuestion{run: s.cfg.Self.Incarnation, round: number}
+	question := timeQuestion{run: s.cfg.Self.Incarnation, round: number, shared: shared}
 	question.Code(s.beginMessage(questionTag))
 	for _, node := range asked {
-		s.sendMessage(s.cfg.AnyWay, node)
+		s.sendMessage(s.cfg.AnyWay, node, question.class())
 	}
 }
 
@@ -224,6 +236,7 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 	}
 	s.witnessed.Store(uint64(ended.number))
 	r.trip = now - ended.askedAt
+	r.sharing.end(ended.shared, r.trip)
 	r.open = slices.Delete(r.open, 0, i+1)
 	r.release(func(w *waiter) bool { return w.moment <= ended.number })
 	return true
@@ -240,7 +253,7 @@ func (s *Service) testify(to base.NodeID, question timeQuestion) {
 	answer.steadySince = max(s.m.setbacks.steadySince, s.m.setbacks.watchedFrom)
 	answer.loans = s.m.loans
 	answer.Code(s.beginMessage(answerTag))
-	s.sendMessage(s.cfg.AnyWay, to)
+	s.sendMessage(s.cfg.AnyWay, to, question.class())
 }
 
 // takeTestimony takes the answer to one of this node's questions.

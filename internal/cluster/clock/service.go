@@ -207,7 +207,7 @@ func (s *Service) step(input func(now time.Duration)) {
 	}
 	for i := range out.sends {
 		out.sends[i].message.Code(s.beginMessage(messageTag))
-		s.sendMessage(s.cfg.Network, out.sends[i].to)
+		s.sendMessage(s.cfg.Network, out.sends[i].to, host.Control)
 	}
 	s.m.out = effects{sends: out.sends[:0]}
 	unsaved := s.m.durable != s.m.stored
@@ -236,8 +236,8 @@ func (s *Service) beginMessage(t tag) *codec.Coder {
 }
 
 // sendMessage sends what has been coded since beginMessage.
-func (s *Service) sendMessage(by host.Network, to base.NodeID) {
-	by.Send(to, host.Control, host.ClockPort, s.coder.Written())
+func (s *Service) sendMessage(by host.Network, to base.NodeID, class host.Class) {
+	by.Send(to, class, host.ClockPort, s.coder.Written())
 }
 
 // Receive takes a message for host.ClockPort. It does not wait.

@@ -198,7 +198,8 @@ func (p *Process) Send(to base.NodeID, class host.Class, port host.Port, data []
 		p.hold(l, m)
 		return
 	}
-	if m.Class == host.Live {
+	// The clock sends under its lock, and the checks that Intercept makes of a held message read the clock.
+	if m.Class == host.Live && port != host.ClockPort {
 		p.release(l)
 	}
 	p.transmit(l, m)

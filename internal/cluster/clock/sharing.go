@@ -1,0 +1,74 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+)
+
+// A busy node has a round under way at all times. On the Control connection that is six packets in every round trip,
+// which is more than its transfers take. So a round among neighbours goes on the Live connections, in the frames that
+// requests and replies fill anyway. This changes only how a message travels, and not which answers count.
+//
+// Live can be full or broken while Control works. So searches stay on Control, and a node whose shared rounds are
+// slow sends all its rounds there, but for a trial now and then.
+
+const (
+	// sharedRoundGap is the least time between shared rounds that overlap. It is half the gap between two frames, so
+	// most who wait have their question in the next.
+	sharedRoundGap = 500 * time.Microsecond
+	// sharingPatience is how long shared rounds may all be slow. It outlasts a collection's or a host's usual stall.
+	sharingPatience = 100 * time.Millisecond
+	// sharingTrialEvery spaces the trials after that. Each may hold up those who wait for it by roundGap.
+	sharingTrialEvery = 250 * time.Millisecond
+)
+
+// sharing decides which rounds go on the Live connections.
+type sharing struct {
+	controlTrip time.Duration // that the last round on Control took
+	askedAt     time.Duration // of the last shared round
+	// unprovenSince is when the first shared round left that has had no quick one end after it, or zero.
+	unprovenSince time.Duration
+}
+
+// works reports whether shared rounds have lately been quick, as far as any were tried.
+func (s *sharing) works(now time.Duration) bool {
+	return s.unprovenSince == 0 || now < s.unprovenSince+sharingPatience
+}
+
+// begin reports whether a round among neighbours that leaves now is shared.
+func (s *sharing) begin(now time.Duration) bool {
+	if !s.works(now) && now < s.askedAt+sharingTrialEvery {
+		return false
+	}
+	s.askedAt = now
+	if s.unprovenSince == 0 {
+		s.unprovenSince = now
+	}
+	return true
+}
+
+// end notes that a round's own answers have ended it. A node that is short of CPU has slow rounds of both kinds, and
+// goes on sharing.
+func (s *sharing) end(shared bool, trip time.Duration) {
+	if !shared {
+		s.controlTrip = trip
+	} else if trip <= 2*(s.controlTrip+roundGap) {
+		s.unprovenSince = 0
+	}
+}
+
+// areNeighbours reports whether some nodes are all in this one's region. Live messages to others wait for the beat.
+func (c *circle) areNeighbours(nodes []base.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(node base.NodeID) bool { return !slices.Contains(c.neighbours, node) })
+}
+
+// class returns how a question and its answers travel.
+func (q *timeQuestion) class() host.Class {
+	if q.shared {
+		return host.Live
+	}
+	return host.Control
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"regionfast/internal/base/host"
+	"regionfast/internal/sim/world"
+)
+
+// These scenarios are for cluster/clock/sharing.go. The gateway has the lease, so a read waits only for its witnesses.
+
+// readsFor reads at a node, one read after another, and returns how long they took in all and how many there were.
+func (c *cluster) readsFor(d, longest time.Duration, gateway *node) (waited time.Duration, reads int) {
+	for end := c.Now() + d; c.Now() < end; reads++ {
+		began := c.Now()
+		c.mustEnd(longest, "a local read ends", gateway, readingKey("a0"))
+		waited += c.Now() - began
+		c.pass(2 * ms)
+	}
+	return waited, reads
+}
+
+// countRounds counts the clock's messages from a node to its neighbours, by class.
+func (c *cluster) countRounds(from *node) *[host.Classes]int {
+	var sent [host.Classes]int
+	c.tap = func(m world.Message) {
+		if m.Port == host.ClockPort && m.From.Node == from.ID && c.node(m.To).region == from.region {
+			sent[m.Class]++
+		}
+	}
+	return &sent
+}
+
+func (c *cluster) mustShareRounds(gateway *node) {
+	sent := c.countRounds(gateway)
+	_, reads := c.readsFor(2*second, 8*ms, gateway)
+	if sent[host.Live] < reads || sent[host.Control] > reads/10 {
+		c.fail("%d reads sent %d messages on Live, and %d on Control", reads, sent[host.Live], sent[host.Control])
+	}
+}
+
+func TestWitnessesAvoidLiveConnectionsOnlyWhileThoseAreFullOrBroken(t *testing.T) {
+	for name, fate := range map[string]world.Fate{
+		"broken": {Drop: true}, "full": {Delay: 500 * ms}, "slow": {Delay: 15 * ms},
+	} {
+		for _, way := range []string{"questions", "answers"} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+					c.pin(world.USEast)
+					c.pass(4 * second)
+					gateway := c.leaseholder("a0")
+					c.readsFor(second, 100*ms, gateway)
+					c.mustShareRounds(gateway)
+
+					// Other Live messages pass, or health would take the lease away.
+					lift := c.decide(func(m world.Message) (world.Fate, bool) {
+						asks := m.From.Node == gateway.ID
+						return fate, m.Port == host.ClockPort && m.Class == host.Live && asks == (way == "questions")
+					})
+					c.readsFor(200*ms, 70*ms, gateway)
+					if waited, reads := c.readsFor(3*second, 12*ms, gateway); waited > time.Duration(reads)*2*ms {
+						c.fail("%d reads took %v", reads, waited)
+					}
+					lift()
+					c.readsFor(second, 15*ms, gateway)
+					c.mustShareRounds(gateway)
+				})
+			})
+		}
+	}
+}
+
+func TestFarWitnessesAreNotAskedOnLiveConnections(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
+		gateway := c.pin(world.USEast)
+		c.tap = func(m world.Message) {
+			if m.Port == host.ClockPort && m.Class != host.Control {
+				c.fail("n%d's message to n%d would wait for the beat", m.From.Node, m.To)
+			}
+		}
+		c.readsFor(2*second, 200*ms, gateway)
+	})
+}

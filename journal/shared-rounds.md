@@ -1,0 +1,26 @@
+# Witnesses' rounds share frames
+
+Status: in use. The code is `cluster/clock/sharing.go`.
+
+**Problem, and how we knew.** At cb830dda a node began a round of [witnesses](stopped-clocks.md) as soon as the last had ended. With
+three nodes a region, one that took 1,333 transfers a second ran 1,760 rounds. A round is up to six messages, and each was a packet on the
+Control connection. Counted by source, they were 7.3 of a transfer's 15.8 frames. Switching witnesses off saved 17% of the loaded region's CPU.
+
+| Option | Gain | Price |
+| --- | --- | --- |
+| 2 ms between rounds | 9% of the region's CPU, measured | 1 ms for a read, and the rounds still have packets of their own |
+| Rounds on Live, and up to 4 ms between a region's frames | 20%, measured | 4 ms for a read |
+| **Rounds on Live, with the gap of 1 ms as it was** | see below | a question and its answer each wait for a frame |
+
+A round that waited for the last one to end would now wait for two frames more. So shared rounds overlap, at most two in a millisecond.
+They set no timer: the next caller or the next answer starts one.
+
+**When Live is full or broken.** A late round already led to a search, and searches stay on Control. But the search finds the same
+witnesses, so every read would wait up to 50 ms for the next one. And a link that is only 15 ms slow never makes a round late. So a node
+whose shared rounds have all been slow for 100 ms goes back to Control, and tries one shared round every 250 ms. "Slow" is measured
+against its own rounds on Control. With a fixed limit, a node that is short of CPU would go back to the costly way just then.
+
+At first a failed trial held its reads up until the next search. It is now followed by a round on Control after 4 ms.
+
+**Tests.** `TestFramesForATransfer` runs in CI, and bounds a transfer's frames and those on Control.
+`sim/sharedrounds_test.go` drops and delays the questions and the answers on Live.
