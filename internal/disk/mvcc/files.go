@@ -17,9 +17,10 @@ type fileSet struct {
 	store   *Store
 	root    *pebble.Iterator // keeps the files, and is only ever cloned
 	spaces  []keyspace       // the newest first, and the bottom last
-	filters map[keyspace]rangeFilters
+	filters map[keyspace]spaceFilters
 	users   atomic.Int32
 
+	summaries summaries
 	tableEnds [][]byte // the last of Pebble's keys in each table, in order
 }
 
@@ -31,16 +32,18 @@ func (f *fileSet) release() {
 		return
 	}
 	// This takes Pebble's lock, which a thread of low priority may have. The last user is mostly a shard's reader.
-	closeRoot := func() { _ = f.root.Close() } // it has read nothing
-	if f.store.repeatable || !f.store.spawn(closeRoot) {
-		closeRoot()
+	letGo := func() {
+		_ = f.root.Close() // it has read nothing
+		f.summaries.release()
+	}
+	if f.store.repeatable || !f.store.spawn(letGo) {
+		letGo()
 	}
 }
 
 // iterate returns Pebble's iterator of one keyspace. The bounds in the options are stored keys.
 func (f *fileSet) iterate(space keyspace, opts pebble.IterOptions) *pebble.Iterator {
 	opts.LowerBound, opts.UpperBound = space.bounds(rangeOf(opts.LowerBound, opts.UpperBound))
-	opts.UseL6Filters = opts.UseL6Filters || space != bottom
 	it, err := f.root.Clone(pebble.CloneOptions{IterOptions: &opts})
 	assert.NoError(err, "cloning an open iterator")
 	return it
@@ -66,7 +69,7 @@ type runIterator struct {
 	*pebble.Iterator
 	space   keyspace
 	key     []byte // the stored key that it is at
-	filters rangeFilters
+	filters spaceFilters
 	rebound bool // it has yet to be given the bounds
 }
 
@@ -143,7 +146,7 @@ func (f *fileIterator) SeekPrefixGE(key []byte) bool {
 	for i := range f.runs {
 		run := &f.runs[i]
 		f.scratch = run.space.appendKey(f.scratch[:0], key)
-		switch above := run.filters.timeAbove(run.space, prefixOf(f.scratch)); {
+		switch above := run.filters.timeAbove(prefixOf(f.scratch)); {
 		case above == 0:
 		case f.skipsOlder && len(f.order) > 0 && reaches(f.Key(), above):
 			f.skippedBelow = max(f.skippedBelow, above)

@@ -1,82 +1,68 @@
 package mvcc
 
 import (
-	"maps"
+	"bytes"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Most look-ups of a row find nothing in most runs. Pebble's way to a table's Bloom filter takes 2 µs, as it opens the
-// table and asks the block cache three times. So the store keeps the filters that it has written, as far as they fit,
-// and asks Pebble only about the runs that may have the row. After Open it has none.
+// Most look-ups of a row find nothing in most runs. So the store asks its pinned Bloom filters first (pinned.go), and
+// Pebble only about the runs that may have the row. Pebble itself is not to use the filters of its last level: it takes
+// 2 µs to reach one, and reads megabytes whenever one is not cached, to spare a block of a few KiB.
 
-// rangeFilter has the prefix of every key that a keyspace has in some range of prefixes.
-type rangeFilter struct {
-	keyRange
-	bits  []byte // nil if there is no key
-	above uint64 // the times of those keys are below this
+// tableFilter is what is known of the rows in a table, without reading it.
+type tableFilter struct {
+	first, last []byte // prefixes, as Pebble has them
+	bits        []byte // nil if the table may have any row between those
+	above       uint64 // the times of its versions are below this
 }
 
-// rangeFilters are in order, and do not overlap. They say nothing of the keys between them, and are never modified.
-type rangeFilters []rangeFilter
+// spaceFilters has every table with keys of some keyspace. Within a list they are in order.
+type spaceFilters [][]tableFilter
 
-func (all rangeFilters) from(prefix []byte) int {
-	return sort.Search(len(all), func(i int) bool { return string(all[i].upper) > string(prefix) })
+// filtersOf takes Pebble's list of tables. The result lasts as long as the summaries are held.
+func filtersOf(space keyspace, levels [][]pebble.SSTableInfo, known summaries) (all spaceFilters) {
+	lower, upper := space.bounds(allKeys)
+	for level, tables := range levels {
+		var list []tableFilter
+		for i := range tables {
+			table := &tables[i]
+			if compare(table.Largest.UserKey, lower) < 0 || compare(table.Smallest.UserKey, upper) >= 0 {
+				continue
+			}
+			summary, isKnown := known[fileOf(table)]
+			if summary.onlyTombstones {
+				continue
+			}
+			filter := tableFilter{prefixOf(table.Smallest.UserKey), prefixOf(table.Largest.UserKey), nil, math.MaxUint64}
+			if isKnown {
+				filter.bits, filter.above = summary.filter.bytes(), summary.timeAbove
+			}
+			if level == 0 { // whose tables may overlap
+				all = append(all, []tableFilter{filter})
+			} else {
+				list = append(list, filter)
+			}
+		}
+		if list != nil {
+			all = append(all, list)
+		}
+	}
+	return all
 }
 
-// timeAbove returns a time above that of every version which a keyspace has with a prefix, or zero if there surely is
+// timeAbove returns a time above that of every version which the keyspace has with a prefix, or zero if there surely is
 // none. The prefix is as Pebble has it.
-func (all rangeFilters) timeAbove(space keyspace, prefix []byte) uint64 {
-	stored := prefix[len(space):]
-	switch i := all.from(stored); {
-	case i == len(all) || string(all[i].lower) > string(stored):
-		return math.MaxUint64
-	case all[i].bits != nil && filterPolicy.MayContain(pebble.TableFilter, all[i].bits, prefix):
-		return max(all[i].above, 1)
-	}
-	return 0
-}
-
-// with lays a filter over the others.
-func (all rangeFilters) with(filter rangeFilter) rangeFilters {
-	if filter.empty() {
-		return all
-	}
-	first, next := all.from(filter.lower), all.from(filter.upper)
-	before, after := slices.Clone(all[:first]), slices.Clone(all[next:])
-	if first < len(all) && string(all[first].lower) < string(filter.lower) {
-		before = append(before, all[first])
-		before[first].upper = filter.lower
-	}
-	if len(after) > 0 {
-		after[0].lower = higher(after[0].lower, filter.upper)
-	}
-	return slices.Concat(before, rangeFilters{filter}, after)
-}
-
-// noteFilters must follow each ingestion. The caller holds s.changing.
-func (s *Store) noteFilters(ingested *stagedFiles) {
-	for _, f := range ingested.filters {
-		s.filters[f.space] = s.filters[f.space].with(f.rangeFilter)
-	}
-}
-
-// keepFilters returns the filters of some keyspaces, and forgets all others. If those are too large it forgets the last,
-// which are the largest for each look-up that they spare. The caller holds s.changing.
-func (s *Store) keepFilters(spaces []keyspace) map[keyspace]rangeFilters {
-	kept := make(map[keyspace]rangeFilters, len(spaces))
-	room := s.filterBytes
-	for _, space := range spaces {
-		for _, filter := range s.filters[space] {
-			room -= len(filter.bits)
-			if room >= 0 {
-				kept[space] = append(kept[space], filter)
+func (all spaceFilters) timeAbove(prefix []byte) (above uint64) {
+	for _, list := range all {
+		i := sort.Search(len(list), func(i int) bool { return bytes.Compare(list[i].last, prefix) >= 0 })
+		for ; i < len(list) && bytes.Compare(list[i].first, prefix) <= 0; i++ {
+			if bits := list[i].bits; bits == nil || filterPolicy.MayContain(pebble.TableFilter, bits, prefix) {
+				above = max(above, list[i].above, 1)
 			}
 		}
 	}
-	s.filters = maps.Clone(kept)
-	return kept
+	return above
 }

@@ -22,7 +22,7 @@ type History struct {
 
 // History returns a reader of the versions with after < Time <= through. Making one reads nothing.
 func (s *Store) History(after, through base.Timestamp) (*History, error) {
-	exact, _, err := s.newIterator(&pebble.IterOptions{UseL6Filters: true})
+	exact, _, err := s.newIterator(new(pebble.IterOptions))
 	return &History{after: after, through: through, exact: exact}, err
 }
 

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -27,12 +26,6 @@ type stagedFiles struct {
 	paths    []string
 	frees    int64 // see sortedRun
 	err      error // the first
-	filters  []stagedFilter
-}
-
-type stagedFilter struct {
-	space keyspace
-	rangeFilter
 }
 
 // compactionWrites is Pebble's name for them, by which a file system may pace them.
@@ -95,7 +88,7 @@ func (t *stagedTable) add(stored []byte, kind byte, value []byte) {
 		if file == nil {
 			return
 		}
-		t.writer = newTableWriter(file, t.space)
+		t.writer = t.files.store.newTableWriter(file, t.space)
 	}
 	t.writer.add(stored, kind, value)
 	if t.writer.err != nil {
@@ -110,23 +103,12 @@ func (t *stagedTable) size() int {
 	return t.writer.size
 }
 
-// finish returns the table's filter, but for its range.
-func (t *stagedTable) finish() rangeFilter {
-	w := t.writer
-	if w == nil {
-		return rangeFilter{}
+func (t *stagedTable) finish() {
+	if w := t.writer; w != nil {
+		t.writer = nil
+		t.files.frees += int64(w.frees)
+		t.files.err = cmp.Or(w.finish(), t.files.err)
 	}
-	t.writer = nil
-	t.files.frees += int64(w.frees)
-	t.files.err = cmp.Or(w.finish(), t.files.err)
-	return rangeFilter{bits: w.filterBits, above: w.timeAbove}
-}
-
-// finishAs is finish for a table that has all of its keyspace's keys in a range.
-func (t *stagedTable) finishAs(keys keyRange) {
-	filter := t.finish()
-	filter.keyRange = keyRange{bytes.Clone(keys.lower), bytes.Clone(keys.upper)}
-	t.files.filters = append(t.files.filters, stagedFilter{t.space, filter})
 }
 
 // ingestLayer makes a run of the oldest arena, and puts tombstones on whatever it has cleared in the files.
@@ -159,7 +141,6 @@ func (s *Store) ingestLayer(l layer) error {
 		if err := s.db.Ingest(context.Background(), files.paths); err != nil {
 			return err
 		}
-		s.noteFilters(files)
 		s.newest = space
 		if !s.isEmpty(space) {
 			s.runs = slices.Insert(s.runs, 0, &sortedRun{space: space, frees: files.frees})
@@ -173,7 +154,7 @@ func (f *stagedFiles) addLayer(l layer, space keyspace, fresh []keyRange) {
 	run, loaded := stagedTable{files: f, space: space}, stagedTable{files: f, space: bottom}
 	_ = l.each(nil, nil, func(e entry) error {
 		for ; len(fresh) > 0 && compare(e.key(), fresh[0].upper) >= 0; fresh = fresh[1:] {
-			loaded.finishAs(fresh[0])
+			loaded.finish()
 		}
 		switch isFresh := len(fresh) > 0 && compare(e.key(), fresh[0].lower) >= 0; {
 		case e.kind() == deleteEntry:
@@ -185,10 +166,8 @@ func (f *stagedFiles) addLayer(l layer, space keyspace, fresh []keyRange) {
 		}
 		return f.err
 	})
-	if len(fresh) > 0 {
-		loaded.finishAs(fresh[0])
-	}
-	run.finishAs(allKeys)
+	loaded.finish()
+	run.finish()
 }
 
 // addTombstones writes one for each span in which a keyspace has anything, and reports whether there is such a span.

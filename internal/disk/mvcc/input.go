@@ -92,7 +92,7 @@ func (in *input) takeTombstones(table pebble.SSTableInfo) {
 
 func (in *input) openTable(table pebble.SSTableInfo) bool {
 	s := in.store
-	in.path = s.fs.PathJoin(s.dir, fmt.Sprintf("%06d.sst", uint64(table.BackingSSTNum)))
+	in.path = s.pathOf(fileOf(&table))
 	file, err := s.uncheckedFS.Open(in.path)
 	if err == nil {
 		in.table = &tableReader{file: file}

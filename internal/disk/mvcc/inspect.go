@@ -69,6 +69,7 @@ func inspect(opts Options) (Condition, error) {
 	}
 	opts.Log = nil
 	s := newStore(opts)
+	s.pins.room = 0
 	options := s.pebbleOptions(opts)
 	options.ReadOnly = true
 	var newest uint64

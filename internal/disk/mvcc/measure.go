@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
 
 	"regionfast/internal/base"
 )
@@ -70,8 +71,7 @@ func (f *fileSet) sizeIn(space keyspace, keys keyRange) (size int64) {
 	return size
 }
 
-func (s *Store) listTableEnds() (ends [][]byte) {
-	levels, _ := s.db.SSTables() // which reads no file
+func listTableEnds(levels [][]pebble.SSTableInfo) (ends [][]byte) {
 	for _, tables := range levels {
 		for i := range tables {
 			ends = append(ends, tables[i].Largest.UserKey)

@@ -81,7 +81,7 @@ func (s *Store) step(m *merge) error {
 	}
 	err = cmp.Or(closeAll(inputs), below.Close())
 	inputs = nil
-	table.finishAs(written)
+	table.finish()
 	if err := cmp.Or(err, files.err); err != nil {
 		return err
 	}
@@ -168,7 +168,6 @@ func (s *Store) install(m *merge, files *stagedFiles, written keyRange) error {
 			return err
 		}
 	}
-	s.noteFilters(files)
 	// The oldest goes first, so that no key outlasts its removal or its newer value.
 	for _, run := range slices.Backward(m.runs) {
 		if err := s.excise(run.space, keyRange{m.keys.lower, written.upper}); err != nil {

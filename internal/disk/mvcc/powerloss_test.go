@@ -88,7 +88,7 @@ func (v *survivor) open(disk *vfs.MemFS) {
 	v.store = newStore(opts)
 	v.store.arenaBytes = 64 << 10 << v.rng.IntN(3)
 	v.store.fileBytes = 4 << 10 << v.rng.IntN(5)
-	v.store.filterBytes = 1 << v.rng.IntN(24)
+	v.store.pins.room = 1 << v.rng.IntN(24)
 	must(v.t, v.store.open(v.store.pebbleOptions(opts)))
 }
 

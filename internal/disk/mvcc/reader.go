@@ -48,7 +48,7 @@ func (r *Reader) open() (err error) {
 		return nil
 	}
 	r.bounded = false
-	r.it, r.view, err = r.store.newIterator(&pebble.IterOptions{UseL6Filters: r.store.filtersFitInCache()})
+	r.it, r.view, err = r.store.newIterator(new(pebble.IterOptions))
 	return err
 }
 

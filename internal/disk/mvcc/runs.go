@@ -36,7 +36,7 @@ const (
 	maxRuns = 100
 
 	// The runs may hide as much garbage in the bottom as they are large. So beyond doublingBytes they are kept to one part
-	// in bottomShare of it. The same goes for what is known to be garbage.
+	// in bottomShare of it. The same goes for what is known to be garbage, and for runs whose filters cannot all be pinned.
 	doublingBytes, bottomShare = 8 << 30, 8
 
 	// A large store has about maxTables, so that they can all be open.
@@ -110,7 +110,6 @@ func (s *Store) changeFiles(flushed *arena, change func() error) error {
 	err := s.cuts.during(change)
 	if err != nil {
 		flushed = nil
-		clear(s.filters) // Pebble may have taken the tables all the same
 	}
 	s.showFiles(flushed)
 	return err
@@ -121,7 +120,13 @@ func (s *Store) showFiles(flushed *arena) {
 	set := &fileSet{store: s}
 	set.users.Store(1)
 	set.root, _ = s.db.NewIter(nil) // which fails only for a batch
-	set.tableEnds = s.listTableEnds()
+	levels, _ := s.db.SSTables()    // which reads no file
+	set.tableEnds = listTableEnds(levels)
+	var last summaries
+	if files := s.view.Load().files; files != nil {
+		last = files.summaries
+	}
+	set.summaries = s.pin(levels, last)
 	s.bottomBytes = set.sizeIn(bottom, allKeys)
 	total := s.bottomBytes
 	for _, run := range s.runs {
@@ -130,7 +135,10 @@ func (s *Store) showFiles(flushed *arena) {
 		total += run.bytes
 	}
 	set.spaces = append(set.spaces, bottom)
-	set.filters = s.keepFilters(set.spaces)
+	set.filters = make(map[keyspace]spaceFilters, len(set.spaces))
+	for _, space := range set.spaces {
+		set.filters[space] = filtersOf(space, levels, set.summaries)
+	}
 	s.flushedBytes.Store(total)
 
 	s.queue.mu.Lock()
@@ -186,7 +194,11 @@ func (s *Store) dueForTheBottom() (_ []*sortedRun, emptied bool) {
 		bytes += s.runs[first-1].bytes
 		frees += s.runs[first-1].frees
 	}
-	grown := bytes >= max(min(s.bottomBytes, doublingBytes), s.bottomBytes/bottomShare) && len(s.runs) >= mergeWidth
+	enough := s.bottomBytes / bottomShare
+	if !s.pins.lacksFilters {
+		enough = max(enough, min(s.bottomBytes, doublingBytes))
+	}
+	grown := bytes >= enough && len(s.runs) >= mergeWidth
 	emptied = frees >= max((s.bottomBytes+bytes)/bottomShare, smallStore)
 	if first == len(s.runs) || !grown && !emptied {
 		return nil, false

@@ -94,8 +94,7 @@ type Store struct {
 	changing    sync.Mutex   // orders the changes to Pebble, and guards the next three. It is taken after stepping
 	runs        []*sortedRun // the newest first
 	bottomBytes int64
-	filters     map[keyspace]rangeFilters
-	filterBytes int           // the most that those take
+	pins        pinning
 	newest      keyspace      // of the last flush; only flushes use it
 	turns       chan struct{} // has an item for each step that is under way
 	steps       atomic.Int64
@@ -113,6 +112,7 @@ type Store struct {
 
 	cache        *pebble.Cache
 	cacheBytes   int64
+	pinnedBytes  atomic.Int64
 	flushedBytes atomic.Int64 // the size of the files
 
 	backgroundErrors atomic.Uint64
@@ -155,7 +155,7 @@ func newStore(opts Options) *Store {
 		uncheckedFS: cmp.Or(opts.FS, vfs.Default),
 	}
 	s.fileBytes = max(s.arenaBytes/3, 8<<20)
-	s.filterBytes = int(memory / 32)
+	s.pins.room = s.cacheBytes
 	s.threshold.Store(math.MinInt64)
 	s.durableThreshold.Store(math.MinInt64)
 	s.queue.init()
@@ -185,15 +185,6 @@ func (s *Store) open(options *pebble.Options) (err error) {
 	return nil
 }
 
-// maxFilteredCaches is the size of a store, in block caches, up to which reads use the bottom level's Bloom filters.
-// With narrow rows the filters are a fortieth of the data, and so then a quarter of the cache. Each file has one filter,
-// of up to megabytes, which is read whole whenever it is not cached. The block that it might have spared has 4 KiB.
-const maxFilteredCaches = 10
-
-func (s *Store) filtersFitInCache() bool {
-	return s.flushedBytes.Load() <= maxFilteredCaches*s.cacheBytes
-}
-
 // pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md and journal/arena.md.
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	events := &pebble.EventListener{
@@ -207,7 +198,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 			opts.BackgroundDone()
 		}
 	}
-	checked := &checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption}
+	checked := &checkedFS{&pinnedFS{s.uncheckedFS, &s.view}, s.foundCorruption}
 	o := &pebble.Options{
 		FS:                      &stagingFS{&guardedFS{&manifestFS{checked, s}, &s.cuts}},
 		Comparer:                comparer,
@@ -372,7 +363,7 @@ func (s *Store) Metrics() Metrics {
 	return Metrics{
 		DiskBytes:           int64(m.DiskSpaceUsage()),
 		MemTableBytes:       s.view.Load().bytes(),
-		CacheBytes:          m.BlockCache.Size,
+		CacheBytes:          m.BlockCache.Size + s.pinnedBytes.Load(),
 		CompactionDebtBytes: int64(m.Compact.EstimatedDebt),
 		ReadAmplification:   int64(len(s.view.Load().files.spaces) + max(m.ReadAmp()-1, 0)),
 		CacheHits:           m.BlockCache.Hits,

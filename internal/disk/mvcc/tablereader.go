@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -114,6 +115,22 @@ func (t *tableReader) describe() error {
 func (t *tableReader) isPlain() bool {
 	_, plain := t.properties[plainProperty]
 	return plain
+}
+
+// timeAbove returns a time above that of every version in the table.
+func (t *tableReader) timeAbove() uint64 {
+	coded, known := t.properties[timeProperty]
+	if !known {
+		return math.MaxUint64
+	}
+	lower, rest := cutLength([]byte(coded)[1:]) // after the property's id
+	width, _ := cutLength(rest)
+	return uint64(lower) + uint64(width)
+}
+
+func (t *tableReader) endOfRows() uint64 {
+	end, _ := binary.Uvarint([]byte(t.properties["rocksdb.data.size"]))
+	return end
 }
 
 const tombstonesName = "rocksdb.range_del2"

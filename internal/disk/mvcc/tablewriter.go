@@ -23,8 +23,11 @@ import (
 //	entry   bytes shared with the key before | other bytes | value's bytes | those other bytes | kind (8 bytes) | value
 //	block   entries | the offsets of those with a whole key | how many those are | compression | checksum
 const (
-	blockBytes      = 4 << 10
-	indexBlockBytes = 64 << 10
+	// A store of more than largeStoreCaches block caches writes blocks of twice blockBytes, which halves its indexes. With
+	// narrow rows they then take about 4 KiB on the disk.
+	blockBytes, largeStoreCaches = 4 << 10, 16
+	// indexBlockBytes is small, since a look-up in a large store decompresses one.
+	indexBlockBytes = 2 << 10
 	wholeKeyEvery   = 16
 	filterPolicy    = bloom.FilterPolicy(10)
 
@@ -38,6 +41,7 @@ const (
 	// plainProperty marks a table that tableReader can read.
 	plainProperty  = "regionfast.plain.1"
 	propertiesName = "rocksdb.properties"
+	filterName     = "fullfilter.rocksdb.BuiltinBloomFilter"
 	// freesProperty is how many bytes a table's removals will free.
 	freesProperty = "regionfast.frees.1"
 
@@ -95,6 +99,21 @@ func appendInterval(buf []byte, times sstable.BlockInterval) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buf, times.Lower), times.Upper-times.Lower)
 }
 
+// coarsened returns an interval that has all of some times, and that compresses well among those of other blocks. A time
+// that is below a threshold moves away from the others, by up to a quarter of its distance from that.
+func coarsened(times sstable.BlockInterval, threshold uint64) sstable.BlockInterval {
+	if times.IsEmpty() || times.Lower >= threshold {
+		return times
+	}
+	times.Lower = 0 // nobody looks for the blocks that are older than a time below the threshold
+	if times.Upper < threshold {
+		age := threshold - times.Upper
+		dropped := max(bits.Len64(age)-3, 0)
+		times.Upper = threshold - age>>dropped<<dropped
+	}
+	return times
+}
+
 func appendHandle(buf []byte, h block.Handle) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buf, h.Offset), h.Length)
 }
@@ -103,18 +122,26 @@ func appendHandle(buf []byte, h block.Handle) []byte {
 type indexPart struct {
 	blockBuilder
 	lastKey []byte // with its kind
+	entries int
 	times   blockTimes
 }
 
-// add lists a block, under lastKey.
-func (p *indexPart) add(h block.Handle, times blockTimes) {
+// add lists a block under a key, which has its kind.
+func (p *indexPart) add(key []byte, h block.Handle, times blockTimes) {
 	value := appendHandle(make([]byte, 0, 64), h)
 	for id, interval := range times {
 		if coded := appendInterval(make([]byte, 0, 20), interval); len(coded) > 0 {
 			value = append(append(value, byte(id), byte(len(coded))), coded...)
 		}
 	}
-	p.addWhole(p.lastKey, value)
+	if p.entries%wholeKeyEvery == 0 {
+		p.addWhole(key, value)
+	} else {
+		shared := sharedBytes(prefixOf(key[:len(key)-kindBytes]), prefixOf(p.lastKey[:len(p.lastKey)-kindBytes]))
+		p.data = append(append(appendLengths(p.data, shared, len(key)-shared, len(value)), key[shared:]...), value...)
+	}
+	p.entries++
+	p.lastKey = append(p.lastKey[:0], key...)
 	p.times.add(times)
 }
 
@@ -126,6 +153,9 @@ type tableWriter struct {
 	buffered []byte
 	size     int // with what is buffered
 
+	blockBytes int
+	threshold  uint64 // the store's
+
 	rows       blockBuilder
 	untilWhole int  // how many more entries may share bytes
 	sameRow    bool // all keys since the last whole one have its prefix
@@ -133,17 +163,22 @@ type tableWriter struct {
 	times      sstable.BlockInterval
 	last       []byte // the last stored key
 
-	index      []*indexPart
-	filter     pebble.FilterWriter
-	filterBits []byte // once the table is finished
-	timeAbove  uint64 // all its versions
-	key        []byte // scratch, which begins with the keyspace
+	index  []*indexPart
+	filter pebble.FilterWriter
+	key    []byte // scratch, which begins with the keyspace
 
 	entries, blocks, keyBytes, valueBytes, frees uint64
 }
 
-func newTableWriter(file vfs.File, space keyspace) *tableWriter {
-	return &tableWriter{file: file, space: space, key: []byte(space), filter: filterPolicy.NewWriter(pebble.TableFilter)}
+func (s *Store) newTableWriter(file vfs.File, space keyspace) *tableWriter {
+	w := &tableWriter{
+		file: file, space: space, key: []byte(space), filter: filterPolicy.NewWriter(pebble.TableFilter),
+		blockBytes: blockBytes, threshold: uint64(max(s.durableThreshold.Load(), 0)),
+	}
+	if s.flushedBytes.Load() > largeStoreCaches*s.cacheBytes {
+		w.blockBytes *= 2
+	}
+	return w
 }
 
 // sharedBytes returns the length of what two keys both begin with.
@@ -171,7 +206,7 @@ func (w *tableWriter) add(stored []byte, kind byte, value []byte) {
 		shared < len(lastPrefix) && (shared == len(prefix) || prefix[shared] < lastPrefix[shared]) {
 		w.err = cmp.Or(w.err, errOutOfOrder)
 	}
-	if filled := len(w.rows.data); filled >= blockBytes*9/10 && filled+len(stored)+len(value) > blockBytes-64 {
+	if filled := len(w.rows.data); filled >= w.blockBytes*9/10 && filled+len(stored)+len(value) > w.blockBytes-64 {
 		w.finishBlock(stored)
 	}
 
@@ -231,20 +266,20 @@ func (w *tableWriter) note(stored []byte, kind byte, value []byte, sameRow bool)
 
 // finishBlock writes the rows so far. next is the stored key that follows them, or nil.
 func (w *tableWriter) finishBlock(next []byte) {
-	if n := len(w.index); n == 0 || len(w.index[n-1].data) >= indexBlockBytes {
+	if n := len(w.index); n == 0 || len(w.index[n-1].data) >= indexBlockBytes && w.index[n-1].entries >= wholeKeyEvery {
 		w.index = append(w.index, new(indexPart))
 	}
 	part := w.index[len(w.index)-1]
-	key := append(part.lastKey[:0], w.space...)
+	key := w.key[:len(w.space)]
 	if next == nil {
 		key = append(key, w.last...)
 	} else {
 		key = comparer.Separator(key, w.last, next)
 	}
-	part.lastKey = appendSetKind(key)
-	part.add(w.writeBlock(w.rows.finish(), snappyCompressed), blockTimes{w.garbage.dueIfWorthAVisit(), w.times})
+	w.key = appendSetKind(key)
+	times := blockTimes{w.garbage.dueIfWorthAVisit(), coarsened(w.times, w.threshold)}
+	part.add(w.key, w.writeBlock(w.rows.finish(), snappyCompressed), times)
 	w.blocks++
-	w.timeAbove = max(w.timeAbove, w.times.Upper)
 	w.untilWhole, w.sameRow, w.garbage, w.times = 0, false, blockGarbage{}, sstable.BlockInterval{}
 }
 
@@ -279,20 +314,18 @@ func (w *tableWriter) writeBuffered() {
 // finish writes the rest of the table, which must have a key, and syncs and closes its file.
 func (w *tableWriter) finish() error {
 	w.finishBlock(nil)
-	w.filterBits = w.filter.Finish(nil)
-	filter := w.writeBlock(w.filterBits, notCompressed)
+	filter := w.writeBlock(w.filter.Finish(nil), notCompressed)
 	whole := w.index[0]
 	if len(w.index) > 1 {
 		whole = new(indexPart)
 		for _, part := range w.index {
-			whole.lastKey = part.lastKey
-			whole.add(w.writeBlock(part.finish(), snappyCompressed), part.times)
+			whole.add(part.lastKey, w.writeBlock(part.finish(), snappyCompressed), part.times)
 		}
 	}
 	index := w.writeBlock(whole.finish(), snappyCompressed)
 	properties := w.writeBlock(w.properties(filter, index, whole.times), notCompressed)
 	var meta blockBuilder
-	meta.addWhole([]byte("fullfilter."+filterPolicy.Name()), appendHandle(nil, filter))
+	meta.addWhole([]byte(filterName), appendHandle(nil, filter))
 	meta.addWhole([]byte(propertiesName), appendHandle(nil, properties))
 	handles := appendHandle(appendHandle(make([]byte, 0, handlesBytes), w.writeBlock(meta.finish(), notCompressed)), index)
 
