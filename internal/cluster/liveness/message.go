@@ -19,6 +19,7 @@ type Gossip struct {
 	BacklogRate     int            // how many it admits a second, or zero if there is no backlog
 	Reach           time.Duration  // about the round trip to its farthest live peer
 	Serving         bool           // its leases are in use by clients
+	StoreBehind     bool           // loads should pause for its store
 	Moving          bool           // it has ranges that wait for their turn to move
 	Transferring    bool           // it has leases that do
 	Load            Load           // by which placement evens out the nodes
@@ -141,6 +142,7 @@ func (g *Gossip) Code(c *codec.Coder) {
 	codec.Uint(c, &g.Reach)
 	g.Health.Code(c)
 	c.Bool(&g.Serving)
+	c.Bool(&g.StoreBehind)
 	c.Bool(&g.Moving)
 	c.Bool(&g.Transferring)
 	codec.Uint(c, &g.Load.CPUPerMille)

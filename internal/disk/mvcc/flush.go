@@ -93,6 +93,13 @@ const (
 	retryPause = 20 * time.Millisecond
 )
 
+// Behind reports whether flushes or merges are falling behind the writes, so that those who can wait should. That is well
+// before any write is made to.
+func (s *Store) Behind() bool {
+	v := s.view.Load()
+	return len(v.arenas) >= maxArenas-1 || len(v.files.spaces) > behindRuns && !s.room.Short()
+}
+
 // isLarge reports whether a batch becomes an arena of its own, which is indexed without holding up the other writers.
 // The limit is some 80,000 narrow rows, or 30 ms.
 func (s *Store) isLarge(size int) bool { return size > min(s.arenaBytes/2, 8<<20) }

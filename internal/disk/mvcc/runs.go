@@ -31,6 +31,8 @@ const (
 	mergeWidth = 4
 	// Beyond usualRuns, runs are merged although their sizes are further apart. Beyond twice that, merges do not rest.
 	usualRuns = 8
+	// With more than behindRuns the store asks loads to pause.
+	behindRuns = 3 * usualRuns
 	// maxRuns is how many there may be before a flush waits. A write that stalls holds up every range of a shard, so
 	// slower reads are the lesser evil.
 	maxRuns = 100

@@ -44,6 +44,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return errors.New("the transaction has already ended")
 	} else if t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 		return kv.ErrTooLarge
+	} else if err := t.awaitStores(ctx); err != nil {
+		return err
 	} else if err := t.takePlaces(); err != nil {
 		return err
 	} else if t.isMember() && t.shouldReturn() {

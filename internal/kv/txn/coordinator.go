@@ -50,6 +50,8 @@ type Config struct {
 	// OrphanedAfter is the age from which an outcome may be dropped without its gateway's word. All nodes must agree on
 	// it.
 	OrphanedAfter time.Duration
+	// StoresBehind, which may be nil, reports whether some node's store needs loads to pause.
+	StoresBehind func() bool
 	// Announce tells all nodes which keys this node's executor finds hot.
 	Announce func([]base.Key)
 	// Sealed, which may be nil, tells the simulator the owner of a group's prepares, and the order of its members.
@@ -69,6 +71,7 @@ type Coordinator struct {
 	replicas  Replicas
 	lead      lead
 
+	heldLoads  atomic.Int64
 	memory     atomic.Int64 // that transactions have reserved
 	laterLimit atomic.Int64 // see SetMemory
 
@@ -84,6 +87,7 @@ type Stats struct {
 	WrongGuesses     int64 `counter:"" help:"Whole transactions that had to be run statement by statement."`
 	AmbiguousCommits int64 `counter:"" help:"Commits whose outcome was not known in time."`
 	Deadlocks        int64 `counter:"" help:"Transactions aborted to end a deadlock."`
+	HeldLoads        int64 `counter:"" help:"Commits of loads that waited for some node's store to catch up."`
 	Recoveries       int64 `counter:"" help:"Transactions of other gateways that this node has settled."`
 	Overloaded       int64 `counter:"" help:"Transactions turned away with 53000 before they began."`
 	KeyLookUps       int64 `counter:"" help:"Idempotency keys that were read ahead of the commit, as repeats were common."`
@@ -132,6 +136,7 @@ func (c *Coordinator) Stats() Stats {
 		Recoveries:       c.committer.Recoveries(),
 		Overloaded:       c.overloaded.Load(),
 		KeyLookUps:       c.keyLookUps.Load(),
+		HeldLoads:        c.heldLoads.Load(),
 		ExactCommits:     c.exactCommits.Load(),
 		MissedCommits:    c.missedCommits.Load(),
 		LeasedCommits:    c.leasedCommits.Load(),

@@ -229,7 +229,7 @@ func New(cfg Config) (*Core, error) {
 	c.txns = txn.New(c.life, txn.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Limiter: c.limiter, Working: c.working,
 		Memory: cfg.TxnMemory, Sizes: cfg.Limits.Sizes, OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
-		Announce: c.announceHotKeys, Sealed: cfg.Sealed, Attesters: &c.attesters,
+		Announce: c.announceHotKeys, Sealed: cfg.Sealed, Attesters: &c.attesters, StoresBehind: c.storesBehind,
 	})
 	c.shipping = ship.New(c.life, ship.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours,

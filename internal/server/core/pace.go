@@ -21,6 +21,7 @@ const (
 type pacing struct {
 	serving    atomic.Bool
 	anyServing atomic.Bool  // this node is, or a live peer
+	peerBehind atomic.Bool  // the store of a live peer that is not sick is behind
 	queueing   atomic.Int64 // see placement.Activity
 
 	pacer    placement.Pacer
@@ -42,9 +43,22 @@ func (c *Core) pace() {
 	moving, transferring := c.replicas.AwaitingTurns()
 	activity := c.activity()
 	p.anyServing.Store(activity.Serving)
+	p.peerBehind.Store(c.somePeersStoreIsBehind())
 	p.queueing.Store(int64(activity.Queueing))
 	c.replicas.SetPace(p.pacer.Update(activity, moving, transferring))
 }
+
+func (c *Core) somePeersStoreIsBehind() bool {
+	for _, peer := range c.liveness.View().Peers {
+		if peer.Live && peer.Gossip.StoreBehind && !peer.Gossip.Health.Sick {
+			return true
+		}
+	}
+	return false
+}
+
+// storesBehind reports whether loads should pause.
+func (c *Core) storesBehind() bool { return c.cfg.Store.Behind() || c.pacing.peerBehind.Load() }
 
 func (c *Core) activity() placement.Activity {
 	a := placement.Activity{Nodes: 1, Ranges: c.directory.Len(), Serving: c.pacing.serving.Load()}

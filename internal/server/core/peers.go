@@ -267,7 +267,7 @@ func (c *Core) gossip() liveness.Gossip {
 		Published: published, Unreported: unreported, Finished: c.txns.Committer().Finished(),
 		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
-		Reach: c.reach.get(), Beat: c.ownBeat(),
+		Reach: c.reach.get(), Beat: c.ownBeat(), StoreBehind: c.cfg.Store.Behind(),
 		Serving: c.pacing.serving.Load(), Moving: moving, Transferring: transferring, Load: c.balancing.lastLoad(),
 	}
 }
