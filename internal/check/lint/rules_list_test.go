@@ -395,8 +395,8 @@ var rules = []rule{
 		"disk/mvcc/merge.go", "<= threshold &&", "-1 <= threshold &&",
 	},
 	{
-		"A new filter leaves the others their keys", "disk/mvcc.MergesThatDropVersionsAgainstAPlainMap",
-		"disk/mvcc/filters.go", "higher(after[0].lower, filter.upper)", "after[0].lower\n\t\tafter[0].bits = nil",
+		"A table whose filter is not pinned may have any row", "disk/mvcc.ALookUpInALargeStoreReadsOnlyTheBlockOfItsRow",
+		"disk/mvcc/filters.go", "bits == nil || filterPolicy", "bits != nil && filterPolicy",
 	},
 	{
 		"A flush returns only once its rows are durable", "disk/mvcc.LayersAgainstAPlainMap",
