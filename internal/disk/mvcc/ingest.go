@@ -114,8 +114,8 @@ func (t *stagedTable) finish() {
 // ingestLayer makes a run of the oldest arena, and puts tombstones on whatever it has cleared in the files.
 func (s *Store) ingestLayer(l layer) error {
 	hasLoad := l.stretchBytes() >= s.leastFreshBytes() || s.largeImports(l.arena) != nil
-	if len(l.cleared) > 0 || hasLoad { // it may change keyspaces that merges read
-		s.stopSteps()
+	if len(l.cleared) > 0 { // it changes keyspaces that merges read
+		s.stepping.stop()
 		defer s.stepping.Unlock()
 	}
 	set := s.holdFiles()
@@ -133,6 +133,10 @@ func (s *Store) ingestLayer(l layer) error {
 	files.addLayer(l, space, fresh)
 	if files.err != nil {
 		return files.err
+	}
+	if fresh != nil { // a step into the bottom would replace those tables. No step brings any keys among theirs
+		s.sinking.stop()
+		defer s.sinking.Unlock()
 	}
 	return s.changeFiles(l.arena, func() error {
 		if len(files.paths) == 0 {

@@ -42,7 +42,7 @@ func (m *merge) target() keyspace {
 	return m.output.space
 }
 
-// step takes a merge's next step. The caller holds s.stepping, so nothing else changes what its keyspaces have.
+// step takes a merge's next step. The caller has called beginStep, so nothing else changes what its keyspaces have.
 func (s *Store) step(m *merge) error {
 	set := s.holdFiles()
 	defer set.release()
@@ -131,7 +131,7 @@ func (s *Store) mergeInto(table *stagedTable, order []*input, below *olderKeys) 
 	for ; len(order) > 0 && table.files.err == nil; order = advance(order) {
 		in := order[0]
 		if prefix := in.key[:in.prefix]; !bytes.Equal(prefix, prefixOf(last)) {
-			if table.size() >= full || read >= readPerWritten*full || read >= full/4 && s.awaitSteps.Load() > 0 {
+			if table.size() >= full || read >= readPerWritten*full || read >= full/4 && s.isAwaited(table.space) {
 				return bytes.Clone(prefix)
 			}
 			hidden = false

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -314,24 +316,44 @@ func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
 	return time.Since(began), err
 }
 
-// beginStep takes s.stepping as a merge needs it.
+// beginStep takes the locks that a merge's step needs.
 func (s *Store) beginStep(m *merge) (end func()) {
-	if !m.everyRun {
+	endStepping := s.stepping.RUnlock
+	if m.everyRun {
+		s.stepping.stop()
+		endStepping = s.stepping.Unlock
+		s.changing.Lock()
+		m.runs = slices.Clone(s.runs)
+		s.changing.Unlock()
+	} else {
 		s.stepping.RLock()
-		return s.stepping.RUnlock
 	}
-	s.stopSteps()
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	m.runs = slices.Clone(s.runs)
-	return s.stepping.Unlock
+	if m.output != nil {
+		return endStepping
+	}
+	s.sinking.RLock()
+	return func() {
+		s.sinking.RUnlock()
+		endStepping()
+	}
 }
 
-// stopSteps takes s.stepping for writing. The steps that are under way end early for it.
-func (s *Store) stopSteps() {
-	s.awaitSteps.Add(1)
-	defer s.awaitSteps.Add(-1)
-	s.stepping.Lock()
+// stepLock is held for reading by steps.
+type stepLock struct {
+	sync.RWMutex
+	stoppers atomic.Int32
+}
+
+// stop takes the lock for writing. The steps that are under way end early for it.
+func (l *stepLock) stop() {
+	l.stoppers.Add(1)
+	defer l.stoppers.Add(-1)
+	l.Lock()
+}
+
+// isAwaited reports whether a step into some keyspace should end early.
+func (s *Store) isAwaited(target keyspace) bool {
+	return s.stepping.stoppers.Load() > 0 || target == bottom && s.sinking.stoppers.Load() > 0
 }
 
 // exportsHoldTooMuch reports whether an export may be keeping more than a sixteenth of the store in files that have

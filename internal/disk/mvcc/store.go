@@ -90,8 +90,10 @@ type Store struct {
 	active     *arena     // the view's newest, if that takes writes
 
 	// A step of a merge holds stepping for reading. Whoever else changes what a run or the bottom has holds it for writing.
-	stepping    sync.RWMutex
-	changing    sync.Mutex   // orders the changes to Pebble, and guards the next three. It is taken after stepping
+	// The same goes for sinking, with the steps into the bottom and those who only add to that. It is taken after stepping.
+	stepping, sinking stepLock
+
+	changing    sync.Mutex   // orders the changes to Pebble, and guards the next three. It is taken after those
 	runs        []*sortedRun // the newest first
 	bottomBytes int64
 	pins        pinning
@@ -100,7 +102,6 @@ type Store struct {
 	steps       atomic.Int64
 	cuts        cutGuard
 	sweeps      atomic.Int64
-	awaitSteps  atomic.Int32 // how many are in stopSteps
 	tasks       sync.WaitGroup
 	closing     chan struct{}
 
