@@ -115,7 +115,7 @@ func backupCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&incremental, "incremental", false,
 		"read and store only what has changed since the last backup in PLACE")
-	cmd.Flags().StringVar(&rate, "rate", "32MiB", "the most rows to read from one node in a second, as a `size`")
+	cmd.Flags().StringVar(&rate, "rate", "256MiB", "the most rows to read from one node in a second, as a `size`")
 	cmd.Flags().BoolVar(&o.Direct, "direct", false, directHelp)
 	key.addToWriter(cmd, &o)
 	cmd.AddCommand(listBackupsCommand(), verifyBackupCommand(), rotateBackupsCommand())

@@ -46,6 +46,9 @@ type Sweeper interface {
 	// Scan visits a set's rows in order. A key and a row are valid only during their visit. The filter has no tallies,
 	// and need not be applied. If Scan meets any trouble, it returns the rest of the span, for Txn.Read to deal with.
 	Scan(ctx context.Context, set KeySet, filter *row.Pushdown, visit func(base.Key, []byte) error) (base.Span, error)
+	// ScanPage is Scan with no filter, but stops after about a millisecond's work. If it returns all of the span, it has
+	// met trouble.
+	ScanPage(ctx context.Context, set KeySet, visit func(base.Key, []byte) error) (base.Span, error)
 	// Get runs those of some operations of that kind that it can, and marks them Done. Their keys must be in the sets.
 	Get(ctx context.Context, ops []Op)
 }

@@ -93,6 +93,11 @@ func (s sweeper) Scan(
 	}
 }
 
+// ScanPage reads as far as Scan does.
+func (s sweeper) ScanPage(ctx context.Context, set kv.KeySet, visit func(base.Key, []byte) error) (base.Span, error) {
+	return s.Scan(ctx, set, nil, visit)
+}
+
 // Get leaves out the same keys.
 func (s sweeper) Get(_ context.Context, ops []kv.Op) {
 	s.db.mu.Lock()

@@ -109,28 +109,42 @@ func (c *Coordinator) halveDown(span base.Span, kind kv.PieceKind, yield func(ba
 func (s sweeper) Scan(
 	ctx context.Context, set kv.KeySet, filter *row.Pushdown, visit func(base.Key, []byte) error,
 ) (base.Span, error) {
-	page := pages.Get().(*mvcc.Page)
-	defer pages.Put(page)
 	for !set.Span.Empty() {
-		if end, ok := s.fill(ctx, page, []base.Span{set.Span}, set.Only); ok {
-			if err := visitPage(page, filter, visit); err != nil {
-				return set.Span, err
-			}
-			set.Span.Start = end
-			continue
+		rest, err := s.scanPage(ctx, set, filter, visit)
+		if rest == set.Span || err != nil {
+			return rest, err
 		}
-		sent, end, ok := s.askNearby(ctx, set, filter)
-		if !ok {
-			break
-		}
-		for i := range sent {
-			if err := visit(sent[i].Key, sent[i].Row); err != nil {
-				return set.Span, err
-			}
-		}
-		set.Span.Start = end
+		set.Span = rest
 	}
 	return set.Span, nil
+}
+
+// ScanPage implements kv.Sweeper.
+func (s sweeper) ScanPage(ctx context.Context, set kv.KeySet, visit func(base.Key, []byte) error) (base.Span, error) {
+	return s.scanPage(ctx, set, nil, visit)
+}
+
+func (s sweeper) scanPage(
+	ctx context.Context, set kv.KeySet, filter *row.Pushdown, visit func(base.Key, []byte) error,
+) (rest base.Span, _ error) {
+	page := pages.Get().(*mvcc.Page)
+	defer pages.Put(page)
+	if end, ok := s.fill(ctx, page, []base.Span{set.Span}, set.Only); ok {
+		if err := visitPage(page, filter, visit); err != nil {
+			return set.Span, err
+		}
+		return base.Span{Start: end, End: set.Span.End}, nil
+	}
+	sent, end, ok := s.askNearby(ctx, set, filter)
+	if !ok {
+		return set.Span, nil
+	}
+	for i := range sent {
+		if err := visit(sent[i].Key, sent[i].Row); err != nil {
+			return set.Span, err
+		}
+	}
+	return base.Span{Start: end, End: set.Span.End}, nil
 }
 
 // visitPage stops filtering once many rows in a row have passed, since the visitor tests those again.

@@ -147,6 +147,17 @@ func (m *message) Code(c *codec.Coder) {
 	c.Bool(&m.putBack)
 }
 
+// borrow fills a zero message, whose keys and rows then point into its binary form.
+func (m *message) borrow(body []byte) error {
+	var c codec.Coder
+	c.Borrow(body)
+	m.Code(&c)
+	if c.More() {
+		return codec.ErrMalformed
+	}
+	return c.Err()
+}
+
 // retryFor is how long a request is tried for: enough for a failover, or for the node to restart.
 const retryFor = 2 * time.Minute
 
@@ -230,6 +241,6 @@ func (c *Client) exchange(ctx context.Context, body []byte) (reply message, err 
 	c.mu.Lock()
 	c.idle = append(c.idle, line)
 	c.mu.Unlock()
-	err = codec.Decode(body, &reply)
+	err = reply.borrow(body)
 	return reply, err
 }

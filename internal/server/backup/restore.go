@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// batchBytes is the weight of the rows in one transaction of a restore.
-	batchBytes = 1 << 20
+	// batchBytes is the weight of the rows in one transaction of a restore. Their block is then small enough to be packed,
+	// and large enough to go straight to the bottom of a store.
+	batchBytes = 2<<20 - 128<<10
 	// splitsAtOnce keeps a request well inside its time limit.
 	splitsAtOnce = 2000
 )

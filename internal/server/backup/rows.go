@@ -35,12 +35,12 @@ func (p pair) weight() int { return p.size() + 64 }
 
 type pairs []pair
 
-func (list *pairs) Code(c *codec.Coder) {
-	codec.Slice(c, (*[]pair)(list), func(p *pair, c *codec.Coder) {
-		codec.String(c, &p.key)
-		c.Bytes(&p.value)
-	})
+func (p *pair) code(c *codec.Coder) {
+	codec.String(c, &p.key)
+	c.Bytes(&p.value)
 }
+
+func (list *pairs) Code(c *codec.Coder) { codec.Slice(c, (*[]pair)(list), (*pair).code) }
 
 // File describes a file of rows.
 type File struct {
@@ -62,7 +62,7 @@ func (f *File) code(c *codec.Coder) {
 
 // These fail only on bad options.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4))
 	decompressor, _ = zstd.NewReader(nil)
 )
 
@@ -135,9 +135,10 @@ func (a *Archive) getRows(ctx context.Context, f File) (rows pairs, _ error) {
 		return nil, fmt.Errorf("%s is corrupt: its checksum is wrong", f.Name)
 	}
 	data, err = decompressor.DecodeAll(data, make([]byte, 0, 2*len(data)))
-	for c := codec.Reader(data); err == nil && c.More(); err = c.Err() {
-		var block pairs
-		block.Code(c)
+	var c codec.Coder
+	var block pairs
+	for c.Borrow(data); err == nil && c.More(); err = c.Err() {
+		codec.Refill(&c, (*[]pair)(&block), (*pair).code)
 		rows = append(slices.Grow(rows, max(f.Rows-len(rows), 0)), block...)
 	}
 	if err != nil {

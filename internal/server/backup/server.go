@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -35,6 +34,7 @@ type Server struct {
 	DB        kv.DB
 	Cluster   kv.Cluster
 	Queueing  func() time.Duration // how long work now waits in the node's shards and links
+	Scheduler *priority.Scheduler  // or nil
 	WallClock func() time.Time
 	Dialer    transport.Dialer
 	ClusterID string
@@ -73,7 +73,7 @@ func EndsRestore(request, reply []byte) bool {
 // Answer is a transport.Answerer, for an operator only.
 func (s *Server) Answer(ctx context.Context, body []byte) []byte {
 	var request message
-	if err := codec.Decode(body, &request); err != nil || request.lacksArguments() {
+	if err := request.borrow(body); err != nil || request.lacksArguments() {
 		return codec.Append(nil, &message{problem: codec.ErrMalformed.Error()})
 	}
 	ctx, cancel := context.WithTimeout(ctx, request.op.timeout())
@@ -317,24 +317,25 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 	return err
 }
 
-func (s *Server) read(ctx context.Context, txn kv.Txn, q, reply *message) error {
-	queueing := max(priority.CoreWait(), s.Queueing())
-	rows, rest, err := txn.Scan(ctx, q.spans[0], q.limit, false)
-	if i := slices.IndexFunc(rows, func(r kv.Pair) bool { return r.Key >= kv.FirstTransientKey }); i >= 0 {
-		rows = rows[:i]
-		rest = base.Span{}
+func (s *Server) read(ctx context.Context, txn kv.FullTxn, q, reply *message) (err error) {
+	queueing := s.pressure()
+	span := q.spans[0].Intersect(base.Span{End: kv.FirstTransientKey})
+	rest := span
+	if !span.Empty() {
+		reply.rows, rest, err = readPage(ctx, txn, span, q.limit)
 	}
-	reply.rows = make(pairs, len(rows))
 	reply.spans = []base.Span{rest}
-	for i, r := range rows {
-		reply.rows[i] = pair{r.Key, r.Row}
-	}
 	reply.pause = s.pause(reply.rows, queueing, q.bytes)
 	return err
 }
 
+// pressure returns the wait by which a backup paces itself.
+func (s *Server) pressure() time.Duration {
+	return s.Scheduler.Pressure(max(priority.CoreWait(), s.Queueing()))
+}
+
 func (s *Server) readChanges(ctx context.Context, q, reply *message) error {
-	queueing := max(priority.CoreWait(), s.Queueing())
+	queueing := s.pressure()
 	page, err := s.Cluster.Changes(ctx, kv.ChangeQuery{
 		Spans: q.spans, After: q.since, Through: q.at, Mode: kv.NewestChange, MaxBytes: fileBytes / 2,
 	})

@@ -14,7 +14,7 @@ import (
 // within requestTimeout, and progress shows.
 const workTime, workBytes = 10 * time.Second, 4 * fileBytes
 
-// Pages of this size keep a shard from other work for well under a millisecond, and make no large garbage.
+// These bound a page that a shard has to read. They keep a shard from other work for well under a millisecond, and make no large garbage.
 const firstPageRows, pageRows, pageBytes = 64, 1000, 128 << 10
 
 // worker moves rows between a node and an archive. It runs in the command, or with Options.Direct in the node.

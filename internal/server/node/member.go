@@ -341,7 +341,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	m.tasks.Go(func() { m.expireKeys(ctx) })
 	m.tasks.Go(func() { m.sample(ctx) })
 	n.sqlListener.open()
-	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.backlogs, Queueing: m.core.Queueing,
+	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.backlogs, Queueing: m.core.Queueing, Scheduler: m.background.scheduler,
 		WallClock: clock.Wall, Dialer: n.dialer, ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory,
 		Encrypted: n.cfg.EncryptionKey != "", Log: m.log}
 	m.serving.Store(true)
