@@ -34,3 +34,11 @@ var (
 // ErrLeaseholderFull is an ErrOutOfMemory that passes when other transactions end.
 var ErrLeaseholderFull = fmt.Errorf("%w: the node that leads its rows has no room for more locks or large commits",
 	ErrOutOfMemory)
+
+// DuplicateError is the error of an earlier statement, whose key has turned out to be taken: see Op.MayPresume.
+type DuplicateError struct {
+	Err error // with which that statement would have failed
+}
+
+func (e *DuplicateError) Error() string { return fmt.Sprint("an earlier insert has failed: ", e.Err) }
+func (e *DuplicateError) Unwrap() error { return e.Err }

@@ -90,6 +90,8 @@ type Options struct {
 	Ticket Ticket
 	// MayWrite says that writes may follow the transaction's reads, so that a Get may wait for its turn: see Habit.
 	MayWrite bool
+	// MayPresume, if not nil, reports whether the running statement may put its errors off: see Op.MayPresume.
+	MayPresume func() bool
 	// Catalog is nil for a transaction that relies on no cached catalog.
 	Catalog Catalog
 	// Guard, if not nil, sets conditions on the commit.
@@ -262,10 +264,10 @@ type Op struct {
 	// OnlyVacant is for a Lock or an Absent of a key that a Get has just found to have no row. If one has been committed
 	// meanwhile, its lock is given back, and the statement starts again or fails with ErrConflict.
 	OnlyVacant bool
-	// Drawn, if not nil, says that an Absent's key has just been drawn from a sequence, and is the span of its index.
-	// The transaction may then take no lock, if it knows that the key is free. Should another insert it too, one of
-	// them fails with ErrConflict.
-	Drawn *base.Span
+	// MayPresume lets an Absent take no lock and make no trip, if the key is very probably free and Options.MayPresume
+	// agrees. If it is taken after all, a later statement or Commit fails with Duplicate, or with ErrConflict if the
+	// transaction has read that it is free.
+	MayPresume bool
 	// Selects, if not nil, says that a Lock or a Delta is of no use unless the key has a row that passes these clauses.
 	// If it has none, the transaction may read that at its snapshot, and not wait for another's lock. Row is then nil,
 	// and Done false.
@@ -290,4 +292,6 @@ type Op struct {
 	Written base.Timestamp // result of Get: as in Pair
 	Done    bool           // result: false only for a Lock that was skipped or of no use, or a Delta that was not made
 	First   bool           // result of a Lock that does not wait: nothing else rests on its lock, so the caller may Unlock it
+	// Duplicate is the result of an Absent whose key has been presumed to be free, and otherwise nil. The caller fills it in.
+	Duplicate *DuplicateError
 }

@@ -243,6 +243,7 @@ type session struct {
 	retry      base.TxnID // of the last try, if this is another
 	record     *history.Txn
 	unseen     []history.Step // of a statement that has yet to return
+	presumed   []history.Step // that count only once the transaction tries to commit
 	savepoint  kv.Savepoint
 	pin        *viewPin
 	habitual   bool
@@ -252,13 +253,14 @@ type session struct {
 var (
 	errAbandoned = errors.New("the client rolled back")
 	errDeclined  = errors.New("a statement failed")
+	errDuplicate = errors.New("a key is taken")
 	errReplan    = errors.New("the schema has changed")
 )
 
 // expected is every way in which a transaction may fail.
 var expected = []error{
-	errAbandoned, errDeclined, errReplan, context.Canceled, kv.ErrAmbiguous, kv.ErrKeyUsed, kv.ErrConflict, kv.ErrDeadlock,
-	kv.ErrLocked, kv.ErrUnavailable, kv.ErrDiskFull, kv.ErrTooOld, kv.ErrWrongAssumption, kv.ErrBacklogged,
+	errAbandoned, errDeclined, errDuplicate, errReplan, context.Canceled, kv.ErrAmbiguous, kv.ErrKeyUsed, kv.ErrConflict,
+	kv.ErrDeadlock, kv.ErrLocked, kv.ErrUnavailable, kv.ErrDiskFull, kv.ErrTooOld, kv.ErrWrongAssumption, kv.ErrBacklogged,
 }
 
 func (s *session) run(o *order, guess bool) error {
@@ -275,6 +277,8 @@ func (s *session) run(o *order, guess bool) error {
 	options.Queueing = s.queueing
 	s.speculated = false
 	options.MayWrite = o.habitual
+	options.MayPresume = func() bool { return !o.whole }
+	s.presumed = nil
 	s.habitual = o.habitual
 	if o.planned {
 		options.Catalog = s
@@ -297,9 +301,14 @@ func (s *session) run(o *order, guess bool) error {
 	}
 	if err == nil {
 		t.Outcome = history.Unknown
+		told := t.Steps
+		t.Steps = slices.Concat(s.presumed, told)
 		c.SetLabel(t)
 		err = s.txn.Commit(s.ctx)
 		c.SetLabel(nil)
+		if err != nil && !errors.Is(err, kv.ErrAmbiguous) {
+			t.Steps = told
+		}
 	}
 	s.txn.Rollback()
 	t.End = c.Now()
@@ -405,6 +414,9 @@ func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 			s.note(history.Step{Kind: history.Change, Key: op.Key, Change: op.Delta, Done: op.Done, Row: op.Row, After: op.After})
 		case op.Kind == kv.Get:
 			s.note(history.Step{Kind: history.Get, Key: op.Key, Row: op.Row})
+		case op.Duplicate != nil:
+			op.Duplicate.Err = errDuplicate
+			s.presumed = append(s.presumed, history.Step{Kind: history.Lock, Key: op.Key})
 		case op.Done:
 			s.note(history.Step{Kind: history.Lock, Key: op.Key, Row: op.Row})
 		}

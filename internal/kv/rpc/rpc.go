@@ -59,13 +59,12 @@ const (
 	Vouch           Kind = 18 // for the SpanItems at Time, so that any replica can serve them: see Voucher
 	Fence           Kind = 19 // the SpanItems for Owner, and Vouch; or name the Holders of locks there, or a Time if they have changed since ReadAt
 	LeaseReads      Kind = 20 // of the range that the SpanItem is: a Voucher that holds up to the reply's Time, which lies ahead
-	Ceiling         Kind = 21 // of the SpanItem: the end of it that has no row from the reply's Time to the request's, as Rest
 	Survey          Kind = 22 // any replica names, as Rows, keys that cut the SpanItems into pieces of about PieceBytes
 
 )
 
-// kinds is the lowest number that no Kind has had.
-const kinds = 23
+// kinds is the lowest number that no Kind has had, and retiredKind is one that none has any more.
+const kinds, retiredKind = 23, 21
 
 // IsUrgent reports whether a message for a shard begins with a request that is no step of a commit. Such a request can
 // be answered without a trip to another region, so a wait of milliseconds would be most of its time.
@@ -144,7 +143,7 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
 	codec.Uint(c, &r.Range)
 	codec.Uint(c, &r.Kind)
-	if c.Reading() && r.Kind >= kinds {
+	if c.Reading() && (r.Kind >= kinds || r.Kind == retiredKind) {
 		c.Fail()
 	}
 	codec.Uint(c, &r.Flags)
@@ -260,7 +259,7 @@ type Reply struct {
 	Rows []Row
 
 	Groups    []row.Group  // Scan
-	Rest      base.Span    // Scan: the bounds of what is still to be read. Ceiling: the keys above it
+	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Examined  int          // Scan: how many rows the range has looked at
 	Voucher   *Voucher     // Vouch, LeaseReads: nil if the leaseholder declines
 	Committed bool         // Prepare, QueryTxn: the outcome is known already

@@ -42,6 +42,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 	t.isOver = true
 	if t.ended {
 		return errors.New("the transaction has already ended")
+	} else if t.presumed.failure != nil {
+		return t.presumed.failure
 	} else if t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 		return kv.ErrTooLarge
 	} else if err := t.awaitStores(ctx); err != nil {

@@ -111,7 +111,6 @@ func (t *Txn) readyEarlyLock(request *rpc.Request) bool {
 	if holder := t.options.Holder; holder != nil {
 		request.Party = holder.Party()
 	}
-	t.askForCeilings(request)
 	return true
 }
 

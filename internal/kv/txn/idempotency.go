@@ -35,7 +35,8 @@ func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
 	return nil
 }
 
-// explain returns ErrKeyUsed in place of a failure that an earlier use of the key may have caused.
+// explain returns ErrKeyUsed in place of a failure that an earlier use of the key may have caused, and likewise the
+// error of a key that was wrongly presumed to be free.
 func (t *Txn) explain(ctx context.Context, err error) error {
 	if ctx.Err() != nil || errors.Is(err, kv.ErrKeyUsed) || errors.Is(err, kv.ErrUnavailable) ||
 		errors.Is(err, kv.ErrAmbiguous) {
@@ -44,7 +45,7 @@ func (t *Txn) explain(ctx context.Context, err error) error {
 	if used := t.checkKey(ctx); used != nil {
 		return used
 	}
-	return err
+	return cmp.Or(t.findTwin(ctx), err)
 }
 
 // checkKey reads the idempotency key afresh, and so at or after anything that the transaction has seen.

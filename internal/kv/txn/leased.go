@@ -69,7 +69,7 @@ func (t *Txn) findLeasedParents(ctx context.Context, ops []*kv.Op) ([]*kv.Op, er
 		for i, got := range reply.Rows {
 			if e := t.buf.Entry(share.Items[i].Key); got.Row != nil { // or else its leaseholder is asked
 				e.Exists = true
-				t.noteReport(e, validity{from: got.Written, until: now.Latest})
+				t.noteUnshownReport(e, validity{from: got.Written, until: now.Latest})
 			}
 		}
 		return nil

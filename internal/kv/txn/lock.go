@@ -25,9 +25,6 @@ type lockState struct {
 	requeues   int
 	awaitedKey base.Key // the base.KeyLock for which the request that is under way could yield its row
 
-	latest   base.Key   // the first of its latest request
-	ceilings []*ceiling // that it has asked for beside that
-
 	// These are of the Do or the request that is under way, or else of the latest.
 	lookUps      *lookUps                    // or nil
 	choice       *choice                     // or nil
@@ -92,7 +89,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	if err != nil {
 		return err
 	}
-	if done, err := t.insertAboveCeilings(ctx, left); err != nil {
+	if done, err := t.presumeFree(ctx, left); err != nil {
 		return err
 	} else if done {
 		left = nil
@@ -272,7 +269,7 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		case p == nil || p.op != op || skipped[e]:
 		case p.granted:
 			t.setDelta(op, e, p.delta)
-			t.noteReport(e, p.holds)
+			t.noteUnshownReport(e, p.holds)
 			answered[op] = true
 		case p.row != nil && !p.delta.Suits(p.row), p.row == nil && op.OrLock, p.row != nil && op.LockIfDeclined:
 			toLock = append(toLock, e)
@@ -407,7 +404,6 @@ func (t *Txn) hold(
 	answers, askedAt, err := t.foreseen(ctx, &request)
 	if answers == nil && err == nil {
 		t.dropForesight(ctx) // so that it waits with no lock that it has taken in vain
-		t.askForCeilings(&request)
 		if t.locks.justWaited {
 			t.recheckEarly(0)
 		}
@@ -493,6 +489,7 @@ func (t *Txn) noteLocked(e *buffer.Entry, stored []byte, holds validity) error {
 	e.MaterializeDelta()
 	t.view.newest = max(t.view.newest, written)
 	t.view.seen.narrow(holds)
+	t.presumed.noteShown(written)
 	return nil
 }
 

@@ -104,7 +104,7 @@ func (t *Txn) makePage(q kv.Query, stored []kv.Pair, covered base.Span) (page kv
 
 func (t *Txn) noteRead(spans []base.Span, only row.Member) {
 	// A scan does not say when the rows that it lacks were deleted.
-	t.view.seen.from = max(t.view.seen.from, t.view.snapshot)
+	t.noteShownFrom(t.view.snapshot)
 	t.buf.NoteSpans(spans, only)
 }
 

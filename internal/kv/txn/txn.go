@@ -52,6 +52,7 @@ type Txn struct {
 
 	// Each of these serves some of the modes.
 	locks     lockState
+	presumed  presumptions
 	predicted prediction
 	member    *group.Run
 }
@@ -71,12 +72,14 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	defer func() { t.inStatement = false }()
 	start := t.Savepoint()
 	claimed := len(t.claims.rows)
+	presumed := len(t.presumed.keys)
 	t.restarts = 0
 	err := run()
 	for errors.Is(err, errRestart) && t.restarts < maxRestarts {
 		t.restarts++
 		t.RollbackTo(start)
 		t.claims.keepFirst(claimed)
+		t.presumed.keepFirst(presumed)
 		t.buf.UndoReads()
 		if err = t.advanceAfter(ctx, err); err == nil {
 			err = run()
@@ -93,6 +96,7 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 		t.RollbackTo(start)
 		if errors.Is(err, kv.ErrReplan) {
 			t.claims.keepFirst(claimed)
+			t.presumed.keepFirst(presumed)
 			t.buf.UndoReads()
 		} else {
 			t.claims.keepMarked(claimed)
@@ -152,6 +156,7 @@ func (t *Txn) checkedCall(
 		if err := t.admit(ctx, call); err != nil {
 			return err
 		}
+		t.confirmBeside(call)
 		err := t.c.cfg.Router.Do(ctx, call, route.Handlers{Each: take, Check: check})
 		if errors.Is(err, kv.ErrOverloaded) {
 			t.c.overloaded.Add(1)
@@ -231,6 +236,7 @@ func (t *Txn) returnBuffer() {
 	t.shares = shares{}
 	t.locks.habits = nil
 	t.locks.early = nil
+	t.presumed = presumptions{failure: t.presumed.failure}
 	t.predicted.deferredRows = nil
 }
 

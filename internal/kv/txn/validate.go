@@ -41,6 +41,12 @@ func (v *validity) narrow(other validity) {
 
 // noteReport takes in a leaseholder's answer to a change.
 func (t *Txn) noteReport(e *buffer.Entry, holds validity) {
+	t.noteUnshownReport(e, holds)
+	t.presumed.noteShown(holds.from)
+}
+
+// noteUnshownReport is noteReport for an answer that only lets the transaction go on, and shows its client no row.
+func (t *Txn) noteUnshownReport(e *buffer.Entry, holds validity) {
 	e.ReportedAt = holds.until
 	t.view.seen.narrow(holds)
 }
@@ -49,9 +55,14 @@ func (t *Txn) noteReport(e *buffer.Entry, holds validity) {
 // it moves with the snapshot.
 func (t *Txn) noteSnapshotRead(got rpc.Row) {
 	if got.Row == nil {
-		t.view.seen.from = max(t.view.seen.from, t.view.snapshot) // its deletion may have been garbage collected
+		t.noteShownFrom(t.view.snapshot) // its deletion may have been garbage collected
 	}
-	t.view.seen.from = max(t.view.seen.from, got.Written)
+	t.noteShownFrom(got.Written)
+}
+
+func (t *Txn) noteShownFrom(from base.Timestamp) {
+	t.view.seen.from = max(t.view.seen.from, from)
+	t.presumed.noteShown(from)
 }
 
 // validUntil returns the lowest end of all answers' intervals, or zero if there is no answer yet.
@@ -74,6 +85,8 @@ func (t *Txn) consistentAt() base.Timestamp {
 func (t *Txn) Validated() bool {
 	if t.hasPeeked {
 		return false
+	} else if t.presumed.isDue || t.presumed.failure != nil {
+		return false
 	}
 	until := t.validUntil()
 	return until == 0 || t.view.seen.from <= until
@@ -81,8 +94,11 @@ func (t *Txn) Validated() bool {
 
 // Validate makes sure that all answers so far hold at one timestamp.
 func (t *Txn) Validate(ctx context.Context) error {
+	t.countPresumptions(ctx)
 	if t.Validated() {
 		return nil
+	} else if t.presumed.failure != nil {
+		return t.presumed.failure
 	} else if t.isMember() {
 		return &kv.LostSpeculation{} // only its group's commit can tell
 	} else if t.hasPeeked && t.claims.unwitnessed && t.claims.exact != 0 {

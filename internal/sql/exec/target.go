@@ -74,8 +74,6 @@ type Index struct {
 	Where *Expr
 	// Records says that the index keeps a catalog.EntryRecord for each row: see recorded.go.
 	Records bool
-	// Drawn is the span of the index, if the statement draws its first column from a sequence. Otherwise it is nil.
-	Drawn *base.Span
 	// IsInferred, if not nil, reports whether one of the Arbiters is that in a session. A plan is shared between time
 	// zones, so it cannot tell whether '2030-01-01' is the very instant that the index has.
 	IsInferred func(*types.Env) bool
@@ -218,6 +216,17 @@ func (t *Target) duplicate(c *Context, index *Index, key base.Key, stored []byte
 		WithDetail("Key (%s)=(%s) already exists.", strings.Join(index.Names, ", "), strings.Join(texts, ", "))
 }
 
+// futureDuplicate is duplicate for a key that may yet turn out to be taken. It leaves t.Row as it was.
+func (t *Target) futureDuplicate(c *Context, index *Index, key base.Key, stored []byte) error {
+	values := t.values(c)
+	start := len(c.stack)
+	c.stack = append(c.stack, values...)
+	err := t.duplicate(c, index, key, stored)
+	copy(values, c.stack[start:])
+	c.stack = c.stack[:start]
+	return err
+}
+
 // entry is a row's entry in a secondary index. Its key is empty if a partial index leaves the row out.
 type entry struct {
 	key    base.Key
@@ -309,7 +318,7 @@ func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, row
 		}
 	}
 	if earlier := c.writes.pending(key); earlier == nil {
-		op := kv.Op{Kind: kv.Absent, Key: key, Drawn: index.Drawn}
+		op := kv.Op{Kind: kv.Absent, Key: key, MayPresume: !index.Def.Building && c.Sink == nil}
 		c.ask(op, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
 	} else if earlier.exists() {
 		return t.duplicate(c, index, rowKey, stored)

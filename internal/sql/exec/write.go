@@ -205,6 +205,8 @@ func (c *Context) answerQuestions() error {
 		case q.unique != nil && op.Row != nil && !(q.unique.Def.Building && bytes.Equal(op.Row, q.entry)):
 			c.InputRow = q.input
 			return q.target.duplicate(c, q.unique, q.rowKey, q.row)
+		case op.Duplicate != nil:
+			op.Duplicate.Err = q.target.futureDuplicate(c, q.unique, q.rowKey, q.row)
 		}
 	}
 	if merged != nil {

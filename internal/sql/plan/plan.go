@@ -17,7 +17,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/builtin"
@@ -113,7 +112,6 @@ type builder struct {
 	nesting, deepest int          // the depth of recursion, and the most that it has been
 	operators        int          // about how many the plan has
 
-	drawn []row.Column // that the latest INSERT fills from their sequences
 }
 
 type failure struct{ err error }

@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -87,7 +86,6 @@ func (b *builder) defaultOf(table *catalog.Table, c *catalog.Column) *expr {
 	switch {
 	case c.Sequence != 0:
 		b.use(tableByID(b.Scope, c.Sequence))
-		b.drawn = append(b.drawn, c.ID)
 		return b.assign(b.builtinCall("nextval", constant(types.RegClass, types.NewInt(int64(c.Sequence)))), c.Type, c.Name, nowhere)
 	case c.Default != "":
 		return b.assign(b.tableExpr(table, nil, c.Default), c.Type, c.Name, nowhere)
@@ -96,15 +94,6 @@ func (b *builder) defaultOf(table *catalog.Table, c *catalog.Column) *expr {
 		return b.defaultOf(domain, domain.Columns[0])
 	}
 	return constant(c.Type, types.Null)
-}
-
-// noteDrawnKeys marks the indexes that begin with one of some columns.
-func noteDrawnKeys(target *exec.Target, drawn []row.Column) {
-	for _, index := range append([]*exec.Index{target.Primary}, target.Indexes...) {
-		if index != nil && len(index.Def.Keys) > 0 && slices.Contains(drawn, index.Def.Keys[0].Column) {
-			index.Drawn = new(index.Def.EntrySpan())
-		}
-	}
 }
 
 // assigned converts a value for a column, if that may be given one.
@@ -203,9 +192,7 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 	l := b.written(s.Relation, "INSERT")
 	isRead := b.watchReads()
 	n := &exec.Insert{Target: b.target(l.table)}
-	b.drawn = nil
 	b.insertSource(n, s, l, outer)
-	noteDrawnKeys(n.Target, b.drawn)
 	earlier := len(b.plan.Triggers)
 	b.writes(n.Target, catalog.OnInsert, nil)
 	returned := b.shown(l, n.Target.Row, s.Relation)

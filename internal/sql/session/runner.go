@@ -119,11 +119,24 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.FullTxn {
 	options.Ticket = r.ticket
 	options.Urgent = r.s.txn.revokes
 	options.Warm = r.s.bound.warm
+	options.MayPresume = r.s.bound.mayPresume
 	options.Queueing = &r.queueing
 	options.Retry = cmp.Or(a.retry, r.loser)
 	a.retry = base.TxnID{}
 	r.loser = base.TxnID{}
 	return r.s.engine.config.DB.Begin(options)
+}
+
+// mayPresume reports whether the error for a duplicate key may come after its statement. It may not if anyone could catch
+// it and go on, or if the client has said SET CONSTRAINTS ALL IMMEDIATE. A whole transaction takes locks only once a guess
+// has failed.
+func (r *runner) mayPresume() bool {
+	s := r.s
+	t := &s.txn
+	isImmediate := len(t.timing) > 0 && t.timing[0].names == nil && !t.timing[0].deferred
+	mayCatch := t.savepoints != nil || s.routines.enclosures > 0
+	isClients := !s.internal && s.replication.subscriber == nil
+	return t.explicit && isClients && !r.isOneShot() && !mayCatch && !isImmediate && !s.pin.Locked()
 }
 
 // noteClosed follows a statement that must wait for a table to open.

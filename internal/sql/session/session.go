@@ -70,6 +70,7 @@ type Session struct {
 type boundMethods struct {
 	runOnce, emit func() error
 	warm          func()
+	mayPresume    func() bool
 }
 
 // NewSession opens a session with the parameters of a client's startup message ("user", "database",
@@ -122,7 +123,7 @@ func (e *Engine) newSession(client frontend.Client) *Session {
 	s.account.Pool = &e.budget
 	s.memory.holds.lasting.Small = true
 	s.run = exec.Context{Env: &s.env, Session: s, Mender: &s.login}
-	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit, warm: s.portals.warmAfterWait}
+	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit, warm: s.portals.warmAfterWait, mayPresume: s.runner.mayPresume}
 	s.runner.init(s)
 	s.pin.Reset(e.catalog)
 	s.locks = e.ordering.NewLocks(&s.pin, lockEnv{s})

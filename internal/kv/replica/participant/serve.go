@@ -37,7 +37,7 @@ func (p *Participant) Serve(q *Request) {
 		}
 	}
 	switch q.Kind {
-	case rpc.Get, rpc.Scan, rpc.Recheck, rpc.Lock, rpc.Vouch, rpc.Fence, rpc.Ceiling:
+	case rpc.Get, rpc.Scan, rpc.Recheck, rpc.Lock, rpc.Vouch, rpc.Fence:
 		p.readOrLock(q)
 	case rpc.LeaseReads:
 		p.leaseReads(q)
@@ -100,8 +100,6 @@ func (p *Participant) readOrLock(q *Request) {
 		p.Park(q)
 	case q.Kind == rpc.Lock && !q.hasTurns:
 		p.lock(q)
-	case q.Kind == rpc.Ceiling:
-		p.findCeiling(q)
 	case p.isReadable(q):
 		p.vouchForOwnScan(q)
 		p.server.read(q, p.table)

@@ -27,7 +27,6 @@ type Table struct {
 	Contention, ReadContention Contention
 	LongQueues                 LongQueues
 	Repeats                    Repeats
-	Tails                      Tails
 }
 
 // HearOf takes an executor's announcement of its hot keys.

@@ -1,0 +1,11 @@
+//go:build planted
+
+package sim
+
+// The bugs that are planted in the keys that are presumed to be free.
+var _ = plant([]plantedBug{
+	{"a presumed key is not checked at the commit", "InsertsOfNewKeys", "kv/txn/newkeys.go", "e.Absent = true", ""},
+	{"a row is shown beside a presumed key", "AWrongPresumption", "kv/txn/newkeys.go", "&& from > p.freeUntil", "&& false"},
+	{"a duplicate is reported beside an older read", "AWrongPresumption", "kv/txn/newkeys.go",
+		"(t.Validate(ctx), keys", "(keys"},
+})
