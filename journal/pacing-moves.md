@@ -70,5 +70,35 @@ seconds. Since 6934ed1 leaders look at their placement in the background.
 - *Queues that were there before the moves held the pace at its slowest.* Only what is added to them now counts, though a wait
   of over 8 ms always does. A machine as busy as the one above still gets the slowest pace: 400 s to double 20,000 ranges' nodes.
 
-**Left open.** Moves wait in the order of their coming, so a repair may stand behind a mere rebalancing. The return of 12,000
-leases has been run only in the simulator, with 400.
+**Left open.** The return of 12,000 leases has been run only in the simulator, with 400.
+
+## One bucket at a time
+
+The code is `kv/replica/reshape/destinations.go` and `turns.go`.
+
+**Problem, and how we knew.** At cb830dda, 100 real nodes on seven cores did not finish making 2,000 ranges in 125 s. A split gives each
+half a random bucket, and moves had no pace without clients, so the parent's five nodes met every other node at once. An active peer costs 14
+messages a second, and was kept until a checkpoint after the move. A node had 62 on average. Once the cores were full, support lapsed, moves
+stalled, and no peer was ever released.
+
+These are from the simulator, whose CPU is free, with the real distances between regions. Each is one run of
+`go test ./internal/sim -run TestUpkeep -many-nodes 200 -ranges-per-node 5 -v`, while the ranges are made. All four release peers within a second.
+
+| Buckets open at once | Time, s | Most active peers of a node | Mean, in the worst second | A node's messages in that second |
+| --- | --- | --- | --- | --- |
+| All | 4 | 199 | 13.7 | 600 |
+| Two | 16 | 84 | 7.5 | 369 |
+| One | 27 | 24 | 4.6 | 272 |
+| **One, and up to three beside slow moves** (100 nodes, 300 ranges) | 18 | 29 | 6.7 | 308 |
+
+**Wrong guess: that three buckets would mean 15 more peers.** With three, a node among 100 still had 89. A leader's part in a small range's move
+ends after 0.7 s, when it hands the lease over, and the nodes remain peers for two seconds more. And each of a bucket's five nodes leads ranges, and so chooses
+buckets of its own. So all five take the buckets in one order, and a second bucket opens only after a second, and only while the node has few peers.
+
+**The price** is 0.7 s for each bucket that a node's ranges go to, which is 140 s among 1,000 nodes.
+
+**Repairs** stood in one line with all other moves, and a shard's 32 places could be full of moves to a node that took no rows. They now have a line and 32
+places of their own, as have moves that lack no replica. A repair is not bounded by buckets, as a lost node's ranges must spread over its whole region.
+A node counts as lost only once it has been given up. By mere silence, every move in a choking cluster would become a repair.
+
+A range that needs a repair and also a move does both at once, and so still waits for its own destination.

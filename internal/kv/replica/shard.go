@@ -176,6 +176,9 @@ func (s *shard) take(events []loop.Event) {
 		s.receiver.Expire()
 		s.repair.SweepLeftovers()
 		s.early.expire(s.loop.Now)
+		if s.peers.ReleaseIsDue() {
+			s.releasePeers()
+		}
 	}
 	s.jobs.Run(s.loop.Now, s.loop.MeantWait(), s.visit)
 	s.settle()

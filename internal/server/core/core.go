@@ -482,7 +482,8 @@ type Stats struct {
 	shipStats
 	groupStats
 	priorityStats
-	LogBytes int64 `help:"Raft log on disk."`
+	LogBytes    int64 `help:"Raft log on disk."`
+	ActivePeers int64 `help:"Nodes that share a range with this one."`
 }
 
 type (
@@ -498,6 +499,6 @@ type (
 func (c *Core) Stats() Stats {
 	return Stats{
 		c.replicas.Stats(), c.txns.Stats(), c.limiter.Stats(), c.shipping.Stats(), c.txns.Executor().Stats(),
-		c.cfg.Scheduler.Stats(), c.cfg.Log.Bytes(),
+		c.cfg.Scheduler.Stats(), c.cfg.Log.Bytes(), int64(len(c.activePeers())),
 	}
 }

@@ -32,6 +32,7 @@ type Peers struct {
 	loop      *loop.Loop
 	active    loop.PerPeer[bool] // it shares a range with the shard
 	regrouped bool               // a replica has come or gone since the active peers were counted
+	releaseAt time.Duration      // when that is next worth it
 	spare     int                // no range has so few voters that it could not do without this many
 }
 
@@ -129,6 +130,25 @@ func (n *Peers) MayLackMajority() bool {
 // Regroup notes that a replica has come or gone, so that the next Release has something to look for.
 func (n *Peers) Regroup() { n.regrouped = true }
 
+// A shard with more active peers than one bucket has looks this often whether it still needs them, and less often for
+// each of its replicas. So the look takes under a hundredth of its time.
+const releaseEvery, releasePerReplica = 300 * time.Millisecond, 50 * time.Microsecond
+
+// ReleaseIsDue reports whether Release might let a node go, and has not been called of late.
+func (n *Peers) ReleaseIsDue() bool {
+	return n.regrouped && n.loop.Now >= n.releaseAt && n.Active() >= placement.Copies
+}
+
+// Active returns how many other nodes share a range with the shard, or did until lately.
+func (n *Peers) Active() (count int) {
+	for _, p := range n.loop.Peers() {
+		if *n.active.Of(p) {
+			count++
+		}
+	}
+	return count
+}
+
 // Release lets go of the nodes that none of the shard's ranges has. While ranges move, a node meets nearly all.
 func (n *Peers) Release(ranges iter.Seq[*directory.Descriptor]) {
 	if !n.regrouped {
@@ -137,7 +157,9 @@ func (n *Peers) Release(ranges iter.Seq[*directory.Descriptor]) {
 	n.regrouped = false
 	shared := map[base.NodeID]bool{}
 	n.spare = placement.Copies
+	n.releaseAt = n.loop.Now + releaseEvery
 	for d := range ranges {
+		n.releaseAt += releasePerReplica
 		n.spare = min(n.spare, spareVoters(d))
 		for _, other := range d.Replicas {
 			shared[other.ID.Node()] = true

@@ -55,6 +55,7 @@ func (l *Range) StartMoving() {
 
 func (l *Range) stopMoving() {
 	if l.moving {
+		l.leaveLane()
 		l.moving = false
 		l.shard.moving--
 		l.shard.Count.Moving.Add(-1)

@@ -69,6 +69,7 @@ type Leader interface {
 // use.
 type Node struct {
 	moves, transfers loop.Throttle
+	destinations     destinations
 	leasesWon        atomic.Uint64 // numbers them, so that their successors can be dealt out evenly
 	mergeAfter       atomic.Int64
 	retuned          host.Signal // that has changed
@@ -122,9 +123,11 @@ type Shard struct {
 	server *participant.Server
 	leases *atomic.Int64 // that the shard has
 
-	moving                   int           // leaders that are moving replicas or handing over
-	leaveAt                  time.Duration // the last turn that a drain has given out
-	moveQueue, transferQueue throttleQueue
+	moving         int           // leaders that are moving replicas or handing over
+	movingUrgently int           // those of them that had their turn in the urgent lane
+	leaveAt        time.Duration // the last turn that a drain has given out
+	moves          moveLines
+	transfers      line
 }
 
 // Counts may be read by any task.
@@ -136,11 +139,7 @@ type Counts struct {
 
 // NewShard takes the server that answers the shard's requests, and the count of its leases.
 func NewShard(shard env.Shard, node *Node, server *participant.Server, leases *atomic.Int64) *Shard {
-	return &Shard{
-		Shard: shard, node: node, server: server, leases: leases,
-		moveQueue:     throttleQueue{throttle: &node.moves, cost: (*Range).moveCost},
-		transferQueue: throttleQueue{throttle: &node.transfers, cost: func(*Range) float64 { return 1 }},
-	}
+	return &Shard{Shard: shard, node: node, server: server, leases: leases}
 }
 
 // Range is what a leader needs to keep its range in the right place, at the right size. It lasts for one term.
@@ -164,6 +163,8 @@ type Range struct {
 
 	// A request for a range that has a home touches nothing below.
 
+	inLane          lane // in which its move had its turn
+	hasLane         bool
 	leaveAt         time.Duration // its turn in a drain, or zero
 	awaitsTimeSince time.Duration // when its new voters began to wait for the time servers, or zero
 
@@ -249,6 +250,6 @@ func (l *Range) Warm(all bool) {
 	if all {
 		prefetch.Value(l)
 	} else {
-		prefetch.Before(l, &l.leaveAt)
+		prefetch.Before(l, &l.inLane)
 	}
 }

@@ -1,0 +1,128 @@
+package reshape
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"regionfast/internal/cluster/placement"
+)
+
+// A split gives each new range a random bucket. While a range moves there, the five nodes of each bucket are active
+// peers of the other five, and ping them often. A node that moved ranges to all buckets at once would watch the whole
+// cluster, and among a hundred nodes that takes all their CPU.
+//
+// So a node moves ranges to one bucket at a time, or a few. It takes them in turn, starting after its own:
+//
+//	bucket    0    1    2    3    4    5    6
+//	waiting   9    0   own  ...  ...   7    4       3 and 4 are open; then come 5, 6 and 0
+//
+// The nodes of one bucket thus mostly choose the same, and those of different buckets do not all choose one.
+// journal/pacing-moves.md has the measurements.
+
+const (
+	// Small ranges move within a second, and their nodes stay active peers for two more. So one open bucket is enough.
+	// Beside slower moves, a further one opens after widenAfter, or the node would be idle while the last of them end.
+	// That needs a node with few active peers: its own bucket's, and those of two others.
+	maxDestinations, widenAfter, fewPeers = 3, time.Second, 3*placement.Copies - 1
+	// destinationTurn is how long a bucket takes further moves while others wait for its place.
+	destinationTurn = 5 * time.Second
+	// stalledAfter is how long a bucket keeps its place although none of its moves ends. They then go on beside the
+	// next bucket's. A small range takes 2 s.
+	stalledAfter = 15 * time.Second
+)
+
+// destinations chooses the buckets to which a node's shards may move ranges. It is safe for concurrent use.
+type destinations struct {
+	mu      sync.Mutex
+	buckets []destination // by number
+	open    []int         // those that have a place
+	wanted  int           // how many have leaders waiting
+	last    int           // the last to be opened
+	begun   bool          // one has been
+}
+
+type destination struct {
+	waiting, moving    int // leaders
+	openedAt, activeAt time.Duration
+}
+
+// wait changes the count of the leaders that wait for a bucket.
+func (d *destinations) wait(bucket, change int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if missing := bucket + 1 - len(d.buckets); missing > 0 {
+		d.buckets = append(d.buckets, make([]destination, missing)...)
+	}
+	b := &d.buckets[bucket]
+	d.wanted += min(b.waiting+change, 1) - min(b.waiting, 1)
+	b.waiting += change
+}
+
+// begin counts a move to a bucket, for which its leader has waited.
+func (d *destinations) begin(bucket int, now time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b := &d.buckets[bucket]
+	if b.moving == 0 {
+		b.activeAt = now
+	}
+	b.moving++
+}
+
+// end is called when that move is over, or has been given up.
+func (d *destinations) end(bucket int, now time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.buckets[bucket].moving--
+	d.buckets[bucket].activeAt = now
+}
+
+// allowed adds the buckets to a list for which moves may begin now. own is the node's.
+func (d *destinations) allowed(list []int, own, activePeers int, now time.Duration) []int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.begun {
+		d.last = own
+	}
+	contended := d.wanted > d.openAndWanted()
+	takesMore := func(bucket int) bool {
+		b := &d.buckets[bucket]
+		return b.waiting > 0 && (!contended || now < b.openedAt+destinationTurn)
+	}
+	d.open = slices.DeleteFunc(d.open, func(bucket int) bool {
+		b := &d.buckets[bucket]
+		return !takesMore(bucket) && (b.moving == 0 || contended && now >= b.activeAt+stalledAfter)
+	})
+	mayOpen := len(d.open) == 0 ||
+		len(d.open) < maxDestinations && activePeers <= fewPeers && now >= d.buckets[d.last].openedAt+widenAfter
+	if mayOpen && d.wanted > d.openAndWanted() {
+		d.openNext(now)
+	}
+	for _, bucket := range d.open {
+		if takesMore(bucket) {
+			list = append(list, bucket)
+		}
+	}
+	return list
+}
+
+func (d *destinations) openAndWanted() (count int) {
+	for _, bucket := range d.open {
+		count += min(d.buckets[bucket].waiting, 1)
+	}
+	return count
+}
+
+// openNext opens the next bucket that leaders wait for. There must be one.
+func (d *destinations) openNext(now time.Duration) {
+	for {
+		d.last = (d.last + 1) % len(d.buckets)
+		if b := &d.buckets[d.last]; b.waiting > 0 && !slices.Contains(d.open, d.last) {
+			b.openedAt = now
+			d.open = append(d.open, d.last)
+			d.begun = true
+			return
+		}
+	}
+}
