@@ -39,6 +39,8 @@ func TestABusyNodeShedsItsRangesToItsRegion(t *testing.T) {
 	runScenario(t, func(p *plan) {
 		firstNodeIsBusy(p)
 		p.nodes = append(p.nodes, p.nodes...)
+		// A node sheds nothing below 50 requests a second. Writers alone wait for each other, and make fewer.
+		p.programs, p.clients, p.think = append(p.programs, slices.Repeat([]program{read}, 40)...), 30, 20*ms
 		p.utilization = func(*cluster, *node) float64 { return 0.4 } // or it might have finished before it is counted
 	}, func(c *cluster) {
 		c.spreadOverUSEast()
