@@ -57,7 +57,7 @@ def node_metrics(url: str) -> dict[str, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--metrics", metavar="URL", help="the node's /metrics")
+    parser.add_argument("--metrics", metavar="URL", help="the node's /metrics?scope=node")
     parser.add_argument("--program", action="append", default=["regionfast"], help="also count this program's CPU")
     args = parser.parse_args()
     last: dict[str, float] = {}

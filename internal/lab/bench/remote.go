@@ -70,7 +70,7 @@ func (k nobody) usage(ctx context.Context) (sum usage, err error) {
 		if k.nodes[i].HTTP == "" {
 			return nil
 		}
-		page, err := call(ctx, "http://"+k.nodes[i].HTTP+"/metrics", nil)
+		page, err := call(ctx, "http://"+k.nodes[i].HTTP+"/metrics?scope=node", nil)
 		mu.Lock()
 		defer mu.Unlock()
 		for line := range strings.Lines(string(page)) {
