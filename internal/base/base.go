@@ -5,6 +5,7 @@ package base
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
@@ -12,6 +13,15 @@ import (
 
 // NodeID names a data folder for life. A node that starts with an empty folder gets a new one.
 type NodeID uint32
+
+// AppendNodes adds a list of nodes to the key of a map. Different series of lists make different keys.
+func AppendNodes(key []byte, nodes []NodeID) []byte {
+	key = binary.AppendUvarint(key, uint64(len(nodes)))
+	for _, id := range nodes {
+		key = binary.AppendUvarint(key, uint64(id))
+	}
+	return key
+}
 
 // Process is one run of a node, from start to exit. Run is random.
 type Process struct {

@@ -41,7 +41,7 @@ type Cluster interface {
 	// Waiver identifies the last unsafe recovery in which a range kept its majority, but did without a voter that may
 	// have had commits which old disks had forgotten. It is zero if the node has heard of none, and makes no trip.
 	Waiver() uint64
-	// Nodes and Ranges make no trip. Ranges are in order of key.
+	// Nodes and Ranges make no trip. Ranges are in order of key, and share slices that nobody may change.
 	Nodes() []NodeStatus
 	Ranges() []RangeStatus
 	// Removed reports whether a node has left the cluster for good. It makes no trip.

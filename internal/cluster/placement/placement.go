@@ -97,7 +97,16 @@ func (c *Cluster) SameBuckets(other *Cluster) bool {
 // Targets returns the nodes on which a range belongs: one in each region, and with fewer regions than
 // Copies, more in each in turn.
 func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
-	targets := make([]base.NodeID, 0, Copies)
+	return c.targets(d, make([]base.NodeID, 0, Copies))
+}
+
+// Holds reports whether a range's replicas are voters on exactly its Targets.
+func (c *Cluster) Holds(d *directory.Descriptor) bool {
+	return Settled(d, c.targets(d, make([]base.NodeID, 0, Copies)))
+}
+
+// targets fills an empty slice, which can then be on the caller's stack.
+func (c *Cluster) targets(d *directory.Descriptor, targets []base.NodeID) []base.NodeID {
 	first := int(d.PlacementKey % uint32(len(c.regions)))
 	if home := slices.IndexFunc(c.regions, func(r []*Node) bool { return r[0].Region == d.Home }); home >= 0 {
 		first = home
@@ -118,6 +127,9 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 					targets = append(targets, region[j].ID)
 				}
 			}
+		}
+		if round == 0 && len(targets) == Copies {
+			return targets // Each is in a region of its own.
 		}
 	}
 	// Nor is a dead node's replica dropped with nothing to replace it: it may come back.

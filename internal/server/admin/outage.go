@@ -39,8 +39,9 @@ func (p Picture) holds(r kv.RangeStatus) string {
 func (p Picture) stoppedTables() string {
 	const mostRuns = 200 // each costs a pass over the tables
 	var runs []base.Span
-	for _, r := range p.ranges {
-		if _, unavailable := p.diagnose(r); !unavailable {
+	layouts := p.layouts()
+	for i, r := range p.ranges {
+		if _, unavailable := p.diagnose(r, layouts.ofRange[i]); !unavailable {
 			continue
 		}
 		if n := len(runs); n > 0 && runs[n-1].End == r.Span.Start {

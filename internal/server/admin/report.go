@@ -238,30 +238,31 @@ func (p Picture) Report() Report {
 			region.Leases += n.Leases
 		}
 	}
+	layouts := p.layouts()
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
 		region := regions[name]
 		outside := func(n kv.NodeStatus) bool { return n.Region != name && dependable(n) }
 		region.CriticalForTime = !p.timeHasMajority(func(n kv.NodeStatus) bool { return n.Region != name && stays(n) })
-		for _, r := range p.ranges {
-			if !p.hasCurrentMajority(r, outside) {
-				region.Critical++
+		for _, l := range layouts.distinct {
+			if !p.hasCurrentMajority(l.example, outside) {
+				region.Critical += l.ranges
 			}
 		}
 		report.Regions = append(report.Regions, *region)
 	}
-	report.Ranges, report.Troubled = p.sortRanges()
+	report.Ranges, report.Troubled = p.sortRanges(layouts)
 	report.Safety = p.presentSafety()
 	report.Warnings = p.warnings()
 	report.Survives, report.Verdict = p.verdict(report)
 	return report
 }
 
-func (p Picture) sortRanges() (counts RangeCounts, troubled []Trouble) {
+func (p Picture) sortRanges(layouts layouts) (counts RangeCounts, troubled []Trouble) {
 	var degraded []Trouble
-	for _, r := range p.ranges {
+	for i, r := range p.ranges {
 		counts.Total++
 		counts.Bytes += r.Bytes
-		switch why, unavailable := p.diagnose(r); {
+		switch why, unavailable := p.diagnose(r, layouts.ofRange[i]); {
 		case why == "":
 			counts.Healthy++
 		case unavailable:
@@ -280,24 +281,18 @@ func (p Picture) sortRanges() (counts RangeCounts, troubled []Trouble) {
 	return counts, troubled[:min(len(troubled), maxTroubled)]
 }
 
-func (p Picture) diagnose(r kv.RangeStatus) (why string, unavailable bool) {
+func (p Picture) diagnose(r kv.RangeStatus, l *layout) (why string, unavailable bool) {
 	switch {
 	case r.ID == 0:
 		return "this node has heard nothing of it", true
-	case !p.hasMajority(r, replicates):
-		return "it has no majority, and waits for " + p.down(r), true
+	case l.lacksMajority != "":
+		return l.lacksMajority, true
 	case p.moving[r.ID]:
 		return "its lease is moving", false
 	case r.Leaseholder == 0:
 		return "it has no leaseholder", true
-	case !p.all(r.Replicas, replicates):
-		return "a replica is down", false
-	case !p.all(r.Replicas, stays):
-		return "a replica is on a node that has been drained", false
-	case !p.all(r.Replicas, func(n kv.NodeStatus) bool { return !n.Unfit }):
-		return "a replica's node has no time, or its disk is stalled", false
-	case !p.all(r.Replicas, votes):
-		return "a replica's node has yet to show that its disk is current", false
+	case l.weakReplica != "":
+		return l.weakReplica, false
 	case r.Healthy:
 		return "", false
 	case r.AwaitsTime:

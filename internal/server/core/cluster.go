@@ -7,8 +7,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/clock"
-	"regionfast/internal/cluster/directory"
-	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv"
@@ -96,8 +94,6 @@ func (c cluster) overSpan(ctx context.Context, request rpc.Request, span base.Sp
 	return c.do(ctx, request)
 }
 
-func (c cluster) leased(e *directory.Entry) bool { return e.Leased && c.running(e.Publisher) }
-
 // bothReach reports whether a node answers this one, and the leaseholder, which is in no hurry to publish that it does not.
 func (c cluster) bothReach(leaseholder, node base.NodeID) bool {
 	gossip := c.liveness.View().Peers[leaseholder].Gossip
@@ -107,13 +103,19 @@ func (c cluster) bothReach(leaseholder, node base.NodeID) bool {
 
 func (c cluster) Nodes() (nodes []kv.NodeStatus) {
 	replicas := map[base.NodeID]int{}
-	leases := map[base.NodeID]int{}
+	leasesOfRun := map[base.Process]int{}
 	for _, e := range c.directory.Within(base.Everything) {
 		for _, r := range e.Replicas {
 			replicas[r.ID.Node()]++
 		}
-		if c.leased(e) {
-			leases[e.Publisher.Node]++
+		if e.Leased {
+			leasesOfRun[e.Publisher]++
+		}
+	}
+	leases := map[base.NodeID]int{}
+	for run, count := range leasesOfRun {
+		if c.running(run) {
+			leases[run.Node] += count
 		}
 	}
 	for _, m := range c.membership.View().Members {
@@ -133,74 +135,6 @@ func (c cluster) Nodes() (nodes []kv.NodeStatus) {
 func (c cluster) Removed(id base.NodeID) bool {
 	m, known := c.membership.View().Member(id)
 	return known && m.Status == membership.Removed
-}
-
-func (c cluster) Ranges() (ranges []kv.RangeStatus) {
-	members := c.membership.View()
-	nodes := c.Core.cluster.Load()
-	inDoubt := map[base.NodeID]bool{}
-	unreported := map[base.Process][]base.NodeID{c.cfg.Self: c.replicas.Unreported()} // by publisher
-	for _, m := range members.Members {
-		inDoubt[m.ID] = c.caveatsOf(m.ID).InDoubt
-		if m.ID != c.cfg.Self.Node { // before the entries are read, as a name goes when they come
-			publisher := base.Process{Node: m.ID, Incarnation: c.liveness.View().Peers[m.ID].Incarnation}
-			unreported[publisher] = c.directory.Unreported(publisher)
-		}
-	}
-	var end base.Key
-	gapTo := func(start base.Key) {
-		if end < start {
-			ranges = append(ranges, kv.RangeStatus{Span: base.Span{Start: end, End: start}})
-		}
-	}
-	entries := c.directory.Within(base.Everything)
-	ranges = make([]kv.RangeStatus, 0, len(entries))
-	for _, e := range entries {
-		gapTo(e.Span.Start)
-		end = e.Span.End
-		status := kv.RangeStatus{ID: e.ID, Span: e.Span, Home: e.Home, Pinned: e.Pinned, Bytes: e.Bytes}
-		status.Replicas = make([]base.NodeID, 0, len(e.Replicas))
-		status.Copies = e.Copies()
-		status.CopyRegions = make([]string, len(status.Copies))
-		for i, id := range status.Copies {
-			m, _ := members.Member(id)
-			status.CopyRegions[i] = m.Region
-		}
-		status.Voters = e.Voters()
-		if len(e.GrownFrom) > 0 {
-			status.Voters = append(status.Voters, e.GrownFrom)
-		}
-		status.Behind = e.Behind
-		if _, read := unreported[e.Publisher]; !read {
-			unreported[e.Publisher] = c.directory.Unreported(e.Publisher)
-		}
-		// The leaseholder's word may be older than what this node knows of the others.
-		status.Healthy = e.FullyReplicated && c.leased(e) && placement.Settled(e.Descriptor, nodes.Targets(e.Descriptor))
-		homeUp := false
-		for _, r := range e.Replicas {
-			m, _ := members.Member(r.ID.Node())
-			status.Replicas = append(status.Replicas, r.ID.Node())
-			status.Healthy = status.Healthy && c.bothReach(e.Publisher.Node, r.ID.Node()) && !inDoubt[r.ID.Node()]
-			if slices.Contains(unreported[e.Publisher], m.ID) && !slices.Contains(e.Behind, m.ID) {
-				status.Behind = append(slices.Clip(status.Behind), m.ID)
-				status.Healthy = false
-			}
-			homeUp = homeUp || m.Region == e.Home
-		}
-		if c.leased(e) {
-			status.Leaseholder, status.LeaseholderRegion = e.Publisher.Node, nodes.Node(e.Publisher.Node).Region
-		}
-		status.Healthy = status.Healthy && (!homeUp || status.LeaseholderRegion == e.Home)
-		ranges = append(ranges, status)
-	}
-	gapTo(base.MaxKey)
-	if first := &ranges[0]; first.Healthy && !c.timeIsAsSafeAs(first) {
-		first.Healthy = false
-		first.AwaitsTime = true
-	} else if len(first.Replicas) >= fork.Enough && c.cfg.TellTimelines != nil && c.forks.IsSmall(c.live) {
-		first.Healthy = false // this node could not yet tell that an old copy's data is needed no more
-	}
-	return ranges
 }
 
 // timeIsAsSafeAs reports whether the cluster's time would survive every loss of nodes or regions that a healthy range
