@@ -38,6 +38,7 @@ These twenty entries explain most of the design, in this order.
 - [A failover with more ranges than the survivors can take at once](crowded-failovers.md)
 - [A region's loss under load, second by second](loss-under-load.md)
 - [A region's loss at full size](loss-at-full-size.md)
+- [The main job on 50 machines](fifty-machines.md)
 - [What made an overload feed itself](feedback-in-an-overload.md)
 - [The order and share of TLS logins after a loss](logins-after-a-loss.md)
 - [Keeping a storm of logins in the kernel](login-storms.md)
