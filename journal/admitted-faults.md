@@ -21,7 +21,7 @@ An independent review found 69 faults that the manual and the journal of 5e2a1ea
 | [KB22](bugs/5e2a1ea6/kb22-stored-results-of-other-machines.md) | Stored results of other machines and versions. | Fixed. |
 | KB23, KB61, KB62 | Sorting by bytes, spellings and encodings differ from PostgreSQL's. | They are stated differences, and break no promise of the brief. |
 | [KB24](bugs/5e2a1ea6/kb24-locks-keep-too-few-out.md), KB53, KB56 | Locks keep too few out, or too many. | Fixed, but for what their pages list. |
-| [KB25](bugs/5e2a1ea6/kb25-feed-reorders-statements.md) | The feed reorders statements. | Partly fixed. |
+| [KB25](bugs/5e2a1ea6/kb25-feed-reorders-statements.md) | The feed reorders statements. | Fixed. |
 | [KB26](bugs/5e2a1ea6/kb26-two-writers-replaced-files.md) | Two writers of one place. | Fixed. |
 | [KB27](bugs/5e2a1ea6/kb27-deleted-member-still-reads.md) | A deleted member passes a policy. | Fixed under READ COMMITTED. At other levels it is as in PostgreSQL. |
 | [KB28](bugs/5e2a1ea6/kb28-any-role-delays-a-revoke.md) | Any role delays a REVOKE. | Partly fixed. |

@@ -37,7 +37,7 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 			call.ReturnCredits()
 			return err
 		}
-		unpacks := t.job != nil && !t.job.rowByRow && t.buf.SpansSteps(t.attempts.window.Traced)
+		unpacks := t.job != nil && !t.job.rowByRow && t.buf.HasOrder(t.attempts.window.Traced)
 		if unpacks { // the rows of a block have no trails
 			t.job.rowByRow = true
 		}

@@ -48,7 +48,7 @@ func TestTheFeedSendsAnUpsertsInsertionsAndUpdatesInTheirOrder(t *testing.T) {
 	expectLines(t, got, "I t[2 2 2], U t[1 2 1]\nU t[1 2 3], I t[0 1 1]")
 }
 
-// Each load is large enough to commit in blocks, by key, if it were alone. docs/change-feed.md gives this remedy.
+// Each load is large enough to commit in blocks, by key, if it were alone.
 func TestALoadInATransactionBlockIsSentInItsOrder(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()

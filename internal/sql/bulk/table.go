@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,10 +33,13 @@ type Sink struct {
 	Unchecked bool
 	// Again says that some of the rows may have been written already. One that is stored just so is then no duplicate.
 	Again bool
+	// Places says that each row is to have its place for a change feed: see catalog.LoadPlace.
+	Places bool
 
 	streams []stream
 	numbers map[*exec.Target]int // of each target's first stream
 	key     []byte               // the last that was moved
+	row     []byte               // the last that was given its place
 }
 
 type stream struct {
@@ -80,7 +84,7 @@ func (s *Sink) BeginRow(t *exec.Target) (firstStream int) {
 
 // Copy returns a sink for the same streams, with a buffer of its own.
 func (s *Sink) Copy() *Sink {
-	return &Sink{To: new(Buffer), Unchecked: s.Unchecked, streams: s.streams, numbers: s.numbers}
+	return &Sink{To: new(Buffer), Unchecked: s.Unchecked, Places: s.Places, streams: s.streams, numbers: s.numbers}
 }
 
 // HasRows reports whether the sink, or a copy of it, has taken any row of a target.
@@ -94,6 +98,10 @@ func (s *Sink) Add(stream int, key base.Key, value []byte, inputRow int) {
 	var line int64
 	if inputRow > 0 && s.Lines != nil {
 		line = s.Lines[inputRow-1]
+	}
+	if of := &s.streams[stream]; s.Places && of.index == of.target.Primary {
+		s.row = catalog.AppendLoadPlace(append(s.row[:0], value...), cmp.Or(line, s.Rows))
+		value = s.row
 	}
 	s.To.Add(stream, s.moved(stream, key), value, line)
 }
@@ -118,6 +126,7 @@ func (s *stream) unmoved(key base.Key) base.Key { return s.prefix + key[len(s.mo
 // MoveTo has the rows go under other definitions of the plan's tables, which are in no groups. It adds those that the sink
 // has put in an earlier buffer, and calls flush between them.
 func (s *Sink) MoveTo(tables []*catalog.Table, earlier *Buffer, flush func() error) error {
+	s.Places = false // no feed follows such a load, and the earlier rows may have theirs
 	byID := map[catalog.ID]*catalog.Table{}
 	for _, t := range tables {
 		byID[t.ID] = t

@@ -173,6 +173,18 @@ func (c *Column) NullMarker() row.Column { return c.ID + MaxColumns }
 // MaxColumns is PostgreSQL's limit, which counts dropped columns too.
 const MaxColumns = 1600
 
+// loadPlaceField is above every column and every NullMarker, so nothing but LoadPlace reads it.
+const loadPlaceField = 2*MaxColumns + 1
+
+// AppendLoadPlace ends a stored row with its place among the rows of the statement that writes it in bulk. Blocks
+// have no trails (see kv.Trail), so this is how a change feed knows the order of their rows.
+func AppendLoadPlace(stored []byte, place int64) []byte {
+	return row.Append(stored, row.Field{Column: loadPlaceField, Kind: row.Integer, Int: place})
+}
+
+// LoadPlace returns what AppendLoadPlace was given, or zero. It means nothing in a row's later versions.
+func LoadPlace(stored []byte) int64 { return row.Find(stored, loadPlaceField).Int }
+
 // CheckKinds fails if a row has a value that its column could not read back. Only a bug can bring one this far.
 func (t *Table) CheckKinds(values []types.Value) error {
 	for i, c := range t.Columns {

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sort"
 
@@ -34,7 +35,7 @@ type event struct {
 	table     *catalog.Table
 	catalog   *catalog.Snapshot // that has the table
 	key       base.Key          // of the row that has been written, if there is one
-	place     uint32            // see kv.StepWrite
+	place     int64             // see kv.StepWrite
 	movedFrom base.Key          // of an update that has changed key: see moved.go
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
 	rewritten bool              // no statement made it: it says how a rewrite has changed the rows
@@ -404,7 +405,7 @@ func (d *decoder) finish(events []event, changes []kv.Change) ([]event, error) {
 func decodeChange(change *kv.Change, was *catalog.Table, table published) (e event, err error) {
 	e = table.event(0, nil, nil)
 	e.key = change.Key
-	e.place = change.Place()
+	e.place = int64(change.Place())
 	if change.Deferred() {
 		e.deferred = change
 		change = new(change.Applied())
@@ -413,6 +414,11 @@ func decodeChange(change *kv.Change, was *catalog.Table, table published) (e eve
 		e.operation = catalog.Insert
 		if e.new, err = table.Values(change.Key, change.Row); err != nil {
 			return e, err
+		}
+	}
+	if change.Previous == nil && e.place == 0 {
+		if place := catalog.LoadPlace(change.Row); place > 0 {
+			e.place = math.MaxUint32 + place // a statement's blocks have the last of its rows
 		}
 	}
 	if change.Previous == nil || was == nil || was.Truncations != table.Truncations {

@@ -20,6 +20,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/spill"
 	"regionfast/internal/sql/types"
 )
 
@@ -32,6 +33,9 @@ type Source struct {
 	Issued    *IssuedLSNs
 	Memos     Memos // or nil
 	Log       *slog.Logger
+	// The rows of a load are sorted in Spill, which may be nil, with RunBytes of them in memory: see loadorder.go.
+	Spill    *spill.Folder
+	RunBytes int
 }
 
 // LargePage is the memory that a node lends to one feed at a time, if that is far behind.

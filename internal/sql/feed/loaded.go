@@ -13,11 +13,13 @@ import (
 // the commit those keys have the rows as the load left them, whatever its transaction went on to do. So one event
 // stands for the insertion of them all, in the place of the load's statement. A slot keeps them even if the table is gone.
 
-// explainLoad returns the events of a load, given the table's definition before it, which may be nil.
-func (d *decoder) explainLoad(ctx context.Context, was *catalog.Table, t published, at base.Timestamp) ([]event, error) {
+// explainLoad returns a load's events for one table, given the table's definition before it, which may be nil.
+func (d *decoder) explainLoad(
+	ctx context.Context, l *load, was *catalog.Table, t published, at base.Timestamp,
+) ([]event, error) {
 	how := t.LoadedSince(was)
 	insertions := t.event(catalog.Insert, nil, nil)
-	insertions.all = &allRows{moment: moment{at: at - 1}}
+	insertions.all = &allRows{load: l}
 	if was == nil || was.Truncations != t.Truncations {
 		return []event{insertions}, nil
 	}

@@ -34,16 +34,17 @@ func (t *transaction) withLacking() []event {
 	for i, table := range tables {
 		if !hasTable(tables[:i], table.ID) {
 			e := table.event(catalog.Insert, nil, nil)
-			e.all = &allRows{moment{at: t.end}, r.sent}
+			e.all = &allRows{moment: moment{at: t.end}, except: r.sent}
 			r.events = append(r.events, e)
 		}
 	}
 	return r.events
 }
 
-// allRows is those that a table has at some moment.
+// allRows is those that a table has at some moment, or else those that it has got from a load.
 type allRows struct {
 	moment
+	load   *load
 	except map[base.Key]bool
 }
 
@@ -84,6 +85,17 @@ func (d *decoder) eachPart(ctx context.Context, events []event, visit func([]eve
 			continue
 		}
 		e := events[0]
+		if e.all.load != nil {
+			for n < len(events) && events[n].isOfAllRows() && events[n].all.load == e.all.load {
+				n++
+			}
+			err = d.eachLoadedRow(ctx, events[:n], func(insertion event) error {
+				one[0] = insertion
+				return visit(one[:])
+			})
+			events = events[n:]
+			continue
+		}
 		events = events[1:]
 		err = d.eachRow(ctx, e.table, e.all.moment, func(key base.Key, values []types.Value) error {
 			if e.all.except[key] {

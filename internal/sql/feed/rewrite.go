@@ -21,6 +21,7 @@ import (
 func (d *decoder) explainSchemaChange(
 	ctx context.Context, events []event, tables []published, at base.Timestamp,
 ) (_ []event, err error) {
+	shared := &load{at: at - 1} // one COPY may fill several partitions
 	for _, t := range tables {
 		was := catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID)
 		truncated := was != nil && was.Truncations != t.Truncations
@@ -31,7 +32,7 @@ func (d *decoder) explainSchemaChange(
 		}
 		switch load := t.LoadedSince(was); {
 		case load != nil && !load.SameRows:
-			loaded, err := d.explainLoad(ctx, was, t, at)
+			loaded, err := d.explainLoad(ctx, shared, was, t, at)
 			if err != nil {
 				return nil, err
 			}

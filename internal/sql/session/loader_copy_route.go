@@ -270,8 +270,7 @@ func (in *copyInput) sinkAll(p *exec.Plan, sink *bulk.Sink, flush func() error) 
 // ingestAll is the route inBlocks.
 func (in *copyInput) ingestAll(p *exec.Plan) (int64, error) {
 	s := in.s
-	sink := bulk.NewSink(p)
-	sink.To = new(bulk.Buffer)
+	sink := s.loader.newBlockSink(p)
 	var share budget.Share // until the transaction counts them
 	defer share.Release(&s.account)
 	rows, err := in.sinkAll(p, sink, func() error { return s.loader.coverBlocks(&share, sink) })
@@ -281,6 +280,27 @@ func (in *copyInput) ingestAll(p *exec.Plan) (int64, error) {
 	described := func(err error) error { return in.described(p, err) }
 	return rows, described(s.loader.ingest(sink, s.Txn().Savepoint(), described))
 }
+
+// newBlockSink returns a sink for rows that the commit is to ingest.
+func (ld *bulkLoader) newBlockSink(p *exec.Plan) *bulk.Sink {
+	sink := bulk.NewSink(p)
+	sink.To = new(bulk.Buffer)
+	sink.Places = ld.mayBeFedNow(loadedTables(p))
+	return sink
+}
+
+// mayBeFedNow reports whether a feed may send one of some tables, by all that the node has heard.
+func (ld *bulkLoader) mayBeFedNow(tables []*catalog.Table) bool {
+	e := ld.s.engine
+	e.surveyWideSlots(ld.s.env.Context) // or a node that has yet to look would take every table for published
+	newest := e.catalog.Current().Snapshot
+	return slices.ContainsFunc(tables, func(t *catalog.Table) bool {
+		isCommitted := catalog.Get[*catalog.Table](newest, t.ID) != nil
+		return changer{ld.s}.MayBeFed(t) || isCommitted && newest.MayBeFed(t, false)
+	})
+}
+
+var errFedMeanwhile = fmt.Errorf("%w: a change feed has begun to follow the table during a load", kv.ErrConflict)
 
 func (ld *bulkLoader) coverBlocks(share *budget.Share, sink *bulk.Sink) error {
 	const mostBytes = 1 << 30 // far more than any commit takes, and well within a block's limit
@@ -294,6 +314,11 @@ func (ld *bulkLoader) coverBlocks(share *budget.Share, sink *bulk.Sink) error {
 func (ld *bulkLoader) ingest(sink *bulk.Sink, since kv.Savepoint, described func(error) error) error {
 	s := ld.s
 	runs, err := sink.Ingest(s.Txn(), since)
+	for _, run := range runs {
+		if !sink.Places && run.Len() > 0 {
+			s.txn.unplaced = append(s.txn.unplaced, run.Key(0))
+		}
+	}
 	optimistic := s.Optimistic()
 	s.txn.explainOccupied = func(occupied *kv.OccupiedError) error {
 		if occupied.Taken == nil {
@@ -342,6 +367,7 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	var earlier, filled []*catalog.Table
 	err = s.loader.fill(s.loader.loadOf(loaded[0]), moved, func(f *filling) (err error) {
 		f.sink.Unchecked = unchecked
+		f.sink.Places = s.loader.mayBeFedNow(loadedTables(p))
 		if f.suitsTwins() && len(in.fields) > 0 {
 			rows, err = in.sinkSideBySide(moved, f)
 		} else {

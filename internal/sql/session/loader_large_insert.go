@@ -89,8 +89,7 @@ func (d *diversion) afterRow(rows int64) error {
 func (d *diversion) table() *catalog.Table { return d.p.Root.(*exec.Insert).Target.Table }
 
 func (d *diversion) useSink() {
-	d.sink = bulk.NewSink(d.p)
-	d.sink.To = new(bulk.Buffer)
+	d.sink = d.s.loader.newBlockSink(d.p)
 	d.run.Sink = d.sink
 }
 
@@ -111,12 +110,11 @@ func (d *diversion) isLarge() bool {
 // mayLoad reports whether the tables can move to new spaces, with the rows that they have.
 func (d *diversion) mayLoad(tables []*catalog.Table) (bool, error) {
 	s := d.s
-	s.engine.surveyWideSlots(s.env.Context) // or a node that has yet to look would take every table for published
 	mustStay := func(t *catalog.Table) bool {
-		return t.Primary.In != nil || len(s.pin.Snapshot().Unnoted().Group(t.Area())) > 1 || changer{s}.MayBeFed(t)
+		return t.Primary.In != nil || len(s.pin.Snapshot().Unnoted().Group(t.Area())) > 1
 	}
 	switch {
-	case s.replication.subscriber != nil || slices.ContainsFunc(tables, mustStay):
+	case s.replication.subscriber != nil || slices.ContainsFunc(tables, mustStay) || s.loader.mayBeFedNow(tables):
 		return false, nil
 	case d.isNew:
 		return true, nil

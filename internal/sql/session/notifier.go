@@ -135,6 +135,9 @@ func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	}
 	window.Traced = g.s.pin.Traced(g.s.engine.wideSlots.mayExist())
 	err = g.s.locks.CheckGates(ctx, &watch, &window)
+	if err == nil && window.Traced != nil && slices.ContainsFunc(g.s.txn.unplaced, window.Traced) {
+		err = errFedMeanwhile
+	}
 	if outbox := g.s.txn.outbox; err == nil && outbox.Len() > 0 {
 		err = outbox.Narrow(ctx, &window)
 	}

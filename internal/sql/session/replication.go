@@ -31,6 +31,7 @@ func (e *Engine) feeds() feed.Source {
 	return feed.Source{
 		DB: e.config.DB, Cluster: e.config.Cluster, WallClock: e.config.WallClock, LargePage: &e.largePage,
 		Issued: &e.issuedLSNs, Memos: e.config.Memos, Log: e.config.Log,
+		Spill: e.config.Spilling.Folder, RunBytes: e.loadSizes.runBytes,
 	}
 }
 

@@ -59,6 +59,7 @@ type transaction struct {
 	doomed error        // why it must never commit, whatever savepoint it returns to
 	// explainOccupied, if not nil, gives the error for keys that it has ingested, and that were not vacant.
 	explainOccupied func(*kv.OccupiedError) error
+	unplaced        []base.Key // has a key of each of those blocks whose rows lack their places: see catalog.LoadPlace
 
 	// These are where its writes and its notifications stood just after the key was written.
 	afterKey      kv.Savepoint

@@ -27,23 +27,36 @@ A commit now has trails whenever its published writes are of several steps, and 
 
 We also tried the written order for deletions. An update of a key then came as an insertion before its deletion, so the row was there twice. Deletions stay first.
 
+## Loads
+
+We first argued that no consumer can rely on a load's order, since PostgreSQL's feed has children before their parents too. A second reader refuted that:
+PostgreSQL sends a `COPY` in the order of its file under every plan, and an outbox may rely on it. A `COPY` of 3,000 rows with random keys came with 1,495 inversions.
+
+**Fix.** If a feed may follow the table, each row that goes into a block ends with a hidden field, which has its line or its number in the statement (`catalog.LoadPlace`).
+The feed sorts one commit's blocks by that in memory. It sorts a load of many commits on its node's disk, unless the pass that counts the rows has found them in order (`feed/loadorder.go`).
+With too little room it reads the rows once for each part of the places. A batch job whose published keys are out of order commits row by row, with trails.
+A table that is published while its blocks are being filled makes the commit conflict, and the node runs the statement again.
+
+| Option | Verdict |
+| --- | --- |
+| **A hidden field in the row** | Built. Blocks, messages, ranges and backups do not change, and every reader already passes over a field of no column. |
+| A trail for each row of a block | It doubles the entries in storage. And a load's trails are older than its commit, so collection could take them before the slot has read them. |
+| One more index of the load, from place to row | It needs no sort, but writes every row twice on five replicas, and needs a span that is discarded later. |
+| No blocks for published tables | A key takes about 400 bytes of a commit's memory in place of 120, and a load that exceeds one commit would be refused. |
+| Say so, with the remedy of a transaction block | That was the first choice, and is no fix. |
+
+**Cost.** A loaded row of a followed table is 3 to 7 bytes longer, until it is next written whole. Other tables' rows are as they were. The first load on a node after a change of the
+publications or slots reads the slots once. The time of the feed's sort was not measured. A load of many commits that began before its table was published still comes by key. PostgreSQL would send none of its earlier rows.
+
+**Tests.** Each case in `server/node/feedloads_test.go` was seen to fail without its part of the fix. Three of them passed without it at first, as their statements took other routes than we had meant.
+
 ## Why the rest is a difference
 
-**The order within a statement.** What is still reordered is deletions, rows that hand a unique value on, and rows that commit in blocks.
+**The order within a statement.** What is still reordered is deletions, and rows that hand a unique value on.
 
 - One statement both deletes and writes only in a `MERGE`, in a `WITH` query, or by moving a row's key or partition. PostgreSQL takes a `MERGE`'s rows in the order of its join,
   which the plan decides, and leaves the order of `WITH` queries unspecified. A moved row is a deletion and then an insertion here, as it is there for a partition.
 - The rows of an `UPDATE`, a `DELETE` or an `INSERT ... SELECT` come in PostgreSQL in the order of the plan's scan, so an index scan gives the order of the keys.
-
-**Loads are a choice, and no proof.** We first argued that no consumer can rely on a load's order, since PostgreSQL's feed has children before their parents too.
-A second reader accepted the rest of this section, and refuted that. It covers only foreign keys: PostgreSQL sends a `COPY` in the order of its file under every plan, and an outbox may rely on it.
-A `COPY` of 3,000 rows with random keys came with 1,495 inversions. No change is lost, and no unique value is broken.
-
-| Option | Verdict |
-| --- | --- |
-| **Say so, with the remedy of a transaction block** | Chosen. `TestALoadInATransactionBlockIsSentInItsOrder` tests the remedy. |
-| No blocks for published tables | Not built. A key then takes about 400 bytes of a commit's memory in place of 120, so loads of a ledger that has a feed, which work today, would slow down or be refused. A load that exceeds one commit would still go by key. |
-| Store each row's place in its block | Not built. It would be the whole fix, and changes the form of blocks and of their versions. |
 
 **Joined transactions.** A position is a microsecond, and any node must be able to go on from it with no state but the slot. The members of a group are one commit with one timestamp,
 so no reader of the database has seen a state between them either. The consumer gets every change, in order, and commits only states that the database has had.

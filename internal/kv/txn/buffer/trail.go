@@ -24,8 +24,13 @@ func (s *Set) DivideStatements() {
 	}
 }
 
-// SpansSteps reports whether the last writes of the traced keys are of several steps, so that a feed must know their order.
-func (s *Set) SpansSteps(traced func(base.Key) bool) bool {
+// HasOrder reports whether a feed must send the last writes of the traced keys in another order than that of the keys.
+func (s *Set) HasOrder(traced func(base.Key) bool) bool {
+	return s.spansSteps(traced) || s.isOutOfOrder(traced)
+}
+
+// spansSteps reports whether the last writes of the traced keys are of several steps.
+func (s *Set) spansSteps(traced func(base.Key) bool) bool {
 	if traced == nil {
 		return false
 	}
@@ -126,7 +131,7 @@ func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
 			}
 		}
 	}
-	if len(replaced) == 0 && !placed && !s.SpansSteps(traced) {
+	if len(replaced) == 0 && !placed && !s.spansSteps(traced) {
 		return
 	}
 	for i := range items {
@@ -147,7 +152,7 @@ func AddJointTrails(items []rpc.Item, members int, member func(i int) (*Set, fun
 		set, traced := member(i)
 		followsWriter := len(writes) > 0
 		placed := set.isOutOfOrder(traced)
-		needed = needed || placed || set.SpansSteps(traced)
+		needed = needed || placed || set.spansSteps(traced)
 		set.eachWrite(traced, func(key base.Key, w Write) {
 			w.Step += firstStep
 			lastStep = max(lastStep, w.Step)
