@@ -2,9 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/history"
@@ -15,6 +18,11 @@ import (
 // half spreads to new nodes. The copy is put back, and an operator has the right half start from its leftover, after
 // another restart. The rows "q" and "x" must then be as the statements left them.
 func (c *cluster) salvageACopy(copiedAfter time.Duration, statements ...statement) (symptom error) {
+	return c.salvageACopyBelow(nil, copiedAfter, statements...)
+}
+
+// salvageACopyBelow also splits at some keys above "x". The ranges from those keys on spread, as the left half does.
+func (c *cluster) salvageACopyBelow(keys []base.Key, copiedAfter time.Duration, statements ...statement) (symptom error) {
 	founder := c.nodes[0]
 	rows := func() (ops []kv.Op) {
 		c.mustAllCommit([]*node{founder}, func(s *session) (err error) {
@@ -31,10 +39,17 @@ func (c *cluster) salvageACopy(copiedAfter time.Duration, statements ...statemen
 	c.pass(copiedAfter)
 	c.backUp(founder)
 	want := rows()
-	c.must(founder.Cluster().Split, "p")
-	c.sever(func(m world.Message) bool { return replication(m) && m.Port != rpc.Port(1) }, founder)
+	c.must(founder.Cluster().Split, append([]base.Key{"p"}, keys...)...)
+	spreading := func() []kv.RangeStatus { return slices.Delete(rangesOfRows(founder), 1, 2) }
+	var ports []host.Port
+	for _, r := range spreading() {
+		ports = append(ports, rpc.Port(r.ID))
+	}
+	c.sever(func(m world.Message) bool { return replication(m) && !slices.Contains(ports, m.Port) }, founder)
 	lift()
-	c.within(patience, "the left half has spread", func() bool { return len(rangesOfRows(founder)[0].Replicas) == 3 })
+	c.within(patience, "the other ranges have spread", func() bool {
+		return !slices.ContainsFunc(spreading(), func(r kv.RangeStatus) bool { return len(r.Replicas) != 3 })
+	})
 	c.pass(10 * second)
 	c.restore(founder)
 	c.filters = nil
@@ -73,9 +88,23 @@ func TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit(t *testing.T) {
 	}
 }
 
-// The copy has only a record, and the left half has long dropped the outcome. docs/guarantees.md lists that as lost.
-func TestAnOverrideAbortsARecordWhoseOutcomeTheOtherRangeHasForgotten(t *testing.T) {
-	story := func(c *cluster) error { return c.salvageACopy(0, overwriting("a", "x")) }
+// The copy has only a record, and the other ranges have long dropped the outcome. But they have the commit's rows.
+func TestAnOverrideKeepsACommitThatAnotherRangesRowsShow(t *testing.T) {
+	for name, story := range map[string]func(c *cluster) error{
+		"in the anchor":           func(c *cluster) error { return c.salvageACopy(0, overwriting("a", "x")) },
+		"after an addition there": func(c *cluster) error { return c.salvageACopy(0, adding("a"), adding("x")) },
+		"beside a range that was only read": func(c *cluster) error {
+			return c.salvageACopyBelow([]base.Key{"y", "z"}, 0, getting("y"), overwriting("x", "z"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { mustNotShow(t, symptomOf(t, loneAndLossy, story)) })
+	}
+}
+
+// The left half has long dropped the outcome, and was only read. So its disks are just as if it had refused the
+// transaction. docs/guarantees.md lists that as lost.
+func TestAnOverrideAbortsARecordOfWhichNoOtherRangeHasATrace(t *testing.T) {
+	story := func(c *cluster) error { return c.salvageACopy(0, getting("a"), overwriting("x")) }
 	if symptomOf(t, loneAndLossy, story) == nil {
 		t.Error("the commit is kept, so the manual can promise more")
 	}

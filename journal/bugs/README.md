@@ -12,9 +12,6 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
   A copy from the last second before a sole voter stopped still loses that second's commits in silence.
 - [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
   Amid the growth, a snapshot that has served and has then been rebooted still passes for a plain copy.
-- [UB7. `recover` drops an old copy's last commit in a range that has split since](5e2a1ea6/ub7-recover-drops-a-copys-last-commits.md) (partly fixed).
-  A commit across ranges is still lost if the other ranges have forgotten its outcome.
-  A large load's rows still come in the order of their keys.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).

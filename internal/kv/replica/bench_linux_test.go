@@ -196,7 +196,7 @@ func (c *benchCluster) open(b *testing.B, node base.NodeID) *Store {
 		Liveness:  liveness.New(liveness.Config{Self: self, Host: c}),
 		Directory: directory.New(directory.Config{Self: self, Host: c}),
 		Running:   func(base.Process) bool { return true },
-		Abandoned: func(*state.PreparedTxn) {},
+		Abandoned: func(*state.PreparedTxn, bool) {},
 	})
 	assert.NoError(err, "opening the store")
 	b.Cleanup(func() {

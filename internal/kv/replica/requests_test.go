@@ -37,7 +37,7 @@ func (w *still) supportAll(l *leader) {
 		w.support(f.id.Node(), liveness.Support{Epoch: f.epoch, Until: stillTime + base.Timestamp(stillNow)})
 	}
 	w.cfg.Running = func(base.Process) bool { return true }
-	w.cfg.Abandoned = func(*state.PreparedTxn) {}
+	w.cfg.Abandoned = func(*state.PreparedTxn, bool) {}
 }
 
 // placeGatewayElsewhere puts node 1 in another region, whose gateways are told directly of what is stored.

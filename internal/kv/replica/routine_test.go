@@ -27,7 +27,7 @@ func TestARecordThatWasOnTimeIsStillRecoveredIfItsGatewayGoes(t *testing.T) {
 
 	abandoned := false
 	w.cfg.Running = func(base.Process) bool { return false }
-	w.cfg.Abandoned = func(*state.PreparedTxn) { abandoned = true }
+	w.cfg.Abandoned = func(*state.PreparedTxn, bool) { abandoned = true }
 	for after := time.Duration(0); after <= idleTick; after += busyUpdateInterval {
 		w.cfg.Clock = stillClock{ahead: base.Timestamp(after)}
 		w.loop.Now = stillNow + after

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/disk/room"
@@ -188,7 +189,20 @@ func (o *participantNode) AskToGiveWay(owner base.TxnID, in base.RangeID) {
 	o.cfg.Network.Send(owner.Gateway.Node, host.Live, host.CoordinatorPort, question)
 }
 
-func (o *participantNode) Abandoned(record *state.PreparedTxn) { o.cfg.Abandoned(record) }
+func (o *participantNode) Abandoned(record *state.PreparedTxn, salvaged bool) {
+	o.cfg.Abandoned(record, salvaged)
+}
+
+func (o *participantNode) WrittenAt(key base.Key, txn base.TxnID) (at base.Timestamp) {
+	_, err := o.rows.Reader.HasVersion(key, 0, func(v base.Version) bool {
+		if v.Txn == txn {
+			at = v.Time
+		}
+		return at != 0
+	})
+	assert.NoError(err, "reading a row")
+	return at
+}
 
 func (o *participantNode) Sizes() rpc.SizeLimits { return o.cfg.Limits.Sizes }
 

@@ -89,7 +89,7 @@ type Flags uint16
 const (
 	Resent      Flags = 1 << 0  // another copy of this Prepare may get through, so a refusal must be replicated
 	Urgent      Flags = 1 << 1  // this Prepare is of a schema change, which counts as older than all others; this Overtake takes all locks on its Items
-	Recovered   Flags = 1 << 2  // this Resolve is not the gateway's own word
+	Recovered   Flags = 1 << 2  // this Resolve is not the gateway's own word; this QueryTxn is for a record that an unsafe recovery has kept
 	Stale       Flags = 1 << 3  // any replica that is sure of the answer may give it
 	Reverse     Flags = 1 << 4  // Scan from the end
 	NoWait      Flags = 1 << 5  // Lock what is free, and skip the rest; Vouch only if no outcome must be waited for; Scan past rows that are being deleted

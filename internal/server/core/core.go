@@ -255,9 +255,11 @@ func New(cfg Config) (*Core, error) {
 		Removed:       c.isRemoved,
 		TimeTolerance: c.timeTolerance,
 		CoreWait:      func() time.Duration { return c.health.Report().Measures.Queueing },
-		Abandoned:     func(r *state.PreparedTxn) { c.txns.Committer().Recover(r.Txn, r.Anchor, r.Footprint) },
-		Spend:         cfg.Spend,
-		Observer:      cfg.Observer,
+		Abandoned: func(r *state.PreparedTxn, salvaged bool) {
+			c.txns.Committer().Recover(r.Txn, r.Anchor, r.Footprint, salvaged)
+		},
+		Spend:    cfg.Spend,
+		Observer: cfg.Observer,
 	})
 	if err != nil {
 		c.end()

@@ -35,12 +35,18 @@ takes them over, and recovers the records as after any failover.
 **A second bug, from reading.** A snapshot that broke off may have brought a row that has a record's addition already. Recovering the record would make the addition
 twice, in an old replica too. So before a range carries on alone, a record gives up each write whose row has a version of that transaction, or a version that is newer than the state.
 
-**What `recover` still loses** is the same with or without a split, and is part of KB18. If the survivor has only the record, its other ranges must still know the outcome.
-They drop an outcome some seconds after every range has applied it, which an old copy later forgets. The record is then aborted.
-We did not have those ranges search their rows for a version of the transaction: that finds nothing once the history is collected, or in a range that was only read.
+**Outcomes that the others have dropped.** If the survivor has only the record, its other ranges must say whether it committed. They drop an outcome some seconds after every range has applied it,
+which an old copy later forgets. We first argued that a search of their rows is no use, since it finds nothing once the history is collected, or in a range that was only read.
+A second reader refuted that: it shows that the search is incomplete, and yet it saves every transfer whose entries are still there. So a query for a record in a range that has been through
+an unsafe recovery now has a flag. A range that may have dropped the outcome then looks for a version of that attempt in its keys, and one such version outweighs any number of refusals.
+No other recovery reads rows, or waits for more answers than before.
+
+**What `recover` still loses** is part of KB18. Take a transaction that reads in range A and writes in range B, whose only survivor has its record. In one run A prepared, and it committed. In the other A refused it.
+Once A has dropped the outcome, every surviving disk is the same in both runs, so no rule keeps the first and aborts the second. Only keeping every outcome for ever would. The same holds once A's versions are collected.
+A third range's rows could still tell in some cases. They are not asked if the anchor has no trace, since only the anchor's record lists the participants. To list them in every record would cost each commit.
 
 **Tests.** `TestAnOverrideKeepsTheLastCommitOfACopyThatMissedASplit` in `sim` restarts the node between the leftover and the recovery. Its addition and its transfer were seen
-to fail without the fix. `TestAnOverrideAbortsARecordWhoseOutcomeTheOtherRangeHasForgotten` shows the limit. `kv/replica/unresolved_test.go` has the note and the second bug.
+to fail without the fix. `TestAnOverrideKeepsACommitThatAnotherRangesRowsShow` has two planted bugs, and `TestAnOverrideAbortsARecordOfWhichNoOtherRangeHasATrace` shows the limit. `kv/replica/unresolved_test.go` has the note and the second bug.
 On real processes we repeated the steps above with a plain `UPDATE` as each range's last commit. All twelve were kept in 3 of 3 runs, where cb830dda kept two and four.
 
 **Cost.** A replica that makes a leftover reads the unapplied end of its log once. The note has a few seconds of outcomes, and stays in memory. No commit's path has changed.

@@ -68,7 +68,8 @@ type Config struct {
 	// Running reports whether a gateway is still there, and able to finish what it began.
 	Running func(base.Process) bool
 	// Abandoned is called, again and again, for a record whose gateway seems to be gone. It must not wait.
-	Abandoned func(*state.PreparedTxn)
+	// salvaged says that the record's range has been through an unsafe recovery.
+	Abandoned func(record *state.PreparedTxn, salvaged bool)
 	// Spend, if set, is called before a shard sends the results of a turn. The simulator waits in it for as long as
 	// the work would have taken.
 	Spend func(Work)

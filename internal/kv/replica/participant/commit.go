@@ -102,10 +102,28 @@ func (p *Participant) abortDurably(q *Request) {
 
 // queryTxn tells recovery whether an attempt has prepared here. If it has not, it never will.
 func (p *Participant) queryTxn(q *Request) {
+	if p.answerFromRows(q) {
+		return
+	}
 	if !p.known(q) {
 		p.abortDurably(q)
 		probe.Hit("a recovery finds no record")
 	}
+}
+
+// answerFromRows is for a record that an unsafe recovery has brought back. Its outcome may have been dropped here long
+// ago, but a version that the attempt has written shows that it has committed.
+func (p *Participant) answerFromRows(q *Request) bool {
+	if q.Flags&rpc.Recovered == 0 || q.Txn.Time > p.state.OutcomeGCThreshold {
+		return false
+	}
+	for i := range q.Items {
+		if at := p.server.node.WrittenAt(q.Items[i].Key, q.Txn); at != 0 {
+			p.answer(q, rpc.Reply{Time: at, Committed: true})
+			return true
+		}
+	}
+	return false
 }
 
 // collectOutcomes is like a read of the whole range, but waits for every record until its outcome is applied.
@@ -441,7 +459,7 @@ func (p *Participant) tickAttempts() {
 			continue
 		}
 		if now >= a.sparedUntil && p.isOverdue(a.prepared, earliest) || !node.Running(id.Gateway) {
-			node.Abandoned(a.prepared.PreparedTxn)
+			node.Abandoned(a.prepared.PreparedTxn, p.leader.Recovered())
 		}
 	}
 	if isHeldUp {

@@ -248,14 +248,19 @@ func (s *script) AskToGiveWay(owner base.TxnID, _ base.RangeID) {
 	s.print("asks %s to give way", txnName(owner))
 }
 
-func (s *script) Abandoned(record *state.PreparedTxn) { s.print("recovers %s", txnName(record.Txn)) }
-func (s *script) AcknowledgeLater(q *Request)         { s.print("#%d ok", q.ID) }
-func (s *script) ProposeSoon(command state.Command)   { s.Propose(command) }
-func (s *script) Covers(t base.Timestamp) bool        { return t < s.leaseEnd }
-func (s *script) GCThreshold() base.Timestamp         { return s.gcThreshold }
-func (s *script) Running(base.Process) bool           { return !s.gatewayLost }
-func (s *script) Now() time.Duration                  { return s.now }
-func (s *script) Route(q *Request)                    { s.participant.Serve(q) }
+func (s *script) Abandoned(record *state.PreparedTxn, _ bool) {
+	s.print("recovers %s", txnName(record.Txn))
+}
+
+func (*script) WrittenAt(base.Key, base.TxnID) base.Timestamp { return 0 }
+
+func (s *script) AcknowledgeLater(q *Request)       { s.print("#%d ok", q.ID) }
+func (s *script) ProposeSoon(command state.Command) { s.Propose(command) }
+func (s *script) Covers(t base.Timestamp) bool      { return t < s.leaseEnd }
+func (s *script) GCThreshold() base.Timestamp       { return s.gcThreshold }
+func (s *script) Running(base.Process) bool         { return !s.gatewayLost }
+func (s *script) Now() time.Duration                { return s.now }
+func (s *script) Route(q *Request)                  { s.participant.Serve(q) }
 
 // The scripts do not vary the rest.
 func (*script) ScanAside(*Request) bool                       { return false }

@@ -89,8 +89,8 @@ type Gateways interface {
 	AskAfter(owner base.TxnID, in base.RangeID)
 	// AskToGiveWay is AskAfter for a transaction that its gateway is to stop.
 	AskToGiveWay(owner base.TxnID, in base.RangeID)
-	// Abandoned has the outcome of a record found out without its gateway.
-	Abandoned(record *state.PreparedTxn)
+	// Abandoned has the outcome of a record found out without its gateway. salvaged is its range's Range.Recovered.
+	Abandoned(record *state.PreparedTxn, salvaged bool)
 }
 
 // Storage is the state of the node's disk.
@@ -99,6 +99,8 @@ type Storage interface {
 	Sizes() rpc.SizeLimits
 	// GCThreshold returns the timestamp below which versions may have been collected.
 	GCThreshold() base.Timestamp
+	// WrittenAt returns the timestamp of the version that an attempt has given a key, or zero. It may read all the versions.
+	WrittenAt(key base.Key, txn base.TxnID) base.Timestamp
 	// Unsynced returns how many bytes of log wait for the disk.
 	Unsynced() int64
 	// HurrySync has the log synced without waiting for more entries.

@@ -312,7 +312,7 @@ func (c *Committer) finish(a *attempt, whole rpc.Footprint, outcome *base.Timest
 	var flags rpc.Flags
 	for c.life.Err() == nil {
 		if outcome == nil {
-			if at, err := c.findOut(a.id, whole); err == nil {
+			if at, err := c.findOut(a.id, whole, 0); err == nil {
 				outcome = &at
 				if at == 0 {
 					flags = rpc.Recovered // it may only have been swept

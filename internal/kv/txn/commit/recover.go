@@ -26,12 +26,16 @@ type recovery struct {
 	outcome *rpc.Request      // the Resolve, without a footprint; nil until it is known
 	waiting []rpc.Footprint   // the shares that have asked for it meanwhile, but for the first
 	asked   map[base.Key]bool // their first keys
+	flags   rpc.Flags         // of its queries; they never change
 }
 
 // Recover settles an attempt whose gateway seems to be gone, for a range that has a record of this share of it.
 // It does not wait. Any number of nodes may do this at once, and the gateway may be alive after all: each only
 // finds out what is already so, or makes an abort certain before anyone can have seen a commit.
-func (c *Committer) Recover(id base.TxnID, anchor base.Key, share rpc.Footprint) {
+//
+// salvaged says that the range has been through an unsafe recovery. It may then have lost an outcome that the others have
+// since dropped, so they also look for the attempt's rows.
+func (c *Committer) Recover(id base.TxnID, anchor base.Key, share rpc.Footprint, salvaged bool) {
 	overtakes := c.cfg.Working(id.Gateway)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -43,6 +47,9 @@ func (c *Committer) Recover(id base.TxnID, anchor base.Key, share rpc.Footprint)
 		return // the range asks again
 	}
 	r := &recovery{asked: map[base.Key]bool{share.First(): true}}
+	if salvaged {
+		r.flags = rpc.Recovered
+	}
 	c.recovering[id] = r
 	if overtakes {
 		c.overtaking++
@@ -78,7 +85,7 @@ func (c *Committer) postOutcome(resolve rpc.Request, share rpc.Footprint) {
 }
 
 func (c *Committer) recover(r *recovery, id base.TxnID, anchor base.Key, share rpc.Footprint) error {
-	at, whole, err := c.learnOutcome(id, anchor)
+	at, whole, err := c.learnOutcome(id, anchor, r.flags)
 	if err != nil {
 		return err
 	}
@@ -101,8 +108,10 @@ func (c *Committer) recover(r *recovery, id base.TxnID, anchor base.Key, share r
 
 // learnOutcome returns an attempt's commit timestamp, or zero for an abort. If the anchor did not have the outcome, it
 // also returns the keys of all the participants.
-func (c *Committer) learnOutcome(id base.TxnID, anchor base.Key) (at base.Timestamp, whole rpc.Footprint, err error) {
-	reply, err := c.askAnchor(id, anchor, 0)
+func (c *Committer) learnOutcome(
+	id base.TxnID, anchor base.Key, flags rpc.Flags,
+) (at base.Timestamp, whole rpc.Footprint, err error) {
+	reply, err := c.askAnchor(id, anchor, flags)
 	if err != nil || isOutcome(&reply) {
 		return committedAt(&reply), rpc.Footprint{}, err
 	}
@@ -117,12 +126,12 @@ func (c *Committer) learnOutcome(id base.TxnID, anchor base.Key) (at base.Timest
 		if err := host.Sleep(c.life, c.cfg.Host, anchorPoll); err != nil {
 			return 0, rpc.Footprint{}, err
 		}
-		reply, err = c.askAnchor(id, anchor, rpc.OutcomeOnly)
+		reply, err = c.askAnchor(id, anchor, flags|rpc.OutcomeOnly)
 		if err != nil || isOutcome(&reply) {
 			return committedAt(&reply), rpc.Footprint{}, err
 		}
 	}
-	at, err = c.findOut(id, whole)
+	at, err = c.findOut(id, whole, flags)
 	return at, whole, err
 }
 
@@ -172,21 +181,26 @@ var errSettled = errors.New("the outcome is known")
 
 // findOut asks every participant, and returns the commit timestamp once it is past, or zero for an abort. A
 // participant with no record first makes sure that it never will have one.
-func (c *Committer) findOut(id base.TxnID, whole rpc.Footprint) (at base.Timestamp, err error) {
-	query := rpc.Request{Kind: rpc.QueryTxn, Txn: id, Footprint: whole}
+func (c *Committer) findOut(id base.TxnID, whole rpc.Footprint, flags rpc.Flags) (at base.Timestamp, err error) {
+	query := rpc.Request{Kind: rpc.QueryTxn, Flags: flags, Txn: id, Footprint: whole}
+	isRefused := false
 	err = c.send(query, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		at = max(at, reply.Time)
-		if reply.Status != rpc.OK {
-			at = 0
+		switch {
+		case reply.Status != rpc.OK && flags&rpc.Recovered != 0: // it may have forgotten, and another may have a row
+			isRefused = true
+		case reply.Status != rpc.OK:
+			isRefused = true
 			return errSettled
-		} else if reply.Committed {
+		case reply.Committed:
+			isRefused = false
 			return errSettled
 		}
 		return nil
 	})
 	if err != nil && err != errSettled {
 		return 0, err
-	} else if at == 0 {
+	} else if isRefused || at == 0 {
 		return 0, nil
 	}
 	return at, c.WaitPast(c.life, c.cfg.Host.NewSignal(), at)
