@@ -1,6 +1,6 @@
 # KB40. A cluster of one or two nodes does not start while an address in `--join` is silent
 
-Status: open. An independent test of the known issues confirmed it.
+Status: a limit, which the guarantees state. An independent test of the known issues confirmed it, and a second reader has checked the argument below.
 
 **How it showed.** Two nodes had a third address in `--join`, whose node had never run. Both restarted, and served nothing
 for the 45 s of the test. Start that node, or take it out of `--join`.
@@ -18,7 +18,7 @@ restart let old folders serve.
 A and B have the same folders, stamp pages, lists of peers and flags in both runs, and no word from C in either. If they serve in the first, they lack the row
 in the second, where only two disks are old and `--join` is as the guarantees ask. An address that refuses connections shows nothing, as C may only be restarting.
 
-**Test.** `TestASmallClusterRestartsBesideASilentAddress` in `server/node` is expected to fail.
+**Test.** `TestASmallClusterWaitsBesideASilentAddress` in `server/node` demands the wait, and that the error names the address.
 
 **A fix that was taken back.** Commit 1e6aa062 let a small cluster start after a mere restart beside an address that refuses connections.
 With it, the former machines of a cluster that has since grown, if resumed with their memory, served old rows while the later nodes' processes were down.

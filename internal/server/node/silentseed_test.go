@@ -5,11 +5,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"regionfast/internal/check/knownbug"
 )
 
-func TestASmallClusterRestartsBesideASilentAddress(t *testing.T) {
+// Its folder could be a copy from before the cluster grew: see docs/guarantees.md.
+func TestASmallClusterWaitsBesideASilentAddress(t *testing.T) {
 	t.Parallel()
 	n, silent := newTestNode(t, "a"), newTestNode(t, "b")
 	n.start().awaitReady().stop()
@@ -26,7 +25,9 @@ func TestASmallClusterRestartsBesideASilentAddress(t *testing.T) {
 		return refusal
 	}
 	if ask() != nil {
-		time.Sleep(3 * time.Second) // a short wait would be no bug
+		time.Sleep(3 * time.Second) // a short wait would protect nothing
 	}
-	knownbug.Expect(t, "KB40", ask())
+	if ask() == nil {
+		t.Error("it serves, though a node in --join may know it for an old copy")
+	}
 }
