@@ -225,3 +225,11 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 | The benchmark sends transfers as an ordinary role (2c6fac55). `TestATransferAllocatesLittle` followed that by accident, and runs as the superuser again (5b9af28c). | Stricter for the benchmarks. That test has its old role and its old bounds, so nothing bounds an ordinary role's allocations. |
 | The benchmark's client has new pools (adae810e). | No assertion or limit of a test changed. But the load differs: a shunned node's share is spread evenly, and a recovered node is used sooner, which is easier on the survivors of a loss. A request now waits for a connection once, where it could wait three times, which is harder. So figures of losses can be compared only under one client. |
 | Each node of the rig and of `verify` has its own boot id, and disks are mounted in a namespace of their own (984b3f7a, 7b37c779). | Yes. The reader made these changes, so another read them. The checks that unmount disks still count as one machine. |
+
+## From 2a5c898d to a2d16f61
+
+| Change | As strict as before? |
+| --- | --- |
+| `TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven` has a third case (e573ee78). | Stricter. The two old cases have the same steps and assertions. The fix only turns *outgrown* into *behind* or an exit, so it keeps more data. But that let more forks pass for plain copies, which [TL3's third fix](bugs/5e2a1ea6/tl3-resumed-founder-rejoins.md) now covers. |
+| A node takes its own answer to a probe for no evidence (3bb495e5). | No test changed. The token is drawn for each process, so only a clone of a running process shares it, and that one is ready already and asks no seed. |
+| The run at least thresholds skips `TestALoadInATransactionBlockIsSentInItsOrder` (3890f995). | No. Its reason was true, but the failure was KB25 itself. That is fixed, and the skip is gone. |

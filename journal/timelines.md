@@ -41,8 +41,9 @@ admits a node or meets one. While later members wait for their votes, the first 
 **What is left.** These are in [the guarantees](../docs/guarantees.md#disks-that-go-back).
 
 - An old image of a lone database serves until it meets another node. [No rule can prevent that](bugs/5e2a1ea6/kb69-a-founders-copy-serves-alone.md).
-- Until every range has gained a voter, the first one or two disks are the only copies, and nothing makes up for their going back. Two cases then go unnoticed. One is a copy from
-  within the last step before the founder stopped. The other is a running snapshot that serves, and whose machine is then rebooted before it meets anybody: it passes for a plain copy.
+- Until a range has gained a voter, the first one or two disks are its only copies, and nothing makes up for their going back. Two cases then go unnoticed. One is a copy from
+  within the last step before the founder stopped. To notice that, each commit would have to wait for a joiner, and so stop whenever the joiners are silent, and its rows would be lost all the same.
+  The other is a running snapshot that serves, and whose machine is then rebooted before it meets anybody. It passes for a plain copy, but [brings nothing into a range that has other voters](bugs/5e2a1ea6/tl3-resumed-founder-rejoins.md).
 - Two running snapshots from when a range had three voters are a majority of those. By reading, timelines do not see that, as they end at three voters.
 
 **What we had hoped to delete, and could not.** The wait for the addresses in `--join` stays, as it is all that keeps a lone copy from serving while its peers are out of reach.

@@ -137,4 +137,9 @@ var _ = plant([]plantedBug{
 		"case !greeted &&", "case false && !greeted &&",
 	},
 	{"slow followers unpace one that is behind", "SlowFollowers", "kv/replica/lagging.go", "l.lacksMajorityWithout(f, l.takesPart)", "l.needs(f)"},
+	{
+		"a sole voter's copy keeps its log beside other voters", "NoRowOfAResumedFounderReachesARange", "kv/replica/repair/recovery.go",
+		"if floor.Index < overtakenIndex && s.mayHaveForked(r) {", "if false {",
+	},
+	{"a fork's halves stay", "NoRowOfAResumedFounderReachesARange", "kv/replica/repair/behind.go", "return e != nil &&", "return false &&"},
 })

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -97,8 +100,9 @@ func TestAGrownClusterTakesBackAnyCopyOfItsFounder(t *testing.T) {
 }
 
 // forkAlone has a founder that has been put back commit some rows, out of everybody's reach, and reports whether
-// it could. It is left as a snapshot that was resumed and then lost power, which has taken no step of its timeline.
-func (c *cluster) forkAlone(founder *node, early image) (forked bool) {
+// it could. It then splits at some keys. It is left as a snapshot that was resumed and then lost power, which has taken no
+// step of its timeline.
+func (c *cluster) forkAlone(founder *node, early image, splits ...base.Key) (forked bool) {
 	c.forced = true // the rules of Raft do not hold across two histories
 	c.Partition(ids(c.nodes[:1]), ids(c.nodes[1:]), world.Drop)
 	c.putBack(founder, early)
@@ -115,6 +119,10 @@ func (c *cluster) forkAlone(founder *node, early image) (forked bool) {
 		k := c.send(founder, &order{statements: []statement{overwriting("forked")}})
 		c.pass(100 * ms)
 		forked = forked || k.done && k.err == nil
+	}
+	for _, key := range splits {
+		founder.process.Go(func() { _ = founder.Cluster().Split(context.Background(), []base.Key{key}) })
+		c.pass(second)
 	}
 	founder.log.SetNote("timelines", timelines)
 	founder.process.Go(func() { _ = founder.Sync(context.Background()) })
@@ -145,4 +153,83 @@ func TestNoRowOfAResumedFounderReachesAGrownCluster(t *testing.T) {
 			return err
 		})
 	})
+}
+
+// The right half has no other voter, so the founder keeps its folder. The left half has, and must stay as they have it.
+func TestNoRowOfAResumedFounderReachesARangeThatHasSpread(t *testing.T) {
+	others := []world.Region{world.USCentral, world.USWest}
+	for name, story := range map[string]struct {
+		joiners            []world.Region
+		splits, forkSplits []base.Key
+	}{
+		"to two voters":                  {joiners: others[:1]},
+		"to three":                       {joiners: others},
+		"and has split":                  {joiners: others, splits: []base.Key{"d"}},
+		"and the fork has split":         {joiners: others, forkSplits: []base.Key{"e"}},
+		"and both have split":            {others, []base.Key{"d"}, []base.Key{"e", "k"}},
+		"and the fork has split often":   {joiners: others, forkSplits: []base.Key{"b", "c", "d", "e", "f", "g", "h", "i", "j", "k"}},
+		"to two, and the fork has split": {joiners: others[:1], forkSplits: []base.Key{"e"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) {
+				c.forkAmidGrowth(story.joiners, story.splits, story.forkSplits)
+			})
+		})
+	}
+}
+
+func (c *cluster) forkAmidGrowth(joiners []world.Region, splits, forkSplits []base.Key) {
+	founder := c.nodes[0]
+	right := rpc.Port(1) // in the end the port of the last range, which is kept from spreading
+	for key := base.Key("p"); right == rpc.Port(1); key += "p" {
+		c.must(founder.Cluster().Split, key)
+		ranges := rangesOfRows(founder)
+		right = rpc.Port(ranges[len(ranges)-1].ID)
+	}
+	c.mustAllCommit([]*node{founder}, overwriting("x"))
+	lift := c.sever(bulk, founder)
+	c.grow(joiners...)
+	c.pass(2 * second)
+	early := c.imageOf(founder)
+	c.sever(func(m world.Message) bool { return replication(m) && m.Port == right }, founder)
+	lift()
+	c.within(patience, "the left half has spread", func() bool { return votersOfFirstRange(founder) == len(c.nodes) })
+	c.mustAllCommit([]*node{founder}, overwriting("new"))
+	if splits != nil {
+		c.must(founder.Cluster().Split, splits...)
+	}
+	c.pass(second)
+	c.filters = nil
+	if !c.forkAlone(founder, early, forkSplits...) {
+		c.fail("the copy has committed nothing")
+	}
+	c.Heal()
+	c.start(founder)
+	c.pass(15 * second)
+	if !slices.Contains(founder.verdicts, fork.Behind) {
+		c.fail("the founder was not taken for a plain copy, but for %v", founder.verdicts)
+	}
+	c.force(founder)
+	c.mustServeAfterOverride(c.nodes)
+	c.mustAllCommit(c.nodes, func(s *session) error {
+		ops, err := s.do(kv.Op{Key: "new"}, kv.Op{Key: "forked"}, kv.Op{Key: "x"})
+		if err == nil && (ops[0].Row == nil || ops[1].Row != nil || ops[2].Row == nil) {
+			c.fail("the cluster's own row is %q, the fork's is %q, and an old one is %q", ops[0].Row, ops[1].Row, ops[2].Row)
+		}
+		return err
+	})
+	if len(joiners) > 1 {
+		c.settle()
+	}
+}
+
+func votersOfFirstRange(n *node) (voters int) {
+	for _, r := range n.Inspector().Reports(nil) {
+		for _, member := range r.Replicas {
+			if r.ID == 1 && member.Role == directory.Voter {
+				voters++
+			}
+		}
+	}
+	return voters
 }

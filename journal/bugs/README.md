@@ -8,10 +8,6 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 These are all the known issues, worst first. [The manual](../../docs/known-issues.md) gives their symptoms and remedies.
 
-- [UB2. A founder's copy from amid the growth left replicas that differed](5e2a1ea6/ub2-copy-from-amid-the-growth.md) (partly fixed).
-  A copy from the last second before a sole voter stopped still loses that second's commits in silence.
-- [TL3. A lone founder that was resumed from a snapshot rejoined with rows of its own](5e2a1ea6/tl3-resumed-founder-rejoins.md) (partly fixed).
-  Amid the growth, a snapshot that has served and has then been rebooted still passes for a plain copy.
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
@@ -38,7 +34,6 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
   recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
-- [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md) (open)
 - [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (the cost of a fix, so no test fails)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose links lose messages for part of every second can keep its leases for too long. Schema

@@ -142,6 +142,9 @@ func (r *replica) tick() {
 		r.lead.tickLeader()
 	case r.raft.Running():
 		r.tickVoter()
+		if r.gone { // it has started over: see repair/behind.go
+			return
+		}
 		r.shard.repair.TickRecoveryBid(r.outside())
 		r.tickRepaired()
 	}

@@ -55,5 +55,25 @@ The second fix also [set aside the only copy of some ranges](tw2-only-copy-is-se
 unless the first node that it meets knows that every range has reached a later member. Take a running snapshot that is resumed in that time, serves, and is restarted before it meets anybody.
 Its ranges that have no other voter wait for `recover`. In the others its log can disagree with theirs at one term and index, so its rows can differ until the comparison of replicas finds that.
 
-To close this, such a replica would have to drop its log once another voter is found. That would delete the only copy of the forked commits, and we did not try it.
 With timelines, such a node exits unless its machine has been rebooted too.
+
+## The third fix: a sole voter's copy starts over beside another voter
+
+A second reader played that case in the simulator, and it was worse than the text above says. The copy's replica came out of recovery with its own log. In the runs that failed, the cluster never became whole
+again, or two ranges held leases on the same keys after `recover`.
+
+So a replica that is *behind*, and whose log has never had another voter, now gives up its state and its log as soon as a poll or a leader shows another voter with a log (`repair/behind.go`). It is then a replica of an empty disk.
+That voter has every commit from before it got its vote, so a plain copy loses nothing. A range that the fork has split off goes in the same way, once another range with other voters is seen to have its keys.
+Without that second rule, a fork that had split ten times had higher generations than the true range, and `recover` brought its halves to life.
+
+| Other design (by argument) | Why it lost |
+| --- | --- |
+| Have a sole voter take a random step whenever its peers fall silent | A snapshot from before the first join has no peers to miss. |
+| Have the peers keep a checksum of the log at each step | A fork that has written less than one step's worth would pass. |
+| Keep the whole folder out until `recover` | The mixing would only move to after `recover`. |
+
+**Cost.** A plain copy fetches those ranges anew. A fork's commits in them are deleted, where an outgrown folder keeps its own. They were the commits of an old image of a lone database.
+
+**Test.** `TestNoRowOfAResumedFounderReachesARangeThatHasSpread` in `sim` has seven stories, and a planted bug for each rule. They passed in 100 seeds each. No real machine was resumed.
+
+**What is left** is a range that has no other voter, and that is the limit of [a lone database](kb69-a-founders-copy-serves-alone.md). No other disk need have any of its entries, so nobody can tell whether the copy's log is a prefix of the lost one.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 )
@@ -38,6 +39,42 @@ func isSoleVoter(d *directory.Descriptor, id directory.ReplicaID) bool {
 	return !slices.ContainsFunc(d.Replicas, func(other directory.Replica) bool {
 		return other.ID != id && other.Role != directory.Learner
 	})
+}
+
+// mayHaveForked reports whether a replica that is behind could have committed alone since its disk was copied. A
+// machine's snapshot that is resumed does so, and after a reboot nothing tells it from a plain copy. Its entries then
+// have the terms and the indexes of other entries, so no rule of Raft would notice them.
+func (s *Shard) mayHaveForked(r Replica) bool {
+	return isBehind(r.Log()) && !hasHadVoterBeside(s.newestMembers(r), r.ID().Node())
+}
+
+func hasHadVoterBeside(d *directory.Descriptor, node base.NodeID) bool {
+	return slices.ContainsFunc(d.Replicas, func(other directory.Replica) bool {
+		return other.ID.Node() != node && other.Role != directory.Learner && other.Role != directory.Incoming
+	})
+}
+
+// isHalfOfAFork reports whether another range has such a replica's first key, and has other voters. A half of that range
+// would have them too, so this one has been split off in another history, whatever its generation is.
+func (s *Shard) isHalfOfAFork(r Replica) bool {
+	if !s.mayHaveForked(r) {
+		return false
+	}
+	own := r.State().Descriptor
+	e, _ := s.Config.Directory.Find(own.Span.Start)
+	return e != nil && e.ID != own.ID && e.Generation <= own.Generation && own.Generation < Leap &&
+		hasHadVoterBeside(e.Descriptor, r.ID().Node())
+}
+
+// startOver is for such a replica, once its range is known to have another voter with a log. That voter has every
+// commit from before it got its vote. The replica becomes one of an empty disk, and a snapshot replaces its rows.
+func (s *Shard) startOver(r Replica) {
+	log := r.Log()
+	r.Forget()
+	hard := log.State()
+	hard.Commit = 0
+	log.Reset(0, 0)
+	log.SetState(hard)
 }
 
 // lastCommitted returns the last entry that a replica knows to be committed.
@@ -79,6 +116,8 @@ func (s *Shard) finishPoll(r Replica) {
 	}
 	term := max(d.term, r.Log().State().Term, r.Log().Last().Term)
 	switch {
+	case s.isHalfOfAFork(r):
+		s.startOver(r)
 	case isBehind(r.Log()) && !d.backed, !d.waived && (d.outlearned() || s.isOvertakenAlone(r)):
 		s.finishRecovery(r, term, raftlog.Position{Term: term, Index: behindIndex})
 	case d.waived && (d.outlearned() || d.hindsight.overtakes()):

@@ -197,6 +197,10 @@ func (s *Shard) trust(log *raftlog.Group, id directory.ReplicaID, term uint64, f
 }
 
 func (s *Shard) finishRecovery(r Replica, term uint64, floor raftlog.Position) {
+	if floor.Index < overtakenIndex && s.mayHaveForked(r) {
+		s.startOver(r)
+		return
+	}
 	probe.Hit("a replica in doubt is shown to be current")
 	s.trust(r.Log(), r.ID(), term, floor)
 	s.endRecovery(rangeOf(r))
@@ -207,7 +211,10 @@ func (s *Shard) finishRecovery(r Replica, term uint64, floor raftlog.Position) {
 // RestartRecovery is for a replica whose minimum electable log may be what keeps its range from electing anyone. The
 // entry that set it may never have been committed, and have been lost since; a new poll shows what the logs hold now.
 func (s *Shard) RestartRecovery(r Replica) {
-	if isBehind(r.Log()) {
+	if s.isHalfOfAFork(r) {
+		s.startOver(r)
+		return
+	} else if isBehind(r.Log()) {
 		s.anyBehind = true
 		return // only an operator can help
 	} else if o := s.node.order.Load(); isBarred(r.Log()) && o != nil && s.Loop.Now < o.Until {
