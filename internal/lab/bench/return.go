@@ -44,7 +44,7 @@ type ReturnOptions struct {
 const returning = wan.USEast
 
 // Return loses us-east under load, writes to every range, brings the region back as after a reboot,
-// and measures its catching up.
+// and measures its catching up. All nodes' files leave the page cache first.
 //
 // The relay counts bytes, but cannot tell what they are for. So "missed" is what the region was being
 // sent each second before the outage times its length, and the bytes for catching up are what it was
@@ -234,6 +234,9 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, n := range r.cluster.Nodes {
+		n.EvictFiles()
+	}
 	start := r.sample()
 	if err := r.bringBack(); err != nil {
 		return err
@@ -375,6 +378,8 @@ func (r *returnRun) noteOwed(ctx context.Context, now time.Duration) error {
 func (r *returnRun) verdict(growth float64) Verdict {
 	v := Verdict{Subject: fmt.Sprintf("%v returned at %.0f/s", returning, r.options.Rate)}
 	v.require(growth <= 20, "+20%", "p99 %+.0f%%", growth)
+	longest := millis(r.Periods[r.during].All, 100)
+	v.require(longest <= 1000, "1000 ms", "the longest wait %.0f ms", longest)
 	if r.limit > 0 {
 		v.require(r.spareUsed >= 0.6, "60%", "%.0f%% of the spare bandwidth used", 100*r.spareUsed)
 	}

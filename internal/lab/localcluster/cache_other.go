@@ -1,0 +1,6 @@
+//go:build !linux
+
+package localcluster
+
+// EvictFiles does nothing on this system.
+func (n *Node) EvictFiles() {}
