@@ -166,7 +166,7 @@ func (v *survivor) importInChunks(c change) {
 		if count := 1 + v.rng.IntN(150); count < len(rest) {
 			k.to, k.versions = rest[count].key, rest[:count]
 		}
-		must(v.t, v.store.ImportReplacing(k.encode(0), c.cleared, v.gcThreshold, c.cleared.Start))
+		must(v.t, v.store.ImportReplacing(k.encode(), c.cleared, v.gcThreshold, c.cleared.Start))
 		from, rest = k.to, rest[len(k.versions):]
 	}
 }

@@ -244,7 +244,7 @@ func TestImportRefusesBadChunks(t *testing.T) {
 	} {
 		k, _ := decodeChunk(good, span)
 		spoil(k)
-		bad = append(bad, k.encode(0))
+		bad = append(bad, k.encode())
 	}
 	for i, data := range bad {
 		if err := to.Import(data, span, 0); !errors.Is(err, ErrBadChunk) || countVersions(t, to) > 0 {

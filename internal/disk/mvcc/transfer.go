@@ -2,147 +2,13 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/codec"
 )
-
-// ErrBadChunk means that Import was given a chunk that is damaged, or is not for the span.
-var ErrBadChunk = errors.New("bad snapshot chunk")
-
-// chunk is all the versions in the stretch [from, to) of stored keys, which may begin or end among
-// the versions of one row. Its binary form ends with a checksum.
-type chunk struct {
-	from, to []byte
-	versions []storedVersion
-}
-
-type storedVersion struct{ key, row []byte }
-
-func (k *chunk) Code(c *codec.Coder) {
-	c.Bytes(&k.from)
-	c.Bytes(&k.to)
-	codec.Slice(c, &k.versions, func(v *storedVersion, c *codec.Coder) {
-		c.Bytes(&v.key)
-		c.Bytes(&v.row)
-	})
-}
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func (k *chunk) encode(sizeHint int) []byte {
-	data := codec.Append(make([]byte, 0, sizeHint), k)
-	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
-}
-
-func decodeChunk(data []byte, within base.Span) (*chunk, error) {
-	var k chunk
-	n := len(data) - crc32.Size
-	if n < 0 || crc32.Checksum(data[:n], castagnoli) != binary.LittleEndian.Uint32(data[n:]) {
-		return nil, fmt.Errorf("%w: wrong checksum", ErrBadChunk)
-	}
-	isBound := func(b []byte) bool { return isVersion(b) || len(b) > 0 && b[len(b)-1] == isBare }
-	if codec.Decode(data[:n], &k) != nil || !isBound(k.from) || !isBound(k.to) || compare(k.from, k.to) > 0 {
-		return nil, fmt.Errorf("%w: malformed", ErrBadChunk)
-	}
-	if lower, upper := bounds(within); compare(k.from, lower) < 0 || compare(k.to, upper) > 0 {
-		return nil, fmt.Errorf("%w: outside %v", ErrBadChunk, within)
-	}
-	for i, v := range k.versions {
-		if !isVersion(v.key) || compare(v.key, k.from) < 0 || compare(v.key, k.to) >= 0 || i > 0 && compare(k.versions[i-1].key, v.key) >= 0 {
-			return nil, fmt.Errorf("%w: versions out of order", ErrBadChunk)
-		}
-	}
-	return &k, nil
-}
-
-// CutChunk returns the part of a span's only chunk that comes before a key.
-func CutChunk(data []byte, within base.Span, end base.Key) ([]byte, error) {
-	k, err := decodeChunk(data, within)
-	if err != nil {
-		return nil, err
-	}
-	_, k.to = bounds(base.Span{Start: within.Start, End: end})
-	k.versions = slices.DeleteFunc(k.versions, func(v storedVersion) bool { return compare(v.key, k.to) >= 0 })
-	return k.encode(len(data)), nil
-}
-
-// Export is a span's versions as they were at one moment. It holds no arena between
-// calls, so it may be read slowly.
-type Export struct {
-	snapshot *snapshot
-	from, to []byte
-}
-
-// Export begins an export of what has been committed so far. It must be closed.
-func (s *Store) Export(span base.Span) *Export {
-	from, to := bounds(span)
-	return &Export{s.newSnapshot(from, to), from, to}
-}
-
-// versionOverhead is about what a version adds to a chunk besides its key and row.
-const versionOverhead = 4
-
-// chunkRoom is the memory in which a chunk is gathered. To grow it anew was over a third of an export's cost.
-type chunkRoom struct {
-	versions []storedVersion
-	copies   []byte
-}
-
-var chunkRooms = sync.Pool{New: func() any { return new(chunkRoom) }}
-
-// Next returns the next chunk, of about maxBytes but with at least one version if any is left.
-// Together the chunks cover the span, by key and then newest first; there is always at least one.
-func (e *Export) Next(maxBytes int) (data []byte, last bool, err error) {
-	it, err := e.snapshot.newIterator(&pebble.IterOptions{LowerBound: e.from, UpperBound: e.to})
-	if err != nil {
-		return nil, false, err
-	}
-	room := chunkRooms.Get().(*chunkRoom)
-	k := chunk{from: e.from, to: e.to, versions: room.versions[:0]}
-	size := 0
-	copies := room.copies[:0] // if it moves as it grows, earlier versions keep the old one
-	defer func() {
-		*room = chunkRoom{k.versions, copies}
-		chunkRooms.Put(room)
-	}()
-	for ok := it.First(); ok; ok = it.Next() {
-		row, err := it.ValueAndErr()
-		if err != nil {
-			break
-		}
-		size += len(it.Key()) + len(row) + versionOverhead
-		if size > maxBytes && len(k.versions) > 0 {
-			k.to = bytes.Clone(it.Key())
-			break
-		}
-		start := len(copies)
-		copies = append(append(copies, it.Key()...), row...)
-		k.versions = append(k.versions, storedVersion{copies[start:][:len(it.Key())], copies[start+len(it.Key()):]})
-	}
-	if err := it.Close(); err != nil {
-		return nil, false, err
-	}
-	e.from = k.to
-	return k.encode(len(copies) + versionOverhead*len(k.versions) + 2*len(k.to) + 64), bytes.Equal(k.to, e.to), nil
-}
-
-// Close ends the export. It may be called again.
-func (e *Export) Close() {
-	if e.snapshot != nil {
-		e.snapshot.close()
-		e.snapshot = nil
-	}
-}
 
 // maxImportBatch bounds memory when a small chunk stands for a great many deleted rows.
 const maxImportBatch = 4 << 20
@@ -161,21 +27,28 @@ const maxImportRemovals, longRun = 20_000, 64
 //   - what is added is committed, and a key's newer versions come before those that they hide;
 //   - what is removed is either hidden at the GC threshold by a version that has been added already, or a deletion
 //     together with all that it hides.
+//
+// After Export.LeaveOut, a chunk removes nothing, unless it lists the old rows. Then it spares the old versions of those.
 func (s *Store) Import(data []byte, within base.Span, threshold base.Timestamp) error {
 	return s.ImportReplacing(data, within, threshold, base.MaxKey)
 }
 
 // ImportReplacing is Import, but from a key on it removes all that the chunk lacks in its stretch, however recent. Once
 // every chunk is in, those keys are as if they had been cleared first. Until then each has its old row or the export's.
+// That does not apply to the keys of which the export takes the store to have a copy.
 func (s *Store) ImportReplacing(data []byte, within base.Span, threshold base.Timestamp, from base.Key) error {
 	return s.importWith((*Batch).Commit, data, within, threshold, from)
 }
+
+var chunkReaders = sync.Pool{New: func() any { return new(chunkReader) }}
 
 // importWith is ImportReplacing. It lets a test look at the store after each batch, as a crash may leave it.
 func (s *Store) importWith(
 	commit func(*Batch) error, data []byte, within base.Span, threshold base.Timestamp, replaceFrom base.Key,
 ) error {
-	k, err := decodeChunk(data, within)
+	reader := chunkReaders.Get().(*chunkReader)
+	defer chunkReaders.Put(reader)
+	k, err := reader.read(data, within)
 	if err != nil {
 		return err
 	}
@@ -187,11 +60,19 @@ func (s *Store) importWith(
 		s.partial[done.End] = struct{}{}
 	}
 
+	b := s.NewBatch()
+	if k.since.Time != 0 {
+		if !k.since.ListsOld {
+			b.addVersions(k, k.versions)
+			return commit(b)
+		}
+		replaceFrom = base.MaxKey
+	}
 	it, _, err := s.newIterator(&pebble.IterOptions{LowerBound: k.from, UpperBound: k.to})
 	if err != nil {
 		return err
 	}
-	b := s.NewBatch()
+	var listed []byte // the prefix of the last old row that the chunk has named
 	incoming := k.versions
 	replaced := appendPrefix(nil, replaceFrom)
 	var lastRemoved []byte // its prefix
@@ -203,11 +84,16 @@ func (s *Store) importWith(
 				break
 			}
 		}
-		for ; len(incoming) > 0 && compare(incoming[0].key, it.Key()) < 0; incoming = incoming[1:] {
-			b.set(incoming[0].key, incoming[0].row)
+		for ; len(incoming) > 0 && k.precedes(incoming[0].key, it.Key()); incoming = incoming[1:] {
+			if k.isOld(incoming[0].key) {
+				listed = prefixOf(incoming[0].key)
+			} else {
+				b.set(incoming[0].key, incoming[0].row)
+			}
 			run = 0
 		}
 		switch {
+		case bytes.Equal(prefixOf(it.Key()), listed):
 		case len(incoming) > 0 && bytes.Equal(incoming[0].key, it.Key()):
 			run = 0
 			// A merge may be dropping the version, if a newer one has only just been removed, by this chunk or the last.
@@ -227,12 +113,26 @@ func (s *Store) importWith(
 			run++
 		}
 	}
-	for _, v := range incoming {
-		b.set(v.key, v.row)
-	}
+	b.addVersions(k, incoming)
 	b.note(it.Close())
 	defer s.noteImport(keyRange{k.from, k.to}, b.Len())
 	return commit(b)
+}
+
+// precedes reports whether one of the chunk's versions comes before a stored key. An old row's name comes before all
+// that it stands for.
+func (k *chunk) precedes(version, stored []byte) bool {
+	order := compare(version, stored)
+	return order < 0 || order == 0 && k.isOld(version)
+}
+
+// addVersions writes some of a chunk's versions.
+func (b *Batch) addVersions(of *chunk, versions []storedVersion) {
+	for _, v := range versions {
+		if !of.isOld(v.key) {
+			b.set(v.key, v.row)
+		}
+	}
 }
 
 // deleteRowsBefore deletes from an iterator's position up to the row of the next incoming version, or else to that of a
