@@ -34,7 +34,7 @@ var _ = plant([]plantedBug{
 		"return catchup.Register", "return catchup.OneSpare"},
 	{"a replica that is not here is not vouched for", "FullNodesThatRebooted", "kv/replica/message.go",
 		"s.repair.OnEarlyProof(m)", ""},
-	{"the log is cut under a snapshot", "ASnapshotThatOutlasts", "kv/replica/disk.go",
+	{"the log is cut under a snapshot", "ASnapshotThatOutlasts", "kv/replica/trim.go",
 		"r.trimmable())", "r.stored.durable)"},
 	{"a large sync counts as a stall", "ALargeCommitOnSlowDisks", "kv/replica/disk.go",
 		"st.syncer.StepAge() > config.StalledAfter", "st.syncer.Age() > config.StalledAfter"},

@@ -246,5 +246,9 @@ func (w *witness) Applied(r observe.Replica, e *raftpb.Entry, after *state.State
 	if first := g.applied[e.Index]; own != first {
 		c.fail("%v applies index %d of r%d as %+v, and another did as %+v", w.n, e.Index, r.Range.ID, own, first)
 	}
+	if resolve, ok := commandIn(e, state.Resolve); ok && after.Written != g.applied[e.Index-1].Written &&
+		resolve.Time <= after.CompleteThrough {
+		c.fail("%v writes rows of r%d at %v, and took them for complete through %v", w.n, r.Range.ID, resolve.Time, after.CompleteThrough)
+	}
 	w.checkOutcome(e, after)
 }

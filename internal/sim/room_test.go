@@ -52,7 +52,7 @@ func versionsIn(n *node, span base.Span) bool {
 	export := n.rows.Export(span)
 	defer export.Close()
 	rows, _, _ := export.Next(1 << 10)
-	return len(rows) > 64
+	return len(rows) > len(span.Start)+len(span.End)+16 // which is more than a chunk without a version takes
 }
 
 func TestWritesAreRefusedWhenMostFollowersDisksAreFull(t *testing.T) {

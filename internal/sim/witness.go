@@ -189,7 +189,7 @@ func (w *witness) Flushed() {
 // stateIn returns the range's state that a piece of metadata holds, or nil.
 func stateIn(name string, value []byte) *state.State {
 	stored := new(state.State)
-	if codec.Decode(value, stored) != nil || stored.Descriptor == nil || name != storage.StateName(stored.Descriptor.ID) {
+	if codec.Decode(value, (*state.Saved)(stored)) != nil || stored.Descriptor == nil || name != storage.StateName(stored.Descriptor.ID) {
 		return nil
 	}
 	return stored

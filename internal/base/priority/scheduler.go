@@ -55,6 +55,7 @@ const (
 	Writes                      // those whose locks others may wait for, which must not queue behind the Reads too
 	Collection                  // of old versions
 	Compactions                 // where a thread's priority does not count
+	CatchingUp                  // reading what another node's replicas lack
 )
 
 // Scheduler gives logins and bulk work their shares of one node's CPU. It is safe for concurrent use. A nil Scheduler

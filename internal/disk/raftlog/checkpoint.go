@@ -188,7 +188,8 @@ func (l *Log) SetShortOfRoom(short bool) { l.shortOfRoom.Store(short) }
 // smallSegment is an eighth of the room that a node keeps to the last.
 const smallSegment = 1 << 20
 
-func (l *Log) segmentBytes() int64 {
+// SegmentBytes returns the size at which a segment ends.
+func (l *Log) SegmentBytes() int64 {
 	if l.shortOfRoom.Load() {
 		return min(l.opts.SegmentBytes, smallSegment)
 	}

@@ -219,7 +219,7 @@ func (l *Log) write(r *record) place {
 // add buffers a record and returns where it will be. The caller holds l.mu.
 func (l *Log) add(r *record) place {
 	head := l.head()
-	if head.size >= l.segmentBytes() {
+	if head.size >= l.SegmentBytes() {
 		head = l.startSegment(head.number+1, head.size)
 	}
 	if n := len(l.chunks); n == l.taken || l.chunks[n-1].segment != head {
@@ -302,7 +302,7 @@ func (l *Log) persist(chunks []chunk, stepped func()) error {
 				return err
 			}
 		}
-		s.reserve(c.offset+int64(len(c.data)), l.segmentBytes())
+		s.reserve(c.offset+int64(len(c.data)), l.SegmentBytes())
 		for from := 0; from < len(c.data); from += stepBytes {
 			if from > 0 {
 				if err := l.syncSegment(s); err != nil {

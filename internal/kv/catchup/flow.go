@@ -226,6 +226,13 @@ func (l *Flow) settleOverdraft(now time.Duration, a Answer) {
 	}
 }
 
+// Piece returns how many bytes a turn is now worth.
+func (l *Flow) Piece(now time.Duration) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int(l.piece(now))
+}
+
 // Overdrawn reports whether the flow is silent because it is paying for a large turn.
 func (l *Flow) Overdrawn(now time.Duration) bool {
 	l.mu.Lock()

@@ -35,6 +35,9 @@ func (q *Queue[T]) FirstExcept(skipped Priority) (work T, p Priority) {
 	return work, 0
 }
 
+// Waiting returns the work of a priority, the oldest first. The caller must not change it.
+func (q *Queue[T]) Waiting(p Priority) []T { return q.waiting[p] }
+
 // Pop removes the oldest work of a priority.
 func (q *Queue[T]) Pop(p Priority) {
 	clear(q.waiting[p][:1])

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/storage"
@@ -20,13 +19,14 @@ const keepOutcomes = 3 * time.Second
 
 // stored is how far the disk has got with a replica.
 type stored struct {
-	saved   uint64 // applied index of the last checkpoint
-	durable uint64 // ... and of the last that has been flushed
-	keep    uint64 // the log above this may be needed by another replica
-	splitAt uint64 // index of the last split that this run applied
-	commit  uint64 // a restart would find that the log is committed at least up to here
-	unsaved bool
-	gc      storage.GarbageNotes
+	saved    uint64         // applied index of the last checkpoint
+	durable  uint64         // ... and of the last that has been flushed
+	keep     uint64         // the log above this may be needed by another replica
+	complete base.Timestamp // State.CompleteThrough at the last checkpoint
+	splitAt  uint64         // index of the last split that this run applied
+	commit   uint64         // a restart would find that the log is committed at least up to here
+	unsaved  bool
+	gc       storage.GarbageNotes
 }
 
 // SetSurrendering makes the node count as stalled, so that its leases lapse and it stands in no election, or ends that.
@@ -144,7 +144,11 @@ func (s *shard) checkpoint() {
 			return id.Time < keepFrom && s.cfg.Finished(id, outcome)
 		})
 		r.stored.unsaved = false
-		if r.state.Applied > r.stored.saved {
+		r.noteCompleteness()
+		// Without the second save, a snapshot would bring a range's last write again, which may be a whole load.
+		completed := r.stored.complete < r.state.LastWrite && r.state.LastWrite <= r.state.CompleteThrough
+		if r.state.Applied > r.stored.saved || completed && !r.wiped() {
+			r.stored.complete = r.state.CompleteThrough
 			s.rows.Save(r.state)
 			s.rows.CommitIfLarge()
 			r.stored.saved, saved = r.state.Applied, append(saved, r)
@@ -204,49 +208,4 @@ func (o *noteOwner) LastNoteTaken(collected bool) {
 			r.sendGarbageNote() // so that its credit goes on doubling
 		}
 	})
-}
-
-// trimLog keeps the log within its budget, at the cost of snapshots for the replicas that have been away longest.
-func (st *Store) trimLog() {
-	budget := st.cfg.Limits.LogBytes
-	if st.storage.Full.Load() {
-		budget = 0
-	}
-	for _, id := range st.cfg.Log.Oldest(budget) {
-		s := st.shard(id)
-		s.loop.Post(func() { s.unpinLog(id) })
-	}
-}
-
-// unpinLog has a range let go of the oldest segments. What it cannot drop it copies to the head of the log, if there is
-// room, and unless that is much and the checkpoint which has just begun will drop it.
-func (s *shard) unpinLog(id base.RangeID) {
-	log := s.cfg.Log.Group(id)
-	if r := s.replicas[id]; r != nil {
-		log.Compact(r.trimmable())
-		if r.stall == nil && r.state.Applied > r.stored.durable && log.Bytes() > room.FewBytes {
-			return
-		}
-	}
-	if s.cfg.Room.Claim(room.Copying, log.Bytes()) {
-		log.Relocate()
-	}
-}
-
-// maxRelocated bounds the log that a range keeps beyond the budget. It is copied through memory.
-const maxRelocated = 32 << 20
-
-// trimmable returns up to where the log may be cut to keep within the budget. A follower that is being sent a snapshot
-// will need the entries after it. Without them it would need another, and so on for as long as the range is written to.
-func (r *replica) trimmable() uint64 {
-	upTo := r.stored.durable
-	if r.lead == nil || r.shard.store.storage.Full.Load() {
-		return upTo
-	}
-	for _, f := range r.lead.followers {
-		if f.restartsAt != 0 && r.raft.BytesAfter(f.restartsAt) <= maxRelocated {
-			upTo = min(upTo, f.restartsAt)
-		}
-	}
-	return upTo
 }

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
 )
@@ -48,12 +49,13 @@ type follower struct {
 	restartsAt uint64        // the index of the last snapshot that it was sent, until it has caught up or gone away
 	snapshotAt time.Duration // no new one before this
 	offerAt    time.Duration // the same, while its disk is full: see room.go
+	copy       *state.Copy   // what it has said that it has, for the next snapshot, or nil: see copy.go
 
 	// A run that is in recovery, and the entry whose commit will vouch for it.
 	doubter uint32
 	barrier uint64
 
-	_ [24]byte // so that the next begins a cache line too
+	_ [16]byte // so that the next begins a cache line too
 }
 
 func (l *leader) follower(id directory.ReplicaID) *follower {
@@ -195,6 +197,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 			f.queued = 0
 			f.largeEntry = 0
 			f.restartsAt = 0
+			f.copy = nil
 			f.run = peer.Incarnation
 			f.nudgeAt = 0
 			f.goal = l.r.raft.LastProposed()

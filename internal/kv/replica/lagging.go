@@ -31,12 +31,14 @@ const (
 	tail = 1 << 10
 	// greetingBytes is what a turn is charged for a greeting, and for the messages that it sets off.
 	greetingBytes = 256
+	// maxLogRead is some fifty entries, each of which may take a read of the disk.
+	maxLogRead = 8 << 10
 	// flowSilence is how long a flow may go unanswered and still count as feeding its followers.
 	flowSilence = 1500 * time.Millisecond
 
-	// Log is kept while it is less than a snapshot. Rows are larger on the wire than in their
-	// files, and even an empty snapshot costs a flush, and is followed by one for each range that has split off.
-	wireBytesPerStored, minKeptLog = 2, 1 << 20
+	// A range's log is not kept once it has outgrown its files. Even an empty snapshot costs a flush, and is followed by
+	// one for each range that has split off.
+	logBytesPerStored, minKeptLog = 2, 1 << 20
 )
 
 // lag is what a leader knows of a follower that is behind. It is zero unless that is held.
@@ -68,6 +70,7 @@ func (l *leader) resumeReplication(f *follower) {
 	}
 	f.lag = lag{}
 	f.restartsAt = 0
+	f.copy = nil
 	f.queued = 0
 	l.owe(f, false)
 }
@@ -236,7 +239,18 @@ func (w laggard) Waits(p catchup.Priority) bool { return w.follower.queued == p 
 
 func (w laggard) IsLarge() bool {
 	l, f := w.leader, w.follower
-	return (f.snapshot != nil || l.lacksLog(f)) && l.snapshotBytes() >= transfer.LargeSnapshot
+	return (f.snapshot != nil || l.lacksLog(f)) && l.snapshotBytesFor(f) >= transfer.LargeSnapshot
+}
+
+func (w laggard) Ready(bytes int, p catchup.Priority) bool {
+	l, f := w.leader, w.follower
+	if f.snapshot == nil && l.lacksLog(f) && !l.spared(f) && !l.awaitsCopy(f) {
+		if l.shard.sender.Full() {
+			return false
+		}
+		f.snapshot = l.r.startSnapshot(f.id, f)
+	}
+	return f.snapshot == nil || f.snapshot.Ready(bytes, p)
 }
 
 func (w laggard) Feed(bytes int) (spent int, more bool) {
@@ -265,10 +279,10 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 		}
 	}
 	switch {
+	case f.snapshot == nil && l.lacksLog(f) && l.awaitsCopy(f):
+		l.askForCopy(f)
+		return greetingBytes, false
 	case f.snapshot != nil || l.lacksLog(f):
-		if f.snapshot == nil {
-			f.snapshot = l.r.startSnapshot(f.id, f)
-		}
 		if f.snapshot == nil {
 			f.snapshotAt = s.loop.Now + storage.FlushEvery
 			return 0, false
@@ -284,7 +298,7 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 		l.probeLog(f)
 		return greetingBytes, false
 	}
-	m := &wire.Message{Kind: wire.Raft, Range: l.r.of, Message: l.r.raft.CatchUp(f.id, f.from, bytes)}
+	m := &wire.Message{Kind: wire.Raft, Range: l.r.of, Message: l.r.raft.CatchUp(f.id, f.from, min(bytes, maxLogRead))}
 	l.noteEntries(f, m.Entries)
 	f.from += uint64(len(m.Entries))
 	if f.from > l.r.log.LastIndex() {
@@ -300,16 +314,14 @@ func (l *leader) keepFor(f *follower, live bool) uint64 {
 	switch {
 	case f.snapshot != nil:
 		return f.snapshot.Index
-	case f.missing:
+	case f.missing, !live && f.ProbablyHas()+1 < l.r.log.FirstIndex():
 		return l.state.Applied
 	case !live && l.shape.Measured() && l.r.stored.splitAt <= f.Match() &&
-		l.r.raft.BytesAfter(f.ProbablyHas()) > max(minKeptLog, l.snapshotBytes()):
+		l.r.raft.BytesAfter(f.ProbablyHas()) > max(minKeptLog, logBytesPerStored*l.shape.Bytes()):
 		return l.state.Applied
 	}
 	return f.Match()
 }
-
-func (l *leader) snapshotBytes() int64 { return l.shape.Bytes() * wireBytesPerStored }
 
 // owe brings the count of what a follower lacks up to date.
 func (l *leader) owe(f *follower, behind bool) {
@@ -320,9 +332,9 @@ func (l *leader) owe(f *follower, behind bool) {
 	switch {
 	case !behind:
 	case f.snapshot != nil:
-		owed = max(1, l.snapshotBytes()-f.snapshot.Bytes)
+		owed = max(1, l.snapshotBytesFor(f)-f.snapshot.Bytes)
 	case l.lacksLog(f) || f.from == 0 && f.Match() != 0 && f.Match()+1 < l.r.log.FirstIndex():
-		owed = max(1, l.snapshotBytes())
+		owed = max(1, l.snapshotBytesFor(f))
 	default:
 		owed = l.r.raft.BytesAfter(max(f.Match()+1, f.from) - 1)
 	}

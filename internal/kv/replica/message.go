@@ -46,6 +46,8 @@ func (s *shard) dispatch(from base.Process, m *wire.Message) {
 		s.nameAll(from.Node)
 	case wire.Chunk:
 		s.receiver.OnChunk(m)
+	case wire.CopyRequest:
+		s.onCopyRequest(m)
 	case wire.ChunkDelayed:
 		s.receiver.OnDelayed(m)
 	case wire.Probe, wire.ProbeGreeted, wire.Probed:
@@ -105,6 +107,10 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 	case wire.MergeRequest, wire.MergeAccept, wire.MergePayload:
 		if r.lead != nil {
 			r.lead.shape.OnNeighbour(m)
+		}
+	case wire.CopyReport:
+		if r.lead != nil {
+			r.lead.onCopyReport(m)
 		}
 	case wire.HeldLocks:
 		r.onHeldLocks(m)

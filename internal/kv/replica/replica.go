@@ -48,7 +48,7 @@ type replica struct {
 	_          [8]byte     // the state then begins a cache line
 	ownState   state.State // what state points to
 	fewRecords state.Few[state.Record]
-	_          [24]byte // and so does the next replica of a slab
+	_          [16]byte // and so does the next replica of a slab
 }
 
 // open starts a replica from a copy of its state, which has been written to the rows' store. promised is what it has
@@ -60,7 +60,8 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 	r := s.memory.replicas.New()
 	*r = replica{
 		shard: s, id: member.ID, of: d.ID, ownState: *st,
-		log: s.cfg.Log.Group(d.ID), voter: promised, stored: stored{saved: st.Applied, durable: st.Applied},
+		log: s.cfg.Log.Group(d.ID), voter: promised,
+		stored: stored{saved: st.Applied, durable: st.Applied, complete: st.CompleteThrough},
 	}
 	r.state = &r.ownState
 	r.state.Records.Use(&r.fewRecords)

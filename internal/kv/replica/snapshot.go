@@ -34,7 +34,12 @@ func (r *replica) startSnapshot(to directory.ReplicaID, f *follower) *transfer.O
 	if r.wiped() {
 		return nil
 	}
-	return r.shard.sender.Start(&snapshotSource{from: r, to: to, follower: f}, r.state, to)
+	var old state.Copy
+	if f != nil && f.copy != nil {
+		old = *f.copy
+	}
+	r.noteCompleteness()
+	return r.shard.sender.Start(&snapshotSource{from: r, to: to, follower: f}, r.state, to, old)
 }
 
 // snapshotSource is a transfer.Source.
@@ -53,10 +58,11 @@ func (o *snapshotSource) OverridesFullDisk() bool {
 func (o *snapshotSource) Ended() {
 	if o.follower != nil {
 		o.follower.snapshot = nil
+		o.follower.copy = nil
 	}
 }
 
-func (o *snapshotSource) Answered(m *wire.Message) {
+func (o *snapshotSource) Answered(m *wire.Message, partial bool) {
 	s, l, f := o.from.shard, o.from.lead, o.follower
 	switch {
 	case f == nil:
@@ -69,6 +75,10 @@ func (o *snapshotSource) Answered(m *wire.Message) {
 		l.r.tickIn(busyTick)
 	default:
 		s.count.snapshotsSent.Add(1)
+		if partial {
+			s.count.partialSnapshotsSent.Add(1)
+			s.repair.CheckSoon(l.r.of)
+		}
 		l.queueUpdate()
 		l.nudge(f)
 		// The follower has the log up to there, which is committed, as if by an append.
@@ -174,6 +184,10 @@ func (o *snapshotOwner) Replica(id base.RangeID) transfer.Replica {
 		return r.outside()
 	}
 	return nil
+}
+
+func (o *snapshotOwner) Copy(id base.RangeID, start base.Key) state.Copy {
+	return (*shard)(o).copyOf(id, start)
 }
 
 func (o *snapshotOwner) Hold(d *directory.Descriptor) bool { return (*shard)(o).hold(d) }

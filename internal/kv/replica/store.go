@@ -45,6 +45,7 @@ type Store struct {
 	storage storage.Store
 	links   transfer.Links
 	direct  directReads
+	logAges logAges
 
 	lockMemory   locks.Memory
 	largeCommits largeCommits
@@ -207,24 +208,25 @@ func (st *Store) SetSick(sick bool) { st.sick.Store(sick) }
 
 // Stats are counts over a node's replicas.
 type Stats struct {
-	Replicas         int64 `help:"Replicas on this node."`
-	Leases           int64 `help:"Ranges that this node leads."`
-	ReplicasInDoubt  int64 `help:"Replicas that wait to be shown current after a reboot."`
-	Elections        int64 `counter:"" help:"Elections and handovers that this node has won."`
-	LeasesPlaced     int64 `counter:"" help:"Leases without a home that this node has handed over while it was fit."`
-	Prepares         int64 `counter:"" help:"Prepares that this node has proposed."`
-	Refusals         int64 `counter:"" help:"Prepares that this node has refused."`
-	FollowerReads    int64 `counter:"" help:"Bounded-staleness reads answered without the lease."`
-	Peeks            int64 `counter:"" help:"Reads answered for speculative transactions."`
-	SnapshotsSent    int64 `counter:"" help:"Snapshots that other nodes have installed."`
-	Splits           int64 `counter:"" help:"Ranges that this node has split off."`
-	RangesShed       int64 `counter:"" help:"Ranges and leases that this node has sent to quieter nodes."`
-	Overrides        int64 `counter:"" help:"Ranges that an operator has had carry on from this node's replica alone."`
-	Merges           int64 `counter:"" help:"Ranges that this node has merged into their neighbours."`
-	Thaws            int64 `counter:"" help:"Merges that were abandoned after the range had stopped serving."`
-	Checksums        int64 `counter:"" help:"Replicas' checksums that this node has compared."`
-	ReplicasDiverged int64 `counter:"" help:"Replicas on this node whose rows differed from the majority's, and were dropped."`
-	AuditsUndecided  int64 `counter:"" help:"Comparisons in which replicas differed and no majority agreed."`
+	Replicas             int64 `help:"Replicas on this node."`
+	Leases               int64 `help:"Ranges that this node leads."`
+	ReplicasInDoubt      int64 `help:"Replicas that wait to be shown current after a reboot."`
+	Elections            int64 `counter:"" help:"Elections and handovers that this node has won."`
+	LeasesPlaced         int64 `counter:"" help:"Leases without a home that this node has handed over while it was fit."`
+	Prepares             int64 `counter:"" help:"Prepares that this node has proposed."`
+	Refusals             int64 `counter:"" help:"Prepares that this node has refused."`
+	FollowerReads        int64 `counter:"" help:"Bounded-staleness reads answered without the lease."`
+	Peeks                int64 `counter:"" help:"Reads answered for speculative transactions."`
+	SnapshotsSent        int64 `counter:"" help:"Snapshots that other nodes have installed."`
+	PartialSnapshotsSent int64 `counter:"" help:"Of those, the ones with only the rows that had changed since an old copy."`
+	Splits               int64 `counter:"" help:"Ranges that this node has split off."`
+	RangesShed           int64 `counter:"" help:"Ranges and leases that this node has sent to quieter nodes."`
+	Overrides            int64 `counter:"" help:"Ranges that an operator has had carry on from this node's replica alone."`
+	Merges               int64 `counter:"" help:"Ranges that this node has merged into their neighbours."`
+	Thaws                int64 `counter:"" help:"Merges that were abandoned after the range had stopped serving."`
+	Checksums            int64 `counter:"" help:"Replicas' checksums that this node has compared."`
+	ReplicasDiverged     int64 `counter:"" help:"Replicas on this node whose rows differed from the majority's, and were dropped."`
+	AuditsUndecided      int64 `counter:"" help:"Comparisons in which replicas differed and no majority agreed."`
 
 	CatchUpReplicas    int64 `help:"Replicas of this node's leases that are behind, on nodes that are up or down."`
 	CatchUpBytesLeft   int64 `help:"About how much this node has yet to send them."`
@@ -235,6 +237,7 @@ type counters struct {
 	replicas, leases, elections, leasesPlaced atomic.Int64
 	followerReads, peeks                      atomic.Int64
 	snapshotsSent, splits, merges             atomic.Int64
+	partialSnapshotsSent                      atomic.Int64
 }
 
 // TableRequests returns how many requests for users' rows this node's leaseholders have had, but for scans that
@@ -268,6 +271,7 @@ func (st *Store) Stats() (sum Stats) {
 		sum.FollowerReads += s.count.followerReads.Load()
 		sum.Peeks += s.count.peeks.Load()
 		sum.SnapshotsSent += s.count.snapshotsSent.Load()
+		sum.PartialSnapshotsSent += s.count.partialSnapshotsSent.Load()
 		sum.Splits += s.count.splits.Load()
 		sum.RangesShed += s.reshape.Count.RangesShed.Load()
 		sum.Overrides += s.repair.Count.Overrides.Load()

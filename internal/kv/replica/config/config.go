@@ -93,6 +93,7 @@ type Limits struct {
 	RangeBytes  int64         // a larger range splits
 	RangeRate   int           // requests a second; a busier range splits
 	LogBytes    int64         // log kept for absent replicas; beyond it, they get snapshots
+	LogAge      time.Duration // the same, by how long ago it was written; zero: no limit
 	ChunkBytes  int           // of a snapshot, in one message
 	AppendBytes int           // of entries, in one message; zero: consensus.MaxAppendBytes
 	Retention   time.Duration // how long old versions stay readable
@@ -115,7 +116,7 @@ type Limits struct {
 // DefaultLimits are a server's.
 var DefaultLimits = Limits{
 	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute,
-	Checkpoints: 10 * time.Second, MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
+	LogAge: time.Minute, Checkpoints: 10 * time.Second, MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
 	CacheBytes: 8 << 20, FiltersAfter: 15 * time.Second, Elections: 4096,
 }
 

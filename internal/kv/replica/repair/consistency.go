@@ -40,6 +40,7 @@ type audits struct {
 // auditor is a shard's consistency checks: one at a time, which takes answers until the next begins.
 type auditor struct {
 	queue []base.RangeID
+	soon  []base.RangeID // these go first
 	nonce uint64
 	of    *directory.Descriptor
 	sums  map[directory.ReplicaID]uint64
@@ -57,8 +58,20 @@ func (n *Node) CheckConsistencyInTurn(ctx context.Context) {
 	}
 }
 
+// maxSoon is an hour's checks of one shard. Further ranges wait for their usual turns.
+const maxSoon = 256
+
+// CheckSoon has a range checked out of turn.
+func (s *Shard) CheckSoon(id base.RangeID) {
+	if a := &s.auditor; len(a.soon) < maxSoon && !slices.Contains(a.soon, id) {
+		a.soon = append(a.soon, id)
+	}
+}
+
 func (s *Shard) checkNextRange() {
 	a := &s.auditor
+	a.queue = slices.Insert(a.queue, 0, a.soon...)
+	a.soon = nil
 	if len(a.queue) == 0 {
 		for _, r := range s.inOrder(Replica.Leads) {
 			a.queue = append(a.queue, rangeOf(r))

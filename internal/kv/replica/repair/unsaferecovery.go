@@ -34,9 +34,8 @@ const (
 	BidInterval = 2 * time.Second
 	// SnapshotOverdue is time enough for a stalled replica to have asked each member many times.
 	SnapshotOverdue = 15 * time.Second
-	// Leap puts a recovered range's generation and term above any that the lost nodes reached. Whoever has the old
-	// range then takes itself for removed. serialLeap does the same for the ids of new replicas.
-	Leap, serialLeap = 1 << 24, 1 << 12
+	// Leap is for generations and terms, and serialLeap does the same for the ids of new replicas.
+	Leap, serialLeap = state.Leap, 1 << 12
 )
 
 // Order is an operator's command. It is never modified.

@@ -58,6 +58,10 @@ type State struct {
 	Born   base.Timestamp
 	Joined []JoinTime
 
+	// CompleteThrough is a timestamp above which every version that is yet to be applied will be. Each replica raises it
+	// in its own time, so it is only in the form that is Saved.
+	CompleteThrough base.Timestamp
+
 	// Young is not part of the binary form, as it is nearly always empty. Each replica shortens it in its own time.
 	Young YoungRanges
 }
@@ -105,6 +109,7 @@ func (s *State) Split(m *Command) (born []*State) {
 		right.Discarded, right.Born = s.Discarded, m.Past
 		right.InheritedMaxServed, right.Overwritten = m.Time, s.Overwritten/int64(len(m.Descriptors))
 		right.Writes = s.Writes.within(d.Span)
+		right.CompleteThrough = s.CompleteThrough
 		born = append(born, right)
 		s.Young = append(s.Young, YoungRange{ID: d.ID, Start: d.Span.Start, Generation: d.Generation})
 	}

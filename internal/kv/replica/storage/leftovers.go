@@ -39,6 +39,8 @@ type Leftover struct {
 	base.Span
 	Node                base.NodeID
 	Generation, Applied uint64 // the replica's
+	// CompleteThrough is that of the replica's state. It is not in the binary form, so a restart forgets it.
+	CompleteThrough base.Timestamp
 	// unresolved is a state with the replica's records and outcomes, or empty if it had none. It follows the binary form
 	// in the note, and is never sent.
 	unresolved string
@@ -87,6 +89,15 @@ func (all Leftovers) StateFor(d *directory.Descriptor) *state.State {
 	kept := new(state.State)
 	assert.NoError(codec.Decode([]byte(all[0].unresolved), kept), "decoding a leftover's records")
 	return kept.Part(d)
+}
+
+// Copy describes the first of them, for a range that has split off from its replica.
+func (all Leftovers) Copy() state.Copy {
+	if len(all) == 0 {
+		return state.Copy{}
+	}
+	l := all[0]
+	return state.Copy{Through: l.CompleteThrough, End: l.End, Generation: l.Generation, Term: state.FirstTerm}
 }
 
 // around returns the parts of a span that none of them has. They are in order, and all overlap it.

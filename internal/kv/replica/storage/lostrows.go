@@ -26,7 +26,7 @@ func RowsAreBehind(log *raftlog.Log, rows mvcc.Condition) bool {
 	// An earlier version wrote no note. It too cut a range's log only up to a state that had been flushed.
 	return slices.ContainsFunc(log.Groups(), func(id base.RangeID) bool {
 		group := log.Group(id)
-		var saved state.State
+		var saved state.Saved
 		if encoded, found := rows.Meta[StateName(id)]; !found || codec.Decode(encoded, &saved) != nil {
 			return len(rows.Meta) == 0 && rows.Strays > 0 && !group.State().Destroyed
 		}

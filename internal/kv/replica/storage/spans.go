@@ -165,6 +165,21 @@ func (s *Spans) CutLeftovers(span base.Span, rows *Rows) {
 	}
 }
 
+// Disturb is called before the leftovers' rows in a span are replaced, after which no snapshot can build on them.
+func (s *Spans) Disturb(span base.Span, rows *Rows) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.leftOverlapping(span) {
+		if l.CompleteThrough != 0 {
+			l.Span = l.Intersect(span)
+			l.CompleteThrough = 0
+			s.cut(l.Span, rows.Batch)
+			s.note(l, rows.Batch)
+			rows.Commit()
+		}
+	}
+}
+
 func (s *Spans) cut(span base.Span, batch *mvcc.Batch) (changed bool) {
 	found := s.leftOverlapping(span)
 	for _, l := range found {

@@ -74,7 +74,7 @@ func (st *Store) Load() ([]*state.State, error) {
 			return
 		}
 		s := new(state.State)
-		if err := codec.Decode(append([]byte(nil), value...), s); err != nil {
+		if err := codec.Decode(append([]byte(nil), value...), (*state.Saved)(s)); err != nil {
 			malformed = fmt.Errorf("the state of range %x: %w", name, err)
 		}
 		states = append(states, s)
@@ -132,7 +132,7 @@ func StateName(id base.RangeID) string {
 }
 
 func save(batch *mvcc.Batch, encoder *codec.Coder, s *state.State) {
-	s.Code(encoder)
+	(*state.Saved)(s).Code(encoder)
 	batch.SetMeta(StateName(s.Descriptor.ID), encoder.Written())
 	encoder.Reset()
 	if len(s.Young) > 0 {

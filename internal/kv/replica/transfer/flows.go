@@ -31,6 +31,10 @@ const HushFor = 1500 * time.Millisecond
 // that snapshots under way are not given up, and a series of failures cannot starve a replica.
 const failoverTurnEvery = 500 * time.Millisecond
 
+// The log is read on the shard, and may have to come from the disk. So a turn ends after longestTurn, and the shard's
+// clients then have it to themselves for several times as long as that took.
+const longestTurn, restPerTurn, longestRest = 2 * time.Millisecond, 3, 200 * time.Millisecond
+
 // Links is the node's way to each other node for catching up, which its shards share.
 type Links struct {
 	Receiver     catchup.Receiver
@@ -150,6 +154,8 @@ type Waiter interface {
 	Waits(catchup.Priority) bool
 	// IsLarge reports whether it needs a snapshot of LargeSnapshot or more.
 	IsLarge() bool
+	// Ready reports whether it can use a turn of about so many bytes now. If not, the shard is woken when it can.
+	Ready(bytes int, p catchup.Priority) bool
 	// Feed uses a turn of about so many bytes. It returns what that cost, and whether it stays in line.
 	Feed(bytes int) (spent int, more bool)
 }
@@ -159,9 +165,10 @@ type Flows struct {
 	env.Shard
 	links *Links
 
-	lines  loop.PerPeer[shardQueue]
-	busy   []*shardQueue
-	turnAt time.Duration // when the next of them may send
+	lines      loop.PerPeer[shardQueue]
+	busy       []*shardQueue
+	turnAt     time.Duration // when the next of them may send
+	restsUntil time.Duration // after a long turn
 
 	probes      []heldProbe
 	hushedUntil time.Duration
@@ -252,6 +259,21 @@ func (ln *shardQueue) first(now time.Duration, paced bool) (Waiter, catchup.Prio
 	}
 }
 
+// waitersAhead is how many small snapshots are read while they wait in line.
+const waitersAhead = 16
+
+// ready reports whether the first waiter of a priority can use a turn, and has those behind it get ready too.
+func (ln *shardQueue) ready(bytes int, p catchup.Priority) bool {
+	waiters := ln.queue.Waiting(p)
+	ready := waiters[0].Ready(bytes, p)
+	for i := 1; i < min(len(waiters), waitersAhead) && !waiters[i-1].IsLarge() && !waiters[i].IsLarge(); i++ {
+		if waiters[i].Waits(p) {
+			waiters[i].Ready(bytes, p)
+		}
+	}
+	return ready
+}
+
 // Run answers the probes that it can, and uses the turns that have come. It runs when Raft has settled,
 // so that the logs have all that was received, and all that was proposed.
 func (s *Flows) Run() {
@@ -283,7 +305,14 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 	if next := line.sentAt + failoverTurnEvery; p != catchup.Needed && now < next && s.Peers.FailoverUnderWay() {
 		return min(next, now+loop.TurnsEvery) // a replica that a quorum needs may be due sooner
 	}
+	if now < s.restsUntil && p > catchup.Greeting {
+		return min(s.restsUntil, now+loop.TurnsEvery)
+	}
 	if line.nodeFlow.yields(now, p) || !line.mayFeed(now, w, p) {
+		return now + loop.TurnsEvery
+	}
+	piece := line.nodeFlow.Piece(now)
+	if !line.ready(piece, p) {
 		return now + loop.TurnsEvery
 	}
 	allowed, again := line.flow.Allow(now, p == catchup.Needed)
@@ -294,7 +323,7 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 	line.sentAt = now
 	sent := 0
 	greeting := p == catchup.Greeting
-	for ; p != 0 && sent < allowed && line.mayFeed(now, w, p); w, p = line.first(now, paced) {
+	for ; p != 0 && sent < allowed && line.mayFeed(now, w, p) && w.Ready(piece, p); w, p = line.first(now, paced) {
 		if p == catchup.Greeting && paced {
 			line.nodeFlow.greetings.Take(now, 1)
 		}
@@ -303,6 +332,10 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 		if !more {
 			line.queue.Pop(p)
 			line.stopCarrying(p)
+		}
+		if took := s.Config.Host.Now() - now; took > longestTurn && p != catchup.Needed {
+			s.restsUntil = now + took + min(restPerTurn*took, longestRest)
+			break
 		}
 	}
 	m := &wire.Message{Kind: wire.Probe, Probe: &catchup.Answer{Probe: line.flow.Sent(s.Config.Host.Now(), sent)}}

@@ -7,7 +7,9 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/env"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
@@ -33,6 +35,8 @@ type Replica interface {
 type Owner interface {
 	// Replica returns nil if the shard has none of a range.
 	Replica(base.RangeID) Replica
+	// Copy returns what the node has of a range that starts at a key.
+	Copy(id base.RangeID, start base.Key) state.Copy
 	// Hold gives a range its keys on this node, and reports false if another still has some.
 	Hold(*directory.Descriptor) bool
 	// SweepHeld clears the leftovers under a range's hold that nobody needs.
@@ -135,9 +139,17 @@ func (s *Receiver) OnChunk(m *wire.Message) {
 		return
 	}
 	in.Holds = true
+	since := m.Chunk.Since
+	if since.Time != 0 && !s.hasCopy(in.State, since) {
+		return
+	}
+	probe.HitIf(since.Time != 0 && r == nil, "a snapshot builds on a leftover")
 	replaceFrom := span.Start
 	if r != nil && !r.Wiped() {
 		replaceFrom = r.State().Descriptor.Span.End
+	}
+	if replaced := (base.Span{Start: max(replaceFrom, since.End), End: span.End}); !replaced.Empty() {
+		s.Storage.Spans.Disturb(replaced, s.Rows)
 	}
 	s.Rows.Commit()
 	s.Storage.GC.RaiseThreshold(horizon)
@@ -153,6 +165,12 @@ func (s *Receiver) OnChunk(m *wire.Message) {
 		in.Installing = true
 		s.owner.Install(in.State, m)
 	}
+}
+
+// hasCopy reports whether the node has what a snapshot leaves out.
+func (s *Receiver) hasCopy(of *state.State, since mvcc.Since) bool {
+	old := s.owner.Copy(of.Descriptor.ID, of.Descriptor.Span.Start)
+	return old.LeadsTo(of) && old.Through >= since.Time && old.End >= since.End
 }
 
 // OnDelayed takes word that the rest of a snapshot waits for its turn.

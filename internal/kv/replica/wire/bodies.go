@@ -3,6 +3,7 @@ package wire
 import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/state"
 )
@@ -51,6 +52,8 @@ type SnapshotChunk struct {
 	Last        bool
 	RangeBytes  int64 // at the sender, if the receiver's disk is full, or else zero
 	Needed      bool  // the range may be unable to go on without it, so even a full disk takes it
+	// Since is what the snapshot leaves out. The receiver must have a copy up to its time and its key.
+	Since mvcc.Since
 }
 
 // Code is the binary form.
@@ -61,6 +64,8 @@ func (s *SnapshotChunk) Code(c *codec.Coder) {
 	c.Bool(&s.Last)
 	codec.Uint(c, &s.RangeBytes)
 	c.Bool(&s.Needed)
+	codec.Uint(c, &s.Since.Time)
+	codec.String(c, &s.Since.End)
 }
 
 // NodeList is the body of a poll: the voters that are not asked, as their nodes have been removed.
@@ -74,7 +79,7 @@ type SentState state.State
 
 // Code is the binary form.
 func (s *SentState) Code(c *codec.Coder) {
-	(*state.State)(s).Code(c)
+	(*state.Saved)(s).Code(c)
 	if len(s.Young) > 0 || c.Reading() && c.More() {
 		s.Young.Code(c)
 	}

@@ -72,10 +72,13 @@ const (
 	// These two are not Messages: see typed.go.
 	AppendKind Kind = 41
 	AckKind    Kind = 42
+
+	CopyRequest Kind = 43 // which rows do you have of this range, which starts at the key in Body? See copy.go
+	CopyReport  Kind = 44 // ... those of the state.Copy in Body
 )
 
 // kinds is the lowest number that no Kind has had.
-const kinds = 43
+const kinds = 45
 
 // Message is what one replica says to another. Those for one node and shard travel in a row.
 type Message struct {
