@@ -52,6 +52,8 @@ These twenty entries explain most of the design, in this order.
 - [Why serial ids collapsed from a cold start, and stayed slow after a loss](cold-starts-of-serial-ids.md)
 - [Seldom-written tables are read with no trip](read-leases.md)
 - [A trip only for a lock or the commit](fewer-trips.md)
+- [An ORM's transfer in one trip and one round](orm-trips.md)
+- [A sequence has one holder, and the holder decides](sequences-by-region.md)
 - [Hot rows that have nothing to do with each other commit apart](independent-groups.md)
 - [Forty-one ways to write a transfer](other-ledgers.md)
 - [An overload of the executor waits at the gateways](executor-overload.md)

@@ -26,8 +26,6 @@ type Queueing struct {
 	// Unbounded is set once a run has turned out to be a schema change, or to use hundreds of rows. Such a transaction
 	// may well take long, and has too much to lose to be refused.
 	Unbounded bool
-	// Crowded is set once the transaction has queued behind several others. So more are likely to wait for it.
-	Crowded bool
 
 	unanswered time.Duration // see NoteSilence
 }

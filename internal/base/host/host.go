@@ -107,6 +107,7 @@ const (
 	DetourPort      Port = 9  // any of those, by way of a third node
 	HealthPort      Port = 10 // probes of the connections that replication uses
 	GuarantorPort   Port = 11 // grants of leases on the catalog
+	SequencePort    Port = 12 // loans of a sequence's values
 
 	// Shard i of a node's replicas has ShardPort + i. Every other port is below these.
 	ShardPort Port = 128

@@ -82,7 +82,6 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 	if queueing == nil || queueing.Unbounded {
 		return nil
 	}
-	queueing.Crowded = queueing.Crowded || reply.Ahead >= longQueue
 	if reply.Ahead >= longQueue && now-w.sentAt > longWait {
 		t.c.heat.LongQueues.Add(reply.Key, now)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionfast/internal/lab/localcluster"
+	"regionfast/internal/lab/proc"
 	"regionfast/internal/lab/testbinary"
 	"regionfast/internal/lab/wan"
 )
@@ -57,6 +59,7 @@ func TestAnORMsLedger(t *testing.T) {
 		t.Run(fmt.Sprint(nodesPerRegion, " in each region"), func(t *testing.T) {
 			c := ormLedger(t, nodesPerRegion)
 			t.Run("duplicates", func(t *testing.T) { duplicatesFail(t, c) })
+			t.Run("trips", func(t *testing.T) { countTrips(t, c, nodesPerRegion) })
 		})
 	}
 }
@@ -95,5 +98,62 @@ func duplicatesFail(t *testing.T, c *localcluster.Cluster) {
 		}
 		client.say("ROLLBACK")
 		client.expect(withNumber.Replace("SELECT count(*) FROM transfers WHERE reference = 'Ref@'"), "1")
+	}
+}
+
+// tripsOf returns how many trips across the WAN each statement of a transaction makes, from the clients' region.
+//
+// A count needs no quiet machine. Load only adds time, so the quickest of many runs shows what the statement waits for. A
+// trip to the tables' leases takes 150 ms, a commit a little more, and a trip to far witnesses 90. So each counts as one, and
+// any two in a row as two.
+func tripsOf(t *testing.T, clients []talker, statements []string, want []int) []int {
+	const noTrip, oneTrip, maxRuns = 25 * time.Millisecond, 175 * time.Millisecond, 60
+	trips := slices.Repeat([]int{2}, len(statements))
+	for run := 0; run < maxRuns && (run < 2*len(clients) || !slices.Equal(trips, want)); run++ {
+		withNumber := strings.NewReplacer("@", fmt.Sprint(1+run))
+		for i, statement := range statements {
+			began := time.Now()
+			if answer := clients[run%len(clients)].say(withNumber.Replace(statement)); strings.HasPrefix(answer, "ERROR") {
+				t.Fatalf("%s: %s", statement, answer)
+			}
+			if took := time.Since(began); took < noTrip {
+				trips[i] = 0
+			} else if took < oneTrip {
+				trips[i] = min(trips[i], 1)
+			}
+		}
+	}
+	return trips
+}
+
+func countTrips(t *testing.T, c *localcluster.Cluster, nodesPerRegion int) {
+	var clients []talker
+	for _, n := range c.In(clientsRegion) {
+		clients = append(clients, talkTo(t, n, "app"))
+	}
+	var statements []string
+	var want []int
+	for _, step := range []struct {
+		statement        string
+		ofThree, ofAlone int // trips, by the nodes in a region
+	}{
+		{"BEGIN", 0, 0},
+		{"SELECT balance FROM accounts WHERE id IN (@, 500 + @) ORDER BY id FOR UPDATE", 1, 2},
+		{"UPDATE accounts SET balance = 999 WHERE id = @", 0, 1},
+		{"INSERT INTO transfers (reference, payer) VALUES (gen_random_uuid(), @) RETURNING id", 0, 1},
+		{"INSERT INTO entries (account) VALUES (@), (500 + @) RETURNING id", 0, 1},
+		{"INSERT INTO outbox (payload) VALUES ('paid') RETURNING id", 0, 1},
+		{"COMMIT", 1, 1},
+	} {
+		statements = append(statements, step.statement)
+		want = append(want, map[int]int{3: step.ofThree, 1: step.ofAlone}[nodesPerRegion])
+	}
+	if nodesPerRegion == 1 && proc.CheckBootIDs() != nil {
+		t.Skip("the nodes count as one machine, and ask no witnesses")
+	}
+	for i, got := range tripsOf(t, clients, statements, want) {
+		if got != want[i] {
+			t.Errorf("%s makes %d trips, and not %d", statements[i], got, want[i])
+		}
 	}
 }

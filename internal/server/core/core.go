@@ -114,22 +114,23 @@ type Core struct {
 	life context.Context
 	end  context.CancelFunc
 
-	membership   *membership.Table
-	forks        *fork.Guard
-	clock        *clock.Service
-	liveness     *liveness.Tracker
-	health       *health.Monitor
-	detours      *detour.Network
-	directory    *directory.Directory
-	replicas     *replica.Store
-	router       *route.Router
-	txns         *txn.Coordinator
-	shipping     *ship.Service
-	changes      *changes.Service
-	limiter      *admission.Limiter
-	grantor      admission.Grantor
-	cutOff       atomic.Bool // see seemsCutOff
-	clientsLeave atomic.Bool // see ClientsShouldLeave
+	membership    *membership.Table
+	forks         *fork.Guard
+	sequencePeers SequencePeers
+	clock         *clock.Service
+	liveness      *liveness.Tracker
+	health        *health.Monitor
+	detours       *detour.Network
+	directory     *directory.Directory
+	replicas      *replica.Store
+	router        *route.Router
+	txns          *txn.Coordinator
+	shipping      *ship.Service
+	changes       *changes.Service
+	limiter       *admission.Limiter
+	grantor       admission.Grantor
+	cutOff        atomic.Bool // see seemsCutOff
+	clientsLeave  atomic.Bool // see ClientsShouldLeave
 
 	catalogLease *cataloglease.Lease
 	room         room
@@ -175,6 +176,7 @@ func New(cfg Config) (*Core, error) {
 	c := &Core{cfg: cfg, finished: map[base.Process]liveness.Finished{}}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.attesters.c = c
+	c.sequencePeers.c = c
 
 	c.membership = membership.New(membership.Config{
 		Self: cfg.Self.Node, Network: cfg.Network, Saved: cfg.Log.Note(membershipNote),
@@ -361,6 +363,8 @@ func (c *Core) Receive(from base.Process, port host.Port, message []byte) {
 		c.txns.Receive(from, message)
 	case host.ShipPort:
 		c.shipping.Receive(from, message)
+	case host.SequencePort:
+		c.sequencePeers.receive(from, message)
 	case host.ChangesPort:
 		c.changes.Receive(from, message)
 	case host.CatalogPort:

@@ -273,8 +273,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
 		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes,
-		RangeRates: m.core.RangeRates, Way: n.cfg.way, Memos: m.memos,
+		RangeRates: m.core.RangeRates, Way: n.cfg.way, Memos: m.memos, SequencePeers: m.core.SequencePeers(),
 		Spilling: exec.Spilling{Folder: &spill.Folder{Path: n.dir.NodeDir(), Room: n.roomForBacklogs}}})
+	m.core.SequencePeers().Serve(m.engine.ReceiveAboutSequences)
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{
 		TLS: n.security(false), Log: m.log, MaxSessions: maxSessions, Scheduler: m.background.scheduler,

@@ -1,11 +1,11 @@
 // Package sequence hands out the values of SQL sequences.
 //
 // A sequence's position is a row, which moves outside any user's transaction. Moving it takes two trips. Under CACHE 1
-// values rise across the cluster, in one of three ways, which each node chooses by how the sequence is used:
+// values rise across the cluster, in one of three ways. The row says which, by how the sequence is used:
 //
-//	now and then            every statement waits for a reservation of its own     ordered.go, shared.go
-//	busily, on one node     that node holds the right to count on, with no trip    right.go
-//	busily, on several      values follow the cluster's time, with no trip         schedule.go, scheduled.go
+//	now and then           every statement waits for a reservation of its own      ordered.go, shared.go
+//	in one region          a node holds the right to count on, and lends values    right.go, loans.go
+//	in several regions     values follow the cluster's time, with no trip          sharing.go, schedule.go, scheduled.go
 //
 // One rule joins them. Each value comes with a timestamp, Behind. Its transaction commits above that, and all that
 // commit up to it have lower values. A right or a schedule is stored in the row with the time at which it ends, and
@@ -53,6 +53,9 @@ type Config struct {
 	Node    base.NodeID
 	// Processes returns those that are running, this one included. If it is nil, the node takes no right or schedule.
 	Processes func() []base.Process
+	// Peers is nil if there are none. Catalog returns the node's cached one, and is nil if no schedule is to be followed.
+	Peers   Peers
+	Catalog func() *catalog.Snapshot
 }
 
 // Allocators is a node's blocks of all sequences. It is safe for concurrent use.
@@ -64,6 +67,7 @@ type Allocators struct {
 	self  base.Process
 
 	stamps    stamps
+	requests  requests
 	awaiting  atomic.Int64              // calls that wait for renewals
 	crowdedAt atomic.Pointer[time.Time] // when those were last too many, or nil
 
@@ -174,7 +178,6 @@ func (q *Allocators) Invalidate(writes *kv.Footprint) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for id, a := range q.blocks {
-		a.ordered.calm()
 		if writes.Overlaps(catalog.Position(id)) {
 			a.invalid.Store(true)
 			a.ordered.invalidate()

@@ -77,7 +77,7 @@ func (d *Drawing) note(o *ordered, v Value, afterTrip bool) {
 		drawn.inBlocks = true
 		d.ContinueFrom(v.Behind + 1)
 	}
-	if v.Scheduled || afterTrip {
+	if v.Scheduled || afterTrip && !v.isLent {
 		d.unsettled = max(d.unsettled, v.Behind)
 	}
 	d.drawn[o] = drawn
@@ -126,10 +126,15 @@ type ordered struct {
 	end    Position // of the latest block; zero if a setval may have come since
 	shared bool     // another node had reserved between that block and the one before
 
-	waits    waits
-	right    right
-	schedule schedule
-	urgency  urgency
+	lender base.Process // that has lent the latest block, or whose right the row has shown; or zero
+	lentAt time.Time
+
+	waits     waits
+	right     right
+	callers   callers
+	hot       hotUse
+	schedule  schedule
+	following following
 }
 
 // Call is one nextval.
@@ -141,8 +146,6 @@ type Call struct {
 	Seen base.Timestamp
 	// Gateway tells apart the nodes whose clients call, since a transaction may have been shipped to this one.
 	Gateway int64
-	// Urgent says that others queue for a lock that the transaction has.
-	Urgent bool
 	// Returned says that the executor has found a schedule for the transaction: see kv.Exactness.
 	Returned bool
 	// Ticket is nil unless the transaction is one-shot, so that little is lost if it is refused.
@@ -154,6 +157,7 @@ type Value struct {
 	Number    int64
 	Scheduled bool
 	kv.Tick
+	isLent bool // so every later value is higher, on any node
 }
 
 // waiter is a call that waits for a reservation.
@@ -161,7 +165,9 @@ type waiter struct {
 	table *catalog.Table
 	want  int64 // values, of which the first is for this call
 
-	mayTryAgain bool // after errScheduleIsDue
+	behind      base.Timestamp // the least that its value may have
+	mayTryAgain bool           // after errScheduleIsDue
+	isForLoan   bool           // it takes no value, and only waits until the node has some
 
 	done  chan struct{}
 	value Value
@@ -178,8 +184,15 @@ func (o *ordered) invalidate() {
 	o.rest = block{}
 	o.leftover = leftover{}
 	o.right.until = 0
-	o.urgency.at = time.Time{}
-	o.schedule.known = grants{}
+	o.right.isKept = false
+	o.lender = base.Process{}
+	o.schedule.known = grants{users: o.schedule.known.users}
+}
+
+func (o *ordered) era() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.epoch
 }
 
 // Era returns a sequence's present one, as far as the node has heard.
@@ -206,9 +219,6 @@ func (q *Allocators) NextInOrder(ctx context.Context, c Call) (Value, error) {
 		d.drawn = map[*ordered]tally{}
 	}
 	o := &q.allocatorOf(c.Table).ordered
-	if c.Urgent {
-		defer q.noteUrgent(o, c)
-	}
 	v, err := q.tryNextInOrder(ctx, o, c, true)
 	if errors.Is(err, errScheduleIsDue) {
 		return q.tryNextInOrder(ctx, o, c, false)
@@ -217,8 +227,8 @@ func (q *Allocators) NextInOrder(ctx context.Context, c Call) (Value, error) {
 }
 
 // errScheduleIsDue ends a call's first wait for a block. More reservations would only keep the position's lock from the
-// renewal that starts the schedule.
-var errScheduleIsDue = errors.New("the sequence is about to have a schedule")
+// schedule's renewals.
+var errScheduleIsDue = errors.New("the sequence has a schedule, or is about to")
 
 func (q *Allocators) tryNextInOrder(ctx context.Context, o *ordered, c Call, isFirst bool) (Value, error) {
 	d := c.Drawing
@@ -272,14 +282,15 @@ func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call, isFirst
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.waits.noteGateway(c.Gateway)
+	o.hot.gateways.note(c.Gateway, time.Now())
 	seen := max(c.Seen, d.drawn[o].scheduled)
 	if d.Repeats {
 		o.repeaters++
 		seen = max(seen, o.schedule.behind+1) // as an earlier member may have drawn
 	}
 	if o.rest.count > 0 && o.def == *c.Table.Sequence {
-		if behind, ok := o.right.use(max(now, seen, d.floor)); ok {
+		if behind, ok := o.right.use(max(now, seen, d.floor), 1); ok {
+			q.noteCaller(o, q.self.Node)
 			return o.takeBehind(behind), nil, nil
 		}
 		lateEnough := o.beganAt.After(d.since) && o.behind >= seen && time.Since(o.beganAt) < restLife
@@ -289,7 +300,8 @@ func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call, isFirst
 		}
 	}
 	w := &waiter{table: c.Table, want: max(growth*d.drawn[o].sinceTrip, o.usual.Load(), 1), done: make(chan struct{})}
-	w.mayTryAgain = isFirst && q.cfg.Processes != nil
+	w.behind = max(seen, d.floor)
+	w.mayTryAgain = isFirst && q.suitsSchedule(o, c)
 	o.waiters = append(o.waiters, w)
 	q.startServing(o)
 	return Value{}, w, nil
@@ -342,13 +354,17 @@ func (q *Allocators) serve(o *ordered) {
 			return
 		}
 		r := &reservation{node: q, ordered: o, askedAt: time.Now(), table: o.waiters[0].table}
-		shared := o.shared && o.def == *r.table.Sequence
+		mayHaveHolder := q.cfg.Peers != nil && !r.table.Sequence.Cycle
+		// Adding would end a right, and could never take one. A schedule leaves no room for either.
+		adds := o.shared && o.def == *r.table.Sequence && (!mayHaveHolder || time.Since(o.schedule.adoptedAt) < spanLength)
 		o.mu.Unlock()
 		err := errNeedsLock
-		if shared {
+		if adds {
 			err = q.reserveByAdding(r)
 		}
-		if errors.Is(err, errNeedsLock) {
+		if errors.Is(err, errNeedsLock) && mayHaveHolder {
+			err = q.reserveOrBorrow(r)
+		} else if errors.Is(err, errNeedsLock) {
 			err = q.move(q.life(), r.table, r, r.advance)
 		}
 		r.finish(err)
@@ -370,6 +386,11 @@ type reservation struct {
 	epoch   int
 	beganAt time.Time
 	reserved
+
+	// See loans.go.
+	lender      base.Process // if it is a loan
+	refusedBy   base.Process // the holder that has failed to make one
+	hasSchedule bool
 }
 
 var errNobodyWaits = errors.New("the calls that waited for the sequence have been cancelled")
@@ -398,17 +419,18 @@ func (r *reservation) advance(stored version, granted *grants) (Position, error)
 	r.gather()
 	if len(r.served) == 0 {
 		return at, errNobodyWaits
+	} else if r.node.cfg.Peers != nil && !r.table.Sequence.Cycle {
+		if err := r.redirect(granted, now); err != nil {
+			return at, err
+		}
 	}
 	r.epoch = o.epoch
 	r.beganAt = time.Now()
 
 	r.found = at
 	r.owned = o.owns(stored)
-	if !o.end.Called && at.Called && now.Sub(stored.written) < busyWait {
-		o.waits.sharedAt = time.Now() // the node's first block follows another's
-	}
 	size := r.size()
-	r.right = r.takeRight(granted, now)
+	r.right = r.takeRight(stored, granted, now)
 	r.granted = *granted
 	if r.right {
 		size = max(size, o.right.stock())
@@ -459,15 +481,25 @@ func (r *reservation) finish(err error) {
 	}
 	o.beganAt = r.beganAt
 	o.behind = max(r.committedAt, r.granted.until-1)
+	o.right.isKept = false
 	if r.right {
 		o.behind = max(r.committedAt, o.right.behind)
 		r.node.holdRight(o, r.table, r.granted.until)
 	}
-	o.waits.note(r.askedAt, len(r.served), o.shared)
-	o.leftover = leftover{reserved: version{o.end, r.committedAt}, mayGiveBack: true}
+	o.waits.note(r.askedAt, len(r.served))
+	o.leftover = leftover{handed: Position{Last: r.block.next}, reserved: version{o.end, r.committedAt}, mayGiveBack: true}
+	isLoan := r.lender != base.Process{}
+	if isLoan {
+		o.leftover = leftover{}
+		o.right.until = 0 // which has ended, since another node has one
+		o.lender, o.lentAt = r.lender, time.Now()
+	}
 	enough := min(int64(len(r.served)), r.block.count) // fewer at the end of the sequence
 	for _, w := range r.served[:enough] {
-		w.value = o.takeBehind(o.behind)
+		if !w.isForLoan {
+			w.value = o.takeBehind(o.behind)
+			w.value.isLent = isLoan
+		}
 		close(w.done)
 	}
 	o.waiters = slices.Concat(r.served[enough:], o.waiters)
@@ -480,17 +512,14 @@ func (r *reservation) finish(err error) {
 	} else {
 		o.schedule.adopt(r.table, r.granted)
 	}
-	o.sendCrowdToSchedule()
+	if o.wantsSchedule() && !time.Now().Before(o.schedule.retryAt) {
+		o.waiters = sendToSchedule(o.waiters)
+	}
 }
 
-// sendCrowdToSchedule follows a reservation, which may have shown that the sequence needs a schedule.
-func (o *ordered) sendCrowdToSchedule() {
-	s := &o.schedule
-	isUnfit := s.checked != nil && !s.fit || time.Now().Before(s.retryAt)
-	if isUnfit || !o.isCrowded() || !o.wantsSchedule(Call{}) {
-		return
-	}
-	o.waiters = slices.DeleteFunc(o.waiters, func(w *waiter) bool {
+// sendToSchedule ends the waits of the calls that could follow a schedule, and returns the other waiters.
+func sendToSchedule(waiters []*waiter) []*waiter {
+	return slices.DeleteFunc(waiters, func(w *waiter) bool {
 		if w.mayTryAgain {
 			w.err = errScheduleIsDue
 			close(w.done)

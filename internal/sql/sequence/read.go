@@ -89,6 +89,11 @@ func (q *Allocators) show(ctx context.Context, a *allocator, table *catalog.Tabl
 			return Position{s.lastOf(present), true}, q.cfg.AwaitPast(ctx, present.last())
 		}
 	}
+	if holder := granted.holder; holder != (base.Process{}) && holder != q.self && q.cfg.Peers != nil {
+		if shown, err := q.ask(ctx, holder, table, 0, d.Until()); err == nil {
+			return Position{shown.next, true}, nil
+		}
+	}
 	stored := versionOf(table.Sequence, read)
 	at, isOurs, hasRight := a.ordered.show(table.Sequence, stored)
 	switch {

@@ -12,17 +12,13 @@ import (
 )
 
 // This file starts a schedule, and keeps it ahead of the calls. The node that added the last span adds the next, early
-// enough for the others to only read it. If it has not, any of them does. A schedule that is hardly used runs out.
+// enough for the others to only read it. If it has not, any of them does. A schedule that is no longer shared runs out.
 
 const (
 	// A sequence is busy on a node where busyCalls have waited for reservations within busyWindow, for busyWait in all.
 	busyCalls, busyWindow, busyWait = 6, 4 * time.Second, time.Second
-	// With a crowdOfCalls, one sign of another node is enough. The usual proof would take seconds, at a cold start.
+	// A renewal that a crowdOfCalls waits for is a sign of strain.
 	crowdOfCalls = 48
-	// It takes no right until others have left the sequence to it for aloneFor, as their next call would wait it out.
-	aloneFor = 15 * time.Second
-	// A node keeps a schedule going for as long as it has made keepingCalls calls since it last looked at the row.
-	keepingCalls = 2
 
 	// With readAhead left of a schedule a node reads the row, and with extendAhead the node that added the last span
 	// extends it. Each leaves time for some of the longest trips. A node that needs longer runs goes first.
@@ -40,51 +36,22 @@ const (
 
 // waits is the node's latest reservations of one sequence.
 type waits struct {
-	since         time.Time
-	count, shared int // all, and those which found that another node had reserved
-	calls         int
-	total         time.Duration // that the calls have waited
-	sharedAt      time.Time     // of the last that was shared, even before since
-	gateway       int64         // of the latest call
+	since        time.Time
+	count, calls int
+	total        time.Duration // that the calls have waited
 }
 
-func (w *waits) note(askedAt time.Time, calls int, shared bool) {
+func (w *waits) note(askedAt time.Time, calls int) {
 	if time.Since(w.since) > busyWindow {
-		*w = waits{since: time.Now(), sharedAt: w.sharedAt, gateway: w.gateway}
+		*w = waits{since: time.Now()}
 	}
 	w.count++
 	w.calls += calls
 	w.total += time.Duration(calls) * time.Since(askedAt)
-	if shared {
-		w.shared++
-		w.sharedAt = time.Now()
-	}
 }
-
-// noteGateway counts the calls of other nodes' clients as shared. Otherwise an executor that had been shipped them all
-// would seem to be alone, and they would never go back to commuting.
-func (w *waits) noteGateway(gateway int64) {
-	if w.gateway != 0 && w.gateway != gateway {
-		w.shared++
-		w.sharedAt = time.Now()
-	}
-	w.gateway = gateway
-}
-
-// noteInexact counts a call that has cost its transaction an exact commit, as this sequence had no schedule and another
-// had. Its next run may be shipped, and then this node would not see it wait.
-func (w *waits) noteInexact() { w.note(time.Now().Add(-busyWait/4), 1, true) }
 
 func (w *waits) areLong() bool {
-	return w.calls >= busyCalls && w.total >= busyWait && time.Since(w.since) <= busyWindow
-}
-
-// areShared reports whether the sequence is busy, and other nodes have drawn from it more than once.
-func (w *waits) areShared() bool { return w.shared >= 2 && w.areLong() }
-
-// areAlone reports whether the sequence is busy, and other nodes have had time to show that they draw too.
-func (w *waits) areAlone() bool {
-	return w.count >= busyCalls && w.areLong() && time.Since(w.sharedAt) > aloneFor
+	return w.count >= busyCalls && w.total >= busyWait && time.Since(w.since) <= busyWindow
 }
 
 // isCrowded reports whether many calls wait for blocks, or have lately.
@@ -96,25 +63,11 @@ func (o *ordered) isCrowded() bool {
 	return calls >= crowdOfCalls
 }
 
-// wantsSchedule reports whether the node should start one. A sequence that has lately had one needs only a queue of calls,
-// or else every burst would begin with some seconds in groups.
-func (o *ordered) wantsSchedule(c Call) bool {
-	const lately = 10 * time.Minute
-	if c.Returned || o.shared && o.urgency.isRecent() {
-		return true
-	}
-	if o.isCrowded() && time.Since(o.waits.sharedAt) < busyWindow {
-		return true
-	}
-	return o.waits.areShared() || len(o.waiters) >= busyCalls && time.Since(o.schedule.since) < lately
-}
-
 // renewal is what a node needs to keep a schedule going.
 type renewal struct {
 	running    chan struct{} // closed when the renewal under way ends; nil if there is none
 	addedLast  bool          // this node has added the last span
 	retryAt    time.Time
-	endedAt    time.Time // of the last
 	strainedAt time.Time // see lapse.go
 
 	// Since the last renewal began: the calls, the plain values, and the most places and values that stamps have had.
@@ -132,26 +85,38 @@ func (r *renewal) wanted() runs {
 	return runs{4 * r.demand.plain / ticks, 2 * r.demand.places, r.demand.width}
 }
 
-// keepSchedule follows a call's search for a turn, and starts a renewal if that is due. It returns the one that is
-// running, or nil. The caller holds the mutex.
-func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found bool) <-chan struct{} {
+// keepScheduleFor is keepSchedule after a call's search for a turn.
+func (q *Allocators) keepScheduleFor(o *ordered, c Call, now base.Timestamp, found bool) <-chan struct{} {
+	o.schedule.calls++
+	o.following.calledAt = time.Now()
+	renewing := q.keepSchedule(o, c.Table, now, found)
+	if found || renewing != nil {
+		q.follow(o, c.Table.ID)
+	}
+	return renewing
+}
+
+// keepSchedule starts a renewal if that is due. It returns the one that is running, or nil. The caller holds the mutex.
+func (q *Allocators) keepSchedule(o *ordered, table *catalog.Table, now base.Timestamp, found bool) <-chan struct{} {
 	s := &o.schedule
-	s.calls++
 	left := s.known.until.Sub(now)
 	if s.running != nil || found && left > widenAhead+s.slack() {
 		return s.running
 	}
+	if time.Now().Before(s.retryAt) || !o.wantsSchedule() && !s.known.users.areSeveral(now) {
+		return nil
+	}
 	ahead := readAhead
 	want := s.wanted()
-	if n := len(s.known.spans); found && s.known.spans[n-1].atLeast(want) != s.known.spans[n-1].runs {
+	regions := q.regionsInUse(o)
+	isNews := func(region string) bool { return !s.known.users.since(now.Add(-restampAfter)).has(region) }
+	n := len(s.known.spans)
+	if found && (s.known.spans[n-1].atLeast(want) != s.known.spans[n-1].runs || slices.ContainsFunc(regions, isNews)) {
 		ahead = widenAhead
 	} else if s.addedLast {
 		ahead = extendAhead
 	}
-	// A renewal that has waited for a failover may bring a span that is past. That is no sign of a quiet sequence.
-	isCurrent := left > -spanLength || time.Since(s.endedAt) < spanLength
-	inUse := s.calls >= keepingCalls && len(s.known.spans) > 0 && isCurrent
-	if found && left > ahead+s.slack() || !inUse && !o.wantsSchedule(c) || time.Now().Before(s.retryAt) {
+	if found && left > ahead+s.slack() {
 		return nil
 	}
 	if !found && (o.isCrowded() || q.wasCrowded()) {
@@ -161,11 +126,12 @@ func (q *Allocators) keepSchedule(o *ordered, c Call, now base.Timestamp, found 
 	s.since = time.Now()
 	s.calls = 0
 	s.demand = runs{}
-	e := extension{ahead: ahead + s.slack(), enough: ahead, readFirst: ahead == readAhead, want: want}
+	e := extension{ahead: ahead + s.slack(), enough: ahead, want: want, regions: regions}
+	e.readFirst = ahead == readAhead && o.right.until == 0
 	if left > readAhead {
 		e.enough = e.ahead
 	}
-	go q.renew(o, c.Table, o.epoch, e)
+	go q.renew(o, table, o.epoch, e)
 	return s.running
 }
 
@@ -175,29 +141,35 @@ type extension struct {
 	enough    time.Duration // for which the turns that another has added will do; less if calls wait, or soon will
 	readFirst bool          // since another node has probably seen to that
 	want      runs
+	regions   []string // that are known to draw
 }
 
 var (
 	errLongEnough = errors.New("another node has extended the schedule")
+	errNotShared  = errors.New("only one region draws from the sequence")
 	errTooShort   = errors.New("the sequence has too few values left for a schedule")
 )
 
 func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, e extension) {
-	granted, err := q.extendSchedule(table, e)
+	granted, err := q.extendSchedule(o, table, e)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s := &o.schedule
 	close(s.running)
 	s.running = nil
-	s.endedAt = time.Now()
 	s.noteStrain(time.Since(s.since))
 	s.addedLast = err == nil
 	switch {
 	case errors.Is(err, errTooShort):
 		s.retryAt = time.Now().Add(unfitFor)
+	case errors.Is(err, errNotShared):
+		s.known.users = nil
 	case err != nil && !errors.Is(err, errLongEnough):
 		s.retryAt = time.Now().Add(retryAfter)
 	case epoch == o.epoch:
+		if err == nil && time.Since(s.adoptedAt) > sharedFor/2 {
+			go q.announce(table.ID)
+		}
 		s.adopt(table, granted)
 	}
 }
@@ -206,18 +178,20 @@ func (q *Allocators) renew(o *ordered, table *catalog.Table, epoch int, e extens
 //
 // Nodes that queued for the row's lock would each keep it for a trip, only to find that the first has done their work.
 // So a node that finds it locked reads the row again, and queues only if that has not helped.
-func (q *Allocators) extendSchedule(table *catalog.Table, e extension) (grants, error) {
+func (q *Allocators) extendSchedule(o *ordered, table *catalog.Table, e extension) (grants, error) {
 	for range maxLooks {
-		result, err := q.tryToExtend(table, e, kv.SkipLocked)
+		result, err := q.tryToExtend(o, table, e, kv.SkipLocked)
 		if !errors.Is(err, errPositionLocked) {
 			return result, err
 		}
 		e.readFirst = true
 	}
-	return q.tryToExtend(table, e, kv.Wait)
+	return q.tryToExtend(o, table, e, kv.Wait)
 }
 
-func (q *Allocators) tryToExtend(table *catalog.Table, e extension, wait kv.WaitPolicy) (result grants, err error) {
+func (q *Allocators) tryToExtend(
+	o *ordered, table *catalog.Table, e extension, wait kv.WaitPolicy,
+) (result grants, err error) {
 	ctx := q.life()
 	now, err := q.lease.Now(ctx)
 	if err != nil {
@@ -249,7 +223,13 @@ func (q *Allocators) tryToExtend(table *catalog.Table, e extension, wait kv.Wait
 		} else if granted.until.Sub(lockedAt) > widenAhead+strainedSlack+2*spanLength { // newcomers must not add one each
 			return Position{}, errNeedsLock
 		}
-		end := Position{stored.Last, true}
+		granted.users = granted.users.with(e.regions, lockedAt)
+		if !granted.users.areSeveral(lockedAt) {
+			return Position{}, errNotShared
+		}
+		o.mu.Lock()
+		end := Position{o.endRight(stored, granted).Last, true}
+		o.mu.Unlock()
 		for more := true; more; more = granted.until.Sub(lockedAt) < e.ahead-spanLength/4 {
 			var ok bool
 			if end, ok = granted.extend(table, end, lockedAt, q.cfg.Processes(), e.want); !ok {

@@ -12,15 +12,14 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-func TestAnExecutorIsNotAloneWhileItDrawsForSeveralGateways(t *testing.T) {
-	for gateways, wantShared := range map[int64]bool{1: false, 3: true} {
-		var w waits
+func TestAnExecutorWantsAScheduleWhileItDrawsForSeveralGateways(t *testing.T) {
+	for gateways, want := range map[int64]bool{1: false, 3: true} {
+		var o ordered
 		for i := range int64(2 * busyCalls) {
-			w.noteGateway(1 + i%gateways)
-			w.note(time.Now().Add(-busyWait), 1, false)
+			o.hot.gateways.note(1+i%gateways, time.Now())
 		}
-		if w.areShared() != wantShared || w.areAlone() == wantShared {
-			t.Errorf("with %d gateways it is shared: %t, and alone: %t", gateways, w.areShared(), w.areAlone())
+		if o.wantsSchedule() != want {
+			t.Errorf("with %d gateways it wants one: %t", gateways, !want)
 		}
 	}
 }
@@ -28,19 +27,9 @@ func TestAnExecutorIsNotAloneWhileItDrawsForSeveralGateways(t *testing.T) {
 func TestASequenceThatKeepsSpoilingExactCommitsWantsASchedule(t *testing.T) {
 	var o ordered
 	for calls := 1; calls <= busyCalls; calls++ {
-		o.waits.noteInexact()
-		if wants := o.wantsSchedule(Call{}); wants != (calls == busyCalls) {
+		o.hot.noteInexact()
+		if wants := o.wantsSchedule(); wants != (calls == busyCalls) {
 			t.Errorf("after %d calls it wants one: %t", calls, wants)
-		}
-	}
-}
-
-func TestACrowdNeedsOnlyOneSignOfAnotherNode(t *testing.T) {
-	for _, shared := range []bool{false, true} {
-		var o ordered
-		o.waits.note(time.Now(), crowdOfCalls, shared)
-		if wants := o.wantsSchedule(Call{}); wants != shared {
-			t.Errorf("it is shared: %t, and wants a schedule: %t", shared, wants)
 		}
 	}
 }
@@ -60,7 +49,8 @@ func TestOnlyAStrainedScheduleIsRenewedForSeconds(t *testing.T) {
 		o.mu.Lock()
 		o.schedule.calls = crowdOfCalls
 		o.schedule.noteStrain(took)
-		renewing := q.keepSchedule(&o, Call{Table: table, Returned: true}, now, false)
+		o.hot.provenAt = time.Now()
+		renewing := q.keepSchedule(&o, table, now, false)
 		o.mu.Unlock()
 		<-renewing
 		o.mu.Lock()
@@ -79,7 +69,9 @@ func TestARenewalThatAnotherHasMadeDoesNotQueueForTheLock(t *testing.T) {
 	table := &catalog.Table{Sequence: &catalog.SequenceDef{Increment: 1, Min: 1, Max: math.MaxInt64, First: 1}}
 	if _, err := q.reserve(t.Context(), table, 1, func(v version) Position { return v.Position }); err != nil {
 		t.Fatal(err)
-	} else if _, err := q.extendSchedule(table, extension{ahead: time.Minute, enough: time.Minute}); err != nil {
+	}
+	first := extension{ahead: time.Minute, enough: time.Minute, regions: []string{hotRows}}
+	if _, err := q.extendSchedule(new(ordered), table, first); err != nil {
 		t.Fatal(err)
 	}
 	holder := db.Begin(kv.Options{})
@@ -87,7 +79,7 @@ func TestARenewalThatAnotherHasMadeDoesNotQueueForTheLock(t *testing.T) {
 		t.Fatal(err)
 	}
 	release := time.AfterFunc(20*time.Second, holder.Rollback)
-	_, err := q.extendSchedule(table, extension{ahead: extendAhead, enough: extendAhead})
+	_, err := q.extendSchedule(new(ordered), table, extension{ahead: extendAhead, enough: extendAhead})
 	if waited := !release.Stop(); waited || !errors.Is(err, errLongEnough) {
 		t.Errorf("the renewal ended with %v, and waited for the lock: %t", err, waited)
 	}
@@ -103,7 +95,7 @@ func TestACrowdTriesTheScheduleOnceBeforeItsNextReservation(t *testing.T) {
 		r := reservation{ordered: o, table: table, askedAt: time.Now(), found: o.end}
 		wantLeft := 2 * crowdOfCalls
 		if shared {
-			r.found.Last++
+			o.hot.provenAt = time.Now()
 			wantLeft = crowdOfCalls
 		}
 		r.block = block{r.found.Last + 1, 1}

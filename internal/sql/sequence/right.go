@@ -11,9 +11,9 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// A node that is alone in keeping a sequence busy takes the right to it, for a second or so. Any other's reservation
-// commits after that, so meanwhile the node's own block serves every call, and values have no gaps. It extends the right
-// and the block in the background, for as long as it draws and nobody else writes the row. Then it gives the rest back.
+// A node that finds a sequence in use takes the right to it, for a second or so. Any other's reservation commits after
+// that, so meanwhile the node's own block serves every call, and values have no gaps. It extends the right and the block
+// in the background, for as long as anyone draws and nobody else writes the row. Then it gives the rest back.
 
 const (
 	rightLength = 1200 * time.Millisecond // as long as a node's support
@@ -21,6 +21,8 @@ const (
 	tendEvery = 350 * time.Millisecond
 	// leastStock is how many values a holder keeps in hand. A crash skips them, as it does 32 in PostgreSQL.
 	leastStock = 32
+	// A sequence is in use for inUseFor after a call. Its right then costs three commits a second.
+	inUseFor = 5 * time.Second
 )
 
 // right is a node's right to a sequence. The mutex of its ordered guards it.
@@ -33,15 +35,18 @@ type right struct {
 	usedAt time.Time
 	timer  *time.Timer
 	due    bool // it is to be tended
+
+	isUnwanted bool // and to be given up then
+	isKept     bool // even if it has lapsed, or is suspended for a reservation, the next reservation is likely to renew it
 }
 
-// use returns the Behind of a value that is drawn at a time, if the right covers that.
-func (r *right) use(at base.Timestamp) (behind base.Timestamp, ok bool) {
+// use returns the Behind of so many values that are drawn at a time, if the right covers that.
+func (r *right) use(at base.Timestamp, count int64) (behind base.Timestamp, ok bool) {
 	if at >= r.until {
 		return 0, false
 	}
 	r.behind = max(r.behind, at)
-	r.used++
+	r.used += count
 	return r.behind, true
 }
 
@@ -49,13 +54,24 @@ func (r *right) use(at base.Timestamp) (behind base.Timestamp, ok bool) {
 func (r *right) stock() int64 { return min(leastStock+4*r.used, maxBlock) }
 
 // takeRight has a reservation take the right, or keep it, if the node should. The caller holds the mutex.
-func (r *reservation) takeRight(granted *grants, now base.Timestamp) bool {
+func (r *reservation) takeRight(stored version, granted *grants, now base.Timestamp) bool {
 	o := r.ordered
-	isFree := granted.until == 0 || o.right.until == granted.until
-	isAlone := o.right.until != 0 || o.waits.areAlone()
-	if r.node.cfg.Processes == nil || !r.owned || !isFree || !isAlone || r.table.Sequence.Cycle {
+	q := r.node
+	if q.cfg.Processes == nil || r.table.Sequence.Cycle {
 		return false
 	}
+	keeps := r.owned && o.right.until != 0 && o.right.until == granted.until
+	isInUse := stored.Called && now.Sub(stored.written) < inUseFor || len(r.served) >= busyCalls
+	// A lone node's reservations are quick, and a crash would leave a gap in every sequence that had a right.
+	isWorthIt := isInUse && len(q.cfg.Processes()) > 1 || r.owned && (o.right.until != 0 || o.waits.areLong())
+	if !keeps && (granted.until > now || !isWorthIt) {
+		return false
+	} else if !keeps {
+		granted.spans = nil // which have ended
+		o.callers = callers{}
+		o.right.isUnwanted = false
+	}
+	granted.holder = q.self
 	granted.until = max(granted.until, now.Add(rightLength))
 	o.right.usedAt = time.Now()
 	return true
@@ -64,6 +80,7 @@ func (r *reservation) takeRight(granted *grants, now base.Timestamp) bool {
 // holdRight follows the commit of a right. The caller holds the mutex.
 func (q *Allocators) holdRight(o *ordered, table *catalog.Table, until base.Timestamp) {
 	o.right.until = until
+	o.right.isKept = true
 	o.right.table = table
 	if o.right.timer != nil {
 		o.right.timer.Stop()
@@ -84,22 +101,42 @@ func (q *Allocators) GiveUpRights(ctx context.Context) {
 	for _, a := range all {
 		q.giveUpRight(&a.ordered)
 	}
-	isServing := func(a *allocator) bool {
-		a.ordered.mu.Lock()
-		defer a.ordered.mu.Unlock()
-		return a.ordered.reserving
-	}
+	isServing := func(a *allocator) bool { return a.ordered.isServing() }
 	for slices.ContainsFunc(all, isServing) && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+func (o *ordered) isServing() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.reserving
+}
+
+// endRight stops the use of the node's right and block, if nobody else has written the row. Others then need not wait the
+// right out. It returns the position that the row may have. The caller holds the mutex and the row's lock.
+func (o *ordered) endRight(stored version, granted *grants) Position {
+	if !o.owns(stored) {
+		return stored.Position
+	}
+	if o.right.until != 0 && o.right.until == granted.until { // so no reservation counts on its end
+		granted.holder = base.Process{}
+		granted.until = o.right.behind + 1
+	}
+	o.right.until = 0
+	o.right.isKept = false
+	o.rest = block{}
+	if o.handed.Called { // see ordered.show
+		return o.handed
+	}
+	return stored.Position
 }
 
 func (q *Allocators) giveUpRight(o *ordered) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.right.until != 0 {
-		o.right.used = 0
-		o.right.usedAt = time.Time{}
+		o.right.isUnwanted = true
 		o.right.due = true
 		q.startServing(o)
 	}
@@ -154,6 +191,7 @@ func (t *tending) advance(stored version, granted *grants) (Position, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.owns(stored) {
+		o.right.isKept = false
 		return Position{}, errRightLost
 	}
 	lacking := o.right.stock() - o.rest.count
@@ -162,12 +200,8 @@ func (t *tending) advance(stored version, granted *grants) (Position, error) {
 		o.right.usedAt = time.Now()
 	}
 	*t = tending{node: t.node, ordered: o, table: t.table, end: stored.Position}
-	if time.Since(o.right.usedAt) > rightLength || o.right.until == 0 {
-		o.right.until = 0
-		o.rest = block{}
-		if o.handed.Called { // see ordered.show
-			t.end = o.handed
-		}
+	if time.Since(o.right.usedAt) > inUseFor || o.right.isUnwanted || o.right.until == 0 {
+		t.end = o.endRight(stored, granted)
 		return t.end, nil
 	}
 	if lacking > 0 {
@@ -176,6 +210,7 @@ func (t *tending) advance(stored version, granted *grants) (Position, error) {
 		}
 		t.end = t.more.end(t.table.Sequence)
 	}
+	granted.holder = t.node.self
 	granted.until = max(granted.until, now.Add(rightLength))
 	t.until = granted.until
 	return t.end, nil

@@ -114,10 +114,26 @@ type grants struct {
 	cluster string         // whose time this is; a restored cluster has its own
 	until   base.Timestamp // from when a block may commit, after the spans or a right; zero if there is neither
 	spans   []span         // in order
+
+	holder base.Process // of the right, or zero
+	users  users        // see sharing.go; they outlast the spans
 }
 
-// grantsColumn is the column of a position's row that has them.
-const grantsColumn = 4
+// The columns of a position's row that have them.
+const grantsColumn, sharingColumn = 4, 5
+
+// sharing is grants as sharingColumn has them.
+type sharing grants
+
+// Code implements codec.Message.
+func (s *sharing) Code(c *codec.Coder) {
+	codec.String(c, &s.cluster)
+	c.Process(&s.holder)
+	codec.Slice(c, (*[]user)(&s.users), func(u *user, c *codec.Coder) {
+		codec.String(c, &u.region)
+		codec.Uint(c, &u.at)
+	})
+}
 
 // Code implements codec.Message.
 func (g *grants) Code(c *codec.Coder) {
@@ -140,18 +156,28 @@ func (q *Allocators) grantsIn(stored []byte, past base.Timestamp) (g grants) {
 	if field := row.Find(stored, grantsColumn); field.Kind != row.Null {
 		assert.That(codec.Decode(field.Bytes, &g) == nil, "a sequence's row is malformed")
 	}
-	if g.cluster != q.cfg.Cluster || g.until <= past {
+	if field := row.Find(stored, sharingColumn); field.Kind != row.Null {
+		assert.That(codec.Decode(field.Bytes, (*sharing)(&g)) == nil, "a sequence's row is malformed")
+	}
+	if g.cluster != q.cfg.Cluster {
 		return grants{cluster: q.cfg.Cluster}
+	}
+	g.users = g.users.since(past.Add(-sharedFor))
+	if g.until <= past {
+		return grants{cluster: q.cfg.Cluster, users: g.users}
 	}
 	g.spans = slices.DeleteFunc(g.spans, func(s span) bool { return s.end().first() <= past })
 	return g
 }
 
 func (g *grants) appendTo(stored []byte) []byte {
-	if g.until == 0 {
-		return stored
+	if g.until != 0 {
+		stored = row.Append(stored, row.Field{Column: grantsColumn, Kind: row.Opaque, Bytes: codec.Append(nil, g)})
 	}
-	return row.Append(stored, row.Field{Column: grantsColumn, Kind: row.Opaque, Bytes: codec.Append(nil, g)})
+	if g.holder != (base.Process{}) || len(g.users) > 0 {
+		stored = row.Append(stored, row.Field{Column: sharingColumn, Kind: row.Opaque, Bytes: codec.Append(nil, (*sharing)(g))})
+	}
+	return stored
 }
 
 // spanFrom returns the first span that has a tick, or a later one, or else nil.
@@ -190,6 +216,7 @@ func (g *grants) extend(
 	}
 	next.runs = next.within(size)
 	g.spans = append(slices.Clip(g.spans), next)
+	g.holder = base.Process{}
 	g.until = (next.end() + 1).first() // its last exact commits lie in the tick after it
 	return Position{next.lastOf(next.end() - 1), true}, true
 }

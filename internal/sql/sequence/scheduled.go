@@ -28,6 +28,7 @@ const (
 type schedule struct {
 	known      grants
 	definition base.Timestamp // of the sequence, when those were read
+	adoptedAt  time.Time      // when the node last heard of new spans
 
 	// Plain values only rise, whatever the clock does. This outlives a setval, since the same spans may be read again.
 	tick   tick
@@ -38,9 +39,13 @@ type schedule struct {
 }
 
 func (s *schedule) adopt(table *catalog.Table, granted grants) {
-	if table.Written > s.definition || table.Written == s.definition && granted.until > s.known.until {
+	endsRight := len(granted.spans) > 0 && len(s.known.spans) == 0 // which may have been given up early
+	if table.Written > s.definition || table.Written == s.definition && (granted.until > s.known.until || endsRight) {
 		s.known = granted
 		s.definition = table.Written
+		if len(granted.spans) > 0 {
+			s.adoptedAt = time.Now()
+		}
 	}
 }
 
@@ -110,7 +115,7 @@ func (q *Allocators) takeTurn(
 		for t.span != nil && t.tick <= furthest && !take(t) {
 			t = o.schedule.known.turnFrom(t.tick+1, c.Table, q.self)
 		}
-		renewing := q.keepSchedule(o, c, now, t.span != nil)
+		renewing := q.keepScheduleFor(o, c, now, t.span != nil)
 		o.mu.Unlock()
 
 		switch {
@@ -144,7 +149,7 @@ func (q *Allocators) nextOnSchedule(ctx context.Context, o *ordered, c Call) (v 
 			return false
 		}
 		s.behind = t.tick.last()
-		v = Value{t.plainValue(t.tick, t.process, s.used), true, kv.Tick{Behind: s.behind}}
+		v = Value{Number: t.plainValue(t.tick, t.process, s.used), Scheduled: true, Tick: kv.Tick{Behind: s.behind}}
 		s.used++
 		s.demand.plain++
 		return true
@@ -157,17 +162,25 @@ func (q *Allocators) nextOnSchedule(ctx context.Context, o *ordered, c Call) (v 
 
 // mayFollowSchedule is false for a call that must have a block, and for most calls on a quiet sequence.
 func (q *Allocators) mayFollowSchedule(o *ordered, c Call) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c.Returned {
+		o.hot.provenAt = time.Now()
+	}
+	// A holder counts on while the schedule is being started, until it has the row's lock.
+	isDue := o.wantsSchedule() && (o.right.until == 0 || !o.following.running)
+	return (len(o.schedule.known.spans) > 0 || isDue) && q.suitsSchedule(o, c)
+}
+
+// suitsSchedule reports whether a call could follow a schedule if there were one. The caller holds the mutex.
+func (q *Allocators) suitsSchedule(o *ordered, c Call) bool {
 	if q.cfg.Processes == nil || c.Pin.Locked() { // as it may have altered the sequence, or a column
 		return false
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	spans := o.schedule.known.spans
 	drawn := c.Drawing.drawn[o]
 	switch {
 	case drawn.inBlocks && !c.Drawing.Repeats:
-		return false
-	case len(spans) == 0 && !o.wantsSchedule(c):
 		return false
 	case len(spans) > 0 && drawn.all >= bulkTicks*spans[0].plain && !c.Drawing.Repeats:
 		return false
@@ -224,7 +237,7 @@ func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.DrawOrder, 
 		}
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.waits.noteInexact()
+		o.hot.noteInexact()
 		return Value{}, false, kv.ErrUnscheduled
 	}
 	c.Pin.UsePosition(c.Table.ID)
@@ -244,7 +257,7 @@ func (q *Allocators) NextExactly(ctx context.Context, c Call, txn kv.DrawOrder, 
 	index := stamp.drawn[i].count
 	stamp.drawn[i] = stampedDraws{o, index + 1}
 	number, err := q.stampedValue(ctx, o, c, stamp, index)
-	return Value{number, true, at}, true, err
+	return Value{Number: number, Scheduled: true, Tick: at}, true, err
 }
 
 func (q *Allocators) setStamp(ctx context.Context, o *ordered, c Call, txn kv.DrawOrder, stamp *Stamp) error {
@@ -274,11 +287,12 @@ func (q *Allocators) stampedValue(ctx context.Context, o *ordered, c Call, stamp
 	}
 	o.mu.Lock()
 	s := &o.schedule
+	o.hot.noteExact(s.known.users)
 	s.demand = s.demand.atLeast(runs{places: stamp.place + 1, width: index + 1})
 	t := s.known.turnFrom(stamp.tick, c.Table, q.self)
-	renewing := q.keepSchedule(o, c, now, t.span != nil)
+	renewing := q.keepScheduleFor(o, c, now, t.span != nil)
 	if t.span == nil && renewing == nil {
-		o.waits.noteInexact()
+		o.hot.noteInexact()
 	}
 	o.mu.Unlock()
 	switch {

@@ -191,7 +191,6 @@ func (d *draws) drawUnderLocks(txn kv.DrawOrder, call sequence.Call) (sequence.V
 	}
 	call.Seen = max(call.Seen, seen)
 	call.Gateway = s.origin.nodeStarted
-	call.Urgent = s.runner.queueing.Crowded
 	if s.runner.member != nil {
 		d.drawing.Repeats = true
 		d.drawing.Stall = s.runner.member.Stall
@@ -211,8 +210,13 @@ func (d *draws) endDrawing() {
 // maxSettling is well over the 1.2 s that a value's time can lie ahead. Only a node that has lost the time waits so long.
 const maxSettling = 3 * time.Second
 
-// settleDraws comes before a batch's answers, so that whatever another client draws after those is higher.
+// settleDraws comes before a batch's answers, so that whatever another client draws after those is higher. With
+// settings.OrderOpenDraws off, it waits only once the transaction has ended, and a commit has waited already.
 func (d *draws) settleDraws() {
+	t := &d.s.txn
+	if d.s.settings.current.UnorderedOpenDraws && t.open && !t.failed && t.number == 0 && d.unsettled == 0 {
+		return
+	}
 	if until := max(d.unsettled, d.drawing.TakeUnsettled()); until != 0 {
 		d.unsettled = 0
 		ctx, cancel := context.WithTimeout(d.s.presence.parent, maxSettling) // a batch that is cancelled has answers too
@@ -381,4 +385,9 @@ func (d *draws) importState(state sessionState) {
 	d.drawn.Current = state.currvals
 	d.drawn.Latest = state.lastSequence
 	d.drawing.ContinueFrom(state.drawnUntil)
+}
+
+// ReceiveAboutSequences takes a message that another node has sent through its Config.SequencePeers. It does not wait.
+func (e *Engine) ReceiveAboutSequences(from base.Process, message []byte) {
+	e.sequences.Receive(from, message)
 }

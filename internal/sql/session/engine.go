@@ -45,6 +45,8 @@ type Config struct {
 	Memory    int64 // the node's budget in bytes, of which statements may hold half
 	// Processes returns those that are running, this one included. If it is nil, every nextval makes its trips.
 	Processes func() []base.Process
+	// SequencePeers is nil if there are none.
+	SequencePeers sequence.Peers
 	// RangeRates returns the requests a second of the busy ranges that this node leads. It may be nil.
 	RangeRates func(context.Context) map[base.RangeID]float64
 	// StatementMemory, unless it is zero, replaces that half.
@@ -136,7 +138,8 @@ func NewEngine(config Config) *Engine {
 	e.lease.Attach(catalogCache{e})
 	e.sequences = sequence.NewAllocators(life, sequence.Config{
 		DB: config.DB, Lease: e.lease, AwaitPast: config.Cluster.AwaitPast,
-		Cluster: config.ClusterID, Node: config.Node, Processes: config.Processes,
+		Cluster: config.ClusterID, Node: config.Node, Processes: config.Processes, Peers: config.SequencePeers,
+		Catalog: func() *catalog.Snapshot { return e.catalog.Current().Snapshot },
 	})
 	e.notifications = notify.NewHub(life, config.DB, config.Cluster, config.Node)
 	e.auditQueue = audit.NewQueue(config.DB, config.Log)

@@ -31,6 +31,16 @@ const (
 // MaxStaleness lets a transaction that only reads do so at a nearby replica.
 const MaxStaleness = "regionfast.max_staleness"
 
+// OrderOpenDraws keeps the values of a sequence in order even between transactions that are both still open. That costs each
+// statement a wait if several regions draw: see journal/sequences-by-region.md.
+const OrderOpenDraws = "regionfast.order_open_draws"
+
+func orderOpenDraws(v *Values, name, text string) (string, error) {
+	on, err := Bool(name, text)
+	v.UnorderedOpenDraws = !on
+	return OnOff(on), err
+}
+
 // AsOf makes a session read the past. The session turns a time into an LSN before it sets this.
 const AsOf = "regionfast.as_of"
 
@@ -80,6 +90,7 @@ var parameters = []parameter{
 	{AsOf, "", false, asOf},
 	{MaxStaleness, "0", false, duration(func(v *Values) *time.Duration { return &v.MaxStaleness })},
 	{IdempotencyKey, "", false, nil},
+	{OrderOpenDraws, "on", false, orderOpenDraws},
 	{ReadOnly, "off", false, nil},
 	{"statement_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
 	{"lock_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.LockTimeout })},

@@ -35,6 +35,8 @@ type Values struct {
 	Encoding        charset.Encoding // of the client
 	AsReplica       bool
 	DefaultReadOnly bool
+	// UnorderedOpenDraws says that OrderOpenDraws is off.
+	UnorderedOpenDraws bool
 	// DefaultIsolation is what the client has asked for, if anything. It gets SERIALIZABLE, and is shown that.
 	DefaultIsolation          Level
 	HideNotices, HideWarnings bool
