@@ -20,6 +20,9 @@ const (
 	// A round leaves once the last has ended, or else a little after that left: roundsPerTrip in a trip, and no more
 	// often than roundGap. That bounds the wait for a round, and sends fewer as an overload makes the trips longer.
 	roundGap, roundsPerTrip = 4 * time.Millisecond, 8
+	// A trip to witnesses in other regions is long without any overload. While a region is away it can take 130 ms, and an
+	// eighth of that would use half of what the network leaves of a commit's 300 ms.
+	roundsPerFarTrip = 32
 	// A node that is asking searches every searchEvery, in case a nearer witness has come.
 	searchEvery = time.Second
 	// It also searches when a round is late. These gaps hold each time server to 2,000 searches a second.
@@ -165,9 +168,17 @@ func (s *Service) nextRoundAt() time.Duration {
 	case r.open[len(r.open)-1].shared && !r.sharing.works(r.askedAt): // a trial, which probably fails
 		return r.askedAt + roundGap
 	case r.wanted >= s.Moment():
-		return min(r.askedAt+max(roundGap, r.trip/roundsPerTrip), r.lateAt())
+		return min(r.askedAt+r.gap(), r.lateAt())
 	}
 	return r.lateAt()
+}
+
+// gap returns how long after a round that is still open the next may leave.
+func (r *rounds) gap() time.Duration {
+	if len(r.panel.neighbours) < 2 {
+		return max(roundGap, r.trip/roundsPerFarTrip)
+	}
+	return max(roundGap, r.trip/roundsPerTrip)
 }
 
 // lateAt returns from when the oldest open round calls for a search.
