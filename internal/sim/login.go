@@ -49,6 +49,9 @@ func (q *logins) serve(s *session, kind loginKind, scheduler *priority.Scheduler
 	l.queuedAt = c.Now()
 	q.waiting = append(q.waiting, l)
 	q.grant(s, kind, scheduler)
+	if !l.granted {
+		scheduler.NoteQueuedLogin()
+	}
 	for !l.granted {
 		l.turn.Wait(s.ctx, second)
 		if s.ctx.Err() != nil && !l.granted {

@@ -223,11 +223,11 @@ func (f *fleet) accept(p *pool) func(*session) error {
 		if !n.Ready() || n.ClientsShouldLeave() {
 			return errConnectionLost
 		}
+		kind := plainLogin
 		if f.secure {
-			logins.serve(s, secureLogin, n.scheduler)
-		} else {
-			logins.serve(s, plainLogin, nil)
+			kind = secureLogin
 		}
+		logins.serve(s, kind, n.scheduler)
 		return nil
 	}
 }

@@ -309,6 +309,7 @@ func (s *Scheduler) chargeLogin(cost time.Duration) time.Duration {
 	rest := s.chargeLoginTo(&s.loginsPaid, cost, now)
 	if rest > 0 {
 		s.stats.LoginsDelayed++
+		s.storm.noteQueued(now)
 	}
 	return rest
 }

@@ -219,6 +219,21 @@ func TestLoginsAreSlowedOnlyByABacklog(t *testing.T) {
 	}
 }
 
+func TestLoginsQueueOnlyWhileManyHaveToWait(t *testing.T) {
+	n := newNode(t, 1, 1)
+	for _, perSecond := range []int{4, 32, 0} {
+		for range 3 {
+			for range perSecond {
+				n.scheduler.NoteQueuedLogin()
+			}
+			n.w.Run(900 * ms)
+		}
+		if got := n.scheduler.LoginsQueue(); got != (perSecond == 32) {
+			t.Errorf("with %d waiting in each second, LoginsQueue is %v", perSecond, got)
+		}
+	}
+}
+
 // The node's queues stay short here, as admission keeps them in an overload.
 func TestLoginsGetLeastWhileACrowdWaitsForCredits(t *testing.T) {
 	n := newNode(t, 1, 1)

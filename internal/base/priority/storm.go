@@ -20,10 +20,53 @@ const (
 )
 
 type storm struct {
-	late         int
-	countedSince time.Duration
+	late, queued loginCount
 	until        time.Duration
+	queuesUntil  time.Duration // see LoginsQueue
 	acceptsPaid  time.Duration // as Scheduler.loginsPaid
+}
+
+// loginCount counts logins over periods of stormLasts.
+type loginCount struct {
+	count int
+	since time.Duration
+}
+
+// add counts one, and reports whether the period has had stormLogins.
+func (c *loginCount) add(now time.Duration) bool {
+	if now-c.since > stormLasts {
+		*c = loginCount{since: now}
+	}
+	c.count++
+	return c.count >= stormLogins
+}
+
+// NoteQueuedLogin is for a login that has to wait for its turn.
+func (s *Scheduler) NoteQueuedLogin() {
+	if s == nil {
+		return
+	}
+	now := s.host.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.storm.noteQueued(now)
+}
+
+func (st *storm) noteQueued(now time.Duration) {
+	if st.queued.add(now) {
+		st.queuesUntil = now + stormLasts
+	}
+}
+
+// LoginsQueue reports whether many logins have lately had to wait, as they do well before a storm. A client that hangs
+// up then gets no new connection soon.
+func (s *Scheduler) LoginsQueue() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.host.Now() < max(s.storm.until, s.storm.queuesUntil)
 }
 
 // NoteLateLogin follows a login that has waited so long for its turn that its client is likely to give up.
@@ -34,14 +77,8 @@ func (s *Scheduler) NoteLateLogin() {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	st := &s.storm
-	if now-st.countedSince > stormLasts {
-		st.countedSince = now
-		st.late = 0
-	}
-	st.late++
-	if st.late >= stormLogins && s.limitsLogins() {
-		st.until = now + stormLasts
+	if s.storm.late.add(now) && s.limitsLogins() {
+		s.storm.until = now + stormLasts
 	}
 }
 

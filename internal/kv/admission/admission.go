@@ -36,7 +36,7 @@ const (
 	// second for a commit across regions under full load, or for the three trips of one that is declined.
 	MaxWait = 300 * time.Millisecond
 	// While at most fewWaiters transactions wait at a limiter, they may wait for longWait. A few clients make no
-	// storm if they give up, and they are better served by a late answer than by an error.
+	// storm if they give up, and they are better served by a late answer than by an error. But see Limiter.SetLoginsQueue.
 	fewWaiters, longWait = 32, 5 * time.Second
 	// CreditLife is how long a call keeps its credits while it may be waiting for a lock or for an election. That costs
 	// no node anything, so it must not keep others out. A commit that is merely slow keeps them until it ends.

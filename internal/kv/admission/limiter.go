@@ -24,6 +24,7 @@ type Limiter struct {
 
 	tripToExecutor atomic.Int64 // see SetTripToExecutor
 	expectsRetries atomic.Bool  // refusals is not empty
+	loginsQueue    atomic.Bool  // see SetLoginsQueue
 	refusedAt      atomic.Int64 // when a transaction was last refused, or zero
 
 	mu       sync.Mutex
@@ -134,6 +135,13 @@ func (g *Limiter) Refusing() bool {
 	at := time.Duration(g.refusedAt.Load())
 	return at != 0 && g.host.Now()-at < MaxWait
 }
+
+// SetLoginsQueue says whether new connections have to wait to log in. Pools are then short of connections, and those that
+// time out are not replaced soon. So even a few waiting transactions are refused before their clients would hang up.
+func (g *Limiter) SetLoginsQueue(queue bool) { g.loginsQueue.Store(queue) }
+
+// LoginsQueue returns what SetLoginsQueue was last told.
+func (g *Limiter) LoginsQueue() bool { return g.loginsQueue.Load() }
 
 // TakeGrant takes a node's word on how many calls this gateway may have under way there.
 //

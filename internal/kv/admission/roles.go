@@ -78,7 +78,8 @@ func (g *Limiter) endWait(r *role) {
 
 // hasFewWaiters reports whether a role's waiting transactions may wait for longWait.
 func (g *Limiter) hasFewWaiters(r *role) bool {
-	return g.stats.AdmissionWaiting <= fewWaiters || r.waiting <= fewWaiters/g.waitingRoles || g.isSpared(r)
+	few := g.stats.AdmissionWaiting <= fewWaiters || r.waiting <= fewWaiters/g.waitingRoles
+	return few && !g.LoginsQueue() || g.isSpared(r)
 }
 
 // queues is the tickets that wait at one account, in a queue for each role that has any.

@@ -182,12 +182,13 @@ func (r *Router) stillUnserved(c *Call) bool {
 }
 
 // isCrowded reports whether too many calls wait for leaseholders, or lately have. Refusals alone soon bring their
-// number down to the limit, and those that were left would then all outlast their clients.
+// number down to the limit, and those that were left would then all outlast their clients. While logins queue, any number
+// is too many: the calls hold connections that the transactions of healthy ranges are waiting for.
 func (r *Router) isCrowded(waiters int64, now time.Duration) bool {
 	if waiters > maxLongWaiters {
 		r.crowdedUntil.Store(int64(now + crowdLasts))
 	}
-	return now < time.Duration(r.crowdedUntil.Load())
+	return now < time.Duration(r.crowdedUntil.Load()) || r.cfg.Limiter.LoginsQueue()
 }
 
 // turnsClientsAway reports whether this node is cut off with many clients. It then answers none of them, not even from

@@ -71,6 +71,22 @@ func TestNoneOfManyCallsWithoutALeaseholderOutwaitsItsClient(t *testing.T) {
 	})
 }
 
+func TestWhileLoginsQueueEvenAFewCallsAreRefusedInTime(t *testing.T) {
+	for loginsQueue, want := range map[bool]error{true: kv.ErrOverloaded, false: kv.ErrUnavailable} {
+		faketime.Test(t, func(t *testing.T) {
+			r := gateway(2, false)
+			r.cfg.Limiter.SetLoginsQueue(loginsQueue)
+			request := rpc.Request{Kind: rpc.Prepare, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: "a"}}}}
+			call := &Call{Request: request, Signal: r.cfg.Host.NewSignal()}
+			began := time.Now()
+			err := r.Admit(t.Context(), call, r.cfg.Limiter.NewTicket(nil))
+			if waited := time.Since(began); !errors.Is(err, want) || loginsQueue != (waited <= admission.AnswerWithin) {
+				t.Errorf("with logins in a queue %v, a lone call ended after %v in %v", loginsQueue, waited, err)
+			}
+		})
+	}
+}
+
 // The leaseholder comes back just before the first calls would be refused, and has no credit for most of them.
 func TestAWaitForALeaseholderShortensTheWaitForCredits(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {

@@ -99,6 +99,7 @@ func (c *Core) tellScheduler(coreWait time.Duration) {
 		Peers: len(c.liveness.View().Peers), Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
 		Crowded: c.limiter.Crowded(),
 	})
+	c.limiter.SetLoginsQueue(c.cfg.Scheduler.LoginsQueue())
 }
 
 // electingFor is how long after a node's last answer the elections for its leases are taken to last.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net"
 	"syscall"
+	"time"
 
 	"regionfast/internal/base/priority"
 )
@@ -14,6 +15,7 @@ import (
 type door struct {
 	listener  net.Listener
 	scheduler *priority.Scheduler
+	loginCost time.Duration
 	narrow    bool
 }
 
@@ -22,7 +24,7 @@ func (d *door) accept() (net.Conn, error) {
 		d.narrow = storm
 		d.setBacklog()
 	}
-	d.scheduler.AwaitAccept(context.Background(), secureLoginCost)
+	d.scheduler.AwaitAccept(context.Background(), d.loginCost)
 	return d.listener.Accept()
 }
 

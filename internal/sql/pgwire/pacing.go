@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"regionfast/internal/base/priority"
 )
 
 // When a region fails, a connection pool tries to open thousands of connections at once. A TLS login costs the client
@@ -29,6 +31,8 @@ func loginsAtOnce() int { return max(64, keyExchanges()) }
 
 // loginPacer limits the logins that each client address has under way. It is safe for concurrent use.
 type loginPacer struct {
+	scheduler *priority.Scheduler // hears of the logins that wait; it may be nil
+
 	mu        sync.Mutex
 	addresses map[netip.Addr]*clientAddress // only those that have a connection
 }
@@ -66,6 +70,9 @@ func (a *clientAddress) awaitTurn(ctx context.Context, socket net.Conn) (end fun
 	waited, err := a.logins.take(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if waited {
+		a.pacer.scheduler.NoteQueuedLogin()
 	}
 	if waited && hungUp(socket) {
 		a.logins.end()

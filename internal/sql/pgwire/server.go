@@ -49,7 +49,7 @@ type Config struct {
 	Log *slog.Logger
 	// MaxSessions, unless zero, replaces the constant. One too many is refused with 53300.
 	MaxSessions int
-	// Scheduler, if not nil, slows key exchanges while transactions have a backlog.
+	// Scheduler, if not nil, slows logins while transactions have a backlog.
 	Scheduler *priority.Scheduler
 }
 
@@ -65,8 +65,7 @@ type Server struct {
 	// See strangers.go.
 	arriving, proving preauth.Set
 	queued            preauth.Set
-	turns             turns // of key exchanges
-	plainTurns        turns // of logins without TLS
+	turns             *turns // see nodeTurns
 	logins            loginPacer
 	forwarding        chan struct{} // an item for each cancel request that was lately sent to another node
 	warnedOfCrowd     atomic.Int64  // when, in Unix nanoseconds
@@ -90,9 +89,8 @@ func NewServer(engine *session.Engine, config Config) *Server {
 		arriving:    preauth.Set{Size: maxStrangers},
 		queued:      preauth.Set{Size: min(maxQueued, max(cmp.Or(config.MaxSessions, MaxSessions), maxStrangers))},
 		proving:     preauth.Set{Size: maxStrangers},
-		turns:       turns{limit: keyExchanges(), freshFor: freshKeyExchange, scheduler: config.Scheduler},
-		plainTurns:  turns{limit: plainLogins(), freshFor: freshLogin},
-		logins:      loginPacer{addresses: map[netip.Addr]*clientAddress{}},
+		turns:       nodeTurns(config.TLS != nil, config.Scheduler),
+		logins:      loginPacer{scheduler: config.Scheduler, addresses: map[netip.Addr]*clientAddress{}},
 		forwarding:  make(chan struct{}, maxForwarded),
 		conns:       map[*conn]struct{}{},
 		sessions:    map[uint32]*conn{},
@@ -119,7 +117,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer close(done)
 	go s.watchForHangUps(done)
 
-	door := door{listener: listener, scheduler: s.turns.scheduler}
+	door := door{listener: listener, scheduler: s.turns.scheduler, loginCost: s.turns.cost}
 	for !s.draining.Load() {
 		socket, err := door.accept()
 		if err == nil {

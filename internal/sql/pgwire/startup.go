@@ -113,10 +113,10 @@ func (c *conn) admit() (params map[string]string, err error) {
 	}
 	if c.server.tls == nil {
 		c.moveTo(&c.server.queued)
-		if err := c.takeTurn(&c.server.plainTurns); err != nil {
+		if err := c.takeTurn(); err != nil {
 			return nil, err
 		}
-		defer c.server.plainTurns.end()
+		defer c.server.turns.end()
 	}
 	return params, c.authenticate(params["user"])
 }

@@ -37,9 +37,8 @@ const (
 	// freshKeyExchange is how long a key exchange may wait before newer ones go ahead of it. It has already waited for
 	// its address's turn.
 	freshKeyExchange = 150 * time.Millisecond
-	// secureLoginCost is the CPU that a login and its first statements take: see journal/connection-storms.md. A login
-	// without TLS is not held to a share. One that its client gives up costs nearly as much, and is repeated.
-	secureLoginCost = 800 * time.Microsecond
+	// These are the CPU that a login and its first statements take: see journal/connection-storms.md.
+	secureLoginCost, plainLoginCost = 800 * time.Microsecond, 200 * time.Microsecond
 	// crowdWarningInterval spaces the warnings that strangers are being pushed out.
 	crowdWarningInterval = time.Minute
 )
@@ -49,8 +48,13 @@ const (
 // rounds take some 25 ms, so logins still get a sixth of it. With less, a pool that had to grow a little timed out.
 func keyExchanges() int { return 8 * min(runtime.GOMAXPROCS(0), priority.Cores()) }
 
-// plainLogins is the same for a node without TLS, where a login and its first statements cost a fifth as much.
-func plainLogins() int { return 5 * keyExchanges() }
+// nodeTurns returns a node's turns: of key exchanges, or without TLS of logins, of which five times as many run at once.
+func nodeTurns(secure bool, scheduler *priority.Scheduler) *turns {
+	if secure {
+		return &turns{limit: keyExchanges(), freshFor: freshKeyExchange, scheduler: scheduler, cost: secureLoginCost}
+	}
+	return &turns{limit: 5 * keyExchanges(), freshFor: freshLogin, scheduler: scheduler, cost: plainLoginCost}
+}
 
 // stranger is a connection as a waiting set sees it.
 type stranger struct{ *conn }
@@ -125,7 +129,8 @@ func takingTurns(config *tls.Config) *tls.Config {
 }
 
 // takeTurn waits for one of the node's turns, for at most handshakeTimeout. Unless it fails, the caller ends the turn.
-func (c *conn) takeTurn(turns *turns) error {
+func (c *conn) takeTurn() error {
+	turns := c.server.turns
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
 	waited, err := turns.take(ctx)
@@ -136,7 +141,7 @@ func (c *conn) takeTurn(turns *turns) error {
 		turns.end()
 		return errClientLeft
 	}
-	turns.scheduler.Login(ctx, secureLoginCost)
+	turns.scheduler.Login(ctx, turns.cost)
 	// Without this yield a login would end before the next began, so the turns would never run out, and a storm would
 	// queue for the cores ahead of everything else. With it, each round of the scheduler has only a few.
 	runtime.Gosched()
@@ -150,7 +155,7 @@ func (c *conn) takeTurn(turns *turns) error {
 // awaitTurn waits until the key exchange may begin.
 func (h *handshaker) awaitTurn() error {
 	c := h.c
-	if err := c.takeTurn(&c.server.turns); err != nil {
+	if err := c.takeTurn(); err != nil {
 		return err
 	}
 	h.hasTurn = true

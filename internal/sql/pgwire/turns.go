@@ -18,6 +18,7 @@ import (
 type turns struct {
 	freshFor  time.Duration
 	scheduler *priority.Scheduler // if not nil, it holds them to a share of the CPU
+	cost      time.Duration       // of one, in that share
 
 	mu           sync.Mutex
 	held, limit  int
@@ -47,6 +48,7 @@ func (t *turns) take(ctx context.Context) (waited bool, err error) {
 	w := &turnWaiter{since: time.Now(), granted: make(chan struct{})}
 	w.join(&t.fresh)
 	t.mu.Unlock()
+	t.scheduler.NoteQueuedLogin()
 
 	select {
 	case <-w.granted:
