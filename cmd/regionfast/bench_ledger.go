@@ -68,6 +68,7 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.DurationVar(&o.LoseAt, "lose-at", 5*time.Second, "how far into the step")
 	f.DurationVar(&o.LoseFor, "lose-for", 0, "bring it back after this long (default: after the step)")
 	f.StringSliceVar(&o.await, "await-loss", nil, "a step for each of these `regions`: wait until somebody takes nodes of it away, and until they are back")
+	f.IntVar(&o.AwaitNodes, "await-nodes", 0, "so many of the region's nodes must be silent at once (default: most of them)")
 	f.DurationVar(&o.AwaitFor, "await-for", 10*time.Minute, "at most, for the loss and again for the return")
 	f.DurationVar(&o.SettleFor, "settle-for", bench.DefaultSettleFor,
 		"at most, after a return, for every range to be healthy")

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -72,7 +74,7 @@ func (w *watch) follow(ctx context.Context, o *Outage) (edges [4]time.Duration, 
 	if w.watching() {
 		merchant, _ := w.merchantLeaseholder(ctx) // only a hint
 		w.Note("ready to lose nodes of %v; the merchant's leaseholder is %s", w.region, merchant)
-		first, lost, noLoss = w.firstChange(ctx, nodes, true)
+		first, lost, noLoss = w.awaitChange(ctx, nodes, true, w.nodesToLose(len(nodes)))
 		seen.Before, seen.Ago = lost-began, w.bank.Now()-lost
 	}
 	all, err := loadgroup.Gather(ctx, w.Team, seen)
@@ -156,7 +158,7 @@ func (w *watch) timeElections(ctx context.Context, lost time.Duration) {
 // awaitReturn returns when the first of the nodes was back. It watches them while it runs meanwhile.
 func (w *watch) awaitReturn(ctx context.Context, nodes []Node, meanwhile func()) (back time.Duration, err error) {
 	var watching sync.WaitGroup
-	watching.Go(func() { _, back, err = w.firstChange(ctx, nodes, false) })
+	watching.Go(func() { _, back, err = w.awaitChange(ctx, nodes, false, 1) })
 	meanwhile()
 	watching.Wait()
 	return back, err
@@ -174,34 +176,68 @@ func (n Node) answers(ctx context.Context) bool {
 	return err == nil && response.Body.Close() == nil
 }
 
-// firstChange waits until one of the nodes is no longer as up says. It returns that node, and when it was last
-// asked and found so, which is never after the change.
-func (w *watch) firstChange(ctx context.Context, nodes []Node, up bool) (Node, time.Duration, error) {
+// nodesToLose returns how many of a region's nodes must be silent at once. On busy machines one often is, for a second.
+func (w *watch) nodesToLose(nodes int) int { return min(cmp.Or(w.AwaitNodes, nodes/2+1), nodes) }
+
+// awaitChange waits until so many of the nodes at once are no longer as up says. It returns the first of those, and when
+// that was last asked and found so, which is never after its change.
+func (w *watch) awaitChange(ctx context.Context, nodes []Node, up bool, count int) (Node, time.Duration, error) {
 	const pause = 30 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, w.AwaitFor)
 	defer cancel()
-	type change struct {
-		node Node
-		at   time.Duration
-	}
-	changed := make(chan change, len(nodes))
-	for _, n := range nodes {
+	looks := make(chan look)
+	for i, n := range nodes {
 		go func() {
 			last := w.bank.Now()
-			for asked := last; n.answers(ctx) == up && sleep(ctx, pause) == nil; asked = w.bank.Now() {
-				last = asked
-			}
-			if ctx.Err() == nil {
-				changed <- change{n, last}
+			for asked := last; ctx.Err() == nil; asked = w.bank.Now() {
+				changed := n.answers(ctx) != up
+				if !changed {
+					last = asked
+				}
+				if ctx.Err() != nil {
+					return
+				}
+				select {
+				case looks <- look{i, changed, last}:
+				case <-ctx.Done():
+				}
+				_ = sleep(ctx, pause) // the loop checks the context
 			}
 		}()
 	}
-	select {
-	case c := <-changed:
-		return c.node, c.at, nil
-	case <-ctx.Done():
-		return Node{}, w.bank.Now(), fmt.Errorf("no node of %v came or went in %v", w.region, w.AwaitFor)
+	for seen := (changes{}); ; {
+		select {
+		case l := <-looks:
+			if first, enough := seen.add(l, count); enough {
+				return nodes[first.node], first.unchangedAt, nil
+			}
+		case <-ctx.Done():
+			return Node{}, w.bank.Now(), fmt.Errorf("too few nodes of %v came or went in %v", w.region, w.AwaitFor)
+		}
 	}
+}
+
+// look is what one question to a node has shown.
+type look struct {
+	node        int
+	changed     bool
+	unchangedAt time.Duration // when it was last asked and found as before
+}
+
+// changes has the latest look at each node that is now changed.
+type changes map[int]look
+
+// add takes a look. If so many nodes are now changed, it returns the one that changed first.
+func (c changes) add(l look, count int) (first look, enough bool) {
+	delete(c, l.node)
+	if l.changed {
+		c[l.node] = l
+	}
+	if len(c) < count {
+		return first, false
+	}
+	byTime := func(a, b look) int { return cmp.Compare(a.unchangedAt, b.unchangedAt) }
+	return slices.MinFunc(slices.Collect(maps.Values(c)), byTime), true
 }
 
 // stillLost returns the node that was lost first, and those that do not answer a moment later.

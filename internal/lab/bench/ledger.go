@@ -47,9 +47,10 @@ type LedgerOptions struct {
 	LoseAt, LoseFor time.Duration // LoseFor zero: until the step ends
 	NoSweep         bool          // aim no write at every range as it is lost
 
-	Await     []wan.Region  // each step waits for nodes of the next of these to be lost from outside
-	AwaitFor  time.Duration // at most, for the loss and again for the return
-	SettleFor time.Duration // at most, from a return until every range is healthy; default: DefaultSettleFor
+	Await      []wan.Region  // each step waits for nodes of the next of these to be lost from outside
+	AwaitFor   time.Duration // at most, for the loss and again for the return
+	AwaitNodes int           // how many silent nodes make a loss; zero for most of the region
+	SettleFor  time.Duration // at most, from a return until every range is healthy; default: DefaultSettleFor
 
 	Backup       bool // during every second step; and at the end restore, and check again
 	BackupDirect bool // the nodes write and read the files themselves
