@@ -49,10 +49,15 @@ func TestALossUnderTLSStopsNoRangeOfSmallNodesFor10s(t *testing.T) {
 
 func TestALossSoonAfterAColdStartOfSerialIdsStopsNoRangeFor10s(t *testing.T) {
 	t.Parallel()
-	expectLongWaits(t, "KB36", func(l *loadTest, peak float64) {
+	const slower = 16
+	const peak = groupedPeak / slower
+	underLoadWithPeak(t, 1, 1, peak, ledgerLayout{rangesPerRegion: 8, together: true}, func(l *loadTest, _ uint64) {
+		for _, n := range l.nodes {
+			n.process.SlowDown(slower)
+		}
 		l.exact = true
 		l.offer(0.9 * peak)
 		l.pass(3 * second)
-		l.loseUSEast(true, 12*second, func() []*payment { return l.burst(int(peak / 4)) })
+		l.loseUSEast(true, 12*second, func() []*payment { return l.burst(peak / 4) })
 	})
 }

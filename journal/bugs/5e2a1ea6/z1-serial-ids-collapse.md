@@ -23,3 +23,5 @@ an altered sequence waits for its end. If over 128 calls on a node wait for a sc
 
 **Known issue.** While a host took much of the CPU, such a load collapsed from its cold start, with waits of 58 and 64 s.
 After [a theft of 12 s](../../results/2027-01-09-promise-3.md#serial-ids-after-a-theft-of-cpu) none of those loops showed, but the backlog drained slowly.
+
+Since [logins without TLS have a share](../../room-in-a-loss.md), the simulated loss after a cold start has longest waits of 3.8 to 5.8 s in 40 runs. Its test is now an ordinary one.
