@@ -8,15 +8,14 @@
 //	2  replication, and commits under way  never wait here
 //	3  new short transactions              wait for a credit, oldest first (package admission)
 //	4  logins                              Scheduler.Login
-//	5  bulk work                           Work.Tick, Scheduler.Pay, Demote and Pacer
+//	5  bulk work                           Work.Tick, Scheduler.Pay and Pacer
 //
-// Nothing can be moved ahead in Go's queue, so a class goes first by the lower ones keeping out of it. There are three
+// Nothing can be moved ahead in Go's queue, so a class goes first by the lower ones keeping out of it. There are two
 // ways to keep out:
 //
-//   - Work that can pause pays for each slice of CPU with a rest. It holds nothing while it rests, or while it waits for
-//     anything else, so it cannot deadlock here. A container's quota is heeded, because rests use none of it.
-//   - Work that cannot pause, such as a compaction, runs on a thread of low priority, which the kernel interrupts. Go is
-//     given spare processors meanwhile, so that the threads which wait for a core hold up nobody.
+//   - Work on this node pays for each slice of CPU with a rest. It holds nothing of this package's while it rests, or
+//     while it waits for anything else, so it cannot deadlock here. A container's quota is heeded, because rests use
+//     none of it.
 //   - Work that mostly costs other tasks and nodes, such as a backup, finds its rate with a Pacer.
 package priority
 
@@ -40,12 +39,4 @@ func SetCores(count int) (changed bool) {
 	}
 	changeProcessors(func() { cores.Store(int64(count)) })
 	return true
-}
-
-// Demote moves the calling goroutine to a thread of low priority, for good: only a privileged process could raise it
-// again. The thread ends with the goroutine. It may wait long for a core, so it should hold locks only briefly.
-// Call BorrowProcessor first.
-func Demote() {
-	runtime.LockOSThread()
-	lowerThread()
 }

@@ -1,15 +1,15 @@
 package priority
 
-// A demoted thread keeps its processor while it waits for a core, so Go then needs more processors than there are
-// cores. At any other time those do harm on a full node. The kernel takes the core from a thread in the middle of its
-// work, and the goroutines, timers and locks of that thread wait with it: see journal/loss-under-load.md.
+// Go gets more processors than there are cores only beside long statements. At any other time those do harm on a full
+// node. The kernel takes the core from a thread in the middle of its work, and the goroutines, timers and locks of that
+// thread wait with it: see journal/loss-under-load.md and journal/tail.md.
 
 import (
 	"runtime"
 	"sync"
 )
 
-// SpareProcessors is how many processors Go may have beyond the cores: one for a flush, and one for a compaction.
+// SpareProcessors is how many processors Go may have beyond the cores.
 const SpareProcessors = 2
 
 var processors struct {
@@ -41,8 +41,8 @@ func AddTasks(tasks int) {
 // BorrowProcessor allows the spare processors until ReturnProcessor. Both may stop the world for a moment.
 func BorrowProcessor() { changeProcessors(func() { processors.borrowers++ }) }
 
-// ReturnProcessor undoes BorrowProcessor soon. The caller may be demoted, so the world must not wait for it.
-func ReturnProcessor() { go changeProcessors(func() { processors.borrowers-- }) }
+// ReturnProcessor undoes BorrowProcessor.
+func ReturnProcessor() { changeProcessors(func() { processors.borrowers-- }) }
 
 func changeProcessors(change func()) {
 	processors.Lock()

@@ -43,7 +43,7 @@ const (
 // Line is whose bulk work it is. The lines that have work divide the share evenly, however many tasks each has.
 type Line struct {
 	Kind LineKind
-	ID   uint64 // of the role, for Reads and Writes
+	ID   uint64 // of the role, for Reads and Writes; or of the kind of Upkeep
 }
 
 // LineKind is a kind of bulk work.
@@ -51,11 +51,11 @@ type LineKind uint8
 
 // The kinds.
 const (
-	Reads       LineKind = iota // long statements that only read
-	Writes                      // those whose locks others may wait for, which must not queue behind the Reads too
-	Collection                  // of old versions
-	Compactions                 // where a thread's priority does not count
-	CatchingUp                  // reading what another node's replicas lack
+	Reads      LineKind = iota // long statements that only read
+	Writes                     // those whose locks others may wait for, which must not queue behind the Reads too
+	Collection                 // of old versions
+	Upkeep                     // flushes, merges and checksums
+	CatchingUp                 // reading what another node's replicas lack
 )
 
 // Scheduler gives logins and bulk work their shares of one node's CPU. It is safe for concurrent use. A nil Scheduler
@@ -92,6 +92,7 @@ type shareTally struct {
 type Stats struct {
 	BulkCores     float64       `help:"The CPU that long statements and other bulk work may use now."`
 	BulkCPU       time.Duration `counter:"" help:"CPU time that bulk work has been charged for."`
+	StatementCPU  time.Duration `counter:"" help:"The part of that which long statements have been charged for."`
 	BulkRest      time.Duration `counter:"" help:"Time for which bulk work has rested, summed over its tasks."`
 	LoginsDelayed int64         `counter:"" help:"Logins that have waited because transactions had a backlog."`
 }
@@ -278,6 +279,9 @@ func (s *Scheduler) chargeBulk(line Line, slice time.Duration) time.Duration {
 	}
 	s.round.bulk += slice
 	s.stats.BulkCPU += slice
+	if line.Kind == Reads || line.Kind == Writes {
+		s.stats.StatementCPU += slice
+	}
 	s.stats.BulkRest += rest
 	return rest
 }
@@ -329,15 +333,4 @@ func (s *Scheduler) rest(ctx context.Context, d time.Duration) {
 	if d > 0 {
 		_ = host.Sleep(ctx, s.host, d) // the caller looks at ctx itself
 	}
-}
-
-// RunDemoted does some work on a spare processor, and leaves the task demoted. The simulator's tasks have no threads,
-// so there it only does the work.
-func (s *Scheduler) RunDemoted(work func()) {
-	if s != nil && s.host == (host.Machine{}) {
-		BorrowProcessor()
-		defer ReturnProcessor()
-		Demote()
-	}
-	work()
 }

@@ -330,3 +330,26 @@ func TestTheCollectionOfOldVersionsMakesWayForANewBacklog(t *testing.T) {
 		t.Errorf("it had %.3f cores", *cores)
 	}
 }
+
+func TestUpkeepOnAFullNodeGetsATenthUntilItIsUrgent(t *testing.T) {
+	for urgent, want := range map[bool]float64{false: 0.1, true: 0.5} {
+		n := newNode(t, 2, 1) // the second core keeps the transactions out of its way
+		n.serve(0.9)
+		var ran time.Duration
+		n.Go(func() {
+			work := n.scheduler.NewUpkeep(priority.Line{Kind: priority.Upkeep}, func() bool { return urgent })
+			for {
+				const tick = 2 * time.Microsecond
+				n.Compute(tick)
+				if n.w.Now() > settling {
+					ran += tick
+				}
+				work.Tick(context.Background())
+			}
+		})
+		n.w.Run(runTime)
+		if got := ran.Seconds() / (runTime - settling).Seconds(); got < 0.7*want || got > 1.2*want {
+			t.Errorf("urgent: %v; it got %.2f cores, and not about %v", urgent, got, want)
+		}
+	}
+}

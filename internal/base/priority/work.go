@@ -15,6 +15,8 @@ const (
 	// slice is how long bulk work runs between rests. It is also the most that one look at the clock is charged for,
 	// since a longer gap has most likely been spent waiting for something else.
 	slice = time.Millisecond
+	// Urgent upkeep pays for only one slice in urgentDiscount. That gives it half of a full node.
+	urgentDiscount = 5
 	// rowCost is about the CPU that a range takes to scan a narrow row.
 	rowCost = 600 * time.Nanosecond
 	// The clock is read about every lookEvery, and at least once in maxStride ticks.
@@ -26,6 +28,7 @@ const (
 type Work struct {
 	scheduler *Scheduler
 	line      func() (_ Line, mayRest bool)
+	isUrgent  func() bool // or nil
 
 	untilLook, stride int           // in ticks
 	lookedAt          time.Duration // or zero
@@ -41,6 +44,16 @@ func (s *Scheduler) NewWork(line func() (_ Line, mayRest bool)) *Work {
 		return nil
 	}
 	w := &Work{scheduler: s, line: line}
+	w.Begin()
+	return w
+}
+
+// NewUpkeep returns a Work that is bulk work from its start, and that rests far less while it is urgent.
+func (s *Scheduler) NewUpkeep(line Line, isUrgent func() bool) *Work {
+	if s == nil {
+		return nil
+	}
+	w := &Work{scheduler: s, line: func() (Line, bool) { return line, true }, isUrgent: isUrgent, isBulk: true}
 	w.Begin()
 	return w
 }
@@ -100,6 +113,9 @@ func (w *Work) AddScanned(ctx context.Context, rows int) {
 func (w *Work) payIfDue(ctx context.Context) {
 	if w.unpaid < w.free {
 		return
+	}
+	if w.isUrgent != nil && w.isUrgent() {
+		w.unpaid /= urgentDiscount
 	}
 	if line, mayRest := w.line(); mayRest {
 		w.scheduler.Pay(ctx, line, w.unpaid)

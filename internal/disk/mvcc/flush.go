@@ -207,10 +207,6 @@ func (s *Store) startFlush() {
 func (s *Store) flush(oldest *arena) {
 	latency.Flush.Begin()
 	defer latency.Flush.End()
-	if s.background != nil {
-		s.background()
-		defer s.backgroundDone()
-	}
 	err := s.ingestPatiently(oldest.now())
 	if err == nil {
 		s.retire(oldest)

@@ -23,6 +23,7 @@ import (
 type stagedFiles struct {
 	store    *Store
 	category vfs.DiskWriteCategory
+	pace     pace
 	paths    []string
 	frees    int64 // see sortedRun
 	err      error // the first
@@ -120,7 +121,7 @@ func (s *Store) ingestLayer(l layer) error {
 	}
 	set := s.holdFiles()
 	defer set.release()
-	files := &stagedFiles{store: s, category: vfs.WriteCategoryUnspecified}
+	files := &stagedFiles{store: s, category: vfs.WriteCategoryUnspecified, pace: s.paceFlush()}
 	defer files.discard()
 	var fresh []keyRange
 	for _, space := range set.spaces {
@@ -157,6 +158,7 @@ func (s *Store) ingestLayer(l layer) error {
 func (f *stagedFiles) addLayer(l layer, space keyspace, fresh []keyRange) {
 	run, loaded := stagedTable{files: f, space: space}, stagedTable{files: f, space: bottom}
 	_ = l.each(nil, nil, func(e entry) error {
+		f.pace.tick()
 		for ; len(fresh) > 0 && compare(e.key(), fresh[0].upper) >= 0; fresh = fresh[1:] {
 			loaded.finish()
 		}

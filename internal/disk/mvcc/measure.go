@@ -21,7 +21,9 @@ func (s *Store) Checksum(span base.Span, at base.Timestamp) (uint64, error) {
 	}
 	sum := xxhash.New()
 	var lengths [8]byte
+	pace := s.paceChecksum()
 	scanForward(it, at, func(_ []byte, visible bool) bool {
+		pace.tick()
 		if !visible || deleted(it.Key()) {
 			return true
 		}

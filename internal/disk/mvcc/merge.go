@@ -72,7 +72,7 @@ func (s *Store) step(m *merge) error {
 	}
 	begin(m.target(), written) // a new run has some of the keys if this step has failed before, and may be their only copy
 
-	files := &stagedFiles{store: s, category: compactionWrites}
+	files := &stagedFiles{store: s, category: compactionWrites, pace: s.paceMerge()}
 	defer files.discard()
 	table := stagedTable{files: files, space: m.target()}
 	below := newOlderKeys(set, m)
@@ -129,6 +129,7 @@ func (s *Store) mergeInto(table *stagedTable, order []*input, below *olderKeys) 
 	read := 0
 	hidden := false // the rest of the row's versions are
 	for ; len(order) > 0 && table.files.err == nil; order = advance(order) {
+		table.files.pace.tick()
 		in := order[0]
 		if prefix := in.key[:in.prefix]; !bytes.Equal(prefix, prefixOf(last)) {
 			if table.size() >= full || read >= readPerWritten*full || read >= full/4 && s.isAwaited(table.space) {

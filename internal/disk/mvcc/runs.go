@@ -250,7 +250,7 @@ func (s *Store) takeSteps(m *merge) (finished bool) {
 		if !s.rest(pause) || s.corrupt() != nil {
 			return false
 		}
-		took, err := s.stepInBackground(m)
+		took, err := s.stepInTurn(m)
 		switch {
 		case errors.Is(err, ErrNoRoom):
 			pause = mergeRetryPause
@@ -293,8 +293,8 @@ func (s *Store) rest(pause time.Duration) bool {
 	return s.queue.whyStopped() == nil
 }
 
-// stepInBackground gives a step a goroutine of its own, since Options.Background may lower its thread's priority for good.
-func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
+// stepInTurn takes a step once few enough others are under way.
+func (s *Store) stepInTurn(m *merge) (took time.Duration, err error) {
 	for m.output == nil && s.exportsHoldTooMuch() && s.rest(mergeRetryPause) {
 	}
 	s.turns <- struct{}{}
@@ -304,15 +304,7 @@ func (s *Store) stepInBackground(m *merge) (took time.Duration, err error) {
 	latency.Merge.Begin()
 	defer latency.Merge.End()
 	began := time.Now()
-	done := make(chan error)
-	go func() {
-		if s.background != nil {
-			s.background()
-			defer s.backgroundDone()
-		}
-		done <- s.stepIfItFits(m)
-	}()
-	err = <-done
+	err = s.stepIfItFits(m)
 	return time.Since(began), err
 }
 

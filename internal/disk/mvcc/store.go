@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/disk/room"
 )
 
@@ -58,9 +59,8 @@ type Options struct {
 	// Repeatable is for the simulator: files are compacted within Flush and never in the background, so
 	// that even Size depends only on the calls that were made.
 	Repeatable bool
-	// Background, if not nil, is called first by each goroutine that flushes or compacts, which ends with that work.
-	// BackgroundDone must then be set too, and is called when that work is over.
-	Background, BackgroundDone func()
+	// Scheduler, if not nil, has flushes, merges and checksums rest while the node is busy.
+	Scheduler *priority.Scheduler
 	// Compactions is how many may run at once; 0 means one.
 	Compactions int
 	// Watcher is nil but in the simulator.
@@ -73,15 +73,14 @@ type Store struct {
 	db  *pebble.DB
 	log *slog.Logger
 
-	fs             vfs.FS
-	uncheckedFS    vfs.FS // for merges, which read many blocks at once and check them
-	dir            string
-	room           *room.Ledger
-	fileOptions    sstable.WriterOptions
-	fileBytes      int           // see tableBytes
-	stagedFiles    atomic.Uint64 // how many have been named
-	background     func()
-	backgroundDone func()
+	fs          vfs.FS
+	uncheckedFS vfs.FS // for merges, which read many blocks at once and check them
+	dir         string
+	room        *room.Ledger
+	fileOptions sstable.WriterOptions
+	fileBytes   int           // see tableBytes
+	stagedFiles atomic.Uint64 // how many have been named
+	scheduler   *priority.Scheduler
 
 	arenaBytes int
 	view       atomic.Pointer[view] // changed under queue.mu
@@ -149,7 +148,7 @@ func newStore(opts Options) *Store {
 	s := &Store{
 		log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), dir: opts.Dir, repeatable: opts.Repeatable,
 		watcher: opts.Watcher, onCorruption: opts.Corrupt, room: opts.Room,
-		background: opts.Background, backgroundDone: opts.BackgroundDone,
+		scheduler:  opts.Scheduler,
 		cacheBytes: memory * 3 / 8, arenaBytes: int(min(max(memory/32, 1<<20), 128<<20)),
 		partial: map[base.Key]struct{}{},
 		turns:   make(chan struct{}, max(opts.Compactions, 1)), closing: make(chan struct{}),
@@ -192,14 +191,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		BackgroundError: s.backgroundError, DataCorruption: s.foundCorruption,
 		CompactionEnd: s.compacted, TableIngested: s.noteIngested,
 	}
-	if opts.Background != nil {
-		events.CompactionBegin = func(pebble.CompactionInfo) { opts.Background() }
-		events.CompactionEnd = func(info pebble.CompactionInfo) {
-			s.compacted(info)
-			opts.BackgroundDone()
-		}
-	}
-	checked := &checkedFS{&pinnedFS{s.uncheckedFS, &s.view}, s.foundCorruption}
+	checked := &checkedFS{&pinnedFS{&pacedFS{s.uncheckedFS, s}, &s.view}, s.foundCorruption}
 	o := &pebble.Options{
 		FS:                      &stagingFS{&guardedFS{&manifestFS{checked, s}, &s.cuts}},
 		Comparer:                comparer,

@@ -132,7 +132,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	m.tasks.Go(func() { m.admitInBatches(life) })
 	m.tasks.Go(func() { m.keepPeerList(life) })
 	m.tasks.Go(func() { m.queues.keep(life, m.log, m.serving.Load) })
-	m.tasks.Go(func() { m.background.watch(life, m.store, m.log) })
+	m.tasks.Go(func() { m.background.watch(life, m.log) })
 	m.tasks.Go(func() {
 		if err := n.becomeReady(life, m); err != nil && life.Err() == nil {
 			n.fail(err)

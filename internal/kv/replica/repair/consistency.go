@@ -138,7 +138,7 @@ func (s *Shard) sum(r Replica, m *wire.Message) {
 	}
 	s.Config.Host.Go(func() {
 		start := s.Config.Host.Now()
-		sum, err := s.checksum(d.Span, at)
+		sum, err := s.Config.Rows.Checksum(d.Span, at)
 		assert.NoError(err, "summing a range")
 		pace.summing.Add(-1)
 		if own {
@@ -199,16 +199,4 @@ func (s *Shard) OnDiverged(r Replica, m *wire.Message) {
 		r.Raft().StepDown()
 	}
 	r.DropRows()
-}
-
-// smallChecksum is how many bytes are summed in a millisecond or two. A spare processor would cost more than that.
-const smallChecksum = 64 << 10
-
-// checksum sums a span's rows, in a task that ends soon after.
-func (s *Shard) checksum(span base.Span, at base.Timestamp) (sum uint64, err error) {
-	if size, err := s.Config.Rows.Size(span); err == nil && size < smallChecksum {
-		return s.Config.Rows.Checksum(span, at)
-	}
-	s.Config.Scheduler.RunDemoted(func() { sum, err = s.Config.Rows.Checksum(span, at) })
-	return sum, err
 }
