@@ -53,6 +53,8 @@ type budgetCPU struct {
 
 func (b budgetCPU) Used() time.Duration { return b.process.UsefulCPUTime() }
 
+func (b budgetCPU) Offered() time.Duration { return b.process.OfferedCPUTime() }
+
 // CanGet asks for at most four fifths of the cores, as that of a real process does.
 func (b budgetCPU) CanGet(cpu time.Duration) bool {
 	return min(cpu.Seconds(), 0.8*float64(b.cores)) <= b.process.UsefulCores()

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"regionfast/internal/sim/world"
 )
@@ -48,4 +50,68 @@ func TestOverloadOfEquallyStarvedSurvivorsEndsByItself(t *testing.T) {
 		l.passUntilNormal(90 * second)
 		l.requireNormal(relieved, 90*second)
 	})
+}
+
+// The merchant's region has three nodes, and one of them loses most of its CPU while eu-central is away.
+func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
+	faults := []struct {
+		name      string
+		factor    float64
+		on, outOf time.Duration
+		overIn    time.Duration
+	}{
+		{"two thirds", 3, second, second, 3 * second},
+		{"five sixths", 6, second, second, 4 * second}, // its leases must lapse, which takes over a second more
+		{"bursts", 4, 1500 * ms, 3 * second, 3 * second},
+	}
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			const slower, nodesPerRegion, lasts = 4, 3, 9 * second
+			const peak = groupedPeak * nodesPerRegion / slower
+			layout := ledgerLayout{rangesPerRegion: 24, together: true}
+			underLoadWithPeak(t, 1, nodesPerRegion, peak, layout, func(l *loadTest, _ uint64) {
+				for _, n := range l.nodes {
+					n.process.SlowDown(slower)
+				}
+				for _, n := range l.in(world.EUCentral) {
+					l.kill(n)
+				}
+				l.pass(4 * second)
+				l.warmUp(peak / 2)
+				l.pass(2 * second)
+				starved, from := l.in(world.USEast)[1], l.Now()
+				var sickAfter time.Duration
+				state := ""
+				for ; l.Now() < from+lasts; l.pass(100 * ms) {
+					starved.process.SlowDown(slower)
+					if (l.Now()-from)%fault.outOf < fault.on {
+						starved.process.SlowDown(slower * fault.factor)
+					}
+					report := starved.Health().Report()
+					if now := fmt.Sprintf("sick: %v, surrenders: %v, leases: %v, clients leave: %v", report.Sick,
+						report.Surrenders, starved.Stats().Leases > 0, starved.ClientsShouldLeave()); now != state {
+						state = now
+						l.logEvent("%s", state)
+					}
+					for _, n := range l.running() {
+						if n.sick() && n != starved {
+							l.fail("%v, which is only busy, is sick: %s", n, n.Health().Report().Reasons())
+						} else if n.sick() && sickAfter == 0 {
+							sickAfter = l.Now() - from
+						}
+					}
+				}
+				l.require(sickAfter > 0 && sickAfter <= 2*second, "it was sick after %v", sickAfter)
+				var worst time.Duration
+				for at := from + fault.overIn; at < l.Now()-second; at += second {
+					worst = max(worst, l.period(at, at+second).percentile(99))
+				}
+				l.require(worst <= 400*ms, "from %v on, the worst second's p99 was %v", fault.overIn, worst.Round(ms))
+				for _, n := range l.running() {
+					n.process.SlowDown(1)
+				}
+			})
+		})
+	}
 }

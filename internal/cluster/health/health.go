@@ -36,7 +36,7 @@ const (
 	SlowDisk
 	// SlowNetwork: its replication traffic waits far longer than its peers'.
 	SlowNetwork
-	// ShortOfCPU: its work queues for the CPU although it uses no more of it than its peers, or less than it used to.
+	// ShortOfCPU: its work queues for the CPU because it gets less of that than its peers, or than it used to.
 	ShortOfCPU
 	// Overloaded: it has more work than it can do. That is no sickness, as the work would overload another node too.
 	Overloaded
@@ -88,11 +88,18 @@ type Measures struct {
 	Queueing time.Duration // how long its work waits for a core
 	Network  time.Duration // how long replication traffic waits, on the links that it needs for a quorum
 	CPU      time.Duration // the CPU time that it uses in a second, or zero if that is not known
+	Supply   time.Duration // the CPU time that it could have had in a second, likewise
 }
 
 // QueuesFarLonger reports whether one node's wait for a core is far longer than another's.
 func QueuesFarLonger(wait, others time.Duration) bool {
 	return wait > toleratedQueueing+slowerBy*others
+}
+
+// HasFarLessCPU reports whether one node's supply is so far below another's that it should have no clients, however
+// busy the other is.
+func HasFarLessCPU(supply, others time.Duration) bool {
+	return supply > 0 && supply < others*hopelessTenths/10
 }
 
 // Report is what a node publishes of its health. The zero Report is a healthy node's.
@@ -150,4 +157,5 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Measures.Queueing)
 	codec.Uint(c, &r.Measures.Network)
 	codec.Uint(c, &r.Measures.CPU)
+	codec.Uint(c, &r.Measures.Supply)
 }

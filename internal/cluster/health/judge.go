@@ -28,11 +28,13 @@ const (
 type judge struct {
 	sync, queueing, network gauge
 	cpu                     gauge // of CPU time used in a second, which is no delay
+	supply                  supply
 
 	// unqueuedCPU is the most CPU that the node has lately used with no queue, and so has shown that it could get.
 	unqueuedCPU time.Duration
 	// starvedCPU is the CPU that it got when it was found short of it.
 	starvedCPU time.Duration
+	choked     bool          // it has just been found to get too little even to transfer its leases
 	triedAt    time.Duration // when the CPU was last tried, or found short
 
 	// peersStrainedUntil is when the peers may next be taken to have room for this node's work: see lookAtPeers.
@@ -93,6 +95,7 @@ func (j *judge) read(m Measures) {
 	j.queueing.add(m.Queueing)
 	j.network.add(max(m.Network-forACore, 0))
 	j.cpu.add(m.CPU)
+	j.supply.read(m.Supply)
 	j.unqueuedCPU -= j.unqueuedCPU / 1000 // it halves in six minutes
 	if j.queueing.published() < toleratedQueueing {
 		j.unqueuedCPU = max(j.unqueuedCPU, j.cpu.persistent())
@@ -105,6 +108,7 @@ func (j *judge) measures() Measures {
 		Queueing: j.queueing.published(),
 		Network:  j.network.published(),
 		CPU:      j.cpuUsed(),
+		Supply:   j.supply.published(),
 	}
 }
 
@@ -156,12 +160,16 @@ func (j *judge) lookAtPeers(now time.Duration, peers []Peer) {
 	}
 }
 
-// starved tells a node that gets too little CPU from one that is given too much work. Both queue, but the second
-// uses more CPU than its peers, and than it did before. Its leases would overload whoever took them.
+// starved tells a node that gets too little CPU from one that is given too much work, where its supply does not. Both
+// queue, but the second uses more CPU than its peers, and than it did before. Its leases would overload whoever took them.
 func (j *judge) starved(now time.Duration, peers Measures) bool {
 	used := j.cpuUsed()
 	if used == 0 || !j.queueing.slow(peers.Queueing) {
 		return false
+	}
+	farLonger := j.queueing.persistent() > 3*j.queueing.limit(peers.Queueing)
+	if farLonger && j.supply.isUnused(used) {
+		return true
 	}
 	// Among nodes that are starved alike, one queues first. Moving its leases would be a second failover, onto nodes that
 	// cannot take them. So then it must get far less than they do, or be all but stopped while they are not.
@@ -172,13 +180,25 @@ func (j *judge) starved(now time.Duration, peers Measures) bool {
 	getsLess := used < max(peers.CPU, j.unqueuedCPU)*3/4
 	// A node that is kept off its cores for a part of the time may still get all its work done, only late. That takes
 	// stronger evidence, since among nodes that are all nearly full, one is always the first to queue.
-	getsItLate := used < peers.CPU*11/10 && j.queueing.persistent() > 3*j.queueing.limit(peers.Queueing)
+	getsItLate := used < peers.CPU*11/10 && farLonger
 	return getsLess || getsItLate
 }
 
 func (j *judge) compareCPU(now time.Duration, peers Measures, canGet func(cpu time.Duration) bool) {
 	f := &j.findings[ShortOfCPU]
 	used := j.cpuUsed()
+	j.supply.notePeers(peers)
+	j.choked = false
+	if j.supply.starves(&j.queueing) {
+		j.choked = j.supply.own.latest() < j.cpu.sorted()[window-2]*hopelessTenths/10
+		if !f.present() {
+			j.starvedCPU = j.supply.own.latest()
+			j.triedAt = now
+		}
+		f.begin(now, "its work waits %v for a core, and its peers' %v; it can get %.2f cores, and they %.2f",
+			rounded(j.queueing.latest()), rounded(peers.Queueing), j.starvedCPU.Seconds(), peers.Supply.Seconds())
+		return
+	}
 	if j.starved(now, peers) {
 		if !f.present() {
 			j.starvedCPU = used
@@ -189,7 +209,8 @@ func (j *judge) compareCPU(now time.Duration, peers Measures, canGet func(cpu ti
 		return
 	}
 	// Without its leases a starved node has no queue either, so only a trial shows whether its CPU is back.
-	if f.served(j.queueing.normal(peers.Queueing)) && now-j.triedAt >= trialEvery {
+	normal := j.queueing.normal(peers.Queueing) && !j.supply.wasShort(0)
+	if f.served(normal) && now-j.triedAt >= trialEvery {
 		j.triedAt = now
 		if canGet(j.starvedCPU * 3 / 2) {
 			f.end(now)
@@ -220,6 +241,7 @@ func typical(live []Peer) Measures {
 		Queueing: median(func(m Measures) time.Duration { return m.Queueing }),
 		Network:  median(func(m Measures) time.Duration { return m.Network }),
 		CPU:      median(func(m Measures) time.Duration { return m.CPU }),
+		Supply:   median(func(m Measures) time.Duration { return m.Supply }),
 	}
 }
 

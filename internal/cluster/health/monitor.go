@@ -28,6 +28,8 @@ type Peer struct {
 type CPU interface {
 	// Used returns the CPU time that the process has had so far.
 	Used() time.Duration
+	// Offered returns that, and the time that its cores have had to spare for it.
+	Offered() time.Duration
 	// CanGet keeps the process busy for a moment, and reports whether it got so much CPU time a second.
 	CanGet(cpu time.Duration) bool
 }
@@ -65,9 +67,9 @@ type Monitor struct {
 	surrender surrender
 
 	// The rest belongs to the monitor's task.
-	judge  *judge
-	cpu    time.Duration // used when it was last read
-	readAt time.Duration
+	judge         *judge
+	used, offered time.Duration // of the CPU, when that was last read
+	readAt        time.Duration
 }
 
 // New returns the monitor of a healthy node.
@@ -124,7 +126,9 @@ func (m *Monitor) sampleQueueing(ctx context.Context, pause host.Signal) time.Du
 func (m *Monitor) finishRound(queueing time.Duration) {
 	peers := m.cfg.Peers()
 	live := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.Live })
-	m.judge.read(Measures{Sync: m.readSync(), Queueing: queueing, Network: m.probeLinks(live), CPU: m.readCPU()})
+	readings := Measures{Sync: m.readSync(), Queueing: queueing, Network: m.probeLinks(live)}
+	readings.CPU, readings.Supply = m.readCPU()
+	m.judge.read(readings)
 	measures := m.judge.measures()
 	reference := measures // a node with no peers is as good as any
 	if len(live) > 0 {
@@ -137,6 +141,7 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 
 	m.mu.Lock()
 	m.measures = measures
+	m.surrender.choked = m.judge.choked
 	m.details[CannotCatchUp] = bulkDetail
 	for _, kind := range measured {
 		m.details[kind] = m.judge.findings[kind].detail
@@ -161,18 +166,20 @@ func (m *Monitor) readSync() time.Duration {
 	return took
 }
 
-// readCPU returns the CPU time used in a second, since the last call.
-func (m *Monitor) readCPU() time.Duration {
+// readCPU returns the CPU time used in a second since the last call, and that which could have been.
+func (m *Monitor) readCPU() (used, supply time.Duration) {
 	if m.cfg.CPU == nil {
-		return 0
+		return 0, 0
 	}
 	now := m.cfg.Host.Now()
-	total := m.cfg.CPU.Used()
-	used := total - m.cpu
 	elapsed := max(now-m.readAt, time.Millisecond)
-	m.cpu = total
 	m.readAt = now
-	return time.Duration(float64(used) / elapsed.Seconds())
+	rate := func(last *time.Duration, total time.Duration) time.Duration {
+		rise := total - *last
+		*last = total
+		return time.Duration(float64(rise) / elapsed.Seconds())
+	}
+	return rate(&m.used, m.cfg.CPU.Used()), rate(&m.offered, m.cfg.CPU.Offered())
 }
 
 func (m *Monitor) tryCPU(cpu time.Duration) bool {

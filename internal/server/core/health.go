@@ -80,23 +80,31 @@ func (c *Core) ClientsShouldLeave() bool {
 	poorNetwork := report.Has(health.SlowNetwork) || report.Has(health.CannotReplicate)
 	leave := report.Sick && (poorNetwork || report.Has(health.ShortOfCPU))
 	if leave {
-		oneIsWell, longestQueue := c.otherGateways()
-		leave = oneIsWell && (poorNetwork || betterOffElsewhere(c.clientsLeave.Load(), c.grantor.Delay(), longestQueue))
+		others := c.otherGateways()
+		queuesMore := betterOffElsewhere(c.clientsLeave.Load(), c.grantor.Delay(), others.queue)
+		leave = others.oneIsWell && (poorNetwork || queuesMore) ||
+			!poorNetwork && health.HasFarLessCPU(report.Measures.Supply, others.leastSupply)
 	}
 	c.clientsLeave.Store(leave)
 	return leave
 }
 
-// betterOffElsewhere decides for the clients of a node that is short of CPU, by its queue and the longest among the
+// betterOffElsewhere decides for the clients of a node that is short of CPU, by its queue and the typical one of the
 // nodes that would get them. It may cope with them once its leases are gone, and after a region's loss the others may
 // have no room. Once they have left it has no queue, so then only the others' counts.
 func betterOffElsewhere(haveLeft bool, ownQueue, othersQueue time.Duration) bool {
 	return othersQueue < admission.TargetDelay/2 && (haveLeft || health.QueuesFarLonger(ownQueue, othersQueue))
 }
 
-// otherGateways looks at the fit nodes of this one's region. It reports whether one has no condition at all, and how
-// long work waits for a core at the slowest.
-func (c *Core) otherGateways() (oneIsWell bool, longestQueue time.Duration) {
+// gateways is how the other fit nodes of this one's region fare.
+type gateways struct {
+	oneIsWell bool // it has no condition at all
+	// These leave out the worst quarter, since among many nodes one or two are slow at any moment.
+	queue, leastSupply time.Duration
+}
+
+func (c *Core) otherGateways() (others gateways) {
+	var queues, supplies []time.Duration
 	cluster := c.cluster.Load()
 	region := cluster.Node(c.cfg.Self.Node).Region
 	for _, id := range cluster.IDs() {
@@ -105,10 +113,17 @@ func (c *Core) otherGateways() (oneIsWell bool, longestQueue time.Duration) {
 			continue
 		}
 		report := c.healthOf(id)
-		oneIsWell = oneIsWell || len(report.Conditions) == 0
-		longestQueue = max(longestQueue, report.Measures.Queueing)
+		others.oneIsWell = others.oneIsWell || len(report.Conditions) == 0
+		queues = append(queues, report.Measures.Queueing)
+		supplies = append(supplies, report.Measures.Supply)
 	}
-	return oneIsWell, longestQueue
+	if count := len(queues); count > 0 {
+		slices.Sort(queues)
+		slices.Sort(supplies)
+		others.queue = queues[count-1-count/4]
+		others.leastSupply = supplies[count/4]
+	}
+	return others
 }
 
 // healthOf returns what a node has last published.

@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-
-	"regionfast/internal/base/priority"
 )
 
 // cpuSupply is core.Config.CPUSupply for this process. What the process could have had is what it used and what its
-// cores spent idle, so time that went to other programs, or that a hypervisor stole, does not count.
+// cores spent idle or on work of low priority, so time that went to other programs, or that a hypervisor stole, does not count.
 type cpuSupply struct {
-	mu         sync.Mutex
-	at         time.Time
-	used, idle time.Duration // the readings at that time
-	offered    time.Duration
+	cores func() float64 // that it may use; a container's limit may be below those that it runs on
+
+	mu          sync.Mutex
+	at          time.Time
+	used, spare time.Duration // the readings at that time
+	runsOn      int           // so many cores
+	offered     time.Duration
 }
 
 func (s *cpuSupply) read() (used, offered time.Duration) {
@@ -23,17 +24,19 @@ func (s *cpuSupply) read() (used, offered time.Duration) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	used = cpuTime()
-	idle := readCoreUse().idle
+	use := readCoreUse()
+	spare := use.idle + use.niced
 	if !s.at.IsZero() {
-		most := now.Sub(s.at) * time.Duration(priority.Cores()) // a container's limit may be below its cores
-		if idle > 0 && idle >= s.idle {
-			most = min(most, used-s.used+idle-s.idle)
+		most := time.Duration(float64(now.Sub(s.at)) * s.cores())
+		if use.cores > 0 && use.cores == s.runsOn && spare >= s.spare {
+			most = min(most, used-s.used+spare-s.spare)
 		}
 		s.offered += most
 	}
 	s.at = now
 	s.used = used
-	s.idle = idle
+	s.spare = spare
+	s.runsOn = use.cores
 	return used, s.offered
 }
 

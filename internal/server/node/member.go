@@ -249,15 +249,16 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if space, err := n.space(); err == nil {
 		limits.LogBytes = space.Total / 10
 	}
+	supply := &cpuSupply{cores: m.background.scheduler.Cores}
 	m.core, err = core.New(core.Config{
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Behind: id.Behind, Seeds: m.seeds,
 		Timelines: id.Timelines, Beats: m.syncStamp.Beats,
 		TellTimelines: func(ctx context.Context, to membership.Member) error { return n.tellTimelines(ctx, m, to) },
-		Host:          &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
+		Host:          &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{supply},
 		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop, WitnessAbroad: n.cfg.WitnessAbroad,
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
-		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,
+		CPUTime: cpuTimePerCore, CPUSupply: supply.read, Scheduler: m.background.scheduler,
 		Tempo: &tempo{Network: m.network}, Room: &n.room, Delays: m.queues.note,
 	})
 	if err != nil {

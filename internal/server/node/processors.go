@@ -59,7 +59,12 @@ func cpuTime() time.Duration {
 }
 
 // processCPU is the health.CPU of this process.
-type processCPU struct{}
+type processCPU struct{ supply *cpuSupply }
+
+func (p processCPU) Offered() time.Duration {
+	_, offered := p.supply.read()
+	return offered
+}
 
 func (processCPU) Used() time.Duration { return cpuTime() }
 

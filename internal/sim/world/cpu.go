@@ -21,6 +21,8 @@ type processor struct {
 	used     time.Duration // over all cores
 	useful   time.Duration // the same, less what SlowDown has added
 
+	offered, offeredAt time.Duration // see OfferedCPUTime: that so far, and when it was last added to
+
 	clockedDown bool // the slowdown is ClockDown's
 }
 
@@ -35,17 +37,19 @@ func (p *Process) SetCPU(cpu CPU) {
 	if len(p.tasks) > 0 || cpu.Cores <= 0 {
 		panic("world: SetCPU needs at least one core, and a process with no tasks yet")
 	}
-	p.cpu = &processor{CPU: cpu, idle: cpu.Cores, slowdown: 1}
+	p.cpu = &processor{CPU: cpu, idle: cpu.Cores, slowdown: 1, offeredAt: p.w.now}
 }
 
 // SlowDown makes all work of a process with a CPU budget take so many times as long as it should.
 func (p *Process) SlowDown(factor float64) {
+	p.OfferedCPUTime()
 	p.cpu.slowdown = factor
 	p.cpu.clockedDown = false
 }
 
 // ClockDown is SlowDown for cores that run slower, and are not shared. The process is told of all the time that they take.
 func (p *Process) ClockDown(factor float64) {
+	p.OfferedCPUTime()
 	p.cpu.slowdown = factor
 	p.cpu.clockedDown = true
 }
@@ -61,6 +65,14 @@ func (p *Process) CPUTime() time.Duration {
 // UsefulCPUTime is CPUTime without what SlowDown has added. It is what a process is told that it has used when its
 // cores are shared with another, or rationed by a quota.
 func (p *Process) UsefulCPUTime() time.Duration { return p.cpu.useful }
+
+// OfferedCPUTime returns what UsefulCPUTime would be if the cores had never been idle.
+func (p *Process) OfferedCPUTime() time.Duration {
+	c := p.cpu
+	c.offered += time.Duration(p.UsefulCores() * float64(p.w.now-c.offeredAt))
+	c.offeredAt = p.w.now
+	return c.offered
+}
 
 // UsefulCores returns how many cores' worth of work the process can do now. With no CPU budget that is one.
 func (p *Process) UsefulCores() float64 {

@@ -22,7 +22,7 @@ const (
 	// leaveWithin. Thousands at once each take twice as long, and it is that which a client waits for.
 	leaveEvery, leaveWithin = 8 * time.Millisecond, 8 * time.Second
 	// sickLeaveWithin is the same for a sick node, whose clients suffer more from its leases than from their transfer.
-	sickLeaveWithin = 3 * time.Second
+	sickLeaveWithin = 1500 * time.Millisecond
 	// rankEvery is how long a leader keeps its order of successors while only the round trips may have changed.
 	rankEvery = 10 * time.Second
 	// maxTimeWait bounds a range's wait for the time servers to move apart, which takes them 4 to 10 s.
