@@ -66,6 +66,7 @@ These twenty entries explain most of the design, in this order.
 - [Who may take the last of a disk](full-disks.md)
 - [Shrinking a cluster, and regions that nobody asked for](shrinking.md)
 - [A sick node loses its leases](sick-nodes.md)
+- [A starved node is told by its supply of CPU](starved-nodes.md)
 - [Going round a broken link](detours.md)
 - [A directory that is stored nowhere](directory.md)
 - [Placing replicas by consistent hashing](placement.md)
@@ -199,6 +200,7 @@ These twenty entries explain most of the design, in this order.
 - [Reading a row that has thousands of pending changes](hot-reads.md)
 - [Rebuilding a node from snapshots](rebuilding.md)
 - [Go's garbage collector needs a spare core](collector-stalls.md)
+- [What the slowest 1% of transfers wait for](tail.md)
 - [A link's reader must not wait for the clients' locks](lock-convoys.md)
 - [Five regions on one machine](the-relay-between-regions.md)
 

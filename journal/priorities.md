@@ -1,6 +1,6 @@
 # Priorities inside a node
 
-**Status:** in use since fce27c1b and 2681806d. The code is `base/priority`, and `server/node/background.go`.
+**Status:** in use since fce27c1b and 2681806d, but threads of low priority [have been given up](tail.md). The code is `base/priority`, and `server/node/background.go`.
 
 **Problem, and how we knew.** Pings, commits, logins, reports and compactions shared Go's run queue, in which a busy goroutine
 keeps its processor for 10 ms. At 85308f66, on five nodes of one core at a steady 2,000 transfers a second, p99 rose from 2.4 s

@@ -1,0 +1,41 @@
+# A starved node is told by its supply of CPU
+
+**Status:** in use. The code is `cluster/health/supply.go`. It adds to [the earlier rule](sick-nodes.md).
+
+**Problem, and how we knew.** That rule goes by the CPU that a node uses, and needs six bad rounds of half a second in eight. While a region is away the
+survivors differ in their use anyway, so it then asked for much more. A node with a sixth of a core was never found, and p99 was 18 to 32 s. Bursts were missed at any time.
+On 50 machines about eight nodes at a time lost 1.5 to 2.5 of their four cores to their hosts, and at most two were sick.
+
+**The choice.** A node publishes its *supply*: what it used, and what its cores spent idle or on work of low priority, within its quota. A busy node keeps its supply.
+One that is starved is 30% below both its own usual supply and its peers'.
+
+| Part of the rule | What it is for |
+| --- | --- |
+| Two rounds in a row, or three in eight | A pause of any length falls within one round. |
+| Its work waits in the last of them | A node that copes keeps its leases. |
+| Below its own usual supply | A smaller machine is only busy. |
+| Below its peers' in that round and the next | All may be starved together, and their word comes late. |
+| The peers have a tenth to spare | Nodes that share full cores each have only what they use. Leases need somewhere to go. |
+| No trial while the supply is short | A trial between two bursts would pass. |
+
+## Results
+
+`TestAStarvedNodeIsFoundWhileARegionIsAway` simulates 15 nodes at half of their peak, with eu-central dead. One node of us-east is slowed. Each cell has when it was sick,
+and the worst second's p99 from 3 s on. There is one seed. Each row includes those above it.
+
+| | Five sixths lost | Three quarters, for 1.5 s in every 3 |
+| --- | --- | --- |
+| Before | 4.1 s; 4,054 ms | never; 909 ms |
+| By supply, with handovers spread over 1.5 s and not 3 | 1.4 s; 2,442 ms | 1.4 s; 175 ms |
+| Its leases lapse at once if it gets under 40% of what it used | 1.4 s; 2,559 ms | the same |
+| **Its clients stay away while it has under 40% of its neighbours' supply** | 1.4 s; 531 ms | the same |
+
+With half lost the node copes, and p99 stays at 175 ms. With two thirds lost it is sick after 1.2 s. **Five sixths misses the target of 400 ms by a second:** p99 is 299 ms from 4 s on.
+The leases take 1.7 s to lapse and be won.
+
+## Wrong guesses, and what is left
+
+- We thought that the leases were the trouble. But the clients came back to the starved node twice, because its neighbours were working off its backlog and so had queues.
+- Whether clients should leave went by the slowest other node of the region. Among ten real machines one is always slow, and the decision changed every few seconds. The slowest quarter no longer counts.
+- A node could end its own support, with a message that names the last timestamp that it served. Its successors would then not wait for the lapse. That changes the rule of leases, so it needs a model first.
+- The answer is all or nothing. Shedding a share of the leases and clients, in proportion to the supply, was not built.
