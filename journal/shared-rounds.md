@@ -10,7 +10,7 @@ Control connection. Counted by source, they were 7.3 of a transfer's 15.8 frames
 | --- | --- | --- |
 | 2 ms between rounds | 9% of the region's CPU, measured | 1 ms for a read, and the rounds still have packets of their own |
 | Rounds on Live, and up to 4 ms between a region's frames | 20%, measured | 4 ms for a read |
-| **Rounds on Live, with the gap of 1 ms as it was** | see below | a question and its answer each wait for a frame |
+| **Rounds on Live, with the gap of 1 ms as it was** | [with the tick](ticks.md), 4 to 8% of all nodes' CPU | a question and its answer each wait for a frame |
 
 A round that waited for the last one to end would now wait for two frames more. So shared rounds overlap, at most two in a millisecond.
 They set no timer: the next caller or the next answer starts one.

@@ -39,7 +39,7 @@ func BenchmarkSteadyLoad(b *testing.B) {
 					delays = append(delays, delay)
 					mu.Unlock()
 				}
-				from := startNode(b, 1, options{configure: func(n *Network) { n.pacer.gap = gap }})
+				from := startNode(b, 1, options{configure: func(n *Network) { n.SetTick(gap) }})
 				for i := range peers {
 					from.members.Merge(startNode(b, base.NodeID(i+2), options{receive: receive}).member)
 				}

@@ -69,15 +69,18 @@ func (g *gauge) full(now time.Duration, sent uint32) bool {
 
 // frameCompressor decides which of a connection's frames are compressed.
 type frameCompressor struct {
-	fullUntil atomic.Int64
-	restUntil time.Duration // belongs to the writer
+	fullUntil, restUntil atomic.Int64
 }
 
 func (s *frameCompressor) toldFull(now time.Duration) { s.fullUntil.Store(int64(now + compressFor)) }
 
+func (s *frameCompressor) isFull(now time.Duration) bool {
+	return now < time.Duration(s.fullUntil.Load())
+}
+
 // gatherFor returns how long a link that last wrote at lastWrite should let messages gather for the sake of compression.
 func (s *frameCompressor) gatherFor(now, lastWrite time.Duration) time.Duration {
-	if now >= time.Duration(s.fullUntil.Load()) || now < s.restUntil {
+	if !s.isFull(now) || now < time.Duration(s.restUntil.Load()) {
 		return 0
 	}
 	return lastWrite + fullFrameGap - now
@@ -87,15 +90,15 @@ func (s *frameCompressor) gatherFor(now, lastWrite time.Duration) time.Duration 
 // It returns the flags for seal.
 func (s *frameCompressor) compress(now time.Duration, frame []byte, burst bool) (_ []byte, flags uint32) {
 	body := frame[headerSize:]
-	wanted := burst || now < time.Duration(s.fullUntil.Load())
-	if !wanted || now < s.restUntil || len(body) < minCompressed || len(body) > hugeMessage {
+	wanted := burst || s.isFull(now)
+	if !wanted || now < time.Duration(s.restUntil.Load()) || len(body) < minCompressed || len(body) > hugeMessage {
 		return frame, 0
 	}
 	scratch := buffers.Get().(*[frameSize]byte)
 	defer buffers.Put(scratch)
 	small := compressor().EncodeAll(body, scratch[:0])
 	if len(body) > frameSize/2 && len(small) > len(body)*2/3 {
-		s.restUntil = now + restFor
+		s.restUntil.Store(int64(now + restFor))
 	}
 	if len(small) >= len(body) {
 		return frame, 0

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 // on frames. With a connection for each direction, a third of all packets were bare acknowledgements.
 type connection struct {
 	conn     net.Conn
+	socket   *socket // under conn, or nil
 	peer     base.Process
 	class    host.Class
 	side     side
@@ -35,6 +37,10 @@ type connection struct {
 	adopted  time.Time       // guarded by peer.mu
 	counters *counters
 	failure  atomic.Pointer[error] // the first
+
+	writing sync.Mutex // held during a write, which may wait for long; guards batch and scratch
+	batch   batch
+	scratch [][]byte
 
 	// The sending direction. Neither count includes receipts.
 	written, confirmed atomic.Uint64 // bytes
@@ -142,14 +148,15 @@ func (c *connection) received() uint64 {
 	return c.heard.Load() - receipts
 }
 
-// sendReceipt does not wait, although the socket may be full. Each Write is a whole number of frames and is not
-// interleaved with another, so the receipt cannot land inside a frame.
+// sendReceipt does not wait, although the socket may be full.
 func (c *connection) sendReceipt(full bool) {
 	if !c.sendingReceipt.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
 		defer c.sendingReceipt.Store(false)
+		c.writing.Lock()
+		defer c.writing.Unlock()
 		count := c.received()
 		c.reported.Store(count)
 		if full {

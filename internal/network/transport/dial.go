@@ -52,7 +52,7 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 	h.Oldest = version.Oldest
 	h.Newest = version.Newest
 	h.Expressions = exprversion.Current
-	conn, w, err := d.exchange(raw, h)
+	conn, w, err := d.exchange(newSocket(raw), h)
 	if !stop() {
 		err = ctx.Err()
 	}

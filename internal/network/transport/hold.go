@@ -19,6 +19,7 @@ type urgency uint8
 const (
 	unhurried urgency = iota + 1 // after about host.MaxHold
 	onBeat                       // at the end of the node's next beat
+	onTick                       // with the node's next frames inside its region
 	atOnce
 )
 
@@ -30,19 +31,23 @@ func (l *link) urgencyOf(class host.Class) urgency {
 	}
 	now := time.Since(epoch)
 	beating := l.net.holding.hasBeat(now)
-	switch {
-	case class == host.Unhurried && (beating || l.net.pacer.busy(now)) && l.expectsCompany(now):
+	busy := l.net.pacer.busy(now)
+	if class == host.Unhurried && (beating || busy) && l.wroteWithin(3*host.MaxHold, now) {
 		return unhurried
-	case beating && l.peer.roundTrip() > distant:
+	}
+	switch far := l.peer.roundTrip() > distant; {
+	case far && beating:
 		return onBeat
+	case !far && busy && l.wroteWithin(2*l.net.ticker.gap(), now):
+		return onTick
 	}
 	return atOnce
 }
 
-// expectsCompany reports whether the link is so busy that a held message is likely to leave with another.
-func (l *link) expectsCompany(now time.Duration) bool {
+// wroteWithin tells whether the link is so busy that a held message is likely to leave with another.
+func (l *link) wroteWithin(d, now time.Duration) bool {
 	lastWrite := time.Duration(l.lastWrite.Load())
-	return lastWrite != 0 && now-lastWrite < 3*host.MaxHold
+	return lastWrite != 0 && now-lastWrite < d
 }
 
 // EndBeat writes what has waited for the node's beat. While it is called regularly, Live messages to distant peers wait
@@ -50,6 +55,7 @@ func (l *link) expectsCompany(now time.Duration) bool {
 func (n *Network) EndBeat() {
 	n.holding.beatUntil.Store(int64(time.Since(epoch) + host.BeatOverdue))
 	n.holding.release()
+	n.ticker.tickIfNearlyDue()
 }
 
 // holding is the links whose queues hold messages that are not due yet. One timer serves them all, and it fires only if
@@ -86,12 +92,19 @@ func (h *holding) add(l *link, number uint64, u urgency) {
 
 // release has the batches written that have waited long enough.
 func (h *holding) release() {
+	var room [16]*link
+	for _, l := range h.takeDue(room[:0]) {
+		l.flush()
+	}
+}
+
+func (h *holding) takeDue(due []*link) []*link {
 	now := time.Since(epoch)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.batches = slices.DeleteFunc(h.batches, func(held heldBatch) bool {
 		if held.until <= now && held.link.queue.release(held.number) {
-			held.link.wake()
+			due = append(due, held.link)
 		}
 		return held.until <= now
 	})
@@ -100,6 +113,7 @@ func (h *holding) release() {
 	} else if h.timer != nil {
 		h.timer.Stop()
 	}
+	return due
 }
 
 func (h *holding) setTimer(now time.Duration) {

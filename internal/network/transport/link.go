@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,12 +42,9 @@ type link struct {
 
 	// connections is indexed by side. There are two only if both nodes have dialled at once.
 	connections [2]atomic.Pointer[connection]
-	lastWrite   atomic.Int64  // since epoch
-	breaks      atomic.Uint64 // see Network.Breaks
-
-	// These belong to the goroutine.
-	batch   batch
-	scratch net.Buffers
+	lastWrite   atomic.Int64               // since epoch
+	breaks      atomic.Uint64              // see Network.Breaks
+	current     atomic.Pointer[connection] // the last that the goroutine has written to
 }
 
 // idleSide returns which of two connections is not written to. Both nodes write to the one that the lower id dialled.
@@ -111,6 +107,8 @@ func (l *link) send(port host.Port, message []byte, u urgency) {
 	l.countDropped(p.dropped)
 	if p.wake {
 		l.wake()
+	} else if p.held && u == onTick {
+		l.net.ticker.add(l, p.number)
 	} else if p.held {
 		l.net.holding.add(l, p.number, u)
 	}
@@ -185,6 +183,7 @@ func (l *link) run() {
 				}
 				l.queue.setDown(false)
 				current = c
+				l.current.Store(c)
 				complained = false
 				delay = minRedial
 			}
@@ -194,6 +193,7 @@ func (l *link) run() {
 		if current != nil {
 			complain(current.err())
 			current = nil
+			l.current.Store(nil)
 		}
 		if wait := time.Until(dialAt); wait > 0 {
 			select {
@@ -270,7 +270,7 @@ func (l *link) dial(ctx context.Context) error {
 		return errOutdated
 	}
 	c := &connection{
-		conn: conn, peer: base.Process{Node: to.ID, Incarnation: w.Incarnation}, class: l.class,
+		conn: conn, socket: socketOf(conn), peer: base.Process{Node: to.ID, Incarnation: w.Incarnation}, class: l.class,
 		side: dialled, version: w.Version, counters: &n.counters[l.class],
 	}
 	if !l.peer.meet(w.Incarnation, asked) || !n.enter() {
@@ -287,57 +287,4 @@ func (l *link) dial(ctx context.Context) error {
 		n.deliverFrames(l.peer, c, c.newReader())
 	}()
 	return nil
-}
-
-// write sends all that is queued. If that fails, the messages are lost, and so is the connection.
-func (l *link) write(c *connection) {
-	if l.class == host.Live {
-		now := time.Since(epoch)
-		lastWrite := time.Duration(l.lastWrite.Load())
-		pause := c.gatherFor(now, lastWrite)
-		if trip := l.peer.roundTrip(); trip <= distant || !l.net.holding.hasBeat(now) {
-			pause = max(pause, l.net.pacer.pause(now, lastWrite, trip))
-		}
-		if pause > 0 && l.queue.size() < frameSize {
-			time.Sleep(pause)
-		}
-	}
-	b := &l.batch
-	l.queue.take(b)
-	defer l.queue.done(b)
-	now := time.Since(epoch)
-	l.lastWrite.Store(int64(now))
-	usual := frameSize
-	if l.net.holding.hasBeat(now) { // a batch is then held until it is a little over a frame
-		usual *= 2
-	}
-	size := 0
-	for i, f := range b.frames {
-		var flags uint32
-		if l.class == host.Live { // Bulk keeps within the link by itself, and counts on knowing what it sends
-			f, flags = c.compress(now, f, b.bytes[0] > usual && l.peer.roundTrip() > distant)
-			b.frames[i] = f
-		}
-		seal(f, uint32(now.Microseconds()), flags)
-		size += len(f)
-	}
-	c.written.Add(uint64(size))
-	c.counters.sentBytes.Add(uint64(size))
-	c.counters.sentFrames.Add(uint64(len(b.frames)))
-	c.counters.sentMessages.Add(uint64(b.messages))
-	if l.class == host.Live {
-		l.net.pacer.note(now, b.messages)
-	}
-	var err error
-	if len(b.frames) == 1 {
-		_, err = c.conn.Write(b.frames[0])
-	} else {
-		l.scratch = append(l.scratch[:0], b.frames...)
-		consumed := l.scratch
-		_, err = consumed.WriteTo(c.conn)
-		clear(l.scratch)
-	}
-	if err != nil {
-		c.fail(err)
-	}
 }

@@ -7,9 +7,9 @@
 //	Receiver <-- [ frame ] [ receipt: "I have read n bytes" ] <-- queue <-- Send
 //
 // A write to a socket costs far more than the bytes in it, so whatever gathers in a queue while its
-// writer is busy goes out in one frame, and on a loaded node the writer pauses to let more gather.
-// There, messages that nobody waits for start no frame of their own, and those to other regions wait for the node's
-// beat (hold.go).
+// writer is busy goes out in one frame, and a loaded node waits to let more gather.
+// There, messages inside the region wait for a tick (ticker.go), those to other regions for the node's beat, and those
+// that nobody waits for start no frame of their own (hold.go).
 //
 // A message may be lost or late, but is never damaged and arrives at most once: nothing is ever sent
 // again. Once a newer run of a peer has connected, nothing more from an older run is delivered.
@@ -75,6 +75,7 @@ type Network struct {
 	peers    atomic.Pointer[map[base.NodeID]*peer] // copied on change, so that Send takes no shared lock
 	pacer    pacer
 	holding  holding
+	ticker   ticker
 	counters [host.Classes]counters
 
 	watchEvery time.Duration
@@ -83,7 +84,7 @@ type Network struct {
 // NewNetwork returns a network that queues what it is given until Start.
 func NewNetwork(cfg Config) *Network {
 	n := &Network{cfg: cfg, started: make(chan struct{}), watchEvery: watchEvery}
-	n.pacer.gap = frameGap
+	n.ticker.init()
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.peers.Store(&map[base.NodeID]*peer{})
 	return n
@@ -97,6 +98,7 @@ func (n *Network) Start(r Membership, receive host.Receiver) {
 	close(n.started)
 	n.running.Store(true)
 	n.spawn(n.watch)
+	n.spawn(func() { n.ticker.run(n.ctx) })
 }
 
 // Close drops all connections and queued messages. Once it returns, only a Send that had already

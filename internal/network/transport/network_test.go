@@ -368,28 +368,22 @@ func TestMessagesToADistantPeerWaitForTheBeatButNotForEver(t *testing.T) {
 	eventually(t, "a message leaves although no beat comes", send(2, host.Live).due)
 }
 
-func TestOnlyABusyNodePauses(t *testing.T) {
-	p, now := pacer{gap: frameGap}, time.Second
-	send := func(messages int, every time.Duration) time.Duration {
+func TestANodeIsBusyOnlyWhileItSendsMuch(t *testing.T) {
+	p, now := pacer{}, time.Second
+	send := func(messages int, every time.Duration) (busy bool) {
 		for range messages {
 			now += every
 			p.note(now, 1)
 		}
-		return p.pause(now, now, 0)
+		return p.busy(now)
 	}
-	if send(2000, time.Millisecond) != 0 {
-		t.Error("paused at 1,000 messages a second")
+	if send(2000, time.Millisecond) {
+		t.Error("busy at 1,000 messages a second")
 	}
-	if send(2000, 100*time.Microsecond) != frameGap {
-		t.Error("did not pause at 10,000 messages a second")
+	if !send(2000, 100*time.Microsecond) {
+		t.Error("not busy at 10,000 messages a second")
 	}
-	if p.pause(now, now, 2*distant) != 2*frameGap {
-		t.Error("did not pause for longer on the way to another region")
-	}
-	if p.pause(now, now-frameGap, 0) != 0 {
-		t.Error("paused on a link that had been quiet")
-	}
-	if send(500, time.Millisecond) != 0 {
-		t.Error("still pauses after the load has gone")
+	if send(500, time.Millisecond) {
+		t.Error("still busy after the load has gone")
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 // journal/filling-frames.md has the measurements behind these.
 const (
-	frameGap   = time.Millisecond      // the least time between a busy node's Live writes to one peer
-	distant    = 20 * time.Millisecond // a peer with a longer round trip gets twice that gap
+	distant    = 20 * time.Millisecond // a peer with a longer round trip is in another region
+	farGap     = 2 * time.Millisecond  // the least time between a busy node's Live writes to such a one, if it has no beat
 	loadWindow = 50 * time.Millisecond
 	busyAt     = 200 // messages in a window: 4,000 a second, which as lone frames cost a tenth of a core
 )
@@ -16,8 +16,6 @@ const (
 // pacer decides whether the node is busy enough to trade a little delay for fewer frames. It counts
 // messages, not frames, so that pausing does not itself make the node look idle.
 type pacer struct {
-	gap time.Duration
-
 	windowStart atomic.Int64
 	messages    atomic.Int64
 	busyUntil   atomic.Int64
@@ -34,15 +32,3 @@ func (p *pacer) note(now time.Duration, messages int) {
 }
 
 func (p *pacer) busy(now time.Duration) bool { return now < time.Duration(p.busyUntil.Load()) }
-
-// pause returns how long a link that last wrote at lastWrite should wait before it writes again.
-func (p *pacer) pause(now, lastWrite, roundTrip time.Duration) time.Duration {
-	if !p.busy(now) {
-		return 0
-	}
-	gap := p.gap
-	if roundTrip > distant {
-		gap *= 2
-	}
-	return max(0, lastWrite+gap-now)
-}

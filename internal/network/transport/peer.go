@@ -212,7 +212,7 @@ func (n *Network) serve(conn net.Conn, h *peerHello, agreed version.Version, est
 	}
 	p := n.peer(h.From.ID)
 	c := &connection{
-		conn: conn, peer: base.Process{Node: p.id, Incarnation: h.Incarnation}, class: h.Class,
+		conn: conn, socket: socketOf(conn), peer: base.Process{Node: p.id, Incarnation: h.Incarnation}, class: h.Class,
 		side: accepted, version: agreed, number: p.hellos.Add(1), counters: &n.counters[h.Class],
 	}
 	asked := p.runsSeen()

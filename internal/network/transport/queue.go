@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"sync"
 
 	"regionfast/internal/base/host"
@@ -129,11 +130,18 @@ func (q *queue) due() bool {
 }
 
 // take moves everything that waits into b, which must be empty. The bytes still count until done.
-func (q *queue) take(b *batch) {
+func (q *queue) take(b *batch) { q.takeUpTo(b, math.MaxInt) }
+
+// takeUpTo is take, unless more than so many bytes wait.
+func (q *queue) takeUpTo(b *batch, most int) (taken bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.waiting.bytes[0]+q.waiting.bytes[1] > most {
+		return false
+	}
 	*b, q.waiting = q.waiting, *b
 	q.taken++
+	return true
 }
 
 // done empties a batch that has been written, or lost.

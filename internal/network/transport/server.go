@@ -103,7 +103,7 @@ func (s *Server) accept() {
 			defer leave()
 			defer context.AfterFunc(s.ctx, func() { conn.Close() })()
 			conn.SetDeadline(time.Now().Add(handshakeTimeout))
-			s.serve(conn, func() {
+			s.serve(newSocket(conn), func() {
 				conn.SetDeadline(time.Time{})
 				leave()
 			})

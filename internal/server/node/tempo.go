@@ -20,6 +20,8 @@ const (
 	roomyPeriod, fullPeriod = 2 * time.Millisecond, host.LongestBeat
 	// A period is at most this share of the trip to a majority, so a cluster in one building has no beat.
 	periodsPerTrip = 8
+	// Beyond this, a witness's question and answer would seem late: see cluster/clock/sharing.go.
+	longestTick = 3 * time.Millisecond
 )
 
 // tempo is the host.Tempo of a real node. It trades a commit's time for CPU as far as CPU is short.
@@ -48,7 +50,14 @@ func (t *tempo) Period() time.Duration {
 	if rate >= fewestMessages {
 		t.period = periodFor(t.cores.busy(), slices.Collect(maps.Values(t.RoundTrips())))
 	}
+	t.SetTick(tickFor(t.period))
 	return t.period
+}
+
+// tickFor returns the time between frames inside the region. Each millisecond more adds about three to a read, which
+// makes four hops. So it rises only once the cores are two thirds full, when reads queue for longer than that anyway.
+func tickFor(period time.Duration) time.Duration {
+	return min(max(period-roomyPeriod, transport.ShortestTick), longestTick)
 }
 
 // coreGauge measures how full a node's cores are.

@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// ShortestTick is the usual time between a busy node's Live frames to a peer in its region.
+const ShortestTick = time.Millisecond
+
+// ticker writes a busy node's frames inside its region, to all peers at one moment. With a pause of its own, each link
+// woke a goroutine twice for every frame, and mostly a thread too. journal/ticks.md has the measurements.
+type ticker struct {
+	every atomic.Int64
+	timer *time.Timer // runs while there are batches
+
+	mu       sync.Mutex
+	batches  []heldBatch // some may have left already
+	tickedAt time.Duration
+}
+
+func (t *ticker) init() {
+	t.every.Store(int64(ShortestTick))
+	t.timer = time.NewTimer(time.Hour)
+	t.timer.Stop()
+}
+
+// SetTick replaces ShortestTick, for a node that is short of CPU.
+func (n *Network) SetTick(every time.Duration) { n.ticker.every.Store(int64(every)) }
+
+func (t *ticker) gap() time.Duration { return time.Duration(t.every.Load()) }
+
+// add has a batch written at the next tick.
+func (t *ticker) add(l *link, number uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.batches = append(t.batches, heldBatch{link: l, number: number})
+	if len(t.batches) == 1 {
+		last := max(t.tickedAt, time.Duration(l.lastWrite.Load()))
+		t.timer.Reset(last + t.gap() - time.Since(epoch))
+	}
+}
+
+func (t *ticker) run(ctx context.Context) {
+	for {
+		select {
+		case <-t.timer.C:
+			t.tick(0)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// tickIfNearlyDue is for the end of a beat, which has just made most of the replies, and is awake anyway.
+func (t *ticker) tickIfNearlyDue() { t.tick(t.gap() / 2) }
+
+// tick writes the batches, unless the last tick was less than some time ago.
+func (t *ticker) tick(least time.Duration) {
+	var room [32]heldBatch
+	now := time.Since(epoch)
+	t.mu.Lock()
+	if len(t.batches) == 0 || now-t.tickedAt < least {
+		t.mu.Unlock()
+		return
+	}
+	due := append(room[:0], t.batches...)
+	t.batches = t.batches[:0]
+	t.tickedAt = now
+	t.timer.Stop()
+	t.mu.Unlock()
+	for _, held := range due {
+		if held.link.queue.release(held.number) {
+			held.link.flush()
+		}
+	}
+}
