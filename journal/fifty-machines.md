@@ -38,3 +38,50 @@ the lost leases elected again within ten seconds, and 26,000 to 29,000 commits a
 
 **Question.** Without those scrapes, where does the time go at the highest rate that is held, and why are the slowest transfers slow? Nodes now name the stage and the
 node that each slow statement waited for. We start 13 servers and six load machines in each region, measure for 20 s how much CPU the hosts take from each, and keep the best ten and four.
+
+The build is 63b42bd3, in which witnesses share frames. Pools grow, as by default. The steps took 25 s each, on a young cluster, and the ledger passed its check.
+Of the 65 servers, 19 lost over 1.3 cores in the trial, and choosing helped little: others were as slow two minutes later.
+
+| Offered | Achieved | Median, ms | p99, ms | Over 2 s | CPU, µs | Packets between nodes, for a transfer |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | all | 122 | 409 | 0.004% | 2,617 | 16.6 |
+| 40,000 | 38,410 | 190 | 14,451 | 8.5% | 1,687 | 8.1 |
+| 60,000 | 56,934 | 359 | 21,496 | 20% | 1,359 | 5.7 |
+| 80,000 | 64,742 | 1,284 | 25,035 | 44% | 1,366 | 4.8 |
+| 100,000 | 78,690 | 2,208 | 25,199 | 54% | 1,154 | 4.3 |
+
+### Where the time goes
+
+The limits are counted so. No commit beats the round trip to its ranges' majorities, which puts p99 at 153 ms, and a local transfer from us-central at 40.
+A quiet local read needs two round trips in its region, one from the client and one to the leaseholder, at 3 ms each. The roofline of CPU is about 105 µs for a transfer and its read:
+52 for their own work, 39 for syncs and sleeps, 8 for frames and 6 for TLS.
+The shares of a server's four cores are from `/proc/stat`, each second (`tools/machines/report.py`).
+Each cell of those is the median server, the 90th percentile and the worst, where more is worse.
+
+| | The limit | 20,000 offered | 40,000 offered | 100,000 offered |
+| --- | --- | --- | --- | --- |
+| Commits a second, in the middle 20 s | all | 19,626 | 37,776 | 83,228 |
+| A typical transfer; the slowest 1%, ms | about 70; 153 | 122; 409 | 190; 14,451 | 2,208; 25,199 |
+| A typical quiet read; the slowest 1%, ms | 6 | 15; 257 | 46; 9,110 | 1,518; 20,382 |
+| The nodes' CPU for a commit, µs | 105 | 2,690 | 1,710 | 1,090 |
+| Cores computing or sending, in the node's process | | 1.04; 1.26; 1.47 | 1.28; 1.44; 1.76 | 1.84; 2.00; 2.17 |
+| Cores sending, in the tunnel's process | | 0.54; 0.58; 0.60 | 0.53; 0.61; 0.64 | 0.61; 0.65; 0.66 |
+| Cores in the rest of the kernel, by subtraction | | 0.39 | 0.35 | 0.45 |
+| Cores taken by the host | 0 | 0.28; 1.85; 2.35 | 0.67; 1.86; 2.51 | 0.29; 0.68; 2.66 |
+| Cores waiting for the disk | | 0.04 | 0.04 | 0.02 |
+| Cores idle, at the median | | 1.53 | 1.06 | 0.65 |
+| Packets that a server sends a second | | 8,612; 9,259; 10,077 | 9,855; 11,605; 12,035 | 12,884; 15,627; 16,360 |
+| What slow statements waited for: admission; reads; prepares; the clock | | 1%; 57%; 35%; 7% | 52%; 25%; 19%; 4% | 48%; 29%; 19%; 3% |
+
+**Why the last were last: slower machines.** At 40,000/s, four servers lost 2.1 to 2.5 cores throughout the step. They had 0.3 idle cores, and their work waited 21 to 27 ms
+for one. None was found sick, so each kept its 1,200 leases and rationed its credits. One prepared 1,245 records a second, where its neighbours prepared about 2,100.
+The gateways of us-central and us-west refused 270 to 830 attempts a second each, while most had over one idle core. Upkeep explains little: the nodes' queues were long
+in 110 of 1,246 seconds, and at most 36 of those had a checkpoint, a collection, a flush or a merge.
+
+**The machines were also busy with a cost that hardly depends on the load.** At 400 transfers a second, a server already used two cores, and at 1,660 it used three.
+Its links write as often as they may at either rate. A machine that is left 1.6 cores cannot even pay that fixed part.
+
+So the order of work is to move load off slow machines by degrees and within a second or two, then to send fewer packets, and then to cut the CPU of SQL and the gateway.
+The clients' connections took 45% of us-east's profile at 80,000/s, and the shards 26%.
+
+A scrape of the whole `/metrics` now took 0.16 s on an idle node.
