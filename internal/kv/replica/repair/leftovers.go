@@ -33,7 +33,9 @@ func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	for _, st := range s.playLog(r, span) {
 		if part := st.Descriptor.Span.Intersect(span); !part.Empty() {
 			l := storage.Leftover{Span: part, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
-			l.CompleteThrough = r.State().CompleteThrough
+			if !isBehind(r.Log()) { // or its rows may be a fork's, on which no snapshot must build
+				l.CompleteThrough = r.State().CompleteThrough
+			}
 			left = append(left, l.Keeping(st))
 		}
 	}
