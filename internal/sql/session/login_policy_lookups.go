@@ -134,14 +134,16 @@ func (lg *login) hasSnapshot() bool {
 
 func (lg *login) expectsFreshLookups() bool {
 	s := lg.s
-	return lg.asksForReadCommitted() && !s.runner.isOneShot() && !s.txn.stale && s.wantedPast() == 0
+	return !s.runner.isOneShot() && lg.asksForReadCommitted() && !s.txn.stale && s.wantedPast() == 0
 }
 
 // asksForReadCommitted goes by the default of the transaction's start, and by one that was set in its query string.
 func (lg *login) asksForReadCommitted() bool {
 	s := lg.s
-	return cmp.Or(s.txn.level, s.txn.settings.current.DefaultIsolation) == settings.SnapshotPerStatement ||
-		cmp.Or(s.txn.level, s.settings.current.DefaultIsolation) == settings.SnapshotPerStatement
+	if s.txn.open && cmp.Or(s.txn.level, s.txn.settings.current.DefaultIsolation) == settings.SnapshotPerStatement {
+		return true
+	}
+	return cmp.Or(s.txn.level, s.settings.current.DefaultIsolation) == settings.SnapshotPerStatement
 }
 
 // chainedLevel is the level that AND CHAIN hands on, whatever becomes of the default.

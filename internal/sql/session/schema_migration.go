@@ -91,7 +91,7 @@ func (sc *schemaChanges) twin(ctx context.Context) *Session {
 	s := sc.s
 	t := s.engine.internalSession(ctx, s.database)
 	t.restoreSettings(s.settings)
-	t.settings.current.MaxStaleness = 0 // whatever it checks, it checks against the present rows
+	t.settings.current.ForbidStaleReads() // whatever it checks, it checks against the present rows
 	t.initial = s.initial
 	t.login.user = s.login.user
 	t.login.loginRole = s.login.loginRole

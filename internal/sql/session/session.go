@@ -100,6 +100,7 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 
 func (e *Engine) newSession(client frontend.Client) *Session {
 	s := &Session{engine: e, client: client, initial: settings.Defaults()}
+	s.settings = settingsOf(s.initial)
 	s.login = login{s: s}
 	s.auditor = auditor{s: s}
 	s.batch = batch{s: s}

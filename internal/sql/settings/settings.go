@@ -19,7 +19,13 @@ import (
 )
 
 // Values is the value of every parameter. The zero Values is not valid: start from Defaults.
-type Values struct {
+//
+// It is one pointer, since a session copies its values several times for each statement. Its fields are only to be
+// read. Each method that changes one makes a new edition.
+type Values struct{ *edition }
+
+// edition does not change once two Values may share it.
+type edition struct {
 	StatementTimeout, LockTimeout, IdleTimeout time.Duration
 	MaxStaleness                               time.Duration
 	LogMinDuration                             time.Duration  // negative if no statement is logged
@@ -41,15 +47,18 @@ type Values struct {
 	DefaultIsolation          Level
 	HideNotices, HideWarnings bool
 
-	changed *map[string]string // by name in lower case; never modified
-	bytes   int                // of changed
+	changed map[string]string // by name in lower case; never modified
+	bytes   int               // of changed
 }
 
 // Bytes estimates the memory that the values hold.
 func (v *Values) Bytes() int { return v.bytes }
 
 // SameAs reports whether one of the two is an unchanged copy of the other.
-func (v *Values) SameAs(other *Values) bool { return v.changed == other.changed }
+func (v *Values) SameAs(other *Values) bool { return v.edition == other.edition }
+
+// edit lets the caller change the fields.
+func (v *Values) edit() { v.edition = new(*v.edition) }
 
 // parameter describes one setting.
 type parameter struct {
@@ -88,11 +97,10 @@ var byName = func() map[string]*parameter {
 
 // Defaults returns the values that a session starts with.
 func Defaults() Values {
-	return Values{
+	return Values{&edition{
 		Zone: time.UTC, SearchPath: `"$user", public`, Path: []string{"$user", "public"}, LogMinDuration: -1,
-		TCP:     TCP{Idle: defaultIdle * time.Second, Interval: defaultInterval * time.Second, Count: defaultCount},
-		changed: new(map[string]string),
-	}
+		TCP: TCP{Idle: defaultIdle * time.Second, Interval: defaultInterval * time.Second, Count: defaultCount},
+	}}
 }
 
 // Names returns the names of the built-in parameters, in order.
@@ -134,7 +142,7 @@ func Unknown(name string) error {
 // Get returns a parameter as SHOW gives it.
 func (v *Values) Get(name string) (string, bool) {
 	name = Fold(name)
-	if text, ok := (*v.changed)[name]; ok {
+	if text, ok := v.changed[name]; ok {
 		return text, true
 	} else if p := byName[name]; p != nil {
 		return p.initial, true
@@ -152,11 +160,12 @@ const maxBuiltin = 16 << 10
 func (v *Values) Set(name, text string) (err error) {
 	key := Fold(name)
 	next := *v
+	next.edit()
 	switch p := byName[key]; {
 	case p == nil && (!strings.Contains(key, ".") || strings.HasPrefix(key, "regionfast.")),
 		p == nil && strings.HasPrefix(key, "plpgsql."):
 		return Unknown(name)
-	case p == nil && len(*v.changed) > maxCustom:
+	case p == nil && len(v.changed) > maxCustom:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a session may set at most %d parameters", maxCustom)
 	case p == nil:
 	case p.apply == nil:
@@ -168,8 +177,8 @@ func (v *Values) Set(name, text string) (err error) {
 			return err
 		}
 	}
+	next.show(key, text)
 	*v = next
-	v.Force(key, text)
 	return nil
 }
 
@@ -178,15 +187,27 @@ const entryBytes = 64
 
 // Force sets what SHOW gives for a parameter, even one that the user cannot change.
 func (v *Values) Force(name, text string) {
+	v.edit()
+	v.show(name, text)
+}
+
+// show is Force for values that are being edited.
+func (v *Values) show(name, text string) {
 	changed := map[string]string{}
-	maps.Copy(changed, *v.changed)
+	maps.Copy(changed, v.changed)
 	key := Fold(name)
 	if old, ok := changed[key]; ok {
 		v.bytes -= entryBytes + len(key) + len(old)
 	}
 	changed[key] = text
 	v.bytes += entryBytes + len(key) + len(text)
-	v.changed = &changed
+	v.changed = changed
+}
+
+// ForbidStaleReads has all reads be of the present, whatever SHOW gives.
+func (v *Values) ForbidStaleReads() {
+	v.edit()
+	v.MaxStaleness = 0
 }
 
 // KeepRole gives the values the role that others have, as RESET ALL leaves it.
@@ -204,15 +225,17 @@ func (v *Values) KeepRole(was *Values) {
 
 // SetRole sets role, and is_superuser with it.
 func (v *Values) SetRole(name, superuser string) {
+	v.edit()
 	_, _ = role(v, "role", name) // it accepts any name
-	v.Force("role", name)
-	v.Force("is_superuser", superuser)
+	v.show("role", name)
+	v.show("is_superuser", superuser)
 }
 
 // SetAuthorization sets session_authorization, and ends SET ROLE.
 func (v *Values) SetAuthorization(name, superuser string) {
+	v.edit()
 	v.Authorization = name
-	v.Force("session_authorization", name)
+	v.show("session_authorization", name)
 	v.SetRole("none", superuser)
 }
 
@@ -225,11 +248,11 @@ func role(v *Values, _, text string) (string, error) {
 }
 
 // Changes returns all that sets the values apart from the defaults. The caller must not modify it.
-func (v *Values) Changes() map[string]string { return *v.changed }
+func (v *Values) Changes() map[string]string { return v.changed }
 
 // Adopt makes the values those whose Changes are given, and keeps the map.
 func (v *Values) Adopt(changes map[string]string) {
-	if maps.Equal(*v.changed, changes) {
+	if maps.Equal(v.changed, changes) {
 		return
 	}
 	*v = Defaults()
@@ -240,13 +263,13 @@ func (v *Values) Adopt(changes map[string]string) {
 		v.bytes += entryBytes + len(key) + len(text)
 	}
 	v.Authorization = changes["session_authorization"]
-	v.changed = &changes
+	v.changed = changes
 }
 
 // Report calls tell for each parameter that the client must hear of, if it knows those in known. With
 // a nil known, that is all of them.
 func (v *Values) Report(known *Values, tell func(name, value string)) {
-	if known != nil && known.changed == v.changed {
+	if known != nil && known.SameAs(v) {
 		return
 	}
 	for _, p := range parameters {
