@@ -56,6 +56,7 @@ type Pin struct {
 	sure        bool           // the lease has vouched for the catalog at that timestamp, but for unsure
 	unsure      *kv.Footprint
 	unwitnessed bool           // it has relied on this node's clock alone: see witness.go
+	freshness   freshness      // of at: see witness.go
 	minReadTime base.Timestamp // the transaction must not read rows at a timestamp below this
 	raised      bool           // floor has risen since the transaction's snapshot was last compared with it
 
@@ -229,6 +230,7 @@ func (p *Pin) Excused() bool { return p.excused }
 
 // EndStatement is called when a statement has run. Its reads can then no longer be taken back.
 func (p *Pin) EndStatement() {
+	p.freshness.isUnused = false
 	p.Keep()
 	p.Restart()
 }
@@ -249,6 +251,7 @@ func (p *Pin) Fix() {
 // It fails with ErrReplan if the pin has already moved past that plan.
 func (p *Pin) Use(reads *Reads, tables []*Table) error {
 	p.running = true
+	p.freshness.isUnused = false
 	if p.private != nil {
 		return nil
 	}
@@ -314,7 +317,24 @@ func (p *Pin) watched() *kv.Footprint {
 func (p *Pin) Confirm(ctx context.Context, txn kv.Txn) error {
 	if p.mustReplan {
 		return ErrReplan
+	} else if p.holdsWhateverIsRead(txn) {
+		return nil
 	}
+	return p.confirmReads(ctx, txn)
+}
+
+// holdsWhateverIsRead reports whether the lease has vouched for the whole catalog, at a timestamp that is still the
+// transaction's. That is nearly always so after the first Confirm, and a transfer has some thirty.
+func (p *Pin) holdsWhateverIsRead(txn kv.Txn) bool {
+	if !p.sure || p.unsure != nil || p.excused || p.raised || p.reads.recent != nil || p.cached.counters.Forthcoming != "" {
+		return false
+	}
+	snapshot, latest := observed(txn)
+	isWithin := max(p.minReadTime, latest) <= p.at && (snapshot == 0 || snapshot >= p.minReadTime)
+	return isWithin && p.heard == p.store.heard()
+}
+
+func (p *Pin) confirmReads(ctx context.Context, txn kv.Txn) error {
 	if p.excused {
 		p.reads.rewind(p.earlier)
 	}
@@ -418,6 +438,7 @@ func (p *Pin) moveToPresent(ctx context.Context) error {
 		return err
 	}
 	p.heard = heard
+	p.freshness = freshness{isUnused: true, skipsLeft: maxSkips}
 	if now > p.at {
 		p.at = now
 		p.sure = false

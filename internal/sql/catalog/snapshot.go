@@ -90,7 +90,7 @@ func (s *Snapshot) named(key name) Object {
 
 // object returns the object with an ID, or nil.
 func (s *Snapshot) object(id ID) Object {
-	if system.byID(id) == nil {
+	if systemObject(id) == nil {
 		s.reads.note(objectEntry, id, "")
 	}
 	return s.byID(id)

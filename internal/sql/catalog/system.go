@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regionfast/internal/base/assert"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/types"
 )
@@ -48,7 +49,15 @@ var system = func() *Snapshot {
 }()
 
 // IsSystem reports whether an object is built in, and so cannot be changed.
-func IsSystem(o Object) bool { return system.byID(o.Header().ID) == o }
+func IsSystem(o Object) bool { return systemObject(o.Header().ID) == o }
+
+// systemObject returns the built-in object with an ID, or nil.
+func systemObject(id ID) Object {
+	if id >= FirstUserID {
+		return nil
+	}
+	return system.byID(id)
+}
 
 // IdempotencyKeys is regionfast.idempotency_keys.
 var IdempotencyKeys = &Table{
@@ -83,8 +92,13 @@ func init() {
 		for i := range table.Primary.Keys {
 			table.Columns[i].NotNull = true
 		}
-		system.add(table)
+		addSystemTable(table)
 	}
+}
+
+func addSystemTable(table *Table) {
+	assert.That(table.ID < FirstUserID, "the built-in table %s has the ID of a user's object", table.Name)
+	system.add(table)
 }
 
 func columnsOf(fields []types.Field) []*Column {
@@ -106,12 +120,12 @@ func RegisterVirtual(schema, id ID, name string, columns []types.Field, rows Row
 // RegisterCostlyVirtual is RegisterVirtual for a table whose last column takes a trip: see Table.CheapRows.
 func RegisterCostlyVirtual(schema, id ID, name string, columns []types.Field, rows, cheapRows RowSource) {
 	meta := Meta{ID: id, Parent: schema, Name: name}
-	system.add(&Table{Meta: meta, Kind: Virtual, Columns: columnsOf(columns), Rows: rows, CheapRows: cheapRows})
+	addSystemTable(&Table{Meta: meta, Kind: Virtual, Columns: columnsOf(columns), Rows: rows, CheapRows: cheapRows})
 }
 
 // RegisterView is RegisterVirtual for a view. It has no Columns: they are those of its query.
 func RegisterView(schema, id ID, name, query string) {
-	system.add(&Table{Meta: Meta{ID: id, Parent: schema, Name: name}, Kind: View, View: &ViewDef{Query: query}})
+	addSystemTable(&Table{Meta: Meta{ID: id, Parent: schema, Name: name}, Kind: View, View: &ViewDef{Query: query}})
 }
 
 // initial returns the catalog of a cluster that has never changed its own. Because that needs no

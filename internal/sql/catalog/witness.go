@@ -66,3 +66,29 @@ func (p *Pin) ConfirmWithoutCommit(ctx context.Context, txn kv.Txn) error {
 	}
 	return p.Confirm(ctx, txn)
 }
+
+// freshness says how recent a pin's timestamp is. Its zero value is for one from before the client's latest request.
+type freshness struct {
+	isUnused  bool  // no statement has begun to run since
+	skipsLeft uint8 // see MaySkipPresent
+}
+
+// maxSkips has a long routine still notice that it has lost a right, and not only when it commits.
+const maxSkips = 32
+
+// Age says that the client may have had news since the pin took its timestamp.
+func (p *Pin) Age() { p.freshness = freshness{} }
+
+// MaySkipPresent reports whether a statement whose reads have just been confirmed has no need of Present, which reads
+// the clock and takes the lease's lock. That is so if the pin's timestamp was taken for this very statement. It is also
+// so for the later statements of a request that counts on its commit, since that checks their reads again.
+func (p *Pin) MaySkipPresent() bool {
+	f := &p.freshness
+	if f.skipsLeft == 0 || !p.sure || p.unsure != nil || p.excused {
+		return false
+	} else if p.Client != nil && p.Client.CountsOnCommit() {
+		f.skipsLeft--
+		return p.unwitnessed // so ConfirmWithoutCommit will check them if no commit does
+	}
+	return f.isUnused && !p.unwitnessed
+}

@@ -64,12 +64,13 @@ type Plan struct {
 	LockedKeys        []Slot // for each row of a SELECT ... FOR UPDATE, the keys of the stored rows that it comes from
 	Params            []*types.Type
 	Slots, Caches     int
-	Bytes             int              // about how much memory the plan and its slots take
-	Height            int              // about how many operators and expressions may be running inside each other
-	Uses              []*catalog.Table // the definitions that it relies on
-	Scans             []*catalog.Table // those of them in which it reads more than rows found by key
-	Sources           []*Scan          // all its scans, at any depth
-	Needs             []access.Need    // the privileges that its user must hold
+	Bytes             int               // about how much memory the plan and its slots take
+	Height            int               // about how many operators and expressions may be running inside each other
+	Uses              []*catalog.Table  // the definitions that it relies on
+	Scans             []*catalog.Table  // those of them in which it reads more than rows found by key
+	Sources           []*Scan           // all its scans, at any depth
+	Needs             []access.Need     // the privileges that its user must hold
+	Permitted         *catalog.Verdicts // the roles known to hold those; a copy with other Needs must set it to nil
 	// Targets are the tables that it writes, and Changes those of them to which it does more than add rows.
 	Targets, Changes []*catalog.Table
 	Named            []*catalog.Table // Targets, with a partitioned table in place of the partitions written through it

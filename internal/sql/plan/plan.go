@@ -353,6 +353,7 @@ func (b *builder) finish(q *query) *exec.Plan {
 	}
 	p.Outdated = b.outdated()
 	p.Sources = b.scans
+	p.Permitted = new(catalog.Verdicts)
 	for _, scan := range b.scans {
 		p.ReadsInSteps = p.ReadsInSteps || len(b.scans) > 1 || scan.Index != scan.Table.Primary || scan.Search != nil
 		if !scan.Point && !slices.Contains(p.Scans, scan.Table) {

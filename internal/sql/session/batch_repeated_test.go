@@ -3,10 +3,13 @@ package session
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"regionfast/internal/kv/memkv"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -48,6 +51,11 @@ var repeatedStatements = []string{
 // Another session makes changesOfSchema, and the session itself sessionChanges. Any of them may fail.
 var (
 	changesOfSchema = []string{
+		"GRANT clerk TO teller", "GRANT clerk TO teller", "REVOKE clerk FROM teller",
+		"GRANT ALL ON e TO PUBLIC", "REVOKE ALL ON e FROM PUBLIC",
+		"GRANT INSERT ON regionfast.idempotency_keys TO clerk", "REVOKE ALL ON regionfast.idempotency_keys FROM clerk",
+		"GRANT USAGE ON SCHEMA other TO clerk", "REVOKE ALL ON SCHEMA other FROM clerk",
+		"CREATE SCHEMA teller AUTHORIZATION teller; CREATE TABLE teller.a (LIKE public.a)", "DROP SCHEMA teller CASCADE",
 		"REVOKE ALL ON a FROM clerk", "GRANT ALL ON a TO clerk", "GRANT ALL ON a TO clerk",
 		"ALTER TABLE a ENABLE ROW LEVEL SECURITY", "ALTER TABLE a DISABLE ROW LEVEL SECURITY",
 		"CREATE TRIGGER t BEFORE UPDATE ON a FOR EACH ROW EXECUTE FUNCTION raised()", "DROP TRIGGER t ON a",
@@ -72,11 +80,12 @@ type repeater struct {
 	forgets bool
 }
 
-func newRepeater(t *testing.T, schema []string, forgets bool) *repeater {
+func newRepeater(t *testing.T, schema []string, user string, forgets bool) *repeater {
 	db := memkv.New()
 	e := newEngine(t, db, db)
-	r := &repeater{own: connect(t, e), other: connect(t, e), forgets: forgets}
+	r := &repeater{other: connect(t, e), forgets: forgets}
 	r.other.must(schema...)
+	r.own = connectAs(t, e, user)
 	r.own.client = transcriber{r.own.out}
 	for i := range repeatedStatements {
 		r.prepare(i, i)
@@ -89,18 +98,45 @@ func (r *repeater) prepare(name, statement int) string {
 		Request{Kind: Parse, Statement: fmt.Sprint(name), SQL: repeatedStatements[statement]}, Request{Kind: Sync})
 }
 
+func (r *repeater) forget() {
+	r.own.portals.checked.forget()
+	r.own.engine.keyUsers = catalog.Verdicts{}
+	for _, p := range r.own.portals.prepared {
+		if plans := p.statement.plans.Load(); plans != nil {
+			for _, plan := range *plans {
+				plan.Permitted = nil
+			}
+		}
+	}
+}
+
 // run returns a batch's answers, and what pg_stat_activity shows afterwards.
 func (r *repeater) run(batch []Request) string {
 	if r.forgets {
-		r.own.portals.checked.forget()
+		r.forget()
 	}
 	answers := r.own.send(batch...)
 	shown, _ := r.own.presence.look()
 	answers += fmt.Sprint(" / ", shown.statement.shown(), shown.before.shown(), shown.status, shown.application)
+	// Both must notice a schema change that comes at the same time. But a temporary schema's name is random.
+	if !strings.Contains(answers, "ERROR") && r.own.schema.tempSchema == "" {
+		answers += fmt.Sprint(" / ", catalogReadsOf(&r.own.pin))
+	}
 	if r.own.InTransaction() {
 		answers += r.own.ask("ROLLBACK")
 	}
 	return answers
+}
+
+// catalogReadsOf returns what the latest transaction has noted as read, which the pin shows to nobody.
+func catalogReadsOf(pin *catalog.Pin) []uint64 {
+	fields := reflect.ValueOf(pin).Elem()
+	reads := []uint64{fields.FieldByName("userSchema").Uint()}
+	for _, entry := range fields.FieldByName("reads").FieldByName("footprint").FieldByName("entries").Seq2() {
+		reads = append(reads, entry.Uint())
+	}
+	slices.Sort(reads)
+	return slices.Compact(reads)
 }
 
 func randomLedger(random *rand.Rand) []string {
@@ -117,6 +153,7 @@ func randomLedger(random *rand.Rand) []string {
 		"CREATE FUNCTION raised() RETURNS trigger LANGUAGE plpgsql AS " +
 			"$$ BEGIN RAISE NOTICE 'fired'; NEW.n = NEW.n + 2; RETURN NEW; END $$",
 		"CREATE ROLE clerk; GRANT ALL ON a, e TO clerk; CREATE POLICY p ON a USING (id::int < 4)",
+		"CREATE ROLE teller LOGIN IN ROLE clerk; GRANT INSERT ON regionfast.idempotency_keys TO clerk",
 		pick("SELECT 1", "CREATE EXTENSION pg_stat_statements"),
 	}
 }
@@ -162,11 +199,12 @@ func requestsFor(random *rand.Rand, statements []int, describes bool) (batch []R
 func TestARepeatedBatchIsAnsweredAsItsFirstRunWouldBe(t *testing.T) {
 	first := rand.Uint64()
 	remembered := 0
-	for seed := first; seed < first+20; seed++ {
+	for seed := first; seed < first+40; seed++ {
 		random := rand.New(rand.NewPCG(seed, 0))
 		schema := randomLedger(random)
-		quick := newRepeater(t, schema, false)
-		plain := newRepeater(t, schema, true)
+		user := []string{"admin", "teller"}[seed%2]
+		quick := newRepeater(t, schema, user, false)
+		plain := newRepeater(t, schema, user, true)
 		compare := func(what any, do func(*repeater) string) {
 			if got, want := do(quick), do(plain); got != want {
 				t.Fatalf("seed %d: %v\n got: %s\nwant: %s", seed, what, got, want)
@@ -177,7 +215,7 @@ func TestARepeatedBatchIsAnsweredAsItsFirstRunWouldBe(t *testing.T) {
 		for range 300 {
 			statements := batches[random.IntN(len(batches))]
 			switch random.IntN(50) {
-			case 0:
+			case 0, 3, 4:
 				sql := changesOfSchema[random.IntN(len(changesOfSchema))]
 				compare(sql, func(r *repeater) string { return r.other.ask("%s", sql) })
 			case 1:

@@ -86,6 +86,9 @@ func pipeline(t testing.TB, calls []call, named bool) func() {
 	_, db := open(t, slices.Concat(ledger, otherLedgers)...)
 	store := &agreeable{DB: db}
 	c := connect(t, newEngine(t, store, db))
+	c.must("CREATE ROLE teller LOGIN", "GRANT ALL ON ALL TABLES IN SCHEMA public TO teller",
+		"GRANT INSERT ON regionfast.idempotency_keys TO teller")
+	c = connectAs(t, c.engine, "teller")
 	var batch []Request
 	for _, call := range calls {
 		parse := Request{Kind: Parse, SQL: call.sql}

@@ -77,6 +77,7 @@ type Engine struct {
 	lease       kv.CatalogLease
 	statements  statementCache
 	routines    routine.Cache
+	keyUsers    catalog.Verdicts // the roles that may use an idempotency key
 	sequences   *sequence.Allocators
 	ordering    *ordering.Node
 	wideSlots   wideSlots

@@ -202,7 +202,8 @@ func (lg *login) permitEvenAdmin(plan *exec.Plan, check func() error) error {
 func (lg *login) confirmRights(plan *exec.Plan) error {
 	s := lg.s
 	present := s.engine.catalog.Current().Snapshot
-	if plan == nil || len(plan.Needs) > 0 { // most expressions of a routine need nothing
+	// Most expressions of a routine need nothing.
+	if plan == nil || len(plan.Needs) > 0 && !s.pin.MaySkipPresent() {
 		var err error
 		if present, err = s.pin.Present(s.env.Context); err != nil {
 			return err
@@ -280,16 +281,40 @@ func (lg *login) checkPlan(plan *exec.Plan) error {
 		}
 	}
 	needs := plan.Needs
+	verdicts := plan.Permitted
 	if lg.confinement.mending {
 		needs = slices.DeleteFunc(slices.Clone(needs), isWaivedForMending)
+		verdicts = nil
 		lg.noteTables(plan.Uses)
 	}
-	check := func() error { return access.Check(lg.s.pin.Snapshot(), lg.role(), needs...) }
 	// A view can do no more than its owner may, whoever reads it.
 	if lg.isAdmin() && !slices.ContainsFunc(plan.Needs, func(need access.Need) bool { return need.ViewOwner != 0 }) {
 		return nil
 	}
-	return lg.permitEvenAdmin(plan, check)
+	return lg.permitEvenAdmin(plan, func() error {
+		return lg.recall(verdicts, func(in *catalog.Snapshot, role *catalog.Role) error {
+			return access.Check(in, role, needs...)
+		})
+	})
+}
+
+// permitKey returns an error unless the session's role may use an idempotency key.
+func (lg *login) permitKey() error {
+	if lg.isAdmin() {
+		return nil
+	}
+	return lg.permitEvenAdmin(writesKey, func() error { return lg.recall(&lg.s.engine.keyUsers, access.CheckKeyUser) })
+}
+
+// writesKey stands for the write of an idempotency key. Like a plan's writes, it has no effect before the commit.
+var writesKey = &exec.Plan{Needs: []access.Need{{Object: catalog.IdempotencyKeys, Privileges: access.Insert}}}
+
+// recall returns the error of a check for the session's role. The verdicts, which may be nil, are that check's.
+func (lg *login) recall(verdicts *catalog.Verdicts, check func(*catalog.Snapshot, *catalog.Role) error) error {
+	if verdicts == nil || lg.s.pin.Locked() { // a catalog that is being changed is not worth keeping alive
+		return check(lg.s.pin.Snapshot(), lg.role())
+	}
+	return verdicts.Check(lg.s.pin.Snapshot(), lg.roleID(), check)
 }
 
 // permitCall comes before every call of a routine. A plan lists the calls that it is known to make. Any other is checked

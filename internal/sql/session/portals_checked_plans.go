@@ -22,7 +22,8 @@ type checkedPlan struct {
 // session does not keep an old catalog alive for each.
 type checkedPlans struct {
 	scope      catalog.Scope
-	scopes     uint64 // counts the calls of forget
+	reads      scopeReads // of that scope
+	scopes     uint64     // counts the calls of forget
 	statements []*prepared
 	bytes      int // of their plans
 }
@@ -38,9 +39,22 @@ func (c *checkedPlans) forget() {
 	*c = checkedPlans{scopes: c.scopes + 1, statements: slices.Delete(c.statements, 0, len(c.statements))}
 }
 
-// holdFor reports whether the plans are for a scope.
-func (c *checkedPlans) holdFor(scope *catalog.Scope) bool {
-	return c.scope.Snapshot != nil && resolvesAlike(&c.scope, scope) && c.scope.UserID == scope.UserID
+// checkedPlansHold reports whether they are for the session's present scope. It notes what Session.Scope would.
+func (ps *portals) checkedPlansHold() bool {
+	c := &ps.checked
+	if c.scope.Snapshot == nil {
+		return false
+	}
+	return ps.s.login.reuseScope(&c.scope, &c.reads) || c.holdFor(&ps.s.login)
+}
+
+func (c *checkedPlans) holdFor(lg *login) bool {
+	scope, reads := lg.scope()
+	if !resolvesAlike(&c.scope, &scope) || c.scope.UserID != scope.UserID {
+		return false
+	}
+	c.reads = reads
+	return true
 }
 
 // rememberPlan follows planFor for a named statement.
@@ -49,9 +63,9 @@ func (ps *portals) rememberPlan(p *prepared, plan *exec.Plan) {
 	if p.checked == (checkedPlan{plan, c.scopes}) || plan.Bytes > commonBytes || plan.Diagnoses || ps.s.pin.Locked() {
 		return
 	}
-	if scope := ps.s.Scope(); !c.holdFor(&scope) || c.bytes+plan.Bytes > maxCheckedBytes {
+	if !ps.checkedPlansHold() || c.bytes+plan.Bytes > maxCheckedBytes {
 		c.forget()
-		c.scope = scope
+		c.scope, c.reads = ps.s.login.scope()
 	}
 	if p.checked.plan == nil {
 		c.statements = append(c.statements, p)
@@ -67,14 +81,13 @@ func (ps *portals) recallPlan(p *prepared) (*exec.Plan, error) {
 		return nil, nil
 	}
 	return resolved(ps.s, func() (*exec.Plan, error) {
-		scope := ps.s.Scope()
-		if !ps.checked.holdFor(&scope) {
+		if !ps.checkedPlansHold() {
 			ps.checked.forget()
 			return nil, nil
 		} else if !plan.Current() {
 			return nil, nil
 		}
-		scope.Reuse(plan.CatalogReads)
+		ps.s.pin.Snapshot().Reuse(plan.CatalogReads)
 		return plan, nil
 	})
 }

@@ -29,6 +29,7 @@ var errTooMuchToHold = errors.New("the answers are too large to hold back")
 // runSome runs steps from the first on, and returns how many it has dealt with. They hold no stepReady.
 func (r *runner) runSome(steps []step) (int, error) {
 	s := r.s
+	s.pin.Age()
 	r.asked = s.engine.lease.Moment()       // now, so that a wait for admission counts towards that for witnesses
 	s.batch.beginTransactionTime(&steps[0]) // also for one that is shipped before any step has run here
 	found := r.survey(steps)

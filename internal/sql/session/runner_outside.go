@@ -13,8 +13,11 @@ func (r *runner) beginOutsideWait() {
 	r.s.account.BeginWait()
 }
 
-// endOutsideWait does nothing unless such a wait has begun.
-func (r *runner) endOutsideWait() { r.s.account.EndWait() }
+// endOutsideWait does no harm if no such wait has begun.
+func (r *runner) endOutsideWait() {
+	r.s.account.EndWait()
+	r.s.pin.Age()
+}
 
 // awaitOutside calls a function that does nothing but wait for something outside the cluster.
 func (r *runner) awaitOutside(wait func() error) error {

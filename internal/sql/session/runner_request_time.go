@@ -21,4 +21,7 @@ func (r *runner) Asked() base.Moment {
 func (r *runner) CountsOnCommit() bool { return r.member == nil && r.mode().Assumes() }
 
 // askAnew comes before whatever may follow from news that the client, or the transaction, has had since.
-func (r *runner) askAnew() { r.asked = 0 }
+func (r *runner) askAnew() {
+	r.asked = 0
+	r.s.pin.Age()
+}

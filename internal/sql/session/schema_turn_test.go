@@ -13,7 +13,7 @@ import (
 	"regionfast/internal/sql/audit"
 )
 
-func connectAs(t *testing.T, e *Engine, user string) conn {
+func connectAs(t testing.TB, e *Engine, user string) conn {
 	c := conn{t: t, out: new(recorder)}
 	var err error
 	startup := map[string]string{"user": user, "database": "regionfast"}

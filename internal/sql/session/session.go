@@ -260,27 +260,7 @@ func (s *Session) closeUnlisted() {
 
 // Scope implements catalog.Viewer.
 func (s *Session) Scope() catalog.Scope {
-	path := s.settings.current.Path
-	user := s.login.user
-	role := s.login.roleID()
-	if role != s.login.loginRole {
-		user = s.User()
-	}
-	if i := slices.Index(path, "$user"); i >= 0 && s.pin.HasUserSchema(s.database, user) {
-		path = slices.Clone(path)
-		path[i] = user
-	}
-	scope := catalog.Scope{
-		Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path, Temp: s.schema.tempSchema, UserID: role,
-		SessionID: s.login.sessionRole(), Env: &s.env, Namer: access.Namer(catalog.OwnerRole),
-		Replicates: s.replication.subscriber != nil,
-	}
-	if s.schema.tempSchema != "" {
-		scope.Definer = s.login.definer
-	}
-	if role != catalog.OwnerRole {
-		s.login.paths.restrict(&scope)
-	}
+	scope, _ := s.login.scope()
 	return scope
 }
 

@@ -3,7 +3,6 @@ package session
 import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -35,7 +34,7 @@ func (s *Session) useKey(key string, local bool) error {
 	}
 	if err := s.mayWrite("SET regionfast.idempotency_key"); err != nil {
 		return err
-	} else if err := s.login.permit(func() error { return access.CheckKeyUser(s.pin.Snapshot(), s.login.role()) }); err != nil {
+	} else if err := s.login.permitKey(); err != nil {
 		return err
 	}
 	t.key = key
