@@ -97,6 +97,7 @@ The defaults are the full benchmark but for the length of the outage. They want 
 	f.Float64Var(&o.Headroom, "headroom", 2, "cap each link at this many times the busiest one's live traffic; 0 caps nothing")
 	f.BoolVar(&o.CapEarly, "cap-early", false, "choose the cap before the loss, which makes it tighter, and keep it through the takeover")
 	ballast := f.Float64("ballast-gb", 5, "old transfers to load, so that the ranges are large")
+	f.BoolVar(&o.Workload.NarrowBallast, "narrow-ballast", false, "the old transfers have about 30 bytes each, and not 4,000")
 	f.IntVar(&o.Workload.LargeRanges, "large-ranges", 0, "also fill this many ranges, up to 5, to nearly 512 MiB")
 	f.BoolVar(&o.Wipe, "wipe", false, "us-east returns with empty disks")
 	f.StringVar(&o.Slow, "slow", "", "a surviving `node` or region that loses some of its CPU throughout")

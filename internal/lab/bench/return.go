@@ -290,9 +290,24 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 		return err
 	}
 	r.add(float64(largest)/(1<<20), "MiB", "the largest range")
+	if r.options.Wipe {
+		if err := r.addRebuildRate(ctx, end.at-start.at); err != nil {
+			return err
+		}
+	}
 	r.addTraffic(start, end)
 	r.add(secondsSince(start.at, r.lastByte), "s", "from the restart until the last byte")
 	return r.addCounts(ctx, start, end, counts[owedMetric], counts[bulkMetric])
+}
+
+// addRebuildRate counts the time in which the emptied nodes joined, too.
+func (r *returnRun) addRebuildRate(ctx context.Context, took time.Duration) error {
+	nodes := r.cluster.In(returning)
+	sums, err := sumMetrics(ctx, nodes, storeMetric)
+	stored := total(sums[storeMetric]) / 1e6
+	r.add(stored, "MB", "of rows on the disks of %v afterwards", returning)
+	r.add(stored/float64(len(nodes))/took.Seconds(), "MB/s", "rebuilt, for each node")
+	return err
 }
 
 // The nodes' own counts, which are exact where the relay's are guesses. Those of traffic know only of the Bulk class.
@@ -301,6 +316,7 @@ const (
 	behindMetric = "regionfast_catch_up_replicas"
 	bulkMetric   = `regionfast_network_sent_bytes_total{class="bulk"}`
 	heapMetric   = "go_gc_heap_live_bytes"
+	storeMetric  = "regionfast_store_bytes"
 	logMetric    = "regionfast_log_bytes"
 
 	leasesMetric   = "regionfast_leases"
