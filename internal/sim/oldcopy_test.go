@@ -113,3 +113,18 @@ func TestAnOldCopyIsSentAboutWhatItMissed(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeRangeIsRebuiltPastTheArenas(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.limits.ChunkBytes = 4 << 10 }, func(c *cluster) {
+		c.mustCommit(noise(1000, numbered("z", 300)...))
+		c.pass(4 * second)
+		old := slices.Clone(c.nodes)
+		c.replace(c.in(world.USWest)[0])
+		c.settle()
+		for _, n := range without(c.nodes, old...) {
+			if n.witness.committedBytes > 200e3 || !versionsIn(n, base.Prefix("z")) {
+				c.fail("%v has put %d bytes in its arenas", n, n.witness.committedBytes)
+			}
+		}
+	})
+}

@@ -49,11 +49,12 @@ func newRules() rules {
 
 // witness watches one run of a node. It is the run's observe.Observer and its mvcc.Watcher.
 type witness struct {
-	c         *cluster
-	n         *node
-	synced    map[base.RangeID]*syncedLog
-	unflushed unflushed
-	isOpen    bool // until then the log syncs records of an earlier run again
+	c              *cluster
+	n              *node
+	synced         map[base.RangeID]*syncedLog
+	unflushed      unflushed
+	committedBytes int  // of all its batches
+	isOpen         bool // until then the log syncs records of an earlier run again
 	// The applied index of each range's state, as stored since the last flush, and as flushed.
 	stored, flushed map[base.RangeID]uint64
 }
@@ -170,6 +171,7 @@ func (c *cluster) majorityHasSynced(d *directory.Descriptor, entry raftlog.Posit
 
 func (w *witness) Committed(batch mvcc.Written) {
 	w.unflushed.add(batch)
+	w.committedBytes += batch.Size()
 	batch.Meta(func(name string, value []byte) {
 		if stored := stateIn(name, bytes.Clone(value)); stored != nil {
 			w.stored[stored.Descriptor.ID] = stored.Applied

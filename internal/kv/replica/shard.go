@@ -106,7 +106,7 @@ func newShard(st *Store, index int) *shard {
 	}
 	s.flows = transfer.NewFlows(shared, &st.links)
 	s.sender = transfer.NewSender(s.flows)
-	s.receiver = transfer.NewReceiver(shared, (*snapshotOwner)(s))
+	s.receiver = transfer.NewReceiver(s.flows, (*snapshotOwner)(s))
 	s.reshape = reshape.NewShard(shared, &st.reshape, s.server, &s.count.leases)
 	s.repair = st.repair.AddShard(shared, (*repairOwner)(s), s.receiver)
 	return s

@@ -170,12 +170,15 @@ type Flows struct {
 	turnAt     time.Duration // when the next of them may send
 	restsUntil time.Duration // after a long turn
 
+	filler      filler
 	probes      []heldProbe
 	hushedUntil time.Duration
 }
 
 // NewFlows returns a shard's flows, over its node's links.
-func NewFlows(shard env.Shard, links *Links) *Flows { return &Flows{Shard: shard, links: links} }
+func NewFlows(shard env.Shard, links *Links) *Flows {
+	return &Flows{Shard: shard, links: links, filler: filler{Shard: shard}}
+}
 
 // Due returns when Run next has something to send.
 func (s *Flows) Due() time.Duration { return s.turnAt }
@@ -201,11 +204,12 @@ func (s *Flows) Owe(node base.NodeID, was, is int64) {
 	flow.bytes.Add(is - was)
 }
 
-// heldProbe is answered once the log is durable up to a point.
+// heldProbe is answered once the log is durable up to a point, and the chunks before it are written.
 type heldProbe struct {
 	catchup.Probe
 	from    base.NodeID
 	written uint64
+	steps   uint64 // that the filler must have done
 	since   time.Duration
 }
 
@@ -355,7 +359,7 @@ func (s *Flows) OnProbe(from base.NodeID, m *wire.Message, arrived time.Duration
 		line.answeredAt = s.Loop.Now
 		line.flow.Answered(s.Loop.Now, arrived, s.Peers.View.Peers[from].RoundTrip+s.waitForCores(from), *m.Probe)
 	default:
-		s.probes = append(s.probes, heldProbe{Probe: m.Probe.Probe, from: from, since: arrived})
+		s.probes = append(s.probes, heldProbe{Probe: m.Probe.Probe, from: from, steps: s.filler.given.Load(), since: arrived})
 		if m.Kind == wire.ProbeGreeted {
 			s.hushedUntil = max(s.hushedUntil, s.Loop.Now+HushFor)
 		}
@@ -388,7 +392,7 @@ func (s *Flows) answerProbes() {
 		if p.written == 0 {
 			p.written = written
 		}
-		if p.written > synced {
+		if p.written > synced || p.steps > s.filler.done.Load() {
 			left = append(left, p)
 			continue
 		}

@@ -50,14 +50,16 @@ type Owner interface {
 type Receiver struct {
 	env.Shard
 	owner    Owner
+	filler   *filler
 	incoming map[base.RangeID]*Incoming
 	arriving map[base.RangeID]*arrivingState
 }
 
-// NewReceiver returns a shard's receiver.
-func NewReceiver(shard env.Shard, owner Owner) *Receiver {
+// NewReceiver returns the receiver of the shard that has some flows.
+func NewReceiver(flows *Flows, owner Owner) *Receiver {
 	return &Receiver{
-		Shard: shard, owner: owner, incoming: map[base.RangeID]*Incoming{}, arriving: map[base.RangeID]*arrivingState{},
+		Shard: flows.Shard, owner: owner, filler: &flows.filler,
+		incoming: map[base.RangeID]*Incoming{}, arriving: map[base.RangeID]*arrivingState{},
 	}
 }
 
@@ -65,10 +67,17 @@ func NewReceiver(shard env.Shard, owner Owner) *Receiver {
 func (s *Receiver) Of(id base.RangeID) *Incoming { return s.incoming[id] }
 
 // Forget refuses the rest of a range's snapshot, if it has one. The caller sees to its rows and its keys.
-func (s *Receiver) Forget(id base.RangeID) { delete(s.incoming, id) }
+func (s *Receiver) Forget(id base.RangeID) {
+	if in := s.incoming[id]; in != nil && in.filling != nil {
+		s.filler.add(in.filling.Abandon)
+		in.filling = nil
+	}
+	delete(s.incoming, id)
+}
 
 // InstallOwn installs a state that a replica has made of itself, as if it had come in a snapshot.
 func (s *Receiver) InstallOwn(st *state.State, last *wire.Message) {
+	s.Forget(st.Descriptor.ID)
 	s.incoming[st.Descriptor.ID] = &Incoming{State: st, Installing: true}
 	s.owner.Install(st, last)
 }
@@ -90,7 +99,9 @@ type Incoming struct {
 	applied    uint64 // by this node's replica, if any, when the transfer began
 	Holds      bool   // the span, by this transfer or one that broke off before it
 	HeardAt    time.Duration
-	Installing bool // it is whole, and waits for the disk
+	begun      bool          // some rows have come
+	filling    *mvcc.Filling // or nil, if they are merged with the store's
+	Installing bool          // it is whole, and waits for the disk
 }
 
 // OnChunk takes a chunk of a snapshot.
@@ -120,7 +131,7 @@ func (s *Receiver) OnChunk(m *wire.Message) {
 	span := in.State.Descriptor.Span
 	if r != nil &&
 		(r.State().Applied > in.State.Applied || r.State().Applied == in.State.Applied && !r.Wiped() || r.Leads()) {
-		delete(s.incoming, m.Range)
+		s.Forget(m.Range)
 		answer.Kind = wire.Installed
 		answer.Index = r.State().Applied
 		return
@@ -153,7 +164,16 @@ func (s *Receiver) OnChunk(m *wire.Message) {
 	}
 	s.Rows.Commit()
 	s.Storage.GC.RaiseThreshold(horizon)
-	if err := s.Config.Rows.ImportReplacing(m.Chunk.Rows, span, horizon, replaceFrom); err != nil {
+	if !in.begun && r == nil && since.Time == 0 && m.Chunk.Large {
+		in.filling = s.Config.Rows.NewFilling(span)
+	}
+	in.begun = true
+	fills := in.filling != nil
+	if fills {
+		if !s.fill(in, m) {
+			return
+		}
+	} else if err := s.Config.Rows.ImportReplacing(m.Chunk.Rows, span, horizon, replaceFrom); err != nil {
 		s.Config.Logger.Warn("cannot take a snapshot", "range", m.Range, "error", err)
 		return
 	}
@@ -161,8 +181,8 @@ func (s *Receiver) OnChunk(m *wire.Message) {
 	in.next = in.next + 1
 	in.HeardAt = s.Loop.Now
 	answer = nil
-	if m.Chunk.Last {
-		in.Installing = true
+	in.Installing = m.Chunk.Last
+	if m.Chunk.Last && !fills {
 		s.owner.Install(in.State, m)
 	}
 }
@@ -230,6 +250,7 @@ func (s *Receiver) admitSnapshot(r Replica, m *wire.Message, encoded []byte) *In
 	if old := s.incoming[m.Range]; old != nil {
 		in.Holds = old.Holds
 	}
+	s.Forget(m.Range)
 	s.incoming[m.Range] = in
 	return in
 }
@@ -274,7 +295,7 @@ func (s *Receiver) dropEach(hopeless func(*Incoming) bool) {
 // Drop gives up a snapshot that has arrived in part.
 func (s *Receiver) Drop(id base.RangeID) {
 	in := s.incoming[id]
-	delete(s.incoming, id)
+	s.Forget(id)
 	if s.owner.Replica(id) == nil && in.Holds {
 		s.Rows.ClearFrom(id, in.State.Descriptor.Span.Start)
 	}

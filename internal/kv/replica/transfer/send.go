@@ -76,8 +76,9 @@ type Outgoing struct {
 	RangeBytes  int64 // see wire.SnapshotChunk
 	Since       mvcc.Since
 	rows        *readAhead // nil once all is sent
-	Index       uint64     // applied
-	sent        uint64     // chunks
+	large       bool
+	Index       uint64 // applied
+	sent        uint64 // chunks
 	Bytes       int64
 	sentAt      time.Duration
 }
@@ -101,6 +102,8 @@ func (s *Sender) Start(from Source, of *state.State, to directory.ReplicaID, old
 		probe.HitIf(collected, "a snapshot lists the old rows")
 		o.Since = mvcc.Since{Time: old.Through, End: min(old.End, of.Descriptor.Span.End), ListsOld: collected}
 		o.rows.export.LeaveOut(o.Since)
+	} else {
+		o.large = s.Rows.Size(of.Descriptor.Span) >= leastChunksToFill*int64(s.Config.Limits.ChunkBytes)
 	}
 	s.outgoing = append(s.outgoing, o)
 	return o
@@ -132,6 +135,7 @@ func (o *Outgoing) Feed(int) (spent int, more bool) {
 	}
 	piece := min(len(o.state), s.Config.Limits.ChunkBytes)
 	c := wire.SnapshotChunk{State: o.state[:piece], GCThreshold: o.gcThreshold, RangeBytes: o.RangeBytes, Since: o.Since}
+	c.Large = o.large
 	c.Needed = o.from.OverridesFullDisk()
 	if piece == len(o.state) {
 		next, ok := s.reader.take(o.rows)

@@ -86,7 +86,7 @@ func TestAFlowCarriesOneLargeSnapshotAtATime(t *testing.T) {
 }
 
 func TestAStateWithAGapIsNotJoined(t *testing.T) {
-	receiver := NewReceiver(shardOfNode2(), nil)
+	receiver := NewReceiver(NewFlows(shardOfNode2(), nil), nil)
 	piece := func(index uint64, rows []byte) []byte {
 		c := &wire.SnapshotChunk{State: []byte{1}, Rows: rows}
 		whole, _ := receiver.joinState(&wire.Message{Nonce: 9, Message: raftpb.Message{Index: index}, Chunk: c})

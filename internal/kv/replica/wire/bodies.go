@@ -52,6 +52,7 @@ type SnapshotChunk struct {
 	Last        bool
 	RangeBytes  int64 // at the sender, if the receiver's disk is full, or else zero
 	Needed      bool  // the range may be unable to go on without it, so even a full disk takes it
+	Large       bool  // the snapshot is worth files of its own
 	// Since is what the snapshot leaves out. The receiver must have a copy up to its time and its key.
 	Since mvcc.Since
 }
@@ -64,6 +65,7 @@ func (s *SnapshotChunk) Code(c *codec.Coder) {
 	c.Bool(&s.Last)
 	codec.Uint(c, &s.RangeBytes)
 	c.Bool(&s.Needed)
+	c.Bool(&s.Large)
 	codec.Uint(c, &s.Since.Time)
 	codec.String(c, &s.Since.End)
 }
