@@ -105,6 +105,9 @@ func TestAnOldCopyIsSentAboutWhatItMissed(t *testing.T) {
 				c.mustCommit(noise(1000, keys[380:390]...))
 				meanwhile(c, absent)
 				c.fillLog(leader, "zz")
+				if kept := leader.Stats().LogBytes; kept > 100e3 {
+					c.fail("%d bytes of log are kept", kept)
+				}
 				sent := c.bulkBytesOf(func() { c.start(absent) })
 				if partial := total(c.nodes, partialSnapshotsSent); sent > 60e3 || partial == 0 {
 					c.fail("it took %d bytes, and %d partial snapshots", sent, partial)
@@ -112,6 +115,50 @@ func TestAnOldCopyIsSentAboutWhatItMissed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The follower's replica ends before the discarded keys once it has its snapshot, so it is a leftover that has their rows.
+func TestARangeThatSplitOffAndWasDiscardedBuildsOnNoOldRows(t *testing.T) {
+	runScenario(t, func(p *plan) { idleAndLossy(p); shortLogs(p) }, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		absent := c.in(world.USWest)[0]
+		dropped := base.Prefix("y")
+		c.mustCommit(overwriting(numbered("y", 10)...))
+		c.pass(4 * second)
+		c.kill(absent)
+		c.must(leader.Cluster().Split, dropped.Start, dropped.End)
+		c.discard(dropped)
+		c.fillLog(leader, "a0")
+		c.start(absent)
+		c.settle()
+		if versionsIn(absent, dropped) {
+			c.fail("it still has the discarded rows")
+		}
+	})
+}
+
+func TestALargeRangeWithDeletionsKeepsItsLog(t *testing.T) {
+	runScenario(t, withItsOwnRanges(func(p *plan) {
+		idle(p)
+		p.limits.LogAge, p.limits.ChunkBytes = 2*second, 1<<10
+	}), func(c *cluster) {
+		keys := numbered("y", 400)
+		c.must(c.nodes[0].Cluster().Split, "y", "z")
+		leader := c.pin(world.USEast)
+		absent := c.in(world.USWest)[0]
+		c.mustCommit(noise(1000, keys...))
+		c.pass(5 * second)
+		c.kill(absent)
+		others := without(c.nodes, absent)
+		before := total(others, snapshotsSent)
+		c.mustCommit(erasing(keys[7]))
+		c.fillLog(leader, "z")
+		c.start(absent)
+		c.settle()
+		if sent := total(others, snapshotsSent) - before; sent != 1 {
+			c.fail("it took %d snapshots, where only the range without deletions gives up its log", sent)
+		}
+	})
 }
 
 func TestALargeRangeIsRebuiltPastTheArenas(t *testing.T) {

@@ -284,6 +284,18 @@ var rules = []rule{
 		"kv/replica/transfer/receive.go", "s.Storage.GC.RaiseThreshold(horizon)", "",
 	},
 	{
+		"A partial snapshot needs the copy that it leaves out", "kv/replica.APartialSnapshotIsTakenOnlyOntoItsCopy",
+		"kv/replica/transfer/receive.go", "since.Time != 0 && !s.hasCopy(in.State, since)", "false",
+	},
+	{
+		"Rows are complete only below every record", "kv/replica.RowsAreCompleteOnlyBelowEveryRecord",
+		"kv/replica/copy.go", "through = min(through, record.Time()-1)", "_ = record",
+	},
+	{
+		"A filling follows all earlier writes", "disk/mvcc.AFillingGivesTheSameRowsAsAnImport",
+		"disk/mvcc/fill.go", "if s.queue.flushedCount() < f.arenas {", "if false {",
+	},
+	{
 		"A restarted node remembers its GC threshold", "kv/replica.ARestartedNodeRemembersItsGCThreshold",
 		"kv/replica/storage/storage.go", "int64(binary.BigEndian.Uint64(value))", "0 * int64(binary.BigEndian.Uint64(value))",
 	},

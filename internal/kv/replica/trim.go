@@ -57,8 +57,9 @@ func (st *Store) trimLog() {
 // A snapshot of a range whose rows get deleted must name all the others, and both sides must read them. So a large range
 // that has lately had a deletion keeps an old log, while that is small beside its files.
 const (
-	deletionsLately                 = 24 * time.Hour
-	leastBytesToList, storedPerKept = 16 << 20, 32
+	deletionsLately = 24 * time.Hour
+	largeChunks     = 64 // 16 MiB in a server
+	storedPerKept   = 32
 )
 
 func (r *replica) prefersLog() bool {
@@ -66,7 +67,8 @@ func (r *replica) prefersLog() bool {
 	if r.state.LastDeletion == 0 || s.cfg.Earliest().Sub(r.state.LastDeletion) > deletionsLately {
 		return false
 	}
-	return s.rows.Size(r.state.Descriptor.Span) > max(leastBytesToList, storedPerKept*r.log.Bytes())
+	large := largeChunks * int64(s.cfg.Limits.ChunkBytes)
+	return s.rows.Size(r.state.Descriptor.Span) > max(large, storedPerKept*r.log.Bytes())
 }
 
 // unpinLog has a range let go of the oldest segments. What it cannot drop it copies to the head of the log, if there is

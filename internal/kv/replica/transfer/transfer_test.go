@@ -1,15 +1,19 @@
 package transfer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/workerpool"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/liveness"
+	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/env"
@@ -83,6 +87,84 @@ func TestAFlowCarriesOneLargeSnapshotAtATime(t *testing.T) {
 	now += carrierLasts
 	expect(first, catchup.Safe, true, "after the other has fallen silent")
 	expect(second, catchup.NoSpare, true, "a more urgent one")
+}
+
+// steppedHost has a clock that the test moves, and runs no task until it is told to.
+type steppedHost struct {
+	host.Machine
+	now   time.Duration
+	tasks []func()
+}
+
+func (h *steppedHost) Now() time.Duration { return h.now }
+func (h *steppedHost) Go(task func())     { h.tasks = append(h.tasks, task) }
+
+func (h *steppedHost) Send(base.NodeID, host.Class, host.Port, []byte) {}
+
+// coldLog takes a millisecond for a few bytes.
+type coldLog struct {
+	host *steppedHost
+	took *time.Duration
+}
+
+func (coldLog) Waits(catchup.Priority) bool      { return true }
+func (coldLog) IsLarge() bool                    { return false }
+func (coldLog) Ready(int, catchup.Priority) bool { return true }
+
+func (l coldLog) Feed(int) (spent int, more bool) {
+	l.host.now += time.Millisecond
+	*l.took += time.Millisecond
+	return 1, true
+}
+
+func TestAColdLogTakesAQuarterOfAShardInShortTurns(t *testing.T) {
+	shard := shardOfNode2()
+	h := &steppedHost{now: time.Hour}
+	shard.Config.Host, shard.Config.Network = h, h
+	var links Links
+	links.Init(0)
+	flows := NewFlows(shard, &links)
+	var took time.Duration
+	flows.Enqueue(1, catchup.Safe, coldLog{h, &took})
+	for ; h.now < time.Hour+time.Second; h.now += time.Millisecond {
+		before := took
+		flows.Run()
+		if took-before > 3*time.Millisecond {
+			t.Fatalf("a turn took %v", took-before)
+		}
+	}
+	if took < 150*time.Millisecond || took > 260*time.Millisecond {
+		t.Errorf("it had the shard for %v of a second", took)
+	}
+}
+
+func TestRowsAreReadBesideTheShardAndOnlyALittleAhead(t *testing.T) {
+	rows, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Dir: "rows"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rows.Close()
+	batch := rows.NewBatch()
+	for i := range 100 {
+		batch.Put(base.Key(fmt.Sprint(i)), base.Version{Time: 1}, []byte("row"))
+	}
+	if err := batch.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	shard := shardOfNode2()
+	h := &steppedHost{now: time.Hour}
+	shard.Config.Host = h
+	shard.Loop.Init(shard.Config, host.ShardPort, workerpool.New(h, 1).Add(nil))
+	r := reader{Shard: shard}
+	ahead := &readAhead{export: rows.Export(base.Everything)}
+	defer r.end(ahead)
+	if r.ready(ahead, 1, false) || len(h.tasks) != 1 {
+		t.Fatalf("the shard has read %d chunks, and started %d tasks", len(ahead.chunks), len(h.tasks))
+	}
+	h.tasks[0]()
+	if len(ahead.chunks) != chunksAhead {
+		t.Errorf("%d chunks have been read ahead", len(ahead.chunks))
+	}
 }
 
 func TestAStateWithAGapIsNotJoined(t *testing.T) {
