@@ -16,7 +16,11 @@ One that is starved is 30% below both its own usual supply and its peers'.
 | Below its own usual supply | A smaller machine is only busy. |
 | Below its peers' in that round and the next | All may be starved together, and their word comes late. |
 | The peers have a tenth to spare | Nodes that share full cores each have only what they use. Leases need somewhere to go. |
-| No trial while the supply is short | A trial between two bursts would pass. |
+| No trial while the supply is short | A trial between two bursts would pass, and any trial holds up the node's clients. |
+
+A milder rule needs three rounds in four, and no usual supply. The node has under 85% of its peers' supply and under half of their spare CPU, and uses no more than they do.
+It comes from 50 machines at 40,000 transfers a second. Five nodes there had 1.5 to 1.7 cores against 2.2, from the start. Admission held their queues at 21 to 27 ms,
+which was never four times their peers'. They kept their leases and rationed credits, so that 8% of all transfers waited for over 2 s.
 
 ## Results
 

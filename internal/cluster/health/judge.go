@@ -189,7 +189,7 @@ func (j *judge) compareCPU(now time.Duration, peers Measures, canGet func(cpu ti
 	used := j.cpuUsed()
 	j.supply.notePeers(peers)
 	j.choked = false
-	if j.supply.starves(&j.queueing) {
+	if j.supply.starves(&j.queueing, &j.cpu) {
 		j.choked = j.supply.own.latest() < j.cpu.sorted()[window-2]*hopelessTenths/10
 		if !f.present() {
 			j.starvedCPU = j.supply.own.latest()
@@ -209,10 +209,11 @@ func (j *judge) compareCPU(now time.Duration, peers Measures, canGet func(cpu ti
 		return
 	}
 	// Without its leases a starved node has no queue either, so only a trial shows whether its CPU is back.
-	normal := j.queueing.normal(peers.Queueing) && !j.supply.wasShort(0)
+	enough := j.starvedCPU * 3 / 2
+	normal := j.queueing.normal(peers.Queueing) && !j.supply.wasShort(0) && j.supply.mayBeBack(enough)
 	if f.served(normal) && now-j.triedAt >= trialEvery {
 		j.triedAt = now
-		if canGet(j.starvedCPU * 3 / 2) {
+		if canGet(enough) {
 			f.end(now)
 		}
 	}

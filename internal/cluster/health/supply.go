@@ -9,13 +9,19 @@ import "time"
 const (
 	// A round is short if the supply is below this many tenths of both the node's usual one and its peers'.
 	shortTenths = 7
-	// It hurts if work waited longer than this too, on top of what it does at the peers.
-	shortQueueing = 2 * toleratedQueueing
+	// It hurts if work waited this much longer than queueingFactor times what it does at the peers. Admission holds
+	// the queues of a full node near 25 ms, by refusing what the cluster needs of it, so the limit must lie below that.
+	shortQueueing, queueingFactor = 8 * time.Millisecond, 2
 	// A node is starved if a round that hurts follows a short one. A single pause, however long, falls within one round.
-	// Bursts that are each shorter than two rounds must hurt in shortRounds of a window.
+	// Bursts that are each shorter than two rounds must hurt in shortRounds of a window. A milder shortage must
+	// have used the supply up in so many of the last rounds, all but one in a row.
 	shortRounds = 3
 	// Peers have room for its leases if they leave one part in spareOneIn of their supply unused.
 	spareOneIn = 10
+	// A node that uses over this many percent of its peers' CPU has been given more work than they have.
+	moreWorkPercent = 115
+	// A starved node is tried again once it has this many percent of its usual supply, or of its peers'.
+	backPercent = 85
 )
 
 // supply is the history of a node's supply of CPU, and of its peers'.
@@ -24,6 +30,7 @@ type supply struct {
 	usual time.Duration // the most that it has lately had for a whole window
 	// These are the typical peer's, as of each round.
 	peers, peersQueueing gauge
+	peersUse             time.Duration // as of the last round
 	peersHaveRoom        bool
 }
 
@@ -36,7 +43,9 @@ func (s *supply) read(own time.Duration) {
 func (s *supply) notePeers(peers Measures) {
 	s.peers.add(peers.Supply)
 	s.peersQueueing.add(peers.Queueing)
-	s.peersHaveRoom = peers.Supply-peers.CPU >= peers.Supply/spareOneIn
+	s.peersUse = peers.CPU
+	falling := peers.Supply < s.peers.sorted()[window-1]*3/4 // it may be lower still by now
+	s.peersHaveRoom = !falling && peers.Supply-peers.CPU >= peers.Supply/spareOneIn
 }
 
 // published falls at once, so that when all nodes are starved together, each has heard of the others by its second round.
@@ -49,18 +58,35 @@ func (s *supply) wasShort(ago int) bool {
 	return s.peersHaveRoom && own > 0 && own < min(s.usual, peers)*shortTenths/10
 }
 
-// starves reports whether the supply has just been short, and that has made work wait.
-func (s *supply) starves(queueing *gauge) bool {
-	hurt := func(ago int) bool {
-		return s.wasShort(ago) && queueing.readings[ago] > shortQueueing+slowerBy*s.peersQueueing.readings[ago]
+// ranOut reports whether the node had little left in a round, for no more work than its peers do with plenty to spare.
+func (s *supply) ranOut(ago int, used time.Duration) bool {
+	own := s.own.readings[ago]
+	peersSpare := s.peers.latest() - s.peersUse
+	return s.peersHaveRoom && own > 0 && own-used < peersSpare/2 && used < s.peersUse*moreWorkPercent/100 &&
+		own < s.peers.latest()*backPercent/100
+}
+
+// starves reports whether the node has just had too little CPU, and that has made work wait.
+func (s *supply) starves(queueing, cpu *gauge) bool {
+	waited := func(ago int) bool {
+		return queueing.readings[ago] > shortQueueing+queueingFactor*s.peersQueueing.readings[ago]
 	}
-	count := 0
+	var short, ranOut int
 	for ago := range window {
-		if hurt(ago) {
-			count++
+		if waited(ago) && s.wasShort(ago) {
+			short++
+		}
+		if waited(ago) && ago <= shortRounds && s.ranOut(ago, cpu.readings[ago]) {
+			ranOut++
 		}
 	}
-	return hurt(0) && (s.wasShort(1) || count >= shortRounds)
+	isShort := s.wasShort(0) && (s.wasShort(1) || short >= shortRounds)
+	return waited(0) && (isShort || ranOut >= shortRounds)
+}
+
+// mayBeBack reports whether a trial of some CPU could pass. One that cannot would only hold up the node's clients.
+func (s *supply) mayBeBack(tried time.Duration) bool {
+	return !s.peersHaveRoom || s.own.latest() >= min(tried, min(s.usual, s.peers.latest())*backPercent/100)
 }
 
 // isUnused reports whether a node that uses so much CPU has plenty more, as have its peers. If its work waits all the

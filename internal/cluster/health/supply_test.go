@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -29,6 +30,8 @@ func TestTheSupplyTellsAStarvedNodeFromABusyOne(t *testing.T) {
 		{"it is only busy", []Measures{supplied(60*ms, 990*ms, 1000*ms)}, []Measures{usual}, never, false},
 		{"its peers are full", []Measures{halved}, []Measures{supplied(2*ms, 950*ms, 1000*ms)}, never, false},
 		{"all lose half", []Measures{halved}, []Measures{supplied(ms, 400*ms, 500*ms)}, never, false},
+		{"all lose most, and it has heard only of the start", []Measures{choked},
+			append([]Measures{usual, supplied(ms, 400*ms, 570*ms)}, slices.Repeat([]Measures{choked}, 40)...), never, false},
 		{"all lose half in bursts, and it hears of that late", []Measures{halved, usual, usual},
 			[]Measures{usual, supplied(ms, 400*ms, 500*ms), usual}, never, false},
 	} {
@@ -52,6 +55,22 @@ func TestANodeThatAlwaysHadFewerCoresIsNotStarved(t *testing.T) {
 	w.pass(10*time.Second, supplied(ms, 1500*ms, 2000*ms), peers, ShortOfCPU)
 	if had := w.pass(10*time.Second, supplied(40*ms, 2000*ms, 2000*ms), peers, ShortOfCPU); had > 0 {
 		t.Errorf("it was short of CPU for %v", had)
+	}
+}
+
+// The figures are of nodes among 50 machines of four cores, whose hosts took up to 2.5 of those from the start.
+func TestANodeThatRunsOutBesideIdlePeersIsStarved(t *testing.T) {
+	peers := supplied(4*ms, 1300*ms, 2200*ms)
+	for own, sick := range map[Measures]bool{
+		supplied(27*ms, 1200*ms, 1500*ms): true,
+		supplied(21*ms, 1400*ms, 1700*ms): true,
+		supplied(13*ms, 1300*ms, 2000*ms): false,
+		supplied(25*ms, 1750*ms, 1850*ms): false, // it has a lost region's clients, and their packets take a part
+	} {
+		w := &ward{judge: newJudge()}
+		if had := w.pass(shortRounds*round, own, peers, ShortOfCPU); (had > 0) != sick {
+			t.Errorf("%+v: it was short of CPU for %v", own, had)
+		}
 	}
 }
 

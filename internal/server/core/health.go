@@ -93,7 +93,8 @@ func (c *Core) ClientsShouldLeave() bool {
 // nodes that would get them. It may cope with them once its leases are gone, and after a region's loss the others may
 // have no room. Once they have left it has no queue, so then only the others' counts.
 func betterOffElsewhere(haveLeft bool, ownQueue, othersQueue time.Duration) bool {
-	return othersQueue < admission.TargetDelay/2 && (haveLeft || health.QueuesFarLonger(ownQueue, othersQueue))
+	refuses := ownQueue > admission.TargetDelay*4/5 // admission keeps it from growing much beyond that
+	return othersQueue < admission.TargetDelay/2 && (haveLeft || refuses || health.QueuesFarLonger(ownQueue, othersQueue))
 }
 
 // gateways is how the other fit nodes of this one's region fare.

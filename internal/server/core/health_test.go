@@ -19,6 +19,7 @@ func TestClientsLeaveAStarvedNodeOnlyForNodesWithRoom(t *testing.T) {
 		{"it has no queue because it has no clients", 0, 5 * ms, true},
 		{"another cannot keep up with them", 0, 20 * ms, false},
 		{"it copes with them after all", ms, ms, false},
+		{"it refuses them, and the others have some room", 24 * ms, 10 * ms, true},
 	} {
 		left = betterOffElsewhere(left, step.own, step.others)
 		if left != step.leave {
