@@ -32,10 +32,11 @@ and the worst second's p99 from 3 s on. There is one seed. Each row includes tho
 | Before | 4.1 s; 4,054 ms | never; 909 ms |
 | By supply, with handovers spread over 1.5 s and not 3 | 1.4 s; 2,442 ms | 1.4 s; 175 ms |
 | Its leases lapse at once if it gets under 40% of what it used | 1.4 s; 2,559 ms | the same |
-| **Its clients stay away while it has under 40% of its neighbours' supply** | 1.4 s; 531 ms | the same |
+| Its clients stay away while it has under 40% of its neighbours' supply | 1.4 s; 531 ms | the same |
+| **Work need wait only twice as long as at the peers, and not four times** (on a later base) | 1.1 s; 298 ms | 1.0 s; 174 ms |
 
-With half lost the node copes, and p99 stays at 175 ms. With two thirds lost it is sick after 1.2 s. **Five sixths misses the target of 400 ms by a second:** p99 is 299 ms from 4 s on.
-The leases take 1.7 s to lapse and be won.
+With half lost the node copes, and p99 stays at 175 ms. With two thirds lost it is sick after 0.8 s. Five sixths meets the target of 400 ms only narrowly, since the leases take
+over a second to lapse and be won. Transfers that were due before that wait for up to 4 s.
 
 ## Wrong guesses, and what is left
 

@@ -58,11 +58,10 @@ func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
 		name      string
 		factor    float64
 		on, outOf time.Duration
-		overIn    time.Duration
 	}{
-		{"two thirds", 3, second, second, 3 * second},
-		{"five sixths", 6, second, second, 4 * second}, // its leases must lapse, which takes over a second more
-		{"bursts", 4, 1500 * ms, 3 * second, 3 * second},
+		{"two thirds", 3, second, second},
+		{"five sixths", 6, second, second},
+		{"bursts", 4, 1500 * ms, 3 * second},
 	}
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
@@ -104,10 +103,10 @@ func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
 				}
 				l.require(sickAfter > 0 && sickAfter <= 2*second, "it was sick after %v", sickAfter)
 				var worst time.Duration
-				for at := from + fault.overIn; at < l.Now()-second; at += second {
+				for at := from + 3*second; at < l.Now()-second; at += second {
 					worst = max(worst, l.period(at, at+second).percentile(99))
 				}
-				l.require(worst <= 400*ms, "from %v on, the worst second's p99 was %v", fault.overIn, worst.Round(ms))
+				l.require(worst <= 400*ms, "from 3 s on, the worst second's p99 was %v", worst.Round(ms))
 				for _, n := range l.running() {
 					n.process.SlowDown(1)
 				}
