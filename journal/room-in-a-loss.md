@@ -19,7 +19,7 @@ That rule is meant for trips that an overload has made long, and these are long 
 | 16 rounds in a trip | 0 | 7 to 14 |
 | **32 rounds in a trip to far witnesses** | 0 | 7 to 9 |
 
-With both changes of this entry, 24 of 24 seeds were normal within 9 s. With [another layout of messages](results/message-lengths.patch), 14 of 14 passed, but three took 12 to 16 s:
+With both changes of this entry, 24 of 24 seeds were normal within 9 s. With [another layout of messages](rolling-upgrades.md#lengths-and-a-requests-own-form), 14 of 14 passed, but three took 12 to 16 s:
 us-central then runs at 90%, and its queues still lift one second's p99 to 300 ms now and then.
 
 The cost falls on clusters with one or two nodes in a region. A busy node there sends up to 250 rounds a second, where it sent 60 to 200.

@@ -120,7 +120,7 @@ func TestASecondCopyOfAPrepareSaysSo(t *testing.T) {
 				}
 				copies++
 				if copies == 1 && leaseIsLost {
-					dropped := codec.Append(nil, &rpc.Reply{ID: q.ID, Status: rpc.Dropped})
+					dropped := codec.AppendSized(nil, &rpc.Reply{ID: q.ID, Status: rpc.Dropped})
 					c.node(m.To).process.Send(gateway.ID, host.Live, host.ReplyPort, dropped)
 				}
 				if copies == 2 && q.Flags&rpc.Resent == 0 {
@@ -148,7 +148,7 @@ func TestAnOutcomeIsSentUntilItIsApplied(t *testing.T) {
 				}
 				copies++
 				if copies == 1 && turnedAway {
-					elsewhere := codec.Append(nil, &rpc.Reply{ID: q.ID, Status: rpc.Elsewhere})
+					elsewhere := codec.AppendSized(nil, &rpc.Reply{ID: q.ID, Status: rpc.Elsewhere})
 					c.node(m.To).process.Send(gateway.ID, host.Live, host.ReplyPort, elsewhere)
 				}
 				return copies == 1

@@ -148,6 +148,11 @@ func (c *cluster) finish() {
 		reports = c.inspect()
 		return c.quiet(reports) && !slices.ContainsFunc(reports, func(r replica.Report) bool { return len(r.Outcomes) > 0 })
 	})
+	for _, n := range c.nodes {
+		if count := n.Stats().UnreadableMessages; count > 0 {
+			c.fail("%v could not parse %d messages", n, count)
+		}
+	}
 	if c.lossy {
 		c.checkAgreement(reports)
 		return

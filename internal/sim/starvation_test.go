@@ -240,7 +240,7 @@ func TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen(t *testing.T) {
 			q, ok := requestIn(m)
 			refuse := ok && q.Kind == rpc.Prepare && q.First() == "a0" && runs < 28
 			if refuse {
-				reply := codec.Append(nil, &rpc.Reply{ID: q.ID, Status: rpc.Busy})
+				reply := codec.AppendSized(nil, &rpc.Reply{ID: q.ID, Status: rpc.Busy})
 				c.node(m.To).process.Send(m.From.Node, host.Live, host.ReplyPort, reply)
 			}
 			return refuse

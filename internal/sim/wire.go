@@ -48,7 +48,7 @@ type served struct {
 	isLate bool // see outlivesItsJob
 }
 
-func isRequest(m world.Message) bool { return m.Port >= host.ShardPort && m.Data[0] == rpc.RequestTag }
+func isRequest(m world.Message) bool { return m.Port >= host.ShardPort && rpc.IsRequest(m.Data) }
 
 // unwrap returns what a message carries, if it is on a detour.
 func unwrap(m world.Message) world.Message {
@@ -174,10 +174,11 @@ func (c *cluster) onOutcome(id base.TxnID, at base.Timestamp) {
 }
 
 func (c *cluster) onReplies(m world.Message) {
-	for coder := codec.Reader(append([]byte(nil), m.Data...)); coder.More(); {
+	for coded := range codec.EachSized(slices.Clone(m.Data)) {
 		var reply rpc.Reply
-		reply.Code(coder)
-		if reply.Status == rpc.OK && c.asked[reply.ID] != nil {
+		if err := codec.Decode(coded, &reply); err != nil {
+			c.fail("n%d sent a malformed reply: %v", m.From.Node, err)
+		} else if reply.Status == rpc.OK && c.asked[reply.ID] != nil {
 			q := c.asked[reply.ID]
 			c.served = append(c.served, served{m.From.Node, c.Now(), q, reply, c.outlivesItsJob(q)})
 		} else if reply.Status == rpc.Stored {

@@ -50,6 +50,11 @@ func Append(buf []byte, m Message) []byte {
 func Decode(data []byte, m Message) error {
 	c := Reader(data)
 	m.Code(c)
+	return c.Finish()
+}
+
+// Finish returns ErrMalformed unless a reader has read all its input, and no more.
+func (c *Coder) Finish() error {
 	if c.More() {
 		return ErrMalformed
 	}

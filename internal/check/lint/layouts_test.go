@@ -41,7 +41,7 @@ const (
 	neverStored = "network/ cluster/detour/ cluster/health/ cluster/liveness/ cluster/clock/message.go " +
 		"cluster/directory/publish.go cluster/directory/inbox.go kv/cataloglease/notices.go kv/catchup/ kv/changes/ " +
 		"kv/replica/arrivals.go kv/replica/locktransfer.go kv/replica/loop/ kv/replica/wire/ kv/route/ kv/ship/ " +
-		"kv/row/group.go kv/row/pushdown.go kv/rpc/rpc.go kv/rpc/voucher.go " +
+		"kv/row/group.go kv/row/pushdown.go kv/rpc/rpc.go kv/rpc/sent.go kv/rpc/voucher.go " +
 		"server/backup/client.go server/backup/server.go server/node/join.go sql/frontend/ sql/session/runner_shipment.go"
 	// Every function of these counts.
 	byHand = "base/codec/ kv/row/row.go disk/mvcc/key.go sql/types/key.go sql/types/field.go server/backup/rows.go"

@@ -50,7 +50,7 @@ func presentNumbers(t *testing.T) map[string]string {
 }
 
 // onlyNumbers is the files that lay out no bytes, but whose constants others send or store.
-const onlyNumbers = "base/host/host.go"
+const onlyNumbers = "base/host/host.go kv/rpc/footprint.go"
 
 func TestNumbersThatAreSentOrStoredNeverChange(t *testing.T) {
 	text, err := os.ReadFile(numbersFile)

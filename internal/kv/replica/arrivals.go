@@ -50,25 +50,34 @@ type arrival struct {
 	at      time.Duration
 }
 
-// receive reads a row of requests and messages.
+// receive reads a request, or a row of messages.
 func (s *shard) receive(e *loop.Event) {
-	c, b := &s.messages, &s.batch
-	heard := s.hears(e.From)
-	for c.Borrow(e.Message); c.More(); {
-		a := arrival{from: e.From, at: e.At, heard: heard}
-		s.read(c, &a)
-		if c.Err() != nil {
-			return
-		}
-		s.finder.expect(a.of)
-		b.order = append(b.order, a)
-		if len(b.order) == warmBatch {
-			s.takeArrived()
-		}
+	a := arrival{from: e.From, at: e.At, heard: s.hears(e.From)}
+	if rpc.IsRequest(e.Message) {
+		s.receiveOne(e.Message, a)
+		return
+	}
+	for message := range codec.EachSized(e.Message) {
+		s.receiveOne(message, a)
 	}
 }
 
-// read adds the next of a row to the list for its kind.
+func (s *shard) receiveOne(message []byte, a arrival) {
+	c, b := &s.messages, &s.batch
+	c.Borrow(message)
+	s.read(c, &a)
+	if c.Finish() != nil {
+		s.cfg.Unreadable(a.from.Node, s.loop.Port)
+		return
+	}
+	s.finder.expect(a.of)
+	b.order = append(b.order, a)
+	if len(b.order) == warmBatch {
+		s.takeArrived()
+	}
+}
+
+// read adds a message to the list for its kind.
 func (s *shard) read(c *codec.Coder, a *arrival) {
 	b := &s.batch
 	codec.Uint(c, &a.kind)

@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/host"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
@@ -117,8 +118,9 @@ func TestAnAppendIsTakenAndAcknowledgedWithoutAllocating(t *testing.T) {
 	m := w.nextAppend(r, &state.Command{Kind: state.Resolve, Txn: txnAt(1)})
 	var row codec.Coder
 	allocations := testing.AllocsPerRun(1000, func() {
-		earlier := len(row.Written()) // the log keeps those
+		earlier := row.BeginSized() // the log keeps the earlier ones
 		m.Code(&row)
+		row.EndSized(earlier)
 		w.receive(&loop.Event{From: base.Process{Node: 1}, Message: row.Written()[earlier:]})
 		w.takeArrived()
 		w.raft.Synced(w.cfg.Log.Written())
@@ -127,6 +129,25 @@ func TestAnAppendIsTakenAndAcknowledgedWithoutAllocating(t *testing.T) {
 	})
 	if allocations >= 1 || r.log.LastIndex() != m.After.Index {
 		t.Errorf("it allocates %v times, and has %d of %d", allocations, r.log.LastIndex(), m.After.Index)
+	}
+}
+
+func TestAMessageThatCannotBeReadCostsOnlyItself(t *testing.T) {
+	for name, unreadable := range map[string][]byte{
+		"of an unknown kind": codec.AppendSized(nil, &wire.Message{Kind: 200}),
+		"cut short":          {2, byte(wire.AckKind), 1},
+		"with more fields":   {8, byte(wire.AckKind), 1, 1, 1, 1, 1, 1, 1},
+	} {
+		w := newStill(t)
+		r := w.caughtUp()
+		dropped := 0
+		w.cfg.Unreadable = func(base.NodeID, host.Port) { dropped++ }
+		m := w.nextAppend(r, &state.Command{Kind: state.Resolve, Txn: txnAt(1)})
+		w.receive(&loop.Event{From: base.Process{Node: 1}, Message: codec.AppendSized(unreadable, m)})
+		w.takeArrived()
+		if dropped != 1 || r.log.Last() == m.After {
+			t.Errorf("after a message %s, %d are counted as dropped, and the log ends at %v", name, dropped, r.log.Last())
+		}
 	}
 }
 

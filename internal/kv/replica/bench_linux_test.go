@@ -256,9 +256,11 @@ func (c *benchCluster) request(q *rpc.Request, note benchRequest) {
 }
 
 func (c *benchCluster) takeReplies(data []byte) {
-	for reader := codec.Reader(data); reader.More(); {
+	var reader codec.Coder
+	for coded := range codec.EachSized(data) {
 		var reply rpc.Reply
-		reply.Code(reader)
+		reader.Borrow(coded)
+		reply.Code(&reader)
 		asked := &c.requests[reply.ID%uint64(len(c.requests))]
 		if reply.Status == rpc.OK && asked.txn.Time != 0 {
 			outcome := rpc.Request{Kind: rpc.Resolve, Time: reply.Time, Owner: asked.txn, Txn: asked.txn}

@@ -98,7 +98,8 @@ func newStill(t *testing.T) *still {
 func (w *still) Now() time.Duration { return stillNow }
 
 func (w *still) Send(to base.NodeID, _ host.Class, port host.Port, data []byte) {
-	for c := codec.Reader(append([]byte(nil), data...)); c.More(); {
+	for message := range codec.EachSized(slices.Clone(data)) {
+		c := codec.Reader(message)
 		if port == host.ReplyPort {
 			w.replies = append(w.replies, rpc.Reply{})
 			w.replies[len(w.replies)-1].Code(c)
@@ -183,7 +184,7 @@ func (w *still) hearRaft(from base.NodeID, m raftpb.Message) {
 }
 
 func (w *still) hearTyped(from base.NodeID, m codec.Message) {
-	w.receive(&loop.Event{From: base.Process{Node: from}, Message: codec.Append(nil, m)})
+	w.receive(&loop.Event{From: base.Process{Node: from}, Message: codec.AppendSized(nil, m)})
 	w.takeArrived()
 	w.settle()
 }

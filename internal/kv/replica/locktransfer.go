@@ -54,7 +54,7 @@ func (t *transferredLocks) Code(c *codec.Coder) {
 		c.Txn(&held.Owner)
 		rpc.CodeParty(&held.Party, c)
 		part := rpc.Footprint{Items: held.Items, SpanItems: held.Fenced}
-		part.Code(c)
+		part.CodeSent(c)
 		held.Items = part.Items
 		held.Fenced = part.SpanItems
 	})

@@ -161,6 +161,8 @@ func (st *Store) everyShard(do func(*shard)) {
 func (st *Store) Receive(from base.Process, port host.Port, message []byte) {
 	if i := int(port - host.ShardPort); i < len(st.shards) {
 		st.shards[i].loop.Deliver(from, message)
+	} else {
+		st.cfg.Unreadable(from.Node, port)
 	}
 }
 

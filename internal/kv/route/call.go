@@ -188,7 +188,7 @@ func (c *Call) SetAllKeys(outline *rpc.Footprint) {
 		c.AllKeys = outline.Pack()
 		return
 	}
-	outline.Code(&c.packer)
+	outline.CodeStored(&c.packer)
 	c.AllKeys = c.packer.Written()
 }
 

@@ -12,8 +12,8 @@ func TestARowDoesNotKeepTheRepliesThatCameWithIt(t *testing.T) {
 	r := New(Config{Host: host.Machine{}})
 	call := &Call{Request: rpc.Request{Kind: rpc.Get}, inFlight: 2}
 	id := r.tables[0].add(&subRequest{call: call}, 0)
-	message := codec.Append(nil, &rpc.Reply{ID: id, Rows: []rpc.Row{{Row: []byte("mine")}, {}, {Row: []byte{}}}})
-	message = codec.Append(message, &rpc.Reply{ID: 1, Rows: []rpc.Row{{Row: make([]byte, 1<<20)}}})
+	message := codec.AppendSized(nil, &rpc.Reply{ID: id, Rows: []rpc.Row{{Row: []byte("mine")}, {}, {Row: []byte{}}}})
+	message = codec.AppendSized(message, &rpc.Reply{ID: 1, Rows: []rpc.Row{{Row: make([]byte, 1<<20)}}})
 	r.Receive(1, message)
 	clear(message)
 	rows := call.answered[0].fullReply.Rows

@@ -49,7 +49,7 @@ func (l *leaseholder) Send(_ base.NodeID, _ host.Class, _ host.Port, message []b
 }
 
 func (l *leaseholder) reply(after time.Duration, reply rpc.Reply) {
-	time.AfterFunc(after, func() { l.router.Receive(2, codec.Append(nil, &reply)) })
+	time.AfterFunc(after, func() { l.router.Receive(2, codec.AppendSized(nil, &reply)) })
 }
 
 func overThreeRanges(kind rpc.Kind, at base.Timestamp) *Call {

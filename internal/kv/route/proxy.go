@@ -141,9 +141,9 @@ func (r *Router) passOn(from base.NodeID, reply *rpc.Reply) {
 	defer e.free()
 	coder := &e.coder
 	if grant.Status == rpc.Grant {
-		grant.Code(coder)
+		grant.AddTo(coder)
 	}
-	reply.Code(coder)
+	reply.AddTo(coder)
 	r.cfg.Network.Send(gateway, class, host.ReplyPort, coder.Written())
 	r.proxy.passed.Add(1)
 }

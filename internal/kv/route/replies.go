@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/host"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
@@ -63,13 +64,14 @@ func (r *Router) Receive(from base.NodeID, message []byte) {
 	d := decoders.Get().(*decoder)
 	defer d.free()
 	reply := &d.reply
-	for d.coder = *codec.Reader(message); d.coder.More(); {
+	for coded := range codec.EachSized(message) {
+		d.coder = *codec.Reader(coded)
 		*reply = rpc.Reply{}
 		reply.Voters = d.voters[:0]
 		reply.Code(&d.coder)
 		switch {
-		case d.coder.Err() != nil:
-			return
+		case d.coder.Finish() != nil:
+			r.cfg.Unreadable(from, host.ReplyPort)
 		case reply.Status == rpc.Grant:
 			r.takeGrant(from, reply)
 		case reply.For != 0:

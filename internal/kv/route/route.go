@@ -59,6 +59,7 @@ type Config struct {
 	Nearby     func(*directory.Descriptor) base.NodeID // a live replica in this region, or zero
 	IsFar      func(base.NodeID) bool                  // whether it is in another region
 	RoundTrip  func(base.NodeID) time.Duration
+	Unreadable func(base.NodeID, host.Port) // called for a reply that cannot be parsed
 
 	// Proxy returns a healthy replica of a range in this region that reaches its leaseholder in another, or else zero.
 	Proxy             func(*directory.Entry) base.NodeID

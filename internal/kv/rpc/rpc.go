@@ -30,7 +30,8 @@ const Shards = 8
 // Port returns the port of a range's shard.
 func Port(id base.RangeID) host.Port { return host.ShardPort + host.Port(id%Shards) }
 
-// RequestTag is the first byte of a request. The other messages on a shard's port are package replica's own.
+// RequestTag is the first byte of a request, which travels alone. All else on a shard's port is package wire's, and
+// begins with a length, which is never zero.
 const RequestTag = 0
 
 // Kind says what a request asks for.
@@ -66,10 +67,13 @@ const (
 // kinds is the lowest number that no Kind has had, and retiredKind is one that none has any more.
 const kinds, retiredKind = 23, 21
 
-// IsUrgent reports whether a message for a shard begins with a request that is no step of a commit. Such a request can
+// IsRequest reports whether a message for a shard is a request.
+func IsRequest(message []byte) bool { return len(message) > 0 && message[0] == RequestTag }
+
+// IsUrgent reports whether a message for a shard is a request that is no step of a commit. Such a request can
 // be answered without a trip to another region, so a wait of milliseconds would be most of its time.
 func IsUrgent(message []byte) bool {
-	if len(message) == 0 || message[0] != RequestTag {
+	if !IsRequest(message) {
 		return false
 	}
 	var field uint64
@@ -153,7 +157,7 @@ func (r *Request) Code(c *codec.Coder) {
 	if r.Flags&ByProxy != 0 {
 		codec.Uint(c, &r.Via)
 	}
-	r.Footprint.Code(c)
+	r.CodeSent(c)
 	if r.Flags&Peek != 0 || r.Flags&Holding != 0 && r.Kind != Lock {
 		c.Txn(&r.Owner)
 	}
@@ -300,7 +304,14 @@ type Row struct {
 	Granted bool // Lock
 }
 
-// Code is the reply's binary form. A message on host.ReplyPort holds several in a row.
+// AddTo writes the reply and its length. A message on host.ReplyPort holds one or more of those.
+func (r *Reply) AddTo(c *codec.Coder) {
+	start := c.BeginSized()
+	r.Code(c)
+	c.EndSized(start)
+}
+
+// Code is the reply's binary form.
 func (r *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
 	codec.Uint(c, &r.Status)

@@ -24,7 +24,9 @@ func TestSizeBoundsTheBinaryForm(t *testing.T) {
 			one := Footprint{Items: []Item{item}, SpanItems: []SpanItem{{Span: span, ReadAt: base.MaxTimestamp}}}
 			for _, part := range []Footprint{one, {Items: one.Items}} {
 				const counts = 2
-				if encoded := len(codec.Append(nil, &part)) - counts; encoded > part.Size() {
+				var sent codec.Coder
+				part.CodeSent(&sent)
+				if encoded := max(len(sent.Written()), len(part.Pack())) - counts; encoded > part.Size() {
 					t.Errorf("with values of %d bytes a part takes %d, and not %d", length, encoded, part.Size())
 				}
 			}

@@ -110,6 +110,8 @@ const (
 
 // Core is a node's protocol. It is safe for concurrent use.
 type Core struct {
+	unreadable atomic.Uint64 // see noteUnreadable
+
 	cfg  Config
 	life context.Context
 	end  context.CancelFunc
@@ -226,7 +228,7 @@ func New(cfg Config) (*Core, error) {
 		Running: c.running, Answering: c.answering, Nearby: c.nearby, IsFar: c.isFar, Unanswered: c.suspect,
 		RoundTrip: func(node base.NodeID) time.Duration { return c.cluster.Load().Node(node).RoundTrip },
 		Proxy:     c.proxy, ProxyAnswers: c.proxyAnswers, SendVia: c.detours.SendVia, AlwaysUsesProxies: cfg.AlwaysUsesProxies,
-		CutOff: c.cutOff.Load, Wanted: func(d *directory.Descriptor) { c.replicas.Want(d) },
+		CutOff: c.cutOff.Load, Wanted: func(d *directory.Descriptor) { c.replicas.Want(d) }, Unreadable: c.noteUnreadable,
 	})
 	c.txns = txn.New(c.life, txn.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Limiter: c.limiter, Working: c.working,
@@ -260,8 +262,9 @@ func New(cfg Config) (*Core, error) {
 		Abandoned: func(r *state.PreparedTxn, salvaged bool) {
 			c.txns.Committer().Recover(r.Txn, r.Anchor, r.Footprint, salvaged)
 		},
-		Spend:    cfg.Spend,
-		Observer: cfg.Observer,
+		Spend:      cfg.Spend,
+		Observer:   cfg.Observer,
+		Unreadable: c.noteUnreadable,
 	})
 	if err != nil {
 		c.end()
@@ -490,6 +493,8 @@ type Stats struct {
 	priorityStats
 	LogBytes    int64 `help:"Raft log on disk."`
 	ActivePeers int64 `help:"Nodes that share a range with this one."`
+
+	UnreadableMessages uint64 `counter:"" help:"Messages from other nodes that were dropped because they could not be parsed."`
 }
 
 type (
@@ -505,6 +510,6 @@ type (
 func (c *Core) Stats() Stats {
 	return Stats{
 		c.replicas.Stats(), c.txns.Stats(), c.limiter.Stats(), c.shipping.Stats(), c.txns.Executor().Stats(),
-		c.cfg.Scheduler.Stats(), c.cfg.Log.Bytes(), int64(len(c.activePeers())),
+		c.cfg.Scheduler.Stats(), c.cfg.Log.Bytes(), int64(len(c.activePeers())), c.unreadable.Load(),
 	}
 }

@@ -47,6 +47,9 @@ type Config struct {
 	Scheduler *priority.Scheduler // or nil, to hold no bulk work back
 	Logger    *slog.Logger
 
+	// Unreadable is called for each message that is dropped because it cannot be parsed.
+	Unreadable func(from base.NodeID, port host.Port)
+
 	// Cluster returns the same value until something changes. The caller then calls Wake.
 	Cluster func() *placement.Cluster
 	// Removed, if set, reports whether a node has been taken out of the cluster for good. It must be cheap.

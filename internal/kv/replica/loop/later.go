@@ -34,7 +34,7 @@ func (l *Loop) AcknowledgeLater(from base.NodeID, q *rpc.Request) {
 	if len(p.later.Written()) == 0 {
 		l.later.peers = append(l.later.peers, p)
 	}
-	reply.Code(&p.later)
+	reply.AddTo(&p.later)
 	if len(p.later.Written()) > maxLaterBytes {
 		l.later.due = l.Now
 	}

@@ -83,24 +83,27 @@ func (l *Loop) Send(to base.NodeID, m *wire.Message) {
 		class = host.Control
 		buffer = &l.outbox(to).votes
 	}
-	earlier := len(buffer.Written())
+	earlier := buffer.BeginSized()
 	m.Code(buffer)
+	buffer.EndSized(earlier)
 	l.sendIfFull(to, class, l.Port, buffer, earlier)
 }
 
 // SendAppend is Send for an append.
 func (l *Loop) SendAppend(a *wire.Append) {
 	buffer := &l.outbox(a.To.Node()).live
-	earlier := len(buffer.Written())
+	earlier := buffer.BeginSized()
 	a.Code(buffer)
+	buffer.EndSized(earlier)
 	l.sendIfFull(a.To.Node(), host.Live, l.Port, buffer, earlier)
 }
 
 // SendAck is Send for an acknowledgement.
 func (l *Loop) SendAck(a *wire.Ack) {
 	buffer := &l.outbox(a.To.Node()).live
-	earlier := len(buffer.Written())
+	earlier := buffer.BeginSized()
 	a.Code(buffer)
+	buffer.EndSized(earlier)
 	l.sendIfFull(a.To.Node(), host.Live, l.Port, buffer, earlier)
 }
 
@@ -115,15 +118,16 @@ func (l *Loop) Reply(to base.NodeID, reply *rpc.Reply) {
 func (l *Loop) queueReply(to base.NodeID, reply *rpc.Reply) {
 	buffer := &l.outbox(to).replies
 	earlier := len(buffer.Written())
-	reply.Code(buffer)
+	reply.AddTo(buffer)
 	l.sendIfFull(to, host.Live, host.ReplyPort, buffer, earlier)
 }
 
 // SendBulk queues a message for catching up, and returns its size. It leaves with the next EndBulk.
 func (l *Loop) SendBulk(m *wire.Message) int {
 	buffer := &l.outbox(m.Receiver().Node()).bulk
-	before := len(buffer.Written())
+	before := buffer.BeginSized()
 	m.Code(buffer)
+	buffer.EndSized(before)
 	size := len(buffer.Written()) - before
 	l.sendIfFull(m.Receiver().Node(), host.Bulk, l.Port, buffer, before)
 	return size
@@ -132,14 +136,16 @@ func (l *Loop) SendBulk(m *wire.Message) int {
 // EndBulk sends what SendBulk has queued for a node at once, followed by a last message.
 func (l *Loop) EndBulk(to base.NodeID, last *wire.Message) {
 	bulk := &l.outbox(to).bulk
+	start := bulk.BeginSized()
 	last.Code(bulk)
+	bulk.EndSized(start)
 	l.sendBuffer(to, host.Bulk, l.Port, bulk)
 }
 
 // SendLarge sends a message by itself on the Bulk connection, after the live messages that were queued before it.
 func (l *Loop) SendLarge(to base.NodeID, m *wire.Message) {
 	l.sendBuffer(to, host.Live, l.Port, &l.outbox(to).live)
-	l.cfg.Network.Send(to, host.Bulk, l.Port, codec.Append(nil, m))
+	l.cfg.Network.Send(to, host.Bulk, l.Port, codec.AppendSized(nil, m))
 }
 
 // maxReplyBatch keeps large replies in messages of their own. No reply is taken until its whole message has come, so on
@@ -174,5 +180,5 @@ func (l *Loop) addGrant(p *Peer) {
 	}
 	p.grantedAt = l.Now
 	grant := rpc.Reply{Status: rpc.Grant, Credits: l.cfg.Grantor.Grant()}
-	grant.Code(&p.replies)
+	grant.AddTo(&p.replies)
 }

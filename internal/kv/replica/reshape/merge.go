@@ -118,7 +118,7 @@ func (l *Range) messageToRange(kind wire.Kind, id base.RangeID, node base.NodeID
 
 // sendAcross sends a message for another range, which may be on another shard.
 func (l *Range) sendAcross(m *wire.Message) {
-	l.shard.Config.Network.Send(m.Receiver().Node(), host.Live, rpc.Port(m.Range), codec.Append(nil, m))
+	l.shard.Config.Network.Send(m.Receiver().Node(), host.Live, rpc.Port(m.Range), codec.AppendSized(nil, m))
 }
 
 // TickMerge does the right range's part, and asks for the ticks that it needs.

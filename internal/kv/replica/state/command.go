@@ -121,7 +121,7 @@ type PreparedTxn struct {
 // Code is the record's binary form.
 func (r *PreparedTxn) Code(c *codec.Coder) {
 	r.codeHead(c)
-	r.Footprint.Code(c)
+	r.CodeStored(c)
 	codec.String(c, &r.Anchor)
 	r.AllKeys.Code(c)
 }

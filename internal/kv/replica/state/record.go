@@ -74,7 +74,7 @@ func (s *State) commit(r Record, outcome *Command, rows Rows) {
 	}
 	for range c.Count() {
 		var it rpc.SpanItem
-		it.Code(&c)
+		it.CodeStored(&c)
 		if it.Barrier {
 			s.SchemaBarrier = max(s.SchemaBarrier, outcome.Time)
 		}

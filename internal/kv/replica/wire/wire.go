@@ -1,9 +1,9 @@
 // Package wire is what replicas say to each other, and its bytes.
 //
 // Each shard speaks only to the shard of the same number on another node, except for merges. All that it has for that
-// node in one turn goes in one row, which may also hold a gateway's requests. The first byte of each tells them apart:
+// node in one turn goes in one row. Each message there has its length before it, and begins with its Kind:
 //
-//	[Append r7] [Append r15] [Ack r23] [Announce #8] [rpc.RequestTag ...]
+//	[210][Append r7] [208][Append r15] [17][Ack r23] [40][Announce #8]
 //
 // Any message may be lost, late or repeated, and no handler may count on more. What to do with one is left to package
 // replica, whose dispatch names the handler of each kind.
