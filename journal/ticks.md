@@ -33,11 +33,19 @@ regionfast bench ledger --secure --nodes-per-region 3 --cores-per-region 3 --mem
 | | 1 ms | 944; 947; 959 | 218; 213; 207 | 5.2; 5.1; 5.2 | 6.4; 6.6; 6.6 | 54; 55; 55 | 162; 162; 163 |
 | | 2 ms | 910; 945; 910 | 181; 181; 177 | 4.3; 4.3; 4.2 | 9.1; 9.4; 9.4 | 56; 57; 57 | 162; 163; 162 |
 
-**The choice.** The tick is the beat's period less 2 ms, between 1 and 3 ms. That is about 1 ms at 10,000 a second, and 2 ms at 15,000. In both a read takes about
+**The choice.** The tick is the beat's period less 2 ms, and at least 1 ms. That is about 1 ms at 10,000 a second, and 2 ms at 15,000. In both a read takes about
 1.5 ms longer than before. A fixed 3 ms had the best p99 in all three runs, but costs a read 4 ms, so it is reached only when the cores are 85% full.
 
 **Wrong guess: that waking fewer goroutines would wake fewer threads.** Wake-ups stayed at two to four for a transfer, and Go's scheduler fell only from 48 to 38 µs
 at 10,000 a second. The transport's cost follows the frames, at 45 to 50 µs each. We did not measure the shared rounds and the tick apart.
+
+## A node that has lost its CPU
+
+On 50 machines, a node sent 5,450 Live frames a second at 400 transfers, and 7,500 at four times that. With the tunnel, the kernel and the wake-ups each cost 0.2 ms.
+So a node whose host left it 1.6 cores spent nearly all of them on a rate of packets that hardly follows the load, and half of those were its peers' choice.
+
+The tick therefore goes on to 6 ms on full cores, and each frame carries it. A busy sender skips the ticks and beats that come too soon for the receiver. By calculation, a starved node
+with nine neighbours then sends and receives about 2,200 frames a second each way. That was not measured. Its messages take a few milliseconds longer, where its queue for a core was over 20.
 
 ## Considered, and not built
 

@@ -184,7 +184,11 @@ func (r *rounds) gap() time.Duration {
 // lateAt returns from when the oldest open round calls for a search.
 func (r *rounds) lateAt() time.Duration {
 	gap := max(searchGap, time.Duration(r.panel.others)*searchGapPerNode)
-	return max(r.open[0].askedAt+r.trip*5/4+2*roundGap, r.searchedAt+gap)
+	slack := 2 * roundGap
+	if r.open[0].shared {
+		slack = framesWait
+	}
+	return max(r.open[0].askedAt+r.trip*5/4+slack, r.searchedAt+gap)
 }
 
 func (s *Service) ask(now time.Duration) {

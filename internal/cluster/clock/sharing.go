@@ -19,6 +19,8 @@ const (
 	// sharedRoundGap is the least time between shared rounds that overlap. It is half the gap between two frames, so
 	// most who wait have their question in the next.
 	sharedRoundGap = 500 * time.Microsecond
+	// framesWait is the longest that a question and its answer may together wait for their frames.
+	framesWait = 2 * host.LongestBeat
 	// sharingPatience is how long shared rounds may all be slow. It outlasts a collection's or a host's usual stall.
 	sharingPatience = 100 * time.Millisecond
 	// sharingTrialEvery spaces the trials after that. Each may hold up those who wait for it by roundGap.
@@ -55,7 +57,7 @@ func (s *sharing) begin(now time.Duration) bool {
 func (s *sharing) end(shared bool, trip time.Duration) {
 	if !shared {
 		s.controlTrip = trip
-	} else if trip <= 2*(s.controlTrip+roundGap) {
+	} else if trip <= 2*s.controlTrip+framesWait {
 		s.unprovenSince = 0
 	}
 }

@@ -11,7 +11,7 @@ import (
 // carried returns the size of a frame on the wire, and checks that it reads back.
 func carried(t *testing.T, s *frameCompressor, now time.Duration, body []byte, burst bool) int {
 	frame, flags := s.compress(now, append(make([]byte, headerSize), body...), burst)
-	seal(frame, 0, flags)
+	seal(frame, 0, flags, 0)
 	if got, err := readFrame(bufio.NewReader(bytes.NewReader(frame))); err != nil || !bytes.Equal(got.body, body) {
 		t.Fatalf("%d bytes came back as %d: %v", len(body), len(got.body), err)
 	}

@@ -106,6 +106,7 @@ func (n *Network) deliverFrames(p *peer, c *connection, r *bufio.Reader) {
 			err = c.takeReceipt(f)
 		default:
 			c.noteFrame(f.stamp)
+			p.tick.Store(int64(f.tick))
 			err = p.deliver(c, f, deliver)
 		}
 	}
@@ -163,7 +164,7 @@ func (c *connection) sendReceipt(full bool) {
 			count |= fullBit
 		}
 		receipt := binary.BigEndian.AppendUint64(make([]byte, headerSize, receiptSize), count)
-		seal(receipt, stamp()+c.offset.Load(), receiptBit)
+		seal(receipt, stamp()+c.offset.Load(), receiptBit, 0)
 		if _, err := c.conn.Write(receipt); err != nil {
 			c.fail(err)
 		}

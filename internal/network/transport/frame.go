@@ -14,13 +14,14 @@ import (
 
 // A frame is a header and any number of messages:
 //
-//	length of the messages (4)   CRC-32C of them (4)   sender's stamp (4)   { length (varint)  port (1)  bytes } ...
+//	length of the messages (4)   CRC-32C of them (4)   stamp (4)   tick (1)   { length (varint)  port (1)  bytes } ...
 //
 // The length's top bit says that the messages are compressed together (compress.go), and its next bit that the frame
 // is a receipt and has no messages (connection.go). The checksum is there because TCP's own misses about one
-// corruption in 65,000.
+// corruption in 65,000. The stamp is the sender's clock, and the tick how seldom it wants frames (ticker.go).
 const (
-	headerSize      = 12
+	headerSize      = 13
+	tickUnit        = 100 * time.Microsecond
 	compressedBit   = 1 << 31
 	receiptBit      = 1 << 30
 	messageOverhead = binary.MaxVarintLen32 + 1
@@ -49,11 +50,12 @@ func appendMessage(frame []byte, port host.Port, message []byte) []byte {
 }
 
 // seal fills in a frame's header. flags is compressedBit, receiptBit or zero.
-func seal(frame []byte, stamp, flags uint32) {
+func seal(frame []byte, stamp, flags uint32, tick time.Duration) {
 	body := frame[headerSize:]
 	binary.BigEndian.PutUint32(frame, uint32(len(body))|flags)
 	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(body, castagnoli))
 	binary.BigEndian.PutUint32(frame[8:], stamp)
+	frame[12] = byte(min(tick, host.LongestBeat) / tickUnit)
 }
 
 // frame is a frame that has been read.
@@ -62,6 +64,7 @@ type frame struct {
 	owned     bool // otherwise body is valid only until the reader is next read
 	isReceipt bool
 	stamp     uint32
+	tick      time.Duration
 }
 
 func readFrame(r *bufio.Reader) (f frame, err error) {
@@ -72,6 +75,7 @@ func readFrame(r *bufio.Reader) (f frame, err error) {
 	first := binary.BigEndian.Uint32(header)
 	sum := binary.BigEndian.Uint32(header[4:])
 	f.stamp = binary.BigEndian.Uint32(header[8:])
+	f.tick = min(time.Duration(header[12])*tickUnit, host.LongestBeat)
 	f.isReceipt = first&receiptBit != 0
 	length := int(first &^ (compressedBit | receiptBit))
 	r.Discard(headerSize)

@@ -130,7 +130,7 @@ func shake(to *testNode, d Dialer, h peerHello) (net.Conn, error) {
 
 func frameOf(message string) []byte {
 	f := appendMessage(make([]byte, headerSize), 0, []byte(message))
-	seal(f, 0, 0)
+	seal(f, 0, 0, 0)
 	return f
 }
 

@@ -38,7 +38,7 @@ func (l *link) urgencyOf(class host.Class) urgency {
 	switch far := l.peer.roundTrip() > distant; {
 	case far && beating:
 		return onBeat
-	case !far && busy && l.wroteWithin(2*l.net.ticker.gap(), now):
+	case !far && busy && l.wroteWithin(2*max(l.net.ticker.gap(), l.peer.wantedGap()), now):
 		return onTick
 	}
 	return atOnce
@@ -78,7 +78,7 @@ func (h *holding) hasBeat(now time.Duration) bool { return now < time.Duration(h
 
 func (h *holding) add(l *link, number uint64, u urgency) {
 	now := time.Since(epoch)
-	held := heldBatch{link: l, number: number}
+	held := heldBatch{link: l, number: number, until: l.wantedFrom()}
 	if u == unhurried {
 		held.until = now + host.MaxHold - holdStep
 	}

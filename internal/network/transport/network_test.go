@@ -294,7 +294,7 @@ func TestRemovedNodeIsToldSo(t *testing.T) {
 func TestDamagedFrameIsNotDelivered(t *testing.T) {
 	good := frameOf("a message")
 	for i := range good {
-		if i >= 8 && i < headerSize { // the stamp is only for people
+		if i >= 8 && i < headerSize { // the stamp and the tick only time the frames
 			continue
 		}
 		bad := bytes.Clone(good)

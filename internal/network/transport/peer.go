@@ -19,6 +19,7 @@ type peer struct {
 	id     base.NodeID
 	links  [host.Classes]link
 	hellos atomic.Uint64 // numbers its connections to us
+	tick   atomic.Int64  // as its last frame said
 
 	mu   sync.RWMutex // read-locked while a frame is delivered; guards the run, and changes of the links' connections
 	run  uint32

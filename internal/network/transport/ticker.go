@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,11 +37,22 @@ func (t *ticker) gap() time.Duration { return time.Duration(t.every.Load()) }
 func (t *ticker) add(l *link, number uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.batches = append(t.batches, heldBatch{link: l, number: number})
+	t.batches = append(t.batches, heldBatch{link: l, number: number, until: l.wantedFrom()})
 	if len(t.batches) == 1 {
 		last := max(t.tickedAt, time.Duration(l.lastWrite.Load()))
 		t.timer.Reset(last + t.gap() - time.Since(epoch))
 	}
+}
+
+// A frame costs its receiver as much as its sender, and a node that has lost most of its CPU would spend the rest on
+// frames. So each frame carries its sender's tick, and a busy node sends a peer no more than about one in that time.
+
+func (p *peer) wantedGap() time.Duration { return time.Duration(p.tick.Load()) }
+
+// wantedFrom returns from when the peer wants the link's next frame. It is a little early, so that two nodes whose
+// ticks are about the same skip none.
+func (l *link) wantedFrom() time.Duration {
+	return time.Duration(l.lastWrite.Load()) + l.peer.wantedGap()*3/4 - ShortestTick
 }
 
 func (t *ticker) run(ctx context.Context) {
@@ -57,7 +69,7 @@ func (t *ticker) run(ctx context.Context) {
 // tickIfNearlyDue is for the end of a beat, which has just made most of the replies, and is awake anyway.
 func (t *ticker) tickIfNearlyDue() { t.tick(t.gap() / 2) }
 
-// tick writes the batches, unless the last tick was less than some time ago.
+// tick writes the batches that are wanted, unless the last tick was less than some time ago.
 func (t *ticker) tick(least time.Duration) {
 	var room [32]heldBatch
 	now := time.Since(epoch)
@@ -66,10 +78,19 @@ func (t *ticker) tick(least time.Duration) {
 		t.mu.Unlock()
 		return
 	}
-	due := append(room[:0], t.batches...)
-	t.batches = t.batches[:0]
+	due := room[:0]
+	t.batches = slices.DeleteFunc(t.batches, func(held heldBatch) bool {
+		if held.until <= now {
+			due = append(due, held)
+		}
+		return held.until <= now
+	})
 	t.tickedAt = now
-	t.timer.Stop()
+	if len(t.batches) == 0 {
+		t.timer.Stop()
+	} else {
+		t.timer.Reset(t.gap())
+	}
 	t.mu.Unlock()
 	for _, held := range due {
 		if held.link.queue.release(held.number) {

@@ -104,7 +104,7 @@ func TestMessagesKeepTheirOrderWhoeverWritesThem(t *testing.T) {
 	keyring := newAuthority(t).node()
 	configure := func(n *Network) {
 		busyWithTick(50 * time.Microsecond)(n)
-		n.watchEvery = 100 * time.Millisecond
+		n.watchEvery = time.Hour // or the peer would seem silent between its receipts
 	}
 	a := startNode(t, 1, options{keyring: keyring, configure: configure})
 	b := startNode(t, 2, options{keyring: keyring})
@@ -132,5 +132,37 @@ func TestMessagesKeepTheirOrderWhoeverWritesThem(t *testing.T) {
 		if got := binary.BigEndian.Uint32(next(t, b.inbox).message); got != uint32(i) {
 			t.Fatalf("message %d came in place of %d", got, i)
 		}
+	}
+}
+
+func TestAPeerThatIsShortOfCPUIsSentFewerFrames(t *testing.T) {
+	for name, trip := range map[string]time.Duration{"near": distant / 2, "far": 2 * distant} {
+		t.Run(name, func(t *testing.T) {
+			const wanted, lasts = 8 * time.Millisecond, 400 * time.Millisecond
+			from := startNode(t, 1, options{configure: func(n *Network) {
+				busyWithTick(ShortestTick)(n)
+				n.watchEvery = time.Hour
+			}})
+			to := startNode(t, 2, options{configure: func(n *Network) { n.SetTick(wanted) }})
+			from.members.Merge(to.member)
+			to.members.Merge(from.member)
+			to.Send(1, host.Control, 0, nil)
+			next(t, from.inbox)
+			from.peer(2).links[host.Control].connection().roundTrip.Store(int64(trip))
+
+			began, sent := time.Now(), 0
+			for ; time.Since(began) < lasts; sent++ {
+				from.Send(2, host.Live, 0, nil)
+				from.EndBeat()
+				time.Sleep(200 * time.Microsecond)
+			}
+			for range sent {
+				next(t, to.inbox)
+			}
+			most := time.Since(began)/(wanted/2) + 2
+			if frames := from.Traffic(host.Live).SentFrames; frames > uint64(most) {
+				t.Errorf("%d messages took %d frames, and at most %d were wanted", sent, frames, most)
+			}
+		})
 	}
 }

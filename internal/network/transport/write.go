@@ -80,7 +80,7 @@ func (l *link) writeBatch(c *connection) (err error) {
 			f, flags = c.compress(now, f, b.bytes[0] > usual && l.peer.roundTrip() > distant)
 			b.frames[i] = f
 		}
-		seal(f, uint32(now.Microseconds()), flags)
+		seal(f, uint32(now.Microseconds()), flags, l.net.ticker.gap())
 		size += len(f)
 	}
 	c.written.Add(uint64(size))

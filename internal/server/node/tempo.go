@@ -20,8 +20,6 @@ const (
 	roomyPeriod, fullPeriod = 2 * time.Millisecond, host.LongestBeat
 	// A period is at most this share of the trip to a majority, so a cluster in one building has no beat.
 	periodsPerTrip = 8
-	// Beyond this, a witness's question and answer would seem late: see cluster/clock/sharing.go.
-	longestTick = 3 * time.Millisecond
 )
 
 // tempo is the host.Tempo of a real node. It trades a commit's time for CPU as far as CPU is short.
@@ -47,17 +45,25 @@ func (t *tempo) Period() time.Duration {
 		rate *= 1.5
 	}
 	t.period = 0
+	tick := transport.ShortestTick
 	if rate >= fewestMessages {
-		t.period = periodFor(t.cores.busy(), slices.Collect(maps.Values(t.RoundTrips())))
+		busy := t.cores.busy()
+		t.period = periodFor(busy, slices.Collect(maps.Values(t.RoundTrips())))
+		if t.period > 0 {
+			tick = tickFor(busy)
+		}
 	}
-	t.SetTick(tickFor(t.period))
+	t.SetTick(tick)
 	return t.period
 }
 
 // tickFor returns the time between frames inside the region. Each millisecond more adds about three to a read, which
 // makes four hops. So it rises only once the cores are two thirds full, when reads queue for longer than that anyway.
-func tickFor(period time.Duration) time.Duration {
-	return min(max(period-roomyPeriod, transport.ShortestTick), longestTick)
+func tickFor(busy float64) time.Duration { return max(lengthening(busy), transport.ShortestTick) }
+
+// lengthening returns how much a node waits longer for the sake of its CPU, with cores that are so full.
+func lengthening(busy float64) time.Duration {
+	return time.Duration(math.Pow(min(max(busy, 0), 1), 4) * float64(fullPeriod-roomyPeriod))
 }
 
 // coreGauge measures how full a node's cores are.
@@ -66,7 +72,8 @@ type coreGauge struct {
 	used time.Duration // by this process at that time, for each core
 }
 
-// busy returns the share since the last call. Other programs count, but work of low priority does not.
+// busy returns the share since the last call. Other programs count, and so does time that a host steals, but
+// work of low priority does not.
 func (g *coreGauge) busy() float64 {
 	before := *g
 	*g = coreGauge{readCoreUse(), cpuTimePerCore()}
@@ -84,9 +91,7 @@ func (g *coreGauge) busy() float64 {
 func periodFor(busy float64, trips []time.Duration) time.Duration {
 	trips = append(trips, 0) // to the node itself
 	slices.Sort(trips)
-	busy = min(max(busy, 0), 1)
-	period := roomyPeriod + time.Duration(math.Pow(busy, 4)*float64(fullPeriod-roomyPeriod))
-	period = min(period, trips[len(trips)/2]/periodsPerTrip)
+	period := min(roomyPeriod+lengthening(busy), trips[len(trips)/2]/periodsPerTrip)
 	if period < roomyPeriod {
 		return 0
 	}

@@ -28,9 +28,8 @@ func TestThePeriodFollowsTheLoadAndTheDistance(t *testing.T) {
 }
 
 func TestTheTickLengthensOnlyAsTheCoresFill(t *testing.T) {
-	far := []time.Duration{70 * time.Millisecond, 90 * time.Millisecond}
-	for busy, want := range map[float64]time.Duration{0: 1, 0.6: 1, 0.76: 2, 0.9: 3, 1: 3} {
-		if got := tickFor(periodFor(busy, far)); got.Round(100*time.Microsecond) != want*time.Millisecond {
+	for busy, want := range map[float64]time.Duration{0: 1, 0.6: 1, 0.76: 2, 0.84: 3, 1: 6} {
+		if got := tickFor(busy); got.Round(100*time.Microsecond) != want*time.Millisecond {
 			t.Errorf("with cores %v full, the tick is %v", busy, got)
 		}
 	}
