@@ -24,3 +24,28 @@ are confirmed before the client sees an error, or any row that is newer than the
 A key with a version but no row is not presumed. The peek shows prepares as if they had committed, so the deletion may yet abort.
 
 **The cost.** An INSERT no longer keeps a second INSERT of its key waiting, unless it is near its lease or under a savepoint. A race's loser does all its work before it gets `23505`.
+
+## Witnesses
+
+With one node in a region the witnesses are two regions away. Every statement of an ordinary role waited for them before it checked its rights, and each table's first
+write did so even for `admin`. That was seven of the twelve waits.
+
+[A model](models/witness/main.go) came first. It tries every order of a gateway's statements, its stops, the renewals of its lease and a REVOKE.
+
+| Rule | The model's verdict |
+| --- | --- |
+| One round for the whole transaction | A row is shown under a revoked right. |
+| Reads leave the witnesses to the commit | The same. |
+| A read uses the round of an earlier statement | The same. |
+| A read waits for its round, and does not check its rights again | The same. |
+| Errors leave the witnesses to the commit | An error shows a row under a revoked right. |
+| The commit uses the last round that has ended | A write commits under a revoked right. |
+| **A round starts with each statement. One that learns anything or fails waits for it, and checks again. The commit is witnessed after the others.** | It holds in all 40,797 states. |
+
+The commit then has attestations, as a whole transaction's does. To wait for the round before the last prepare would have added a trip.
+
+Only statements that write or lock do this, since they keep their rows back until they end. These still make a trip of their own, and could be next:
+
+- A plain SELECT in an open transaction, which streams its rows. It would have to wait for its round before its first flush.
+- A transaction's first read, which needs a witnessed timestamp. It could be sent at once, and be accepted if the round has not moved the clock.
+- A statement that calls a routine, or draws from a sequence. A value must be above all that were answered, and that is known only from the time.

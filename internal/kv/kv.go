@@ -80,6 +80,8 @@ type Options struct {
 	// Began is a moment after the transaction's client asked for it, from CatalogLease.Moment. The transaction is ordered
 	// after all that was acknowledged by then. Zero stands for the call of Begin. An earlier one may spare it a trip.
 	Began base.Moment
+	// Unwitnessed, if not nil, lets later statements leave the clock's witnesses to the commit.
+	Unwitnessed *Unwitnessed
 	// Session is a number by which Cluster.Lockers names the transaction's client.
 	Session uint32
 	// Retry is the ID of an earlier try at the same work that has ended, whose place in the queues for locks this one takes.
@@ -106,6 +108,17 @@ type Options struct {
 	Warm func()
 	// NotBefore is a timestamp that is past. A stale snapshot is no older than that, whatever MaxStaleness allows.
 	NotBefore base.Timestamp
+}
+
+// Unwitnessed is what a transaction and its caller share, so that a statement need not wait for the clock's witnesses
+// unless it shows its client something stored.
+type Unwitnessed struct {
+	// Moment, which the caller sets, is that of the latest statement which has not waited. The transaction commits above
+	// all that was acknowledged by then, as it does for Options.Began.
+	Moment base.Moment
+	// Told is set by the transaction whenever it learns something of stored rows, other than that a new key is free or that
+	// a parent exists. The caller clears it.
+	Told bool
 }
 
 // Holder is the client of some transactions, as far as the node's memory for all of them is concerned.

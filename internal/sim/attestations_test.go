@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
@@ -75,6 +77,47 @@ func TestAnAttestedCommitOfAWokenGatewayComesAfterWhatWasCommittedMeanwhile(t *t
 }
 
 // The witness's successor must refuse, as it may be the gateway or the other witness. The client notices only a delay.
+// leavingWitnesses marks a statement that has not waited for them.
+func leavingWitnesses(s *session) error {
+	s.unwitnessed.Moment = s.c.node(s.process.ID().Node).Clock().Moment()
+	return nil
+}
+
+// The gateway leads its row, and stops between two statements of an open transaction.
+func TestAnOpenTransactionCommitsAfterWhatCameBeforeItsLastStatement(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
+		east := c.pinSpan(allRows, world.USEast)
+		gateway, nearer := c.pinSpan(accounts, world.EUCentral), c.in(world.EUWest)[0]
+		c.pass(untilPledged)
+		hasWoken := false
+		idling := func(s *session) error {
+			for !hasWoken {
+				_ = host.Sleep(s.ctx, s.process, ms)
+			}
+			return nil
+		}
+		open := c.send(gateway, &order{prompt: true, statements: []statement{
+			doing(kv.Op{Kind: kv.Lock, Key: "a0"}), idling, leavingWitnesses, overwriting("a0"),
+		}})
+		c.pass(300 * ms)
+		stops := func(id base.NodeID) bool { return id == gateway.ID || id == nearer.ID }
+		c.After(500*ms, c.drop(func(m world.Message) bool {
+			return stops(m.To) && !stops(m.From.Node) && (pings(m) || onlyTime(m))
+		}))
+		c.freezeAll([]*node{gateway, nearer}, 250*ms)
+		c.pass(130 * ms)
+		c.commitNow(east, &order{whole: true, statements: []statement{overwriting("x0")}})
+		first := c.lastTxn()
+		c.wakeTo(gateway)
+		hasWoken = true
+		attestations := c.countAttestations()
+		c.within(recovery, "it commits", func() bool { return open.record.Version.Time != 0 })
+		if *attestations < 2 || open.record.Version.Time <= first.Version.Time {
+			c.fail("with %d attestations, %v\nis ordered before %v", *attestations, open.record, first)
+		}
+	})
+}
+
 func TestACommitWhoseAttesterDiesIsMadeAgain(t *testing.T) {
 	runScenario(t, stoppable(idle), func(c *cluster) {
 		gateway := c.pinSpan(accounts, world.EUCentral)

@@ -232,22 +232,23 @@ type session struct {
 	cached  *catalog
 	views   *viewCache
 
-	began      base.Moment     // for all the runs of an order, or zero
-	beganAt    time.Duration   // the true time of that
-	ticket     kv.Ticket       // or nil
-	queueing   *kv.Queueing    // or nil
-	exactness  kv.Exactness    // for the next run
-	offer      *kv.Speculation // for the next run, or nil
-	speculated bool            // the present run has taken up the offer
-	txn        kv.FullTxn
-	retry      base.TxnID // of the last try, if this is another
-	record     *history.Txn
-	unseen     []history.Step // of a statement that has yet to return
-	presumed   []history.Step // that count only once the transaction tries to commit
-	savepoint  kv.Savepoint
-	pin        *viewPin
-	habitual   bool
-	uses       []byte // the catalog that it was planned with
+	began       base.Moment // for all the runs of an order, or zero
+	unwitnessed kv.Unwitnessed
+	beganAt     time.Duration   // the true time of that
+	ticket      kv.Ticket       // or nil
+	queueing    *kv.Queueing    // or nil
+	exactness   kv.Exactness    // for the next run
+	offer       *kv.Speculation // for the next run, or nil
+	speculated  bool            // the present run has taken up the offer
+	txn         kv.FullTxn
+	retry       base.TxnID // of the last try, if this is another
+	record      *history.Txn
+	unseen      []history.Step // of a statement that has yet to return
+	presumed    []history.Step // that count only once the transaction tries to commit
+	savepoint   kv.Savepoint
+	pin         *viewPin
+	habitual    bool
+	uses        []byte // the catalog that it was planned with
 }
 
 var (
@@ -272,6 +273,7 @@ func (s *session) run(o *order, guess bool) error {
 	c.txns = append(c.txns, t)
 	options := kv.Options{Optimistic: guess, MaxStaleness: o.staleness, Retry: s.retry, Ticket: s.ticket}
 	options.Began = s.began
+	options.Unwitnessed = &s.unwitnessed
 	options.Exactness = s.exactness
 	options.Speculation = s.offer
 	options.Queueing = s.queueing

@@ -11,6 +11,7 @@ Each is a Go module of its own: run it in its folder.
 | `clock` | the quorum clock, and cold starts | `go run .` | [time](../time.md) |
 | `raft` | scripts on etcd's Raft library | `go run .` | [leases](../leases.md) |
 | `ballot` | a candidate that counts its own votes, in every order | `go run .` | [crowded failovers](../crowded-failovers.md) |
+| `witness` | when an open transaction may put off its witnesses, in every order | `go run .` | [an ORM's trips](../orm-trips.md) |
 | `contention` | queues on hot rows | [see there](contention/README.md) | [group commit](../group-commit.md) |
 
 [The review of the first design](first-review.md) has the numbered findings that the tests named `TestFinding01` and so

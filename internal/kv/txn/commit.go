@@ -62,6 +62,11 @@ func (t *Txn) Commit(ctx context.Context) error {
 	if err := t.markSharedPlaces(ctx); err != nil {
 		return err
 	}
+	if t.job != nil { // a reserved timestamp cannot rise to that of the witnesses, so the guard must know their time
+		if err := kv.Witness(ctx, t.c.cfg.Clock, t.lastAsked()); err != nil {
+			return err
+		}
+	}
 	if t.claims.exact == 0 || t.options.Ticket == nil {
 		defer t.returnCredits()
 	}
@@ -206,11 +211,11 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		call.Flags |= rpc.ShowFailed
 	}
 	terms := commit.Terms{
-		Owner: &t.owner, Catalog: t.options.Catalog, Began: t.options.Began,
+		Owner: &t.owner, Catalog: t.options.Catalog, Began: t.lastAsked(),
 		After: max(t.attempts.window.After, t.claims.behind), Exact: t.claims.exact,
 		Before: t.withinLeases(t.attempts.window.Before), Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
-		MayAttest: t.assumesAlone() && t.job == nil,
+		MayAttest: (t.assumesAlone() || t.lastAsked() != t.options.Began) && t.job == nil,
 	}
 	if t.isReserved() {
 		terms.After = max(terms.After, terms.Exact) // what it has drawn may need a later timestamp
@@ -226,6 +231,14 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	}
 	t.attempts.committedAt = result.Version.Time
 	return t.readDeferredRows(ctx, result.Version)
+}
+
+// lastAsked returns the moment by which all that was acknowledged must come before the commit.
+func (t *Txn) lastAsked() base.Moment {
+	if u := t.options.Unwitnessed; u != nil {
+		return max(t.options.Began, u.Moment)
+	}
+	return t.options.Began
 }
 
 // isPlain reports whether the transaction is small and optimistic, and has taken no lock. Then no writer is likely to

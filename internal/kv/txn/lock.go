@@ -363,6 +363,13 @@ func (t *Txn) hold(
 	if err := t.divide(ctx); err != nil {
 		return nil, err
 	}
+	showsRow := func(e *buffer.Entry) bool {
+		p := changes[e]
+		return !e.Inserting && (p == nil || !onlyExists(p.delta) || p.shares || p.dates)
+	}
+	if slices.ContainsFunc(entries, showsRow) {
+		t.noteTold()
+	}
 	now, err := t.now(ctx)
 	if err != nil {
 		return nil, err
@@ -490,6 +497,9 @@ func (t *Txn) noteLocked(e *buffer.Entry, stored []byte, holds validity) error {
 	t.view.newest = max(t.view.newest, written)
 	t.view.seen.narrow(holds)
 	t.presumed.noteShown(written)
+	if stored != nil {
+		t.noteTold()
+	}
 	return nil
 }
 

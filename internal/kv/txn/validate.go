@@ -43,6 +43,7 @@ func (v *validity) narrow(other validity) {
 func (t *Txn) noteReport(e *buffer.Entry, holds validity) {
 	t.noteUnshownReport(e, holds)
 	t.presumed.noteShown(holds.from)
+	t.noteTold()
 }
 
 // noteUnshownReport is noteReport for an answer that only lets the transaction go on, and shows its client no row.
@@ -63,6 +64,14 @@ func (t *Txn) noteSnapshotRead(got rpc.Row) {
 func (t *Txn) noteShownFrom(from base.Timestamp) {
 	t.view.seen.from = max(t.view.seen.from, from)
 	t.presumed.noteShown(from)
+	t.noteTold()
+}
+
+// noteTold sets kv.Unwitnessed.Told.
+func (t *Txn) noteTold() {
+	if u := t.options.Unwitnessed; u != nil {
+		u.Told = true
+	}
 }
 
 // validUntil returns the lowest end of all answers' intervals, or zero if there is no answer yet.

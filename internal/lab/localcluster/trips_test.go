@@ -36,11 +36,12 @@ func ormLedger(t *testing.T, nodesPerRegion int) *localcluster.Cluster {
 		CREATE UNIQUE INDEX one_reference ON transfers (lower(reference));
 		CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts);
 		CREATE TABLE outbox (id serial PRIMARY KEY, payload text);
+		CREATE TABLE fees (id int PRIMARY KEY, amount numeric);
 		CREATE ROLE app LOGIN;
 		GRANT ALL ON ALL TABLES IN SCHEMA public TO app;
 		GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO app`, "")
-	admin.expect("INSERT INTO accounts SELECT g, 1000 FROM generate_series(1, 1000) g", "")
-	const tables = "'accounts', 'transfers', 'entries', 'outbox'"
+	admin.expect("INSERT INTO accounts SELECT g, 1000 FROM generate_series(1, 1000) g; INSERT INTO fees VALUES (1, 0)", "")
+	const tables = "'accounts', 'transfers', 'entries', 'outbox', 'fees'"
 	const setHomes = "SELECT count(regionfast.set_home(t, NULL::text, NULL, '%s')::text) >= 0 FROM unnest(ARRAY[%s]) t"
 	admin.expect(fmt.Sprintf(setHomes, leasesRegion, tables), "t")
 	const elsewhere = "SELECT count(*) FROM regionfast.ranges WHERE home_region <> leaseholder_region"
@@ -138,11 +139,13 @@ func countTrips(t *testing.T, c *localcluster.Cluster, nodesPerRegion int) {
 		ofThree, ofAlone int // trips, by the nodes in a region
 	}{
 		{"BEGIN", 0, 0},
-		{"SELECT balance FROM accounts WHERE id IN (@, 500 + @) ORDER BY id FOR UPDATE", 1, 2},
-		{"UPDATE accounts SET balance = 999 WHERE id = @", 0, 1},
-		{"INSERT INTO transfers (reference, payer) VALUES (gen_random_uuid(), @) RETURNING id", 0, 1},
-		{"INSERT INTO entries (account) VALUES (@), (500 + @) RETURNING id", 0, 1},
+		{"SELECT amount FROM fees WHERE id = 1", 0, 1},
+		{"SELECT balance FROM accounts WHERE id IN (@, 500 + @) ORDER BY id FOR UPDATE", 1, 1},
+		{"UPDATE accounts SET balance = 999 WHERE id = @", 0, 0},
+		{"INSERT INTO transfers (reference, payer) VALUES (gen_random_uuid(), @) RETURNING id", 0, 0},
+		{"INSERT INTO entries (account) VALUES (@), (500 + @) RETURNING id", 0, 1}, // a draw needs its witnesses
 		{"INSERT INTO outbox (payload) VALUES ('paid') RETURNING id", 0, 1},
+		{"UPDATE accounts SET balance = 1001 WHERE id = 500 + @", 0, 0},
 		{"COMMIT", 1, 1},
 	} {
 		statements = append(statements, step.statement)

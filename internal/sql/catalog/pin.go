@@ -473,6 +473,12 @@ func (p *Pin) Present(ctx context.Context) (*Snapshot, error) {
 	return current.Snapshot, err
 }
 
+// PresentByOwnClock is Present for a caller that has it checked again, by its commit or once it has been witnessed.
+func (p *Pin) PresentByOwnClock(ctx context.Context) (*Snapshot, error) {
+	current, err := p.store.confirmed(ctx, base.LongAgo, p.watched())
+	return current.Snapshot, err
+}
+
 // ConfirmSequence is ConfirmNow for a statement that only reads a sequence's position. The transaction stays at its
 // timestamp unless that very sequence has changed, so that a dump outlasts other schema changes.
 func (p *Pin) ConfirmSequence(ctx context.Context, sequence *Table) error {

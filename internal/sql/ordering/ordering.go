@@ -78,6 +78,8 @@ type Env interface {
 
 	// Provisional reports whether the run's answers are wrong unless it commits.
 	Provisional() bool
+	// LeaveWitnessesToCommit reports whether the commit will ask the clock's witnesses for the running statement.
+	LeaveWitnessesToCommit() bool
 	// Member returns nil unless the run is a member of a group.
 	Member() kv.Member
 	// ForgoSpeculation comes before a wait for a real lock, and CannotRepeat before something that outlasts the run.

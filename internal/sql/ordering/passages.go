@@ -89,7 +89,11 @@ func (l *Locks) PassGates(written []*catalog.Table, policy kv.WaitPolicy) error 
 	}
 	// The commit would notice a closing of which the node has only just been told, but then it is too late to wait.
 	if !l.env.Provisional() {
-		if _, err := l.pin.Present(l.env.Context()); err != nil {
+		present := l.pin.Present
+		if l.env.LeaveWitnessesToCommit() { // only a machine that has been stopped then learns of it too late
+			present = l.pin.PresentByOwnClock
+		}
+		if _, err := present(l.env.Context()); err != nil {
 			return err
 		}
 	}

@@ -78,6 +78,8 @@ func (s *Session) guardTokens() error {
 	return s.locks.GuardTokens(s.txn.kv, s.runner.speculates())
 }
 
+func (e lockEnv) LeaveWitnessesToCommit() bool { return e.s.runner.leaveWitnessesToCommit() }
+
 func (e lockEnv) EndDrawing() {
 	e.s.draws.endDrawing()
 	e.s.runner.askAnew()

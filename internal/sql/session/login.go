@@ -204,8 +204,12 @@ func (lg *login) confirmRights(plan *exec.Plan) error {
 	present := s.engine.catalog.Current().Snapshot
 	// Most expressions of a routine need nothing.
 	if plan == nil || len(plan.Needs) > 0 && !s.pin.MaySkipPresent() {
+		ask := s.pin.Present
+		if s.runner.putsOffWitnesses(plan) {
+			ask = s.pin.PresentByOwnClock
+		}
 		var err error
-		if present, err = s.pin.Present(s.env.Context); err != nil {
+		if present, err = ask(s.env.Context); err != nil {
 			return err
 		}
 	}

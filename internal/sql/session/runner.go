@@ -25,9 +25,10 @@ type runner struct {
 	names   []binding   // for survey
 	member  *membership // nil unless it runs a transaction that another session has shipped
 
-	asked    base.Moment // or zero: see runner_request_time.go
-	ticket   kv.Ticket
-	queueing kv.Queueing // of the client's transaction, through all its runs
+	asked      base.Moment // or zero: see runner_request_time.go
+	witnessing witnessing
+	ticket     kv.Ticket
+	queueing   kv.Queueing // of the client's transaction, through all its runs
 	// lastEnded is the latest transaction once it has ended, and otherwise zero.
 	// It is the loser if its client was told to retry. The next transaction then takes its place in the queues for
 	// locks, so that no client loses for ever.
@@ -116,6 +117,7 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.FullTxn {
 	options.Exactness = a.policy.Exactness()
 	options.MayWrite = writable && (!a.oneShot || a.mayAssume)
 	options.Began = r.Asked()
+	options.Unwitnessed = &r.witnessing.Unwitnessed
 	options.Ticket = r.ticket
 	options.Urgent = r.s.txn.revokes
 	options.Warm = r.s.bound.warm

@@ -78,6 +78,78 @@ func TestNothingThatRestsOnTheCatalogIsAnsweredWithoutWitnesses(t *testing.T) {
 	}
 }
 
+// lastMoments notes the moment after which each transaction is to commit.
+type lastMoments struct {
+	kv.DB
+	latest **kv.Unwitnessed
+}
+
+func (db lastMoments) Begin(options kv.Options) kv.FullTxn {
+	if options.Unwitnessed == nil {
+		return db.DB.Begin(options)
+	}
+	*db.latest = options.Unwitnessed
+	return &tellingTxn{db.DB.Begin(options), options.Unwitnessed, map[base.Key]bool{}}
+}
+
+// tellingTxn is told something by each scan, and by its first operation on a key that is not an insert.
+type tellingTxn struct {
+	kv.FullTxn
+	unwitnessed *kv.Unwitnessed
+	known       map[base.Key]bool
+}
+
+func (t *tellingTxn) Do(ctx context.Context, ops []kv.Op) error {
+	for _, op := range ops {
+		t.unwitnessed.Told = t.unwitnessed.Told || op.Kind != kv.Absent && !t.known[op.Key]
+		t.known[op.Key] = true
+	}
+	return t.FullTxn.Do(ctx, ops)
+}
+
+func (t *tellingTxn) Read(ctx context.Context, q kv.Query) (kv.Page, error) {
+	t.unwitnessed.Told = true
+	return t.FullTxn.Read(ctx, q)
+}
+
+func TestOnlyAStatementThatShowsNothingStoredLeavesItsWitnessesToTheCommit(t *testing.T) {
+	db, stopped := memkv.New(), new(atomic.Bool)
+	var unwitnessed *kv.Unwitnessed
+	admin := connect(t, newEngine(t, lastMoments{db, &unwitnessed}, stoppable{db, stopped}))
+	admin.must(`CREATE USER app; CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v < 9)); INSERT INTO t VALUES (1, 0), (2, 0);
+		CREATE TABLE u (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), v int); GRANT ALL ON t, u TO app;
+		CREATE FUNCTION secret() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT v FROM t WHERE id = 1); END$$`)
+	const refused = "ERROR 57P03"
+	for statement, want := range map[string]string{
+		"UPDATE t SET v = 1 WHERE id = 1":                                               "UPDATE 1",
+		"DELETE FROM t WHERE id = 1":                                                    "DELETE 1",
+		"INSERT INTO u (v) VALUES (7) RETURNING v":                                      "7; INSERT 0 1",
+		"UPDATE t SET v = 1 WHERE id = 2":                                               refused,
+		"UPDATE t SET v = 1 WHERE id = 3":                                               refused,
+		"UPDATE t SET v = 1 WHERE v = 5":                                                refused,
+		"UPDATE t SET v = v + 9 WHERE id = 1":                                           refused, // its error shows the row
+		"UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v":                               refused,
+		"DELETE FROM t WHERE id = 1 RETURNING v":                                        refused,
+		"SELECT v FROM t WHERE id = 1":                                                  refused,
+		"SELECT v FROM t WHERE id = 1 FOR UPDATE":                                       refused,
+		"INSERT INTO t VALUES (2, 0)":                                                   refused,
+		"INSERT INTO u (v) VALUES (secret())":                                           refused,
+		"INSERT INTO u (v) SELECT v FROM t WHERE id = 1 RETURNING v":                    refused,
+		"INSERT INTO u (v) VALUES (1) RETURNING (SELECT v FROM t WHERE id = 1)":         refused,
+		"INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING v": refused,
+	} {
+		app := connectAs(t, admin.engine, "app")
+		app.must("BEGIN", "SELECT v FROM t WHERE id = 1 FOR UPDATE")
+		stopped.Store(true)
+		app.expect(statement, want)
+		if want != refused && unwitnessed.Moment != afterTheStop {
+			t.Errorf("%s has not left its witnesses to the commit", statement)
+		}
+		stopped.Store(false)
+		app.must("ROLLBACK")
+	}
+}
+
 // sharingTrips is a database in which a transaction that would ask witnesses of its own gets no timestamp.
 type sharingTrips struct {
 	kv.DB

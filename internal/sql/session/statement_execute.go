@@ -87,7 +87,7 @@ func (s *Session) query(p *portal, at *step) error {
 		if s.onlyShowsCatalog(plan) {
 			rows, err = s.runCatalogQuery(plan, p.values, (*dataRows)(p))
 		} else {
-			rows, err = s.runPlan(plan, p.values, nil, (*dataRows)(p))
+			rows, err = s.runner.runClientsPlan(plan, p)
 		}
 		if err == nil {
 			s.presence.tracker.noteRows(rows)
@@ -196,6 +196,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	if d := s.execution.diversion; d != nil && err == nil {
 		err = d.finish(point.writes)
 	}
+	err = s.runner.witnessIfShown(plan, err)
 	err = s.confirmed(s.unlessFinished(err))
 	if errors.Is(err, kv.ErrConflict) { // it may be planned and run again
 		s.returnTo(point)
