@@ -38,6 +38,9 @@ Whole transactions on hot rows count as a region of their own. Only a schedule l
 
 - **The holder refused loans while it refilled its block,** since its right is suspended then. The borrower went to the row, which ended the right and threw its
   stock away. `TestABusySequenceSkipsLittleIfAnIntegerRefersToItsValues` found that over half of all values were skipped. A loan now waits for the refill.
+- **At first any node could start a schedule while another had the right.** Its spans then began when the right ended, up to a second ahead, and calls that could not wait took blocks
+  beyond them. From a cold start at 600 whole transfers a second, 40 transactions waited 3.8 s for such a block's time, and one run had a p99 of 8.4 s where the old code had 2.0.
+  Now a borrower tells the holder of its hot rows, and a statement that has begun on a loan may go on under the schedule.
 - **A peek at the region's replica** could replace the background reads of a schedule. We did not build it, because a peek cannot tell whether a `setval` has wiped
   the schedule that it shows.
 - We looked for a shorter wait than the clock's uncertainty when several regions draw. A value must be drawn at `Latest` to be above all that were answered, and can be

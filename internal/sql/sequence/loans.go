@@ -58,6 +58,7 @@ type message struct {
 	id         uint64       // of the request
 	to         base.Process // so that no later process of the node takes it for its own
 	sequence   catalog.ID
+	isHot      bool           // whole transactions on hot rows draw at the borrower
 	definition string         // as the borrower has it
 	now        base.Timestamp // the borrower's witnessed time
 	behind     base.Timestamp // the least that will do, or that of the values
@@ -70,6 +71,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.id)
 	c.Process(&m.to)
 	codec.Uint(c, &m.sequence)
+	c.Bool(&m.isHot)
 	codec.String(c, &m.definition)
 	codec.Uint(c, &m.now)
 	codec.Uint(c, &m.behind)
@@ -130,22 +132,20 @@ func (r *requests) deliver(m *message) {
 
 var errNoLoan = errors.New("the holder of the sequence's right has lent no values")
 
-// ask returns a holder's loan of up to so many values. The node must have been witnessed since those were called for.
-func (q *Allocators) ask(
-	ctx context.Context, holder base.Process, table *catalog.Table, count int64, behind base.Timestamp,
-) (*message, error) {
+// ask completes a request for a loan, and returns the answer. The node must have been witnessed since the values were called for.
+func (q *Allocators) ask(ctx context.Context, table *catalog.Table, request message) (*message, error) {
 	now, err := q.lease.Now(ctx)
 	if err != nil {
 		return nil, err
-	} else if !q.cfg.Peers.Running(holder) {
+	} else if !q.cfg.Peers.Running(request.to) {
 		return nil, errNoLoan
 	}
 	id, answer := q.requests.add()
 	defer q.requests.remove(id)
-	q.send(&message{
-		kind: askKind, id: id, to: holder, sequence: table.ID, definition: fmt.Sprint(*table.Sequence),
-		now: now, behind: max(now, behind), block: block{count: count},
-	})
+	request.kind, request.id = askKind, id
+	request.sequence, request.definition = table.ID, fmt.Sprint(*table.Sequence)
+	request.now, request.behind = now, max(now, request.behind)
+	q.send(&request)
 	select {
 	case m := <-answer:
 		if m.kind == lentKind {
@@ -165,17 +165,16 @@ func (q *Allocators) borrow(r *reservation, holder base.Process) error {
 	r.gather()
 	r.epoch = o.epoch
 	r.beganAt = time.Now()
-	size := r.size()
+	request := message{to: holder, isHot: o.hot.isRecent(), block: block{count: r.size()}}
 	o.repeaters = 0
 	o.mu.Unlock()
 	if len(r.served) == 0 {
 		return errNobodyWaits
 	}
-	var behind base.Timestamp
 	for _, w := range r.served {
-		behind = max(behind, w.behind)
+		request.behind = max(request.behind, w.behind)
 	}
-	loan, err := q.ask(q.life(), holder, r.table, size, behind)
+	loan, err := q.ask(q.life(), r.table, request)
 	if err != nil {
 		return err
 	}
@@ -228,6 +227,9 @@ func (q *Allocators) shouldYield(o *ordered, from base.Process, asked *message) 
 	} else if asked.count == 0 {
 		return false
 	}
+	if asked.isHot {
+		o.hot.provenAt = time.Now()
+	}
 	q.noteCaller(o, from.Node)
 	return o.callers.areElsewhere(q.self.Node, q.region())
 }
@@ -244,7 +246,7 @@ func (q *Allocators) lend(o *ordered, asked, reply *message) *waiter {
 		reply.kind, reply.next = lentKind, o.handed.Last
 	case asked.count <= 0:
 	case o.rest.count == 0 || !isCovered:
-		w := &waiter{table: o.right.table, want: asked.count, isForLoan: true, done: make(chan struct{})}
+		w := &waiter{table: o.right.table, want: asked.count, isForLoan: true, mayTryAgain: true, done: make(chan struct{})}
 		o.waiters = append(o.waiters, w)
 		q.startServing(o)
 		return w

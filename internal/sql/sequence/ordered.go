@@ -74,10 +74,10 @@ func (d *Drawing) note(o *ordered, v Value, afterTrip bool) {
 	if v.Scheduled {
 		drawn.scheduled = v.Behind + 1
 	} else {
-		drawn.inBlocks = true
+		drawn.inBlocks = drawn.inBlocks || !v.isUnderRight
 		d.ContinueFrom(v.Behind + 1)
 	}
-	if v.Scheduled || afterTrip && !v.isLent {
+	if v.Scheduled || afterTrip && !v.isUnderRight {
 		d.unsettled = max(d.unsettled, v.Behind)
 	}
 	d.drawn[o] = drawn
@@ -126,6 +126,8 @@ type ordered struct {
 	end    Position // of the latest block; zero if a setval may have come since
 	shared bool     // another node had reserved between that block and the one before
 
+	isUnderRight bool // the latest block is a loan, or the node's own under its right
+
 	lender base.Process // that has lent the latest block, or whose right the row has shown; or zero
 	lentAt time.Time
 
@@ -157,7 +159,7 @@ type Value struct {
 	Number    int64
 	Scheduled bool
 	kv.Tick
-	isLent bool // so every later value is higher, on any node
+	isUnderRight bool // so every later value is higher, on any node and under any schedule
 }
 
 // waiter is a call that waits for a reservation.
@@ -219,23 +221,27 @@ func (q *Allocators) NextInOrder(ctx context.Context, c Call) (Value, error) {
 		d.drawn = map[*ordered]tally{}
 	}
 	o := &q.allocatorOf(c.Table).ordered
-	v, err := q.tryNextInOrder(ctx, o, c, true)
-	if errors.Is(err, errScheduleIsDue) {
-		return q.tryNextInOrder(ctx, o, c, false)
+	for tries := 1; ; tries++ {
+		v, err := q.tryNextInOrder(ctx, o, c, tries < maxTries)
+		if !errors.Is(err, errScheduleIsDue) {
+			return v, err
+		}
 	}
-	return v, err
 }
 
-// errScheduleIsDue ends a call's first wait for a block. More reservations would only keep the position's lock from the
+// maxTries bounds a call's turns between the schedule and the blocks. A block beyond a schedule costs seconds at the commit.
+const maxTries = 3
+
+// errScheduleIsDue ends a call's wait for a block. More reservations would only keep the position's lock from the
 // schedule's renewals.
 var errScheduleIsDue = errors.New("the sequence has a schedule, or is about to")
 
-func (q *Allocators) tryNextInOrder(ctx context.Context, o *ordered, c Call, isFirst bool) (Value, error) {
+func (q *Allocators) tryNextInOrder(ctx context.Context, o *ordered, c Call, mayTryAgain bool) (Value, error) {
 	d := c.Drawing
 	if v, err := q.nextOnSchedule(ctx, o, c); err != nil || v.Scheduled {
 		return v, err
 	}
-	v, w, err := q.takeOrWait(ctx, o, c, isFirst)
+	v, w, err := q.takeOrWait(ctx, o, c, mayTryAgain)
 	if err != nil {
 		return v, err
 	}
@@ -274,7 +280,7 @@ func (q *Allocators) catchUpWith(ctx context.Context, o *ordered, d *Drawing, v 
 }
 
 // takeOrWait returns a value of the latest block, or else a waiter for the next.
-func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call, isFirst bool) (Value, *waiter, error) {
+func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call, mayTryAgain bool) (Value, *waiter, error) {
 	d := c.Drawing
 	now, err := q.lease.Now(ctx)
 	if err != nil {
@@ -301,7 +307,7 @@ func (q *Allocators) takeOrWait(ctx context.Context, o *ordered, c Call, isFirst
 	}
 	w := &waiter{table: c.Table, want: max(growth*d.drawn[o].sinceTrip, o.usual.Load(), 1), done: make(chan struct{})}
 	w.behind = max(seen, d.floor)
-	w.mayTryAgain = isFirst && q.suitsSchedule(o, c)
+	w.mayTryAgain = mayTryAgain && q.suitsSchedule(o, c)
 	o.waiters = append(o.waiters, w)
 	q.startServing(o)
 	return Value{}, w, nil
@@ -329,7 +335,7 @@ func (o *ordered) await(ctx context.Context, w *waiter, d *Drawing) (Value, erro
 }
 
 func (o *ordered) takeBehind(behind base.Timestamp) Value {
-	return Value{Number: o.take(), Tick: kv.Tick{Behind: behind}}
+	return Value{Number: o.take(), Tick: kv.Tick{Behind: behind}, isUnderRight: o.isUnderRight}
 }
 
 func (o *ordered) take() int64 {
@@ -489,6 +495,7 @@ func (r *reservation) finish(err error) {
 	o.waits.note(r.askedAt, len(r.served))
 	o.leftover = leftover{handed: Position{Last: r.block.next}, reserved: version{o.end, r.committedAt}, mayGiveBack: true}
 	isLoan := r.lender != base.Process{}
+	o.isUnderRight = isLoan || r.right
 	if isLoan {
 		o.leftover = leftover{}
 		o.right.until = 0 // which has ended, since another node has one
@@ -498,7 +505,6 @@ func (r *reservation) finish(err error) {
 	for _, w := range r.served[:enough] {
 		if !w.isForLoan {
 			w.value = o.takeBehind(o.behind)
-			w.value.isLent = isLoan
 		}
 		close(w.done)
 	}
@@ -512,7 +518,7 @@ func (r *reservation) finish(err error) {
 	} else {
 		o.schedule.adopt(r.table, r.granted)
 	}
-	if o.wantsSchedule() && !time.Now().Before(o.schedule.retryAt) {
+	if o.wantsSchedule() && !r.right && !isLoan && !time.Now().Before(o.schedule.retryAt) {
 		o.waiters = sendToSchedule(o.waiters)
 	}
 }

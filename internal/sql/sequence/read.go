@@ -90,7 +90,7 @@ func (q *Allocators) show(ctx context.Context, a *allocator, table *catalog.Tabl
 		}
 	}
 	if holder := granted.holder; holder != (base.Process{}) && holder != q.self && q.cfg.Peers != nil {
-		if shown, err := q.ask(ctx, holder, table, 0, d.Until()); err == nil {
+		if shown, err := q.ask(ctx, table, message{to: holder, behind: d.Until()}); err == nil {
 			return Position{shown.next, true}, nil
 		}
 	}

@@ -103,15 +103,17 @@ func (q *Allocators) keepSchedule(o *ordered, table *catalog.Table, now base.Tim
 	if s.running != nil || found && left > widenAhead+s.slack() {
 		return s.running
 	}
-	if time.Now().Before(s.retryAt) || !o.wantsSchedule() && !s.known.users.areSeveral(now) {
+	isWanted := o.wantsSchedule() || s.known.users.areSeveral(now)
+	if !isWanted || time.Now().Before(s.retryAt) {
 		return nil
 	}
 	ahead := readAhead
 	want := s.wanted()
 	regions := q.regionsInUse(o)
-	isNews := func(region string) bool { return !s.known.users.since(now.Add(-restampAfter)).has(region) }
+	recent := s.known.users.since(now.Add(-q.restampAfter()))
+	isNeeded := !recent.areSeveral(now) && recent.with(regions, now).areSeveral(now)
 	n := len(s.known.spans)
-	if found && (s.known.spans[n-1].atLeast(want) != s.known.spans[n-1].runs || slices.ContainsFunc(regions, isNews)) {
+	if found && (s.known.spans[n-1].atLeast(want) != s.known.spans[n-1].runs || isNeeded) {
 		ahead = widenAhead
 	} else if s.addedLast {
 		ahead = extendAhead

@@ -70,6 +70,7 @@ func (r *reservation) takeRight(stored version, granted *grants, now base.Timest
 		granted.spans = nil // which have ended
 		o.callers = callers{}
 		o.right.isUnwanted = false
+		o.right.used = growth * int64(len(r.served)-1) // a crowd is likely to come again
 	}
 	granted.holder = q.self
 	granted.until = max(granted.until, now.Add(rightLength))

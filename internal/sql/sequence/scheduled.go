@@ -167,8 +167,9 @@ func (q *Allocators) mayFollowSchedule(o *ordered, c Call) bool {
 	if c.Returned {
 		o.hot.provenAt = time.Now()
 	}
-	// A holder counts on while the schedule is being started, until it has the row's lock.
-	isDue := o.wantsSchedule() && (o.right.until == 0 || !o.following.running)
+	// Only the holder can start a schedule without waiting its right out. It counts on until it has the row's lock.
+	hasHolder := o.right.isKept && o.following.running || time.Since(o.lentAt) < rightLength
+	isDue := o.wantsSchedule() && !hasHolder
 	return (len(o.schedule.known.spans) > 0 || isDue) && q.suitsSchedule(o, c)
 }
 

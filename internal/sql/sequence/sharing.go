@@ -24,8 +24,8 @@ const (
 	mixedChanges, mixedWithin = 6, 10 * time.Second
 	// The right moves to a node, or to a region, that has been the only caller for so long and for busyCalls calls.
 	nodeAloneFor, regionAloneFor = 3 * time.Second, time.Second
-	// A region's entry counts for sharedFor, and is written again after restampAfter.
-	sharedFor, restampAfter = 30 * time.Second, 10 * time.Second
+	// A region's entry counts for sharedFor. A node stands for its region for activeFor after a call.
+	sharedFor, activeFor = 30 * time.Second, 10 * time.Second
 	// A node looks at a schedule every followEvery, for followFor after its last call.
 	followEvery, followFor = 100 * time.Millisecond, time.Minute
 	// In a cluster of up to maxTold nodes, all are told of a new schedule. Each follower reads the row once a second.
@@ -101,7 +101,7 @@ func (q *Allocators) noteCaller(o *ordered, node base.NodeID) {
 	}
 	c.nodes.note(node, now)
 	c.regions.note(region, now)
-	if c.regions.isMixed() && !o.following.running && o.schedule.fits(q.cfg.Catalog(), o.right.table) {
+	if o.wantsSchedule() && !o.following.running && o.schedule.fits(q.cfg.Catalog(), o.right.table) {
 		q.follow(o, o.right.table.ID)
 	}
 }
@@ -167,9 +167,16 @@ func (u users) with(regions []string, now base.Timestamp) users {
 	return u
 }
 
+// restampAfter returns the age of the entries at which this node writes its own, if the schedule would otherwise end. It
+// differs from node to node, or all would go for the row's lock at once.
+func (q *Allocators) restampAfter() time.Duration {
+	const steps = 16
+	return activeFor + activeFor*time.Duration(q.self.Node%steps)/steps
+}
+
 // regionsInUse returns those from which the node knows the sequence to have been used just now. The caller holds the mutex.
 func (q *Allocators) regionsInUse(o *ordered) (regions []string) {
-	if time.Since(o.following.calledAt) < restampAfter {
+	if time.Since(o.following.calledAt) < activeFor {
 		regions = append(regions, q.region())
 	}
 	if c := &o.callers; c.regions.isMixed() {
