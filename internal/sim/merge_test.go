@@ -210,7 +210,11 @@ func TestMergesKeepTheMark(t *testing.T) {
 
 // Its rows are large, so there are few versions for its size, and they take up their files after they are collected.
 func TestMergesTakeAwayARangeThatDeletesHaveEmptied(t *testing.T) {
-	runScenario(t, func(p *plan) { idle(p); merging(p); p.limits.Retention = 2 * second }, func(c *cluster) {
+	runScenario(t, func(p *plan) {
+		idle(p)
+		merging(p)
+		p.limits.Retention, p.limits.RangeBytes = 2*second, 8<<20 // so its rows are too many to merge
+	}, func(c *cluster) {
 		n := c.nodes[0]
 		writeAll := func(bytes int) {
 			c.must(func(ctx context.Context, _ []base.Key) error {
