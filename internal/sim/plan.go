@@ -110,6 +110,7 @@ func randomPlan(seed uint64) *plan {
 		p.nodes = append(p.nodes, p.nodes[0], p.nodes[0])
 	}
 	p.echoes = seed%3 != 1
+	p.limits.CarriedBytes = int64(seed / 5 % 2) // ranges of more than one version then merge in place
 	p.limits.Cores = int(seed % 3)
 	p.beat = []time.Duration{0, 0, 0, 0, 4 * ms, 8 * ms}[seed/11%6]
 	if seed%16 == 7 {

@@ -163,28 +163,46 @@ func (r *replica) applySplit(command *state.Command) {
 	}
 }
 
-// canApply is false only for a merge, until this replica holds the new keys on its node. It evicts what the
-// merge has ended. A holder that is newer stays: this replica is then far behind, and needs a snapshot.
+// canApply is false only for a merge, until this replica holds the new keys on its node, and has their rows. It evicts
+// what the merge has ended. A holder that is newer stays: this replica is then far behind, and needs a snapshot. So does
+// one whose node has lost the rows that the merge leaves in place.
 func (r *replica) canApply(e *raftpb.Entry) bool {
 	if r.stall != nil {
 		return false
 	} else if !storage.IsKind(e, state.Merge) {
 		return true
 	}
+	command := storage.CommandOf(e)
+	merged := command.Descriptors[0]
+	spans := &r.shard.store.storage.Spans
+	if !spans.HasRowsFor(command.MergePayload) {
+		r.shard.evictFor(merged) // the right range leaves its rows as it goes
+		return false
+	}
 	// A snapshot that has some of those keys gives way only if the merge can be applied. Otherwise it is the cure.
-	merged := storage.CommandOf(e).Descriptors[0]
-	if r.shard.store.storage.Spans.Owner(r.state.Descriptor.Span.End) == r.of {
+	if spans.Owner(r.state.Descriptor.Span.End) == r.of {
 		if !r.shard.hold(merged) {
 			return false
 		}
 		r.shedSnapshot()
 	}
-	return r.shard.hold(merged)
+	if !r.shard.hold(merged) {
+		return false
+	} else if !spans.HasRowsFor(command.MergePayload) { // another shard has come in between
+		r.shedSnapshot()
+		return false
+	}
+	return true
 }
 
 func (r *replica) applyMerge(command *state.Command) {
 	s := r.shard
-	s.rows.ImportMerged(command.MergePayload, command.MergePayload.Rows)
+	if right := command.MergePayload; right.InPlace() {
+		probe.Hit("a merge leaves the rows in place")
+		s.rows.Commit()
+	} else {
+		s.rows.ImportMerged(right, right.Rows)
+	}
 	r.state.Merge(command)
 	// Saved at once, or a restart might find the ranges that later split off, and this one yet to merge.
 	s.rows.Save(r.state)

@@ -37,16 +37,21 @@ func (r *replica) supersededBy(newer *directory.Descriptor) bool {
 // The keys that it gains may have a leftover's rows, which the range may since have discarded, or lost in an unsafe
 // recovery. The caller replaces those, and ends the leftover in the batch that saves the range's state.
 func (s *shard) hold(d *directory.Descriptor) bool {
-	st := s.store
-	if st.storage.Spans.Take(d) {
+	if s.store.storage.Spans.Take(d) {
 		return true
 	}
+	s.evictFor(d)
+	return false
+}
+
+// evictFor has the other ranges that hold some of a committed descriptor's keys evicted, if that supersedes them.
+func (s *shard) evictFor(d *directory.Descriptor) {
+	st := s.store
 	for _, h := range st.storage.Spans.Within(d.Span) {
 		if home := st.shard(h.By); h.By != d.ID {
 			home.loop.Post(func() { home.evict(h.By, d) })
 		}
 	}
-	return false
 }
 
 // evict drops what this node has of a range, if a descriptor supersedes it.

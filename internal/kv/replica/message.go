@@ -112,6 +112,12 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 		if r.lead != nil {
 			r.lead.onCopyReport(m)
 		}
+	case wire.SaveFrozen:
+		r.saveFrozen(m)
+	case wire.FrozenSaved:
+		if r.lead != nil {
+			r.lead.shape.OnFrozenSaved(m)
+		}
 	case wire.HeldLocks:
 		r.onHeldLocks(m)
 	case wire.Consenting:

@@ -113,6 +113,21 @@ func (s *shard) findMergeCandidates() {
 	}
 }
 
+// saveFrozen answers once the disk has the replica's frozen state, and so all its rows.
+func (r *replica) saveFrozen(m *wire.Message) {
+	into := r.state.Into
+	if into == nil || into.Generation != m.Index || r.stall != nil {
+		return
+	}
+	answer := m.Answer(wire.FrozenSaved)
+	r.shard.rows.Save(r.state)
+	r.shard.afterFlush(func() {
+		if !r.gone && r.stall == nil && r.state.Into == into {
+			r.send(answer)
+		}
+	})
+}
+
 // noteRequest counts a request towards the range's load.
 func (l *leader) noteRequest(q *participant.Request) {
 	soon, now := l.shape.NoteRequest(q)

@@ -11,8 +11,8 @@ import (
 // stall is a replica that cannot apply its log for now. It goes on voting and appending, so it still counts for a
 // majority, and keeps its promises. If it is elected it passes its log on, and steps down.
 //
-// Either the next entry is a merge whose keys another replica on this node still holds, or the replica has
-// been wiped. A snapshot ends both.
+// Either the next entry is a merge whose keys another replica on this node still holds or whose rows the node has lost, or
+// the replica has been wiped. A snapshot ends each of those.
 type stall struct {
 	at           uint64 // the index of the entry that it cannot apply
 	wiped        bool

@@ -101,7 +101,7 @@ type Limits struct {
 	AppendBytes int           // of entries, in one message; zero: consensus.MaxAppendBytes
 	Retention   time.Duration // how long old versions stay readable
 	Checkpoints time.Duration // between them, and so how much log a restart applies again
-	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never
+	MergeAfter  time.Duration // how long neighbours are cold before they merge; zero: never
 	Audits      time.Duration // between the consistency checks that a node starts, at least; zero: none
 	LockBytes   int64         // of the locks in the ranges that the node leads, and of large commits; zero: no limit
 	Elections   int           // that a shard has under way, at most: see lease.Queue; zero: the default
@@ -111,6 +111,9 @@ type Limits struct {
 	FiltersAfter time.Duration // how long a range is led before it reads its keys into filters
 
 	ReadLeaseAfter time.Duration // zero: the constant of that name
+
+	// CarriedBytes is the most rows that the entry of a merge carries; zero: state.MaxMergePayload.
+	CarriedBytes int64
 
 	// GeneralEvery has one in so many appends and acknowledgements take the general path, unless it is zero.
 	GeneralEvery int

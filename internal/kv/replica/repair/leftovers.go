@@ -21,12 +21,12 @@ const (
 	MaxSwept = 256
 )
 
-// LeaveRows makes a leftover of the replica's rows from a key on, if a recovery may need them, and reports that. The
-// caller has just put in the batch what takes those keys from the saved state.
+// LeaveRows makes a leftover of the replica's rows from a key on, if a recovery or a merge may need them, and reports
+// that. The caller has just put in the batch what takes those keys from the saved state.
 func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	d := r.State().Descriptor
 	span := base.Span{Start: from, End: d.Span.End}
-	if span.Empty() || r.Wiped() || !s.mayNeed(span) {
+	if span.Empty() || r.Wiped() || !s.mayNeed(span) && !(r.State().Into != nil && s.mayMerge(span, d.Generation)) {
 		return false
 	}
 	var left []storage.Leftover
@@ -55,6 +55,9 @@ func (s *Shard) leaveMergedRows(r Replica) {
 				continue
 			}
 			right := storage.CommandOf(&entries[i]).MergePayload
+			if right.InPlace() {
+				continue
+			}
 			d := &directory.Descriptor{ID: state.NewRangeID(s.Config.Host), Span: right.Descriptor.Span}
 			merged := storage.Leftover{
 				Span: d.Span, Node: s.Config.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied,
@@ -85,6 +88,21 @@ func (s *Shard) mayNeed(span base.Span) bool {
 	return !span.Empty()
 }
 
+// mayMerge reports whether a replica on this node may yet take over the rows of a frozen range of some generation.
+func (s *Shard) mayMerge(span base.Span, generation uint64) bool {
+	e, _ := s.Config.Directory.Find(span.Start)
+	if e == nil || e.Generation <= generation {
+		return true
+	}
+	_, member := e.On(s.Config.Self.Node)
+	return member
+}
+
+// keeps reports whether some keys of a leftover must stay.
+func (s *Shard) keeps(l storage.Leftover, span base.Span) bool {
+	return s.mayNeed(span) || l.Frozen() && s.mayMerge(l.Span, l.Generation)
+}
+
 // SweepLeftovers clears those that no recovery needs. One shard does that for all.
 func (s *Shard) SweepLeftovers() {
 	if s != s.node.shards[0] || s.Loop.Now < s.sweepAt {
@@ -93,7 +111,7 @@ func (s *Shard) SweepLeftovers() {
 	s.sweepAt = s.Loop.Now + SweepEvery
 	swept := 0
 	for _, l := range s.Storage.Spans.LeftWithin(base.Everything) {
-		if s.mayNeed(l.Span) {
+		if s.keeps(l, l.Span) {
 			continue
 		} else if swept == MaxSwept {
 			s.sweepAt = s.Loop.Now

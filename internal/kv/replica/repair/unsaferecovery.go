@@ -383,13 +383,15 @@ func (s *Shard) overdueMerge(r Replica) *state.Command {
 
 // passMerge does as much of the bid's merge as lies before a newer range, since nobody else may have those rows. It
 // gives up the entries after it, which would write old rows over that range. It returns false if this is not the time.
+//
+// Of a merge in place it does nothing. Whoever has any of those rows has them in a replica or in a leftover.
 func (s *Shard) passMerge(r Replica, seized *state.State, newer storage.HeldSpan) bool {
 	bid := s.claims[rangeOf(r)]
-	if bid == nil || bid.merge == nil || newer.By == 0 ||
+	if bid == nil || bid.merge == nil || newer.By == 0 && !bid.merge.MergePayload.InPlace() ||
 		bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
 		return false
 	}
-	if right := bid.merge.MergePayload; newer.Start > right.Descriptor.Span.Start {
+	if right := bid.merge.MergePayload; !right.InPlace() && newer.Start > right.Descriptor.Span.Start {
 		kept := *bid.merge.Descriptors[0]
 		kept.Span.End = newer.Start
 		if !s.owner.Hold(&kept) {

@@ -41,7 +41,8 @@ func (l *Range) NoteRequest(q *participant.Request) (soon, now bool) {
 	}
 	limit := s.Config.Limits.RangeRate
 	wanted := l.heat.Count(s.Loop.Now, limit, hasHome)
-	if l.heat.Warm(limit) {
+	// A load would split the range again.
+	if l.heat.Warm(limit) || q.Ingests() || len(q.Items) > s.Config.Limits.Sizes.PartItems()/8 {
 		l.merging.warmAt = s.Loop.Now
 	}
 	return soon, wanted && l.heat.Sample(s.sampleOf(q))

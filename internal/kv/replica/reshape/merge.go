@@ -1,6 +1,7 @@
 package reshape
 
 import (
+	"cmp"
 	"time"
 
 	"regionfast/internal/base"
@@ -14,7 +15,7 @@ import (
 	"regionfast/internal/kv/rpc"
 )
 
-// A small, cold range ends by leaving all that it has to the range on its left:
+// A cold range ends by leaving all that it has to the range on its left:
 //
 //	right                                   left, at generation g
 //	asks                            ---->   agrees if it is cold too; this binds nobody
@@ -22,12 +23,15 @@ import (
 //	and sends its state and rows    ---->   logs the merge as the successor of g, or else any other successor
 //	is evicted, or thaws            <----   the directory shows which
 //
-// So the decision is one entry in the left's log. That entry carries the rows, and the two ranges need not share a
-// node. The right thaws only on seeing a later descriptor that still has it for a neighbour: ids are never reused,
-// so there is none after a merge.
+// So the decision is one entry in the left's log. If the rows are few, that entry carries them, and the two ranges need
+// not share a node. Otherwise they stay where they are: see inplace.go. The right thaws only on seeing a later descriptor
+// that still has it for a neighbour: ids are never reused, so there is none after a merge.
 const (
 	// mergeAgreementTTL is how long an agreement is good for, and how often a merge payload is sent.
 	mergeAgreementTTL = time.Second
+	// Two ranges merge if they have at most one part in mergedShare of the size at which a range splits. So those of an idle
+	// table have over half of that on average. One with hardly any rows also joins a range that is up to half full.
+	mergedShare = 4
 )
 
 // merging is what a leader needs for merges.
@@ -35,6 +39,10 @@ type merging struct {
 	warmAt    time.Duration // when it was last busy, new or too large
 	requestAt time.Duration // when to ask the left, or send it the merge payload; zero if never
 	hostUntil time.Duration // it has agreed to take in its right, so does not offer itself
+	// Until eagerUntil it asks again soon, and not only at the shard's next search. A row of ranges merges in pairs, and
+	// so takes many rounds.
+	eagerUntil time.Duration
+	poll       *savedPoll // or nil
 
 	into      *directory.Descriptor // has agreed
 	intoUntil time.Duration
@@ -50,7 +58,33 @@ func (l *Range) SeekMerge() {
 	if left != nil && mergeable(left.Descriptor, l.state.Descriptor) && !l.servesOtherRegionThan(left) {
 		// In a row of such ranges, each would otherwise agree to its right just as it is agreed to.
 		l.merging.requestAt = s.Loop.Now + 1 + s.Loop.Jitter(s.node.mergeSearchInterval())
+		l.merging.eagerUntil = max(l.merging.eagerUntil, l.merging.warmAt+2*s.node.mergeAge())
 		l.leader.TickIn(l.merging.requestAt - s.Loop.Now)
+	}
+}
+
+// askAgainSoon has the range ask the one on its left, if it is eager to.
+func (l *Range) askAgainSoon() {
+	s := l.shard
+	if s.Loop.Now < l.merging.eagerUntil && l.merging.requestAt == 0 && !l.state.Descriptor.Pinned {
+		l.merging.requestAt = s.Loop.Now + s.node.mergeRetryInterval()/2 + s.Loop.Jitter(s.node.mergeRetryInterval())
+		l.leader.TickIn(l.merging.requestAt - s.Loop.Now)
+	}
+}
+
+// beginMerging is for a new leader, which knows nothing of the range's load. But a range that follows its neighbour was
+// found cold, and its move has brought it this leader.
+func (l *Range) beginMerging() {
+	s := l.shard
+	d := l.state.Descriptor
+	l.merging.warmAt = s.Loop.Now
+	if d.Pinned || s.node.mergeAge() == 0 {
+		return
+	}
+	if left := s.Config.Directory.Before(d.Span.Start); left != nil && follows(left.Descriptor, d) {
+		l.merging.warmAt -= s.node.mergeAge() - s.node.mergeAge()/64
+		l.merging.eagerUntil = s.Loop.Now + s.node.mergeAge()
+		l.merging.requestAt = s.Loop.Now + s.node.mergeRetryInterval()
 	}
 }
 
@@ -78,27 +112,44 @@ func mergeable(left, right *directory.Descriptor) bool {
 	return left.Neighbour == right.ID && left.Span.End == right.Span.Start && left.Home == right.Home && !right.Pinned
 }
 
-// within reports whether the range's files hold at most so many bytes.
-func (l *Range) within(bytes int64) bool {
-	size := l.shard.Rows.Size(l.state.Descriptor.Span)
-	return size <= bytes
+// measureForMerge returns the range's bytes in the files, which may have shrunk with no write.
+func (l *Range) measureForMerge() int64 {
+	l.bytes = l.shard.Rows.Size(l.state.Descriptor.Span)
+	return l.bytes
 }
 
-// MergePayload returns all that the range has. If that is too much for one entry it has nil Rows, and no outcomes.
-func (l *Range) MergePayload() *state.MergePayload {
+// carriedRows returns the range's rows, or nil if they are too many for an entry.
+func (l *Range) carriedRows() []byte {
 	s := l.shard
+	if l.measureForMerge() > state.MergeableBytes {
+		return nil
+	}
 	s.Rows.Commit()
 	export := s.Config.Rows.Export(l.state.Descriptor.Span)
 	defer export.Close()
-	rows, all, err := export.Next(int(min(state.MaxMergePayload, s.Config.Limits.RangeBytes/4)))
+	most := cmp.Or(s.Config.Limits.CarriedBytes, state.MaxMergePayload)
+	rows, all, err := export.Next(int(min(most, s.Config.Limits.RangeBytes/mergedShare)))
 	assert.NoError(err, "reading rows for a merge")
-	b := &state.MergePayload{State: l.state, GCThreshold: s.Storage.GC.Threshold()}
-	// A chunk has at least one version, however large that is.
-	small := len(rows)+l.state.OutcomeBytes() <= s.Config.Limits.Sizes.Page()
-	if all && small && !l.state.MergeCalledOff() {
-		b.Rows = rows
-	} else {
-		b.State = &state.State{Descriptor: l.state.Descriptor, Into: l.state.Into}
+	if !all || !l.fitsInAnEntry(rows) { // a chunk has at least one version, however large that is
+		return nil
+	}
+	return rows
+}
+
+func (l *Range) fitsInAnEntry(rows []byte) bool {
+	return len(rows)+l.state.OutcomeBytes() <= l.shard.Config.Limits.Sizes.Page()
+}
+
+// MergePayload returns all that the range has. If it cannot be merged, that has nil Rows, and no outcomes.
+func (l *Range) MergePayload() *state.MergePayload {
+	b := &state.MergePayload{State: l.state, GCThreshold: l.shard.Storage.GC.Threshold()}
+	if !l.allHaveSaved() {
+		b.Rows = l.carriedRows()
+	} else if l.fitsInAnEntry(nil) {
+		b.LeaveRowsInPlace()
+	}
+	if b.Rows == nil || l.state.MergeCalledOff() {
+		b.State, b.Rows = &state.State{Descriptor: l.state.Descriptor, Into: l.state.Into}, nil
 	}
 	return b
 }
@@ -131,6 +182,7 @@ func (l *Range) TickMerge() {
 	case l.merging.into != nil:
 		if s.Loop.Now > l.merging.intoUntil || !l.MayEnd() || !mergeable(l.merging.into, d) {
 			l.merging.into = nil
+			l.leader.TickIn(0) // it may be due to ask again
 		} else {
 			l.leader.ProposeDeferred()
 			if l.leader.Txns().Attempts() > 0 {
@@ -148,16 +200,25 @@ func (l *Range) TickMerge() {
 	case l.merging.requestAt > s.Loop.Now:
 		l.leader.TickIn(l.merging.requestAt - s.Loop.Now)
 	case l.merging.requestAt != 0:
-		left := s.Config.Directory.Before(d.Span.Start)
 		l.merging.requestAt = 0
-		if left == nil || !left.Leased || !l.MayEnd() {
-			return
-		}
-		if l.within(state.MergeableBytes) && l.MergePayload().Rows != nil {
-			l.sendToRange(wire.MergeRequest, left.ID, left.Publisher.Node, nil)
-		} else {
-			l.merging.warmAt = s.Loop.Now
-		}
+		l.askLeft()
+		l.askAgainSoon()
+	}
+}
+
+func (l *Range) askLeft() {
+	s := l.shard
+	d := l.state.Descriptor
+	left := s.Config.Directory.Before(d.Span.Start)
+	if left == nil || !left.Leased || !l.MayEnd() || !mergeable(left.Descriptor, d) || l.servesOtherRegionThan(left) {
+		return
+	}
+	if l.measureForMerge() > s.Config.Limits.RangeBytes/mergedShare || !l.fitsInAnEntry(nil) {
+		l.merging.warmAt, l.merging.eagerUntil = s.Loop.Now, 0
+	} else if !l.isFollowed() {
+		m := l.messageToRange(wire.MergeRequest, left.ID, left.Publisher.Node, nil)
+		m.Index = uint64(l.bytes)
+		l.sendAcross(m)
 	}
 }
 
@@ -180,12 +241,26 @@ func (l *Range) tickFrozen() {
 		probe.Hit("a frozen range thaws")
 		s.Count.Thaws.Add(1)
 		l.pauseFor(&state.Command{Kind: state.Freeze})
-		l.merging.requestAt = 0
+		if l.merging.poll != nil && !l.allHaveSaved() { // clients should not wait so long again soon
+			l.merging.warmAt = s.Loop.Now
+		}
+		l.merging.requestAt, l.merging.poll = 0, nil
 	case left.ID == l.state.Into.ID && left.Leased && s.Loop.Now >= l.merging.requestAt:
-		l.merging.requestAt = s.Loop.Now + mergeAgreementTTL
-		l.sendLocksLeft(left)
-		l.sendToRange(wire.MergePayload, left.ID, left.Publisher.Node, codec.Append(nil, l.MergePayload()))
+		l.sendPayload(left)
 	}
+}
+
+func (l *Range) sendPayload(left *directory.Entry) {
+	if l.merging.poll != nil && l.awaitsSaved() {
+		return
+	}
+	b := l.MergePayload()
+	if b.Rows == nil && !l.state.MergeCalledOff() && onNodesOf(l.state.Descriptor, l.state.Into) && l.awaitsSaved() {
+		return
+	}
+	l.merging.requestAt = l.shard.Loop.Now + mergeAgreementTTL
+	l.sendLocksLeft(left)
+	l.sendToRange(wire.MergePayload, left.ID, left.Publisher.Node, codec.Append(nil, b))
 }
 
 // OnNeighbour takes a message from the leaseholder of the next range on either side.
@@ -200,13 +275,26 @@ func (l *Range) OnNeighbour(m *wire.Message) {
 			l.Inherit(b)
 		}
 	case m.Kind == wire.MergeAccept:
-		if l.MayEnd() && mergeable(other, d) {
+		switch {
+		case !l.MayEnd() || !mergeable(other, d):
+		case l.carriedRows() != nil:
 			l.TakeAgreement(other)
+		default:
+			l.joinOrFollow(other)
 		}
-	case l.atRest() && mergeable(d, other) && l.within(s.Config.Limits.RangeBytes/2):
+	case l.atRest() && mergeable(d, other) && l.hasRoomFor(int64(m.Index)):
 		l.merging.hostUntil = s.Loop.Now + 2*mergeAgreementTTL
 		l.sendToRange(wire.MergeAccept, other.ID, m.Sender().Node(), nil)
 	}
+}
+
+// hasRoomFor reports whether the range may take in one of some size.
+func (l *Range) hasRoomFor(bytes int64) bool {
+	full := l.shard.Config.Limits.RangeBytes
+	if bytes <= min(state.MaxMergePayload, full/mergedShare)/4 { // that little is carried, even if it was compressed
+		return l.measureForMerge() <= full/2
+	}
+	return l.Settled() && l.measureForMerge()+bytes <= full/mergedShare
 }
 
 // TakeAgreement notes that the range on the left will take this one in, so that the next tick may freeze it.
@@ -217,7 +305,11 @@ func (l *Range) TakeAgreement(left *directory.Descriptor) {
 }
 
 // Merged is called when the range has taken in the one on its right.
-func (l *Range) Merged() { l.merging.hostUntil = 0 }
+func (l *Range) Merged() {
+	l.merging.hostUntil = 0
+	l.merging.eagerUntil = l.shard.Loop.Now + l.shard.node.mergeAge()
+	l.askAgainSoon()
+}
 
 // Inherit settles a frozen neighbour's fate, one way or the other, if this is the generation that it waits for.
 func (l *Range) Inherit(b *state.MergePayload) {

@@ -6,7 +6,7 @@
 //
 //	a tick --> out of place? --> wait for the node's pace --> propose the next descriptor, or hand the lease over
 //	           too large or too busy? --> propose a split
-//	           small and cold? --> offer itself to the range on the left
+//	           cold, and small enough? --> offer itself to the range on the left
 //
 // Every step is one entry in the log, and one is under way at a time. Nothing here needs to outlive a term, as the next
 // leader finds the same descriptor and takes the same step. Package state says what those entries do.
@@ -107,6 +107,9 @@ func (n *Node) mergeAge() time.Duration { return time.Duration(n.mergeAfter.Load
 // mergeSearchInterval is how often a shard looks for ranges to merge.
 func (n *Node) mergeSearchInterval() time.Duration { return n.mergeAge() / 8 }
 
+// mergeRetryInterval is how often a range asks while it is eager to merge.
+func (n *Node) mergeRetryInterval() time.Duration { return max(n.mergeAge()/64, mergeAgreementTTL/4) }
+
 // LookForMerges calls search whenever the ranges that are Cold should SeekMerge, until ctx is done.
 func (n *Node) LookForMerges(ctx context.Context, search func()) {
 	for ; ctx.Err() == nil; n.retuned.Wait(ctx, n.mergeSearchInterval()) {
@@ -198,7 +201,7 @@ func (s *Shard) Begin(
 ) Range {
 	l := Range{leader: leader, shard: s, id: id, state: st, raft: raft, lease: holder}
 	l.ranking.number = s.node.leasesWon.Add(1)
-	l.merging.warmAt = s.Loop.Now
+	l.beginMerging()
 	l.heat = placement.NewHeat(s.Loop.Now)
 	return l
 }

@@ -17,8 +17,17 @@ const (
 type MergePayload struct {
 	*State
 	GCThreshold base.Timestamp // below which its versions may have been collected
-	Rows        []byte         // one chunk of storage's
+	Rows        []byte         // one chunk of storage's, unless they are InPlace
 }
+
+// rowsInPlace stands for the rows. No chunk is so short.
+const rowsInPlace = "\x00"
+
+// LeaveRowsInPlace has the payload say that each of the left's nodes has the frozen range's rows.
+func (b *MergePayload) LeaveRowsInPlace() { b.Rows = []byte(rowsInPlace) }
+
+// InPlace reports whether it says so.
+func (b *MergePayload) InPlace() bool { return string(b.Rows) == rowsInPlace }
 
 // Code is the merge payload's binary form.
 func (b *MergePayload) Code(c *codec.Coder) {

@@ -27,6 +27,9 @@ import (
 // gives up or takes its keys. A snapshot or a merge replaces its rows as they come, and ends it only once it has them
 // all. If that breaks off, each key has its old row or the new one.
 
+// A frozen replica always leaves its rows, since a merge in place takes them from there. Its leftover names the range that
+// it was frozen for, until a snapshot writes among those rows.
+
 // leftoverPrefix begins the name of a leftover's note.
 const leftoverPrefix = "leftover up to "
 
@@ -44,12 +47,39 @@ type Leftover struct {
 	// unresolved is a state with the replica's records and outcomes, or empty if it had none. It follows the binary form
 	// in the note, and is never sent.
 	unresolved string
+	frozenFor  mergeName // zero unless the rows are just those of a frozen replica. That state has it too
+}
+
+// mergeName is the left range of a merge, and the generation that the merge follows.
+type mergeName struct {
+	id         base.RangeID
+	generation uint64
+}
+
+func nameOfMerge(into *directory.Descriptor) mergeName {
+	if into == nil {
+		return mergeName{}
+	}
+	return mergeName{into.ID, into.Generation}
+}
+
+// Frozen reports whether a merge in place may be counting on the rows.
+func (l Leftover) Frozen() bool { return l.frozenFor != mergeName{} }
+
+// thawed returns the leftover as one that no merge can use.
+func (l Leftover) thawed() Leftover {
+	st := Leftovers{l}.StateFor(&directory.Descriptor{Span: l.Span})
+	l.unresolved, l.frozenFor = "", mergeName{}
+	return l.Keeping(st)
 }
 
 // Keeping returns the leftover with its share of a state's records and outcomes.
 func (l Leftover) Keeping(st *state.State) Leftover {
-	if st.Records.Len()+st.Outcomes.Len() > 0 {
-		l.unresolved = string(codec.Append(nil, st.Part(&directory.Descriptor{Span: l.Span})))
+	if st.Records.Len()+st.Outcomes.Len() > 0 || st.Into != nil {
+		part := st.Part(&directory.Descriptor{Span: l.Span})
+		assert.That(part.Into == nil, "a part of a range is frozen")
+		part.Into = st.Into
+		l.unresolved, l.frozenFor = string(codec.Append(nil, part)), nameOfMerge(st.Into)
 	}
 	return l
 }
@@ -62,7 +92,10 @@ func decodeLeftover(note []byte) (l Leftover, _ error) {
 	if c.Err() != nil || l.unresolved == "" {
 		return l, c.Err()
 	}
-	return l, codec.Decode(c.Rest(), new(state.State))
+	kept := new(state.State)
+	err := codec.Decode(c.Rest(), kept)
+	l.frozenFor = nameOfMerge(kept.Into)
+	return l, err
 }
 
 // Code is the binary form.

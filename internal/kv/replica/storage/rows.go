@@ -126,6 +126,7 @@ func (r *Rows) ImportMerged(b *state.MergePayload, rows []byte) {
 	r.Commit()
 	r.store.GC.RaiseThreshold(b.GCThreshold)
 	span := b.Descriptor.Span
+	r.store.Spans.Thaw(span, r)
 	assert.NoError(r.store.cfg.Rows.ImportReplacing(rows, span, b.GCThreshold, span.Start), "merging rows")
 	r.Reader.Refresh()
 }

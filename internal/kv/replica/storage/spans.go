@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/kv/replica/state"
 )
 
 // Spans says which range each key on this node belongs to. All shards share one store of rows, and a
@@ -154,6 +155,27 @@ func (s *Spans) leftOverlapping(span base.Span) (found Leftovers) {
 		return l.End < span.End
 	})
 	return found
+}
+
+// HasRowsFor reports whether a merge brings its rows, or else its right range has left them all here.
+func (s *Spans) HasRowsFor(right *state.MergePayload) bool {
+	if !right.InPlace() {
+		return true
+	}
+	left := s.LeftWithin(right.Descriptor.Span)
+	return len(left) == 1 && left[0].Span == right.Descriptor.Span && left[0].frozenFor == nameOfMerge(right.Into)
+}
+
+// Thaw is called before other rows are written among those of the leftovers in a span that the caller holds.
+func (s *Spans) Thaw(span base.Span, rows *Rows) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.leftOverlapping(span) {
+		if l.Frozen() {
+			s.note(l.thawed(), rows.Batch)
+			rows.Commit()
+		}
+	}
 }
 
 // CutLeftovers forgets what they have of a span that the caller holds, and commits that with whatever is in the batch.

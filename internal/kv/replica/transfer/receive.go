@@ -155,6 +155,7 @@ func (s *Receiver) OnChunk(m *wire.Message) {
 		return
 	}
 	probe.HitIf(since.Time != 0 && r == nil, "a snapshot builds on a leftover")
+	s.Storage.Spans.Thaw(span, s.Rows)
 	replaceFrom := span.Start
 	if r != nil && !r.Wiped() {
 		replaceFrom = r.State().Descriptor.Span.End

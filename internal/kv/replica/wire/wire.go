@@ -46,7 +46,7 @@ const (
 	Auditing       Kind = 21 // what do the rows of generation Index sum to, at timestamp LogTerm?
 	Audited        Kind = 22 // ... to Index
 	Diverged       Kind = 23 // ... and a majority's to something else
-	MergeRequest   Kind = 24 // to the range on the left: see package reshape
+	MergeRequest   Kind = 24 // to the range on the left, from one of Index bytes: see package reshape
 	MergeAccept    Kind = 25 // ... its agreement
 	MergePayload   Kind = 26 // ... and the frozen range's state and rows
 	Committed      Kind = 27 // in an election: the entry at (LogTerm, Index) is
@@ -75,10 +75,13 @@ const (
 
 	CopyRequest Kind = 43 // which rows do you have of this range, which starts at the key in Body? See copy.go
 	CopyReport  Kind = 44 // ... those of the state.Copy in Body
+
+	SaveFrozen  Kind = 45 // flush your state, if that is frozen for generation Index of the left: see reshape/inplace.go
+	FrozenSaved Kind = 46 // ... it is on the disk
 )
 
 // kinds is the lowest number that no Kind has had.
-const kinds = 45
+const kinds = 47
 
 // Message is what one replica says to another. Those for one node and shard travel in a row.
 type Message struct {
