@@ -44,6 +44,8 @@ type Cluster interface {
 	// Nodes and Ranges make no trip. Ranges are in order of key, and share slices that nobody may change.
 	Nodes() []NodeStatus
 	Ranges() []RangeStatus
+	// SpanAround returns the keys of the range that has one, as far as that is known. It makes no trip.
+	SpanAround(base.Key) base.Span
 	// Removed reports whether a node has left the cluster for good. It makes no trip.
 	Removed(base.NodeID) bool
 	// Lockers returns the transactions of this node that have asked for locks. It makes no trip.

@@ -211,6 +211,16 @@ func (db *DB) Nodes() []kv.NodeStatus {
 	return nodes
 }
 
+// SpanAround implements kv.Cluster.
+func (db *DB) SpanAround(key base.Key) base.Span {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	span := base.Everything
+	db.homes.Descend(key, func(start base.Key, _ string) bool { span.Start = start; return false })
+	db.homes.Ascend(key.Next(), func(end base.Key, _ string) bool { span.End = end; return false })
+	return span
+}
+
 // Ranges implements kv.Cluster.
 func (db *DB) Ranges() []kv.RangeStatus {
 	db.mu.Lock()

@@ -618,6 +618,14 @@ func (r *Router) RangeOf(key base.Key) *directory.Entry {
 	return entry
 }
 
+// SpanAround returns the keys of the range that has one, or all keys if that is not known.
+func (r *Router) SpanAround(key base.Key) base.Span {
+	if entry := r.RangeOf(key); entry != nil {
+		return entry.Span
+	}
+	return base.Everything
+}
+
 // IsFar reports whether a range's lease is in another region.
 func (r *Router) IsFar(entry *directory.Entry) bool { return r.cfg.IsFar(entry.Publisher.Node) }
 

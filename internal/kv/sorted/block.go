@@ -118,6 +118,29 @@ func (b Block) Chunks(rows, bytes int) iter.Seq[Block] {
 	}
 }
 
+// MaxClumps bounds the spans that one block becomes in a commit, since each of its ranges costs a step for each.
+const MaxClumps = 512
+
+// Clumps cuts the block wherever its rows pass over a whole range, given the span of the range that has a key. It
+// returns false, and the block in one piece, if that would make more than MaxClumps.
+func (b Block) Clumps(rangeOf func(base.Key) base.Span) (clumps []Block, ok bool) {
+	first := 0
+	var end base.Key
+	for next := 0; next < b.Len(); {
+		in := rangeOf(b.Key(next))
+		if next > 0 && in.Start > end {
+			clumps = append(clumps, b.Slice(first, next))
+			first = next
+		}
+		if len(clumps) == MaxClumps {
+			return []Block{b}, false
+		}
+		end = in.End
+		next = max(b.From(end), next+1)
+	}
+	return append(clumps, b.Slice(first, b.Len())), true
+}
+
 // Shared yields the keys that two blocks have in common.
 func (b Block) Shared(other Block) iter.Seq[base.Key] {
 	return func(yield func(base.Key) bool) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -159,5 +160,37 @@ func BenchmarkSort(b *testing.B) {
 		if builder.Len() == 1<<18 {
 			builder.Sort()
 		}
+	}
+}
+
+func TestClumpsLeaveOutTheRangesThatGetNoRow(t *testing.T) {
+	name := func(n int) base.Key { return base.Key(fmt.Sprintf("%05d", n)) }
+	rangeOf := func(key base.Key) base.Span { // ten keys each
+		n, _ := strconv.Atoi(string(key[:4]))
+		return base.Span{Start: name(10 * n), End: name(10*n + 10)}
+	}
+	clumpsOf := func(keys ...int) (sizes []int, ok bool) {
+		var rows Builder
+		for _, key := range keys {
+			rows.Add(name(key), nil, 0)
+		}
+		clumps, ok := rows.Sort().Clumps(rangeOf)
+		for _, clump := range clumps {
+			sizes = append(sizes, clump.Len())
+		}
+		return sizes, ok
+	}
+	if sizes, ok := clumpsOf(1, 9, 10, 29, 40, 41, 990); !ok || !slices.Equal(sizes, []int{4, 2, 1}) {
+		t.Errorf("the clumps have %v rows", sizes)
+	}
+	var scattered []int
+	for i := range MaxClumps + 1 {
+		scattered = append(scattered, 20*i)
+	}
+	if sizes, ok := clumpsOf(scattered[1:]...); !ok || len(sizes) != MaxClumps {
+		t.Errorf("the most clumps come to %d", len(sizes))
+	}
+	if sizes, ok := clumpsOf(scattered...); ok || len(sizes) != 1 {
+		t.Errorf("scattered rows come in %d pieces", len(sizes))
 	}
 }

@@ -14,11 +14,14 @@ func (t *Txn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 	} else if rows.Len() == 0 {
 		return nil
 	}
-	item := rpc.SpanItem{Span: rows.Span(), Ingests: true, Rows: rows.Packed(), Absent: vacancy != kv.AnyKeys}
-	if vacancy == kv.UnwrittenKeys {
-		item.UnwrittenSince = t.options.At
+	clumps, _ := rows.Clumps(t.c.cfg.Router.SpanAround) // every range in a block's span takes part in the commit
+	for _, rows := range clumps {
+		item := rpc.SpanItem{Span: rows.Span(), Ingests: true, Rows: rows.Packed(), Absent: vacancy != kv.AnyKeys}
+		if vacancy == kv.UnwrittenKeys {
+			item.UnwrittenSince = t.options.At
+		}
+		t.buf.Ingest(item)
 	}
-	t.buf.Ingest(item)
 	if t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 		return kv.ErrTooLarge
 	}

@@ -137,6 +137,8 @@ func (c cluster) Removed(id base.NodeID) bool {
 	return known && m.Status == membership.Removed
 }
 
+func (c cluster) SpanAround(key base.Key) base.Span { return c.router.SpanAround(key) }
+
 // timeIsAsSafeAs reports whether the cluster's time would survive every loss of nodes or regions that a healthy range
 // would. It does not while a time server moves or restarts.
 func (c cluster) timeIsAsSafeAs(r *kv.RangeStatus) bool {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -37,4 +38,36 @@ func TestAnOrdinaryRolesInsertIntoItsNewTableIsALoad(t *testing.T) {
 		c.expect("COMMIT; SELECT count(*) FROM archive", "COMMIT; 500; SELECT 1")
 		c.must("DELETE FROM archive")
 	}
+}
+
+func TestACopysRouteDependsOnlyOnTheRangesThatItTouches(t *testing.T) {
+	_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, v int)", "INSERT INTO t VALUES (-1, 0, 0)")
+	c, hook := loader(t, db)
+	c.engine.loadSizes.oneCommit, c.engine.loadSizes.oneStatement = 1<<30, 1<<30
+	c.must("SELECT regionfast.split_at('t', 100 * i) FROM generate_series(1, 1300) i")
+	ranges := &countedRanges{Cluster: c.engine.config.Cluster}
+	c.engine.config.Cluster = ranges
+	if got := c.copyIn("COPY t FROM STDIN", lines(1, 30)+lines(120_001, 120_030)); !hook.hadBlocks.Load() || ranges.lists > 0 {
+		t.Errorf("two clumps gave %q, in blocks: %t, after %d lists of all ranges", got, hook.hadBlocks.Load(), ranges.lists)
+	}
+
+	var scattered strings.Builder
+	for i := range 600 {
+		scattered.WriteString(lines(200*i+50, 200*i+50))
+	}
+	hook.commitsWithBlocks.Store(0)
+	if got := c.copyIn("COPY t FROM STDIN", scattered.String()); hook.commitsWithBlocks.Load() > 0 {
+		t.Errorf("scattered rows gave %q, and were committed as a block", got)
+	}
+	c.expect("SELECT count(*) FROM t", "661; SELECT 1")
+}
+
+type countedRanges struct {
+	kv.Cluster
+	lists int
+}
+
+func (c *countedRanges) Ranges() []kv.RangeStatus {
+	c.lists++
+	return c.Cluster.Ranges()
 }

@@ -110,6 +110,8 @@ type copyInput struct {
 	progress monitor.Progress
 	demanded copyDemand
 
+	hasOtherRoute bool // it goes in blocks, and the next run could go as inserts
+
 	// These are the batch that is being written.
 	values []types.Value
 	lines  []int64      // of its rows

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
+	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/bulk"
 	"regionfast/internal/sql/catalog"
@@ -43,17 +45,18 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	takes := func(memory, perKey int) bool {
 		return data.readAhead(func() bool { return data.memory(tables, perKey) > memory || data.bytes > sizes.oneStatement })
 	}
-	ranges, _, placed := s.loader.rangesOf(tables)
 
 	// A new space needs new ranges, more work by feeds, and the turn to change the catalog until the commit.
-	costsLittle := (alone || s.loader.needsTurnAnyway(tables[0])) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
+	costsLittle := (alone || s.loader.needsTurnAnyway(tables[0])) && !s.loader.isInGroup(tables[0]) && len(tables) == 1 &&
+		!changer{s}.MayBeFed(tables[0])
 	spaceFrom := sizes.spaceFrom
 	if !alone { // and so cannot go in blocks
 		spaceFrom = sizes.spaceInBlockFrom
 	}
 	isWorthIt := func() bool { return in.isCrowded(tables) || data.bytes >= min(spaceFrom, sizes.oneStatement) }
 	if costsLittle && data.readAhead(isWorthIt) {
-		if empty, err := s.loader.haveFewRows(tables, 0); empty && !s.loader.isBackingUp() || err != nil {
+		empty, err := s.loader.haveFewRows(tables, 0)
+		if empty && !s.loader.isPlaced(tables) && !s.loader.isBackingUp() || err != nil {
 			return intoNewSpace, err
 		}
 	}
@@ -66,14 +69,13 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 		}
 	}
 
-	// Every range between a block's first and last key takes part in the commit.
-	const rowsPerRange = 8
-	suitsBlocks := alone && !takes(min(2*sizes.oneStatement, sizes.oneCommit), perBlockRow) &&
-		data.rows() >= rowsPerRange*ranges
+	suitsBlocks := alone && !takes(min(2*sizes.oneStatement, sizes.oneCommit), perBlockRow)
 	// After a commit has found some keys in use, the next run should wait for their locks, or find the first at fault.
+	// The same route suits rows that have turned out to be scattered.
 	switch suitsInserts := !takes(sizes.oneCommit, perInsert); {
 	case suitsBlocks && !(data.triedBlocks && suitsInserts):
 		data.triedBlocks = true
+		in.hasOtherRoute = suitsInserts
 		return inBlocks, nil
 	case suitsInserts:
 		return asInserts, nil
@@ -143,7 +145,10 @@ func (ld *bulkLoader) mayMove(tables, filled []*catalog.Table) (bool, error) {
 // mayMoveAll reports whether a load can be expected to take along the rows that some tables have.
 func (ld *bulkLoader) mayMoveAll(tables []*catalog.Table) (bool, error) {
 	const mostCopied = 16 << 30 // which keeps the table's writers out for up to an hour
-	_, stored, _ := ld.rangesOf(tables)
+	var stored int64
+	for _, r := range ld.rangesOf(tables) {
+		stored += r.Bytes
+	}
 	few := 0
 	if ld.mayCloseTables() {
 		few = ld.s.engine.loadSizes.largeRows
@@ -190,23 +195,37 @@ func loadedTables(p *exec.Plan) (tables []*catalog.Table) {
 	return tables
 }
 
-// rangesOf counts the ranges of some tables and their bytes, and reports whether a user has placed any.
-func (ld *bulkLoader) rangesOf(tables []*catalog.Table) (count int, bytes int64, placed bool) {
-	ranges := ld.s.engine.config.Cluster.Ranges()
-	for _, t := range tables {
-		placed = placed || len(ld.s.pin.Snapshot().Unnoted().Group(t.Area())) > 1
-		for _, span := range t.Spans() {
-			first, _ := slices.BinarySearchFunc(ranges, span.Start.Next(), func(r kv.RangeStatus, key base.Key) int {
-				return cmp.Compare(r.Span.End, key)
-			})
-			for i := first; i < len(ranges) && ranges[i].Span.Start < span.End; i++ {
-				count++
-				bytes += ranges[i].Bytes
-				placed = placed || ranges[i].Home != "" || ranges[i].Pinned && isAmongRows(t, ranges[i].Span.Start)
+// rangesOf yields the ranges of some tables. That takes a step for each range of the cluster, which most COPYs do without.
+func (ld *bulkLoader) rangesOf(tables []*catalog.Table) iter.Seq2[*catalog.Table, kv.RangeStatus] {
+	return func(yield func(*catalog.Table, kv.RangeStatus) bool) {
+		ranges := ld.s.engine.config.Cluster.Ranges()
+		for _, t := range tables {
+			for _, span := range t.Spans() {
+				first, _ := slices.BinarySearchFunc(ranges, span.Start.Next(), func(r kv.RangeStatus, key base.Key) int {
+					return cmp.Compare(r.Span.End, key)
+				})
+				for i := first; i < len(ranges) && ranges[i].Span.Start < span.End; i++ {
+					if !yield(t, ranges[i]) {
+						return
+					}
+				}
 			}
 		}
 	}
-	return count, bytes, placed
+}
+
+func (ld *bulkLoader) isInGroup(t *catalog.Table) bool {
+	return len(ld.s.pin.Snapshot().Unnoted().Group(t.Area())) > 1
+}
+
+// isPlaced reports whether a user has split some tables, or given them homes.
+func (ld *bulkLoader) isPlaced(tables []*catalog.Table) bool {
+	for t, r := range ld.rangesOf(tables) {
+		if r.Home != "" || r.Pinned && isAmongRows(t, r.Span.Start) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAmongRows reports whether a key lies inside one of a table's indexes, and not at the start.
@@ -278,7 +297,19 @@ func (in *copyInput) ingestAll(p *exec.Plan) (int64, error) {
 		return 0, err
 	}
 	described := func(err error) error { return in.described(p, err) }
-	return rows, described(s.loader.ingest(sink, s.Txn().Savepoint(), described))
+	runs, err := s.loader.ingest(sink, s.Txn().Savepoint(), described)
+	if err == nil && in.hasOtherRoute && slices.ContainsFunc(runs, s.loader.isScattered) {
+		return 0, errCopyScattered
+	}
+	return rows, described(err)
+}
+
+var errCopyScattered = fmt.Errorf("%w: the rows are better written one by one", kv.ErrConflict)
+
+// isScattered reports whether a commit of some rows as a block would involve many ranges that get none of them.
+func (ld *bulkLoader) isScattered(rows sorted.Run) bool {
+	_, clumped := rows.Clumps(ld.s.engine.config.Cluster.SpanAround)
+	return !clumped
 }
 
 // newBlockSink returns a sink for rows that the commit is to ingest.
@@ -311,7 +342,7 @@ func (ld *bulkLoader) coverBlocks(share *budget.Share, sink *bulk.Sink) error {
 }
 
 // ingest gives a sink's rows to the transaction, which has inserted the statement's others since a savepoint.
-func (ld *bulkLoader) ingest(sink *bulk.Sink, since kv.Savepoint, described func(error) error) error {
+func (ld *bulkLoader) ingest(sink *bulk.Sink, since kv.Savepoint, described func(error) error) ([]sorted.Run, error) {
 	s := ld.s
 	runs, err := sink.Ingest(s.Txn(), since)
 	for _, run := range runs {
@@ -332,7 +363,7 @@ func (ld *bulkLoader) ingest(sink *bulk.Sink, since kv.Savepoint, described func
 		}
 		return described(sink.Taken(runs, occupied.Taken))
 	}
-	return err
+	return runs, err
 }
 
 // described turns a bulk.Duplicate into the client's error.

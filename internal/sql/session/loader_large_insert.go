@@ -162,7 +162,7 @@ func (d *diversion) finish(start kv.Savepoint) (err error) {
 	if d.filling != nil {
 		err = d.finishLoad()
 	} else if d.sink != nil {
-		err = d.s.loader.ingest(d.sink, start, d.described)
+		_, err = d.s.loader.ingest(d.sink, start, d.described)
 	}
 	return d.described(err)
 }

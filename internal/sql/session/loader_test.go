@@ -31,6 +31,8 @@ type ingesting struct {
 	*memkv.DB
 	commit    func(really func() error) error
 	hadBlocks atomic.Bool // a client's own transaction has ingested some
+
+	commitsWithBlocks atomic.Int64
 }
 
 func (db *ingesting) Begin(options kv.Options) kv.FullTxn {
@@ -52,6 +54,9 @@ func (t *ingestingTxn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 }
 
 func (t *ingestingTxn) Commit(ctx context.Context) error {
+	if t.ingests {
+		t.db.commitsWithBlocks.Add(1)
+	}
 	if !t.ingests || t.ofClient || t.db.commit == nil {
 		return t.FullTxn.Commit(ctx)
 	}
