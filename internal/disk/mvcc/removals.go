@@ -42,14 +42,14 @@ type emptiedRange struct {
 	bytes int64
 }
 
-// A range is worth a merge of its own if a scan would spend milliseconds on its removals, and those are for at least a
-// part in emptiedShare of it.
-const leastEmptiedKeys, emptiedShare = 8192, 4
+// A range is worth a merge of its own if its removals are for at least a part in emptiedShare of it, and either a scan
+// would spend milliseconds on them, or they free so much that the range could then join its neighbour.
+const leastEmptiedKeys, leastEmptiedBytes, emptiedShare = 8192, 8 << 20, 4
 
 // noteRemovals is called with a batch of Collect, before that is committed. goesOn says that the last call ended where
 // this one began.
 func (s *Store) noteRemovals(b *Batch, goesOn bool) {
-	if b.count < leastEmptiedKeys/16 {
+	if b.count == 0 {
 		return
 	}
 	r := emptiedRange{keys: b.count}
@@ -60,6 +60,9 @@ func (s *Store) noteRemovals(b *Batch, goesOn bool) {
 			frees, _ := binary.Uvarint(e.value())
 			r.bytes += int64(frees)
 		}
+	}
+	if r.keys < leastEmptiedKeys/16 && r.bytes < leastEmptiedBytes/16 {
+		return
 	}
 	r.upper = append(bytes.Clone(prefixOf(r.upper)), isBare)
 
@@ -76,7 +79,7 @@ func (s *Store) noteRemovals(b *Batch, goesOn bool) {
 // mergeEmptied moves to the bottom the ranges that are worth it, once their removals are in runs.
 func (s *Store) mergeEmptied(ranges []emptiedRange) {
 	for _, r := range ranges {
-		if r.keys >= leastEmptiedKeys && s.sizeOf(r.keyRange) <= emptiedShare*r.bytes {
+		if (r.keys >= leastEmptiedKeys || r.bytes >= leastEmptiedBytes) && s.sizeOf(r.keyRange) <= emptiedShare*r.bytes {
 			s.takeSteps(&merge{keys: r.keyRange, everyRun: true, frees: true})
 		}
 	}
