@@ -51,9 +51,14 @@ func refuseEmpty(cmd *cobra.Command, flags ...string) error {
 	return nil
 }
 
+// ballast is never touched, and so takes no memory. It spaces Go's collections out: these commands hold a few megabytes,
+// and make hundreds of garbage each second.
+var ballast []byte
+
 // backupOptions gives cmd the flags that all of these commands have.
 func backupOptions(cmd *cobra.Command, o *backup.Options) *cobra.Command {
 	cmd.Flags().IntVar(&o.Workers, "workers", 8, "how many parts to work on at once, for each node that takes part")
+	cmd.PreRun = func(*cobra.Command, []string) { ballast = make([]byte, 64<<20) }
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		var bar *progressbar.ProgressBar
 		o.Progress = func(stage string, done, total int64) {

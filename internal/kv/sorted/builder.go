@@ -41,6 +41,13 @@ func (b *Builder) Add(key base.Key, value []byte, tag int64) {
 	b.tags = append(grow(b.tags, 1), tag)
 }
 
+// Grow makes room for so many more rows, with so many bytes of keys and values in all.
+func (b *Builder) Grow(rows, bytes int) {
+	b.offsets = slices.Grow(b.offsets, (rows+1)*offsetBytes)
+	b.data = slices.Grow(b.data, bytes+2*rows+binary.MaxVarintLen32)
+	b.tags = slices.Grow(b.tags, rows)
+}
+
 // grow doubles a slice that lacks room. Left to append, a large one would be copied five times over.
 func grow[T any](s []T, room int) []T {
 	if cap(s)-len(s) >= room {

@@ -147,6 +147,11 @@ func (m *message) Code(c *codec.Coder) {
 	c.Bool(&m.putBack)
 }
 
+func (m *message) encode() []byte {
+	const perRow, rest = 4, 256
+	return codec.Append(make([]byte, 0, m.rows.size()+perRow*len(m.rows)+rest), m)
+}
+
 // borrow fills a zero message, whose keys and rows then point into its binary form.
 func (m *message) borrow(body []byte) error {
 	var c codec.Coder
@@ -218,7 +223,7 @@ func persist(ctx context.Context, try func() message) (message, error) {
 func (c *Client) try(ctx context.Context, request message) message {
 	ctx, cancel := context.WithTimeout(ctx, request.op.timeout()+10*time.Second)
 	defer cancel()
-	reply, err := c.exchange(ctx, codec.Append(nil, &request))
+	reply, err := c.exchange(ctx, request.encode())
 	if err != nil {
 		// Only another binary can talk to an upgraded node, so this one must end and be started anew.
 		passing := transport.ReasonOf(err) != transport.Incompatible

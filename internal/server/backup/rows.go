@@ -31,9 +31,18 @@ type pair struct {
 func (p pair) size() int { return len(p.key) + len(p.value) }
 
 // weight is about what a row takes in memory, which is also a fair measure of the work that it makes.
-func (p pair) weight() int { return p.size() + 64 }
+func (p pair) weight() int { return p.size() + rowWeight }
+
+const rowWeight = 64
 
 type pairs []pair
+
+func (list pairs) size() (bytes int) {
+	for _, p := range list {
+		bytes += p.size()
+	}
+	return bytes
+}
 
 func (p *pair) code(c *codec.Coder) {
 	codec.String(c, &p.key)
@@ -126,25 +135,38 @@ func (a *Archive) shared(ctx context.Context, f File) error {
 }
 
 func (a *Archive) getRows(ctx context.Context, f File) (rows pairs, _ error) {
-	data, err := a.get(ctx, f.Name)
+	err := a.eachBlock(ctx, f, func(block pairs) {
+		rows = append(slices.Grow(rows, max(f.Rows-len(rows), 0)), block...)
+	})
 	if err != nil {
 		return nil, err
-	} else if int64(len(data)) < f.Bytes {
-		return nil, fmt.Errorf("%s is cut short: it has %d of %d bytes", f.Name, len(data), f.Bytes)
-	} else if checksum(data) != f.SHA256 {
-		return nil, fmt.Errorf("%s is corrupt: its checksum is wrong", f.Name)
 	}
-	data, err = decompressor.DecodeAll(data, make([]byte, 0, 2*len(data)))
+	return rows, nil
+}
+
+// eachBlock visits a file's rows. Those last, but the list of a block is used again.
+func (a *Archive) eachBlock(ctx context.Context, f File, visit func(pairs)) error {
+	data, err := a.get(ctx, f.Name)
+	if err != nil {
+		return err
+	} else if int64(len(data)) < f.Bytes {
+		return fmt.Errorf("%s is cut short: it has %d of %d bytes", f.Name, len(data), f.Bytes)
+	} else if checksum(data) != f.SHA256 {
+		return fmt.Errorf("%s is corrupt: its checksum is wrong", f.Name)
+	}
+	// The decoder would otherwise copy all that it has so far for each further block.
+	expected := min(max(fileBytes+blockBytes-(rowWeight-4)*f.Rows, len(data)), 16*len(data))
+	data, err = decompressor.DecodeAll(data, make([]byte, 0, expected))
 	var c codec.Coder
 	var block pairs
 	for c.Borrow(data); err == nil && c.More(); err = c.Err() {
 		codec.Refill(&c, (*[]pair)(&block), (*pair).code)
-		rows = append(slices.Grow(rows, max(f.Rows-len(rows), 0)), block...)
+		visit(block)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is corrupt: %w", f.Name, err)
+		return fmt.Errorf("%s is corrupt: %w", f.Name, err)
 	}
-	return rows, nil
+	return nil
 }
 
 // stream is rows in order of key, fetched a page at a time.

@@ -79,7 +79,7 @@ func (s *Server) Answer(ctx context.Context, body []byte) []byte {
 	ctx, cancel := context.WithTimeout(ctx, request.op.timeout())
 	defer cancel()
 	reply := s.try(ctx, request)
-	return codec.Append(nil, &reply)
+	return reply.encode()
 }
 
 func (s *Server) try(ctx context.Context, request message) (reply message) {
@@ -318,14 +318,14 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 }
 
 func (s *Server) read(ctx context.Context, txn kv.FullTxn, q, reply *message) (err error) {
-	queueing := s.pressure()
+	began, queueing := time.Now(), s.pressure()
 	span := q.spans[0].Intersect(base.Span{End: kv.FirstTransientKey})
 	rest := span
 	if !span.Empty() {
 		reply.rows, rest, err = readPage(ctx, txn, span, q.limit)
 	}
 	reply.spans = []base.Span{rest}
-	reply.pause = s.pause(reply.rows, queueing, q.bytes)
+	reply.pause = s.pause(began, reply.rows, queueing, q.bytes)
 	return err
 }
 
@@ -335,7 +335,7 @@ func (s *Server) pressure() time.Duration {
 }
 
 func (s *Server) readChanges(ctx context.Context, q, reply *message) error {
-	queueing := s.pressure()
+	began, queueing := time.Now(), s.pressure()
 	page, err := s.Cluster.Changes(ctx, kv.ChangeQuery{
 		Spans: q.spans, After: q.since, Through: q.at, Mode: kv.NewestChange, MaxBytes: fileBytes / 2,
 	})
@@ -349,24 +349,20 @@ func (s *Server) readChanges(ctx context.Context, q, reply *message) error {
 		}
 	}
 	reply.spans = page.Rest
-	reply.pause = s.pause(reply.rows, queueing, q.bytes)
+	reply.pause = s.pause(began, reply.rows, queueing, q.bytes)
 	return err
 }
 
-// pause returns how long to rest after a page. limit is in bytes a second, or zero.
-func (s *Server) pause(page pairs, queueing time.Duration, limit int64) time.Duration {
+// pause returns how long to rest after a page that was begun at some time. limit is in bytes a second, or zero.
+func (s *Server) pause(began time.Time, page pairs, queueing time.Duration, limit int64) time.Duration {
 	const tripWeight = 8 << 10
-	bytes := 0
-	weight := tripWeight
+	bytes := page.size()
+	weight := tripWeight + bytes + rowWeight*len(page)
 	atLeast := time.Duration(0)
-	for _, row := range page {
-		bytes = bytes + row.size()
-		weight = weight + row.weight()
-	}
 	if limit > 0 {
 		atLeast = time.Duration(float64(bytes) / float64(limit) * float64(time.Second))
 	}
-	return s.pace.Pause(time.Now(), weight, queueing, atLeast)
+	return max(s.pace.Pause(began, weight, queueing, atLeast)-time.Since(began), 0)
 }
 
 // confirm is called after the last read. Rows are discarded only after their table's drop has committed, so
@@ -492,6 +488,7 @@ func (s *Server) write(ctx context.Context, txn kv.FullTxn, q *message) error {
 		return errors.New("an unsafe recovery may have lost rows that had been restored; start a new cluster")
 	}
 	var rows sorted.Builder
+	rows.Grow(len(q.rows), q.rows.size())
 	for _, p := range q.rows {
 		if !everything.Contains(p.key) {
 			return fmt.Errorf("the backup has a row with the key %q, which is not the database's", p.key)

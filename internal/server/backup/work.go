@@ -35,7 +35,7 @@ func (w worker) do(ctx context.Context, q message) (reply message, err error) {
 		return w.load(ctx, q)
 	}
 	for _, f := range slices.Concat(q.files...) {
-		if _, err := w.archive.getRows(ctx, f); err != nil {
+		if err := w.archive.eachBlock(ctx, f, func(pairs) {}); err != nil {
 			return reply, err
 		}
 	}
@@ -76,8 +76,12 @@ func (w worker) copy(ctx context.Context, q message) (reply message, _ error) {
 	start := time.Now()
 	rest := slices.Clone(q.spans)
 	covered := bounds(q.spans)
+	askAfter := func(pause time.Duration) func() (message, error) {
+		return w.askAhead(ctx, pause, message{op: opRead, at: q.at, spans: []base.Span{rest[0]}, limit: limit, bytes: q.bytes})
+	}
+	nextPage := askAfter(0)
 	live := &stream{more: func() (pairs, bool, error) {
-		page, err := w.ask(ctx, message{op: opRead, at: q.at, spans: rest[:1], limit: limit, bytes: q.bytes})
+		page, err := nextPage()
 		if err != nil {
 			return nil, false, err
 		}
@@ -85,16 +89,14 @@ func (w worker) copy(ctx context.Context, q message) (reply message, _ error) {
 		if rest[0].Empty() {
 			rest = rest[1:]
 		}
-		size := 0
-		for _, row := range page.rows {
-			size += row.size()
-		}
+		size := page.rows.size()
 		reply.bytes += int64(size)
 		if size > 0 {
 			limit = min(1+pageBytes*len(page.rows)/size, pageRows)
 		}
 		if len(rest) > 0 && reply.bytes < workBytes && time.Since(start)+page.pause < w.stint {
-			return page.rows, false, sleep.For(ctx, page.pause)
+			nextPage = askAfter(page.pause) // while this one is compressed
+			return page.rows, false, nil
 		}
 		reply.spans = rest
 		reply.pause = page.pause
@@ -120,6 +122,23 @@ func (w worker) copy(ctx context.Context, q message) (reply message, _ error) {
 	}
 	reply.files = [][]File{files.files}
 	return reply, err
+}
+
+// askAhead sends a request after a pause, and returns a function that waits for the reply.
+func (w worker) askAhead(ctx context.Context, pause time.Duration, q message) func() (message, error) {
+	var reply message
+	done := make(chan error, 1)
+	go func() {
+		err := sleep.For(ctx, pause)
+		if err == nil {
+			reply, err = w.ask(ctx, q)
+		}
+		done <- err
+	}()
+	return func() (message, error) {
+		err := <-done
+		return reply, err
+	}
 }
 
 // load writes the rows that a chain has in a span.
