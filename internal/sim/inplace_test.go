@@ -145,7 +145,7 @@ func TestMergesInPlaceWaitForAReplicaThatIsAway(t *testing.T) {
 
 // The copy has both ranges, but none of the rows. Its log of the left range is then brought up to the merge.
 func TestMergesInPlaceSendTheRowsToANodeThatHasLostThem(t *testing.T) {
-	runScenario(t, func(p *plan) { idle(p); mergingInPlace(p) }, func(c *cluster) {
+	runScenario(t, func(p *plan) { idle(p); mergingInPlace(p); p.limits.Checkpoints = time.Minute }, func(c *cluster) {
 		c.must(c.nodes[0].Cluster().Split, "t000", "t001")
 		c.settle()
 		old := without(c.nodes, c.nodes[0])[0]

@@ -26,7 +26,8 @@ const (
 func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	d := r.State().Descriptor
 	span := base.Span{Start: from, End: d.Span.End}
-	if span.Empty() || r.Wiped() || !s.mayNeed(span) && !(r.State().Into != nil && s.mayMerge(span, d.Generation)) {
+	awaitsMerge := r.State().Into != nil && s.mayMerge(span, d.Generation)
+	if span.Empty() || r.Wiped() || !awaitsMerge && !s.mayNeed(span) {
 		return false
 	}
 	var left []storage.Leftover
