@@ -123,6 +123,7 @@ These twenty entries explain most of the design, in this order.
 - [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)
 - [An arena in place of the memtable, and a cheaper collection](arena.md)
 - [Merging sorted runs by size, so that a cluster does not age](sorted-runs.md)
+- [Pinning the indexes, so that a look-up in a large store reads one block](pinned-indexes.md)
 - [Making a collection of 60,000 ranges cheaper](fewer-objects.md)
 - [Blocks of rows, and less upkeep for each range](row-blocks-and-upkeep.md)
 - [Bulk loads: sorted blocks in ordinary commits, and a new space for any size](bulk-loads.md)
