@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -59,6 +60,7 @@ var ballast []byte
 func backupOptions(cmd *cobra.Command, o *backup.Options) *cobra.Command {
 	cmd.Flags().IntVar(&o.Workers, "workers", 8, "how many parts to work on at once, for each node that takes part")
 	cmd.PreRun = func(*cobra.Command, []string) { ballast = make([]byte, 64<<20) }
+	cmd.PostRun = func(*cobra.Command, []string) { runtime.KeepAlive(ballast) }
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		var bar *progressbar.ProgressBar
 		o.Progress = func(stage string, done, total int64) {
