@@ -30,6 +30,7 @@ type conn struct {
 	session      *session.Session
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
+	invitation   invitation     // likewise
 	endLogin     func()         // or nil: see loginPacer
 
 	// The rest is shared with other goroutines.

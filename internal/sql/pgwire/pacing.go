@@ -17,21 +17,30 @@ import (
 // A client does no cryptography until its request for TLS is answered. So a node holds that answer back while the same
 // address has enough logins under way. Those then finish quickly, and one that is given up while it waits has cost
 // neither side anything. The limit is for each address, so a client that stalls its logins delays only its own.
+//
+// How many are enough depends on the client's CPU, on how many nodes it is dialling, and on this node's share for logins.
+// So the limit follows the time from the answer to the start of the key exchange, as TCP Vegas follows a round trip.
 
 const (
+	// loginQueueing is how much longer than the address's quickest that time may be. A login has three such trips.
+	loginQueueing = 40 * time.Millisecond
+	// farthestClient bounds that quickest time, in case the address's first logins came in a storm.
+	farthestClient = 150 * time.Millisecond
+	// fewestLogins may always be under way. A client that dials 50 nodes then has some 0.1 s of CPU to spend on them.
+	fewestLogins = 4
 	// slowestLogin is how long a login counts as under way, so that stalled ones cannot shut an address out.
 	slowestLogin = 250 * time.Millisecond
 	// freshLogin is how long a login can wait for its turn and still finish within the second that clients allow.
 	freshLogin = 550 * time.Millisecond
 )
 
-// loginsAtOnce is how many logins one address may have under way. 64 are enough for 700 a second from a client that is
-// 30 ms away. A large node allows more, so that one load balancer can use all its turns.
+// loginsAtOnce is the most logins that one address may have under way. 64 are enough for 700 a second from a client that
+// is 30 ms away. A large node allows more, so that one load balancer can use all its turns.
 func loginsAtOnce() int { return max(64, keyExchanges()) }
 
 // loginPacer limits the logins that each client address has under way. It is safe for concurrent use.
 type loginPacer struct {
-	scheduler *priority.Scheduler // hears of the logins that wait; it may be nil
+	scheduler *priority.Scheduler // for the addresses' turns; it may be nil
 
 	mu        sync.Mutex
 	addresses map[netip.Addr]*clientAddress // only those that have a connection
@@ -43,7 +52,9 @@ type clientAddress struct {
 	address netip.Addr
 	logins  turns
 
-	connections int // guarded by the pacer's mutex
+	// These are guarded by the pacer's mutex.
+	connections int
+	quickest    time.Duration // from an invitation to the key exchange
 }
 
 // enter counts a new connection. The caller calls leave when it ends.
@@ -56,7 +67,8 @@ func (p *loginPacer) enter(client net.Addr) *clientAddress {
 	defer p.mu.Unlock()
 	a := p.addresses[address]
 	if a == nil {
-		a = &clientAddress{pacer: p, address: address, logins: turns{limit: loginsAtOnce(), freshFor: freshLogin}}
+		a = &clientAddress{pacer: p, address: address, quickest: farthestClient}
+		a.logins = turns{limit: loginsAtOnce(), freshFor: freshLogin, scheduler: p.scheduler}
 		p.addresses[address] = a
 	}
 	a.connections++
@@ -71,9 +83,6 @@ func (a *clientAddress) awaitTurn(ctx context.Context, socket net.Conn) (end fun
 	if err != nil {
 		return nil, err
 	}
-	if waited {
-		a.pacer.scheduler.NoteQueuedLogin()
-	}
 	if waited && hungUp(socket) {
 		a.logins.end()
 		return nil, errClientLeft
@@ -84,6 +93,33 @@ func (a *clientAddress) awaitTurn(ctx context.Context, socket net.Conn) (end fun
 			a.logins.end()
 		}
 	}, nil
+}
+
+// invitation is the answer to a request for TLS.
+type invitation struct {
+	at       time.Time
+	underWay int           // logins of the address at that time
+	lead     time.Duration // from then until the key exchange began
+}
+
+// invite is called as that answer is sent.
+func (a *clientAddress) invite() invitation {
+	return invitation{at: time.Now(), underWay: a.logins.inUse()}
+}
+
+// noteLogin follows a login that has succeeded. Others do not count, so no stranger can slow those behind its proxy.
+func (a *clientAddress) noteLogin(i invitation) {
+	a.pacer.mu.Lock()
+	a.quickest = min(a.quickest, i.lead)
+	queueing := i.lead - a.quickest
+	a.pacer.mu.Unlock()
+	a.logins.resize(func(limit int) int {
+		if queueing <= loginQueueing {
+			return min(limit+1, loginsAtOnce())
+		}
+		inTime := int(time.Duration(i.underWay) * loginQueueing / queueing)
+		return max(min(limit, inTime), fewestLogins)
+	})
 }
 
 // leave undoes enter.

@@ -3,6 +3,8 @@ package pgwire
 import (
 	"net"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,6 +56,52 @@ func TestStalledLoginsSlowOnlyTheirOwnAddress(t *testing.T) {
 		}
 		if len(pacer.addresses) != 0 {
 			t.Errorf("%d addresses without a connection are remembered", len(pacer.addresses))
+		}
+	})
+}
+
+// The client has one core, on which each hello takes 5 ms. It keeps 200 logins waiting, and gives each of them up after
+// 250 ms under way. With 64 at once none would get in.
+func TestASlowClientIsInvitedOnlyToTheLoginsThatItCanFinish(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		const hello = 5 * time.Millisecond
+		pacer := loginPacer{addresses: map[netip.Addr]*clientAddress{}}
+		address := pacer.enter(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)})
+		core := make(chan struct{}, 1)
+		var timely, late atomic.Int64
+		crowd := func(cost time.Duration) {
+			var clients sync.WaitGroup
+			end := time.Now().Add(5 * time.Second)
+			for range 200 {
+				clients.Go(func() {
+					for time.Now().Before(end) {
+						done, err := address.awaitTurn(t.Context(), nil)
+						if err != nil {
+							return
+						}
+						i := address.invite()
+						core <- struct{}{}
+						time.Sleep(cost)
+						<-core
+						if i.lead = time.Since(i.at); i.lead < slowestLogin {
+							timely.Add(1)
+							address.noteLogin(i)
+						} else {
+							late.Add(1)
+						}
+						done()
+					}
+				})
+			}
+			clients.Wait()
+		}
+		crowd(hello)
+		if timely.Load() < 900 || late.Load() > 100 {
+			t.Errorf("%d logins were in time and %d late, where the client's core allows 1,000", timely.Load(), late.Load())
+		}
+		crowd(hello / 10)
+		if address.logins.limit != loginsAtOnce() {
+			t.Errorf("a client that is quick again gets %d logins at once", address.logins.limit)
 		}
 	})
 }

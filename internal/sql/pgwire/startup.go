@@ -99,9 +99,13 @@ func (c *conn) auditLogin(params map[string]string, err error) {
 func (c *conn) admit() (params map[string]string, err error) {
 	defer func() {
 		c.leavePreauth()
-		if c.endLogin != nil {
-			c.endLogin()
+		if c.endLogin == nil {
+			return
 		}
+		if err == nil && params != nil {
+			c.address.noteLogin(c.invitation)
+		}
+		c.endLogin()
 	}()
 	c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer c.socket.SetDeadline(time.Time{})
@@ -171,6 +175,7 @@ func (c *conn) startTLS() (err error) {
 	}
 	c.moveTo(&c.server.arriving)
 	c.inTLS.Store(true)
+	c.invitation = c.address.invite()
 	c.buf = append(c.buf, 'S')
 	if err := c.Flush(); err != nil {
 		return err

@@ -159,6 +159,7 @@ func (h *handshaker) awaitTurn() error {
 		return err
 	}
 	h.hasTurn = true
+	c.invitation.lead = time.Since(c.invitation.at)
 	c.moveTo(&c.server.proving)
 	return nil
 }

@@ -17,8 +17,8 @@ import (
 // newest avoids that, but then even a short burst makes its first clients time out.
 type turns struct {
 	freshFor  time.Duration
-	scheduler *priority.Scheduler // if not nil, it holds them to a share of the CPU
-	cost      time.Duration       // of one, in that share
+	scheduler *priority.Scheduler // if not nil, it hears of their waits, and allows fewer on a starved node
+	cost      time.Duration       // of one, in the share of the CPU that logins get
 
 	mu           sync.Mutex
 	held, limit  int
@@ -71,6 +71,21 @@ func (t *turns) end() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.held--
+	t.grant()
+}
+
+// inUse returns how many turns are held.
+func (t *turns) inUse() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.held
+}
+
+// resize changes the limit.
+func (t *turns) resize(to func(limit int) int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.limit = to(t.limit)
 	t.grant()
 }
 
