@@ -139,3 +139,26 @@ func TestSurvivorsOfALossAtThePeakGoOnCommitting(t *testing.T) {
 		l.requireNormal(relieved, 20*second)
 	})
 }
+
+// Its clients then have another region's answer as soon as the elections allow, and not after a timeout at each node.
+func TestABusyNodeThatIsCutOffAnswersItsClientsBeforeTheyHangUp(t *testing.T) {
+	t.Parallel()
+	const rate = 1500
+	layout := ledgerLayout{rangesPerRegion: 4, together: true}
+	underLoadWithPeak(t, 1, 3, 2*rate, layout, func(l *loadTest, _ uint64) {
+		east := l.in(world.USEast)
+		for _, n := range l.nodes {
+			l.openAll(n)
+		}
+		l.offer(rate)
+		l.pass(second)
+		l.Partition(ids(east), ids(without(l.nodes, east...)), world.Hold)
+		l.pass(2500 * ms)
+		lost := 0
+		for _, n := range east {
+			p := l.pool(n)
+			lost += l.connections - p.idle - p.lent
+		}
+		l.require(lost <= 30, "the clients of us-east lost %d of their connections to it", lost)
+	})
+}

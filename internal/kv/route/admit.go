@@ -55,9 +55,12 @@ func (r *Router) Admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 // Enter waits until a transaction that has come whole may run its statements. One that has been refused before waits
 // for all that its first call needed then. So however often it is refused, its statements run only once in vain.
 func (r *Router) Enter(ctx context.Context, ticket *admission.Ticket, signal host.Signal) error {
+	if r.turnsClientsAway() {
+		return errCutOff
+	}
 	starts := ticket.RecallRanges()
 	if len(starts) == 0 {
-		return Overloaded(ticket.Enter(ctx))
+		return r.overloaded(ticket.Enter(ctx))
 	}
 	probe.Hit("a retry waits for its leaseholders before it runs")
 	c := NewCall(rpc.Prepare)
@@ -102,7 +105,10 @@ func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 	if ticket.IsBystander() { // the crowd of late reads is another role's
 		c.refusableAt = 0
 	}
-	return Overloaded(err)
+	if c.Repeatable && c.isSmallCommit() {
+		c.abandonableAt = r.cfg.Host.Now() + admission.AnswerWithin - ticket.Age()
+	}
+	return r.overloaded(err)
 }
 
 // locate appends the distinct leaseholders of a call's ranges to nodes, and reports whether every range has one that
@@ -146,6 +152,9 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 	var room [2 * fewSubRequests]base.NodeID
 	var wantAt time.Duration
 	for waited := time.Duration(0); waited < CallTimeout; waited = r.cfg.Host.Now() - began {
+		if r.turnsClientsAway() {
+			return errCutOff
+		}
 		waiters := r.awaiting.Load()
 		crowded := r.isCrowded(waiters, began+waited)
 		// An admitted transaction is not refused, because its work so far would be wasted.
@@ -191,18 +200,19 @@ func (r *Router) isCrowded(waiters int64, now time.Duration) bool {
 	return now < time.Duration(r.crowdedUntil.Load()) || r.cfg.Limiter.LoginsQueue()
 }
 
-// turnsClientsAway reports whether this node is cut off with many clients. It then answers none of them, not even from
-// its own leases, which are about to end. Connection pools leave a node only once it has stopped answering, and until
-// then they open a connection to it for every transaction that stalls.
-func (r *Router) turnsClientsAway() bool {
-	return r.cfg.CutOff() && r.awaiting.Load()+int64(r.cfg.Limiter.Clients()) >= maxLongWaiters
+// overloaded is Overloaded, but for a node that is cut off: see refusal.
+func (r *Router) overloaded(err error) error {
+	if errors.Is(err, admission.ErrRefused) && r.cfg.CutOff() {
+		return errCutOff
+	}
+	return Overloaded(err)
 }
 
 // refusal is the error for a call that is given up because too many others are waiting too. Clients answer "overloaded"
 // by coming back to the same node, so a node that is cut off says that instead, and they go to another.
 func (r *Router) refusal(why string) error {
 	if r.cfg.CutOff() {
-		return fmt.Errorf("%w: this node hears from few of the others, so it may be cut off", kv.ErrUnavailable)
+		return errCutOff
 	}
 	return fmt.Errorf("%w: %s", kv.ErrOverloaded, why)
 }

@@ -104,7 +104,7 @@ func TestAWaitForALeaseholderShortensTheWaitForCredits(t *testing.T) {
 func TestABusyNodeThatIsCutOffSendsItsClientsAway(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		longest, refused := offer(t, gateway(1, true), 1, kv.ErrUnavailable)
-		if longest > admission.AnswerWithin || refused != 1000-maxLongWaiters {
+		if longest > 0 || refused != 1000-busyClients {
 			t.Errorf("%d of 1000 were refused, and the longest wait was %v", refused, longest)
 		}
 	})

@@ -34,17 +34,20 @@ type Call struct {
 	Unhurried bool
 	// BeforePrepares says that the ticket has the credits for the prepares that follow, which the call only borrows.
 	BeforePrepares bool
+	// Repeatable says that the transaction has an idempotency key, so an unknown outcome costs only a retry.
+	Repeatable bool
 	// Vouchers, if not nil, has a read try a replica in this region first, for each share that has a voucher.
 	Vouchers Vouchers
 
 	ranges []*directory.Entry // in order of key: where it is expected to go, and afterwards where it first went
 	news   uint64             // the directory's, when it was last looked at
 
-	ticket      *admission.Ticket // holds the call's credits, from Admit until they are returned
-	unserved    *directory.Entry  // a range that Admit last found without a leaseholder
-	refusableAt time.Duration     // from when a transaction's first read is late, or zero
-	lateRead    bool              // it counts against maxLateReads
-	lateCommit  bool              // the limiter has been told that it is late
+	ticket        *admission.Ticket // holds the call's credits, from Admit until they are returned
+	unserved      *directory.Entry  // a range that Admit last found without a leaseholder
+	abandonableAt time.Duration     // from when a Repeatable commit is late, or zero
+	refusableAt   time.Duration     // from when a transaction's first read is late, or zero
+	lateRead      bool              // it counts against maxLateReads
+	lateCommit    bool              // the limiter has been told that it is late
 
 	ctx         context.Context
 	sender      Sender // if it is sent by Deliver

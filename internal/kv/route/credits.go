@@ -79,7 +79,7 @@ func (r *Router) noteLateRead(c *Call, now time.Duration) error {
 	}
 	c.refusableAt = 0
 	c.lateRead = true
-	crowded := r.lateReads.Add(1) > maxLateReads
+	crowded := r.lateReads.Add(1) > maxLateReads || r.turnsClientsAway()
 	if crowded || c.Kind == rpc.Get && (r.cfg.Limiter.Refusing() || r.isCrowded(0, now)) {
 		return r.refusal(fmt.Sprintf("this read has waited for %v, and many others have too", admission.AnswerWithin))
 	}

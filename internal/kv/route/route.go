@@ -74,9 +74,10 @@ type Router struct {
 	serial  atomic.Uint64 // see table
 	stalled atomic.Int64  // calls
 
-	awaiting     atomic.Int64 // calls that Admit holds until their ranges have leaseholders
-	crowdedUntil atomic.Int64 // see isCrowded
-	lateReads    atomic.Int64 // see maxLateReads
+	awaiting       atomic.Int64 // calls that Admit holds until their ranges have leaseholders
+	crowdedUntil   atomic.Int64 // see isCrowded
+	turnsAwayUntil atomic.Int64 // see turnsClientsAway
+	lateReads      atomic.Int64 // see maxLateReads
 
 	largeRepliesAt sync.Map // by node, when its last large reply came, or is due
 
@@ -280,6 +281,8 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 		} else if now > giveUp+time.Duration(min(c.moves, maxMoves))*extra {
 			return r.timedOut(c, now)
 		} else if err := r.noteLateRead(c, now); err != nil {
+			return err
+		} else if err := r.giveUpIfCutOff(c, now); err != nil {
 			return err
 		} else if h.Check != nil {
 			if err := h.Check(); err != nil {

@@ -60,6 +60,7 @@ func (t *Txn) admit(ctx context.Context, call *route.Call) error {
 			t.ticket = t.c.cfg.Limiter.NewTicket(nil)
 		}
 	}
+	call.Repeatable = t.key != nil
 	err := t.c.cfg.Router.Admit(ctx, call, t.ticket)
 	if errors.Is(err, kv.ErrOverloaded) {
 		t.c.overloaded.Add(1)

@@ -52,6 +52,7 @@ func (c *Core) watchQueues(ctx context.Context) {
 	h := c.cfg.Host
 	c.grantor.Cores = c.cfg.Scheduler.Cores()
 	var state overload
+	var silentFor time.Duration
 	for signal := h.NewSignal(); ctx.Err() == nil; {
 		pause := admission.ObserveEvery
 		if c.grantor.Quiet() {
@@ -77,7 +78,11 @@ func (c *Core) watchQueues(ctx context.Context) {
 		c.grantor.Observe(now, c.steeringDelay(waits, state.strain), c.limiter, c.others())
 		c.tellScheduler(waits[cpu])
 		c.reportOverload(&state, waits, pause+now-due)
-		c.cutOff.Store(c.seemsCutOff())
+		silentFor += pause
+		if !c.seemsCutOff() {
+			silentFor = 0
+		}
+		c.cutOff.Store(silentFor >= cutOffAfter)
 	}
 }
 
@@ -127,6 +132,10 @@ func (c *Core) others() admission.Others {
 	}
 	return others
 }
+
+// cutOffAfter is for how long a node must seem cut off while it runs. After a pause of its own, all answers are overdue
+// until it has read them.
+const cutOffAfter = 100 * time.Millisecond
 
 // seemsCutOff reports whether most of the nodes that share ranges with this one are late with their answers, and all of
 // those that are in other regions.

@@ -1,0 +1,39 @@
+package route
+
+import (
+	"fmt"
+	"time"
+
+	"regionfast/internal/kv"
+)
+
+// A node that is cut off from the other regions can commit nothing, and its leases are about to end. Its clients find that
+// out by a timeout at each node of the region that they try, and open a connection for every transaction that stalls. So a
+// busy node tells them at once, and they are in another region before its elections are over.
+
+// busyClients is how many transactions under way make a node busy. Fewer wait for the cut to heal, as for a failover.
+const busyClients = 32
+
+var errCutOff = fmt.Errorf("%w: this node hears from few of the others, so it may be cut off", kv.ErrUnavailable)
+
+// turnsClientsAway reports whether this node is cut off with many clients. It then answers none of them, not even from
+// its own leases, since pools leave a node only once it has stopped answering. That lasts for as long as they ask.
+func (r *Router) turnsClientsAway() bool {
+	if !r.cfg.CutOff() {
+		return false
+	}
+	now := r.cfg.Host.Now()
+	if now >= time.Duration(r.turnsAwayUntil.Load()) && r.awaiting.Load()+int64(r.cfg.Limiter.Clients()) < busyClients {
+		return false
+	}
+	r.turnsAwayUntil.Store(int64(now + crowdLasts))
+	return true
+}
+
+// giveUpIfCutOff ends a commit that is in doubt just before its client would hang up, if that can safely send it again.
+func (r *Router) giveUpIfCutOff(c *Call, now time.Duration) error {
+	if c.abandonableAt != 0 && now >= c.abandonableAt && r.turnsClientsAway() {
+		return errCutOff
+	}
+	return nil
+}
