@@ -7,6 +7,7 @@ package kv
 
 import (
 	"context"
+	"regionfast/internal/base/prefetch"
 	"time"
 
 	"regionfast/internal/base"
@@ -59,8 +60,8 @@ type Ticket interface {
 	Release()
 	// End ends the admission of a transaction that has ended with err.
 	End(err error)
-	// Warm asks the processor for the ticket's memory.
-	Warm()
+	// ListMemory adds the ticket's own to a list.
+	ListMemory(*prefetch.List)
 }
 
 // Options say how a transaction runs.

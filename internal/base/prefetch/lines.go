@@ -2,10 +2,7 @@
 
 package prefetch
 
-import "unsafe"
-
-//go:noescape
-func lines(p unsafe.Pointer, bytes uintptr)
+func lines(address, bytes uintptr)
 
 // stack reads the lines within some bytes of the stack pointer, as far as they are the goroutine's. Of so many hints in a
 // row, the processor would drop some. A goroutine's record begins with the bounds of its stack, as cgo also assumes.

@@ -1,8 +1,8 @@
 #include "textflag.h"
 
-// func lines(p unsafe.Pointer, bytes uintptr)
+// func lines(address, bytes uintptr)
 TEXT ·lines(SB), NOSPLIT, $0-16
-	MOVQ p+0(FP), AX
+	MOVQ address+0(FP), AX
 	MOVQ bytes+8(FP), BX
 	ADDQ AX, BX
 	ANDQ $~63, AX

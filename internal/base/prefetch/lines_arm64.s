@@ -1,8 +1,8 @@
 #include "textflag.h"
 
-// func lines(p unsafe.Pointer, bytes uintptr)
+// func lines(address, bytes uintptr)
 TEXT ·lines(SB), NOSPLIT, $0-16
-	MOVD p+0(FP), R0
+	MOVD address+0(FP), R0
 	MOVD bytes+8(FP), R1
 	ADD  R0, R1
 	AND  $~63, R0

@@ -2,8 +2,6 @@
 
 package prefetch
 
-import "unsafe"
-
-func lines(unsafe.Pointer, uintptr) {}
+func lines(address, bytes uintptr) {}
 
 func stack(below, above uintptr) {}

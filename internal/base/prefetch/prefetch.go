@@ -5,10 +5,7 @@
 // It is only a hint: it changes nothing, cannot fault, and on other processors does nothing.
 package prefetch
 
-import (
-	"reflect"
-	"unsafe"
-)
+import "unsafe"
 
 // mostBytes is as much of a long list as is worth asking for. The processor follows a longer walk by itself.
 const mostBytes = 512
@@ -16,19 +13,19 @@ const mostBytes = 512
 // Value asks for what a pointer, which may be nil, points to.
 func Value[T any](p *T) {
 	if p != nil {
-		lines(unsafe.Pointer(p), unsafe.Sizeof(*p))
+		lines(addressOf(p), unsafe.Sizeof(*p))
 	}
 }
 
 // Before asks for the fields of a struct that lie before one of them.
 func Before[T, F any](p *T, field *F) {
-	lines(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))
+	lines(addressOf(p), addressOf(field)-addressOf(p))
 }
 
 // Slice asks for the start of a list.
 func Slice[T any](list []T) {
 	if len(list) > 0 {
-		lines(unsafe.Pointer(&list[0]), min(uintptr(len(list))*unsafe.Sizeof(list[0]), mostBytes))
+		lines(addressOf(&list[0]), min(uintptr(len(list))*unsafe.Sizeof(list[0]), mostBytes))
 	}
 }
 
@@ -38,7 +35,7 @@ func End[T any](list []T, last int) { Slice(list[max(len(list)-last, 0):min(len(
 // String asks for the start of a string.
 func String[T ~string](s T) {
 	if len(s) > 0 {
-		lines(unsafe.Pointer(unsafe.StringData(string(s))), min(uintptr(len(s)), mostBytes))
+		lines(addressOf(unsafe.StringData(string(s))), min(uintptr(len(s)), mostBytes))
 	}
 }
 
@@ -48,16 +45,12 @@ const mostRoom = 3 << 10
 // Room asks for the memory of a list, used or not.
 func Room[T any](list []T) {
 	if cap(list) > 0 {
-		lines(unsafe.Pointer(unsafe.SliceData(list)), min(uintptr(cap(list))*unsafe.Sizeof(list[0]), mostRoom))
+		lines(addressOf(unsafe.SliceData(list)), min(uintptr(cap(list))*unsafe.Sizeof(list[0]), mostRoom))
 	}
 }
 
-// Pointee asks for the start of what an interface points to, if it holds a pointer.
-func Pointee(x any) {
-	if v := reflect.ValueOf(x); v.Kind() == reflect.Pointer {
-		lines(v.UnsafePointer(), v.Type().Elem().Size())
-	}
-}
+// RoomFor is Room for a list that will have only so many items.
+func RoomFor[T any](list []T, items int) { Room(list[:0:min(items, cap(list))]) }
 
 // stackBytes is about how deep a session's stack is while it waits for a range.
 const stackBytes = 12 << 10
@@ -67,3 +60,5 @@ func Stack() { stack(0, stackBytes) }
 
 // FreeStack fetches the part of its stack that its next calls will use.
 func FreeStack() { stack(stackBytes, 1<<10) }
+
+func addressOf[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }

@@ -9,7 +9,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/latency"
-	"regionfast/internal/base/prefetch"
 )
 
 // Ticket is one client's place at a limiter. It serves one transaction at a time, with all the reruns of that
@@ -290,6 +289,3 @@ func (t *Ticket) End(answered bool) {
 	t.waited = 0
 	t.enteredAt = 0
 }
-
-// Warm asks the processor for the ticket's memory.
-func (t *Ticket) Warm() { prefetch.Value(t) }

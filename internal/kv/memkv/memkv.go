@@ -8,6 +8,7 @@ package memkv
 import (
 	"context"
 	"fmt"
+	"regionfast/internal/base/prefetch"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -248,7 +249,7 @@ func (freeTicket) SetRole(uint64)                          {}
 func (freeTicket) Age() time.Duration                      { return 0 }
 func (freeTicket) Release()                                {}
 func (freeTicket) LeaveLane(context.Context, bool)         {}
-func (freeTicket) Warm()                                   {}
+func (freeTicket) ListMemory(*prefetch.List)               {}
 func (freeTicket) End(error)                               {}
 
 // Changes implements kv.Cluster. It returns the whole answer in one page.

@@ -3,9 +3,11 @@ package txn
 import (
 	"context"
 	"errors"
+	"reflect"
 	"time"
 
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/route"
@@ -22,6 +24,11 @@ type ticket struct {
 // NewTicket returns a client's place at the limiter.
 func (c *Coordinator) NewTicket(identify func() uint64) kv.Ticket {
 	return ticket{c.cfg.Limiter.NewTicket(identify), c, c.cfg.Host.NewSignal()}
+}
+
+func (t ticket) ListMemory(list *prefetch.List) {
+	list.Add(t.Ticket)
+	list.AddWithParts(t.signal, func(reflect.Type) bool { return false })
 }
 
 func (t ticket) Enter(ctx context.Context) error {

@@ -601,9 +601,11 @@ func (p *Pin) EndAttempt(committed base.Timestamp, decided bool) {
 	}
 }
 
+// ListMemory adds to a list what the pin keeps for as long as the catalog stays the same.
+func (p *Pin) ListMemory(list *prefetch.List) { list.Add(p.view) }
+
 // Warm asks the processor for the pin's lists.
 func (p *Pin) Warm() {
-	prefetch.Value(p.view)
 	prefetch.Room(p.reads.footprint.Entries())
 	prefetch.Room(p.used)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 )
 
@@ -129,6 +130,13 @@ func (r *Reads) include(other *Reads) {
 	r.footprint.Merge(&other.footprint)
 	if r.recent != nil {
 		r.recent.Merge(&other.footprint)
+	}
+}
+
+// ListMemory adds finished reads, which may be nil, to a list.
+func (r *Reads) ListMemory(list *prefetch.List) {
+	if r != nil && len(r.footprint.Entries()) > 0 {
+		list.Add(&r.footprint, &r.footprint.Entries()[0])
 	}
 }
 

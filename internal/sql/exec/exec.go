@@ -546,6 +546,10 @@ func (c *Context) Warm() {
 	prefetch.Room(c.caches)
 	prefetch.Room(c.stack)
 	prefetch.Room(c.scratch)
+}
+
+// WarmWrites does so for those that only a statement which writes uses.
+func (c *Context) WarmWrites() {
 	prefetch.Room(c.writes.list)
 	prefetch.Room(c.writes.ops)
 	prefetch.Room(c.writes.questions)

@@ -13,7 +13,6 @@ import (
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/latency"
-	"regionfast/internal/base/prefetch"
 	"regionfast/internal/sql/copyio"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/session"
@@ -23,6 +22,7 @@ import (
 // conn is one client. It implements frontend.Client.
 type conn struct {
 	output
+	memory       fixedMemory
 	in           input
 	batch        batch
 	server       *Server
@@ -50,7 +50,8 @@ type conn struct {
 
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, in: input{from: socket}, output: output{to: socket}}
-	c.ctx, c.cancel = context.WithCancelCause(latency.With(context.Background(), &c.trace))
+	c.memory.traced = latency.With(context.Background(), &c.trace)
+	c.ctx, c.cancel = context.WithCancelCause(c.memory.traced)
 	c.atRest.Store(true)
 	c.leavePreauth = s.arriving.Enter(stranger{c})
 	return c
@@ -139,7 +140,7 @@ func (c *conn) converse() error {
 	}
 	c.in.mayGrow = c.countInput
 	c.session.OnListen(c.startListening)
-	c.session.OnWake(c.warm)
+	c.session.OnWake(c.warmAfterWait)
 	c.session.OnTransactionEnd(func() { c.final = c.Buffered() })
 	c.batch = *spareBatches.Get().(*batch)
 	defer func() {
@@ -194,9 +195,7 @@ func (c *conn) gather(idleLimit time.Duration) (last bool, err error) {
 	if _, err := c.awaitMessage(idleLimit); err != nil {
 		return false, err
 	}
-	c.warm()
-	prefetch.FreeStack()
-	c.session.Warm()
+	c.warmForBatch()
 	for !c.batch.full() {
 		kind, err := c.awaitMessage(idleLimit)
 		if err != nil {
@@ -253,6 +252,7 @@ func (c *conn) run() error {
 		return err
 	}
 	c.shrink()
+	c.reviewMemory()
 	c.mayPush = !c.session.InTransaction()
 	if c.listener != nil {
 		c.listener.Wake()
@@ -309,15 +309,4 @@ func (r *copyReader) next() ([]byte, error) {
 	}
 	r.in.err = protocolViolation("unexpected message type 0x%02X during COPY from stdin", kind)
 	return nil, r.in.err
-}
-
-// warm asks the processor for the connection's memory: see session.Session.Warm.
-func (c *conn) warm() {
-	prefetch.Value(c)
-	prefetch.Pointee(c.ctx)
-	prefetch.Pointee(c.socket)
-	prefetch.Slice(c.buf[:cap(c.buf)])
-	prefetch.Room(c.batch.requests)
-	prefetch.Room(c.batch.params)
-	prefetch.Room(c.batch.formats)
 }

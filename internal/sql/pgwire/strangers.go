@@ -173,7 +173,9 @@ func (h *handshaker) endTurn() {
 
 func (h *handshaker) Read(p []byte) (int, error) {
 	h.endTurn()
-	return h.Conn.Read(p)
+	n, err := h.Conn.Read(p)
+	h.c.memory.objects.Fetch() // before TLS needs its keys
+	return n, err
 }
 
 func (h *handshaker) Write(p []byte) (int, error) {

@@ -7,41 +7,60 @@ import (
 // A node has thousands of sessions, so each has left the processor's caches by the time that it wakes. A transfer then
 // touches some hundreds of its lines, in some dozens of objects, and would wait for each in turn.
 
-// Warm asks the processor for the memory that the session's next batch will use.
-func (s *Session) Warm() {
-	s.portals.warmCommon()
+// ListMemory adds to a list the objects that each batch of a session uses. The caller fetches them at every wake-up.
+func ListMemory(s *Session, list *prefetch.List) {
+	list.Add(s, s.presence.ctx, s.presence.ctx.Done(), s.env.Work)
+	s.settings.current.ListMemory(list)
+	s.runner.ticket.ListMemory(list)
+	s.pin.ListMemory(list)
+	s.portals.checked.reads.path.ListMemory(list)
+}
+
+// Warm asks the processor for the other memory that a batch of about so many requests will use.
+func (s *Session) Warm(requests int) {
 	for _, p := range s.portals.recent.statements {
 		prefetch.Value(p)
 	}
-	prefetch.Room(s.runner.names)
+	prefetch.RoomFor(s.batch.steps, requests+1)
+	prefetch.RoomFor(s.runner.names, requests/2)
 	prefetch.Room(s.portals.portal.formats)
 	prefetch.Room(s.out.fields)
+	s.pin.Warm()
+	s.locks.Warm()
+	s.portals.warmForStatements()
+	if requests > requestsOfAStatement {
+		s.run.WarmWrites()
+	}
 }
 
-// OnWake sets a function that does the same for the connection's memory, in the middle of a batch.
+// requestsOfAStatement is a Parse, a Bind, a Describe, an Execute and a Sync.
+const requestsOfAStatement = 5
+
+// OnWake sets a function that fetches the connection's memory and that of ListMemory, in the middle of a batch.
 func (s *Session) OnWake(warm func()) { s.portals.warmClient = warm }
 
 // warmAfterWait is kv.Options.Warm.
 func (ps *portals) warmAfterWait() {
-	ps.warmCommon()
+	s := ps.s
 	if ps.warmClient != nil {
 		ps.warmClient()
+	} else {
+		prefetch.Value(s)
+	}
+	prefetch.RoomFor(s.batch.steps, len(s.batch.steps))
+	s.pin.Warm()
+	if !s.presence.committing.Load() {
+		ps.warmForStatements()
 	}
 }
 
-func (ps *portals) warmCommon() {
+func (ps *portals) warmForStatements() {
 	s := ps.s
-	prefetch.Value(s)
-	s.runner.ticket.Warm()
-	prefetch.Pointee(s.presence.ctx)
-	prefetch.Value(s.env.Work)
-	prefetch.Room(s.batch.steps)
 	prefetch.Room(ps.portal.values)
 	prefetch.Room(s.out.row)
 	prefetch.Room(s.out.ends)
 	prefetch.Room(s.out.values)
-	prefetch.Room(s.out.scratch)
-	s.pin.Warm()
+	prefetch.RoomFor(s.out.scratch, 64)
 	s.run.Warm()
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/frontend"
 	"regionfast/internal/sql/sqlerr"
@@ -21,6 +22,7 @@ type prepared struct {
 	columns     []exec.Output
 	returnsRows bool
 	simple      bool // it comes from a Query, so nobody has seen its columns yet
+	noDomains   bool // declared is known to have only built-in types, so a Bind need not look at it
 	checked     checkedPlan
 	notation    *keptNotation // nil unless it has literals that depend on one
 }
@@ -105,6 +107,7 @@ func (ps *portals) prepare(st *statement, declared []types.OID) (p prepared, err
 		return p, err
 	}
 	p = prepared{statement: st, declared: slices.Clone(declared)}
+	p.noDomains = !slices.ContainsFunc(declared, func(oid types.OID) bool { return oid >= catalog.FirstUserID })
 	if st.query != nil {
 		plan, err := s.plan(st, declared, true)
 		if err != nil {
@@ -346,8 +349,10 @@ func (ps *portals) bindValues(p *portal, r *frontend.Request) error {
 		}
 	}
 	reserved := s.account.ReleaseScratch()
-	if err := s.checkDomains(p.declared, p.values); err != nil {
-		return err
+	if !p.noDomains {
+		if err := s.checkDomains(p.declared, p.values); err != nil {
+			return err
+		}
 	}
 	if r.Portal != "" {
 		return s.memory.keepPortal(r.Portal, p)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -56,6 +57,9 @@ func (v *Values) Bytes() int { return v.bytes }
 
 // SameAs reports whether one of the two is an unchanged copy of the other.
 func (v *Values) SameAs(other *Values) bool { return v.edition == other.edition }
+
+// ListMemory adds the values to a list.
+func (v *Values) ListMemory(list *prefetch.List) { list.Add(v.edition) }
 
 // edit lets the caller change the fields.
 func (v *Values) edit() { v.edition = new(*v.edition) }
