@@ -234,12 +234,19 @@ func (c *conn) countInput(message int) error {
 	return c.session.Reading(copies * (c.batch.size + message))
 }
 
+// Linux waits longestAckDelay for an answer to carry its acknowledgement of a request. Once it has waited in vain, as it
+// does for any commit across regions, it acknowledges the next request at once, in a packet of its own.
+const longestAckDelay = 40 * time.Millisecond
+
+var processStart = time.Now()
+
 func (c *conn) run() error {
 	if len(c.batch.requests) == 0 {
 		return nil
 	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	began := time.Since(processStart)
 	c.progress.Add(1)
 	err := c.session.Run(c.ctx, c.batch.requests)
 	c.progress.Add(1)
@@ -250,6 +257,9 @@ func (c *conn) run() error {
 	}
 	if err := c.Flush(); err != nil {
 		return err
+	}
+	if time.Since(processStart)-began >= longestAckDelay {
+		delayAcks(c.socket)
 	}
 	c.shrink()
 	c.reviewMemory()

@@ -61,3 +61,8 @@ func silenceOf(socket net.Conn) (silence time.Duration, owesAnswer bool) {
 	})
 	return silence, owesAnswer
 }
+
+// delayAcks has the kernel hold back its acknowledgement of the next request, so that the answer can carry it.
+func delayAcks(socket net.Conn) {
+	_ = control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }) // only a saving
+}

@@ -15,3 +15,5 @@ func hungUp(net.Conn) bool { return false }
 func setUserTimeout(net.Conn, time.Duration)    {}
 func setLongestBackoff(net.Conn, time.Duration) {}
 func silenceOf(net.Conn) (time.Duration, bool)  { return 0, false }
+
+func delayAcks(net.Conn) {}
