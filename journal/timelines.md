@@ -55,6 +55,8 @@ And we first let every copy with two voters carry on. An older test on real node
 That test later failed again on a busy machine, where the founder's copy dated from before the second node had its vote. The founder set its data aside because every range had since
 had two voters, but the second voter had been put back too, so no replica of the table was left in service. Our first fix still trusted the second node's own account, and failed one run in four,
 probably because an old folder learns newer timelines from others. A copy that knows a second member now keeps its data until every range has had three voters.
+A timeline first had only its last 32 branches, and two that could no longer be compared counted as parted while the founder was a sole voter. But it takes a branch for each node that it admits. So when 200 nodes
+started together, the first to join held a forgotten step, and the founder exited as a fork of itself, in 2 of 2 runs. A node now keeps 4,096 branches of its own timeline, and tells 32. Peers that cannot compare leave the verdict to it.
 A founder whose `--join` named its own node by another address than the advertised one judged its folder by its own account, and exited at `init` as an old copy. A node now knows its own answer by its process's token.
 
 **Tests.** `TestAGrownClusterTakesBackAnyCopyOfItsFounder` grows a simulated cluster under kills and losses of power, demands that no folder is taken for a copy, puts the founder

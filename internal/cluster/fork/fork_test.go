@@ -252,14 +252,40 @@ func TestOnlyCopiesAreTakenForCopies(t *testing.T) {
 	}
 }
 
+// The founder admits them all before the first has met anybody.
+func TestAThousandNodesThatJoinAtOnceAreAllSound(t *testing.T) {
+	founder := found(1)
+	var nodes []*machine
+	for range 1000 {
+		nodes = append(nodes, founder.admit())
+	}
+	nodes[0].mustBe(t, Sound, nodes[500])
+	founder.mustBe(t, Sound, nodes[1])
+	if told := len(founder.Account().Timelines.of(founder.id).Branches); told > toldBranches {
+		t.Errorf("the founder tells %d branches", told)
+	}
+}
+
+func TestAForkFindsItselfOutAfterMoreBranchesThanItTells(t *testing.T) {
+	founder := found(1)
+	resumed := founder.snapshot()
+	peer := founder.admit()
+	for range 2 * toldBranches {
+		resumed.admit()
+	}
+	if verdict := resumed.reboot().Meet(peer.Account()); verdict != Forked {
+		t.Errorf("the verdict is %d", verdict)
+	}
+}
+
 func TestAnAccountFitsAHandshake(t *testing.T) {
 	var told, heard Account
 	for id := range base.NodeID(maxTimelines) {
 		line := Timeline{Of: id + 1, Length: 1 << 30}
-		for range 2 * maxBranches {
+		for range 2 * toldBranches {
 			line = line.branched(1<<32-1, 1)
 		}
-		told.Timelines = told.Timelines.with(line)
+		told.Timelines = told.Timelines.with(line.withLast(toldBranches))
 	}
 	text, err := json.Marshal(told)
 	if err != nil || len(text) > 3<<10 || json.Unmarshal(text, &heard) != nil {

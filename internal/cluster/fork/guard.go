@@ -133,7 +133,7 @@ func (g *Guard) Account() Account {
 	defer g.mu.Unlock()
 	a := g.account()
 	if g.own().Length > 0 {
-		a.Timelines = a.Timelines.with(g.durable)
+		a.Timelines = a.Timelines.with(g.durable.withLast(toldBranches))
 	}
 	return a
 }

@@ -9,8 +9,9 @@ import (
 	"regionfast/internal/base/codec"
 )
 
-// maxBranches keeps a handshake under 4 KiB.
-const maxBranches = 32
+// A node tells the last toldBranches of its timeline, which keeps a handshake under 4 KiB. It keeps keptBranches itself.
+// The founder takes one for each node that it admits, and must know the step that the first of a thousand holds.
+const toldBranches, keptBranches = 32, 4096
 
 // A Timeline says how far one node's data folder has got. Only that node extends it. It is compared like a Raft log:
 // two that have the same branch at some step are the same up to there. Its slice is never modified.
@@ -52,7 +53,13 @@ func (t Timeline) branchAt(step uint64) (id uint32, known bool) {
 func (t Timeline) branched(id uint32, voters int) Timeline {
 	t.Length++
 	t.Voters = voters
-	t.Branches = append(slices.Clone(t.Branches[max(0, len(t.Branches)+1-maxBranches):]), Branch{t.Length, id})
+	t.Branches = append(slices.Clone(t.withLast(keptBranches-1).Branches), Branch{t.Length, id})
+	return t
+}
+
+// withLast returns the timeline with at most so many branches.
+func (t Timeline) withLast(branches int) Timeline {
+	t.Branches = t.Branches[max(0, len(t.Branches)-branches):]
 	return t
 }
 
@@ -71,8 +78,8 @@ func haveParted(a, b Timeline) bool {
 	if id, known := b.branchAt(a.Length); known {
 		return id != end
 	}
-	// Nothing can be compared any more. The shorter one is taken for old news only if the cluster has grown since.
-	return a.Voters > b.Voters || b.Voters == 1
+	// Only the timeline's own node can still compare them. The shorter one is taken for old news, unless it had more voters.
+	return a.Voters > b.Voters
 }
 
 // Timelines holds at most one timeline for each node, in order. It is never modified.
