@@ -146,6 +146,24 @@ func (c *Cluster) loadOf(region string, loads Loads) regionLoad {
 	return r
 }
 
+// ByRequests returns the loads that the nodes would have if all machines of a region were alike. Only the ranges' own
+// traffic then makes them move. A host that takes a machine's CPU has often given it back before a move has ended.
+func (c *Cluster) ByRequests(loads Loads) Loads {
+	alike := Loads{}
+	for _, nodes := range c.regions {
+		mean := c.loadOf(nodes[0].Region, loads).mean
+		for _, n := range nodes {
+			load, known := loads[n.ID]
+			if !known {
+				continue
+			}
+			load.Utilization = mean.Utilization * (1 - leaseShare + leaseShare*load.Requests/max(mean.Requests, 1))
+			alike[n.ID] = load
+		}
+	}
+	return alike
+}
+
 // tooBusy reports whether one of the region's nodes should shed ranges.
 func (r regionLoad) tooBusy(load NodeLoad, limit threshold) bool {
 	used := load.Utilization

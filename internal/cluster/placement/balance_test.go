@@ -15,14 +15,15 @@ import (
 // and with noise.
 type model struct {
 	*Cluster
-	random    *rand.Rand
-	ranges    []RangeLoad
-	slowness  map[base.NodeID]float64 // added to 1
-	noise     float64                 // the standard deviation of a reported utilization, as a part of it
-	balancers map[base.NodeID]*Balancer
-	gossiped  Loads
-	moves     int
-	movesOf   map[base.RangeID]int
+	random     *rand.Rand
+	ranges     []RangeLoad
+	slowness   map[base.NodeID]float64 // added to 1
+	noise      float64                 // the standard deviation of a reported utilization, as a part of it
+	byRequests bool
+	balancers  map[base.NodeID]*Balancer
+	gossiped   Loads
+	moves      int
+	movesOf    map[base.RangeID]int
 }
 
 const modelRangesPerNode = 120
@@ -119,8 +120,12 @@ func (m *model) run(rounds int) int {
 			}
 			late := m.gossiped[id]
 			m.gossiped[id] = measured[id]
-			if m.balancers[id].Due(m.Cluster, id, m.gossiped, false) {
-				relocations = append(relocations, m.Shed(id, m.gossiped, stored, led[id], m.random.Uint64)...)
+			loads := m.gossiped
+			if m.byRequests {
+				loads = m.ByRequests(loads)
+			}
+			if m.balancers[id].Due(m.Cluster, id, loads, false) {
+				relocations = append(relocations, m.Shed(id, loads, stored, led[id], m.random.Uint64)...)
 			}
 			m.gossiped[id] = late
 		}
@@ -174,6 +179,35 @@ func TestUnevenLoadIsEvenedOutAndThenStays(t *testing.T) {
 		if m.busiest() > c.most || late > early/4 || again > m.moves/10 {
 			t.Errorf("%s: not evened out, or not steady", c.name)
 		}
+	}
+}
+
+// Each half minute, a host takes half of the CPU of another tenth of the machines.
+func TestByRequestsOnlyTheMerchantsNodeShedsAmongBusyHosts(t *testing.T) {
+	play := func(byRequests bool, merchant float64) (m *model, moves int) {
+		m = newModel(10, 0)
+		m.byRequests = byRequests
+		m.ranges[0].Requests += merchant
+		for range 20 {
+			for range len(m.IDs()) / 10 {
+				m.slowness[m.IDs()[m.random.IntN(len(m.IDs()))]] = 1
+			}
+			moves += m.run(3)
+			clear(m.slowness)
+		}
+		return m, moves
+	}
+	_, byCPU := play(false, 0)
+	_, byRequests := play(true, 0)
+	if byCPU == 0 || byRequests > 0 {
+		t.Errorf("with even traffic, %d ranges moved by CPU, and %d by requests", byCPU, byRequests)
+	}
+	m, moves := play(true, 1500)
+	holder := m.ranges[0].Replicas[0].ID.Node()
+	left := m.loads()[holder].Requests
+	t.Logf("by CPU %d moves; with a merchant %d moves, which leave its node %.0f requests of 2,500", byCPU, moves, left)
+	if left > 1650 || m.movesOf[m.ranges[0].ID] > 0 || moves > 2*modelRangesPerNode {
+		t.Error("the merchant's node was not relieved, or too much moved")
 	}
 }
 

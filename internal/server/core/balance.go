@@ -12,10 +12,11 @@ import (
 	"regionfast/internal/cluster/placement"
 )
 
-// balancing is the node's part in evening out the load. One task runs balance, and any may read load.
+// balancing is the node's part in evening out the load. One task runs balance, and any may use the first two fields.
 type balancing struct {
-	load     atomic.Pointer[liveness.Load] // of the last round, or nil
-	balancer placement.Balancer
+	load       atomic.Pointer[liveness.Load] // of the last round, or nil
+	byRequests atomic.Bool                   // see Tuning
+	balancer   placement.Balancer
 
 	// The counts at the end of the last round.
 	at, used, offered time.Duration
@@ -36,6 +37,9 @@ func (c *Core) balance(ctx context.Context) {
 		c.measureLoad()
 		cluster := c.cluster.Load()
 		loads := c.loads()
+		if b.byRequests.Load() {
+			loads = cluster.ByRequests(loads)
+		}
 		if !b.balancer.Due(cluster, c.cfg.Self.Node, loads, c.unsettled()) || c.balancingOff.Load() {
 			continue
 		}

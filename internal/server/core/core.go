@@ -459,12 +459,14 @@ type Tuning struct {
 	Retention, DeadAfter, MergeAfter time.Duration
 	CatchUpRate                      int64
 	BalanceLoad                      bool // whether a busy node sheds ranges
+	BalanceByRequests                bool // see placement.Cluster.ByRequests
 }
 
 // Tune takes effect at once.
 func (c *Core) Tune(t Tuning) {
 	c.replicas.Tune(t.Retention, t.MergeAfter, t.CatchUpRate)
 	c.balancingOff.Store(!t.BalanceLoad)
+	c.balancing.byRequests.Store(t.BalanceByRequests)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cfg.DeadAfter = t.DeadAfter
