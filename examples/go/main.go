@@ -32,7 +32,7 @@ func settle(ctx context.Context, db *pgxpool.Pool, t transfer) (paid bool, err e
 		if settled {
 			err = db.QueryRow(ctx, "SELECT EXISTS (SELECT FROM transfers WHERE payer = $1 AND id = $2)", t.payer, t.id).Scan(&paid)
 		} else {
-			paid, err = true, db.SendBatch(ctx, statements(t, declined)).Close()
+			paid, err = true, send(ctx, db, statements(t, declined))
 		}
 		var refusal *pgconn.PgError
 		switch {
@@ -51,6 +51,17 @@ func settle(ctx context.Context, db *pgxpool.Pool, t transfer) (paid bool, err e
 		}
 	}
 	return false, err
+}
+
+// send runs a batch. It rolls back a failed transaction, as the pool would otherwise close the connection.
+func send(ctx context.Context, db *pgxpool.Pool, batch *pgx.Batch) error {
+	return db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		err := conn.SendBatch(ctx, batch).Close()
+		if conn.Conn().PgConn().TxStatus() == 'E' {
+			_, _ = conn.Exec(ctx, "ROLLBACK") // if that fails too, the pool replaces the connection
+		}
+		return err
+	})
 }
 
 // statements returns one attempt.
@@ -81,7 +92,8 @@ func main() {
 		log.Fatal("usage: ID PAYER PAYEE AMOUNT")
 	}
 	t := transfer{os.Args[1], number(os.Args[2]), number(os.Args[3]), number(os.Args[4])}
-	db, err := pgxpool.New(context.Background(), "") // from PGHOST, PGPORT, PGUSER and PGDATABASE
+	// A pool of a fixed size, opened at the start. The rest is from PGHOST, PGPORT, PGUSER and PGDATABASE.
+	db, err := pgxpool.New(context.Background(), "pool_min_conns=4 pool_max_conns=4")
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -18,7 +18,7 @@ public record Transfer(UUID id, long payer, long payee, long amount) {
   boolean settle(String url, Properties login) throws SQLException, InterruptedException {
     boolean declined = false, settled = false;
     for (int n = 0; n < 20; n++) {
-      try (Connection db = DriverManager.getConnection(url, login)) { // a service would take one from its pool
+      try (Connection db = DriverManager.getConnection(url, login)) { // a service would take one from a fixed pool
         if (settled) return run(db, "SELECT 1 FROM transfers WHERE payer = ? AND id = ?", payer, id).next();
         if (declined) run(db, DECLINE, id.toString());
         else run(db, PAY, id.toString(), amount, payer, amount, payee, payer, id, payee, amount, payer, id, -amount, payee, id, amount);

@@ -19,7 +19,8 @@ async function attempt(pool, { id, payer, payee, amount }, declined) {
     }
     await db.query("COMMIT");
   } catch (error) {
-    db.release(error); // closes the connection, which rolls back
+    // A refusal must not cost a login, so the connection is closed only if it cannot roll back.
+    await db.query("ROLLBACK").then(() => db.off("error", ignore).release(), (lost) => db.release(lost));
     throw error;
   }
   db.off("error", ignore).release();
@@ -48,7 +49,9 @@ async function settle(pool, transfer) {
 }
 
 const [id, payer, payee, amount] = process.argv.slice(2);
-const pool = new Pool(); // from PGHOST, PGPORT, PGUSER and PGDATABASE
+// A pool of a fixed size, which keeps its connections. The rest is from PGHOST, PGPORT, PGUSER and PGDATABASE.
+const pool = new Pool({ max: 4, idleTimeoutMillis: 0 });
+pool.on("error", () => {}); // an idle connection was lost, and the pool will replace it
 settle(pool, { id, payer, payee, amount: BigInt(amount) })
   .then((paid) => console.log(paid ? "paid" : "declined"))
   .finally(() => pool.end());

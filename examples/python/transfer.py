@@ -26,7 +26,7 @@ def settle(id: str, payer: int, payee: int, amount: int) -> bool:
     declined = settled = False
     for n in range(20):
         try:
-            # From PGHOST, PGPORT, PGUSER and PGDATABASE. A service would take a connection from its pool.
+            # From PGHOST, PGPORT, PGUSER and PGDATABASE. A service would take a connection from a pool of a fixed size.
             with psycopg.connect(autocommit=True) as db:
                 if settled:
                     return bool(db.execute("SELECT 1 FROM transfers WHERE payer = %s AND id = %s", [payer, id]).rowcount)
