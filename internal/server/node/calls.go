@@ -30,7 +30,8 @@ const spareTimeout = 15 * time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, timelineMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod, taskMethod:
+	case probeMethod, joinMethod, timelineMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod,
+		identifyMethod, taskMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -83,6 +84,10 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		})
 	case signalMethod:
 		return decoded(ctx, request, func(_ context.Context, s session.Signal) (session.Signalled, error) { return m.engine.Signal(s), nil })
+	case identifyMethod:
+		return decoded(ctx, request, func(_ context.Context, parties []monitor.Party) ([]monitor.Activity, error) {
+			return m.engine.Identify(parties), nil
+		})
 	case musterMethod:
 		return decoded(ctx, request, func(ctx context.Context, muster ordering.Muster) ([]string, error) {
 			return m.engine.Muster(ctx, muster), nil

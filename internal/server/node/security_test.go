@@ -60,7 +60,7 @@ func TestSecureNodeRefusesEachWrongWayIn(t *testing.T) {
 			return transport.Dialer{TLS: config}.Call(t.Context(), n.Listen, method, request, nil)
 		}
 		ok(t, call(as(ours, "admin"), admin.StatusMethod, nil))
-		for _, method := range []string{admin.InitMethod, admin.StatusMethod, admin.DrainMethod, admin.DecommissionMethod, admin.RecoverMethod, admin.LoginMethod, backup.Method, joinMethod, probeMethod, sessionsMethod, signalMethod, musterMethod} {
+		for _, method := range []string{admin.InitMethod, admin.StatusMethod, admin.DrainMethod, admin.DecommissionMethod, admin.RecoverMethod, admin.LoginMethod, backup.Method, joinMethod, probeMethod, sessionsMethod, signalMethod, musterMethod, identifyMethod} {
 			for name, config := range map[string]*tls.Config{"no TLS": nil, "no certificate": anonymous, "a user": as(ours, "app"), "another authority": as(theirs, "admin")} {
 				if err := call(config, method, nil); transport.ReasonOf(err) != transport.Denied {
 					t.Errorf("%s by %s: %v", method, name, err)

@@ -16,11 +16,12 @@ import (
 
 // The calls by which nodes watch and stop each other's sessions.
 const (
-	sessionsMethod = "survey"  // monitor.Topic: monitor.Report
-	signalMethod   = "signal"  // session.Signal: session.Signalled
-	musterMethod   = "muster"  // ordering.Muster: names
-	catalogMethod  = "catalog" // session.CatalogNews: nothing
-	taskMethod     = "task"    // session.RemoteTask: a count of rows
+	sessionsMethod = "survey"   // monitor.Topic: monitor.Report
+	identifyMethod = "identify" // monitor.Party: a monitor.Activity for each
+	signalMethod   = "signal"   // session.Signal: session.Signalled
+	musterMethod   = "muster"   // ordering.Muster: names
+	catalogMethod  = "catalog"  // session.CatalogNews: nothing
+	taskMethod     = "task"     // session.RemoteTask: a count of rows
 
 	sessionsTimeout = 5 * time.Second
 )
@@ -60,6 +61,13 @@ func (p peers) Survey(ctx context.Context, topic monitor.Topic) (all []monitor.R
 	}
 	wg.Wait()
 	return all, silent
+}
+
+func (p peers) Identify(ctx context.Context, node base.NodeID, parties []monitor.Party) (sessions []monitor.Activity) {
+	if gateway, known := p.m.core.Membership().View().Member(node); known {
+		_ = p.n.dialer.Call(ctx, gateway.Address, identifyMethod, parties, &sessions) // the wait then names only the node
+	}
+	return sessions
 }
 
 func (p peers) Signal(ctx context.Context, signal session.Signal) (outcome session.Signalled, _ error) {

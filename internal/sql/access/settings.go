@@ -118,7 +118,7 @@ func (c *change) alterSettings(spec *pg_query.RoleSpec, databaseName string, set
 // CheckSetter returns an error unless a role may store a value of a parameter, for sessions or calls to come.
 func CheckSetter(role *catalog.Role, name string) error {
 	name = settings.Fold(name)
-	if name == settings.ReplicationRole || name == settings.LogMinDuration {
+	if name == settings.ReplicationRole || settings.ChoosesWhatIsLogged(name) {
 		return CheckSuperuser(role, "set "+name)
 	}
 	return nil

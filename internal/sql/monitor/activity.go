@@ -32,8 +32,24 @@ type Activity struct {
 	Database, Role                  catalog.ID
 	User, Application, State, Query string
 	Opened, Began, Queried          time.Time
-	Client                          string    // its address and port
-	Progress                        *Progress // nil unless it is at such work
+	Client                          string        // its address and port
+	Progress                        *Progress     // nil unless it is at such work
+	Running                         time.Duration // for how long its statement has been; zero if it is idle
+	LogWaitsAfter                   time.Duration // zero if its waits for locks are not logged
+}
+
+// withoutPrivateFields returns what any role may see of a session.
+func (a Activity) withoutPrivateFields() Activity {
+	return Activity{
+		Node: a.Node, PID: a.PID, Database: a.Database, Role: a.Role, User: a.User, Application: a.Application, Query: hiddenQuery,
+	}
+}
+
+func timeOrNull(t time.Time) types.Value {
+	if t.IsZero() {
+		return types.Null
+	}
+	return types.NewTimestamptz(t)
 }
 
 func (v *Viewer) databaseName(a Activity) types.Value {
@@ -46,12 +62,6 @@ func (v *Viewer) databaseName(a Activity) types.Value {
 func activityRows(env *types.Env, emit func([]types.Value) error) error {
 	viewer := viewerOf(env)
 	text := types.NewString
-	moment := func(t time.Time) types.Value {
-		if t.IsZero() {
-			return types.Null
-		}
-		return types.NewTimestamptz(t)
-	}
 	var all []Activity
 	waiting := map[uint32]bool{}
 	for _, report := range viewer.Survey(TopicSessions) {
@@ -65,8 +75,7 @@ func activityRows(env *types.Env, emit func([]types.Value) error) error {
 		state, kind := text(a.State), text("client backend")
 		waitType, wait := types.Null, types.Null
 		if !viewer.maySee(a.Role) {
-			a = Activity{Node: a.Node, PID: a.PID, Database: a.Database, Role: a.Role, User: a.User,
-				Application: a.Application, Query: hiddenQuery}
+			a = a.withoutPrivateFields()
 			state, kind = types.Null, types.Null
 		} else if waiting[a.PID] {
 			waitType, wait = text("Lock"), text("transactionid")
@@ -74,7 +83,7 @@ func activityRows(env *types.Env, emit func([]types.Value) error) error {
 		err := emit([]types.Value{
 			types.NewInt(int64(a.Database)), database, types.NewInt(int64(a.PID)), types.NewInt(int64(a.Role)),
 			text(a.User), text(a.Application), InetOf(a.Client), types.Null, PortOf(a.Client),
-			moment(a.Opened), moment(a.Began), moment(a.Queried), waitType, wait, state, text(a.Query),
+			timeOrNull(a.Opened), timeOrNull(a.Began), timeOrNull(a.Queried), waitType, wait, state, text(a.Query),
 			kind, types.NewInt(int64(a.Node)),
 		})
 		if err != nil {

@@ -1,5 +1,5 @@
-// Package monitor has the views that show what the whole cluster is doing now: pg_stat_activity, pg_locks and
-// pg_stat_statements.
+// Package monitor has the views that show what the whole cluster is doing now: pg_stat_activity, pg_locks,
+// regionfast.lock_waits and pg_stat_statements.
 //
 //	view --Topic--> every live node --Report--> the viewer's node hides what its role may not see --> rows
 //
@@ -27,6 +27,7 @@ const (
 	TopicSessions        Topic = "sessions"
 	TopicConnections     Topic = "connections"
 	TopicLocks           Topic = "locks"
+	TopicLongWaits       Topic = "long waits"
 	TopicStatements      Topic = "statements"
 	TopicResetStatements Topic = "reset statements"
 	TopicRangeRates      Topic = "range rates"
@@ -46,6 +47,7 @@ type Report struct {
 	Connections map[catalog.ID]int       `json:",omitempty"` // by role
 	Lockers     []kv.Locker              `json:",omitempty"`
 	Advisory    []ordering.AdvisoryHold  `json:",omitempty"`
+	LongWaits   []LongWait               `json:",omitempty"`
 	RangeRates  map[base.RangeID]float64 `json:",omitempty"`
 	Statements  []usage.Totals           `json:",omitempty"`
 }

@@ -22,6 +22,7 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/feed"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/ordering"
 	_ "regionfast/internal/sql/pgcatalog" // registers its tables and functions
@@ -104,6 +105,7 @@ type Engine struct {
 	early         earlyEntries
 	usage         usage.Table // for pg_stat_statements
 	meter         usage.Meter
+	longWaits     monitor.WaitHistory
 	peerCounts    peerCounts
 	statistics    *statistics.Collector
 	outage        outageNote
@@ -201,6 +203,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.watchForOrphans(ctx)
 		go e.watchPendingElements(ctx)
 		go e.watchStranded(ctx)
+		go e.watchLockWaits(ctx)
 		go e.holdSnapshots(ctx)
 		go e.ordering.WatchTokens(ctx)
 		go e.watchRecoveries(ctx)

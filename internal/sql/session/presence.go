@@ -48,6 +48,9 @@ func processID(node base.NodeID, count uint32) uint32 {
 	return (uint32(node)<<20 | count%(1<<20)) & (1<<31 - 1)
 }
 
+// nodeOfProcess undoes processID, for the first 2,047 nodes.
+func nodeOfProcess(pid uint32) base.NodeID { return base.NodeID(pid >> 20) }
+
 // sessionList is a node's open sessions.
 type sessionList struct {
 	mu     sync.Mutex
@@ -106,6 +109,7 @@ type activity struct {
 	catalog                base.Timestamp    // the version that its open transaction uses, unless that is changing it
 	wantsTurn              bool              // it is waiting for the turn to change the catalog
 	cancelKey              *CancelKey
+	logWaitsAfter          time.Duration // zero if its waits for locks are not logged
 }
 
 // publish shows other sessions the transaction's state, and a statement unless that is nil.
@@ -117,6 +121,7 @@ func (pr *presence) publish(st *statement) {
 	a.status = s.Status()
 	a.began = (time.Time{})
 	a.catalog = 0
+	a.logWaitsAfter = s.settings.current.LogLockWaitsAfter()
 	if s.txn.open {
 		a.began = s.env.TxnTime
 		if !s.pin.Locked() && !s.txn.failed {
@@ -146,6 +151,8 @@ func init() {
 type Peers interface {
 	// Survey returns their Engine.Report, and which of them did not answer.
 	Survey(context.Context, monitor.Topic) (_ []monitor.Report, silent []base.NodeID)
+	// Identify calls Engine.Identify on one of them. It returns nothing if that does not answer.
+	Identify(context.Context, base.NodeID, []monitor.Party) []monitor.Activity
 	// Signal calls Engine.Signal where the session is.
 	Signal(context.Context, Signal) (Signalled, error)
 	// Muster returns what Engine.Muster does on those that answer.
@@ -203,14 +210,23 @@ func (pr *presence) look() (_ activity, running bool) {
 // Sessions returns this node's sessions.
 func (e *Engine) Sessions() (all []monitor.Activity) {
 	for _, s := range e.sessionList.all() {
-		a, running := s.presence.look()
-		all = append(all, monitor.Activity{
-			Node: e.config.Node, PID: s.id, Database: s.database, Role: s.login.loginRole, User: s.login.user,
-			Application: a.application, State: stateOf(a, running), Query: a.statement.shown(),
-			Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client, Progress: a.progress,
-		})
+		all = append(all, e.activityOf(s))
 	}
 	return all
+}
+
+func (e *Engine) activityOf(s *Session) monitor.Activity {
+	a, running := s.presence.look()
+	var age time.Duration
+	if running {
+		age = e.config.WallClock().Sub(a.queried)
+	}
+	return monitor.Activity{
+		Node: e.config.Node, PID: s.id, Database: s.database, Role: s.login.loginRole, User: s.login.user,
+		Application: a.application, State: stateOf(a, running), Query: a.statement.shown(),
+		Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client, Progress: a.progress,
+		Running: age, LogWaitsAfter: a.logWaitsAfter,
+	}
 }
 
 // Running yields the statements that this node is running, and for how long it has. A COMMIT comes with the

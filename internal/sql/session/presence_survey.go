@@ -25,6 +25,8 @@ func (e *Engine) Report(topic monitor.Topic) monitor.Report {
 	case monitor.TopicLocks:
 		report.Lockers = e.config.Cluster.Lockers()
 		report.Advisory = e.advisoryHolds()
+	case monitor.TopicLongWaits:
+		report.LongWaits = e.longWaits.All()
 	case monitor.TopicStatements:
 		report.Statements = e.usage.All()
 	case monitor.TopicRangeRates:

@@ -28,6 +28,10 @@ func (*helpers) Tell(context.Context, CatalogNews) {}
 
 func (*helpers) Muster(context.Context, ordering.Muster) []string { return nil }
 
+func (*helpers) Identify(context.Context, base.NodeID, []monitor.Party) []monitor.Activity {
+	return nil
+}
+
 func (*helpers) Survey(context.Context, monitor.Topic) ([]monitor.Report, []base.NodeID) {
 	return nil, nil
 }

@@ -54,7 +54,7 @@ func (s *Session) AsReplica() bool { return s.settings.current.AsReplica }
 func (s *Session) permitSetting(name, value string) error {
 	folded := settings.Fold(name)
 	asReplica := folded == settings.ReplicationRole && settings.Fold(value) == "replica"
-	if !asReplica && folded != settings.LogMinDuration {
+	if !asReplica && !settings.ChoosesWhatIsLogged(folded) {
 		return nil
 	}
 	return s.login.permit(func() error { return access.CheckSetter(s.login.role(), folded) })

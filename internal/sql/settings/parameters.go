@@ -77,6 +77,25 @@ func logMinDuration(v *Values, name, text string) (string, error) {
 	return duration(func(v *Values) *time.Duration { return &v.LogMinDuration })(v, name, text)
 }
 
+// LogLockWaits has the node log each wait for a lock that outlasts deadlock_timeout. Only a superuser may set it.
+const LogLockWaits = "log_lock_waits"
+
+func logLockWaits(v *Values, name, text string) (_ string, err error) {
+	v.logLockWaits, err = Bool(name, text)
+	return OnOff(v.logLockWaits), err
+}
+
+// LogLockWaitsAfter returns after how long a wait for a lock is logged, or zero if none is.
+func (v *Values) LogLockWaitsAfter() time.Duration {
+	if !v.logLockWaits {
+		return 0
+	}
+	return max(v.deadlockTimeout, time.Millisecond)
+}
+
+// ChoosesWhatIsLogged reports whether a parameter, in lower case, is one of those that do.
+func ChoosesWhatIsLogged(name string) bool { return name == LogMinDuration || name == LogLockWaits }
+
 // BuiltIn yields each parameter that a session may set, with the value that it has if nobody does.
 func BuiltIn(yield func(name, value string) bool) {
 	for _, p := range parameters {
@@ -102,6 +121,8 @@ var parameters = []parameter{
 	{"tcp_keepalives_count", strconv.Itoa(defaultCount), false, keepaliveCount},
 	{"tcp_user_timeout", "0", false, userTimeout},
 	{LogMinDuration, "-1", false, logMinDuration},
+	{LogLockWaits, "off", false, logLockWaits},
+	{"deadlock_timeout", "1s", false, duration(func(v *Values) *time.Duration { return &v.deadlockTimeout })},
 	{"search_path", `"$user", public`, false, searchPath},
 	{"TimeZone", "UTC", true, timeZone},
 	{"DateStyle", "ISO, MDY", true, dateStyle},
@@ -152,7 +173,6 @@ var parameters = []parameter{
 	{"default_toast_compression", "pglz", false, anything},
 	{"work_mem", "4MB", false, anything},
 	{"maintenance_work_mem", "64MB", false, anything},
-	{"deadlock_timeout", "1s", false, anything},
 	{"plan_cache_mode", "auto", false, anything},
 	{"max_parallel_workers_per_gather", "0", false, anything},
 	{"enable_seqscan", "on", false, boolean},

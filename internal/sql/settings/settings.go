@@ -48,6 +48,9 @@ type edition struct {
 	DefaultIsolation          Level
 	HideNotices, HideWarnings bool
 
+	logLockWaits    bool
+	deadlockTimeout time.Duration // which decides only when a wait is logged
+
 	changed map[string]string // by name in lower case; never modified
 	bytes   int               // of changed
 }
@@ -103,7 +106,8 @@ var byName = func() map[string]*parameter {
 func Defaults() Values {
 	return Values{&edition{
 		Zone: time.UTC, SearchPath: `"$user", public`, Path: []string{"$user", "public"}, LogMinDuration: -1,
-		TCP: TCP{Idle: defaultIdle * time.Second, Interval: defaultInterval * time.Second, Count: defaultCount},
+		deadlockTimeout: time.Second,
+		TCP:             TCP{Idle: defaultIdle * time.Second, Interval: defaultInterval * time.Second, Count: defaultCount},
 	}}
 }
 
