@@ -178,6 +178,7 @@ func Held(s *catalog.Snapshot, role *catalog.Role, object catalog.Object) (held 
 type Need struct {
 	Object     catalog.Object
 	Privileges catalog.Privileges
+	Superuser  bool // no privilege is enough
 	// ViewOwner, if a view's query or an aggregate does it, is the role that must hold the privileges in place of the user.
 	ViewOwner catalog.ID
 }
@@ -189,7 +190,7 @@ func Check(s *catalog.Snapshot, user *catalog.Role, needs ...Need) error {
 		if need.ViewOwner != 0 {
 			role = catalog.Get[*catalog.Role](s, need.ViewOwner)
 		}
-		if need.Privileges&^Held(s, role, need.Object) != 0 {
+		if need.Privileges&^Held(s, role, need.Object) != 0 || need.Superuser && CheckSuperuser(role, "") != nil {
 			return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s",
 				noun(need.Object), need.Object.Header().Name)
 		}

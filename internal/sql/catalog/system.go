@@ -84,7 +84,8 @@ var AuditLog = &Table{
 		Keys: []IndexKey{{Column: 1}, {Column: 2}, {Column: 3}}, Uses: []row.Column{1, 2, 3}, Unique: true},
 }
 
-// IsSystemTable reports whether an object is built in and has rows. SQL can read and delete those, and no more.
+// IsSystemTable reports whether an object is built in and has rows. SQL can read and delete those.
+// A superuser can also load idempotency keys.
 func IsSystemTable(o Object) bool { return o == IdempotencyKeys || o == AuditLog }
 
 func init() {

@@ -26,6 +26,9 @@ func (b *builder) written(name *pg.RangeVar, command string) lens {
 	switch table := l.table; {
 	case table.Parent == catalog.PgCatalog:
 		b.refuse(true, "writing to the system catalog "+table.Name)
+	case table == catalog.IdempotencyKeys && writePrivileges[command] == access.Insert && l.views == nil:
+		// The privilege INSERT lets a role use one key in a transaction, and no more. This is for loading a dump.
+		b.addNeeds(access.Need{Object: table, Superuser: true})
 	case catalog.IsSystem(table) && (!catalog.IsSystemTable(table) || command != "DELETE"):
 		b.fail(nowhere, sqlerr.InsufficientPrivilege, "permission denied for table %s", table.Name)
 	case table.IsMaterialized():

@@ -83,3 +83,17 @@ func TestARoutinesCommitCannotUseUpAKeyByItself(t *testing.T) {
 	c.expectError(begin+"INSERT INTO payments VALUES (3); COMMIT; END$$", "23505")
 	c.expect("TABLE payments", "2; SELECT 1")
 }
+
+func TestASuperuserMovesKeysToAnotherCluster(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE pay (id int); CREATE ROLE app; GRANT ALL ON regionfast.idempotency_keys TO app")
+	const load = "COPY regionfast.idempotency_keys FROM STDIN"
+	c.out.copyIn = "j\t2026-01-01 00:00:00+00\nk\t2026-01-02 00:00:00+00\n"
+	c.must("SET ROLE app")
+	c.expectError(load, "42501")
+	c.must("RESET ROLE")
+	c.expect(load, "COPY 2")
+	c.expectError(load, "23505")
+	c.expect("INSERT INTO regionfast.idempotency_keys VALUES ('k', now()), ('l', now()) ON CONFLICT DO NOTHING", "INSERT 0 1")
+	c.expectError("SELECT "+setKeyK+"; INSERT INTO pay VALUES (1)", "23505")
+	c.expect(keysAndPay, "3|0; SELECT 1")
+}
