@@ -50,7 +50,7 @@ func demoConsole(controls demo.Controls) http.Handler {
 		do := func(ctx context.Context, region string) error { return controls.Do(ctx, action, region) }
 		buttons = append(buttons, console.Action{Name: string(action), Do: do})
 	}
-	return console.Handler(func(ctx context.Context) (admin.Report, error) {
-		return admin.Client{Address: controls.LiveNode()}.Status(ctx, admin.StatusRequest{Vitals: true})
+	return console.Handler(func(ctx context.Context, request admin.StatusRequest) (admin.Report, error) {
+		return admin.Client{Address: controls.LiveNode()}.Status(ctx, request)
 	}, buttons)
 }

@@ -50,7 +50,8 @@ type Initialised struct {
 
 // StatusRequest asks for a Report.
 type StatusRequest struct {
-	Vitals bool // also ask every live node for its own figures, which takes a round trip
+	Vitals  bool // also ask every live node for its own figures, which takes a round trip
+	History bool `json:",omitempty"` // with Vitals, also for its commits of the last hour
 }
 
 // DrainRequest takes a node out of service until it is restarted.

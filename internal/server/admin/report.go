@@ -24,8 +24,9 @@ type Report struct {
 	Nodes    []Node      `json:"nodes"`
 	Regions  []Region    `json:"regions"`
 	Ranges   RangeCounts `json:"ranges"`
-	Troubled []Trouble   `json:"troubled_ranges"` // the first few, the unavailable before the others
-	CatchUp  CatchUp     `json:"catch_up"`        // the sum of the nodes' Vitals, if those were asked for
+	Troubled []Trouble   `json:"troubled_ranges"`   // the first few, the unavailable before the others
+	CatchUp  CatchUp     `json:"catch_up"`          // the sum of the nodes' Vitals, if those were asked for
+	History  *History    `json:"history,omitempty"` // the sum of the live nodes', if it was asked for
 	Safety   Safety      `json:"safety"`
 	Warnings []string    `json:"warnings,omitempty"` // sentences, on safety that is reduced and regions that are not accepted
 	// Survives answers "would we survive losing a region right now?", and Verdict says so in a sentence.
@@ -82,6 +83,7 @@ type Vitals struct {
 	HotRows    int64              `json:"hot_rows"`          // on which this node commits transactions in groups
 	Grouped    int64              `json:"commits_in_groups"`
 	LacksJoin  bool               `json:"lacks_join,omitempty"` // its --join names no other node
+	History    *History           `json:"history,omitempty"`    // only on its way into a Report
 	Hotspots   *Hotspots          `json:"hotspots,omitempty"`
 }
 

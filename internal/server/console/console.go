@@ -1,7 +1,7 @@
 // Package console is the web page that shows a cluster. It is embedded in the binary, and loads nothing from elsewhere.
 //
-// The page asks for one admin.Report every two seconds and keeps the history itself, so a console that
-// nobody is looking at costs nothing, and one at 60,000 ranges transfers no more than one at 60.
+// The page asks for the nodes' last hour as it opens, and then for one admin.Report every two seconds. So a console that
+// nobody is looking at costs no message, and one at 60,000 ranges transfers no more than one at 60.
 package console
 
 import (
@@ -23,8 +23,8 @@ var files embed.FS
 // freshFor lets any number of browsers share a report, each of which calls every node.
 const freshFor = time.Second
 
-// Source reports on the cluster, with vitals.
-type Source func(context.Context) (admin.Report, error)
+// Source reports on the cluster.
+type Source func(context.Context, admin.StatusRequest) (admin.Report, error)
 
 // Action is a button that is shown for every region, such as the demo's "kill".
 type Action struct {
@@ -44,14 +44,13 @@ type console struct {
 	actions []Action
 	began   time.Time
 
-	mu       sync.Mutex
-	latest   reply
-	latestAt time.Time
+	mu     sync.Mutex
+	latest map[admin.StatusRequest]reply
 }
 
 // Handler serves the console. It does no authentication. A node has no actions.
 func Handler(source Source, actions []Action) http.Handler {
-	c := &console{source: source, actions: actions, began: time.Now()}
+	c := &console{source: source, actions: actions, began: time.Now(), latest: map[admin.StatusRequest]reply{}}
 	page, err := fs.Sub(files, "page")
 	assert.NoError(err, "finding the embedded page")
 	mux := http.NewServeMux()
@@ -67,20 +66,21 @@ func Handler(source Source, actions []Action) http.Handler {
 }
 
 func (c *console) report(w http.ResponseWriter, r *http.Request) {
+	request := admin.StatusRequest{Vitals: true, History: r.URL.Query().Has("history")}
 	c.mu.Lock()
-	if time.Since(c.latestAt) >= freshFor {
-		c.latestAt = time.Now()
-		c.latest = reply{Millis: time.Since(c.began).Milliseconds(), Actions: []string{}}
-		if report, err := c.source(context.WithoutCancel(r.Context())); err != nil {
-			c.latest.Problem = err.Error()
+	latest, made := c.latest[request]
+	if now := time.Since(c.began).Milliseconds(); !made || now-latest.Millis >= freshFor.Milliseconds() {
+		latest = reply{Millis: now, Actions: []string{}}
+		if report, err := c.source(context.WithoutCancel(r.Context()), request); err != nil {
+			latest.Problem = err.Error()
 		} else {
-			c.latest.Report = &report
+			latest.Report = &report
 		}
 		for _, a := range c.actions {
-			c.latest.Actions = append(c.latest.Actions, a.Name)
+			latest.Actions = append(latest.Actions, a.Name)
 		}
+		c.latest[request] = latest
 	}
-	latest := c.latest
 	c.mu.Unlock()
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(latest) // it fails only if the browser has gone

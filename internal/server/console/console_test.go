@@ -13,7 +13,9 @@ import (
 
 func TestPageReportAndButtons(t *testing.T) {
 	var killed []string
-	h := Handler(func(context.Context) (admin.Report, error) { return admin.Report{}, errors.New("still starting") },
+	h := Handler(func(context.Context, admin.StatusRequest) (admin.Report, error) {
+		return admin.Report{}, errors.New("still starting")
+	},
 		[]Action{{"kill", func(_ context.Context, region string) error { killed = append(killed, region); return nil }}})
 	for _, c := range []struct {
 		method, path, site string

@@ -73,7 +73,9 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 	case timelineMethod:
 		return decoded(ctx, request, n.hearTimelines)
 	case vitalsMethod:
-		return n.vitals(m), nil
+		return decoded(ctx, request, func(_ context.Context, asked admin.StatusRequest) (*admin.Vitals, error) {
+			return n.vitals(m, asked), nil
+		})
 	case sessionsMethod:
 		return decoded(ctx, request, func(_ context.Context, topic monitor.Topic) (monitor.Report, error) {
 			return m.engine.Report(topic), nil
@@ -164,17 +166,24 @@ func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.R
 	var wg sync.WaitGroup
 	for i := range report.Nodes {
 		if other := &report.Nodes[i]; other.ID == m.self.Node {
-			other.Vitals = n.vitals(m)
+			other.Vitals = n.vitals(m, request)
 		} else if other.Live {
-			wg.Go(func() { _ = n.dialer.Call(ctx, other.Address, vitalsMethod, nil, &other.Vitals) }) // a silent node shows without them
+			wg.Go(func() { _ = n.dialer.Call(ctx, other.Address, vitalsMethod, request, &other.Vitals) }) // a silent node shows without them
 		}
 	}
 	wg.Wait()
+	if request.History {
+		report.History = new(admin.History)
+	}
 	for _, other := range report.Nodes {
 		if other.Vitals == nil {
 			continue
 		}
 		report.CatchUp.Add(other.Vitals.CatchUp)
+		if request.History && other.Vitals.History != nil {
+			report.History.Add(*other.Vitals.History)
+			other.Vitals.History = nil
+		}
 		if other.Vitals.LacksJoin && len(report.Nodes) > 1 {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("Node %d has no other node in its --join, so it "+
 				"could not find this cluster if it lost its disk. Add some, and restart it.", other.ID))
@@ -183,12 +192,15 @@ func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.R
 	return report, nil
 }
 
-func (n *node) vitals(m *member) *admin.Vitals {
+func (n *node) vitals(m *member, request admin.StatusRequest) *admin.Vitals {
 	v := &admin.Vitals{
 		Run: m.self.Incarnation, Version: Version(), State: string(n.state()), Uptime: time.Since(n.began).Seconds(),
 		DiskFree: m.space.Load().Free, DiskFull: m.diskFull.Load(), RoundTrips: map[string]float64{},
 		Commits: m.db.waits(), Failures: m.db.failures(), BulkBytes: m.network.Traffic(host.Bulk).ReceivedBytes,
 		Waiting: m.core.Waiting(), Hotspots: m.db.sampler.shown.Load(), LacksJoin: len(n.otherSeeds()) == 0,
+	}
+	if request.History {
+		v.History = m.db.history.read()
 	}
 	stats := m.core.Stats()
 	v.HotRows = stats.HotRows

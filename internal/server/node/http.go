@@ -18,7 +18,6 @@ import (
 
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
-	"regionfast/internal/server/admin"
 	"regionfast/internal/server/console"
 )
 
@@ -31,9 +30,7 @@ const (
 // load balancers and scrapers need. In a secure cluster the rest needs TLS and a login.
 func (n *node) serveHTTP(l net.Listener) *http.Server {
 	private := http.NewServeMux()
-	private.Handle("/", console.Handler(func(ctx context.Context) (admin.Report, error) {
-		return n.report(ctx, admin.StatusRequest{Vitals: true})
-	}, nil))
+	private.Handle("/", console.Handler(n.report, nil))
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

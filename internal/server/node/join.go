@@ -19,7 +19,7 @@ const (
 	probeMethod    = "probe"    // probeRequest: probeReply
 	joinMethod     = "join"     // membership.Applicant: admission
 	timelineMethod = "timeline" // timelineNews: fork.Account
-	vitalsMethod   = "vitals"   // nothing: admin.Vitals
+	vitalsMethod   = "vitals"   // admin.StatusRequest: admin.Vitals
 )
 
 const (

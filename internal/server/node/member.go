@@ -342,6 +342,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	m.backlogs.Start(ctx)
 	m.tasks.Go(func() { m.expireKeys(ctx) })
 	m.tasks.Go(func() { m.sample(ctx) })
+	m.tasks.Go(func() { m.db.keepHistory(ctx) })
 	n.sqlListener.open()
 	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.backlogs, Queueing: m.core.Queueing, Scheduler: m.background.scheduler,
 		WallClock: clock.Wall, Dialer: n.dialer, ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory,

@@ -32,6 +32,7 @@ type meteredDB struct {
 	totalWait atomic.Int64
 	failed    [len(failureKinds)]atomic.Uint64
 	sampler   sampler
+	history   commitHistory
 }
 
 func (db *meteredDB) Begin(options kv.Options) kv.FullTxn {

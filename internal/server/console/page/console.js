@@ -1,11 +1,12 @@
 // Polls the node for its report, turns counts into rates, and fills the page in.
 import {count, drawChart, drawMap, drawTable, html} from "./draw.js";
 
-const pollEvery = 2000, historySeconds = 600;
+const pollEvery = 2000, historySeconds = 3600;
 const $ = id => document.getElementById(id);
 
 let previous; // the last reply that had a report
 let samples = [];
+let lacksHistory = true; // whether the samples lack the time before the page was opened, or before the node restarted
 let rates = new Map(); // of each node, since the previous report
 
 // quantile takes the waits in a bucket to be spread evenly. It returns milliseconds.
@@ -19,10 +20,21 @@ function quantile(bounds, counts, q) {
   }
 }
 
+// samplesOf turns the periods that the nodes remember into samples, the oldest first.
+function samplesOf({period_seconds: seconds, bounds_seconds: bounds, periods}, now) {
+  return (periods ?? []).map(({counts, failures}, age) => ({
+    time: now - (age + .5) * seconds, rate: counts.reduce((a, b) => a + b, 0) / seconds, failures: failures / seconds,
+    p50: quantile(bounds, counts, .5), p99: quantile(bounds, counts, .99),
+  })).reverse();
+}
+
 function takeSample(reply) {
   const seconds = (reply.millis - (previous?.millis ?? Infinity)) / 1000;
+  const {history} = reply.report;
+  if (history) samples = samplesOf(history, reply.millis / 1000);
+  else if (seconds < 0) samples = []; // the node has restarted
+  lacksHistory = !history && seconds < 0;
   if (seconds === 0) return;
-  if (seconds < 0) samples = []; // the first report, or the node has restarted
   const before = new Map(seconds > 0 ? previous.report.nodes.map(n => [n.id, n.vitals]) : []);
   const sample = {time: reply.millis / 1000, rate: 0, failures: 0, catchUp: 0}, total = [];
   let bounds = [];
@@ -151,7 +163,7 @@ function complain(problem) {
 
 async function poll() {
   try {
-    const response = await fetch("api/report", {signal: AbortSignal.timeout(5000)});
+    const response = await fetch(lacksHistory ? "api/report?history" : "api/report", {signal: AbortSignal.timeout(5000)});
     if (!response.ok) throw new Error(await response.text());
     const reply = await response.json();
     if (!reply.report) throw new Error(reply.problem);

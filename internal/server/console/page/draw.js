@@ -43,7 +43,8 @@ export function drawMap(map, regions, trip) {
 // A logarithmic chart runs from 1 to 10,000, so that one failover does not flatten all the rest.
 export function drawChart(chart, samples, fields, logarithmic) {
   const left = 52, right = 620, top = 10, bottom = 165;
-  const now = samples.at(-1)?.time ?? 0, span = Math.max(60, 60 * Math.ceil((now - (samples[0]?.time ?? 0)) / 60));
+  const now = samples.at(-1)?.time ?? 0, covered = now - (samples[0]?.time ?? 0);
+  const unit = covered > 240 ? 240 : 60, span = unit * Math.max(1, Math.ceil(covered / unit)); // so that the marks are whole
   const highest = Math.max(4, ...samples.flatMap(s => fields.map(f => s[f] ?? 0)));
   const power = 10 ** Math.floor(Math.log10(highest / 4)), step = power * [1, 2, 5, 10].find(m => 4 * m * power >= highest);
   const x = time => right - (now - time) / span * (right - left);
@@ -53,7 +54,7 @@ export function drawChart(chart, samples, fields, logarithmic) {
     const ago = span * i / 4, mark = logarithmic ? 10 ** i : i * step;
     parts.push(svg("line", {x1: left, x2: right, y1: y(mark), y2: y(mark)}),
       svg("text", {x: left - 8, y: y(mark), class: "axis"}, count(mark)),
-      svg("text", {x: x(now - ago), y: bottom + 16}, ago ? `−${ago} s` : "now"));
+      svg("text", {x: x(now - ago), y: bottom + 16}, !ago ? "now" : span > 240 ? `−${ago / 60} min` : `−${ago} s`));
   }
   fields.forEach((field, line) => {
     const d = samples.map((s, i) => s[field] === undefined ? "" : `${samples[i - 1]?.[field] === undefined ? "M" : "L"}${x(s.time)} ${y(s[field])}`);
