@@ -80,10 +80,10 @@ func TestHealthIsTrueOfANodeThatIsBackAndBehind(t *testing.T) {
 }
 
 func TestALargeClusterLeavesAReturnedNodeToTheGossipForLonger(t *testing.T) {
-	runScenario(t, func(p *plan) {
+	runScenario(t, withItsOwnRanges(func(p *plan) {
 		manyRanges(p)
 		p.nodes = append(p.nodes, slices.Repeat([]world.Region{world.USWest}, 35)...)
-	}, func(c *cluster) {
+	}), func(c *cluster) {
 		home := c.pin(world.USEast)
 		back := c.in(world.EUWest)[0]
 		c.splitInto("m", 20)
