@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"regionfast/internal/base/assert"
 	"regionfast/internal/cluster/placement"
 )
 
@@ -15,7 +16,7 @@ import (
 // So a node moves ranges to one bucket at a time, or a few. It takes them in turn, starting after its own:
 //
 //	bucket    0    1    2    3    4    5    6
-//	waiting   9    0   own  ...  ...   7    4       3 and 4 are open; then come 5, 6 and 0
+//	waiting   9    0   own  open  3    7    4       then come 4, 5, 6 and 0
 //
 // The nodes of one bucket thus mostly choose the same, and those of different buckets do not all choose one.
 // journal/pacing-moves.md has the measurements.
@@ -44,19 +45,38 @@ type destinations struct {
 
 type destination struct {
 	waiting, moving    int // leaders
+	width              int // the most nodes that one of them has lacked
 	openedAt, activeAt time.Duration
 }
 
-// wait changes the count of the leaders that wait for a bucket.
-func (d *destinations) wait(bucket, change int) {
+// wait counts a leader that waits for a bucket, in which it lacks so many nodes.
+func (d *destinations) wait(bucket, width int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if missing := bucket + 1 - len(d.buckets); missing > 0 {
 		d.buckets = append(d.buckets, make([]destination, missing)...)
 	}
 	b := &d.buckets[bucket]
-	d.wanted += min(b.waiting+change, 1) - min(b.waiting, 1)
-	b.waiting += change
+	if b.waiting == 0 {
+		d.wanted++
+	}
+	if b.waiting+b.moving == 0 {
+		b.width = 0
+	}
+	b.waiting++
+	b.width = max(b.width, width)
+}
+
+// leave counts so many that wait no longer.
+func (d *destinations) leave(bucket, leaders int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b := &d.buckets[bucket]
+	b.waiting -= leaders
+	assert.That(b.waiting >= 0, "more leaders have left bucket %d than waited for it", bucket)
+	if b.waiting == 0 {
+		d.wanted--
+	}
 }
 
 // begin counts a move to a bucket, for which its leader has waited.
@@ -94,9 +114,7 @@ func (d *destinations) allowed(list []int, own, activePeers int, now time.Durati
 		b := &d.buckets[bucket]
 		return !takesMore(bucket) && (b.moving == 0 || contended && now >= b.activeAt+stalledAfter)
 	})
-	mayOpen := len(d.open) == 0 ||
-		len(d.open) < maxDestinations && activePeers <= fewPeers && now >= d.buckets[d.last].openedAt+widenAfter
-	if mayOpen && d.wanted > d.openAndWanted() {
+	for d.wanted > d.openAndWanted() && d.hasRoom(activePeers, now) {
 		d.openNext(now)
 	}
 	for _, bucket := range d.open {
@@ -105,6 +123,17 @@ func (d *destinations) allowed(list []int, own, activePeers int, now time.Durati
 		}
 	}
 	return list
+}
+
+// hasRoom reports whether another bucket may open. Five that each bring one node, as when a single region grows or
+// shrinks, count as one.
+func (d *destinations) hasRoom(activePeers int, now time.Duration) bool {
+	nodes := 0
+	for _, bucket := range d.open {
+		nodes += d.buckets[bucket].width
+	}
+	return nodes < placement.Copies || nodes < maxDestinations*placement.Copies && activePeers <= fewPeers &&
+		now >= d.buckets[d.last].openedAt+widenAfter
 }
 
 func (d *destinations) openAndWanted() (count int) {

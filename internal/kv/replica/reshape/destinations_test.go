@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"regionfast/internal/cluster/placement"
 )
 
 // A mover stands for a node's shards. It starts one move to each allowed bucket at each look.
@@ -27,7 +29,7 @@ func (m *mover) look(own, activePeers int, takes func(bucket int) time.Duration)
 	}
 	for _, bucket := range m.allowed(nil, own, activePeers, m.now) {
 		m.begin(bucket, m.now)
-		m.wait(bucket, -1)
+		m.leave(bucket, 1)
 		m.ends[bucket] = append(m.ends[bucket], m.now+takes(bucket))
 		m.started = append(m.started, bucket)
 	}
@@ -43,7 +45,9 @@ func (m *mover) busyBuckets() (count int) {
 func newMover(waiting ...int) *mover {
 	m := &mover{ends: map[int][]time.Duration{}}
 	for bucket, count := range waiting {
-		m.wait(bucket, count)
+		for range count {
+			m.wait(bucket, placement.Copies)
+		}
 	}
 	return m
 }
@@ -63,7 +67,7 @@ func TestBucketsAreTakenInTurnAfterTheNodesOwn(t *testing.T) {
 
 func TestNeitherAStalledBucketNorAnEndlessOneHoldsTheOthersUp(t *testing.T) {
 	for name, first := range map[string]time.Duration{"stalled": time.Hour, "endless": time.Second} {
-		m := newMover(0, 1_000_000, 1)
+		m := newMover(0, 10_000, 1)
 		for m.now < stalledAfter+time.Second {
 			m.look(0, 100, func(int) time.Duration { return first })
 		}
@@ -80,7 +84,7 @@ func TestEveryMoveBeginsAndFewBucketsAreBusyAtOnce(t *testing.T) {
 		peers := []int{4, 100}[seed%2]
 		for m.now < 20*time.Second || len(m.started) < asked {
 			if m.now < 20*time.Second && dice.IntN(10) == 0 {
-				m.wait(dice.IntN(30), 1)
+				m.wait(dice.IntN(30), placement.Copies)
 				asked++
 			}
 			m.look(int(seed%40), peers, func(int) time.Duration { return time.Duration(dice.Int64N(int64(4 * time.Second))) })
@@ -92,5 +96,16 @@ func TestEveryMoveBeginsAndFewBucketsAreBusyAtOnce(t *testing.T) {
 		if want := []int{maxDestinations, 1}[seed%2]; most != want {
 			t.Fatalf("seed %d: with %d active peers, %d buckets were busy at once", seed, peers, most)
 		}
+	}
+}
+
+func TestMovesOfOneReplicaGoToFiveBucketsAtOnce(t *testing.T) {
+	m := newMover()
+	for bucket := range 20 {
+		m.wait(bucket, 1)
+	}
+	m.look(0, 100, func(int) time.Duration { return time.Second })
+	if m.busyBuckets() != placement.Copies {
+		t.Errorf("moves go to %d buckets", m.busyBuckets())
 	}
 }

@@ -92,13 +92,13 @@ func (s *Shard) enter(l *Range, in lane) {
 	q := s.moves.of(in)
 	*q = append(*q, l)
 	if in != urgent {
-		s.node.destinations.wait(int(in), 1)
+		s.node.destinations.wait(int(in), l.missingReplicas())
 	}
 }
 
 func (s *Shard) leave(in lane) *Range {
 	if in != urgent {
-		s.node.destinations.wait(int(in), -1)
+		s.node.destinations.leave(int(in), 1)
 	}
 	return s.moves.of(in).takeFirst()
 }
@@ -131,7 +131,9 @@ func (s *Shard) sortMoves() {
 func (s *Shard) emptyLanes() {
 	m := &s.moves
 	for i := 1; i < len(m.lanes); i++ { // the urgent stay
-		s.node.destinations.wait(i+int(urgent), -len(m.lanes[i]))
+		if waiting := len(m.lanes[i]); waiting > 0 {
+			s.node.destinations.leave(i+int(urgent), waiting)
+		}
 		m.unsorted = append(m.unsorted, m.lanes[i]...)
 		m.lanes[i] = nil
 	}
@@ -187,14 +189,15 @@ func (l *Range) leaveLane() {
 
 // moveCost is the part of the range's replicas that it has yet to make. That grows while it waits, as nodes that join
 // together are met one by one.
-func (l *Range) moveCost() float64 {
-	missing := 0
+func (l *Range) moveCost() float64 { return float64(l.missingReplicas()) / placement.Copies }
+
+func (l *Range) missingReplicas() (missing int) {
 	for _, node := range l.currentTargets() {
 		if _, has := l.state.Descriptor.On(node); !has {
 			missing++
 		}
 	}
-	return float64(missing) / placement.Copies
+	return missing
 }
 
 // mayTransfer is the same as mayMove, for a lease that could also stay where it is.
@@ -235,7 +238,7 @@ func (s *Shard) startMoves(now time.Duration) {
 	if s.moving >= maxMoving || !s.node.moves.Ready(now) {
 		return
 	}
-	var room [maxDestinations]int
+	var room [placement.Copies]int
 	own := s.Peers.Cluster.Node(s.Config.Self.Node).Bucket
 	open := s.node.destinations.allowed(room[:0], own, s.Peers.Active(), now)
 	for len(open) > 0 { // one move to each in turn
