@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,31 @@ func TestFarWitnessesAreNotAskedOnLiveConnections(t *testing.T) {
 			}
 		}
 		c.readsFor(2*second, 200*ms, gateway)
+	})
+}
+
+func TestANodeOfALargeRegionAsksTimeServersOnlyWhenItsWitnessesFail(t *testing.T) {
+	change := func(p *plan) {
+		idle(p)
+		p.nodes = append(p.nodes, slices.Repeat([]world.Region{world.USEast}, 5)...)
+	}
+	runScenario(t, stoppable(change), func(c *cluster) {
+		c.pin(world.USEast)
+		c.pass(4 * second)
+		gateway := c.leaseholder("a0")
+		c.readsFor(second, 100*ms, gateway)
+		c.tap = func(m world.Message) {
+			const questionTag = 1
+			if m.Port == host.ClockPort && m.Data[0] == questionTag && m.From.Node == gateway.ID &&
+				c.node(m.To).region != gateway.region {
+				c.fail("it asks n%d, in another region", m.To)
+			}
+		}
+		c.readsFor(3*second, 8*ms, gateway)
+		c.tap = nil
+		for _, n := range without(c.in(world.USEast), gateway) {
+			c.kill(n)
+		}
+		c.mustEnd(150*ms, "it finds witnesses in other regions", gateway, readingKey("a0"))
 	})
 }

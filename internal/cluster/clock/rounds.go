@@ -193,7 +193,8 @@ func (r *rounds) lateAt() time.Duration {
 
 func (s *Service) ask(now time.Duration) {
 	r := &s.rounds
-	searches := len(r.witnesses) == 0 || now >= r.searchedAt+searchEvery || len(r.open) > 0 && now >= r.lateAt()
+	isStuck := len(r.witnesses) == 0 || len(r.open) > 0 && now >= r.lateAt()
+	searches := isStuck || now >= r.searchedAt+searchEvery
 	number := base.Moment(s.nextRound.Add(1) - 1)
 	r.askedAt = now
 	shared := !searches && r.panel.areNeighbours(r.witnesses) && r.sharing.begin(now)
@@ -205,7 +206,12 @@ func (s *Service) ask(now time.Duration) {
 	if searches {
 		r.searchedAt = now
 		r.searches++
-		asked = r.panel.candidates(slices.Clone(asked), int(s.cfg.Self.Node)+r.searches)
+		turn := int(s.cfg.Self.Node) + r.searches
+		if !isStuck && r.panel.isAmongMany(asked) {
+			asked = r.panel.someNeighbours(slices.Clone(asked), turn)
+		} else {
+			asked = r.panel.candidates(slices.Clone(asked), turn)
+		}
 	}
 	question := timeQuestion{run: s.cfg.Self.Incarnation, round: number, shared: shared}
 	question.Code(s.beginMessage(questionTag))

@@ -214,13 +214,24 @@ func (p *panel) candidates(list []base.NodeID, turn int) []base.NodeID {
 	if p.borrower != 0 {
 		list = appendNew(list, p.borrower)
 	}
-	for i := range min(neighboursAsked, len(p.neighbours)) {
-		list = appendNew(list, p.neighbours[(turn*neighboursAsked+i)%len(p.neighbours)])
-	}
+	list = p.someNeighbours(list, turn)
 	if len(p.holders) < witnessesNeeded {
 		for _, node := range p.live {
 			list = appendNew(list, node)
 		}
 	}
 	return list
+}
+
+func (p *panel) someNeighbours(list []base.NodeID, turn int) []base.NodeID {
+	for i := range min(neighboursAsked, len(p.neighbours)) {
+		list = appendNew(list, p.neighbours[(turn*neighboursAsked+i)%len(p.neighbours)])
+	}
+	return list
+}
+
+// isAmongMany reports whether a node's witnesses are all in its region, which has more. No time server is then likely
+// to be nearer, and to ask those all the same would cost each a message a second for every node of the cluster.
+func (p *panel) isAmongMany(witnesses []base.NodeID) bool {
+	return len(witnesses) >= witnessesNeeded && len(p.neighbours) > neighboursAsked && p.areNeighbours(witnesses)
 }
