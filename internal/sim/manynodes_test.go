@@ -21,7 +21,7 @@ import (
 // With free CPU no simulated cluster chokes. So these tests count what a node sends to keep the cluster together, and
 // compare a large cluster with a small one. They have no clients, and none of a random run's checks.
 var (
-	manyNodes     = flag.Int("many-nodes", 100, "the nodes of the large cluster in TestUpkeepDoesNotGrowWithTheCluster")
+	manyNodes     = flag.Int("many-nodes", 200, "TestUpkeepDoesNotGrowWithTheCluster's large cluster; half with -short")
 	rangesPerNode = flag.Int("ranges-per-node", 3, "the ranges that it makes for each node")
 )
 
@@ -168,7 +168,12 @@ func upkeepOf(t *testing.T, nodes int) (phases []upkeep) {
 }
 
 func TestUpkeepDoesNotGrowWithTheCluster(t *testing.T) {
-	small, large := upkeepOf(t, 25), upkeepOf(t, *manyNodes)
+	t.Parallel()
+	nodes := *manyNodes
+	if testing.Short() {
+		nodes /= 2
+	}
+	small, large := upkeepOf(t, 25), upkeepOf(t, nodes)
 	for i, phase := range upkeepPhases {
 		// A node that moves ranges has the peers of about six buckets, however many there are.
 		if large[i].mostPeers > 40 {

@@ -99,6 +99,8 @@ type Tracker struct {
 	unreached []base.NodeID // see Caveats
 	stale     []*peer       // the view lacks something of these
 	changed   bool          // ... that is worth a rise of Changes
+	pressing  bool          // ... or that gateways should see at once
+	viewAt    time.Duration // see viewIsDue
 	// In a large cluster, such changes of passive peers gather until a time.
 	passiveChanged      bool
 	passiveChangeAt     time.Duration
@@ -136,7 +138,7 @@ func New(cfg Config) *Tracker {
 // Start pings until ctx is done.
 func (t *Tracker) Start(ctx context.Context) { host.Every(ctx, t.cfg.Host, tickEvery, t.tick) }
 
-// View returns the peers as they were at most a tick ago. An old view errs on the safe side: it shows
+// View returns the peers as they were at most longestView ago. An old view errs on the safe side: it shows
 // a promise that has lapsed, or less support than there is.
 func (t *Tracker) View() *View { return t.view.Load() }
 
@@ -247,6 +249,7 @@ func (t *Tracker) tick() {
 		}
 		if overdue := p.askedAt != 0 && now-p.askedAt > overdueAfter+p.RoundTrip; overdue != p.Overdue {
 			p.Overdue = overdue
+			t.pressing = t.pressing || p.Watched
 			t.note(p)
 		}
 		if shaky := p.flaps.onProbation(now, p.sharing > 0 && p.Given == 0); shaky != p.Shaky {
@@ -267,11 +270,24 @@ func (t *Tracker) tick() {
 		t.passiveChanged = false
 		t.passiveChangeAt = now + time.Duration(len(nodes))*changePerNode
 	}
-	changed := t.publish()
+	changed := t.viewIsDue(now) && t.publish()
 	t.mu.Unlock()
 	if changed {
 		t.cfg.Changed()
 	}
+}
+
+// A view is a copy of all peers, and some pong calls for a new one at nearly every tick. So in a large cluster views
+// that show no change are this far apart for each node. Support is then at most longestView older, of its Period.
+const viewPerNode, longestView = 500 * time.Microsecond, 100 * time.Millisecond
+
+func (t *Tracker) viewIsDue(now time.Duration) bool {
+	if t.usesRelays() && !t.changed && !t.pressing && now < t.viewAt {
+		return false
+	}
+	t.pressing = false
+	t.viewAt = now + min(time.Duration(len(t.nodes))*viewPerNode, longestView)
+	return true
 }
 
 // endLapsedPromises is the only place where a promise ends. Ranges compare epochs and read no clock, so
