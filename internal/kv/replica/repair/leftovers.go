@@ -34,7 +34,8 @@ func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	for _, st := range s.playLog(r, span) {
 		if part := st.Descriptor.Span.Intersect(span); !part.Empty() {
 			l := storage.Leftover{Span: part, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
-			if !isBehind(r.Log()) { // or its rows may be a fork's, on which no snapshot must build
+			// A snapshot builds only on what has split off a replica that carries on, and never on a fork's rows.
+			if from > d.Span.Start && !isBehind(r.Log()) {
 				l.CompleteThrough = r.State().CompleteThrough
 			}
 			left = append(left, l.Keeping(st))
