@@ -17,6 +17,8 @@ const (
 	fastestLeaseShare = 0.02
 	// fewestRanges keeps a cluster with few ranges from taking as long as one with many.
 	fewestRanges = 10_000
+	// fewestLeases is the same for leases alone. With 10,000, one transfer in thirty met a stop at 2,000 ranges.
+	fewestLeases = 2000
 	// slowestPart is the part of that at which moves go on however long the queues are.
 	slowestPart = 1.0 / 8
 
@@ -83,7 +85,7 @@ func (p *Pacer) Update(a Activity, moving, transferring bool) Pace {
 
 	// Queues do not slow transfers down. They cost little CPU, and most of them take load off the nodes that stood in
 	// for a lost region.
-	leases := max(fastest, fastestLeaseShare*float64(a.Ranges))
+	leases := fastestLeaseShare * float64(max(a.Ranges, fewestLeases))
 	transfers := leases / float64(a.Nodes)
 	if transferring {
 		transfers = min(max(p.pace.Transfers*speedUp, transfers), leases/float64(a.Transferring+1))

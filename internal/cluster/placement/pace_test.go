@@ -59,3 +59,16 @@ func TestAClusterWithoutClientsIsNotPaced(t *testing.T) {
 		t.Errorf("its pace is %+v", pace)
 	}
 }
+
+func TestLeasesMoveAtTheSameShareInASmallCluster(t *testing.T) {
+	for _, ranges := range []int{2000, 60_000} {
+		var p Pacer
+		var pace Pace
+		for range 20 {
+			pace = p.Update(Activity{Nodes: 5, Ranges: ranges, Serving: true, Transferring: 3}, false, true)
+		}
+		if share := 4 * pace.Transfers / float64(ranges); share < 0.0199 || share > 0.0201 {
+			t.Errorf("of %d leases, %.1f%% move in a second", ranges, 100*share)
+		}
+	}
+}
