@@ -30,6 +30,8 @@ type Export struct {
 	snapshot *snapshot
 	from, to []byte
 	since    Since
+	streams  bool
+	files    *fileStream // nil until a stream has begun
 }
 
 // ErrExportClosed is what Next returns after Close.
@@ -44,6 +46,12 @@ func (s *Store) Export(span base.Span) *Export {
 // LeaveOut is for a receiver that has an old copy. It must come before Next. It returns the export.
 func (e *Export) LeaveOut(since Since) *Export {
 	e.since = since
+	return e
+}
+
+// Stream is for a large span, of which the export reads all. It must come before Next. It returns the export.
+func (e *Export) Stream() *Export {
+	e.streams = true
 	return e
 }
 
@@ -65,6 +73,20 @@ func (e *Export) Next(maxBytes int) (data []byte, last bool, err error) {
 	if e.snapshot == nil {
 		return nil, false, ErrExportClosed
 	}
+	w := versionWriters.Get().(*versionWriter)
+	defer versionWriters.Put(w)
+	k := e.gatherStreamed(w, maxBytes)
+	if k == nil {
+		k, err = e.gather(w, maxBytes)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	e.from = k.to
+	return w.seal(k), bytes.Equal(k.to, e.to), nil
+}
+
+func (e *Export) gather(w *versionWriter, maxBytes int) (*chunk, error) {
 	k := e.nextStretch()
 	opts := pebble.IterOptions{LowerBound: k.from, UpperBound: k.to}
 	if k.since.Time != 0 && !k.since.ListsOld {
@@ -73,17 +95,40 @@ func (e *Export) Next(maxBytes int) (data []byte, last bool, err error) {
 	}
 	it, err := e.snapshot.newIterator(&opts)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	w := versionWriters.Get().(*versionWriter)
-	defer versionWriters.Put(w)
-	w.reset()
 	k.gather(w, it, maxBytes)
-	if err := it.Close(); err != nil {
-		return nil, false, err
+	return k, it.Close()
+}
+
+// gatherStreamed returns nil if the export does not stream. It stops doing so at any error, since Pebble may only have
+// compacted a file away. If not, its iterator meets the same error.
+func (e *Export) gatherStreamed(w *versionWriter, maxBytes int) *chunk {
+	if e.streams && e.files == nil {
+		e.streams = e.snapshot.onlyAdds() && (e.since.Time == 0 || e.since.ListsOld && e.since.End >= keyOf(e.to))
 	}
-	e.from = k.to
-	return w.seal(k), bytes.Equal(k.to, e.to), nil
+	if !e.streams {
+		return nil
+	}
+	if e.files == nil {
+		e.files = newFileStream(e.snapshot.files, keyRange{e.from, e.to})
+	}
+	k := e.nextStretch()
+	arenas := e.snapshot.iterateArenas(&pebble.IterOptions{LowerBound: k.from, UpperBound: k.to})
+	k.gather(w, &streamedKeys{files: e.files, arenas: arenas}, maxBytes)
+	if errors.Join(arenas.Close(), e.files.err()) != nil {
+		e.endStream()
+		return nil
+	}
+	return k
+}
+
+func (e *Export) endStream() {
+	if e.files != nil {
+		_ = closeAll(e.files.inputs) // each chunk has looked for errors
+	}
+	e.files = nil
+	e.streams = false
 }
 
 // nextStretch returns an empty chunk for the rest of the keys of which the receiver has a copy, or else of all.
@@ -102,8 +147,18 @@ func (e *Export) nextStretch() *chunk {
 // isOld reports whether the receiver has had a version.
 func (k *chunk) isOld(stored []byte) bool { return k.since.Time != 0 && timeOf(stored) <= k.since.Time }
 
+// exportedKeys is an iterator, or streamedKeys.
+type exportedKeys interface {
+	First() bool
+	Next() bool
+	NextPrefix() bool
+	Key() []byte
+	ValueAndErr() ([]byte, error)
+}
+
 // gather writes the chunk's versions, and moves its end back if they are too many.
-func (k *chunk) gather(w *versionWriter, it *iterator, maxBytes int) {
+func (k *chunk) gather(w *versionWriter, it exportedKeys, maxBytes int) {
+	w.reset()
 	size, oldRows := 0, 0
 	for ok := it.First(); ok; {
 		key := it.Key()
@@ -137,6 +192,7 @@ func (k *chunk) gather(w *versionWriter, it *iterator, maxBytes int) {
 func (e *Export) Close() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.endStream()
 	if e.snapshot != nil {
 		e.snapshot.close()
 		e.snapshot = nil

@@ -21,7 +21,8 @@ type fileSet struct {
 	users   atomic.Int32
 
 	summaries summaries
-	tableEnds [][]byte // the last of Pebble's keys in each table, in order
+	levels    [][]pebble.SSTableInfo // they have the same contents as root, but a compaction may since have removed some
+	tableEnds [][]byte               // the last of Pebble's keys in each table, in order
 }
 
 // hold adds a user. The set must have one already.

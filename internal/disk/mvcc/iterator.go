@@ -42,8 +42,13 @@ func release(files *fileSet, layers []layer) {
 
 // overlay holds some files and layers until the iterator is closed.
 func overlay(files *fileSet, layers []layer, opts *pebble.IterOptions) *iterator {
+	return overlaySpaces(files, files.spaces, layers, opts)
+}
+
+// overlaySpaces is overlay for only some of the files' keyspaces.
+func overlaySpaces(files *fileSet, spaces []keyspace, layers []layer, opts *pebble.IterOptions) *iterator {
 	it := &iterator{
-		files: files.newIterator(files.spaces, opts), cursors: make([]cursor, len(layers)),
+		files: files.newIterator(spaces, opts), cursors: make([]cursor, len(layers)),
 		lower: opts.LowerBound, upper: opts.UpperBound,
 	}
 	for i, l := range layers {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 )
 
 func payerKey(account int) []byte {
@@ -50,7 +51,7 @@ func putTransfers(t testing.TB, s *Store, accounts int) {
 func exportInTurns(t testing.TB, from *Store, spans []base.Span, chunkBytes int) (chunks [][]byte) {
 	var exports []*Export
 	for _, span := range spans {
-		exports = append(exports, from.Export(span))
+		exports = append(exports, from.Export(span).Stream())
 	}
 	for ; len(exports) > 0; exports = exports[1:] {
 		data, last, err := exports[0].Next(chunkBytes)
@@ -63,6 +64,14 @@ func exportInTurns(t testing.TB, from *Store, spans []base.Span, chunkBytes int)
 		}
 	}
 	return chunks
+}
+
+func firstKeyIn(data []byte) base.Key {
+	var c codec.Coder
+	var head chunkHead
+	c.Borrow(data[1:])
+	head.Code(&c)
+	return keyOf(head.from)
 }
 
 func cpuOf(work func()) time.Duration {
@@ -90,11 +99,18 @@ func BenchmarkRebuild(b *testing.B) {
 		sending := cpuOf(func() { chunks = exportInTurns(b, from, spans, 128<<10) })
 		sent := 0
 		receiving := cpuOf(func() {
+			fillings := map[base.Span]*Filling{}
 			for _, data := range chunks {
 				sent += len(data)
-				must(b, to.ImportReplacing(data, base.Everything, 0, ""))
+				span := spans[slices.IndexFunc(spans, func(s base.Span) bool { return s.Contains(firstKeyIn(data)) })]
+				if fillings[span] == nil {
+					fillings[span] = to.NewFilling(span)
+				}
+				fillings[span].Add(data)
 			}
-			must(b, to.Flush())
+			for _, filling := range fillings {
+				must(b, filling.Finish())
+			}
 			to.tasks.Wait()
 		})
 		b.ReportMetric(float64(sending)/rows, "send-ns")

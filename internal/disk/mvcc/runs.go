@@ -125,6 +125,7 @@ func (s *Store) showFiles(flushed *arena) {
 	set.users.Store(1)
 	set.root, _ = s.db.NewIter(nil) // which fails only for a batch
 	levels, _ := s.db.SSTables()    // which reads no file
+	set.levels = levels
 	set.tableEnds = listTableEnds(levels)
 	var last summaries
 	if files := s.view.Load().files; files != nil {

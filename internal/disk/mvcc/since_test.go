@@ -1,10 +1,12 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,7 +86,11 @@ func TestChangesGiveTheSameRowsAsAWholeExport(t *testing.T) {
 			}
 			size := func() int { return h.rng.IntN([]int{100, 20000}[h.rng.IntN(2)]) }
 			sendAll(t, from.Export(base.Everything), whole, h.gcThreshold, size, func() {})
-			sendAll(t, from.Export(base.Everything).LeaveOut(since), changes, h.gcThreshold, size, func() {
+			export := from.Export(base.Everything).LeaveOut(since)
+			if h.rng.IntN(2) == 0 {
+				export.Stream()
+			}
+			sendAll(t, export, changes, h.gcThreshold, size, func() {
 				if h.rng.IntN(20) == 0 {
 					age(changes)
 				}
@@ -103,6 +109,71 @@ func TestChangesGiveTheSameRowsAsAWholeExport(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The store goes on changing under both exports.
+func TestAStreamedExportHasTheSameChunks(t *testing.T) {
+	var streamed atomic.Int64
+	t.Cleanup(func() {
+		if streamed.Load() == 0 {
+			t.Error("no chunk was streamed")
+		}
+	})
+	eachSeed(t, func(t *testing.T, h *history) {
+		s := open(t, vfs.NewMem())
+		defer s.Close()
+		change := func() {
+			b := s.NewBatch()
+			for range h.rng.IntN(30) {
+				h.put(b)
+			}
+			if h.rng.IntN(10) == 0 {
+				b.Clear(randomSpan(h.rng))
+			}
+			must(t, b.Commit())
+			if h.rng.IntN(4) == 0 {
+				h.gcThreshold += base.Timestamp(h.rng.IntN(6))
+				h.collect(t, s, randomSpan(h.rng), h.gcThreshold)
+			}
+			if n := h.rng.IntN(12); n == 0 {
+				compact(t, s)
+			} else if n < 7 {
+				must(t, s.Flush())
+			}
+		}
+		for range 25 {
+			change()
+			span := randomSpan(h.rng)
+			plain, stream := s.Export(span), s.Export(span).Stream()
+			for last := false; !last; {
+				size := h.rng.IntN(20000)
+				want, _, err := plain.Next(size)
+				must(t, err)
+				var got []byte
+				if got, last, err = stream.Next(size); err != nil || !bytes.Equal(got, want) {
+					t.Fatalf("a chunk of %v differs (%v)", span, err)
+				}
+				if stream.streams {
+					streamed.Add(1)
+				}
+				if h.rng.IntN(8) == 0 {
+					change()
+				}
+			}
+			plain.Close()
+			stream.Close()
+		}
+	})
+}
+
+func TestAStreamedExportLeavesTheBlockCacheAlone(t *testing.T) {
+	s := openOnDisk(t, 0)
+	putTransfers(t, s, 2000)
+	before := s.Metrics().CacheMisses
+	exportInTurns(t, s, []base.Span{base.Everything}, 64<<10)
+	if misses := s.Metrics().CacheMisses - before; misses > 10 {
+		t.Errorf("it has put %d blocks in the cache", misses)
+	}
 }
 
 func TestAnExportIsAboutAsLargeAsWhatItsReceiverLacks(t *testing.T) {

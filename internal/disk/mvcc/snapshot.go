@@ -34,6 +34,13 @@ func (s *snapshot) newIterator(opts *pebble.IterOptions) (*iterator, error) {
 	return overlay(s.files, s.layers, opts), nil
 }
 
+// iterateArenas leaves the files out.
+func (s *snapshot) iterateArenas(opts *pebble.IterOptions) *iterator {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return overlaySpaces(s.files, nil, s.layers, opts)
+}
+
 // detach lets go of an arena, which the caller holds too. It copies without the lock, as its thread has a low priority.
 func (s *snapshot) detach(a *arena) {
 	s.mu.Lock()

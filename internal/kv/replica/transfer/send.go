@@ -102,8 +102,12 @@ func (s *Sender) Start(from Source, of *state.State, to directory.ReplicaID, old
 		probe.HitIf(collected, "a snapshot lists the old rows")
 		o.Since = mvcc.Since{Time: old.Through, End: min(old.End, of.Descriptor.Span.End), ListsOld: collected}
 		o.rows.export.LeaveOut(o.Since)
-	} else {
+	}
+	if o.Since.Time == 0 || o.Since.ListsOld {
 		o.large = s.Rows.Size(of.Descriptor.Span) >= leastChunksToFill*int64(s.Config.Limits.ChunkBytes)
+	}
+	if o.large {
+		o.rows.export.Stream()
 	}
 	s.outgoing = append(s.outgoing, o)
 	return o
