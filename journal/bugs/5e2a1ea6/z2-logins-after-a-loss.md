@@ -19,3 +19,5 @@ While a crowd waits for credits, a node takes about 50 TLS logins a second for e
 
 **Known issue.** Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still took 10.2 to 10.6 s, and 19.0 s while the host took CPU.
 It took [8 to 14 s without TLS](../../results/2027-01-09-promise-3.md), so that load leaves hardly any time for logins.
+
+[Since then](../../losses-under-tls.md), one run of that loss took 9.8 s, and the simulated one takes 10.3 s. The bug is still open.
