@@ -198,8 +198,9 @@ func (p *Process) Send(to base.NodeID, class host.Class, port host.Port, data []
 		p.hold(l, m)
 		return
 	}
-	// The clock sends under its lock, and the checks that Intercept makes of a held message read the clock.
-	if m.Class == host.Live && port != host.ClockPort {
+	// The clock sends under its lock, and the checks that Intercept makes of a held message read the clock. A message on a
+	// detour may be the clock's.
+	if m.Class == host.Live && port != host.ClockPort && port != host.DetourPort {
 		p.release(l)
 	}
 	p.transmit(l, m)
