@@ -195,6 +195,9 @@ func (s *Service) shipTo(ctx context.Context, executor base.Process, body []byte
 	case reply:
 		return answer.Body, nil
 	case unready:
+		if err := ctx.Err(); err != nil { // that may be why, and others must not be sent to a second executor for it
+			return nil, err
+		}
 		s.unready[executor.Node] = s.cfg.Host.Now() + unreadyFor
 		return nil, kv.ErrNoExecutor
 	case overloaded:

@@ -75,6 +75,29 @@ func TestAShipmentGoesToTheNextExecutorIfTheBestIsNotReady(t *testing.T) {
 	}
 }
 
+// Two executors would refuse each other's groups.
+func TestACancelledShipmentSendsNoOtherToASecondExecutor(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		services := twoServices(t)
+		services[0].Serve(func(ctx context.Context, _ []byte) ([]byte, error) {
+			if host.Sleep(ctx, host.Machine{}, 500*time.Millisecond) != nil { // as for its witnesses
+				return nil, kv.ErrNoExecutor
+			}
+			return []byte("first"), nil
+		})
+		services[1].Serve(func(context.Context, []byte) ([]byte, error) { return []byte("second"), nil })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if _, err := services[1].Ship(ctx, nil); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the cancelled one: %v", err)
+		}
+		if reply, err := services[1].Ship(t.Context(), nil); string(reply) != "first" {
+			t.Errorf("the next one: %q, %v", reply, err)
+		}
+		time.Sleep(time.Minute) // for the services' tasks to end
+	})
+}
+
 func TestADrainedExecutorAnswersAllThatItRunsAndStartsNoMore(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		services := twoServices(t)
