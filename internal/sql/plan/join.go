@@ -246,6 +246,9 @@ func (b *builder) size(n node, conditions []*expr) (rows, work float64) {
 	case *exec.Scan:
 		p := b.sizedPath(n, demand{filters: conditions})
 		work = p.rows + lookupTrips(1, p, p.index.Def == n.Table.Primary && p.search == nil)
+		if b.isAction && !p.selects() { // however small the child is, to read it all would conflict with all its writers
+			work += 1e9
+		}
 		if len(conditions) > len(p.used) {
 			return max(p.rows*conditionShare, 1), work
 		}

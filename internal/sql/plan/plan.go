@@ -67,6 +67,7 @@ type builder struct {
 	presentReads  int   // see readPresent
 	askings       int   // see asksWho
 	runsOften     bool  // the subquery that is being optimized does, for each row of a long scan
+	isAction      bool  // of a foreign key
 	foldsNames    bool  // the plan runs once, and a literal such as a regclass means what it names now
 	uncheckedRows *expr // the function just bound in FROM, if its rows must yet satisfy their domains
 	subqueries    []*exec.Subquery

@@ -339,6 +339,7 @@ func referentialAction(in catalog.Scope, child *exec.Child, action catalog.Actio
 		sql = fmt.Sprintf("DELETE FROM %s c USING k WHERE %s", table, where)
 	}
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
+		b.isAction = true
 		return b.finish(b.statement(b.parse(sql), &scope{ctes: []*cte{b.inputCTE("k", slices.Concat(old, now))}}))
 	})
 }

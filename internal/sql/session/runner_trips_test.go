@@ -126,3 +126,15 @@ func TestNoSubqueryCostsATripForEachRow(t *testing.T) {
 		}
 	}
 }
+
+func TestACascadeFindsASmallTablesChildrenByTheirIndex(t *testing.T) {
+	c, db := open(t, `CREATE TABLE parent (id int PRIMARY KEY);
+		CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON UPDATE CASCADE ON DELETE CASCADE);
+		CREATE INDEX ON child (parent);
+		INSERT INTO parent SELECT generate_series(1, 600); INSERT INTO child SELECT id, id FROM parent`, "ANALYZE")
+	for _, sql := range []string{"UPDATE parent SET id = 0 WHERE id = 1", "DELETE FROM parent WHERE id = 2"} {
+		if got := cost(db, func() { c.must(sql) }); got.Scanned > 2 {
+			t.Errorf("%s has scanned %d rows", sql, got.Scanned)
+		}
+	}
+}
