@@ -49,11 +49,13 @@ type contentionShare struct {
 	shipAll     atomic.Bool
 
 	exactIn, probedIn atomic.Int64 // the latest periods in which a run was exact, and in which one was let try
+	sinceProbe        atomic.Int64 // the runs that have been shipped since that
 }
 
 // Groups and exact commits refuse each other, and those refusals count as contention. So a statement that has been exact
-// within exactFor periods is shipped only for a row of its own. One that draws is let try that once in each period.
-const probePeriod, exactFor = 250 * time.Millisecond, 40
+// within exactFor periods is shipped only for a row of its own. One that draws is let try that once in each period,
+// and after probeAfter runs. Otherwise all the runs of a slow load would be such tries, and would have its groups refused.
+const probePeriod, exactFor, probeAfter = 250 * time.Millisecond, 40, 32
 
 func presentPeriod() int64 { return time.Now().UnixNano() / int64(probePeriod) }
 
@@ -67,7 +69,13 @@ func (r *runner) noteExact() {
 
 func (c *contentionShare) mayBeExact(sessionHasDrawn bool) bool {
 	now := presentPeriod()
-	return now-c.exactIn.Load() < exactFor || sessionHasDrawn && c.probedIn.Swap(now) != now
+	if now-c.exactIn.Load() < exactFor {
+		return true
+	} else if !sessionHasDrawn || c.sinceProbe.Add(1) <= probeAfter || c.probedIn.Swap(now) == now {
+		return false
+	}
+	c.sinceProbe.Store(0)
+	return true
 }
 
 func (c *contentionShare) note(contended bool) {
