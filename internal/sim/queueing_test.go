@@ -159,6 +159,33 @@ func TestWholeTransactionsLeaveALongQueueForTheGroups(t *testing.T) {
 }
 
 // Their waits have no limit, like those of the standbys for a session's advisory lock, which may last for days.
+// A run that has guessed wrong takes real locks. It would keep the groups from a hot row while it waited for its others.
+func TestAWholeTransactionIsShippedBeforeItLocksARowOfTheGroups(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.nodes[0]
+		end := c.Now() + 6*second
+		for _, other := range slices.Repeat(c.nodes, 8) {
+			c.keepSendingOneOf(other, end, func() *order { return shipped(rewriting("a0")) })
+		}
+		c.pass(3 * second)
+		hasLocked := false
+		misguessing := func(s *session) error {
+			if s.offer != nil && s.offer.Member == nil {
+				return kv.ErrWrongAssumption
+			}
+			err := updating("a0", kv.Lock, kv.Wait)(s)
+			hasLocked = hasLocked || err == nil && s.offer == nil
+			return err
+		}
+		o := limited(shipped(misguessing))
+		o.shipsFirst = false
+		c.within(patience, "it commits", allCommitted(c.send(n, o)))
+		if hasLocked {
+			c.fail("it has locked the hot row")
+		}
+	})
+}
+
 func TestAQueueOfStandbysGetsNoPaymentShipped(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		c.send(c.nodes[0], teller(8*second, "b0"))

@@ -128,6 +128,29 @@ func TestASpeculativeLockerDoesNotCommitBehindASharer(t *testing.T) {
 	})
 }
 
+// One that went back to its gateway for real locks would keep the groups from its other rows.
+func TestAShippedSharerThatDrawsStaysInItsGroupAndWaitsForNoOtherSharer(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		c.commitNow(n, shipped(sharing, events.posting(ms)))
+		if members := c.committedMembers(); members != 1 {
+			c.fail("%d members have committed", members)
+		}
+		c.send(n, &order{prompt: true, statements: []statement{sharing, pausing(30 * second)}})
+		c.pass(second)
+		c.within(3*second, "it commits beside the idle sharer", allCommitted(c.send(n, shipped(sharing, events.posting(ms)))))
+		c.mustHaveOrderedEvents(2)
+	})
+}
+
+func (c *cluster) committedMembers() (all int64) {
+	for _, n := range c.nodes {
+		all += n.Stats().GroupMembers
+	}
+	return all
+}
+
 func TestALockerThatHasLostItsLockDoesNotCommitBehindASharer(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		holder := c.pin(world.USWest)

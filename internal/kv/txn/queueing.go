@@ -142,15 +142,18 @@ func (t *Txn) canShip() bool {
 	return queueing != nil && !queueing.Unbounded && queueing.CanShip != nil && queueing.CanShip()
 }
 
-// avoidLongQueues fails if the transaction can be shipped, and is about to use a row whose lock has a long queue.
+// avoidLongQueues fails if the transaction can be shipped, and is about to use a row whose lock has a long queue. So it does
+// before it really locks a row that groups are using, since those would stand still while it waited for its other rows.
 func (t *Txn) avoidLongQueues(ops []kv.Op) error {
-	if !t.c.heat.LongQueues.Any() {
+	reallyLocks := t.predicted.offer == nil && !t.hasPeeked && t.options.Queueing != nil && t.options.Queueing.OneShot
+	if !t.c.heat.LongQueues.Any() && !reallyLocks {
 		return nil
 	}
 	now := t.c.cfg.Host.Now()
 	wouldQueue := func(op kv.Op) bool {
 		needsLock := op.Kind == kv.Lock || op.Kind == kv.Delta && !onlyExists(op.Delta)
-		return needsLock && op.Wait == kv.Wait && t.c.heat.LongQueues.Has(op.Key, now)
+		meetsGroups := reallyLocks && op.Kind == kv.Lock && t.c.heat.Contention.Has(op.Key, now)
+		return needsLock && op.Wait == kv.Wait && (meetsGroups || t.c.heat.LongQueues.Has(op.Key, now))
 	}
 	if slices.ContainsFunc(ops, wouldQueue) && t.canShip() {
 		return kv.ErrLongQueue

@@ -207,7 +207,11 @@ func (t *Txn) holdShares(ctx context.Context) error {
 	}
 	// A row that it has claimed since has a place key instead.
 	s.sinceDraw = slices.DeleteFunc(s.sinceDraw, func(e *buffer.Entry) bool { return e.Claim != 0 })
-	if len(s.sinceDraw) > 0 {
+	if len(s.sinceDraw) > 0 && t.isMember() {
+		if err := t.claimShares(ctx); err != nil {
+			return err
+		}
+	} else if len(s.sinceDraw) > 0 {
 		if err := t.forgoSpeculation(); err != nil {
 			return err
 		}
@@ -222,6 +226,18 @@ func (t *Txn) holdShares(ctx context.Context) error {
 	}
 	s.unheld = false
 	return nil
+}
+
+// claimShares has a member claim the rows that it has shared, which gives all the order of a shared lock and more. Members
+// run one after another in any case. One that took real locks instead would keep the groups from its hot rows while it
+// waited for the rest. It must not wait for other sharers, so it is sent back if anyone outside holds such a row.
+func (t *Txn) claimShares(ctx context.Context) error {
+	ops := make([]kv.Op, len(t.shares.sinceDraw))
+	for i, e := range t.shares.sinceDraw {
+		ops[i] = kv.Op{Kind: kv.Lock, Key: e.Key, Wait: kv.NoWait}
+	}
+	t.shares.sinceDraw = nil
+	return t.Do(ctx, ops)
 }
 
 func (s *shares) noteDraw(sequence base.Key, behind base.Timestamp) {
