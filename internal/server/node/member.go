@@ -389,7 +389,7 @@ func (n *node) watch(ctx context.Context, m *member) {
 	for ok := true; ok; ok = sleep(ctx, watchEvery) {
 		before := stats
 		stats = m.core.Stats()
-		noteBuilding(before, stats)
+		noteWork(before, stats)
 		if m.serving.Load() {
 			m.clearing.observe(time.Now(), stats.ReplicasInDoubt)
 		}

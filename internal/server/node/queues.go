@@ -76,9 +76,10 @@ func (s *spell) add(next spell) {
 	}
 }
 
-// ownDelay returns the longest wait in the queues that no other node can cause.
+// ownDelay returns the longest wait in the queues that no other one node can cause. A full node often shows only on its
+// links, since Go runs a task whose timer has fired before it looks at the network.
 func (s *spell) ownDelay() time.Duration {
-	return max(s.worst[latency.CPU], s.worst[latency.Shards], s.worst[latency.Sync])
+	return max(s.worst[latency.CPU], s.worst[latency.Shards], s.worst[latency.Sync], s.worst[latency.Links])
 }
 
 // endInterval gives an interval its delays, and counts it.
