@@ -15,7 +15,7 @@ One that is starved is 30% below both its own usual supply and its peers'.
 | Its work waits in the last of them | A node that copes keeps its leases. |
 | Below its own usual supply | A smaller machine is only busy. |
 | Below its peers' in that round and the next | All may be starved together, and their word comes late. |
-| The peers have a tenth to spare | Nodes that share full cores each have only what they use. Leases need somewhere to go. |
+| The peers have a tenth to spare, queue for under 15 ms, and are not losing CPU themselves | Nodes that share full cores each have only what they use. Leases need somewhere to go. |
 | No trial while the supply is short | A trial between two bursts would pass, and any trial holds up the node's clients. |
 
 A milder rule needs three rounds in four, and no usual supply. The node has under 85% of its peers' supply and under half of their spare CPU, and uses no more than they do.

@@ -16,8 +16,9 @@ const (
 	// Bursts that are each shorter than two rounds must hurt in shortRounds of a window. A milder shortage must
 	// have used the supply up in so many of the last rounds, all but one in a row.
 	shortRounds = 3
-	// Peers have room for its leases if they leave one part in spareOneIn of their supply unused.
-	spareOneIn = 10
+	// Peers have room for its leases if they leave one part in spareOneIn of their supply unused, and their work waits
+	// for less than calmQueueing. Where all are short of CPU in turn, leases would only chase each other round.
+	spareOneIn, calmQueueing = 10, 15 * time.Millisecond
 	// A node that uses over this many percent of its peers' CPU has been given more work than they have.
 	moreWorkPercent = 115
 	// A starved node is tried again once it has this many percent of its usual supply, or of its peers'.
@@ -45,7 +46,8 @@ func (s *supply) notePeers(peers Measures) {
 	s.peersQueueing.add(peers.Queueing)
 	s.peersUse = peers.CPU
 	falling := peers.Supply < s.peers.sorted()[window-1]*3/4 // it may be lower still by now
-	s.peersHaveRoom = !falling && peers.Supply-peers.CPU >= peers.Supply/spareOneIn
+	s.peersHaveRoom = !falling && peers.Queueing < calmQueueing &&
+		peers.Supply-peers.CPU >= peers.Supply/spareOneIn
 }
 
 // published falls at once, so that when all nodes are starved together, each has heard of the others by its second round.

@@ -29,6 +29,7 @@ func TestTheSupplyTellsAStarvedNodeFromABusyOne(t *testing.T) {
 		{"it copes with half", []Measures{supplied(3*ms, 450*ms, 500*ms)}, []Measures{usual}, never, false},
 		{"it is only busy", []Measures{supplied(60*ms, 990*ms, 1000*ms)}, []Measures{usual}, never, false},
 		{"its peers are full", []Measures{halved}, []Measures{supplied(2*ms, 950*ms, 1000*ms)}, never, false},
+		{"its peers queue too", []Measures{choked}, []Measures{supplied(30*ms, 300*ms, 900*ms)}, never, false},
 		{"all lose half", []Measures{halved}, []Measures{supplied(ms, 400*ms, 500*ms)}, never, false},
 		{"all lose most, and it has heard only of the start", []Measures{choked},
 			append([]Measures{usual, supplied(ms, 400*ms, 570*ms)}, slices.Repeat([]Measures{choked}, 40)...), never, false},
