@@ -38,6 +38,16 @@ and the worst second's p99 from 3 s on. There is one seed. Each row includes tho
 With half lost the node copes, and p99 stays at 175 ms. With two thirds lost it is sick after 0.8 s. Five sixths meets the target of 400 ms only narrowly, since the leases take
 over a second to lapse and be won. Transfers that were due before that wait for up to 4 s.
 
+**Real processes miss that target.** These are a72ec992 and the same without this entry and [the flushes' rests](tail.md), on a quiet machine of 32 cores. The model had 21,000 ranges
+and 7,500 transfers a second. Nine seconds after eu-central was frozen, five busy loops began on the core of one node of us-east. Each cell has three runs.
+
+| | Sick after, s | p99 of the fourth second, ms | Of the sixth | Of the seventh |
+| --- | --- | --- | --- | --- |
+| Before | 3.4; 3.1; 3.5 | 4,063; 3,015; 2,490 | 2,163; 1,114; 459 | 1,311; 590; 184 |
+| After | 1.5; 1.1; 0.9 | 1,311; 1,081; 639 | 385; 233; 483 | 246; 188; 225 |
+
+So p99 is under 400 ms after five or six seconds, and not three. The old rule did find this node, whose peers were busy enough. The loss of half a core was not run on real processes.
+
 ## Wrong guesses, and what is left
 
 - We thought that the leases were the trouble. But the clients came back to the starved node twice, because its neighbours were working off its backlog and so had queues.

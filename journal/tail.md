@@ -41,3 +41,28 @@ make all other work dearer, since the kernel interrupts threads that hold gorout
 
 They now pay for each millisecond with a rest, as long statements do, and so do checksums. That gives them what is spare, and at least a tenth.
 When writes are about to wait for them they get five times that. No thread is demoted any more, and only long statements bring the spare processors.
+
+This is a72ec992 against itself without that change and without [the rule for starved nodes](starved-nodes.md), alternately. The cluster was young, and had 500,000 accounts
+and 21,000 ranges. Each step was of 15,000 a second for 25 s, and came a few seconds after one of 10,000.
+
+| | Host wait, s | p99, ms | CPU, µs | Seconds with a long wait for a core, a shard or a sync, of 375 | Those during flushes |
+| --- | --- | --- | --- | --- | --- |
+| Demoted threads | 19; 3; 2 | 3,875; 449; 464 | 812; 781; 768 | 56.8; 5.6; 5.6 | 34.6; 4.5; 5.4 |
+| **Rests** | 2; 3; 8 | 370; 311; 392 | 751; 757; 767 | 0.3; 1.3; 1.3 | 0.0; 0.0; 0.3 |
+
+The flushes' part is gone, but **p99 still missed 200 ms.** We did not measure what the rests cost a bulk load.
+
+## Collections
+
+What was left showed only on the links, for 9.6, 8.6 and 17 s, beside 9, 8 and 8 s of collections. About half of the slow seconds were the first ones of each step, when pools grow.
+Go runs a task whose timer has fired before it looks at the network. So a full node's timers are on time while its sockets queue, and a delay on its links now counts as the node's own.
+
+A collection takes a quarter of a node's CPU and its write barrier [about as much](the-beat.md#the-tail-is-gos-collector), for half a second in every thirty. Go has no setting for that share.
+
+| Option | |
+| --- | --- |
+| **More garbage between collections** | A node that commits steadily allows a third of `--memory`, up to twelve times what is live. It was a quarter, up to four times. With 3 GiB that is 1 GiB in place of about 400 MiB, which the node then keeps resident. |
+| All nodes collect at the same moment | The slow seconds would be a fifteenth as many, but a commit would meet a collection at every hop. It was not built. |
+| Less to mark | [Slabs](fewer-objects.md) have taken the easy half. |
+
+That collections become two to three times rarer is arithmetic. **Its effect on p99 was not measured,** and a short run would overstate it, since the first collection then comes later.
