@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"regionfast/internal/lab/localcluster"
@@ -19,6 +20,8 @@ var RareScenarios = []Scenario{
 	{"slow-rebuild", "two regions reboot while an emptied node is being rebuilt", slowRebuild},
 	{"wide-commit", "a region is killed just after it has acknowledged a commit across 1,000 ranges", wideCommit},
 	{"large-values", "two regions miss three values of 20 MiB, and a third is killed once they have caught up", largeValues},
+	{"long-absence", "a region is away until its log has lapsed, and two others are killed once it has caught up", longAbsence},
+	{"slow-machine", "a node runs only a quarter of the time, and then a region is killed beside it", slowMachine},
 }
 
 // formerMachine sets the trap of amnesia, for disks that their machines' stamp pages vouch for.
@@ -192,4 +195,50 @@ func largeValues(r *round) {
 	r.settle()
 	r.kill(r.regions[2]...)
 	r.failover(r.regions[2]...)
+}
+
+// longAbsence has a region sent the rows that it has missed, and then makes every majority rely on it.
+func longAbsence(r *round) {
+	// A log lapses by whole segments, a minute after they were written. So many commits fill two.
+	const commits, valueBytes, lapsesAfter = 10, 5 << 20, 80 * second
+	r.endChurn()
+	if !r.within("table could not be made", r.load.SetUpLarge) {
+		return
+	}
+	away := r.regions[0]
+	gateway := r.one(3).Name
+	r.kill(away...)
+	r.failover(away...)
+	r.step("write %d MiB through %s", 3*commits*valueBytes>>20, gateway)
+	for range commits {
+		r.within("large commit failed", func(ctx context.Context) error { return r.load.CommitLarge(ctx, gateway, valueBytes) })
+	}
+	r.churn()
+	r.wait(lapsesAfter, lapsesAfter)
+	r.start(away...)
+	r.endChurn()
+	r.settle()
+	r.kill(r.group(1, 2)...)
+	r.sweep(record.Sweep{}, r.group(1, 2)...)
+}
+
+func slowMachine(r *round) {
+	const runs, stands = 15 * time.Millisecond, 45 * time.Millisecond // far too briefly to seem silent
+	slow := r.one(0)
+	r.step("let %s run a quarter of the time", slow.Name)
+	ctx, stop := context.WithCancel(r.ctx)
+	var starving sync.WaitGroup
+	defer starving.Wait()
+	defer stop()
+	starving.Go(func() {
+		for ctx.Err() == nil {
+			slow.Pause()
+			time.Sleep(stands)
+			slow.Resume()
+			time.Sleep(runs)
+		}
+	})
+	r.wait(10*second, 12*second)
+	r.kill(r.regions[1]...)
+	r.failover(r.regions[1]...)
 }
