@@ -49,3 +49,16 @@ Only statements that write or lock do this, since they keep their rows back unti
 - A plain SELECT in an open transaction, which streams its rows. It would have to wait for its round before its first flush.
 - A transaction's first read, which needs a witnessed timestamp. It could be sent at once, and be accepted if the round has not moved the clock.
 - A statement that calls a routine, or draws from a sequence. A value must be above all that were answered, and that is known only from the time.
+
+## Place keys, which still share one prefix
+
+A transaction that draws under a row's lock deletes that row's place key. All those keys are in ranges of their own, so an ORM's transfer has two more prepares, and its commit is as far as
+their lease. That costs nothing while one region draws, or while all do. It was the likely cause of 24 ms when applications in several regions shared a cluster. We looked at three ways to end it, and built none.
+
+| Option | What stands in its way |
+| --- | --- |
+| The row's key with a suffix, as for a key's lock | The deletion is a version inside the table. Every check of a span would have to pass over it: those of reads, digests, fences and bulk loads, and the change feed. Otherwise a row that is only locked would refuse its table's scanners. |
+| A mark in the leaseholder's memory, like a read's | A new leaseholder must assume that every place has just been taken. So each move of a lease would refuse the open transactions that have drawn, which now outlive it. |
+| No place key for a row that is written under a real lock | The row's new version does refuse later commits. But the place must still be read, since a rival that has lost its lock, and only locks, leaves no version. All such rivals would have to retain their locks. |
+
+The last is the smallest, and covers an ORM's transfer. It needs a fallback to the place key for a transaction whose own lock was lost in a failover.
