@@ -41,7 +41,7 @@ func BenchmarkReplication(b *testing.B) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	useHugePages()
-	c := newBenchCluster(b)
+	c := newBenchCluster(b, *benchRanges)
 	for range 2 * closeAfter / benchStep {
 		c.step(preparesPerStep)
 	}
@@ -102,6 +102,9 @@ type benchCluster struct {
 	requests  []benchRequest                  // by id, in a ring
 	lastID    uint64
 	committed int
+
+	putOff    func(sendOutcome func()) // or nil, to send each at once
+	firstNode time.Duration            // the CPU time of node 1's shards
 }
 
 type benchMessage struct {
@@ -140,8 +143,8 @@ func (c *benchCluster) send(steps int, m benchMessage) {
 	c.onTheWay[steps] = append(c.onTheWay[steps], m)
 }
 
-func newBenchCluster(b *testing.B) *benchCluster {
-	c := &benchCluster{now: time.Second, random: rand.New(rand.NewPCG(1, 1)), requests: make([]benchRequest, 1<<16)}
+func newBenchCluster(b *testing.B, ranges int) *benchCluster {
+	c := &benchCluster{now: time.Second, random: rand.New(rand.NewPCG(1, 1)), requests: make([]benchRequest, 1<<18)}
 	view := &liveness.View{Peers: map[base.NodeID]liveness.Peer{}}
 	var nodes []placement.Node
 	for node := base.NodeID(1); node <= benchNodes; node++ {
@@ -157,7 +160,7 @@ func newBenchCluster(b *testing.B) *benchCluster {
 			s.loop.Now, s.peers.View, s.peers.Cluster = c.now, view, cluster
 		}
 	}
-	for i := range *benchRanges {
+	for i := range ranges {
 		span := base.Span{Start: base.Key(fmt.Sprintf("%08d", i)), End: base.Key(fmt.Sprintf("%08d", i+1))}
 		d := &directory.Descriptor{ID: base.RangeID(c.random.Uint64() >> 2), Generation: 1, Span: span}
 		d.Home = fmt.Sprint(leaderOf(i))
@@ -223,11 +226,15 @@ func (c *benchCluster) step(prepares int) {
 	for range prepares {
 		c.prepare()
 	}
-	for _, st := range c.stores[1:] {
+	start := threadTime()
+	for i, st := range c.stores[1:] {
 		for _, s := range st.shards {
 			events := s.loop.Begin()
 			s.take(events)
 			s.loop.End(events)
+		}
+		if i == 0 {
+			c.firstNode += threadTime() - start
 		}
 		synced, err := st.cfg.Log.Sync()
 		assert.NoError(err, "syncing")
@@ -255,6 +262,15 @@ func (c *benchCluster) request(q *rpc.Request, note benchRequest) {
 	c.send(0, benchMessage{node, node, rpc.Port(q.Range), codec.Append([]byte{rpc.RequestTag}, q)})
 }
 
+func (c *benchCluster) sendOutcome(outcome rpc.Request, rangeIndex int) {
+	if c.putOff == nil {
+		c.request(&outcome, benchRequest{rangeIndex: rangeIndex})
+		return
+	}
+	later := outcome
+	c.putOff(func() { c.request(&later, benchRequest{rangeIndex: rangeIndex}) })
+}
+
 func (c *benchCluster) takeReplies(data []byte) {
 	var reader codec.Coder
 	for coded := range codec.EachSized(data) {
@@ -266,7 +282,7 @@ func (c *benchCluster) takeReplies(data []byte) {
 			outcome := rpc.Request{Kind: rpc.Resolve, Time: reply.Time, Owner: asked.txn, Txn: asked.txn}
 			outcome.Items = []rpc.Item{{Key: c.ranges[asked.rangeIndex].Span.Start}}
 			asked.txn = base.TxnID{}
-			c.request(&outcome, benchRequest{rangeIndex: asked.rangeIndex})
+			c.sendOutcome(outcome, asked.rangeIndex)
 		} else if reply.Status == rpc.OK {
 			c.committed++
 		}
