@@ -31,3 +31,20 @@ other programs took over half of the cores.
 second, with no scans of them. We had also expected packets and the loading of accounts to be the first limits.
 
 **Not built.** A scan with a limit could wait only for the keys that it returns. That would shorten its wait, and save little CPU.
+
+## At twice the target's rate
+
+On 50 machines at 80,000 transfers a second, serving parked reads again took about 0.3 of a core in us-east. `BenchmarkMerchant` gives one row 20,000 payments, 2,000 reads of
+its balance and 125 of its last entries each second, through a real shard, log and store. Its cost still grew with the delay of the outcomes, for two reasons.
+
+- A scan that had waited then stepped over every entry that had come meanwhile. Its first look at the lock table now notes the highest key that has a write which it can see.
+  Nothing can be prepared below a read that has been noted, so above that key it needs only the store.
+- Each turn walked all the parked reads, to find the few whose outcome had come. A read now waits in the attempt that it needs.
+
+| Share of a core, for outcomes that are late by | 50 ms | 300 ms | 1.5 s |
+| --- | --- | --- | --- |
+| Before | 0.42; 0.43 | 0.70; 0.54 | 1.73; 1.48 |
+| **After** | 0.38 | 0.45 | 0.62 |
+
+Those are the thread's CPU time on a very busy machine. In the profile before, the scans took about three times what the walks did. What still grows is the search and the
+copying in a row's sorted lists of claims, and the cache misses of 30,000 pending records.

@@ -31,6 +31,7 @@ type attempt struct {
 	sparedUntil time.Duration   // before which its live gateway is not overdue: see rpc.Request.Allowance
 	slowUntil   time.Duration   // until which its record may take to replicate, if that is large
 	waiting     []*Request      // the requests to serve again when its next log entry is applied
+	readers     []*Request      // the reads to serve again when its outcome is known
 
 	// These share its allocation.
 	record       state.PreparedTxn // if this leader admitted it
@@ -359,6 +360,7 @@ func (p *Participant) decide(a *attempt, at base.Timestamp) {
 		p.committedBarrier = max(p.committedBarrier, at)
 	}
 	p.table.Decide(a.prepared, at, p.proposeFolded)
+	p.recallReaders(a)
 	if len(p.parked) > 0 {
 		p.Wake()
 	}
@@ -402,6 +404,7 @@ func (p *Participant) OnResolved(id base.TxnID) {
 		p.table.Remove(a.prepared)
 		a.prepared = nil
 	}
+	p.recallReaders(a)
 	p.serveWaiting(a)
 	if len(p.parked) > 0 {
 		p.Wake()

@@ -167,8 +167,15 @@ func TestTheLastEntriesOfAHotRowTakeFewScansOfTheStore(t *testing.T) {
 func TestAnOutcomeLooksAtNoParkedRead(t *testing.T) {
 	m := newMerchant(500)
 	m.askForBalance()
-	m.leader.parked[0] = nil // so a look at it panics
+	for _, a := range m.leader.attempts.All() {
+		clear(a.readers) // so a look at it panics
+	}
 	m.abort(base.TxnID{Time: m.clock() + 1})
+	m.leader.Wake()
+	m.server.ResumeWoken()
+	if m.leader.Parked() != 1 || len(m.leader.parked) > 0 {
+		t.Errorf("%d requests wait, and each outcome looks at %d", m.leader.Parked(), len(m.leader.parked))
+	}
 }
 
 func TestAnAbortDropsAPrepareThatIsParkedAmongReads(t *testing.T) {

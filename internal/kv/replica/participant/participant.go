@@ -83,6 +83,7 @@ type Participant struct {
 	table    *locks.Table          // the claims on rows; nil until Start
 	attempts state.ByTxn[*attempt] // the attempts that have a record here, or a log entry on its way
 	parked   []*Request            // the requests that wait for a lock, an outcome or the lease
+	readers  int                   // how many more wait in the attempts, for those outcomes
 	woken    bool                  // the parked requests will be served again before the turn ends
 	stopped  bool                  // the term has ended
 
@@ -123,9 +124,7 @@ func (p *Participant) Start(held []locks.Held) {
 	for _, q := range p.takeWaiting() {
 		p.Park(q)
 	}
-	for _, q := range p.parked {
-		q.awaits = nil // the attempts are made anew
-	}
+	p.recallAllReaders() // the attempts are made anew
 	if p.Started() {
 		p.table.StopCounting()
 	} else {
@@ -171,6 +170,7 @@ func (p *Participant) observed() observe.Replica {
 
 // Stop turns away all the requests that wait, at the end of the term.
 func (p *Participant) Stop() {
+	p.recallAllReaders()
 	for _, q := range append(p.takeWaiting(), p.parked...) {
 		p.server.TurnAway(q)
 	}
@@ -238,15 +238,15 @@ func (p *Participant) OldestRecord() base.Timestamp {
 }
 
 // Parked returns how many requests are parked.
-func (p *Participant) Parked() int { return len(p.parked) }
+func (p *Participant) Parked() int { return len(p.parked) + p.readers }
 
 // HasWaiters reports whether a request is parked or a lock may be held, so that Tick must be called often.
-func (p *Participant) HasWaiters() bool { return len(p.parked) > 0 || p.askAt != 0 }
+func (p *Participant) HasWaiters() bool { return p.Parked() > 0 || p.askAt != 0 }
 
 // Pending counts the attempts, the parked requests, the holders of locks and the room that is reserved. It is zero in
 // a range that has been left alone for a while.
 func (p *Participant) Pending() int {
-	pending := p.attempts.Len() + len(p.parked)
+	pending := p.attempts.Len() + p.Parked()
 	if p.Started() {
 		pending += len(p.table.Owners())
 		if p.table.HasReservedRoom() {

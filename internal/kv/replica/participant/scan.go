@@ -141,6 +141,10 @@ func (q *Request) isFull() bool {
 func (q *Request) readSlice(table *locks.Table, rows int) (left int, full bool) {
 	g := q.gathered
 	reverse := q.Flags&rpc.Reverse != 0
+	var progress locks.Progress
+	if q.readableIn == table {
+		progress = q.decided
+	}
 	passed := 0 // keys with no row
 	rowCost := 1 + q.Pushdown.Steps()/stepsPerRow
 	for ; rows > 0 && !full && !q.Empty(); rows -= seekRows {
@@ -188,7 +192,7 @@ func (q *Request) readSlice(table *locks.Table, rows int) (left int, full bool) 
 			}
 			return false
 		}
-		table.Scan(stretch.Span, stretch.Only, q.Time, reverse, visit)
+		table.ScanAfter(&progress, stretch.Span, stretch.Only, q.Time, reverse, visit)
 		stretch.Span = rest
 		if rest.Empty() {
 			q.SpanItems = others

@@ -100,28 +100,59 @@ func (p *Participant) readOrLock(q *Request) {
 		p.Park(q)
 	case q.Kind == rpc.Lock && !q.hasTurns:
 		p.lock(q)
-	case p.isReadable(q):
-		p.vouchForOwnScan(q)
-		p.server.read(q, p.table)
 	default:
-		p.Park(q)
+		p.readOrAwait(q)
 	}
 }
 
-// isReadable reports whether a read that has been noted needs no more outcomes. If it does, it may be told of one.
-func (p *Participant) isReadable(q *Request) bool {
+// readOrAwait serves a read that has been noted, once it needs no more outcomes.
+func (p *Participant) readOrAwait(q *Request) {
+	readable, awaited := p.isReadable(q)
+	switch {
+	case readable:
+		p.vouchForOwnScan(q)
+		p.server.read(q, p.table)
+	case awaited == nil || awaited.resolving || q.Kind == rpc.Lock || p.Parked() >= maxParked:
+		p.Park(q)
+	default: // a hot row has thousands of such reads, and each outcome must wake only its own
+		awaited.readers = append(awaited.readers, q)
+		p.readers++
+		p.leader.TickIn(waitersTick)
+	}
+}
+
+// recallReaders parks the reads that wait for an attempt's outcome among the other requests.
+func (p *Participant) recallReaders(a *attempt) {
+	p.parked = append(p.parked, a.readers...)
+	p.readers -= len(a.readers)
+	a.readers = nil
+}
+
+// recallAllReaders comes before whatever concerns every request that waits.
+func (p *Participant) recallAllReaders() {
+	if p.readers == 0 {
+		return
+	}
+	for _, a := range p.attempts.All() {
+		p.recallReaders(a)
+	}
+	assert.That(p.readers == 0, "%d reads wait for attempts that have gone", p.readers)
+}
+
+// isReadable reports whether a read needs no more outcomes. If it does, it may return an attempt whose outcome it needs.
+func (p *Participant) isReadable(q *Request) (_ bool, awaited *attempt) {
 	if q.readableIn == p.table {
-		return true
+		return true, nil
 	}
 	readable, blocker := p.table.ReadableFrom(&q.decided, q.Footprint, q.Time)
 	if readable || q.skipsDeletions() && p.table.ReadableButForDeletions(q.Footprint, q.Time) {
 		q.readableIn = p.table
-		return true
+		return true, nil
 	}
 	if blocker != nil && !q.skipsDeletions() {
-		q.awaits = p.attempts.Get(blocker.Txn)
+		awaited = p.attempts.Get(blocker.Txn)
 	}
-	return false
+	return false, awaited
 }
 
 // await waits for a schema change, or for read leases, to end. A prepare may not do that itself, because others may be
@@ -166,7 +197,7 @@ func (p *Participant) raiseBarrier(q *Request) {
 // Park holds a request until the next Wake.
 func (p *Participant) Park(q *Request) {
 	assert.That(!p.stopped, "a request is parked where nothing will serve it")
-	if len(p.parked) >= maxParked {
+	if p.Parked() >= maxParked {
 		p.server.TurnAway(q)
 		return
 	}
@@ -205,11 +236,6 @@ func (p *Participant) resume() {
 	}
 	orderQueues(parked)
 	for _, q := range parked {
-		if q.awaits != nil && !q.awaits.resolving { // a hot row wakes its hundreds of readers with each outcome
-			p.addParked(q)
-			continue
-		}
-		q.awaits = nil
 		awaited := q.blockedOn
 		q.blockedOn = nil
 		q.ahead = 0
@@ -231,6 +257,7 @@ func (p *Participant) Tick() {
 	}
 	node := p.server.node
 	now := node.Now()
+	p.recallAllReaders() // whatever they wait for, they are served again now
 	p.tickAttempts()
 	p.tickPreloads()
 	owners := p.table.Owners()
@@ -250,7 +277,6 @@ func (p *Participant) Tick() {
 			q.Arrived = now
 			p.answer(q, waiting)
 		}
-		q.awaits = nil // whatever it waits for, it is served again now
 		expired := now-q.Arrived > parkFor
 		if expired && q.isLarge() {
 			p.server.TurnAway(q)

@@ -27,8 +27,6 @@ type Request struct {
 	markedAt base.Timestamp
 	decided  locks.Progress // since then
 
-	awaits *attempt // of a read that is parked: one whose outcome it needs, or nil
-
 	// Of a Lock.
 	blockedOn *rpc.Item  // the item that it waits for, or nil
 	blockedBy base.TxnID // the holder that its gateway was last told of

@@ -23,6 +23,11 @@ func (s *keyState) blocksRead(at base.Timestamp) bool {
 	return false
 }
 
+// hasDecided reports whether a write that storage may lack has committed at or below a timestamp.
+func (s *keyState) hasDecided(at base.Timestamp) bool {
+	return len(s.decided) > 0 && s.decided[0].prepared.version.Time <= at
+}
+
 // Readable reports whether every write to the part at or below a timestamp is decided.
 func (t *Table) Readable(part rpc.Footprint, at base.Timestamp) bool {
 	readable, _ := t.ReadableFrom(new(Progress), part, at)
@@ -33,6 +38,11 @@ func (t *Table) Readable(part rpc.Footprint, at base.Timestamp) bool {
 type Progress struct {
 	passed int      // the items, and then the spans
 	end    base.Key // of what is left of the next span, or empty for all of it
+
+	// From quietFrom on, the table has no write that a read of one span can see, and will get none. It is known once
+	// isSurveyed is set. A busy account gets thousands of such keys while a read of its last entries waits.
+	quietFrom  base.Key
+	isSurveyed bool
 }
 
 // ReadableFrom is Readable for a read that asks again and again, and below which nothing more can be prepared. It looks
@@ -56,7 +66,15 @@ func (t *Table) ReadableFrom(progress *Progress, part rpc.Footprint, at base.Tim
 	for _, stretch := range part.SpanItems[progress.passed-len(part.Items):] {
 		left := base.Span{Start: stretch.Span.Start, End: cmp.Or(progress.end, stretch.Span.End)}
 		var blocked *keyState
+		surveys := !progress.isSurveyed && len(part.SpanItems) == 1 && len(t.reserving) == 0 && progress.end == ""
+		if surveys {
+			progress.quietFrom, progress.isSurveyed = left.Start, true
+		}
 		t.keyStates.each(left, true, func(s *keyState) bool {
+			if surveys && (s.blocksRead(at) || s.hasDecided(at)) {
+				progress.quietFrom = s.key.Next()
+				surveys = false
+			}
 			if s.blocksRead(at) && stretch.Only.Holds(s.key) {
 				blocked = s
 			}
@@ -66,7 +84,8 @@ func (t *Table) ReadableFrom(progress *Progress, part rpc.Footprint, at base.Tim
 			progress.end = blocked.key.Next()
 			return false, blocked.lastBlocker(at)
 		}
-		*progress = Progress{passed: progress.passed + 1}
+		progress.passed++
+		progress.end = ""
 	}
 	return true, nil
 }
@@ -172,6 +191,14 @@ func (t *Table) Scan(
 	span base.Span, only row.Member, at base.Timestamp, reverse bool,
 	fn func(key base.Key, row []byte, written base.Timestamp) bool,
 ) {
+	t.ScanAfter(new(Progress), span, only, at, reverse, fn)
+}
+
+// ScanAfter is Scan for what is left of a read that ReadableFrom has let pass, in this table and at this timestamp.
+func (t *Table) ScanAfter(
+	progress *Progress, span base.Span, only row.Member, at base.Timestamp, reverse bool,
+	fn func(key base.Key, row []byte, written base.Timestamp) bool,
+) {
 	more := true
 	var newer []tableRow
 	takeNewer := func() {
@@ -191,7 +218,7 @@ func (t *Table) Scan(
 	}
 	for more && !span.Empty() {
 		var looked base.Span
-		newer, looked, span = t.look(span, at, reverse)
+		newer, looked, span = t.look(progress, span, at, reverse)
 		t.stored.Scan(looked, only, at, reverse, merge)
 		for more && len(newer) > 0 {
 			takeNewer()
@@ -201,12 +228,21 @@ func (t *Table) Scan(
 
 // look returns, for the beginning of a span, the rows that storage may lack. If it leaves a rest, the last key that it
 // has looked at is among them. They are looked up now, as that may read storage, which a scan of it cannot do midway.
-func (t *Table) look(span base.Span, at base.Timestamp, reverse bool) (rows []tableRow, looked, rest base.Span) {
+func (t *Table) look(
+	progress *Progress, span base.Span, at base.Timestamp, reverse bool,
+) (rows []tableRow, looked, rest base.Span) {
+	busy := span
+	if progress.isSurveyed {
+		busy.End = min(busy.End, progress.quietFrom)
+	}
+	if busy.Empty() {
+		return nil, span, base.Span{}
+	}
 	keys := 0
 	stopped := false
-	t.keyStates.each(span, reverse, func(s *keyState) bool {
+	t.keyStates.each(busy, reverse, func(s *keyState) bool {
 		keys++
-		if keys%keysPerReport == 0 || len(s.decided) > 0 && s.decided[0].prepared.version.Time <= at {
+		if keys%keysPerReport == 0 || s.hasDecided(at) {
 			row, written := t.rowAt(s, at)
 			rows = append(rows, tableRow{s.key, row, written})
 			stopped = keys >= keysPerLook || len(rows) == rowsPerLook

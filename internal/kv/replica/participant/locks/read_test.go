@@ -15,7 +15,7 @@ import (
 // known, and then see what a store that had them all would show.
 func TestAScanAmongManyPendingWrites(t *testing.T) {
 	const keys, at = 1500, 500
-	for seed := range uint64(20) {
+	for seed := range uint64(60) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		keyOf := func(i int) base.Key { return base.Key(fmt.Sprintf("%04d", i)) }
 		var stored versions
@@ -39,7 +39,23 @@ func TestAScanAmongManyPendingWrites(t *testing.T) {
 		part := rpc.Footprint{SpanItems: []rpc.SpanItem{
 			{Span: base.Span{Start: span.Start, End: middle}}, {Span: base.Span{Start: middle, End: span.End}},
 		}}
+		if seed%2 == 1 {
+			part.SpanItems = []rpc.SpanItem{{Span: span}}
+		}
 		blocks := func(p *Prepared) bool { return p.Time <= at && span.Contains(p.Items[0].Key) }
+
+		decide := func(p *Prepared) {
+			committedAt := p.Time * base.Timestamp(rng.IntN(3))
+			if committedAt != 0 {
+				truth.Put(p.Items[0].Key, base.Version{Time: committedAt}, p.Items[0].Row)
+			}
+			table.Decide(p, committedAt, func(*Prepared, base.Timestamp, [][]byte) {})
+		}
+		early := rng.IntN(len(pending)/2 + 1)
+		for _, p := range pending[:early] {
+			decide(p)
+		}
+		pending = pending[early:]
 
 		var progress Progress
 		for {
@@ -50,17 +66,12 @@ func TestAScanAmongManyPendingWrites(t *testing.T) {
 			if readable {
 				break
 			}
-			p := pending[0]
+			decide(pending[0])
 			pending = pending[1:]
-			committedAt := p.Time * base.Timestamp(rng.IntN(3))
-			if committedAt != 0 {
-				truth.Put(p.Items[0].Key, base.Version{Time: committedAt}, p.Items[0].Row)
-			}
-			table.Decide(p, committedAt, func(*Prepared, base.Timestamp, [][]byte) {})
 		}
 
-		list := func(table *Table, reverse bool, limit int) (rows []string) {
-			table.Scan(span, row.Member{}, at, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
+		list := func(table *Table, progress *Progress, reverse bool, limit int) (rows []string) {
+			table.ScanAfter(progress, span, row.Member{}, at, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
 				if row != nil {
 					rows = append(rows, fmt.Sprint(key, row, written))
 				}
@@ -69,10 +80,38 @@ func TestAScanAmongManyPendingWrites(t *testing.T) {
 			return rows
 		}
 		for i, limit := range []int{keys, keys, 1 + rng.IntN(50), 1 + rng.IntN(50)} {
-			got, want := list(table, i%2 == 0, limit), list(NewTable(&truth), i%2 == 0, limit)
+			got, want := list(table, &progress, i%2 == 0, limit), list(NewTable(&truth), new(Progress), i%2 == 0, limit)
 			if !slices.Equal(got, want) {
 				t.Fatalf("seed %d: scanned %v, and not %v", seed, got, want)
 			}
 		}
+	}
+}
+
+func TestAScanPassesOverTheKeysThatCameWhileItWaited(t *testing.T) {
+	const at = 10
+	table := NewTable(new(versions))
+	write := func(key int, time base.Timestamp) *Prepared {
+		item := rpc.Item{Key: base.Key(fmt.Sprintf("%04d", key)), Mode: rpc.Write, Row: []byte("new")}
+		return table.Add(preparedOf(time, rpc.Footprint{Items: []rpc.Item{item}}))
+	}
+	awaited := write(0, at)
+	part := rpc.Footprint{SpanItems: []rpc.SpanItem{{Span: base.Everything}}}
+	var progress Progress
+	table.ReadableFrom(&progress, part, at)
+	for key := range 10 * keysPerReport {
+		write(1+key, at+1)
+	}
+	table.Decide(awaited, at, func(*Prepared, base.Timestamp, [][]byte) {})
+	if readable, _ := table.ReadableFrom(&progress, part, at); !readable {
+		t.Fatal("it still waits")
+	}
+	var shown []base.Key
+	table.ScanAfter(&progress, base.Everything, row.Member{}, at, true, func(key base.Key, _ []byte, _ base.Timestamp) bool {
+		shown = append(shown, key)
+		return true
+	})
+	if !slices.Equal(shown, []base.Key{"0000"}) {
+		t.Errorf("it looked at %v", shown)
 	}
 }
