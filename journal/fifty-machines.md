@@ -85,3 +85,8 @@ So the order of work is to move load off slow machines by degrees and within a s
 The clients' connections took 45% of us-east's profile at 80,000/s, and the shards 26%.
 
 A scrape of the whole `/metrics` now took 0.16 s on an idle node.
+
+## The third cluster
+
+**Questions.** Nodes now judge starvation by their supply of CPU, write a region's frames together, and ration TLS handshakes. Which rate do 50 machines hold now, and what stops them
+next? Does moving ranges off the merchant's node help? How do a loss and a return go under TLS? The servers are taken as they come, and the load machines are the best four of six.
