@@ -40,10 +40,24 @@ func (b *Bank) Settle(ctx context.Context, progress Progress) error {
 	return b.settle(ctx, progress, "NOT healthy")
 }
 
+// homewardPatience is how long a new ledger waits for its leases to go home.
+const homewardPatience = 30 * time.Second
+
 // settleTables is Settle without the ranges of the cluster's own data, but for the first. Among a thousand nodes, some of
 // those are always being split for their load.
 func (b *Bank) settleTables(ctx context.Context, progress Progress) error {
-	return b.settle(ctx, progress, "NOT healthy AND (table_name IS NOT NULL OR range_id = 1)")
+	const unsettled = "NOT healthy AND (table_name IS NOT NULL OR range_id = 1)"
+	err := b.settle(ctx, progress, unsettled+" AND (home_region IS NULL OR home_region = leaseholder_region)")
+	if err != nil {
+		return err
+	}
+	// Among many machines one is nearly always sick, and then its leases stay away from home.
+	homeward, cancel := context.WithTimeout(ctx, homewardPatience)
+	defer cancel()
+	if err := b.settle(homeward, progress, unsettled); homeward.Err() == nil {
+		return err
+	}
+	return ctx.Err()
 }
 
 func (b *Bank) settle(ctx context.Context, progress Progress, unsettled string) error {
