@@ -90,3 +90,56 @@ A scrape of the whole `/metrics` now took 0.16 s on an idle node.
 
 **Questions.** Nodes now judge starvation by their supply of CPU, write a region's frames together, and ration TLS handshakes. Which rate do 50 machines hold now, and what stops them
 next? Does moving ranges off the merchant's node help? How do a loss and a return go under TLS? The servers are taken as they come, and the load machines are the best four of six.
+
+The build is 31c725ad. A first try failed while loading, as a sick node broke off a COPY with `08006`; the run below retried that error. Every run passed the ledger's check.
+Between 3 and 11 of the 50 nodes were sick at any time under load, and there were 117 such verdicts in 20 minutes.
+
+| Offered, for 22 to 25 s | Achieved | Median, ms | p99, ms | Over 2 s | CPU, µs | Packets between nodes, for a transfer | The second cluster's p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | all | 105 | 186 | none | 2,250 | 17.8 | 409 |
+| 30,000 | all | 107 | 203 | | 1,650 | | |
+| 40,000 | all | 116 | 294 | none | 1,390 | 9.5 | 14,451 |
+| 50,000, for the 12 s before a loss | all | 110 | 191 | none | 1,190 | | |
+| 60,000 | all | 124 | 1,055 | 0.3% | 1,090 | 6.0 | 21,496 |
+| 80,000 | 78,141 | 160 | 3,105 | 2.6% | 960 | 4.2 | 25,035 |
+| 100,000 | 81,762 | 1,532 | 21,103 | 47% | 980 | 3.8 | 25,199 |
+
+The machines were other ones than the second cluster's, so this is no comparison of builds in turns.
+
+| | The limit | 20,000 offered | 50,000 offered | 80,000 offered |
+| --- | --- | --- | --- | --- |
+| A typical transfer; the slowest 1%, ms | about 70; 153 | 105; 186 | 110; 191 | 160; 3,105 |
+| The nodes' CPU for a commit, µs | 105 | 2,330 | 1,190 | 970 |
+| Cores computing or sending, in the node's process | | 0.91; 1.06; 1.10 | 1.22; 1.33; 1.45 | 1.57; 1.76; 1.88 |
+| Cores sending, in the tunnel's process | | 0.50; 0.55; 0.60 | 0.55; 0.60; 0.61 | 0.56; 0.59; 0.60 |
+| Cores in the rest of the kernel, by subtraction | | 0.43 | 0.56 | 0.55 |
+| Cores taken by the host | 0 | 0.31; 1.44; 2.74 | 0.28; 1.04; 2.30 | 0.16; 0.97; 2.65 |
+| Cores waiting for the disk | | 0.04 | 0.03 | 0.02 |
+| Cores idle, at the median | | 1.64 | 1.34 | 1.04 |
+| Packets that a server sends a second | | 8,569; 9,908; 10,152 | 11,421; 13,145; 13,783 | 11,381; 13,781; 14,061 |
+| What slow statements waited for: admission; reads; prepares; the clock | | 0%; 82%; 15%; 2% | 1%; 76%; 19%; 4% | 10%; 58%; 27%; 4% |
+
+**Why the last were last: more work, on one machine.** The median server still had an idle core at 80,000/s. The merchant's leaseholder prepared 12,700 records a second, where its neighbours
+prepared about 4,500, and it also ran a full share of SQL clients. It is the node that slow statements waited for most, at every rate.
+
+**Sickness piles leases up within a bucket.** A range has one replica in each region, all in the same bucket. So a sick node can hand its leases only to the four others of its bucket, and never to its idle neighbours.
+At 65,000/s the merchant's leaseholder came to hold 3,971 leases that way. Its work then waited 27 ms for a core, beside neighbours with over one idle core each.
+
+**Moving ranges by load showed no gain.** At 65,000/s, p99 was 976 and 759 ms in two steps before `balance_load` was set to `auto`, and then 526, 4,948 and 5,767. The last two are the steps with those
+inherited leases. The merchant's node shed 435 ranges, which did not save it.
+
+**A loss no longer collapses, but misses its verdict.** We cut us-east off for 38 s at 50,000/s, with growing pools and the sweep. No transfer failed.
+
+| | Median, ms | p99, ms | Longest, s |
+| --- | --- | --- | --- |
+| Before | 110 | 191 | 0.6 |
+| The loss, and 10 s more | 234 | 4,153 | 26.6 |
+| The next 28 s | 174 | 1,157 | 15.8 |
+| 47 s after the return | 134 | 468 | 6.4 |
+
+Every range had been written after 9.5 s, and the backlog was gone after 15.8 s. The clients opened 196,000 connections. The longest wait was the merchant's, and no other transfer waited over 11.3 s.
+Its lease went to eu-central, which is the farthest region, and that node was again the busiest. Some ranges were not yet healthy 45 s after the return, as sick nodes kept leases from home.
+
+**What stands in the way of 100,000.** The first limit is the merchant's node, and the leases that gather on it. The second is the fixed cost of packets: a server still sends 8,600 a second at a
+fifth of the target, and those take a whole core outside the node's process. The third is that these hosts take over one core from a tenth of the machines, in turns.
+A local transfer from us-central also takes 80 ms at the median, where its majority is 40 ms away. We have not found out why. No run lasted six minutes at one rate.
