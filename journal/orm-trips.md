@@ -44,9 +44,8 @@ write did so even for `admin`. That was seven of the twelve waits.
 
 The commit then has attestations, as a whole transaction's does. To wait for the round before the last prepare would have added a trip.
 
-Only statements that write or lock do this, since they keep their rows back until they end. These still make a trip of their own, and could be next:
+A SELECT that streams its rows waits before the first of them. These still make a trip of their own, and could be next:
 
-- A plain SELECT in an open transaction, which streams its rows. It would have to wait for its round before its first flush.
 - A transaction's first read, which needs a witnessed timestamp. It could be sent at once, and be accepted if the round has not moved the clock.
 - A statement that calls a routine, or draws from a sequence. A value must be above all that were answered, and that is known only from the time.
 

@@ -145,6 +145,7 @@ func countTrips(t *testing.T, c *localcluster.Cluster, nodesPerRegion int) {
 		{"INSERT INTO transfers (reference, payer) VALUES (gen_random_uuid(), @) RETURNING id", 0, 0},
 		{"INSERT INTO entries (account) VALUES (@), (500 + @) RETURNING id", 0, 1}, // a draw needs its witnesses
 		{"INSERT INTO outbox (payload) VALUES ('paid') RETURNING id", 0, 1},
+		{"SELECT balance FROM accounts WHERE id = 800 + @", 1, 1},
 		{"UPDATE accounts SET balance = 1001 WHERE id = 500 + @", 0, 0},
 		{"COMMIT", 1, 1},
 	} {

@@ -33,12 +33,12 @@ func (r *runner) askAnew() {
 }
 
 // In an open transaction each statement has a moment of its own, and with one node in a region the witnesses are far away. So
-// a statement that writes or locks checks its rights by this node's clock, and the witnesses are asked meanwhile:
+// a statement that uses tables checks its rights by this node's clock, and the witnesses are asked meanwhile:
 //
 //	it learns something of stored rows, or fails    it waits for them and checks again, before its client gets anything
 //	it only adds to the transaction's writes        it is answered, and the commit is witnessed and checks the catalog
 //
-// Such a statement keeps its rows back until it ends. It must call no routine, since that might act outside the transaction.
+// One that streams its rows waits before the first, and any other when it ends. It must call no routine, since that might act outside the transaction.
 // journal/models/witness has a model.
 
 // witnessing is the state of that.
@@ -61,7 +61,7 @@ func (r *runner) leaveWitnessesToCommit() bool {
 // runClientsPlan is runPlan for the statement that the client has sent, whose rows go straight to the client.
 func (r *runner) runClientsPlan(plan *exec.Plan, p *portal) (int64, error) {
 	w := &r.witnessing
-	if plan.Writes != "" && !plan.Calls && !r.isOneShot() {
+	if !r.isOneShot() && !plan.Calls && (plan.Writes != "" || plan.Stored() && !plan.Volatile) {
 		w.plan = plan
 		w.Told = false
 		defer func() { w.plan, w.isPutOff = nil, false }()

@@ -131,6 +131,9 @@ func TestOnlyAStatementThatShowsNothingStoredLeavesItsWitnessesToTheCommit(t *te
 		"UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v":                               refused,
 		"DELETE FROM t WHERE id = 1 RETURNING v":                                        refused,
 		"SELECT v FROM t WHERE id = 1":                                                  refused,
+		"SELECT v FROM t WHERE id = 3":                                                  refused,
+		"SELECT v / (2 - id) FROM t":                                                    refused,
+		"SELECT repeat('x', 1000) FROM t, generate_series(1, 5000)":                     refused, // which would be streamed
 		"SELECT v FROM t WHERE id = 1 FOR UPDATE":                                       refused,
 		"INSERT INTO t VALUES (2, 0)":                                                   refused,
 		"INSERT INTO u (v) VALUES (secret())":                                           refused,

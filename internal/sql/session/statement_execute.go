@@ -281,6 +281,10 @@ func (s *Session) emit() error {
 		return s.loader.divertRow()
 	} else if e.to == nil || !e.plan.ReturnsRows {
 		return nil
+	} else if e.rows == 1 && e.plan.Writes == "" { // its rows may be sent before it ends
+		if err := s.runner.witnessIfShown(e.plan, nil); err != nil {
+			return err
+		}
 	}
 	s.out.row = s.out.row[:0]
 	for _, c := range e.plan.Columns {
