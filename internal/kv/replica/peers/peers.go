@@ -34,6 +34,9 @@ type Peers struct {
 	regrouped bool               // a replica has come or gone since the active peers were counted
 	releaseAt time.Duration      // when that is next worth it
 	spare     int                // no range has so few voters that it could not do without this many
+
+	counted      *liveness.View // the view that has activeOnNode
+	activeOnNode int
 }
 
 // Init readies a shard's Peers, which knows of no node yet.
@@ -136,11 +139,23 @@ const releaseEvery, releasePerReplica = 300 * time.Millisecond, 50 * time.Micros
 
 // ReleaseIsDue reports whether Release might let a node go, and has not been called of late.
 func (n *Peers) ReleaseIsDue() bool {
-	return n.regrouped && n.loop.Now >= n.releaseAt && n.Active() >= placement.Copies
+	return n.regrouped && n.loop.Now >= n.releaseAt && n.countActive() >= placement.Copies
 }
 
-// Active returns how many other nodes share a range with the shard, or did until lately.
-func (n *Peers) Active() (count int) {
+// ActiveOnNode returns how many active peers the node has, for all its shards.
+func (n *Peers) ActiveOnNode() int {
+	if n.counted != n.View {
+		n.counted, n.activeOnNode = n.View, 0
+		for _, peer := range n.View.Peers {
+			if peer.Active {
+				n.activeOnNode++
+			}
+		}
+	}
+	return n.activeOnNode
+}
+
+func (n *Peers) countActive() (count int) {
 	for _, p := range n.loop.Peers() {
 		if *n.active.Of(p) {
 			count++

@@ -240,7 +240,7 @@ func (s *Shard) startMoves(now time.Duration) {
 	}
 	var room [placement.Copies]int
 	own := s.Peers.Cluster.Node(s.Config.Self.Node).Bucket
-	open := s.node.destinations.allowed(room[:0], own, s.Peers.Active(), now)
+	open := s.node.destinations.allowed(room[:0], own, s.Peers.ActiveOnNode(), now)
 	for len(open) > 0 { // one move to each in turn
 		open = slices.DeleteFunc(open, func(bucket int) bool { return s.moving >= maxMoving || !s.startFirst(lane(bucket)) })
 	}
