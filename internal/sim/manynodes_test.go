@@ -31,6 +31,7 @@ type upkeep struct {
 	mean, worstSecond    float64 // messages of a node, other than those of its ranges
 	busiest              int     // the same, of the node and the second that had most
 	bytes                float64 // of those messages, for a node in the whole phase
+	directoryBytes       float64 // the directory's part of those
 	meanPeers, mostPeers float64 // active ones, in the worst second
 	byPort               map[host.Port]float64
 }
@@ -56,6 +57,9 @@ func (c *cluster) countUpkeep(seconds int, until func() bool) upkeep {
 			sent[m.From.Node]++
 			u.byPort[m.Port] += share
 			u.bytes += float64(len(m.Data)) * share
+		}
+		if m.Port == host.DirectoryPort {
+			u.directoryBytes += float64(len(m.Data)) * share
 		}
 		return world.Fate{}
 	}
@@ -174,6 +178,10 @@ func TestUpkeepDoesNotGrowWithTheCluster(t *testing.T) {
 		nodes /= 2
 	}
 	small, large := upkeepOf(t, 25), upkeepOf(t, nodes)
+	// That is about ten entries for each range, and their copies for active peers.
+	if made := large[0].directoryBytes / float64(nodes**rangesPerNode); made > 2400 {
+		t.Errorf("a node is sent %.0f bytes of the directory for each new range", made)
+	}
 	for i, phase := range upkeepPhases {
 		// A node that moves ranges has the peers of about six buckets, however many there are.
 		if large[i].mostPeers > 40 {

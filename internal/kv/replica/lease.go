@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -50,8 +51,9 @@ type leader struct {
 	published    *directory.Entry // the entry that the directory was last given, or nil
 	routineUntil time.Duration    // see isRoutine
 
-	unreported []base.NodeID // the nodes that are behind, though that entry does not say so: see unreported.go
-	reportAt   time.Duration // when one of those that is back must be reported, or zero
+	unreported  []base.NodeID // the nodes that are behind, though that entry does not say so: see unreported.go
+	reportAt    time.Duration // when one of those that is back must be reported, or zero
+	publishedAt time.Duration // see awaitsTheRest
 
 	txns  participant.Participant // the transactions that use the range
 	shape reshape.Range           // the progress of moves, splits and merges
@@ -275,7 +277,8 @@ func (l *leader) publish(leased bool) {
 	switch {
 	case l.warnsAtOnce(last, &e):
 		l.publishWhole(e)
-	case sameHealth && last.Bytes == e.Bytes || !l.mayReport():
+	case sameHealth && last.Bytes == e.Bytes:
+	case len(unreported) == 0 && l.awaitsTheRest(last, &e) || !l.mayReport():
 	case !sameHealth:
 		l.publishWhole(e)
 	default:
@@ -289,6 +292,25 @@ func (l *leader) publishWhole(e directory.Entry) {
 	l.published = l.shard.cfg.Directory.Publish(e)
 	l.leaveUnreported(nil)
 	l.reportAt = 0
+	l.publishedAt = l.shard.loop.Now
+}
+
+// The replicas of a range that has split or is moving catch up one by one, and every node would read an entry for each.
+// So in a cluster of more than fewNodes such news waits for the rest, for up to restWithin.
+const fewNodes, restWithin = 10, time.Second
+
+// awaitsTheRest reports whether an entry would say only that some replicas have caught up, and can wait. If so, a tick
+// comes later. Until then the range seems worse than it is, which is safe.
+func (l *leader) awaitsTheRest(last, next *directory.Entry) bool {
+	s := l.shard
+	left := l.publishedAt + restWithin - s.loop.Now
+	fellBehind := func(node base.NodeID) bool { return !slices.Contains(last.Behind, node) }
+	if len(s.peers.View.Peers) <= fewNodes || left <= 0 || next.FullyReplicated || len(next.Behind) >= len(last.Behind) ||
+		slices.ContainsFunc(next.Behind, fellBehind) {
+		return false
+	}
+	l.r.tickIn(left)
+	return true
 }
 
 // mayReport reports whether the range's size or health may be published now. If not, a tick comes later. No request
