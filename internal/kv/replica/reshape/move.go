@@ -119,7 +119,7 @@ func (l *Range) TickPlacement() (unfinished bool) {
 		return r.Role == directory.Learner && s.Peers.Live(r.ID.Node())
 	})
 	if !handOver && next != nil && !l.mayMove() {
-		next = nil
+		next = l.withoutStrayLearners()
 	}
 	postponed := next != nil && l.awaitsTime(next)
 	if postponed {
@@ -165,6 +165,22 @@ func (l *Range) TickPlacement() (unfinished bool) {
 		slices.ContainsFunc(d.Replicas, readyAtHome)
 	seeksTransferee := !node.Fit && len(d.Replicas) > 1 && !(node.KeepsLeases && l.awaitsMove)
 	return l.moving || awaited || seeksTransferee || l.GrownFrom != nil
+}
+
+// withoutStrayLearners returns the next descriptor of a range that waits for a bucket, or nil if it is to do nothing.
+// The halves of a split have the learners of their parent's move. They would fill those for nothing, and keep their
+// nodes as active peers for as long as they wait.
+func (l *Range) withoutStrayLearners() *directory.Descriptor {
+	d := l.state.Descriptor
+	isStray := func(r directory.Replica) bool {
+		return r.Role == directory.Learner && !slices.Contains(l.targets, r.ID.Node())
+	}
+	if !slices.ContainsFunc(d.Replicas, isStray) || l.missingReplicas() == 0 {
+		return nil
+	}
+	next := d.Next()
+	next.Replicas = slices.DeleteFunc(next.Replicas, isStray)
+	return next
 }
 
 // confirmVoters makes sure that there is an entry at VotersKnownAt.
