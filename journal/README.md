@@ -45,6 +45,7 @@ These twenty entries explain most of the design, in this order.
 - [Why two simulated losses passed only narrowly](room-in-a-loss.md)
 - [A region's loss under TLS, seen from the clients' pools](losses-under-tls.md)
 - [Less work that grows with the square of the nodes](relays.md)
+- [What still grows with the number of nodes](many-nodes.md)
 - [Testing our part of Raft against the library](consensus.md)
 - [A commit in one round, and forgetting it afterwards](commit.md)
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)

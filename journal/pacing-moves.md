@@ -95,7 +95,9 @@ These are from the simulator, whose CPU is free, with the real distances between
 ends after 0.7 s, when it hands the lease over, and the nodes remain peers for two seconds more. And each of a bucket's five nodes leads ranges, and so chooses
 buckets of its own. So all five take the buckets in one order, and a second bucket opens only after a second, and only while the node has few peers.
 
-**The price** is 0.7 s for each bucket that a node's ranges go to, which is 140 s among 1,000 nodes. Where only one region grows or shrinks, a bucket brings one peer, and so five open at once.
+Among 200 the five leaders still drifted apart, and a node had 44 peers. So a node that has many waits up to 2 s before its next bucket.
+
+**The price** is one to two seconds for each bucket that a node's ranges go to, which is three to seven minutes among 1,000 nodes. Where only one region grows or shrinks, a bucket brings one peer, and so five open at once.
 
 **Repairs** stood in one line with all other moves, and a shard's 32 places could be full of moves to a node that took no rows. They now have a line and 32
 places of their own, as have moves that lack no replica. A repair is not bounded by buckets, as a lost node's ranges must spread over its whole region.

@@ -1,11 +1,11 @@
 # A thousand nodes choke while ranges are made
 
-Status: open.
+Status: open until 1,000 nodes have been run again. Its cause is mended.
 
 **How it showed.** [1,000 nodes](../full-size.md#the-fifth-cluster), ten on each machine of four cores, formed a cluster. While 3,000 ranges
 were made, control messages rose from 160,000 to 1.5 million a second, and stayed there. No transfer was committed.
 
-**Cause.** The messages were not counted by their source. In a profile, receiving pings and bulletins took 17% of the CPU, and each
-node's survey of all others 15%. We suspect that new ranges give each node many more active peers, each of which it pings five times a second.
+**Cause.** New ranges moved to all buckets at once, so each node had many active peers, and pinged each five times a second. They now move
+[to one bucket at a time](../pacing-moves.md#one-bucket-at-a-time).
 
-**Test.** There is none, as one machine lacks the memory for so many nodes.
+**Test.** `TestUpkeepDoesNotGrowWithTheCluster` in `sim` bounds the active peers among 200 nodes.
