@@ -1,6 +1,6 @@
 # A region's loss under TLS, seen from the clients' pools
 
-**Status:** two changes are in use. The model holds a cut at 10,000 transfers a second. **At 12,000 its longest wait was still 10 s, where 6 s are wanted.**
+**Status:** three changes are in use. With the first two, the model held a cut at 10,000 transfers a second. **At 12,000 its longest wait was still 10 s, where 6 s are wanted.**
 
 **Problem, and how we knew.** [The model's cut at 7,500 a second](results/2027-01-10-mended-client.md) waited 5 s on a quiet host, and 21 to 33 s on a busy one.
 On 50 machines, growing pools collapsed with no fault at all, while servers had idle cores. So we counted, for each region and second, what its pools did:
@@ -59,6 +59,22 @@ The demand is 24,000 requests a second, half of them reads. The sweep adds 13,50
   The node cannot order what it has not seen. After two failures a client goes on to us-west, but never to Europe.
 - So the wait falls with every saving of CPU, and steeply once us-central's line is under a second.
 
+## Fewer logins on full cores
+
+That table shows queues of only 6 to 26 ms, and windows larger than the pools. So no rule held logins back, although the cores were full and a new connection could only lengthen the others' waits.
+
+**The choice** (`base/priority/scheduler.go`). While a node uses over 85% of the CPU that it can get, and work waits 5 ms for a core, logins get 12%.
+The wait alone would not do, since idle machines on busy hosts have it too.
+
+| Share on full cores | 15 nodes with the mended pools: longest wait, s | Waits over 2 s | Five nodes with the old pools: last range written, s |
+| --- | --- | --- | --- |
+| As it was | 5.4; 6.5; 6.4; 6.0 | 535 to 737 | 5.6 to 7.5 |
+| 4% | 4.6; 3.8; 4.8; 4.0 | 246 to 394 | 5.8 to 9.6, and one loss at the peak in eight never became normal |
+| **12%** | 4.7; 4.2; 4.5; 4.3 | 272 to 421 | 5.4 to 6.6 |
+| 18% | 4.2; 5.4; 6.0; 4.8 | 297 to 511 | 5.3 to 7.5 |
+
+These are the simulator's, with four seeds on the left and eight to ten on the right. In the old pools a request waits for the connection that is opened for it, so slow logins hurt it directly.
+
 ## What failed, and wrong guesses
 
 These ran in the simulator, on 15 nodes with a copy of the benchmark's mended pools. Each cell has the longest waits of two seeds, in seconds. A change reshuffles a run by about half a second.
@@ -80,6 +96,8 @@ These ran in the simulator, on 15 nodes with a copy of the benchmark's mended po
 
 ## What stands in the way
 
-- us-central has twice the clients, and its own leases. Handing its busiest leases to other regions during a loss might take a tenth of its load. That was not built.
+- us-central has twice the clients, and its own leases. In the simulator we had it hand all of those away during the loss. Its backlog then ended within 13 s, where it had outlasted 18,
+  in two runs of four. But the longest wait rose from 6.2 or 6.4 s to between 7.3 and 8.4, since the transfers came on top of the elections. Moving only the busiest leases, and later, was not tried.
+- Having the other regions keep their queues three times shorter, for us-central's sake, gained nothing there: 6.3 and 7.3 s.
 - A returning region's first node gets all of that region's clients until its neighbours are ready. That was found by reading, and neither measured nor mended.
 - The simulator's own clients still have the old pools, and no CPU. So no simulated test can show the first change.

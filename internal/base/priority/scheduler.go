@@ -19,6 +19,10 @@ const (
 	// share of logins falls, down to leastLoginShare, until the wait is shorter. It also falls while a crowd waits for
 	// credits. Another connection could then only join that crowd, and cost a refusal each second on top of its login.
 	leastLoginShare, lateWait = 0.04, 25 * time.Millisecond
+	// On full cores it falls to fullLoginShare from a wait of fullWait. The connections that the node has already keep it
+	// busy, so more would commit no more, and their logins would take most of what is left for a backlog. It falls no
+	// further, since some pools make a request wait for the very connection that they open for it.
+	fullLoginShare, fullWait = 0.12, 5 * time.Millisecond
 	// The collection of old versions rests shortBacklogRest times as long in the first shortBacklog of a backlog. One that
 	// follows a failure is over by then, and nobody waits for a collection.
 	shortBacklog, shortBacklogRest = 15 * time.Second, 8
@@ -86,6 +90,7 @@ type shareTally struct {
 	bulk              time.Duration // that has been paid for
 	waits, samples    time.Duration
 	late              time.Duration // how many samples were above lateWait, or Crowded
+	full              time.Duration // how many were above fullWait, on full cores
 }
 
 // Stats are a scheduler's numbers.
@@ -144,6 +149,7 @@ type Load struct {
 	Serving  bool          // the cluster has short transactions
 	Backlog  bool          // those of this node wait for credits
 	Crowded  bool          // more than a few of them do
+	Full     bool          // its cores have lately had hardly any idle time
 }
 
 // Pressure returns the wait by which work that loads every node should pace itself, given that on this one. While the
@@ -177,6 +183,9 @@ func (s *Scheduler) Observe(l Load) {
 	if l.CoreWait > lateWait || l.Crowded {
 		s.round.late++
 	}
+	if l.Full && l.CoreWait > fullWait {
+		s.round.full++
+	}
 	if s.scannedAt != 0 && now-s.scannedAt < scanMemory {
 		l.CoreWait = max(l.CoreWait, l.PeerWait)
 	}
@@ -191,7 +200,7 @@ func (s *Scheduler) Observe(l Load) {
 		used := (l.Used - r.usedBefore).Seconds() / length
 		s.setBulkCores(l.Serving, used, r.bulk.Seconds()/length, r.waits/r.samples)
 		s.setObtained(used, r.waits/r.samples)
-		s.setLoginShare(l.Serving && 2*r.late > r.samples)
+		s.setLoginShare(r.loginShare(l.Serving))
 	}
 	s.round = shareTally{began: now, usedBefore: l.Used}
 	for line, paid := range s.linesPaid {
@@ -229,12 +238,19 @@ func (s *Scheduler) setObtained(used float64, coreWait time.Duration) {
 	}
 }
 
-func (s *Scheduler) setLoginShare(late bool) {
-	if late {
-		s.loginShare = max(s.loginShare*backOff, leastLoginShare)
-	} else {
-		s.loginShare = min(s.loginShare*speedUp, backlogLoginShare)
+// loginShare returns the share of logins that a round calls for.
+func (r *shareTally) loginShare(serving bool) float64 {
+	switch {
+	case serving && 2*r.late > r.samples:
+		return leastLoginShare
+	case serving && 2*r.full > r.samples:
+		return fullLoginShare
 	}
+	return backlogLoginShare
+}
+
+func (s *Scheduler) setLoginShare(wanted float64) {
+	s.loginShare = min(max(wanted, s.loginShare*backOff), s.loginShare*speedUp)
 }
 
 func (s *Scheduler) limitsLogins() bool { return s.load.Backlog || s.loginShare < backlogLoginShare }

@@ -259,6 +259,31 @@ func TestLoginsGetLeastWhileACrowdWaitsForCredits(t *testing.T) {
 	}
 }
 
+// A wait of 10 ms with idle cores is that of a busy host, where a pool must still be able to grow.
+func TestAShortWaitSlowsLoginsOnlyOnFullCores(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		n := newNode(t, 1, 1)
+		s := priority.NewScheduler(n, 1)
+		n.Go(func() {
+			for used := time.Duration(0); ; used += 25 * ms {
+				s.Observe(priority.Load{Used: used, CoreWait: 10 * ms, Serving: true, Full: full})
+				_ = host.Sleep(context.Background(), n, 25*ms)
+			}
+		})
+		n.w.Run(settling)
+		logins := 0
+		n.Go(func() {
+			for ; logins < 500; logins++ {
+				s.Login(context.Background(), ms)
+			}
+		})
+		n.w.Run(time.Second)
+		if slowed := logins < 150; slowed != full {
+			t.Errorf("with full cores %v, %d logins began in a second", full, logins)
+		}
+	}
+}
+
 func TestBulkWorkYieldsWhenTheCoresAreNotAllThere(t *testing.T) {
 	n := newNode(t, 1, 2) // another program has the second
 	n.serve(0.6)

@@ -52,6 +52,7 @@ func (c *Core) watchQueues(ctx context.Context) {
 	h := c.cfg.Host
 	c.grantor.Cores = c.cfg.Scheduler.Cores()
 	var state overload
+	var cores fullness
 	var silentFor time.Duration
 	for signal := h.NewSignal(); ctx.Err() == nil; {
 		pause := admission.ObserveEvery
@@ -76,7 +77,7 @@ func (c *Core) watchQueues(ctx context.Context) {
 		}
 		c.followCores()
 		c.grantor.Observe(now, c.steeringDelay(waits, state.strain), c.limiter, c.others())
-		c.tellScheduler(waits[cpu])
+		c.tellScheduler(waits[cpu], &cores)
 		c.reportOverload(&state, waits, pause+now-due)
 		silentFor += pause
 		if !c.seemsCutOff() {
@@ -95,16 +96,34 @@ func (c *Core) followCores() {
 }
 
 // tellScheduler tells the lower classes of work how the higher ones fare.
-func (c *Core) tellScheduler(coreWait time.Duration) {
+func (c *Core) tellScheduler(coreWait time.Duration, cores *fullness) {
 	if c.cfg.Scheduler == nil {
 		return
 	}
 	c.cfg.Scheduler.Observe(priority.Load{
 		Used: c.cfg.CPU.Used(), CoreWait: coreWait, PeerWait: time.Duration(c.pacing.queueing.Load()),
 		Peers: len(c.liveness.View().Peers), Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
-		Crowded: c.limiter.Crowded(),
+		Crowded: c.limiter.Crowded(), Full: !c.grantor.Quiet() && cores.isFull(c.cfg.Host.Now(), c.cfg.CPUSupply),
 	})
 	c.limiter.SetLoginsQueue(c.cfg.Scheduler.LoginsQueue())
+}
+
+// A node's cores are full if it has used fullAbove of what it could have had, over the last fullOver. A long wait for a
+// core does not show that, since a busy host delays each wake-up of an idle machine too.
+const fullAbove, fullOver = 0.85, 200 * time.Millisecond
+
+// fullness is the last reading of that.
+type fullness struct {
+	at, used, offered time.Duration
+	full              bool
+}
+
+func (f *fullness) isFull(now time.Duration, supply func() (used, offered time.Duration)) bool {
+	if supply != nil && now-f.at >= fullOver {
+		used, offered := supply()
+		*f = fullness{now, used, offered, float64(used-f.used) > fullAbove*float64(offered-f.offered)}
+	}
+	return f.full
 }
 
 // electingFor is how long after a node's last answer the elections for its leases are taken to last.
