@@ -1,6 +1,6 @@
 # Moving ranges off busy nodes
 
-Status: built, and off unless `balance_load` is set.
+Status: built, and off unless `balance_load` is set. [`auto`](#by-requests-alone) is the form to try.
 
 **Problem, and how we knew.** [Consistent hashing](placement.md) gives each node the same number of ranges, and knows
 nothing of their work. On 99 machines the merchant's leaseholders took three times the median's prepares, and refused
@@ -59,3 +59,17 @@ that they are harmless. The simulator covers their safety, through faults too (`
 cost the store. To settle it, run 25 machines near their peak with one slowed by a third, and compare the p99 before,
 during and after the moves. Until then, placement sees load only in splitting ranges and in moving leases between
 regions.
+
+## By requests alone
+
+On 50 machines at 40,000 transfers a second, the merchant's leaseholder took 6,265 prepares a second against its neighbours' 2,200, and used 1.6 cores against 1.3. At 100,000 offered it took 10,500,
+and its queues were its region's longest. Its share of the CPU that it could get was only about a fifth above theirs, so the rule above would not have begun. Meanwhile hosts took half of the CPU of one machine in ten,
+for 10 to 20 s at a time. The rule would have moved data off those, and [sick nodes](sick-nodes.md) already give up their leases, which copies nothing.
+
+So `balance_load = auto` takes each node's load to be its region's mean, scaled by the requests at its leases (`Cluster.ByRequests`). The rest of the policy is the same.
+
+| The model, with ten nodes a region and such hosts, for ten minutes | By CPU | By requests |
+| --- | --- | --- |
+| Even traffic: ranges moved | 2,199 | 0 |
+| A merchant of 1,500 requests a second: ranges moved | not run | 122 |
+| Requests left at its node, of 2,500 | not run | 1,508 |
