@@ -48,6 +48,15 @@ and 7,500 transfers a second. Nine seconds after eu-central was frozen, five bus
 
 So p99 is under 400 ms after five or six seconds, and not three. The old rule did find this node, whose peers were busy enough. The loss of half a core was not run on real processes.
 
+## On 50 machines
+
+With this rule 31c725ad had a p99 of 186 ms at 20,000 transfers a second, 294 at 40,000 and 190 to 217 at 50,000. The run before had 409 and 14,450 ms at the first two, on other
+machines and without some other changes. Five to eleven nodes were sick at any time.
+
+The next limit was the merchant's leaseholder. It took its share of the leases of sick nodes, ended with 3,971 in place of 1,200, and rationed credits. So a sick node now passes over
+the successors that are full, and an overloaded node passes on the leases that it holds for a sick one (`kv/replica/reshape/fullnodes.go`). That has run only in the simulator.
+Leases that lapse still go by the usual order. An overloaded node that is not sick still keeps its full share of clients, which is half of its CPU.
+
 ## Wrong guesses, and what is left
 
 - We thought that the leases were the trouble. But the clients came back to the starved node twice, because its neighbours were working off its backlog and so had queues.

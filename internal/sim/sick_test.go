@@ -76,6 +76,35 @@ func TestASickNodeWithAFullDiskGivesUpItsLeases(t *testing.T) {
 	})
 }
 
+func TestTheLeasesOfASickNodeAvoidOverloadedOnes(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		var keys []base.Key
+		for i := range 24 {
+			keys = append(keys, base.Key([]byte{'a', 'a' + byte(i)}))
+		}
+		c.mustRun(func(ctx context.Context, n *node) error { return n.Cluster().Split(ctx, keys) })
+		patient := c.pin(world.USEast)
+		others := without(c.nodes, patient)
+		overloaded := c.in(world.USWest)[0]
+		overloaded.Health().Set(health.Overloaded, "it has a merchant")
+		c.pass(second)
+		elections := overloaded.Stats().Elections
+		patient.SetDiskFull(true)
+		c.within(recovery, "the others have its leases", func() bool { return c.othersHaveAllLeases(patient) })
+		if taken := overloaded.Stats().Elections - elections; taken > 0 {
+			c.fail("the overloaded node has been given %d leases", taken)
+		}
+
+		busiest := slices.MaxFunc(others, func(a, b *node) int { return int(a.Stats().Leases - b.Stats().Leases) })
+		busiest.Health().Set(health.Overloaded, "it has too many leases")
+		c.within(recovery, "that node has passed them on", func() bool { return busiest.Stats().Leases == 0 })
+		for _, n := range others {
+			n.Health().Set(health.Overloaded, "")
+		}
+		patient.SetDiskFull(false)
+	})
+}
+
 // Clients do not retry "the disk is full", so they must not get it in the moment before the leases have moved.
 func TestASickNodeWithAFullDiskTakesWritesUntilItsLeasesHaveMoved(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {

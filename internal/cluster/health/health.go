@@ -119,6 +119,13 @@ func (r Report) Has(kind Kind) bool {
 	return slices.ContainsFunc(r.Conditions, func(c Condition) bool { return c.Kind == kind })
 }
 
+// IsFull reports whether more leases would make the node's work wait.
+func (r Report) IsFull() bool {
+	const spareOneIn = 5 // a third more leases take about a tenth of a node
+	m := r.Measures
+	return r.Has(Overloaded) || r.Has(ShortOfCPU) || m.Queueing > 2*toleratedQueueing || m.Supply-m.CPU < m.Supply/spareOneIn
+}
+
 // SameVerdict reports whether two reports differ in nothing but figures.
 func (r Report) SameVerdict(other Report) bool {
 	sameKind := func(a, b Condition) bool { return a.Kind == b.Kind }

@@ -208,6 +208,9 @@ func (st *Store) SetDiskFull(full bool) {
 // most of a range's replicas have room: clients do not retry a refusal, and the lease is about to move.
 func (st *Store) SetSick(sick bool) { st.sick.Store(sick) }
 
+// SetOverloaded says whether the node has more work than it can do. If so, it passes on the leases of sick nodes.
+func (st *Store) SetOverloaded(overloaded bool) { st.reshape.SetOverloaded(overloaded) }
+
 // Stats are counts over a node's replicas.
 type Stats struct {
 	Replicas             int64 `help:"Replicas on this node."`

@@ -26,6 +26,7 @@ func (c *Core) newMonitor() *health.Monitor {
 		Changed: func() {
 			report := c.health.Report()
 			c.replicas.SetSick(report.Sick)
+			c.replicas.SetOverloaded(report.Has(health.Overloaded))
 			c.replicas.SetSurrendering(report.Surrenders)
 			c.survey()
 		},

@@ -87,7 +87,9 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	node := s.Peers.Cluster.Node(l.id.Node())
 	if handOver && node.Sick {
 		// Its leases spread as if it were lost. The nearest node would have twice its share of them.
-		if first, found := l.firstReady(l.currentRanking().order); found {
+		if first, found := l.firstWithRoom(); found {
+			transferee = first
+		} else if first, found := l.firstReady(l.currentRanking().order); found {
 			transferee = first
 		}
 	}
@@ -97,6 +99,9 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	relieved := false
 	if !handOver && d.Home != "" && d.Home != node.Region && s.Loop.Now >= l.RestsTo {
 		transferee, handOver = l.firstReady(l.currentRanking().relievers)
+		if !handOver && l.holdsForTheSickBeyondItsMeans() {
+			transferee, handOver = l.firstWithRoom()
+		}
 		relieved = handOver
 	}
 	if s.Loop.Now < l.RestsTo && d.Home != node.Region {

@@ -72,6 +72,7 @@ type Node struct {
 	destinations     destinations
 	leasesWon        atomic.Uint64 // numbers them, so that their successors can be dealt out evenly
 	mergeAfter       atomic.Int64
+	overloaded       atomic.Bool
 	retuned          host.Signal // that has changed
 }
 
