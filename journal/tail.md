@@ -65,4 +65,7 @@ A collection takes a quarter of a node's CPU and its write barrier [about as muc
 | All nodes collect at the same moment | The slow seconds would be a fifteenth as many, but a commit would meet a collection at every hop. It was not built. |
 | Less to mark | [Slabs](fewer-objects.md) have taken the easy half. |
 
-That collections become two to three times rarer is arithmetic. **Its effect on p99 was not measured,** and a short run would overstate it, since the first collection then comes later.
+Five nodes at 1,500 transfers a second then collected only when Go's timer of two minutes said so. Each had 1.1 GiB resident, marked for 45 to 150 ms of CPU,
+and swept for 80 ms more. The sweep grows with the garbage, so it is the price. After six minutes, the collection of old versions did not show in their profile.
+
+That the model's collections become two to three times rarer is arithmetic. **Its effect on p99 was not measured,** and a short run would overstate it, since the first collection then comes later.

@@ -13,4 +13,7 @@ The cause after the loss is not known.
 Single nodes queue for a second or so, although each has idle cores on average. The suspects are cores
 that the hosts take away, bursts of compaction, and the cold caches of new leaseholders.
 
-**Test.** There is none, as it has shown only on 25 machines.
+Since then, [a starved node](../starved-nodes.md) gives up its leases in about a second, also while a region is away, and [flushes and merges](../tail.md) rest.
+A node's log now says what it was doing when it queued. On [50 machines](../fifty-machines.md), p99 still stayed over 1 s for 18 s after a loss.
+
+**Test.** `TestAStarvedNodeIsFoundWhileARegionIsAway` covers the first cause. The rest has shown only on separate machines.
