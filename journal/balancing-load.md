@@ -73,3 +73,6 @@ So `balance_load = auto` takes each node's load to be its region's mean, scaled 
 | Even traffic: ranges moved | 2,199 | 0 |
 | A merchant of 1,500 requests a second: ranges moved | not run | 122 |
 | Requests left at its node, of 2,500 | not run | 1,508 |
+
+**One run on 50 machines gave no ground for making it the default.** At 65,000 transfers a second, p99 was 976 and 759 ms before it was set, and 526 ms in the next step. It then rose to 4,948 and 5,767 ms,
+when the merchant's node had inherited 2,700 leases from sick nodes. It shed 435 ranges, which did not save it. So the setting stays off.

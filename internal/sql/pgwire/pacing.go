@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -41,6 +42,7 @@ func loginsAtOnce() int { return max(64, keyExchanges()) }
 // loginPacer limits the logins that each client address has under way. It is safe for concurrent use.
 type loginPacer struct {
 	scheduler *priority.Scheduler // for the addresses' turns; it may be nil
+	atOnce    int                 // unless zero, in place of loginsAtOnce
 
 	mu        sync.Mutex
 	addresses map[netip.Addr]*clientAddress // only those that have a connection
@@ -57,6 +59,8 @@ type clientAddress struct {
 	quickest    time.Duration // from an invitation to the key exchange
 }
 
+func (p *loginPacer) most() int { return cmp.Or(p.atOnce, loginsAtOnce()) }
+
 // enter counts a new connection. The caller calls leave when it ends.
 func (p *loginPacer) enter(client net.Addr) *clientAddress {
 	var address netip.Addr
@@ -68,7 +72,7 @@ func (p *loginPacer) enter(client net.Addr) *clientAddress {
 	a := p.addresses[address]
 	if a == nil {
 		a = &clientAddress{pacer: p, address: address, quickest: farthestClient}
-		a.logins = turns{limit: loginsAtOnce(), freshFor: freshLogin, scheduler: p.scheduler}
+		a.logins = turns{limit: p.most(), freshFor: freshLogin, scheduler: p.scheduler}
 		p.addresses[address] = a
 	}
 	a.connections++
@@ -115,7 +119,7 @@ func (a *clientAddress) noteLogin(i invitation) {
 	a.pacer.mu.Unlock()
 	a.logins.resize(func(limit int) int {
 		if queueing <= loginQueueing {
-			return min(limit+1, loginsAtOnce())
+			return min(limit+1, a.pacer.most())
 		}
 		inTime := int(time.Duration(i.underWay) * loginQueueing / queueing)
 		return max(min(limit, inTime), fewestLogins)

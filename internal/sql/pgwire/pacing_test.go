@@ -65,7 +65,7 @@ func TestStalledLoginsSlowOnlyTheirOwnAddress(t *testing.T) {
 func TestASlowClientIsInvitedOnlyToTheLoginsThatItCanFinish(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		const hello = 5 * time.Millisecond
-		pacer := loginPacer{addresses: map[netip.Addr]*clientAddress{}}
+		pacer := loginPacer{atOnce: 64, addresses: map[netip.Addr]*clientAddress{}}
 		address := pacer.enter(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)})
 		core := make(chan struct{}, 1)
 		var timely, late atomic.Int64
@@ -100,7 +100,7 @@ func TestASlowClientIsInvitedOnlyToTheLoginsThatItCanFinish(t *testing.T) {
 			t.Errorf("%d logins were in time and %d late, where the client's core allows 1,000", timely.Load(), late.Load())
 		}
 		crowd(hello / 10)
-		if address.logins.limit < 64 {
+		if address.logins.limit != 64 {
 			t.Errorf("a client that is quick again gets %d logins at once", address.logins.limit)
 		}
 	})
