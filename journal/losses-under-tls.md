@@ -99,5 +99,8 @@ These ran in the simulator, on 15 nodes with a copy of the benchmark's mended po
 - us-central has twice the clients, and its own leases. In the simulator we had it hand all of those away during the loss. Its backlog then ended within 13 s, where it had outlasted 18,
   in two runs of four. But the longest wait rose from 6.2 or 6.4 s to between 7.3 and 8.4, since the transfers came on top of the elections. Moving only the busiest leases, and later, was not tried.
 - Having the other regions keep their queues three times shorter, for us-central's sake, gained nothing there: 6.3 and 7.3 s.
+- **A refused transaction keeps its age only at the node that refused it.** In a cut on 50 machines at 50,000 a second, one of the merchant's transfers waited 26.6 s, and no other transfer over 11.3 s.
+  The merchant's leaseholder had a backlog for most of that time. A client that times out changes nodes, and there it is the youngest, behind all that the node remembers. That is our reading of the code, and was not reproduced.
+  A region's gateways could tell each other the fingerprints of old refusals.
 - A returning region's first node gets all of that region's clients until its neighbours are ready. That was found by reading, and neither measured nor mended.
 - The simulator's own clients still have the old pools, and no CPU. So no simulated test can show the first change.
