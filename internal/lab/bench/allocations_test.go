@@ -44,8 +44,7 @@ func checkAllocations(t *testing.T, config localcluster.Config, workload ledger.
 	err := WithCluster(t.Context(), config, func(ctx context.Context, c *localcluster.Cluster) error {
 		quiet := func(string, int64, int64) {}
 		target := Local(c)
-		// The bounds were set for the superuser, who skips the checks of rights.
-		bank, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: target.Endpoints(), AsAdmin: true})
+		bank, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: target.Endpoints()})
 		if err != nil {
 			return err
 		}
