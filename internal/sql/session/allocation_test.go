@@ -6,7 +6,7 @@ package session
 import "testing"
 
 func TestABalanceReadAllocatesLittle(t *testing.T) {
-	if got := testing.AllocsPerRun(10, pipeline(t, readCalls, true)); got > 4 {
+	if got := testing.AllocsPerRun(10, pipeline(t, readCalls, true)); got > 2 {
 		t.Errorf("%v allocations", got)
 	}
 }
@@ -14,8 +14,15 @@ func TestABalanceReadAllocatesLittle(t *testing.T) {
 // Parsing or planning a statement again would allocate hundreds of times.
 func TestATransferAllocatesLittle(t *testing.T) {
 	for _, named := range []bool{true, false} {
-		if got := testing.AllocsPerRun(10, pipeline(t, transferCalls, named)); got > 20 {
+		if got := testing.AllocsPerRun(10, pipeline(t, transferCalls, named)); got > 17 {
 			t.Errorf("named %v: %v allocations", named, got)
 		}
+	}
+}
+
+// A timer for each statement would allocate four times.
+func TestAStatementTimeoutAllocatesLittle(t *testing.T) {
+	if got := testing.AllocsPerRun(10, pipeline(t, transferCalls, true, setTimeout)); got > float64(17+len(transferCalls)) {
+		t.Errorf("%v allocations", got)
 	}
 }

@@ -2,23 +2,20 @@ package session
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"regionfast/internal/sql/frontend"
 )
 
 // statementTimer is the context that statement_timeout ends. As in PostgreSQL, a Bind shares one with the Describe and
-// the Execute that follow it in its batch. That also saves two of every three timers.
+// the Execute that follow it in its batch.
 type statementTimer struct {
-	ctx      context.Context // nil unless it is running
-	cancel   context.CancelFunc
-	deadline time.Time
+	ctx *lazyDeadline // nil unless it is running
 }
 
 func (t *statementTimer) stop() {
 	if t.ctx != nil {
-		t.cancel()
+		t.ctx.stop()
 		*t = statementTimer{}
 	}
 }
@@ -28,10 +25,9 @@ func (b *batch) beginTimedStep(st *step, timeout time.Duration) {
 	t := &b.timer
 	if kind := st.request.Kind; t.ctx == nil || kind != frontend.DescribePortal && kind != frontend.Execute {
 		t.stop()
-		t.deadline = cmp.Or(b.s.runner.deadline(), time.Now().Add(timeout))
-		t.ctx, t.cancel = context.WithDeadline(b.s.presence.ctx, t.deadline)
+		t.ctx = &lazyDeadline{parent: b.s.presence.ctx, deadline: cmp.Or(b.s.runner.deadline(), time.Now().Add(timeout))}
 	}
-	b.deadline = t.deadline
+	b.deadline = t.ctx.deadline
 	b.s.env.Context = t.ctx
 }
 

@@ -82,13 +82,14 @@ var (
 )
 
 // pipeline returns a function that runs a batch on the SQL layer alone, as pgx would send it.
-func pipeline(t testing.TB, calls []call, named bool) func() {
+func pipeline(t testing.TB, calls []call, named bool, setup ...string) func() {
 	_, db := open(t, slices.Concat(ledger, otherLedgers)...)
 	store := &agreeable{DB: db}
 	c := connect(t, newEngine(t, store, db))
 	c.must("CREATE ROLE teller LOGIN", "GRANT ALL ON ALL TABLES IN SCHEMA public TO teller",
 		"GRANT INSERT ON regionfast.idempotency_keys TO teller")
 	c = connectAs(t, c.engine, "teller")
+	c.must(setup...)
 	var batch []Request
 	for _, call := range calls {
 		parse := Request{Kind: Parse, SQL: call.sql}
@@ -109,8 +110,8 @@ func pipeline(t testing.TB, calls []call, named bool) func() {
 	}
 }
 
-func benchmark(b *testing.B, calls []call, named bool) {
-	run := pipeline(b, calls, named)
+func benchmark(b *testing.B, calls []call, named bool, setup ...string) {
+	run := pipeline(b, calls, named, setup...)
 	for b.ReportAllocs(); b.Loop(); {
 		run()
 	}
@@ -119,6 +120,10 @@ func benchmark(b *testing.B, calls []call, named bool) {
 func BenchmarkTransfer(b *testing.B)        { benchmark(b, transferCalls, true) }
 func BenchmarkTransferUnnamed(b *testing.B) { benchmark(b, transferCalls, false) }
 func BenchmarkBalance(b *testing.B)         { benchmark(b, readCalls, true) }
+
+const setTimeout = "SET statement_timeout = '1h'"
+
+func BenchmarkTransferWithTimeout(b *testing.B) { benchmark(b, transferCalls, true, setTimeout) }
 
 // BenchmarkTransferWithLiterals is a driver that writes the values into the text, which is new each time.
 func BenchmarkTransferWithLiterals(b *testing.B) {

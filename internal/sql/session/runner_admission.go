@@ -1,7 +1,6 @@
 package session
 
 import (
-	"context"
 	"hash/maphash"
 
 	"regionfast/internal/sql/frontend"
@@ -14,9 +13,9 @@ var fingerprintSeed = maphash.MakeSeed()
 func (r *runner) awaitAdmission() error {
 	ctx := r.s.presence.ctx
 	if !r.attempt.deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, r.attempt.deadline)
-		defer cancel()
+		timed := &lazyDeadline{parent: ctx, deadline: r.attempt.deadline}
+		defer timed.stop()
+		ctx = timed
 	}
 	return r.ticket.Enter(ctx)
 }

@@ -332,10 +332,10 @@ func (s *Session) finishImplicit() error {
 	}
 	s.env.Context = s.presence.ctx
 	if !s.batch.deadline.IsZero() {
-		var cancel context.CancelFunc
-		s.env.Context, cancel = context.WithDeadline(s.presence.ctx, s.batch.deadline)
+		timed := &lazyDeadline{parent: s.presence.ctx, deadline: s.batch.deadline}
+		s.env.Context = timed
 		defer func() {
-			cancel()
+			timed.stop()
 			s.env.Context = s.presence.ctx
 		}()
 	}
