@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
@@ -58,6 +60,10 @@ type gates struct {
 	surveyed *kv.Footprint // the closings that the latest survey has found; nil before the first
 	earlier  *kv.Footprint // while a survey is under way, what has been invalidated between the last one and its start
 	since    kv.Footprint  // what has been invalidated since the latest survey began
+
+	// neverClosed has some of the gates for which lookUp has last returned no closing, each at the place that its ID
+	// gives. It is read without the mutex, since a transfer asks about twelve. Any news of a closing empties it.
+	neverClosed [64]atomic.Uint32
 }
 
 // maxUnsurveyed bounds gates.since, which every schema change adds to, at about 100 kB.
@@ -67,6 +73,22 @@ const maxUnsurveyed = 4096
 func (c *gates) mayHaveClosed(table catalog.ID) bool {
 	return c.surveyed == nil || catalog.HasClosing(c.surveyed, table) || catalog.HasClosing(c.earlier, table) ||
 		catalog.HasClosing(&c.since, table)
+}
+
+func (c *gates) placeOf(id catalog.ID) *atomic.Uint32 {
+	return &c.neverClosed[int(id+id>>useShift*7)%len(c.neverClosed)] // apart from the table's turnstiles
+}
+
+// wereNeverClosed reports true only if lookUp would find that of all these gates.
+func (c *gates) wereNeverClosed(tables []catalog.ID) bool {
+	return !slices.ContainsFunc(tables, func(id catalog.ID) bool { return c.placeOf(id).Load() != uint32(id) })
+}
+
+// forgetNeverClosed comes with any change that may show a closing. The caller holds c.mu.
+func (c *gates) forgetNeverClosed() {
+	for i := range c.neverClosed {
+		c.neverClosed[i].Store(0)
+	}
 }
 
 // beginSurvey reports whether a survey is due. If so, endSurvey must follow before the next call.
@@ -85,6 +107,7 @@ func (c *gates) beginSurvey() bool {
 func (c *gates) endSurvey(found *kv.Footprint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.forgetNeverClosed()
 	if found != nil {
 		c.surveyed = found
 	} else {
@@ -116,6 +139,7 @@ func (n *Node) Invalidate(writes *kv.Footprint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.epoch++
+	c.forgetNeverClosed()
 	c.since.Merge(writes)
 	for id, g := range c.known {
 		if writes.Overlaps(catalog.Closings(id)) {
@@ -133,7 +157,11 @@ func (c *gates) lookUp(tables []catalog.ID, found []gate) (_ []gate, current boo
 	for _, id := range tables {
 		g, isKnown := c.known[id]
 		found = append(found, g)
-		current = current && (g.current || !isKnown && !c.mayHaveClosed(id))
+		isCurrent := g.current || !isKnown && !c.mayHaveClosed(id)
+		if isCurrent && g.closedAt == 0 {
+			c.placeOf(id).Store(uint32(id))
+		}
+		current = current && isCurrent
 	}
 	return found, current, c.epoch
 }
@@ -142,6 +170,7 @@ func (c *gates) lookUp(tables []catalog.ID, found []gate) (_ []gate, current boo
 func (c *gates) learn(tables []catalog.ID, closings []base.Timestamp, epoch int) (found []gate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.forgetNeverClosed()
 	if c.known == nil {
 		c.known = map[catalog.ID]gate{}
 	}
@@ -172,6 +201,7 @@ func (n *Node) ForgetDropped(in *catalog.Snapshot) {
 	c := &n.gates
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.forgetNeverClosed()
 	maps.DeleteFunc(c.known, func(id catalog.ID, _ gate) bool { return catalog.Get[*catalog.Table](in, tableOf(id)) == nil })
 }
 
@@ -181,6 +211,9 @@ const usualTables = 8
 // gatesOf returns some tables' gates, with every closing of which the lease has told this node. That seldom takes a trip.
 // It may use the space of room, which is empty.
 func (n *Node) gatesOf(ctx context.Context, tables []catalog.ID, room []gate) ([]gate, error) {
+	if n.gates.wereNeverClosed(tables) {
+		return append(room, make([]gate, len(tables))...), nil
+	}
 	found, current, epoch := n.gates.lookUp(tables, room)
 	if current {
 		return found, nil
