@@ -27,6 +27,7 @@ type conn struct {
 	batch        batch
 	server       *Server
 	socket       net.Conn // beneath TLS
+	descriptor   int32    // of the socket, until that is closed
 	session      *session.Session
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
@@ -52,6 +53,7 @@ func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, in: input{from: socket}, output: output{to: socket}}
 	c.memory.traced = latency.With(context.Background(), &c.trace)
 	c.ctx, c.cancel = context.WithCancelCause(c.memory.traced)
+	c.descriptor = descriptorOf(socket)
 	c.atRest.Store(true)
 	c.leavePreauth = s.arriving.Enter(stranger{c})
 	return c

@@ -24,10 +24,16 @@ func (s *Server) watchForHangUps(done <-chan struct{}) {
 		case <-ticker.C:
 		}
 		now := time.Now()
+		var slow []*conn
 		for _, c := range s.connections() {
 			c.endIfVanished(now)
 			progress := c.progress.Load()
-			if c.lastProgress.Swap(progress) == progress && progress%2 == 1 && hungUp(c.socket) {
+			if c.lastProgress.Swap(progress) == progress && progress%2 == 1 && c.ctx.Err() == nil {
+				slow = append(slow, c)
+			}
+		}
+		for _, c := range mayHaveHungUp(slow) {
+			if hungUp(c.socket) {
 				c.cancel(kv.ErrClientGone)
 			}
 		}

@@ -31,6 +31,34 @@ func hungUp(socket net.Conn) bool {
 	return gone || err != nil
 }
 
+// mayHaveHungUp returns all for which hungUp would report true, with one system call. In an overload thousands are asked.
+// A descriptor may have been closed and used again meanwhile, so it may return others too.
+func mayHaveHungUp(conns []*conn) (suspects []*conn) {
+	if len(conns) == 0 {
+		return nil
+	}
+	polled := make([]unix.PollFd, len(conns))
+	for i, c := range conns {
+		polled[i] = unix.PollFd{Fd: c.descriptor, Events: unix.POLLRDHUP}
+	}
+	if _, err := unix.Poll(polled, 0); err != nil {
+		return conns
+	}
+	for i, c := range conns {
+		if polled[i].Revents != 0 {
+			suspects = append(suspects, c)
+		}
+	}
+	return suspects
+}
+
+// descriptorOf returns a socket's, or -1 if it has none.
+func descriptorOf(socket net.Conn) int32 {
+	descriptor := int32(-1)
+	_ = control(socket, func(fd int) { descriptor = int32(fd) }) // one that is closed has none
+	return descriptor
+}
+
 func setUserTimeout(socket net.Conn, timeout time.Duration) {
 	setMilliseconds(socket, unix.TCP_USER_TIMEOUT, timeout)
 }

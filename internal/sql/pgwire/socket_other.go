@@ -10,6 +10,9 @@ import (
 // hungUp needs POLLRDHUP. Without it a statement runs to its end, as in PostgreSQL by default.
 func hungUp(net.Conn) bool { return false }
 
+func mayHaveHungUp([]*conn) []*conn { return nil }
+func descriptorOf(net.Conn) int32   { return -1 }
+
 // Without these, only keepalives find a vanished client.
 
 func setUserTimeout(net.Conn, time.Duration)    {}
