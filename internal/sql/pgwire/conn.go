@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"regionfast/internal/base/assert"
@@ -26,8 +27,9 @@ type conn struct {
 	in           input
 	batch        batch
 	server       *Server
-	socket       net.Conn // beneath TLS
-	descriptor   int32    // of the socket, until that is closed
+	socket       net.Conn        // beneath TLS
+	raw          syscall.RawConn // of the socket, or nil
+	descriptor   int32           // of the socket, until that is closed
 	session      *session.Session
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
@@ -53,7 +55,7 @@ func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, in: input{from: socket}, output: output{to: socket}}
 	c.memory.traced = latency.With(context.Background(), &c.trace)
 	c.ctx, c.cancel = context.WithCancelCause(c.memory.traced)
-	c.descriptor = descriptorOf(socket)
+	c.raw, c.descriptor = rawOf(socket)
 	c.atRest.Store(true)
 	c.leavePreauth = s.arriving.Enter(stranger{c})
 	return c
@@ -260,8 +262,8 @@ func (c *conn) run() error {
 	if err := c.Flush(); err != nil {
 		return err
 	}
-	if time.Since(processStart)-began >= longestAckDelay {
-		delayAcks(c.socket)
+	if c.raw != nil && time.Since(processStart)-began >= longestAckDelay {
+		delayAcks(c.raw)
 	}
 	c.shrink()
 	c.reviewMemory()

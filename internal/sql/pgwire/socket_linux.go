@@ -52,11 +52,13 @@ func mayHaveHungUp(conns []*conn) (suspects []*conn) {
 	return suspects
 }
 
-// descriptorOf returns a socket's, or -1 if it has none.
-func descriptorOf(socket net.Conn) int32 {
-	descriptor := int32(-1)
-	_ = control(socket, func(fd int) { descriptor = int32(fd) }) // one that is closed has none
-	return descriptor
+// rawOf returns what is beneath a socket, or nil and -1 if it has no descriptor.
+func rawOf(socket net.Conn) (raw syscall.RawConn, descriptor int32) {
+	descriptor = -1
+	if control(socket, func(fd int) { descriptor = int32(fd) }) == nil && descriptor >= 0 {
+		raw, _ = socket.(syscall.Conn).SyscallConn() // which has just succeeded
+	}
+	return raw, descriptor
 }
 
 func setUserTimeout(socket net.Conn, timeout time.Duration) {
@@ -91,6 +93,8 @@ func silenceOf(socket net.Conn) (silence time.Duration, owesAnswer bool) {
 }
 
 // delayAcks has the kernel hold back its acknowledgement of the next request, so that the answer can carry it.
-func delayAcks(socket net.Conn) {
-	_ = control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }) // only a saving
+func delayAcks(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // it only saves a packet
+	})
 }

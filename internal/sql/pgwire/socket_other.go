@@ -4,14 +4,15 @@ package pgwire
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
 // hungUp needs POLLRDHUP. Without it a statement runs to its end, as in PostgreSQL by default.
 func hungUp(net.Conn) bool { return false }
 
-func mayHaveHungUp([]*conn) []*conn { return nil }
-func descriptorOf(net.Conn) int32   { return -1 }
+func mayHaveHungUp([]*conn) []*conn           { return nil }
+func rawOf(net.Conn) (syscall.RawConn, int32) { return nil, -1 }
 
 // Without these, only keepalives find a vanished client.
 
@@ -19,4 +20,4 @@ func setUserTimeout(net.Conn, time.Duration)    {}
 func setLongestBackoff(net.Conn, time.Duration) {}
 func silenceOf(net.Conn) (time.Duration, bool)  { return 0, false }
 
-func delayAcks(net.Conn) {}
+func delayAcks(syscall.RawConn) {}

@@ -35,7 +35,7 @@ func (c *conn) reviewMemory() {
 		return
 	}
 	m.objects.Reset()
-	m.objects.Add(c, c.ctx, m.traced)
+	m.objects.Add(c, c.raw, c.ctx, m.traced)
 	switch c.to.(type) {
 	case *tls.Conn, *net.TCPConn:
 		m.objects.AddWithParts(c.to, isPartOfStream)
