@@ -94,9 +94,10 @@ type CatalogLease interface {
 	Attach(CatalogCache)
 	// Renew takes or extends the lease now. The lease also renews itself in the background.
 	Renew(ctx context.Context) error
-	// Moment and Witness are as in base.WitnessedClock.
+	// Moment, Witness and Witnessed are as in base.WitnessedClock.
 	Moment() base.Moment
 	Witness(ctx context.Context, moment base.Moment) error
+	Witnessed(moment base.Moment) bool
 	// Now returns a timestamp that is above that of every commit which has been acknowledged. If this machine has been
 	// stopped with its clock, that holds only up to the last moment that has been witnessed.
 	Now(ctx context.Context) (base.Timestamp, error)

@@ -46,6 +46,9 @@ func NowAfter(ctx context.Context, db DB, moment base.Moment) (base.Timestamp, e
 
 // Witness is base.WitnessedClock.Witness, with this package's errors.
 func Witness(ctx context.Context, clock base.WitnessedClock, moment base.Moment) error {
+	if clock.Witnessed(moment) {
+		return nil
+	}
 	wait := latency.Begin(ctx, latency.Clock)
 	err := clock.Witness(ctx, moment)
 	wait.End(0)

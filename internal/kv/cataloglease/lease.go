@@ -287,6 +287,9 @@ func (l *Lease) Witness(ctx context.Context, moment base.Moment) error {
 	return kv.Witness(ctx, l.cfg.Clock, moment)
 }
 
+// Witnessed implements kv.CatalogLease.
+func (l *Lease) Witnessed(moment base.Moment) bool { return l.cfg.Clock.Witnessed(moment) }
+
 // now waits a while for the node to have time.
 func (l *Lease) now(ctx context.Context) (base.Interval, error) {
 	for waited := time.Duration(0); waited < leaseWaitTimeout; waited += retryEvery {

@@ -430,8 +430,13 @@ func (p *Pin) moveToPresent(ctx context.Context) error {
 	if err := p.store.Mend(ctx); err != nil {
 		return err
 	}
-	if err := p.store.lease.Witness(ctx, p.momentToWitness()); err != nil {
+	moment := p.momentToWitness()
+	waits := !p.store.lease.Witnessed(moment)
+	if err := p.store.lease.Witness(ctx, moment); err != nil {
 		return err
+	}
+	if waits && p.Client != nil {
+		p.Client.Warm()
 	}
 	now, err := p.store.lease.Now(ctx)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/exec"
 )
@@ -25,6 +26,13 @@ func (r *runner) Asked() base.Moment {
 
 // CountsOnCommit implements catalog.Client.
 func (r *runner) CountsOnCommit() bool { return r.member == nil && r.mode().Assumes() }
+
+// Warm implements catalog.Client.
+func (r *runner) Warm() {
+	prefetch.Stack()
+	prefetch.FreeStack()
+	r.s.bound.warm()
+}
 
 // askAnew comes before whatever may follow from news that the client, or the transaction, has had since.
 func (r *runner) askAnew() {
