@@ -247,6 +247,25 @@ func (s *Service) Receive(from base.Process, data []byte) {
 	}
 }
 
+// roundDecoder is the memory in which a question or an answer is read. Both parts would escape from a stack.
+type roundDecoder struct {
+	coder  codec.Coder
+	answer timeAnswer
+}
+
+var roundDecoders = sync.Pool{New: func() any { return new(roundDecoder) }}
+
+func newRoundDecoder(data []byte) *roundDecoder {
+	d := roundDecoders.Get().(*roundDecoder)
+	d.coder = *codec.Reader(data)
+	return d
+}
+
+func (d *roundDecoder) free() {
+	*d = roundDecoder{}
+	roundDecoders.Put(d)
+}
+
 func (s *Service) receive(from base.Process, data []byte) (err error) {
 	if len(data) == 0 {
 		return errUnknownTag
@@ -261,14 +280,18 @@ func (s *Service) receive(from base.Process, data []byte) (err error) {
 			})
 		}
 	case questionTag:
-		var question timeQuestion
-		if err = codec.Decode(data[1:], &question); err == nil {
-			s.testify(from.Node, question)
+		d := newRoundDecoder(data[1:])
+		defer d.free()
+		d.answer.timeQuestion.Code(&d.coder)
+		if err = d.coder.Finish(); err == nil {
+			s.testify(from.Node, d.answer.timeQuestion)
 		}
 	case answerTag:
-		var answer timeAnswer
-		if err = codec.Decode(data[1:], &answer); err == nil {
-			s.takeTestimony(from.Node, answer)
+		d := newRoundDecoder(data[1:])
+		defer d.free()
+		d.answer.Code(&d.coder)
+		if err = d.coder.Finish(); err == nil {
+			s.takeTestimony(from.Node, d.answer)
 		}
 	case farewellTag:
 		var farewell timeAnswer
