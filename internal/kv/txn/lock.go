@@ -517,7 +517,8 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 	firstRangeEnd := func(part rpc.Footprint) base.Key { return t.c.cfg.Router.LimitSpan(part.Bounds(), 1, false).End }
 
 	canReorder := len(fresh.Items) > 0 && firstRangeEnd(request.Footprint) < request.Bounds().End
-	check := t.policyCheck(request.Footprint)
+	policy := t.beginPolicyWait(request.Footprint)
+	check := policy.check
 	canWithdraw := func(awaited base.Key) bool { // to do so in vain would put off the end of a deadlock by a second
 		mayHave := func(it rpc.Item) bool { return it.Key != awaited }
 		return t.recalls || t.relocks(awaited) || canReorder && slices.ContainsFunc(fresh.Items, mayHave)

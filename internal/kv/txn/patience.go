@@ -14,28 +14,33 @@ import (
 // preemptAfter is how long a holder is given to finish: the statements and the commit of a distant client.
 const preemptAfter = 1500 * time.Millisecond
 
-// policyCheck returns the waiter's check that applies the transaction's policy to a request for some keys, or nil.
-func (t *Txn) policyCheck(keys rpc.Footprint) func(holder base.TxnID) error {
-	policy := t.options.Locking
-	if policy == nil {
+// policyWait applies a transaction's policy, if it has one, to its request for some keys.
+type policyWait struct {
+	t                *Txn
+	keys             rpc.Footprint
+	began, preemptAt time.Duration
+}
+
+func (t *Txn) beginPolicyWait(keys rpc.Footprint) policyWait {
+	now := t.c.cfg.Host.Now()
+	return policyWait{t: t, keys: keys, began: now, preemptAt: now + preemptAfter}
+}
+
+// check is as in waiter.
+func (w *policyWait) check(holder base.TxnID) error {
+	policy := w.t.options.Locking
+	if policy == nil || holder.Time == 0 {
 		return nil
 	}
-	began := t.c.cfg.Host.Now()
-	preemptAt := began + preemptAfter
-	return func(holder base.TxnID) error {
-		if holder.Time == 0 {
-			return nil
-		}
-		now := t.c.cfg.Host.Now()
-		if timeout := policy.LockTimeout(); timeout > 0 && now-began > timeout {
-			return kv.ErrLockTimeout
-		}
-		if now > preemptAt {
-			preemptAt = now + preemptAfter // the message may be lost
-			t.preempt(keys, policy.Preempts())
-		}
-		return nil
+	now := w.t.c.cfg.Host.Now()
+	if timeout := policy.LockTimeout(); timeout > 0 && now-w.began > timeout {
+		return kv.ErrLockTimeout
 	}
+	if now > w.preemptAt {
+		w.preemptAt = now + preemptAfter // the message may be lost
+		w.t.preempt(w.keys, policy.Preempts())
+	}
+	return nil
 }
 
 // preempt takes the locks of those keys that are in some sets from their holders.
