@@ -99,7 +99,7 @@ func TuneRuntime(ctx context.Context, memory int64) {
 			room = ownLimits(memory)
 		}
 		live := liveBytes()
-		debug.SetMemoryLimit(room.fitHeap(heapLimit(memory, live), live))
+		debug.SetMemoryLimit(room.fitHeap(heapLimit(memory-overdraft(memory), live), live))
 	}
 }
 
@@ -178,6 +178,26 @@ func returnMemory(ctx context.Context) {
 		}
 		before = allocated
 	}
+}
+
+// overdraft returns by how much less memory the heap should be sized, for the process to stay inside its allowance. The
+// program and the C library's spare pages are in neither the store's part nor the heap's. It is zero unless collections are
+// cheap, as they are in a load, whose garbage is most of the heap and has no pointers.
+func overdraft(memory int64) int64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/scan/total:bytes"},
+	}
+	metrics.Read(samples)
+	ofGo, scanned := samples[0].Value.Uint64()-samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	return overdraftOf(memory, residentBytes()-int64(ofGo), int64(scanned))
+}
+
+// overdraftOf takes what is resident outside Go, and how much a collection scans.
+func overdraftOf(memory, outside, scanned int64) int64 {
+	if scanned > memory/8 {
+		return 0
+	}
+	return max(outside-memory/8*3, 0) / 5 * 8
 }
 
 // heapLimit is the 5/8 of memory that the store leaves. A limit near what is live would have the collector

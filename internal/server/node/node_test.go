@@ -190,3 +190,13 @@ func TestHeapLimitLeavesRoomAboveWhatIsLive(t *testing.T) {
 		t.Errorf("with much live: %d MiB", got>>20)
 	}
 }
+
+func TestTheHeapMakesWayForWhatIsOutsideIt(t *testing.T) {
+	const memory, outside, live = 800 << 20, 450 << 20, 100 << 20
+	if got := heapLimit(memory-overdraftOf(memory, outside, live/4), live); got != memory-outside {
+		t.Errorf("in a load the heap may have %d MiB", got>>20)
+	}
+	if got := overdraftOf(memory, outside, 2*live); got != 0 {
+		t.Errorf("a heap that is costly to collect gives up %d MiB", got>>20)
+	}
+}
