@@ -76,7 +76,7 @@ These twenty entries explain most of the design, in this order.
 - [Splitting ranges by their load, and by the regions that use them](splitting-by-load.md)
 - [Moving ranges off busy nodes](balancing-load.md)
 - [Knowing who is alive without pinging everyone](passive-peers.md)
-- [Merging ranges in one entry](merges.md)
+- [Merging ranges in one entry, and larger ones in place](merges.md)
 - [Carrying on without a majority](unsafe-recovery.md)
 - [Catching up in the bandwidth that live traffic leaves](catching-up.md)
 - [A second region is lost while the first catches up](second-loss.md)

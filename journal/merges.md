@@ -1,6 +1,6 @@
 # Merging ranges in one entry
 
-Status: in use. This entry dates from 6798956.
+Status: in use. This entry dates from 6798956, but for its last section.
 
 **Problem.** Splits for load, and the splits of a dropped table, leave ranges that hold next to nothing. A merge joins two Raft groups, and
 either may fail over, move or restart half way.
@@ -47,3 +47,36 @@ every record that does not matter, and it needs no entry. A replica that differs
 
 Working out what could raise a false alarm showed a real difference: a snapshot adds versions, so a replica that missed a `Discard` kept the dropped rows. The state now says when that last happened.
 Every run of the simulator audits, and fails if an audit finds anything.
+
+## Merging larger ranges in place
+
+**Problem, and how we knew.** The ranges that could not merge did come to outnumber the rest. Fifty COPYs of 100,000 rising keys left 151 ranges for 136 MB, since a
+transaction splits any range that would get over 32,768 of its keys. 30 TB would have been 33 million ranges. Large deletes added ranges too.
+
+| Option (by argument; only the last was built) | Trouble |
+| --- | --- |
+| Do not split for a block, and apply it in slices | It leaves the splits of large loads and deletes, and a table that deletes have shrunk. |
+| Move the boundary, by splitting off 1 MiB and merging that | It needs nothing new. But all rows go through the log again at about 1 MiB a second for each pair, several times over. |
+| Carry more in the entry | An entry of 128 MiB stops a shard on five nodes. |
+| **Move to the left's nodes, and leave the rows where they are** | A replica that is away stops the merge. |
+
+The first table above rejected that for two reasons. A dead replica would leave the range frozen: it now thaws after two seconds, and does not freeze while one is known to
+be down. And the proof of a flushed copy had to cross two shards: *leftovers*, which were added since for unsafe recoveries, are just such a proof. A frozen replica that is evicted
+writes one in the batch that deletes its state, and the left's replica takes the rows only from a leftover that names its merge. So no new state is stored, a crash may come between
+any two steps, and an unsafe recovery finds the rows as it finds any leftover's. The decision and the thaw did not change. Small ranges still travel in the entry, which spares them the move.
+
+- *All replicas must answer, and not a majority.* The left commits on any majority, and one node with both the entry and the rows must survive every loss that is promised.
+- *They flush, and do not only sync their logs.* A restart would replay the right's log in time, but an eviction waits only 300 ms for that.
+- *A snapshot that writes among a leftover's rows first takes the merge's name off it.*
+- *Ranges merge in pairs, so 151 take some fifteen rounds.* At one search in 15 s that would be too slow. So for a while after it has gone cold or has merged, a range asks every two seconds.
+  A range that has followed its neighbour keeps its coldness through the change of leader, which is told from the equal placement keys.
+
+**Numbers.** On one node the 151 ranges were 2 about four minutes after the last COPY. A table of 620 MB in 43 ranges, of whose rows 95% were deleted, had 2 ranges of 31 MB in all a minute after
+`version_retention` had passed. In the simulator, 100 ranges on 15 nodes were down to the bound after 2 min 33 s, of which two minutes are `merge_delay`.
+
+**What it costs.** The right range serves nothing for a flush and about four round trips. Where a region has several nodes, a row moves once for each round in which its range is the right
+one: about three times from ranges of 1 MB. The splits of one load could keep their placement key for some tens of megabytes, which would spare most of that. Neither cost has been measured on real
+machines.
+
+**A COPY's route.** Every range between a block's first and last key took part in its commit, so a COPY with fewer than eight rows for each range of its table went row by row. The gateway now cuts a block
+at the ranges that get no row. Cutting a call takes a step for each span and range, so there are at most 512 pieces. Rows that are more scattered than that are nearly one to a range, and run again as inserts.
