@@ -62,8 +62,11 @@ func (s *Store) step(m *merge) error {
 	}
 	written := m.keys
 	if m.output == nil {
-		switch {
+		switch end := s.endOfStub(levels[len(levels)-1], m.keys); {
 		case m.everyRun:
+		case end != nil && (len(order) == 0 || compare(order[0].key, end) >= 0):
+			probe.Hit("a merge rewrites the stub of a table")
+			written.upper, order = end, nil
 		case len(order) == 0:
 			written.lower = written.upper
 		default:
@@ -105,6 +108,20 @@ func startOfTable(tables []pebble.SSTableInfo, key []byte) []byte {
 		}
 	}
 	return bytes.Clone(prefixOf(key))
+}
+
+// endOfStub returns the prefix above what the last step has left of a table at the start of some keys, or nil if it has
+// left none or most. If no run has a key there, the stub would otherwise keep its whole file until the next sweep.
+func (s *Store) endOfStub(tables []pebble.SSTableInfo, keys keyRange) []byte {
+	for _, table := range tables {
+		if table.Virtual && bytes.Equal(prefixOf(table.Smallest.UserKey), keys.lower) && table.Size < uint64(s.tableBytes())*7/8 {
+			end := comparer.ImmediateSuccessor(nil, prefixOf(table.Largest.UserKey))
+			if compare(end, keys.upper) <= 0 {
+				return end
+			}
+		}
+	}
+	return nil
 }
 
 // advance moves the first of some inputs on, and puts it in its place among the others or leaves it out.

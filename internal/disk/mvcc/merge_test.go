@@ -245,3 +245,31 @@ func TestAGetFindsAnOlderRunsVersionOnceTheNewerIsRemoved(t *testing.T) {
 		t.Errorf("got %v (%v)", v, err)
 	}
 }
+
+// A step that adds a few keys to a full table ends just before that table does.
+func TestASweepOfFewKeysLeavesNoFileForItsLastRows(t *testing.T) {
+	g := openGrowingLedger(t, vfs.NewMem(), Options{Memory: 32 << 20, Repeatable: true})
+	g.fileBytes = 256 << 10
+	g.fillTo(8 << 20)
+	must(t, g.Compact(t.Context(), base.Everything))
+	g.transfer(600)
+	m := &merge{keys: allKeys, runs: slices.Clone(g.runs)}
+	g.finishMerge(m)
+
+	levels, err := g.db.SSTables()
+	must(t, err)
+	var live, onDisk int64
+	files := map[fileNumber]bool{}
+	for _, table := range slices.Concat(levels...) {
+		live += int64(table.Size)
+		files[fileOf(&table)] = true
+	}
+	for file := range files {
+		info, err := g.Store.fs.Stat(g.pathOf(file))
+		must(t, err)
+		onDisk += info.Size()
+	}
+	if len(files) < 20 || onDisk > live*9/8 {
+		t.Errorf("%d bytes of rows take %d in %d files", live, onDisk, len(files))
+	}
+}
