@@ -152,6 +152,16 @@ type Load struct {
 	Full     bool          // its cores have lately had hardly any idle time
 }
 
+// IsIdle reports whether the cluster is known to have no short transactions. The scheduler may be nil.
+func (s *Scheduler) IsIdle() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.load.Serving
+}
+
 // Pressure returns the wait by which work that loads every node should pace itself, given that on this one. While the
 // cluster has no short transactions, the queues are the work's own, and may be much longer. The scheduler may be nil.
 func (s *Scheduler) Pressure(wait time.Duration) time.Duration {

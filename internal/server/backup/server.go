@@ -355,9 +355,12 @@ func (s *Server) readChanges(ctx context.Context, q, reply *message) error {
 
 // pause returns how long to rest after a page that was begun at some time. limit is in bytes a second, or zero.
 func (s *Server) pause(began time.Time, page pairs, queueing time.Duration, limit int64) time.Duration {
-	const tripWeight = 8 << 10
+	const tripWeight, idleSpeedUp = 8 << 10, 32
 	bytes := page.size()
 	weight := tripWeight + bytes + rowWeight*len(page)
+	if s.Scheduler.IsIdle() { // there is no need to feel the way up. If payments begin, the pace falls back at once
+		weight /= idleSpeedUp
+	}
 	atLeast := time.Duration(0)
 	if limit > 0 {
 		atLeast = time.Duration(float64(bytes) / float64(limit) * float64(time.Second))
