@@ -99,3 +99,26 @@ a process, and so its receipts.
 And files from before receipts cannot be judged: after an upgrade the archiver takes a backup that compares every row, and
 only the moments before that one rest on them. For these cases a restore
 [compares the segments that overlap](bugs/new-second-history-in-a-place.md), which misses a difference from before its backup.
+
+## Reading beside the shards
+
+**Problem.** A backup of narrow rows moved 21 MB/s on a busy machine. It read 1,000 rows at a time on the shards, allocated each row three times, and slowed down for
+queues that it had made itself.
+
+It now reads pages as a report does, with a voucher, and asks for the next page while it compresses one. A restore's batches are twice as large, so that they go straight to the bottom. These are three runs of each build, in turn, on a quiet
+machine: one node with four cores, 25.6 million rows in 0.81 GB, and the command on other cores, with no limit on its rate.
+
+| | a2d16f61 | After |
+| --- | --- | --- |
+| A backup, s | 22.4, 22.1, 22.8 | 12.4, 11.0, 10.8 |
+| The node's CPU for it, with some merges, s | 36, 38, 36 | 19, 18, 16 |
+| A restore, s | 12.3, 13.1, 12.5 | 9.0, 8.7, 8.4 |
+
+That is 66 to 75 MB/s and 84 to 90, against an aim of 100. By calculation the pace spent six of those seconds on its way up, so it now starts 32 times as high while the cluster
+serves no payments. That has been timed only on the busy machine, where 2.9 GB took 41 and 43 s. Beside 500 payments a second it wrote 274 MB in 20 s there, and their p99 was 47 ms.
+
+**What stands in the way.** The node takes about 0.5 µs a row, and the command 0.75, of which 0.45 is zstd finding the keys' shared prefixes. Leaving those out would need a new format. One range is read by
+one worker, so a small store ends with few at work. A restore keeps three of the node's cores busy, with the arena, the flush and the packing of blocks.
+
+**Expiry.** In a store of 28 GB, with the least `key_retention` lowered in the build, 191,594 idempotency keys were deleted in 7 s, at under 10 µs of CPU each. The keys have a span of their own, so the
+other rows do not matter. A pass still reads every key, and billions of keys have not been tried.

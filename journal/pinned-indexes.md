@@ -28,3 +28,57 @@ reading changes, and old files are pinned as they are. Three things make that fi
 Filters used to be kept by ranges of keys, only as they were written. They now belong to files, and are derived from Pebble's
 list of tables at each change. That needs no care after a failed ingestion, and brings them back after a restart. Pebble uses
 none in its last level.
+
+## Result
+
+One node with `--memory 800MiB` on four cores took 1,000 transfers a second, each with an idempotency key and a read. The store was
+loaded by seven COPYs, with an eighth of its accounts scattered. The machine's load average was 130 to 200, so trust the bytes more
+than the times. The files were in the page cache.
+
+| Build and store | KiB read | Misses of the cache | CPU, µs | Look-ups and scans, as a share of all other CPU but merges |
+| --- | --- | --- | --- | --- |
+| cb830dda, 25 GB, in an earlier run | about 1,100 | | | |
+| a2d16f61, 3.3 GB | 7.9 | 3.6 | 1,080 | |
+| This, 2.8 GB | 5.9 | 2.7 | 1,032 | 0.25 |
+| This, 28 GB, two runs | 56; 60 | 11.5; 10.6 | 1,418; 1,434 | 0.66; 0.56 |
+| ... less the merge into the bottom that was under way | 26; 25 | | 1,142; 1,101 | |
+
+The merge's reads were taken from an idle spell, in which it read 1.35 bytes for each that it wrote. The last column does not
+depend on the machine's speed, and puts the large store at 33% and 25% more CPU. **So the aim of 25% is missed, or only just met.**
+A second run of the small store was lost to a stall, in which the node refused 2,648 transfers. Three earlier runs, of 28 GB and of
+1 GB, had such stalls too, at load averages of up to 670. We blame the machine, and did not make sure.
+
+On the disk an index is 0.46% of a file with blocks of 8 KiB, and 0.67% with 4 KiB. After `kill -9`, with nothing in the page cache, the node
+of 28 GB was ready in 7.3 s, and had read 288 MB. Its first 20 s of payments had a p99 of 208 ms. A store that a2d16f61 had written opened, and
+its sums were right.
+
+**What stands in the way.** A look-up that misses the cache takes about 40 µs, of which the read is 5. The rest is spread over Pebble's
+iterators, its cache and two decompressions. Reading the block ourselves would take about 15 µs, by estimate, but would need its own open
+files, and would do without the cache for hot blocks.
+
+## Loads that outrun the merges
+
+Seven COPYs had taken a store of 7 GB to 100 runs, where shards wait. A store now says that it is behind from 24 runs or three arenas, and the
+commits of loads wait at their gateways. Refusing them at the leaseholder would waste their work, and parking them there would hold their other ranges' keys. In a load
+from 3 to 28 GB, no sample that we looked at had more than 31 runs. A flush with a load's rows also no longer stops the merges of runs.
+
+These are three runs of each build, in turn, on a quiet machine: four cores, `--memory 1GiB`, and a store of 0.8 GB. The newer build also has
+[paced merges](tail.md), and we did not tell the two apart.
+
+| Seven COPYs beside 300 payments a second | a2d16f61 | After |
+| --- | --- | --- |
+| The payments' p50, ms | 19, 23, 20 | 7, 4, 7 |
+| Their p99, ms | 229, 121, 147 | 123, 102, 127 |
+| Loaded in 21 s, GB | 0.77, 0.72, 0.71 | 0.50, 0.53, 0.54 |
+| Most resident, MiB | 1,247, 1,349, 1,255 | 1,094, 1,066, 1,145 |
+| 0.8 GB with no payments, s | 22, 20, 21 | 23, 24, 20 |
+
+That node has no other regions to wait for, which would add their trip. On the busy machine, beside a store of 7 GB and with the older merges, p99 was 270 to
+1,844 ms, and the node said that it was short of CPU. **Memory is still 4 to 12% over.** The program and the C library's spare pages were in nobody's
+share. The heap now makes way for them while collections are cheap, but it never gets less than half as much again as is live.
+
+## A sweep that doubled the store
+
+After a restart in the middle of a merge into the bottom, the store grew from 27.5 to 30.5 GB in two minutes. **Wrong guess:** that some
+iterator held the old files. A step that adds few keys to a full table ends just before that table does. The next step passed over the stub, as no
+run had a key there, and the stub kept its whole file. A test with 600 scattered writes made 8.6 MB take 15.8. The stub is now written again.
