@@ -73,7 +73,7 @@ func (s sources) changeFrames() {
 			"{ h[i], h[i+4] = h[i+4], h[i] } }", header, version.Newest)
 	}
 	const peek = "func() []byte { h, _ := r.Peek(headerSize); return h }()"
-	s.insertBefore("network/transport/link.go", "size += len(f)", swap("f"))
+	s.insertBefore("network/transport/write.go", "size += len(f)", swap("f"))
 	s.insertBefore("network/transport/connection.go", "if _, err := c.conn.Write(receipt)", swap("receipt"))
 	s.insertBefore("network/transport/connection.go", "f, err = readFrame(r)", swap(peek))
 }
