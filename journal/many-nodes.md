@@ -3,7 +3,7 @@
 Status: in use. This follows [relays](relays.md), and [moving to one bucket at a time](pacing-moves.md#one-bucket-at-a-time), which ended the choke itself.
 
 **Problem, and how we knew.** Counters in cb830dda, on 25 to 200 real nodes and 1,000 simulated ones, showed five more terms that grow with the nodes.
-`TestUpkeepDoesNotGrowWithTheCluster` now counts what a node sends, other than its ranges' own messages, among 25 and 200 simulated nodes.
+`TestUpkeepDoesNotGrowWithTheCluster` now counts what a node sends, other than its ranges' own messages, among 25 and 100 simulated nodes. `.ci/long` runs it with 200, which takes three minutes.
 
 | Term | What we did | By itself |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ import (
 // With free CPU no simulated cluster chokes. So these tests count what a node sends to keep the cluster together, and
 // compare a large cluster with a small one. They have no clients, and none of a random run's checks.
 var (
-	manyNodes     = flag.Int("many-nodes", 200, "TestUpkeepDoesNotGrowWithTheCluster's large cluster; half with -short")
+	manyNodes     = flag.Int("many-nodes", 100, "the nodes of the large cluster in TestUpkeepDoesNotGrowWithTheCluster")
 	rangesPerNode = flag.Int("ranges-per-node", 3, "the ranges that it makes for each node")
 )
 
@@ -174,9 +174,6 @@ func upkeepOf(t *testing.T, nodes int) (phases []upkeep) {
 func TestUpkeepDoesNotGrowWithTheCluster(t *testing.T) {
 	t.Parallel()
 	nodes := *manyNodes
-	if testing.Short() {
-		nodes /= 2
-	}
 	small, large := upkeepOf(t, 25), upkeepOf(t, nodes)
 	// That is about ten entries for each range, and their copies for active peers.
 	if made := large[0].directoryBytes / float64(nodes**rangesPerNode); made > 2400 {
