@@ -17,10 +17,10 @@ These are from one run of that test. Messages are a node's in a second.
 
 | | Mean among 25 | Among 200 | In the worst second among 25 | Among 200 | At the busiest node among 25 | Among 200 |
 | --- | --- | --- | --- | --- | --- | --- |
-| While three ranges are made for each node | 284 | 205 | 340 | 261 | 1,353 | 10,312 |
-| At rest | 131 | 129 | 138 | 168 | 216 | 939 |
-| In the loss of a region | 145 | 195 | 178 | 271 | 289 | 2,043 |
-| In its return | 171 | 239 | 252 | 689 | 473 | 3,483 |
+| While three ranges are made for each node | 260 | 204 | 320 | 257 | 1,353 | 10,312 |
+| At rest | 134 | 182 | 140 | 184 | 222 | 960 |
+| In the loss of a region | 145 | 185 | 179 | 332 | 301 | 2,103 |
+| In its return | 170 | 261 | 254 | 643 | 477 | 3,470 |
 
 So the mean is nearly flat, and the test bounds that, the active peers and the directory's bytes. The busiest node's share still grows with the nodes, and the test does not bound it.
 

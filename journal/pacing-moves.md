@@ -96,6 +96,7 @@ ends after 0.7 s, when it hands the lease over, and the nodes remain peers for t
 buckets of its own. So all five take the buckets in one order, and a second bucket opens only after a second, and only while the node has few peers.
 
 Among 200 the five leaders still drifted apart, and a node had 44 peers. So a node that has many waits up to 2 s before its next bucket.
+With "many" above 19, the most was 39, and 600 ranges took 41 s. Above 14, which we chose, it was 29, and they took 47 s.
 
 **The price** is one to two seconds for each bucket that a node's ranges go to, which is three to seven minutes among 1,000 nodes. Where only one region grows or shrinks, a bucket brings one peer, and so five open at once.
 

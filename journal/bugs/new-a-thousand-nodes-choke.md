@@ -8,4 +8,4 @@ were made, control messages rose from 160,000 to 1.5 million a second, and staye
 **Cause.** New ranges moved to all buckets at once, so each node had many active peers, and pinged each five times a second. They now move
 [to one bucket at a time](../pacing-moves.md#one-bucket-at-a-time).
 
-**Test.** `TestUpkeepDoesNotGrowWithTheCluster` in `sim` bounds the active peers among 200 nodes.
+**Test.** `TestUpkeepDoesNotGrowWithTheCluster` in `sim` bounds the active peers among 100 nodes, or 200 in the long checks.

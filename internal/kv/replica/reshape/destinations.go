@@ -26,9 +26,9 @@ const (
 	// Beside slower moves, a further one opens after widenAfter, or the node would be idle while the last of them end.
 	// That needs a node with few active peers: its own bucket's, and those of two others.
 	maxDestinations, widenAfter, fewPeers = 3, time.Second, 3*placement.Copies - 1
-	// The five leaders of a bucket drift apart, and each brings the others its peers. So a node with more than manyPeers
+	// The five leaders of a bucket drift apart, and each brings the others its peers. So a node with more than fewPeers
 	// opens a bucket only after crowdedPause. It may have that many for good, if a region has lost a node.
-	manyPeers, crowdedPause = 4*placement.Copies - 1, 2 * time.Second
+	crowdedPause = 2 * time.Second
 	// destinationTurn is how long a bucket takes further moves while others wait for its place.
 	destinationTurn = 5 * time.Second
 	// stalledAfter is how long a bucket keeps its place although none of its moves ends. They then go on beside the
@@ -140,7 +140,7 @@ func (d *destinations) hasRoom(activePeers int, now time.Duration) bool {
 	}
 	switch since := now - d.buckets[d.last].openedAt; {
 	case nodes == 0:
-		return activePeers <= manyPeers || since >= crowdedPause
+		return activePeers <= fewPeers || since >= crowdedPause
 	case nodes < placement.Copies:
 		return true
 	default:
