@@ -43,6 +43,7 @@ type conn struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	atRest       atomic.Bool   // between transactions
+	woken        atomic.Bool   // at rest, so its next read may fail
 	inTLS        atomic.Bool   // its request for TLS has been granted
 	terminated   atomic.Bool   // by pg_terminate_backend
 	progress     atomic.Uint64 // odd while a batch runs
@@ -71,6 +72,18 @@ func protocolViolation(format string, args ...any) error {
 
 // wake ends a wait for the client's next message.
 func (c *conn) wake() { c.socket.SetReadDeadline(time.Unix(1, 0)) }
+
+// wakeIfAtRest ends the connection if it is between transactions. It looks twice, so that a batch which arrives just
+// then either does not begin or can read all that it needs.
+func (c *conn) wakeIfAtRest() {
+	if !c.atRest.Load() {
+		return
+	}
+	c.woken.Store(true)
+	if c.atRest.Load() {
+		c.wake()
+	}
+}
 
 // interrupt ends whatever the connection is doing, leaving it time to say why.
 func (c *conn) interrupt() {
@@ -165,6 +178,9 @@ func (c *conn) converse() error {
 			return err
 		}
 		c.atRest.Store(false)
+		if atRest && c.woken.Load() {
+			return errDismissed
+		}
 		if err := c.run(); err != nil || last {
 			return err
 		}

@@ -159,8 +159,8 @@ func (s *Server) Shutdown(ctx context.Context) {
 		for _, c := range conns {
 			if grace.Err() != nil {
 				c.interrupt()
-			} else if c.atRest.Load() {
-				c.wake()
+			} else {
+				c.wakeIfAtRest()
 			}
 		}
 		if len(conns) == 0 || last {
@@ -177,9 +177,7 @@ func (s *Server) SetDismissing(dismissing bool) {
 		return
 	}
 	for _, c := range s.connections() {
-		if c.atRest.Load() {
-			c.wake()
-		}
+		c.wakeIfAtRest()
 	}
 }
 
