@@ -393,7 +393,7 @@ func TestASubscriptionOutlivesItsWorker(t *testing.T) {
 	// An insert that has not committed holds up one piece, so the copy is surely unfinished when its node dies.
 	blocker, err := pgconn.Connect(t.Context(), p.cluster.Nodes[0].DSN())
 	p.check(err)
-	_, err = blocker.Exec(t.Context(), "BEGIN; INSERT INTO accounts VALUES (50000, 0)").ReadAll()
+	_, err = blocker.Exec(t.Context(), "BEGIN; SAVEPOINT locks; INSERT INTO accounts VALUES (50000, 0)").ReadAll()
 	p.check(err)
 	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p")
 	p.to.await("SELECT rows_copied > 20000 FROM regionfast.subscriptions")

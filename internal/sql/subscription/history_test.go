@@ -68,10 +68,11 @@ func (p *pair) copyOnlyT() {
 	p.Helper()
 	blocker, err := pgconn.Connect(p.Context(), p.to.dsn)
 	p.check(err)
-	p.check(blocker.Exec(p.Context(), "BEGIN; INSERT INTO slow VALUES (1)").Close())
+	p.check(blocker.Exec(p.Context(), "BEGIN; LOCK TABLE slow IN SHARE MODE").Close())
 	p.to.must("ALTER SUBSCRIPTION s ENABLE")
 	p.to.await("SELECT bool_or(srsubstate = 's') FROM pg_subscription_rel")
 	p.to.must("ALTER SUBSCRIPTION s DISABLE")
+	p.to.expect("SELECT srsubstate IN ('s', 'r') FROM pg_subscription_rel WHERE srrelid = 'slow'::regclass", "f")
 	p.check(blocker.Exec(p.Context(), "ROLLBACK").Close())
 	p.check(blocker.Close(p.Context()))
 }

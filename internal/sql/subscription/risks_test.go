@@ -91,7 +91,7 @@ func TestAnInterruptedCopyLeavesAUsersRowsAlone(t *testing.T) {
 	p.to.must("CREATE TABLE t (id int PRIMARY KEY)")
 	blocker, err := pgconn.Connect(t.Context(), p.to.dsn)
 	p.check(err)
-	p.check(blocker.Exec(t.Context(), "BEGIN; INSERT INTO t VALUES (50000)").Close())
+	p.check(blocker.Exec(t.Context(), "BEGIN; SAVEPOINT locks; INSERT INTO t VALUES (50000)").Close())
 	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (disable_on_error)")
 	p.to.await("SELECT EXISTS (SELECT FROM t WHERE id = 1)")
 	p.to.must("ALTER SUBSCRIPTION s DISABLE")
