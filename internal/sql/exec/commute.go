@@ -268,6 +268,7 @@ func (m *Commute) change(c *Context, u *Update, key base.Key, pinned []byte) *ro
 			return nil
 		}
 	}
+	p.Sets = slices.Grow(p.Sets, len(m.Sets))
 	for _, i := range m.Sets {
 		column := table.Columns[i]
 		v, err := u.Set[i].Eval(c)

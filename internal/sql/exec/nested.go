@@ -190,6 +190,9 @@ func (c *Context) soil(tables []*catalog.Table) {
 	if c.dirty == nil && tables != nil {
 		c.clean = c.Session.Txn().Savepoint()
 	}
+	if c.dirty == nil && len(tables) > 0 {
+		c.dirty = slices.Clip(tables) // which is shared, and only ever appended to
+	}
 	for _, t := range tables {
 		if !slices.Contains(c.dirty, t) {
 			c.dirty = append(c.dirty, t)
