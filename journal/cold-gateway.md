@@ -60,6 +60,10 @@ count only once its commit has checked those reads. A routine still asks after 3
 **The acknowledgement.** A commit across regions outlasts Linux's 40 ms, and the kernel then stops delaying acknowledgements on that connection. So the read that came
 next drew a packet of its own. One `setsockopt` after a slow batch undoes that. The transfer's own bare acknowledgement cannot be avoided.
 
+**Allocations.** `TestATransferAllocatesLittle` now runs as an ordinary role, within the bounds that were the superuser's. The least of five to seven rounds was 70 for the standard
+transfer, 144 to 147 for `--function`, 153 one by one, and 138 to 149 for the mixed ledger. The bounds are 75, 145, 165 and 150, so none could be tightened, and that of
+`--function` failed in two of four runs of three to six rounds, on the busy machine. The test itself tries twenty. Copies of arrived messages are the largest part.
+
 ## What failed
 
 | Tried | CPU, as a share of the same without it | |
