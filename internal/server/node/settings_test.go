@@ -58,7 +58,8 @@ func TestTheDelayDecidesWhenADeadNodeIsRebuiltAndTheRateHowFast(t *testing.T) {
 	nodes[0].awaitReady().run("CREATE TABLE t (id int PRIMARY KEY, memo text)", "SELECT regionfast.set_home('t', 0, 1000, 'a')")
 	nodes[0].awaitSettled(4)
 	const megabytes, largest = 12, " FROM regionfast.ranges WHERE table_name = 't' AND home_region = 'a'"
-	nodes[0].run(fmt.Sprintf("INSERT INTO t SELECT i, repeat('x', 1 << 16) FROM generate_series(1, %d * 16) i", megabytes),
+	const memo = "(SELECT string_agg(md5(i || '-' || j), '') FROM generate_series(1, 2048) j)" // 64 KiB that hardly compress
+	nodes[0].run(fmt.Sprintf("INSERT INTO t SELECT i, %s FROM generate_series(1, %d * 16) i", memo, megabytes+2),
 		"ALTER SYSTEM SET regionfast.catch_up_rate = '1MB'", "ALTER SYSTEM SET regionfast.dead_node_delay = '15s'")
 	dead, spare := nodes[2], nodes[3]
 	if has, _ := nodes[0].query(fmt.Sprintf("SELECT %d = ANY(replica_nodes)", spare.id()) + largest); has == "t" {
