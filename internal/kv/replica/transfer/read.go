@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/priority"
@@ -15,8 +16,15 @@ import (
 // A snapshot's rows may have to come from the disk, and take far longer to gather than to send. So a shard has a task
 // that reads them a little ahead of their turns. That is bulk work, which gets the CPU that the node's clients leave.
 
-// chunksAhead is how many turns' worth of a snapshot is read ahead. It covers the shard's longest beat several times.
-const chunksAhead = 8
+const (
+	// chunksAhead is how many turns' worth of a snapshot is read ahead. It covers the shard's longest beat several times.
+	chunksAhead = 8
+	// A slow flow has small chunks, and more are read, up to bytesAhead. On a machine whose tasks wait long for a core,
+	// the flow could otherwise never use its rate, and so never raise it.
+	bytesAhead, mostChunksAhead = 64 << 10, 96
+	// longestRead is about twice the CPU of the largest chunk. The rest of a read is a wait, which earns no rest.
+	longestRead = 5 * time.Millisecond
+)
 
 // reader is a shard's task. It runs only while it has work.
 type reader struct {
@@ -35,6 +43,7 @@ type readAhead struct {
 	chunkBytes int
 	urgent     bool // a majority needs it, so the task does not rest
 	chunks     []rowChunk
+	bytes      int  // of those
 	inLine     bool // or being read
 	ended      bool
 }
@@ -44,7 +53,9 @@ type rowChunk struct {
 	last bool
 }
 
-func (a *readAhead) wantsMore() bool { return !a.ended && len(a.chunks) < chunksAhead }
+func (a *readAhead) wantsMore() bool {
+	return !a.ended && (len(a.chunks) < chunksAhead || a.bytes < bytesAhead && len(a.chunks) < mostChunksAhead)
+}
 
 // ready has further chunks read, of about a size, and reports whether one is there.
 func (r *reader) ready(a *readAhead, chunkBytes int, urgent bool) bool {
@@ -80,6 +91,7 @@ func (r *reader) take(a *readAhead) (_ rowChunk, ok bool) {
 	}
 	next := a.chunks[0]
 	a.chunks = slices.Delete(a.chunks, 0, 1)
+	a.bytes -= len(next.rows)
 	return next, true
 }
 
@@ -122,7 +134,8 @@ func (r *reader) run() {
 			r.Loop.Wake()
 		}
 		if !urgent {
-			r.Config.Scheduler.Pay(context.Background(), priority.Line{Kind: priority.CatchingUp}, h.Now()-start)
+			took := min(h.Now()-start, longestRead)
+			r.Config.Scheduler.Pay(context.Background(), priority.Line{Kind: priority.CatchingUp}, took)
 		}
 	}
 }
@@ -149,6 +162,7 @@ func (r *reader) add(a *readAhead, c rowChunk) (first bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a.chunks = append(a.chunks, c)
+	a.bytes += len(c.rows)
 	a.ended = a.ended || c.last
 	a.inLine = false
 	if a.ended {

@@ -162,7 +162,7 @@ func TestRowsAreReadBesideTheShardAndOnlyALittleAhead(t *testing.T) {
 		t.Fatalf("the shard has read %d chunks, and started %d tasks", len(ahead.chunks), len(h.tasks))
 	}
 	h.tasks[0]()
-	if len(ahead.chunks) != chunksAhead {
+	if len(ahead.chunks) != mostChunksAhead {
 		t.Errorf("%d chunks have been read ahead", len(ahead.chunks))
 	}
 }
