@@ -15,10 +15,14 @@ Control connection. Counted by source, they were 7.3 of a transfer's 15.8 frames
 A round that waited for the last one to end would now wait for two frames more. So shared rounds overlap, at most two in a millisecond.
 They set no timer: the next caller or the next answer starts one.
 
+By itself, sharing takes `TestFramesForATransfer` from 16.7 frames for a transfer to 12.9, and those on Control from 6.4 to 0.4. That is in the simulator, with
+three nodes a region and 300 transfers a second at each.
+
 **When Live is full or broken.** A late round already led to a search, and searches stay on Control. But the search finds the same
-witnesses, so every read would wait up to 50 ms for the next one. And a link that is only 15 ms slow never makes a round late. So a node
+witnesses, so every read would wait up to 50 ms for the next one. And a link that is steadily slow never makes a round late. So a node
 whose shared rounds have all been slow for 100 ms goes back to Control, and tries one shared round every 250 ms. "Slow" is measured
 against its own rounds on Control. With a fixed limit, a node that is short of CPU would go back to the costly way just then.
+The allowance is 16 ms, for the wait of a question and its answer for their frames on full cores. So a Live link that is up to that much slower stays in use.
 
 At first a failed trial held its reads up until the next search. It is now followed by a round on Control after 4 ms.
 
