@@ -206,6 +206,7 @@ These twenty entries explain most of the design, in this order.
 - [The cluster at its real size](full-size.md)
 - [Reading a row that has thousands of pending changes](hot-reads.md)
 - [Rebuilding a node from snapshots](rebuilding.md)
+- [Sending a returning node the rows that have changed](partial-snapshots.md)
 - [Go's garbage collector needs a spare core](collector-stalls.md)
 - [What the slowest 1% of transfers wait for](tail.md)
 - [A link's reader must not wait for the clients' locks](lock-convoys.md)

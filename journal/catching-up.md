@@ -1,6 +1,6 @@
 # Catching up in the bandwidth that live traffic leaves
 
-Status: in use. This entry dates from c544c88.
+Status: in use. This entry dates from c544c88. The log is now kept for only a minute: see [partial snapshots](partial-snapshots.md).
 
 **Problem, and how we knew.** Raft sends a follower everything it lacks as soon as it answers. A node that is back answers for all
 its ranges at once, and after a reboot it also polls four others about each. With 6,000 ranges, 45 s away and links capped at twice

@@ -1,6 +1,7 @@
 # Rebuilding a node from snapshots
 
-**Status:** in use since 8c06e0a1. The code is `disk/mvcc/fresh.go` and `kv/replica/transfer/flows.go`.
+**Status:** in use since 8c06e0a1. The code is `disk/mvcc/fresh.go` and `kv/replica/transfer/flows.go`. Large ranges now go
+[straight from files to files](#from-files-to-files).
 
 **Problem.** An emptied node should be rebuilt at 100 MB/s, with p99 within 20%. At 85308f66 narrow rows came at 25 MB/s. They
 went through the store like any others, and so were written again by each merge.
@@ -38,3 +39,29 @@ before, and 216 while the node was away.
 
 Then it found itself "short of CPU", since its work queued while it used 1.75 cores, fewer than before. From then on it
 received about 5 MB/s, and it was not whole when the run ended, after 90 s. We have not found which of those caused the other.
+
+## From files to files
+
+The aim became 150 MB/s of stored data on four cores. Rows travelled 2.3 times as large as they are stored. The receiver put each through an arena, on a
+shard and under two locks that all shards share. The senders read on their shards, and through the block cache, from which that pushed the rows of payments.
+
+| `BenchmarkRebuild`, on a busy machine | Sender, ns | Receiver, ns | Bytes sent |
+| --- | --- | --- | --- |
+| Chunks hold differences, and are compressed (dee4c463) | 555 | 824 | 42 |
+| A large snapshot into empty keys is written as tables (9ef32e76), and is read as a merge reads (35e4229e) | 288; 335; 475; 478 | 357; 414; 415; 493 | 42 |
+
+The first of those two changes only the receiver, and the second only the sender. The tables show all at once, after a flush of what was in the arenas. So a crash still leaves a
+prefix of the writes, which answers the objection in the first table.
+
+`regionfast bench return --secure --wipe --outage 12s --calm 4s --uniform --narrow-ballast --ballast-gb 0.8 --ranges 20 --rate 150 --accounts 100000 --headroom 0`
+has 27 million rows of about 20 bytes. **All five nodes** and the load shared five cores. Each ran once, and the machine was far busier in the first run.
+
+| | Healthy after | Most sent in a second | p99 before; during |
+| --- | --- | --- | --- |
+| Written as tables | 30 s | about 40 MB | 375; 968 ms |
+| And read as a merge reads (c388d4ee) | 13 s | 84 MB, which is about 105 MB stored, on 1.5 cores of the receiver | 187; 305 ms |
+
+**Neither target has been shown.** The second run averaged 42 MB/s of 544 MB, since the node took four seconds to join, and one sender finished late. Runs with three times the data
+and four cores in each region, on a quiet machine, all met our limit of four minutes, and left no figures. Loading and checking a third as many rows takes three minutes on five cores.
+
+What is left is the cost for each row, about half of which is compression at both ends. To send the files' blocks as they are would remove that, for ranges that lie wholly in the bottom.
