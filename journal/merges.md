@@ -73,6 +73,7 @@ any two steps, and an unsafe recovery finds the rows as it finds any leftover's.
 
 **Numbers.** On one node the 151 ranges were 2 about four minutes after the last COPY. A table of 620 MB in 43 ranges, of whose rows 95% were deleted, had 2 ranges of 31 MB in all a minute after
 `version_retention` had passed. In the simulator, 100 ranges on 15 nodes were down to the bound after 2 min 33 s, of which two minutes are `merge_delay`.
+On ten processes in five regions, with `merge_delay` at 20 s, 19 ranges of 22 MB in all became one within a minute. Their rows had the same sum, and 50 payments a second on other tables waited at most 310 ms.
 
 **What it costs.** The right range serves nothing for a flush and about four round trips. Where a region has several nodes, a row moves once for each round in which its range is the right
 one: about three times from ranges of 1 MB. The splits of one load could keep their placement key for some tens of megabytes, which would spare most of that. Neither cost has been measured on real
