@@ -49,6 +49,31 @@ A SELECT that streams its rows waits before the first of them. These still make 
 - A transaction's first read, which needs a witnessed timestamp. It could be sent at once, and be accepted if the round has not moved the clock.
 - A statement that calls a routine, or draws from a sequence. A value must be above all that were answered, and that is known only from the time.
 
+## The figures
+
+These are three runs of an ORM's transfer at 3bb9d457, as an ordinary role, without TLS, on a machine of 32 cores. **They are too high, by an unknown amount.** To save time each row had a cluster of its own,
+and all ten ran at once. Their 118 nodes took 25 cores, and the cores waited for their host for 94, 108 and 67 s. So a statement that makes no trip took 2 to 7 ms. PostgreSQL's six clusters left their cores idle enough.
+The figures for cb830dda are from an earlier study on another machine.
+
+| p50 / p99, ms | PostgreSQL, median run | cb830dda | Now, in three runs | Aim |
+| --- | --- | --- | --- | --- |
+| Three nodes in a region, all clients in us-central | 49 / 54 | 207 / 218 | 101 / 249; 97 / 398; 71 / 95 | 55 / 80 |
+| The same on one hot row, commits a second | 21.2 | 5 | 11.4; 12.9; 16.3 | 20 |
+| Five regions, uuid keys | 414 / 1,109 | 342 / 477 | 193 / 303; 175 / 624; 155 / 220 | 160 / 250 |
+| Five regions, `bigserial`, 5 a second | 417 / 1,110 | 659 / 1,144 | 424 / 1,620; 384 / 632; 373 / 614 | 355 / 550 |
+| The same at 50 a second | 412 / 1,097 | 353 / 1,054 | 412 / 1,131; 407 / 1,411; 371 / 518 | 355 / 550 |
+| With `order_open_draws` off, 5 a second | | | 196 / 519; 183 / 650; 159 / 307 | 160 / 250 |
+| The same at 50 a second | | | 195 / 390; 202 / 983; 165 / 236 | 160 / 250 |
+| One node in a region, uuid keys | 414 / 1,109 | 824 / 1,221 | 258 / 435; 257 / 682; 245 / 305 | 260 / 380 |
+| pgbench's TPC-B a second, three nodes in a region | 57 | 142 | 88; 90; 95 | above PostgreSQL |
+| The same with one node | 57 | 42 | 64; 63; 68 | above PostgreSQL |
+
+No row met its aim in all three runs, but for TPC-B's. Every ledger balanced, and no transfer had an error. The count of trips is at the floor, which `TestAnORMsLedger` checks, but for the
+waits of serials that several regions draw, and the witnesses. In the first five seconds of the four runs with serials from five regions, p50 was 208 to 594 ms and p99 795 to 1,757.
+
+**TPC-B with three nodes is below its earlier 142.** We do not know whether the crowding or a change is the cause. Run each row alone, beside cb830dda.
+A run of `--schema serial` with and without exact commits ran out of its time before it gave a figure, so that question is still open.
+
 ## Place keys, which still share one prefix
 
 A transaction that draws under a row's lock deletes that row's place key. All those keys are in ranges of their own, so an ORM's transfer has two more prepares, and its commit is as far as

@@ -1,6 +1,7 @@
 # A few payments wait over 10 s among hot rows, with no fault
 
-Status: open. The ledger's check from outside found it. We tried no fix, and did not run 5e2a1ea6.
+Status: open. The ledger's check from outside found it. [Four causes are mended](../../hot-rows-and-lockers.md), and the check has since passed with seeds 1, 2 and 3. A few payments still wait so long.
+The rest of this page is from before that.
 
 **How it shows.** `checks/run ledger groups` has 150 payers, whose payments lock and add to up to three hot rows each. Its first fault pauses us-east for 35 s, some 15 s after the load starts.
 Payments that us-east had held for 3 to 14 s by then get no answer in 45 s, and the check fails. No answer was wrong.
