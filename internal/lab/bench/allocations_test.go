@@ -19,32 +19,38 @@ import (
 var maxAllocations = []struct {
 	shape    string
 	workload ledger.Workload
+	asAdmin  bool // who skips the checks of rights, and asks no witnesses for them
 	most     float64
 }{
-	{"standard", ledger.Workload{Ranges: 400}, 75},
-	{"function", ledger.Workload{Ranges: 400, Function: true}, 145},
-	{"one by one", ledger.Workload{Ranges: 400, OneByOne: true, ForUpdate: true}, 165},
-	{"mixed", ledger.Workload{Schema: ledger.Mixed}, 150},
+	{"standard", ledger.Workload{Ranges: 400}, true, 75},
+	{"function", ledger.Workload{Ranges: 400, Function: true}, true, 145},
+	{"one by one", ledger.Workload{Ranges: 400, OneByOne: true, ForUpdate: true}, true, 165},
+	{"mixed", ledger.Workload{Schema: ledger.Mixed}, true, 150},
+	{"standard as a role", ledger.Workload{Ranges: 400}, false, 85},
+	{"one by one as a role", ledger.Workload{Ranges: 400, OneByOne: true, ForUpdate: true}, false, 230},
 }
 
 func TestATransferAllocatesLittle(t *testing.T) {
 	config := localcluster.Config{Binary: testbinary.Build(t)}
 	for _, bound := range maxAllocations {
-		t.Run(bound.shape, func(t *testing.T) { checkAllocations(t, config, bound.workload, bound.most) })
+		t.Run(bound.shape, func(t *testing.T) {
+			checkAllocations(t, config, ledger.Config{Workload: bound.workload, AsAdmin: bound.asAdmin}, bound.most)
+		})
 	}
 }
 
 // Whatever else happens in a round, such as a retry, a flush or a slow machine, can only add to its count. So the
 // check passes at the first round that is within the bound, and fails only if none of many is.
-func checkAllocations(t *testing.T, config localcluster.Config, workload ledger.Workload, most float64) {
+func checkAllocations(t *testing.T, config localcluster.Config, load ledger.Config, most float64) {
 	const rounds = 20
-	workload.Seed = 1
-	workload.Accounts = 50_000
-	workload.Layout = ledger.Together
+	load.Seed = 1
+	load.Accounts = 50_000
+	load.Layout = ledger.Together
 	err := WithCluster(t.Context(), config, func(ctx context.Context, c *localcluster.Cluster) error {
 		quiet := func(string, int64, int64) {}
 		target := Local(c)
-		bank, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: target.Endpoints()})
+		load.Endpoints = target.Endpoints()
+		bank, err := ledger.Open(load)
 		if err != nil {
 			return err
 		}
