@@ -55,7 +55,22 @@ machines and without some other changes. Five to eleven nodes were sick at any t
 
 The next limit was the merchant's leaseholder. It took its share of the leases of sick nodes, ended with 3,971 in place of 1,200, and rationed credits. So a sick node now passes over
 the successors that are full, and an overloaded node passes on the leases that it holds for a sick one (`kv/replica/reshape/fullnodes.go`). That has run only in the simulator.
-Leases that lapse still go by the usual order. An overloaded node that is not sick still keeps its full share of clients, which is half of its CPU.
+Leases that lapse do not pass over full nodes. An overloaded node that is not sick still keeps its full share of clients, which is half of its CPU.
+
+## Where the lapsed leases go while a region is away
+
+At 6000843a the case of five sixths failed. The order of succession spared us-central, as if all of us-east were lost. So ten of the 16 leases that lapsed went to
+eu-west, which had eu-central's clients too, and their backlog queued there for 45 ms. A sick node now spares the region that really has a lost one's clients.
+
+| Worst p99 from 3 s on, ms | Seed 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Sick after, s | 1.2 | 1.5 | 1.2 | 1.5 | 1.1 |
+| Before | 1,013 | 793 | 305 | 414 | 254 |
+| **A sick node spares that region** | 310 | 702 | 302 | 418 | 241 |
+| Every leaseholder spares it (this changes a second region's loss too) | 310 | 658 | | 530 | |
+| No region is spared while one is away | 404 | 694 | | 518 | |
+
+Seeds 2 and 4 still miss the 400 ms. They find the node after 1.5 s, which leaves too little time for the lapse and the backlog. The test runs only seed 1.
 
 ## Wrong guesses, and what is left
 

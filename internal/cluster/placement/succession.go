@@ -122,7 +122,7 @@ func (o *outage) preferenceFor(n Node) preference {
 	switch {
 	case !slices.Contains(o.nearEnough, n.Region):
 		return tooFar
-	case n.Region == o.gateway.Region && len(o.nearEnough) > 2:
+	case n.Region == o.spared && len(o.nearEnough) > 2:
 		return hasClients
 	}
 	return spreadOver
@@ -131,6 +131,7 @@ func (o *outage) preferenceFor(n Node) preference {
 // outage is how a range would fare if the whole region of one of its nodes were lost.
 type outage struct {
 	gateway    Node     // the surviving voter nearest to that region, which stands for where its clients go
+	spared     string   // the region that has a lost one's clients: the gateway's, unless the node is only sick
 	nearEnough []string // the regions through which those clients' commits take at most maxDetour longer than the best
 }
 
@@ -149,10 +150,21 @@ func (c *Cluster) newOutage(d *directory.Descriptor, lost base.NodeID, m Measure
 	if len(survivors) == 0 {
 		return outage{}
 	}
+	nearestTo := func(node base.NodeID) Node {
+		return slices.MinFunc(survivors, func(a, b Node) int {
+			return cmp.Compare(m.RoundTrip(node, a.ID), m.RoundTrip(node, b.ID))
+		})
+	}
 	var o outage
-	o.gateway = slices.MinFunc(survivors, func(a, b Node) int {
-		return cmp.Compare(m.RoundTrip(lost, a.ID), m.RoundTrip(lost, b.ID))
-	})
+	o.gateway = nearestTo(lost)
+	o.spared = o.gateway.Region
+	// A sick node's region is not lost. If another one is, its neighbour has twice the clients already.
+	if n := c.Node(lost); n.Live && n.Sick {
+		isAway := func(r directory.Replica) bool { return c.isDown(c.Node(r.ID.Node()).Region) }
+		if i := slices.IndexFunc(d.Replicas, isAway); i >= 0 {
+			o.spared = nearestTo(d.Replicas[i].ID.Node()).Region
+		}
+	}
 	quorum := min(voters/2+1, len(survivors))
 	times := make([]time.Duration, 0, Copies)
 	for _, n := range survivors {

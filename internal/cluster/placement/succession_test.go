@@ -118,3 +118,19 @@ func TestAHolderThatHasForgottenItsLostHomeIsNotRelieved(t *testing.T) {
 		t.Errorf("it guesses that it is the nearest, and would give the lease to %v", relievers)
 	}
 }
+
+// Node 1, in us-east, is sick while eu-central is away, whose clients use eu-west.
+func TestASickNodesLeasesSpareTheRegionThatHasALostOnesClients(t *testing.T) {
+	_, d := fiveRegions.without(5)
+	nodes := grid(5, 1)
+	nodes[0].Sick, nodes[0].Fit = true, false
+	nodes[4].Live = false
+	cluster := NewCluster(nodes)
+	shares := map[base.NodeID]int{}
+	for number := range uint64(10) {
+		shares[cluster.DealSuccessors(d, 1, fiveRegions, number)[0].Node()]++
+	}
+	if want := map[base.NodeID]int{2: 5, 3: 5}; !maps.Equal(shares, want) {
+		t.Errorf("the leases go to %v, want %v", shares, want)
+	}
+}
