@@ -238,7 +238,7 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 
 | Change | As strict as before? |
 | --- | --- |
-| The tests of ceilings and of demoted threads went with their features (dc356a49, a9a027fc). One test of a crowd went with the old rule of renewals (f15875c6). | Yes, for what is left. The simulator's client now records the keys that it presumes to be free. |
+| The tests of ceilings and of demoted threads went with their features (dc356a49, a9a027fc). One test of a crowd went with the old rule of renewals (f15875c6). | Yes, for what is left. A transaction that commits, or may have, is held to the keys that it presumed to be free. One that fails is not, which is the new rule's price. |
 | Planted bugs follow the code that they are planted in (27d137b8, dc356a49, 6e61c24a, 35e4229e). | Yes. |
 | The simulator's world, wire, pool and client follow the product (dc66840c, 0077760f, 9ef32e76, f1ec8571, 89e7d075). | Yes. No assertion is weaker. |
 | Tests of frames, room, starvation and upkeep have tighter bounds or more load (3ae6940d, 41772ea4, 6e61c24a, a72ec992, ea9ef70e). | Stricter. |
@@ -246,6 +246,6 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 | The test of the catch-up rate has rows that hardly compress (1f1b90ce). | Yes. Its limits are the same. |
 | Three set-ups keep their cases from passing by another way (b1688525, 62d63837, b66744af). | Yes. The limits are the same. |
 | KB36's expected failure is an ordinary test (2adf72fc). | Yes. It plays one delay, where it searched several. The old bug showed at that delay. |
-| The slow link in the test of shared rounds has a delay of 25 ms, where it had 15 (3a7ebd2c). | **No.** The test no longer shows that a witness which is 15 ms late is taken for slow. The change was part of a commit of the feature. |
+| The slow link in the test of shared rounds has a delay of 25 ms, where it had 15 (3a7ebd2c). | **No.** The same commit lets a slower link pass for sound. With 15 ms, reads now miss the test's 12 ms in 2 of 10 seeds. |
 | The expected failures of KB25, UB7 and TL3 are ordinary tests, and KB40's demands the wait (96c4cbc7, 633d30f4, 40a63bdd, a50ff055). | As strict or stricter. The reader made these changes, so another read them. |
 | The simulator releases no held message while the clock makes a detour (0c2c5727). | No assertion changed. The reader made this change, and nobody else has read it. |

@@ -14,6 +14,8 @@ load average. Every run is listed, the failed ones too. None of them lost a comm
 | Three tests of subscriptions held a copy up with an open INSERT, which no longer takes a lock. Two failed now and then, and none was sure to test its case. | Fixed in 81cef719 |
 | A range stayed without a leader after `recover`, in 1 of 600 disasters. | [Open](../bugs/cb830dda/half-dropped-replicas-block-recover.md) |
 | With two nodes in a region, 19 replicas were still catching up after 240 s, with 45 MiB to go. That was in both of two runs, at loads of 200 to 290. | c388d4ee removes two possible causes |
+| A node that could get six cores called itself sick for 51 s, and `verify` failed as its cluster did not settle. | Seen once. See the last section. |
+| The planted bug "the log is cut under a snapshot" was no longer caught, since a second snapshot is now small. | A new test catches it. |
 
 ## The real programs
 
@@ -41,7 +43,7 @@ These were run at 0c2c5727, side by side, at loads of 110 to 350.
 | --- | --- | --- | --- |
 | Faults | 58 of 59 | U4: a transfer took 196 ms beside a lock, and 108 ms without. | At a load of 354, both this build and a2d16f61 were too slow for the case to judge. So was d979b504, at 80-285. |
 | Bugs | 165 of 170 | R7: 36 of 40 ranges took no write 30 s after a loss. R6 and P5: `40003`. S9: `57P01`. | All four passed at a2d16f61 (load 135-215) and at a55068fd (load 90-115). |
-| | | The case of lost power, with its seed 1, could not mount a disk again in its second round. | The same at d979b504, twice, and at a2d16f61. The cause is not known. |
+| | | The case of lost power, with its seed 1, could not mount a disk again in its second round. | The same at d979b504, twice, and at a2d16f61. See the last section. |
 | Hunt | 155 of 162 | KB30, KB31 and KB40, as at a2d16f61. | No |
 | | | Z4, Z1 and KB44 could not carry their loads even before the fault. | At d979b504 (load 80-220) Z4 passed, KB44 did the same, and Z1 **failed**: 76 transfers waited over 10 s, and one 15.0 s. At a2d16f61 (load 105) Z1 failed with one wait of 10.2 s. |
 | | | KB47: CREATE INDEX took 20.3 s. | It **failed** with 11.7 s at d979b504, and with 10.2 s at a2d16f61, beside Z1. |
@@ -55,3 +57,27 @@ These were run at 0c2c5727, side by side, at loads of 110 to 350.
 | 2,000 seeds from 52000001, at d559c6e6 | **Stopped** by the simulator's hang |
 | 600 disasters from 51000001, at d559c6e6 | **One failed**, as above. 1,200 passed at a2d16f61. |
 | The test of an override beside a survivor that missed a drop, over many seeds | Its set-up **fails** at seed 5001, as it does at a2d16f61. |
+
+## Again, on a quieter machine
+
+The load was 20 to 60.
+
+| Run | Build | Result |
+| --- | --- | --- |
+| KB47 | c388d4ee | Passed in 9.0 s, beside 8.8 s at a2d16f61 |
+| Z1 | c388d4ee | **No verdict**: the rig refused a request. Perhaps the first range had no known leaseholder for a moment. a2d16f61 passed beside it. |
+| U4, Z1, Z4 and KB44 | 6a068863 | Passed |
+| Lost power, with the rig of `checks` | c388d4ee, 6000843a | **No verdict**. That rig gives nodes mount namespaces, which would keep a dead file system alive. |
+| Lost power, with the case's own rig | 6a068863, 6000843a | Passed |
+| Returns and rebuilds with two nodes in a region, seed 510 | c388d4ee | Passed. That does not show the slow catch-up to be mended, as the load was far lower. |
+| Faults | 6000843a | 59 of 59 |
+| Bugs | 6000843a | 168 of 170. One is lost power, as above. In O13 the restore finished although it was interrupted. That passed three more times, as at a2d16f61. |
+| Hunt | 6000843a | 159 of 162: KB30, KB31 and KB40 |
+| The tests of the feed's order, at least thresholds | 6000843a | Passed |
+| `verify`, mixed, on 15 nodes, seed 521 | 6000843a | **Failed**, with the five promises kept: 7 ranges were not healthy 60 s after the last fault. See below. |
+| `verify --scenario outlast-catalog,handovers`, on 15 nodes | 6000843a twice, a2d16f61 once | Passed |
+
+During most of that minute one node judged itself sick, and gave up its leases. A range whose lease is away from its home
+is not healthy, so that is the likely cause. The node's reason was "its work waits 21ms for a core, and its peers' 3.8ms; it can get
+6.56 cores, and they 15.68". It stayed sick for 51 s, though no fault was meant to slow it. The rule that judges by the supply of CPU is new
+(0077760f), and may be too eager on a shared machine.
