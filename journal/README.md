@@ -39,6 +39,7 @@ These twenty entries explain most of the design, in this order.
 - [A region's loss under load, second by second](loss-under-load.md)
 - [A region's loss at full size](loss-at-full-size.md)
 - [The main job on 50 machines](fifty-machines.md)
+- [Finding out afterwards who held a lock, and what the last hour was like](after-the-event.md)
 - [What made an overload feed itself](feedback-in-an-overload.md)
 - [The order and share of TLS logins after a loss](logins-after-a-loss.md)
 - [Keeping a storm of logins in the kernel](login-storms.md)

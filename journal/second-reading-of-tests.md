@@ -248,4 +248,5 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 | KB36's expected failure is an ordinary test (2adf72fc). | Yes. It plays one delay, where it searched several. The old bug showed at that delay. |
 | The slow link in the test of shared rounds has a delay of 25 ms, where it had 15 (3a7ebd2c). | **No.** The same commit lets a slower link pass for sound. With 15 ms, reads now miss the test's 12 ms in 2 of 10 seeds. |
 | The expected failures of KB25, UB7 and TL3 are ordinary tests, and KB40's demands the wait (96c4cbc7, 633d30f4, 40a63bdd, a50ff055). | As strict or stricter. The reader made these changes, so another read them. |
-| The simulator releases no held message while the clock makes a detour (0c2c5727). | No assertion changed. The reader made this change, and nobody else has read it. |
+| The simulator releases no held message while the clock makes a detour (0c2c5727). | No assertion changed. The reader made this change, so another read it. |
+| Three tests of subscriptions hold their copies up with locks again (81cef719), and a new test catches a planted bug of snapshots (34bf778f). | Stricter. The reader made these changes, so another read them. |
