@@ -176,6 +176,7 @@ These twenty entries explain most of the design, in this order.
 - [Every run of the benchmarks, up to 85308f66](results/2027-01-01.md)
 - [Each target, and every run, at 4dcf1d8e](results/2027-01-09-targets.md)
 - [cb830dda measured again, with the mended client](results/2027-01-10-mended-client.md)
+- [The model after the first work on speed](results/2027-01-10-first-speed-work.md)
 - [How the first fixes of cb830dda were checked](results/2027-01-10-fixes-of-cb830dda.md)
 - [A recorded check of the changes after a2d16f61](results/2027-01-10-recorded-check-after-a2d16f61.md)
 - [A recorded check of 5e2a1ea6](results/2027-01-09-recorded-check-of-5e2a1ea6.md)
