@@ -48,3 +48,14 @@ In the first run nearly every transfer waited over 2 s, so the cluster was overl
 | The longest wait on 25 small nodes, s | 11.2 to 12.2 | 10 | 6.9 | met in one run |
 
 The busy host failed every test that ran on it. A starved node during a loss was not measured here.
+
+## The checks of these builds
+
+| Check | Build | Result |
+| --- | --- | --- |
+| `.ci/run`, going on after a failure, at a load average of about 250 | 31c725ad | **Six tests failed**, all since mended. The race detector's last parts did not run, and passed at 0c6e777d. |
+| The same, at a load of about 50, in 34 minutes | 6000843a | **Two tests failed:** a role's allocations one by one, and the node that loses five sixths of its core. Every later stage passed. |
+| 10,000 seeds from 1270220000 | 2707766b | Passed |
+| 10,000 seeds from 1270330000 | 2cdda48f | Passed |
+
+The test of the starved node passes since f8addacf at its own seed, but still misses its 400 ms at seeds 2 and 4, with 702 and 418 ms.
