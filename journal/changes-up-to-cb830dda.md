@@ -15,7 +15,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 - A node now keeps a small list of its peers outside its data folder, under `/var/tmp` or in `REGIONFAST_PEERS_DIR`. Install the new
   [systemd unit](../docs/deploy/regionfast.service), as the old one's `/var/tmp` does not outlive a stop.
 - The disk format is 15 from the first start, and backups have format 10. **Older builds refuse both,** so take a backup first.
-- The nodes [rebuild](../docs/operations.md#what-an-upgrade-rebuilds) an index whose routines have `alias.*` or `EXECUTE`, read a view, may catch an error of a float or of `RETURN QUERY`,
+- The nodes [rebuild](../docs/upgrading.md#what-an-upgrade-rebuilds) an index whose routines have `alias.*` or `EXECUTE`, read a view, may catch an error of a float or of `RETURN QUERY`,
   may test or populate records of several widths, or take an interval with a unit.
 - **A transaction now asks two other machines for the time.** In a region with fewer than three machines that is a trip across the WAN,
   even for a local or a stale read. Add machines, or start the nodes with `--clocks-never-stop` if none can ever be paused or migrated.
@@ -271,7 +271,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 - The archiver exited if the address of a removed node had come to have another cluster.
 - `archive --stop` reported success at another cluster's node. If you may have done that, look in `regionfast.history_holds`.
 - A new folder for backups or data was not synced into its parents, so a loss of power could have taken it.
-- The nodes rebuild or finish an index or a CHECK [under its maker's settings](../docs/operations.md#what-an-upgrade-rebuilds), which it now
+- The nodes rebuild or finish an index or a CHECK [under its maker's settings](../docs/upgrading.md#what-an-upgrade-rebuilds), which it now
   stores. A rebuild no longer fails because the owner lacks EXECUTE on an ordinary routine.
 - An upgrade overwrites a generated value only where a release has changed its function's results.
 - The archiver could stop in silence when its node died, or was cut off at its start. It now also exits if the nodes have another protocol.
@@ -303,7 +303,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 - TRUNCATE of a small table now finishes beside steady writers. The table then loses its splits and homes, as a large one does.
 - **The nodes rebuild indexes on expressions once,** also after a restore of an older backup, and compute generated columns
   again. Writes that need such a unique index wait for it. Common forms such as `lower(email)` are spared. Read
-  [what is rebuilt](../docs/operations.md#what-an-upgrade-rebuilds), and then the log. That replaces the advice below to `REINDEX` for
+  [what is rebuilt](../docs/upgrading.md#what-an-upgrade-rebuilds), and then the log. That replaces the advice below to `REINDEX` for
   changed results. Tables and routines that still ignored collations now heed them.
 - Places of backups and their chains carry on, with no gap in the archive. The first incremental backup compares every
   row with its parent, so it reads as much as a full one, and the archiver takes that backup when it starts. Older builds

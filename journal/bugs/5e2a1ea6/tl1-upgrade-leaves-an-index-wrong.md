@@ -2,7 +2,7 @@
 
 Status: fixed. Found by an independent test of upgrades and the operator's tools. It came with [the fix of PG1](pg1-star-of-a-scalar.md).
 
-**The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/operations.md#what-an-upgrade-rebuilds).
+**The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/upgrading.md#what-an-upgrade-rebuilds).
 
 **To repeat it.**
 

@@ -2,7 +2,7 @@
 
 Status: fixed. An independent test of the fixes of REINDEX, policies and upgrades found it. [The fix of TL1](tl1-upgrade-leaves-an-index-wrong.md) misses it.
 
-**Promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/operations.md#what-an-upgrade-rebuilds).
+**Promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/upgrading.md#what-an-upgrade-rebuilds).
 
 **Steps.**
 

@@ -3,7 +3,7 @@
 Status: fixed. Found by an independent test of the operator's tools. The fixes of [TL1](tl1-upgrade-leaves-an-index-wrong.md) and
 [TM1](tm1-upgrade-misses-an-aggregate.md) missed it, and the fix of [SL13](sl13-populating-widens-a-record.md) added a form.
 
-**The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/operations.md#what-an-upgrade-rebuilds).
+**The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/upgrading.md#what-an-upgrade-rebuilds).
 
 **To repeat it.** Under 5e2a1ea6, make an IMMUTABLE function `f(t text)` with one of these bodies, a unique index on `f(t)`, and a row with `'0x1F'`.
 Start the new build on that folder, or restore its backup.

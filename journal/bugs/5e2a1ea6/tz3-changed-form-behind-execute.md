@@ -2,7 +2,7 @@
 
 Status: fixed. Found by an independent test of the operator's tools, at 6d3f9844. [The fix of TZ2](tz2-upgrade-spares-changed-forms.md) missed it.
 
-**The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/operations.md#what-an-upgrade-rebuilds).
+**The promise.** If a new build changes what an expression returns, the nodes [rebuild its indexes](../../../docs/upgrading.md#what-an-upgrade-rebuilds).
 
 **To repeat it.**
 
