@@ -22,7 +22,8 @@ three nodes a region and 300 transfers a second at each.
 witnesses, so every read would wait up to 50 ms for the next one. And a link that is steadily slow never makes a round late. So a node
 whose shared rounds have all been slow for 100 ms goes back to Control, and tries one shared round every 250 ms. "Slow" is measured
 against its own rounds on Control. With a fixed limit, a node that is short of CPU would go back to the costly way just then.
-The allowance is 16 ms, for the wait of a question and its answer for their frames on full cores. So a Live link that is up to that much slower stays in use.
+The allowance is 8 ms, for the wait of a question and its answer for their frames. It grows to 16 ms with the tick of the node or of a witness.
+For a while it was a fixed 16 ms, and the test's slow link was raised from 15 ms to 25 to match. That kept a link in use that added 15 ms to every read, and was undone.
 
 At first a failed trial held its reads up until the next search. It is now followed by a round on Control after 4 ms.
 

@@ -43,7 +43,7 @@ func (c *cluster) mustShareRounds(gateway *node) {
 
 func TestWitnessesAvoidLiveConnectionsOnlyWhileThoseAreFullOrBroken(t *testing.T) {
 	for name, fate := range map[string]world.Fate{
-		"broken": {Drop: true}, "full": {Delay: 500 * ms}, "slow": {Delay: 25 * ms},
+		"broken": {Drop: true}, "full": {Delay: 500 * ms}, "slow": {Delay: 15 * ms},
 	} {
 		for _, way := range []string{"questions", "answers"} {
 			t.Run(name+"/"+way, func(t *testing.T) {

@@ -131,6 +131,12 @@ type Breakable interface {
 	Breaks(to base.NodeID, class Class) uint64
 }
 
+// Batching is a Network that holds Live messages back, so that they share frames.
+type Batching interface {
+	// FrameGap returns about how long one may now wait for its frame, on its way to a node of this region or back.
+	FrameGap(with base.NodeID) time.Duration
+}
+
 // Receiver takes a message, which is its own to keep. It may be called from many goroutines at
 // once, and must not wait. It may call Send.
 type Receiver func(from base.Process, port Port, message []byte)

@@ -54,6 +54,7 @@ type rounds struct {
 type round struct {
 	number   base.Moment
 	askedAt  time.Duration
+	slack    time.Duration // see slackOf
 	searches bool
 	shared   bool
 	answers  []testimony
@@ -184,11 +185,7 @@ func (r *rounds) gap() time.Duration {
 // lateAt returns from when the oldest open round calls for a search.
 func (r *rounds) lateAt() time.Duration {
 	gap := max(searchGap, time.Duration(r.panel.others)*searchGapPerNode)
-	slack := 2 * roundGap
-	if r.open[0].shared {
-		slack = framesWait
-	}
-	return max(r.open[0].askedAt+r.trip*5/4+slack, r.searchedAt+gap)
+	return max(r.open[0].askedAt+r.trip*5/4+r.open[0].slack, r.searchedAt+gap)
 }
 
 func (s *Service) ask(now time.Duration) {
@@ -198,7 +195,7 @@ func (s *Service) ask(now time.Duration) {
 	number := base.Moment(s.nextRound.Add(1) - 1)
 	r.askedAt = now
 	shared := !searches && r.panel.areNeighbours(r.witnesses) && r.sharing.begin(now)
-	r.open = append(r.open, round{number: number, askedAt: now, searches: searches, shared: shared})
+	r.open = append(r.open, round{number: number, askedAt: now, slack: s.slackOf(shared), searches: searches, shared: shared})
 	if s.tryToEnd(now, len(r.open)-1) { // a node that is alone needs no answer
 		return
 	}
@@ -257,7 +254,7 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 	}
 	s.witnessed.Store(uint64(ended.number))
 	r.trip = now - ended.askedAt
-	r.sharing.end(ended.shared, r.trip)
+	r.sharing.end(&ended, r.trip)
 	r.open = slices.Delete(r.open, 0, i+1)
 	r.release(func(w *waiter) bool { return w.moment <= ended.number })
 	return true

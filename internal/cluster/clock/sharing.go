@@ -19,8 +19,8 @@ const (
 	// sharedRoundGap is the least time between shared rounds that overlap. It is half the gap between two frames, so
 	// most who wait have their question in the next.
 	sharedRoundGap = 500 * time.Microsecond
-	// framesWait is the longest that a question and its answer may together wait for their frames.
-	framesWait = 2 * host.LongestBeat
+	// frameLateness is how late a busy node's timer may write a frame.
+	frameLateness = 2 * time.Millisecond
 	// sharingPatience is how long shared rounds may all be slow. It outlasts a collection's or a host's usual stall.
 	sharingPatience = 100 * time.Millisecond
 	// sharingTrialEvery spaces the trials after that. Each may hold up those who wait for it by roundGap.
@@ -54,12 +54,24 @@ func (s *sharing) begin(now time.Duration) bool {
 
 // end notes that a round's own answers have ended it. A node that is short of CPU has slow rounds of both kinds, and
 // goes on sharing.
-func (s *sharing) end(shared bool, trip time.Duration) {
-	if !shared {
+func (s *sharing) end(ended *round, trip time.Duration) {
+	if !ended.shared {
 		s.controlTrip = trip
-	} else if trip <= 2*s.controlTrip+framesWait {
+	} else if trip <= 2*s.controlTrip+ended.slack {
 		s.unprovenSince = 0
 	}
+}
+
+// slackOf returns how much longer than the last a round may take. A shared one's question and answer each wait for a
+// frame, and nodes that are short of CPU write those seldom.
+func (s *Service) slackOf(shared bool) time.Duration {
+	eachWay := roundGap
+	if network, ok := s.cfg.Network.(host.Batching); ok && shared {
+		for _, witness := range s.rounds.witnesses {
+			eachWay = max(eachWay, network.FrameGap(witness)+frameLateness)
+		}
+	}
+	return 2 * eachWay
 }
 
 // areNeighbours reports whether some nodes are all in this one's region. Live messages to others wait for the beat.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"regionfast/internal/base"
 )
 
 // ShortestTick is the usual time between a busy node's Live frames to a peer in its region.
@@ -48,6 +50,11 @@ func (t *ticker) add(l *link, number uint64) {
 // frames. So each frame carries its sender's tick, and a busy node sends a peer no more than about one in that time.
 
 func (p *peer) wantedGap() time.Duration { return time.Duration(p.tick.Load()) }
+
+// FrameGap implements host.Batching.
+func (n *Network) FrameGap(with base.NodeID) time.Duration {
+	return max(n.ticker.gap(), n.peer(with).wantedGap())
+}
 
 // wantedFrom returns from when the peer wants the link's next frame. It is a little early, so that two nodes whose
 // ticks are about the same skip none.
