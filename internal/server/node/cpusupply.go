@@ -3,8 +3,6 @@ package node
 import (
 	"sync"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 // cpuSupply is core.Config.CPUSupply for this process. What the process could have had is what it used and what its
@@ -47,34 +45,6 @@ type coreUse struct {
 	cores int
 	// They have been idle, have run threads of low priority, and have waited for a hypervisor.
 	idle, niced, stolen time.Duration
-}
-
-func readCoreUse() coreUse {
-	use := coreUse{at: time.Now()}
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
-		return use
-	}
-	machine, err := fs.Stat()
-	if err != nil {
-		return use
-	}
-	self, err := fs.Self()
-	if err != nil {
-		return use
-	}
-	status, err := self.NewStatus()
-	if err != nil {
-		return use
-	}
-	use.cores = len(status.CpusAllowedList)
-	for _, core := range status.CpusAllowedList {
-		times := machine.CPU[int64(core)]
-		use.idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
-		use.niced += time.Duration(times.Nice * float64(time.Second))
-		use.stolen += time.Duration(times.Steal * float64(time.Second))
-	}
-	return use
 }
 
 // coreShares are parts of all the cores' time, from 0 to 1.

@@ -2,9 +2,9 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 	"unsafe"
@@ -32,15 +32,23 @@ func useHugePages(ctx context.Context, heap int64, worthIt func() bool) {
 	for sleep(ctx, 500*time.Millisecond) {
 		maps, _ := os.ReadFile("/proc/self/maps")
 		for line := range strings.Lines(string(maps)) {
-			var start, end uintptr
-			if fields := strings.Fields(line); len(fields) == 5 && fields[1] == "rw-p" {
-				fmt.Sscanf(fields[0], "%x-%x", &start, &end)
-				if end-start > 16<<20 { // larger than a thread's stack
-					adviseHuge(start, end-start)
-				}
+			if start, length := anonymousMapping(line); length > 16<<20 { // larger than a thread's stack
+				adviseHuge(start, length)
 			}
 		}
 	}
+}
+
+// anonymousMapping reads a line of /proc/self/maps. It returns zeros unless that is of writable memory with no name.
+func anonymousMapping(line string) (start, length uintptr) {
+	addresses, isAnonymous := strings.CutSuffix(strings.TrimSpace(line), " rw-p 00000000 00:00 0")
+	if !isAnonymous {
+		return 0, 0
+	}
+	from, to, _ := strings.Cut(addresses, "-")
+	first, _ := strconv.ParseUint(from, 16, 64) // the kernel writes only numbers
+	end, _ := strconv.ParseUint(to, 16, 64)
+	return uintptr(first), uintptr(end - first)
 }
 
 func adviseHuge(start, length uintptr) {
