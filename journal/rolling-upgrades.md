@@ -63,7 +63,15 @@ one read for each start of a node, and nothing else.
 sees that from the handshake and refuses. Otherwise the version rises, and the node stops when it hears of that, from the row or
 from a peer. Until then it drops the new messages, and stops at a new command. It loses nothing, and serves again with the new binary.
 
-**Left for later.** A change of expressions or of time zones still needs all nodes to stop. The handshake can stay as it is for
-that: a release that carries both sets of rules can name the old one until the version rises. No backup or archive format has
-changed under a version yet, so their writers do not ask for it. The simulator raises the version amid its faults, but its two
-binaries are the same code. Only `TestReleases` mixes builds that differ.
+[Expressions and time zones](rolling-expressions.md) came later. The simulator raises the version amid its faults, in 10 of its test's 12 runs,
+but its two binaries are the same code. Only `TestReleases` and `bench upgrade` mix builds that differ.
+
+## Backups and the archive
+
+| Who chooses the format | Verdict |
+| --- | --- |
+| The command, from `upgrade status` | An archiver runs for months, and would have to ask again and again. |
+| The node, from its gate | A gate lags by up to a second. Another node may have written a new form by then, which would get the old format's number. |
+| **The node, from the version's row, which it reads after the backup's timestamp or the segment's changes** | It costs a read only while an upgrade is under way. |
+
+A restore into a cluster that is being upgraded is refused. Such a cluster is empty, so it loses nothing by finalizing first.

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regionfast/internal/server/admin"
+	"regionfast/internal/sql/catalog"
 )
 
 // reportCommand makes cmd print a part of a node's report, for people or as JSON.
@@ -68,10 +69,35 @@ func printStatus(w io.Writer, r admin.Report) {
 		}
 		fmt.Fprintf(w, "\nCatching up: %d replicas behind, by about %.1f MiB; %s.\n", c.Replicas, float64(c.BytesLeft)/(1<<20), when)
 	}
+	printRebuilds(w, r.Rebuilds)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(w, "\n%s\n", warning)
 	}
 	fmt.Fprintf(w, "\nWould we survive losing a region right now? %s\n", r.Verdict)
+}
+
+// printRebuilds shows the first few, beginning with those that are not merely due or done.
+func printRebuilds(w io.Writer, all []catalog.Rebuild) {
+	const most = 10
+	if len(all) == 0 {
+		return
+	}
+	isQuiet := func(r catalog.Rebuild) bool { return r.State == catalog.RebuildDue || r.State == catalog.RebuildDone }
+	list := slices.DeleteFunc(slices.Clone(all), isQuiet)
+	list = append(list, slices.DeleteFunc(slices.Clone(all), func(r catalog.Rebuild) bool { return !isQuiet(r) })...)
+	fmt.Fprintln(w, "\nRebuilding:")
+	for _, r := range list[:min(len(list), most)] {
+		progress := ""
+		if r.Rows >= r.RowsDone && r.RowsDone > 0 {
+			progress = fmt.Sprintf(" (%d of about %d rows)", r.RowsDone, r.Rows)
+		} else if r.RowsDone > 0 {
+			progress = fmt.Sprintf(" (%d rows)", r.RowsDone)
+		}
+		fmt.Fprintf(w, "  %s: %s%s\n", r.What, r.State, progress)
+	}
+	if len(list) > most {
+		fmt.Fprintf(w, "  and %d more: see 'regionfast status --json'\n", len(list)-most)
+	}
 }
 
 // printConditions shows what is wrong with nodes that are up.

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -14,11 +17,12 @@ import (
 
 	"regionfast/internal/cluster/upgrade"
 	"regionfast/internal/server/admin"
+	"regionfast/internal/sql/catalog"
 )
 
 func upgradeCommand() *cobra.Command {
 	return commandGroup("upgrade", "Check, follow and finalize an upgrade of one node at a time",
-		upgradeCheckCommand(), upgradeStatusCommand(), upgradeFinalizeCommand())
+		upgradeCheckCommand(), upgradeStatusCommand(), upgradeFinalizeCommand(), upgradeForeseeCommand())
 }
 
 func upgradeCheckCommand() *cobra.Command {
@@ -26,7 +30,7 @@ func upgradeCheckCommand() *cobra.Command {
 		Use:   "check BINARY",
 		Short: "Say whether the nodes can be given another binary one at a time",
 		Long: `Say whether the nodes can be given another binary one at a time, and fail if they cannot.
-It runs 'BINARY version' on this machine, and changes nothing.`,
+It also lists what that binary will rebuild. For both it runs BINARY on this machine. It changes nothing.`,
 		Example: "  regionfast upgrade check ./regionfast-new",
 		Args:    arguments(1, 1, "the path of a binary"),
 	}, func(ctx context.Context, c admin.Client, out io.Writer, args []string) error {
@@ -41,13 +45,66 @@ It runs 'BINARY version' on this machine, and changes nothing.`,
 		if err := status.CheckRolling(binary); err != nil {
 			return fmt.Errorf("the nodes cannot be given %s one at a time: %w", binary.Build, err)
 		}
-		fmt.Fprintf(out, "The nodes can be given %s one at a time. Nothing will be rebuilt.\n", binary.Build)
+		var rebuilds []catalog.Rebuild
+		if binary.Oldest == status.Version && binary.Newest > status.Version {
+			if rebuilds, err = foreseeRebuilds(ctx, c, args[0]); err != nil {
+				return fmt.Errorf("the nodes cannot yet be given %s: %w", binary.Build, err)
+			}
+		}
+		fmt.Fprintf(out, "The nodes can be given %s one at a time.", binary.Build)
+		if len(rebuilds) == 0 {
+			fmt.Fprintln(out, " Nothing will be rebuilt.")
+		} else {
+			fmt.Fprintln(out, " After 'regionfast upgrade finalize' they will rebuild these, while writes go on:")
+		}
+		for _, r := range rebuilds {
+			fmt.Fprintf(out, "  %s\n", r.What)
+		}
 		if binary.Newest > status.Version {
 			fmt.Fprintf(out, "You can go back until 'regionfast upgrade finalize' raises the cluster from version %d to %d.\n",
 				status.Version, binary.Newest)
 		}
 		return nil
 	})
+}
+
+// foreseeRebuilds asks the next release's binary what it will rebuild in the cluster.
+func foreseeRebuilds(ctx context.Context, c admin.Client, path string) (rebuilds []catalog.Rebuild, _ error) {
+	definitions, err := c.Definitions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	input, _ := json.Marshal(definitions) // it has just been read from JSON
+	cmd := exec.CommandContext(ctx, path, "upgrade", "foresee")
+	cmd.Stdin = bytes.NewReader(input)
+	output, err := cmd.Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && len(exit.Stderr) > 0 {
+		return nil, errors.New(strings.TrimSpace(strings.TrimPrefix(string(exit.Stderr), "regionfast:")))
+	} else if err != nil {
+		return nil, err
+	}
+	return rebuilds, json.Unmarshal(output, &rebuilds)
+}
+
+// upgradeForeseeCommand is run by 'upgrade check' of the previous release, so its input and output must stay as they are.
+func upgradeForeseeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "foresee",
+		Short:  "Read a cluster's definitions as JSON, and write what this binary will rebuild in it",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var definitions catalog.Definitions
+			if err := json.NewDecoder(cmd.InOrStdin()).Decode(&definitions); err != nil {
+				return fmt.Errorf("cannot read the definitions: %w", err)
+			}
+			rebuilds, err := definitions.Foresee()
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(rebuilds)
+		},
+	}
 }
 
 func describeBinary(ctx context.Context, path string) (upgrade.Binary, error) {
@@ -74,8 +131,13 @@ func upgradeStatusCommand() *cobra.Command {
 		} else if *asJSON {
 			return json.NewEncoder(out).Encode(status)
 		}
+		report, err := c.Status(ctx, admin.StatusRequest{Vitals: true})
+		if err != nil {
+			return err
+		}
 		table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
 		printUpgradeStatus(table, status)
+		printRebuilds(table, report.Rebuilds)
 		return table.Flush()
 	})
 }

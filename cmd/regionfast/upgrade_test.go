@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,6 +73,33 @@ func (m *machine) says(binary string, succeeds bool, words string, command ...st
 	})
 }
 
+// archives runs an archiver until it has written a segment.
+func (m *machine) archives(binary, place string, p *payer) {
+	m.t.Helper()
+	segments := func() int {
+		found, _ := filepath.Glob(place + "/changes/*/*-*")
+		return len(found)
+	}
+	before := segments()
+	archiver := exec.Command(binary, "archive", place, "--host", m.address())
+	must(m.t, archiver.Start())
+	defer archiver.Wait()
+	defer archiver.Process.Signal(syscall.SIGTERM)
+	await(m.t, func() error {
+		if p.awaitPayments(); segments() < before+2 {
+			return errors.New("the archiver writes no segment")
+		}
+		return nil
+	})
+}
+
+func (m *machine) usesIndex(index, query string) {
+	m.t.Helper()
+	if plan, err := m.query("EXPLAIN (FORMAT JSON) " + query); !strings.Contains(plan, `"`+index+`"`) {
+		m.t.Errorf("%s does not use %s: %s, %v", query, index, plan, err)
+	}
+}
+
 func (m *machine) kill() {
 	must(m.t, m.process.Process.Kill())
 	m.process.Wait()
@@ -98,7 +127,17 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 		return err
 	})
 	const settled = "SELECT bool_and(healthy AND cardinality(replica_nodes) >= 3) FROM regionfast.ranges"
-	a.awaitAnswer("CREATE TABLE IF NOT EXISTS payments (id int PRIMARY KEY)", "")
+	const hour, reversed = "extract(hour FROM to_timestamp(id) AT TIME ZONE 'Asia/Tokyo')", "reverse(id::text)"
+	a.awaitAnswer(`CREATE TABLE IF NOT EXISTS payments (id int PRIMARY KEY);
+		CREATE INDEX IF NOT EXISTS by_hour ON payments ((`+hour+`));
+		CREATE UNIQUE INDEX IF NOT EXISTS by_reverse ON payments (`+reversed+`);
+		CREATE INDEX IF NOT EXISTS spared ON payments ((id + 1))`, "")
+	// The first 3,600 payments are in one hour.
+	evaluatesBy := func(m *machine, wantHour, suffix string) {
+		m.awaitAnswer("SELECT id FROM payments WHERE "+reversed+" = '01"+suffix+"'", "10")
+		m.awaitAnswer("SELECT count(*) FILTER (WHERE id < 3600) = (SELECT count(*) FROM payments WHERE id < 3600) "+
+			"FROM payments WHERE "+hour+" = "+wantHour, "t")
+	}
 	payer := startPayer(t, nodes)
 	defer payer.stop()
 	takeDown := func(m *machine, how func(*machine)) {
@@ -112,6 +151,8 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 	exchange := func(m *machine, binary string) {
 		takeDown(m, (*machine).stop)
 		m.start(binary).awaitAnswer(settled, "t")
+		payer.awaitPayments()
+		evaluatesBy(m, "9", "")
 	}
 	refusesFolder := func(m *machine, binary, saying string) {
 		before := m.fingerprint()
@@ -124,7 +165,10 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 		a.awaitAnswer("SELECT obj_description('"+table+"'::regclass)", comment)
 	}
 
-	a.says(present, true, "You can go back", "upgrade", "check", next)
+	a.says(present, true, `while writes go on:
+  index "by_hour" of table "payments" in database "regionfast"
+  index "by_reverse" of table "payments" in database "regionfast"
+You can go back`, "upgrade", "check", next)
 	a.says(present, false, "one release at a time", "upgrade", "check", afterNext)
 	stranger := newMachine(t, "b")
 	stranger.join = b.address()
@@ -141,7 +185,10 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 	newTableSays("early", "")
 	place := t.TempDir()
 	a.says(next, true, "Finished", "backup", place)
-	must(t, exec.Command(present, "backup", "verify", place).Run())
+	a.archives(next, place, payer)
+	if output, err := exec.Command(present, "backup", "verify", place, "--at", "latest").CombinedOutput(); err != nil {
+		t.Fatalf("the present release cannot read what the next has written: %s", output)
+	}
 
 	// Back, and forward again.
 	for _, m := range nodes {
@@ -164,6 +211,25 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 	stranger.start(present).refuses("use a newer one")
 	c.start(next).awaitAnswer(settled, "t")
 	a.says(next, false, "cannot be undone", "upgrade", "check", present)
+	for _, m := range nodes {
+		evaluatesBy(m, "14", "!")
+	}
+	a.awaitAnswer("SELECT count(*) FROM pg_index WHERE indrelid = 'payments'::regclass", "4")
+	a.usesIndex("by_hour", "SELECT id FROM payments WHERE "+hour+" = 14")
+	a.usesIndex("by_reverse", "SELECT id FROM payments WHERE "+reversed+" = '01!'")
+
+	// Now the backups and the archive have new formats.
+	a.archives(next, place, payer)
+	refusesPlace := func(saying string, flags ...string) {
+		output, _ := exec.Command(present, append([]string{"backup", "verify", place}, flags...)...).CombinedOutput()
+		if !strings.Contains(string(output), saying) {
+			t.Errorf("the present release says %q, and not %q", output, saying)
+		}
+	}
+	refusesPlace("reads only 1 to", "--at", "latest")
+	a.says(next, true, "Finished", "backup", place)
+	refusesPlace("manifest.json has format")
+	must(t, exec.Command(next, "backup", "verify", place, "--at", "latest").Run())
 
 	payer.awaitPayments()
 	payer.stop()

@@ -58,10 +58,11 @@ func (s Status) CheckRolling(b Binary) error {
 		return fmt.Errorf("it reads only from version %d; first finalize the upgrade that is under way", b.Oldest)
 	}
 	for _, m := range s.Members {
-		if m.Build != "" && m.Expressions != b.Expressions {
+		common := min(m.Newest, b.Newest)
+		if m.Build != "" && m.expressionsAt(common) != b.expressionsAt(common) {
 			return fmt.Errorf("it evaluates expressions by %s, and node %d by %s. All nodes must stop for that. They then "+
 				"rebuild indexes on expressions, and recheck what else rests on one: see 'What an upgrade rebuilds' in the manual",
-				b.Expressions, m.Node, m.Expressions)
+				b.expressionsAt(common), m.Node, m.expressionsAt(common))
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -40,7 +41,16 @@ type versionRow struct{ Version version.Version }
 type Binary struct {
 	Build          string
 	Oldest, Newest version.Version
-	Expressions    string // an exprversion.Version
+	// These are exprversion's Current and Previous.
+	Expressions, PreviousExpressions string
+}
+
+// expressionsAt returns what the binary evaluates by in a cluster of some version.
+func (b Binary) expressionsAt(v version.Version) string {
+	if v < b.Newest {
+		return cmp.Or(b.PreviousExpressions, b.Expressions)
+	}
+	return b.Expressions
 }
 
 // Config is what a Service needs.
@@ -104,6 +114,16 @@ func (s *Service) report(ctx context.Context) error {
 		return err
 	}
 	return s.cfg.Gate.Learn(stored.Version)
+}
+
+// IsFinalized reports whether the cluster had this binary's newest version at the call. Unlike the gate, it never lags
+// behind a node that has begun to write in that version. Until then it costs a read.
+func (s *Service) IsFinalized(ctx context.Context) (bool, error) {
+	var err error
+	if !s.cfg.Gate.Allows(s.cfg.Binary.Newest) {
+		err = s.report(ctx)
+	}
+	return s.cfg.Gate.Allows(s.cfg.Binary.Newest), err
 }
 
 // update runs a transaction of one statement.

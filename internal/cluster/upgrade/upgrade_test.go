@@ -91,6 +91,7 @@ func TestWhichBinariesCanRoll(t *testing.T) {
 	midway := Status{Version: 7, Members: []Member{{1, previous}, {2, next}}}
 	finalized := Status{Version: 8, Members: []Member{{1, next}}}
 	afterNext := Binary{Oldest: 8, Newest: 9}
+	zoned := Status{Version: 7, Members: []Member{{1, Binary{Build: "x", Oldest: 7, Newest: 7, Expressions: "old zones"}}}}
 	for _, c := range []struct {
 		status  Status
 		binary  Binary
@@ -100,6 +101,8 @@ func TestWhichBinariesCanRoll(t *testing.T) {
 		{settled, afterNext, "one release at a time"}, {midway, afterNext, "first finalize"},
 		{finalized, previous, "cannot be undone"},
 		{settled, Binary{Oldest: 7, Newest: 8, Expressions: "other zones"}, "All nodes must stop"},
+		{zoned, Binary{Oldest: 7, Newest: 8, Expressions: "new zones", PreviousExpressions: "old zones"}, ""},
+		{zoned, Binary{Oldest: 7, Newest: 8, Expressions: "new zones", PreviousExpressions: "others"}, "All nodes must stop"},
 	} {
 		err := c.status.CheckRolling(c.binary)
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {

@@ -8,9 +8,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"regionfast/internal/base/exprversion"
-	"regionfast/internal/base/version"
 )
 
 // Dialer opens connections to nodes. The zero Dialer uses no TLS and any local address.
@@ -49,10 +46,7 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 		return nil, welcome{}, err
 	}
 	stop := context.AfterFunc(ctx, func() { abort(raw) })
-	h.Oldest = version.Oldest
-	h.Newest = version.Newest
-	h.Expressions = exprversion.Current
-	conn, w, err := d.exchange(newSocket(raw), h)
+	conn, w, err := d.exchange(newSocket(raw), ownHello(h))
 	if !stop() {
 		err = ctx.Err()
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -34,11 +35,12 @@ const (
 
 type hello struct {
 	Oldest, Newest version.Version // that the binary speaks
-	Expressions    exprversion.Version
-	Peer           *peerHello      `json:",omitempty"`
-	Method         string          `json:",omitempty"`
-	Request        json.RawMessage `json:",omitempty"`
-	Stream         bool            `json:"Line,omitempty"`
+	// Expressions goes with the Newest version, and PreviousExpressions with the one before.
+	Expressions, PreviousExpressions exprversion.Version
+	Peer                             *peerHello      `json:",omitempty"`
+	Method                           string          `json:",omitempty"`
+	Request                          json.RawMessage `json:",omitempty"`
+	Stream                           bool            `json:"Line,omitempty"`
 }
 
 type peerHello struct {
@@ -57,6 +59,8 @@ type Introduction struct {
 
 	// Version is the cluster's, as far as the sender knows. So no node takes messages before it has noted that.
 	Version version.Version
+	// StillUses is the version of expressions before the sender's, for as long as its catalog has not left that behind.
+	StillUses exprversion.Version `json:",omitzero"`
 }
 
 type welcome struct {
@@ -118,11 +122,28 @@ func agree(h hello) (version.Version, *Refusal) {
 		return 0, Refuse(Incompatible, "that node speaks protocol versions %d to %d and this binary %d to %d; upgrade one release at a time",
 			version.Oldest, version.Newest, h.Oldest, h.Newest)
 	}
-	if h.Expressions != exprversion.Current {
+	if ours, theirs := ownHello(hello{}).expressionsAt(agreed), h.expressionsAt(agreed); ours != theirs {
 		return 0, Refuse(Incompatible, "that node evaluates expressions by %v, and this binary by %v; use one build for all",
-			exprversion.Current, h.Expressions)
+			ours, theirs)
 	}
 	return agreed, nil
+}
+
+// ownHello returns a hello that describes this binary.
+func ownHello(h hello) hello {
+	h.Oldest = version.Oldest
+	h.Newest = version.Newest
+	h.Expressions = exprversion.Current
+	h.PreviousExpressions = exprversion.Previous
+	return h
+}
+
+// expressionsAt returns what a binary evaluates by in a cluster of some version.
+func (h hello) expressionsAt(v version.Version) exprversion.Version {
+	if v < h.Newest {
+		return cmp.Or(h.PreviousExpressions, h.Expressions)
+	}
+	return h.Expressions
 }
 
 func writeJSON(w io.Writer, v any) error {

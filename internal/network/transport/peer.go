@@ -185,6 +185,9 @@ func (n *Network) introduce(to base.NodeID) (told Introduction) {
 }
 
 func (n *Network) judge(peer membership.Member, told Introduction) (err error) {
+	if refusal := checkCarries(told.StillUses); refusal != nil {
+		return refusal
+	}
 	if n.cfg.Meet != nil {
 		err = n.cfg.Meet(peer, told)
 	}

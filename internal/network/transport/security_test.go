@@ -103,6 +103,25 @@ func TestVersionsMustOverlap(t *testing.T) {
 	}
 }
 
+func TestABinaryWithNewTimeZonesIsAcceptedIfItHasOursToo(t *testing.T) {
+	n := startNode(t, 1, options{})
+	greeting := hello{Oldest: version.Newest, Newest: version.Newest + 1, PreviousExpressions: exprversion.Current, Method: "who"}
+	greeting.Expressions.Zones = "2099a"
+	if _, _, err := (Dialer{}).exchange(must(net.Dial("tcp", n.member.Address)), greeting); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPeerThatStillUsesForgottenTimeZonesIsRefused(t *testing.T) {
+	n := &Network{}
+	if err := n.judge(membership.Member{}, Introduction{StillUses: exprversion.Previous}); err != nil {
+		t.Error(err)
+	}
+	if err := n.judge(membership.Member{}, Introduction{StillUses: exprversion.Version{Zones: "2001a"}}); ReasonOf(err) != Incompatible {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestABinaryWithOtherTimeZonesIsRefused(t *testing.T) {
 	n := startNode(t, 1, options{})
 	greeting := hello{Oldest: version.Oldest, Newest: version.Newest, Expressions: exprversion.Current, Method: "who"}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/version"
 )
 
@@ -21,6 +22,15 @@ func (n *Network) activeVersion() version.Version {
 func (s *Server) isSuperseded(h hello) bool {
 	network := s.network.Load()
 	return network != nil && h.Newest < network.activeVersion()
+}
+
+// checkCarries keeps a release out of a cluster whose last upgrade has not yet brought all to one version of expressions.
+func checkCarries(used exprversion.Version) *Refusal {
+	if used == (exprversion.Version{}) || used == exprversion.RulesFor(used).Version() {
+		return nil
+	}
+	return Refuse(Incompatible, "the cluster still evaluates some expressions by %v, which the newest binary cannot; "+
+		"put the previous one back until 'regionfast status' shows no rebuilding", used)
 }
 
 // Speaks returns the newest version that a peer has in common with this node, or zero if it has no connection.

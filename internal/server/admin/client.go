@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/upgrade"
 	"regionfast/internal/network/transport"
+	"regionfast/internal/sql/catalog"
 )
 
 // DefaultAddress is where a node listens, and where commands look for one, unless told otherwise.
@@ -35,6 +36,7 @@ const (
 
 	UpgradeStatusMethod = "upgrade status"   // nothing: upgrade.Status
 	FinalizeMethod      = "upgrade finalize" // nothing: the upgrade.Status from before it
+	DefinitionsMethod   = "definitions"      // nothing: catalog.Definitions
 )
 
 // InitRequest asks a waiting node to found a cluster.
@@ -138,6 +140,11 @@ func (c Client) Recover(ctx context.Context) error {
 // UpgradeStatus returns the cluster's version, and its members' binaries. Unlike Status, it needs a transaction.
 func (c Client) UpgradeStatus(ctx context.Context) (upgrade.Status, error) {
 	return call[upgrade.Status](ctx, c, UpgradeStatusMethod, nil)
+}
+
+// Definitions returns the catalog, for another release to say what it will rebuild.
+func (c Client) Definitions(ctx context.Context) (catalog.Definitions, error) {
+	return call[catalog.Definitions](ctx, c, DefinitionsMethod, nil)
 }
 
 // FinalizeUpgrade raises the cluster's version, and returns the status from before that.

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 )
 
 // maxTroubled keeps a report small when 60,000 ranges are in trouble at once.
@@ -29,6 +30,8 @@ type Report struct {
 	History  *History    `json:"history,omitempty"` // the sum of the live nodes', if it was asked for
 	Safety   Safety      `json:"safety"`
 	Warnings []string    `json:"warnings,omitempty"` // sentences, on safety that is reduced and regions that are not accepted
+	// Rebuilds is what an upgrade, a restore or an unsafe recovery has left to do, if Vitals were asked for.
+	Rebuilds []catalog.Rebuild `json:"rebuilds,omitempty"`
 	// Survives answers "would we survive losing a region right now?", and Verdict says so in a sentence.
 	Survives bool   `json:"survives_region_loss"`
 	Verdict  string `json:"verdict"`

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -17,15 +18,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/encryption"
 	"regionfast/internal/kv"
-)
-
-// These are the versions of manifests and of files of rows, and so of the rows and the catalog in them. Format 7 only
-// adds kinds of object to the catalog, such as partitions and publications, which an older binary would misread.
-// Format 8 only adds collations, format 9 the version of expressions, and format 10 its second revision.
-// Format 11 only adds the entry records of indexes, which an older binary would take for entries.
-const (
-	newestFormat = 11 // this binary writes it
-	oldestFormat = 6  // and reads back to here
 )
 
 // Archive is a place that holds backups, numbered from 1.
@@ -77,7 +69,8 @@ type Manifest struct {
 	Homes     []Home
 	Files     []File // in order of key
 
-	sum string
+	sum    string
+	format int // in which it is to be written, if not the newest
 }
 
 // Home is a span whose leases belong in a region.
@@ -120,7 +113,7 @@ func (a *Archive) putManifest(ctx context.Context, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(envelope{newestFormat, checksum(body), body})
+	data, err := json.Marshal(envelope{cmp.Or(m.format, newestFormat), checksum(body), body})
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ func (s *Server) nextSegment(ctx context.Context, q, reply *message) error {
 	} else if err != nil {
 		return err
 	}
-	next := segment{format: segmentFormat, after: query.After, through: page.Through, changes: page.Changes}
+	next := segment{after: query.After, through: page.Through, changes: page.Changes}
 	// The receipt and the cluster's name come afterwards, so that they cover the whole page.
 	var trips errgroup.Group
 	trips.Go(func() error { return s.issueReceipt(ctx, q, reply) })
@@ -120,6 +120,10 @@ func (s *Server) nextSegment(ctx context.Context, q, reply *message) error {
 		if next.cluster, err = s.history(ctx); err == nil {
 			next.timeline, err = walltime.Read(ctx, s.DB, s.Cluster, next.after, s.WallClock)
 		}
+		return err
+	})
+	trips.Go(func() (err error) {
+		_, next.format, err = s.formats(ctx)
 		return err
 	})
 	if q.yes {

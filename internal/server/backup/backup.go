@@ -75,10 +75,13 @@ func takeNext(ctx context.Context, node *Client, a *Archive, parent *Chain, o Op
 		return nil, err
 	}
 	defer hold(ctx, node, began.at)()
+	if began.limit > newestFormat {
+		return nil, fmt.Errorf("the cluster's backups have format %d; use the binary that its nodes run", began.limit)
+	}
 	if err := a.checkTakes(ctx, node.ask, began.text); err != nil {
 		return nil, err
 	}
-	m := &Manifest{Number: slices.Max(append(numbers, 0)) + 1, Cluster: began.text, At: began.at}
+	m := &Manifest{Number: slices.Max(append(numbers, 0)) + 1, Cluster: began.text, At: began.at, format: began.limit}
 	if err := a.put(ctx, claimName(m.Number), []byte(rand.Text())); errors.Is(err, fs.ErrExist) {
 		return nil, errNumberTaken
 	} else if err != nil {

@@ -21,7 +21,7 @@ type op uint8
 
 // The requests, with what they take and return. Each may be repeated.
 const (
-	opBegin   op = 0  // returns at, its wall clock, ranges, a receipt, and the cluster's id as text
+	opBegin   op = 0  // returns at, its wall clock, ranges, a receipt, the cluster's id as text, the format as limit
 	opHold    op = 1  // at
 	opRelease op = 2  // at
 	opRead    op = 3  // at, a span, limit, the cap in bytes: returns rows, pause, and the rest of the span

@@ -28,7 +28,6 @@ import (
 const (
 	segmentsFolder = "changes/"
 	folderBits     = 42
-	segmentFormat  = 3 // format 2 has no receipt, and in format 1 marks have no epoch either
 )
 
 // segment is the changes with after < timestamp <= through, in commit order.

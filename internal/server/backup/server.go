@@ -41,6 +41,8 @@ type Server struct {
 	Memory    int64 // the node's budget
 	Encrypted bool  // its data folder is
 	Log       *slog.Logger
+	// Finalized, if not nil, reports whether the cluster could no longer go back to the previous release at the call.
+	Finalized func(context.Context) (bool, error)
 
 	pace       priority.Pacer
 	issuer     string // see Receipt
@@ -152,6 +154,9 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		if err := txn.Commit(ctx); err != nil {
 			return err
 		}
+		if reply.limit, _, err = s.formats(ctx); err != nil {
+			return err
+		}
 		return s.issueReceipt(ctx, q, reply)
 	case opReceipt:
 		return s.issueReceipt(ctx, q, reply)
@@ -199,6 +204,9 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		return err
 	case opCheck:
 		reply.nodes = s.liveNodes()
+		if err := s.checkMayRestore(ctx); err != nil {
+			return err
+		}
 		return claim(ctx, txn, q.text)
 	case opClaim:
 		s.Log.Info("an operator is restoring a backup")

@@ -16,6 +16,7 @@ import (
 	"regionfast/internal/server/admin"
 	"regionfast/internal/server/backup"
 	"regionfast/internal/sql/audit"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/session"
@@ -112,6 +113,8 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		return decoded(ctx, request, m.acceptRegion)
 	case admin.UpgradeStatusMethod:
 		return m.upgrades.Status(ctx)
+	case admin.DefinitionsMethod:
+		return catalog.ReadDefinitions(ctx, m.core.DB())
 	case admin.FinalizeMethod:
 		return m.upgrades.Finalize(ctx)
 	case admin.RecoverMethod:
@@ -164,6 +167,7 @@ func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.R
 	ctx, cancel := context.WithTimeout(ctx, vitalsTimeout)
 	defer cancel()
 	var wg sync.WaitGroup
+	wg.Go(func() { report.Rebuilds = m.engine.Rebuilds(ctx) })
 	for i := range report.Nodes {
 		if other := &report.Nodes[i]; other.ID == m.self.Node {
 			other.Vitals = n.vitals(m, request)

@@ -28,7 +28,9 @@ func (*oldCopyError) Error() string { return "the data folder is a copy from bef
 
 // introduce is transport.Config.Introduce.
 func (m *member) introduce(to base.NodeID) transport.Introduction {
-	return transport.Introduction{Account: m.core.Forks().Account(), Heard: m.syncStamp.Beats.Heard(to)}
+	return transport.Introduction{
+		Account: m.core.Forks().Account(), Heard: m.syncStamp.Beats.Heard(to), StillUses: m.engine.StillUses(),
+	}
 }
 
 func (m *member) syncWithin(timeout time.Duration) error {

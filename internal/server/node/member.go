@@ -275,7 +275,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
 		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes,
 		RangeRates: m.core.RangeRates, Way: n.cfg.way, Memos: m.memos, SequencePeers: m.core.SequencePeers(),
-		Spilling: exec.Spilling{Folder: &spill.Folder{Path: n.dir.NodeDir(), Room: n.roomForBacklogs}}})
+		Finalized: func() bool { return m.gate.Allows(version.Newest) },
+		Spilling:  exec.Spilling{Folder: &spill.Folder{Path: n.dir.NodeDir(), Room: n.roomForBacklogs}}})
 	m.core.SequencePeers().Serve(m.engine.ReceiveAboutSequences)
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{
@@ -346,7 +347,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	n.sqlListener.open()
 	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.backlogs, Queueing: m.core.Queueing, Scheduler: m.background.scheduler,
 		WallClock: clock.Wall, Dialer: n.dialer, ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory,
-		Encrypted: n.cfg.EncryptionKey != "", Log: m.log}
+		Encrypted: n.cfg.EncryptionKey != "", Log: m.log, Finalized: m.upgrades.IsFinalized}
 	m.serving.Store(true)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())
 	if err := m.clients.Serve(n.sqlListener); err != nil && !m.draining.Load() {

@@ -15,7 +15,8 @@ import (
 // ThisBinary describes the running program.
 func ThisBinary() upgrade.Binary {
 	return upgrade.Binary{
-		Build: Version(), Oldest: version.Oldest, Newest: version.Newest, Expressions: exprversion.Current.String(),
+		Build: Version(), Oldest: version.Oldest, Newest: version.Newest,
+		Expressions: exprversion.Current.String(), PreviousExpressions: exprversion.Previous.String(),
 	}
 }
 

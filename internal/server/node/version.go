@@ -5,24 +5,20 @@ import (
 	"sync"
 )
 
-// release is set by .ci/release.
-var release string
+// release is the latest one in CHANGELOG.md.
+const release = "0.1.0"
 
-// Version names this build by its release, or else its commit, with a "+" if the tree had other changes.
+// Version names this build by its release and, where the compiler has noted it, its commit: 0.1.0+3f2a9c41d0.
 var Version = sync.OnceValue(func() string {
-	if release != "" {
-		return release
-	}
-	commit := "unknown"
-	changed := ""
+	var commit, changed string
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, s := range info.Settings {
 			if s.Key == "vcs.revision" {
-				commit = s.Value[:min(len(s.Value), 10)]
+				commit = "+" + s.Value[:min(len(s.Value), 10)]
 			} else if s.Key == "vcs.modified" && s.Value == "true" {
-				changed = "+"
+				changed = ".modified"
 			}
 		}
 	}
-	return commit + changed
+	return release + commit + changed
 })

@@ -262,12 +262,13 @@ func dateBin(stride span, t, origin int64) (int64, error) {
 // defineZoneConversions declares AT TIME ZONE.
 func defineZoneConversions() {
 	convert := func(from, to sqlType[int64], move func(int64, *time.Location) (int64, error)) {
-		try2("timezone", text, from, to, func(name string, t int64) (int64, error) {
-			zone, err := datetime.FindZone(name)
+		define("timezone", of(types.Text, from.Type), to.Type, func(env *env, a []value) (value, error) {
+			t := a[1].Int()
+			zone, err := datetime.FindZone(a[0].Str(), env.Rules)
 			if err != nil && datetime.IsFinite(t) {
-				return 0, err
+				return null, err
 			}
-			return move(t, zone)
+			return to.result(move(t, zone))
 		})
 		try2("timezone", interval, from, to, func(offset span, t int64) (int64, error) {
 			if (offset.Months != 0 || offset.Days != 0) && datetime.IsFinite(t) {
@@ -278,15 +279,17 @@ func defineZoneConversions() {
 	}
 	convert(timestamptz, timestamp, datetime.ToLocal)
 	convert(timestamp, timestamptz, datetime.FromLocal)
-	try3("date_trunc", text, timestamptz, text, timestamptz, func(unit string, t int64, name string) (int64, error) {
+	inZone := of(types.Text, types.Timestamptz, types.Text)
+	define("date_trunc", inZone, types.Timestamptz, func(env *env, a []value) (value, error) {
+		unit, t, name := a[0].Str(), a[1].Int(), a[2].Str()
 		if strings.EqualFold(name, "MSK") { // here alone, PostgreSQL takes the zone behind it, with its summer time
 			name = "Europe/Moscow"
 		}
-		zone, err := datetime.FindZone(name)
+		zone, err := datetime.FindZone(name, env.Rules)
 		if err != nil && datetime.IsFinite(t) {
-			return 0, err
+			return null, err
 		}
-		return truncate(unit, types.Timestamptz, t, zone)
+		return timestamptz.result(truncate(unit, types.Timestamptz, t, zone))
 	}).stable()
 }
 
@@ -298,8 +301,8 @@ func defineTimeConstructors() {
 	define("make_timestamptz", fields, types.Timestamptz, func(env *env, a []value) (value, error) {
 		return makeTimestamp(a, env.Location())
 	}).stable()
-	define("make_timestamptz", append(fields[:6:6], types.Text), types.Timestamptz, func(_ *env, a []value) (value, error) {
-		zone, err := datetime.FindOffsetOrZone(a[6].Str())
+	define("make_timestamptz", append(fields[:6:6], types.Text), types.Timestamptz, func(env *env, a []value) (value, error) {
+		zone, err := datetime.FindOffsetOrZone(a[6].Str(), env.Rules)
 		if err != nil {
 			return null, err
 		}

@@ -22,6 +22,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/partition"
@@ -295,8 +296,12 @@ type Index struct {
 	// Stale says that its entries may not match the rows, after an unsafe recovery or since another version of
 	// expressions has made them. No query reads it until it is rebuilt.
 	Stale bool `json:",omitempty"`
-	// Unmendable says that it is Stale, and that its rows have kept it from being rebuilt.
+	// Unmendable says that its rows have kept it from being rebuilt. It is Stale, or else stays under the former rules.
 	Unmendable bool `json:",omitempty"`
+	// Expressions is the version that computes its entries, if that is not the one in force: see rules.go.
+	Expressions exprversion.Version `json:",omitzero"`
+	// Filled says that it is a complete copy, and is Building only until its Expressions are in force.
+	Filled bool `json:",omitempty"`
 	// Machine is the builtin.MachineDigest of the node that built it, if its entries may depend on that.
 	Machine string `json:",omitempty"`
 	// Origin is that of its CREATE INDEX or its latest REINDEX, if it has an expression.

@@ -259,7 +259,7 @@ func differenceBetween(before, after *Snapshot) difference {
 func (d difference) rows() []NotedRow {
 	rows := []NotedRow{{[]byte(versionKey), encode(d.counters)}}
 	for _, object := range d.changed {
-		rows = append(rows, NotedRow{[]byte(objectKey(object.Header().ID)), encode(storedOf(object))})
+		rows = append(rows, NotedRow{[]byte(objectKey(object.Header().ID)), encode(storedOf(object, d.counters))})
 	}
 	for _, id := range d.dropped {
 		rows = append(rows, NotedRow{Key: []byte(objectKey(id))})

@@ -37,11 +37,11 @@ var (
 	mayFailAsBefore = regexp.MustCompile(`float|\b(real|double|query|record)\b|%\s*type\b`)
 )
 
-// isUnchangedSince reports whether only revision 2 has come since a version, and an expression, with the routines that it
-// seems to reach, lacks a part of each of those forms.
-func (s *Snapshot) isUnchangedSince(writer exprversion.Version, expression string) bool {
+// isUnchangedBetween reports whether only revision 2 lies between two versions, and an expression, with the routines that
+// it seems to reach, lacks a part of each of those forms.
+func (s *Snapshot) isUnchangedBetween(writer, reader exprversion.Version, expression string) bool {
 	writer.Revision++
-	if writer.Revision != 2 || writer != exprversion.Current {
+	if writer.Revision != 2 || writer != reader {
 		return false
 	}
 	texts := s.WithCallees(expression)

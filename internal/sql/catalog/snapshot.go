@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/types"
 )
 
@@ -48,6 +49,8 @@ type counters struct {
 	Inherited base.Timestamp `json:",omitempty"`
 	// Forthcoming is empty, or a Table as JSON, so that counters can be compared: see forthcoming.go.
 	Forthcoming string `json:",omitempty"`
+	// Expressions is the last version that a release has put in force, or zero if none has: see Snapshot.Rules.
+	Expressions exprversion.Version `json:",omitzero"`
 }
 
 type name struct {
@@ -256,7 +259,7 @@ func (s *Snapshot) Measure(earlier *Snapshot) (bytes, growth int64) {
 	sizeOfOwn := func(of, other *Snapshot) (sum int64) {
 		for id, object := range of.all() {
 			if other.byID(id) != object {
-				sum += int64(len(encode(storedOf(object))))
+				sum += int64(len(encode(storedOf(object, s.counters))))
 			}
 		}
 		return sum
@@ -274,7 +277,7 @@ func (s *Snapshot) BytesOf(role ID) (bytes int64) {
 			owned = s.byID(t.Policy.Table)
 		}
 		if id == role || owned.Header().OwnerID() == role {
-			bytes += int64(len(encode(storedOf(object))))
+			bytes += int64(len(encode(storedOf(object, s.counters))))
 		}
 	}
 	for _, setting := range Get[*Role](s, Everybody).Settings {

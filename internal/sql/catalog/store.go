@@ -262,7 +262,7 @@ type stored struct {
 	Routine  *Routine  `json:",omitempty"`
 }
 
-func storedOf(object Object) (o stored) {
+func storedOf(object Object, in counters) (o stored) {
 	o.Database, _ = object.(*Database)
 	o.Schema, _ = object.(*Schema)
 	o.Enum, _ = object.(*Enum)
@@ -270,7 +270,7 @@ func storedOf(object Object) (o stored) {
 	o.Role, _ = object.(*Role)
 	o.Routine, _ = object.(*Routine)
 	if o.Table != nil {
-		o.Expressions = exprversion.Current
+		o.Expressions = exprversion.RulesFor(in.Expressions).Version()
 	}
 	return o
 }
@@ -332,7 +332,7 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 			o.Table.Written = pair.Written
 			o.Table.revision = o.Revision
 			tables = append(tables, o.Table)
-			if o.Expressions != exprversion.Current {
+			if o.Expressions != s.Rules().Version() || slices.ContainsFunc(o.Table.Indexes, hasLostRules) {
 				writers[o.Table] = cmp.Or(o.Expressions, exprversion.Unnumbered)
 			}
 		default:
@@ -344,7 +344,7 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 		s.add(table)
 	}
 	for table, writer := range writers {
-		s.outdate(table, s.Ancestors(table), writer)
+		s.outdate(table, writer)
 	}
 	s.shareWith(old)
 	return s, nil
@@ -427,7 +427,7 @@ func write(
 		if IsSystem(object) || before.Has(object) && !before.Untouched() {
 			continue
 		}
-		o := storedOf(object)
+		o := storedOf(object, after.counters)
 		was := Get[*Table](before, id)
 		if was != nil && gently(was, o.Table) {
 			o.Revision = was.revision

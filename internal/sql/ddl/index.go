@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/inverted"
 	"regionfast/internal/sql/plan"
@@ -150,6 +151,7 @@ func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 	index.Stale = false // it may be a copy of one that is
 	index.Unmendable = false
 	index.Outdated = false
+	index.Expressions = exprversion.Version{}
 	index.Recorded = CallsRoutines(d.Scope(), d.table(table), index)
 	index.Machine = d.machineOf(index)
 	index.Origin = cmp.Or(d.originOf(textOf(catalog.PendingElement{Index: index})), index.Origin)

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
@@ -140,7 +141,7 @@ func StartWriting(s Session, job Job) error {
 func Unfinished(s *catalog.Snapshot) (jobs []Job) {
 	for _, t := range catalog.All[*catalog.Table](s) {
 		for _, index := range t.Indexes {
-			if index.Building {
+			if index.Building && !index.Filled {
 				jobs = append(jobs, indexJob(t, index))
 			}
 		}
@@ -186,7 +187,7 @@ func (d *change) subject(job Job) (t *catalog.Table, name string) {
 }
 
 // Checked is the rows that Check has seen: each table's ID, and its primary index's number, which a rewrite changes. It
-// begins with the catalog's Leaps, since an unsafe recovery changes the rows too.
+// begins with the catalog's Leaps, since an unsafe recovery changes the rows too, and with the Rules that they passed by.
 type Checked []uint32
 
 // ErrRewritten means that a table was rewritten after Check. A rewrite does not obey a constraint that is not yet
@@ -195,7 +196,7 @@ var ErrRewritten = sqlerr.New(sqlerr.SerializationFailure, "other statements kep
 
 // rowsOf returns the rows on which a job's constraint depends.
 func (d *change) rowsOf(job Job) (rows Checked) {
-	rows = append(rows, uint32(d.Scope().Leaps()))
+	rows = append(rows, uint32(d.Scope().Leaps()), uint32(d.Scope().Rules()))
 	for _, id := range []catalog.ID{job.Table, job.Parent} {
 		if t := d.table(id); t != nil {
 			for _, part := range d.Scope().Tree(t) {
@@ -225,8 +226,10 @@ func Check(s Session, job Job) (checked Checked, err error) {
 func Finish(s Session, job Job, checked Checked) error {
 	return do(s, func(d *change) {
 		switch t, name := d.subject(job); {
+		case job.Rebuilds != 0 && t.Index(job.ID).Expressions == exprversion.Current:
+			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Filled = true })
 		case job.Rebuilds != 0:
-			d.edit(t.ID, func(t *catalog.Table) { handOverEntries(t, t.Index(job.ID)) })
+			d.edit(t.ID, func(t *catalog.Table) { t.HandOverEntries(t.Index(job.ID)) })
 		case job.Index:
 			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Building = false })
 		case !slices.Equal(checked, d.rowsOf(job)):
@@ -254,7 +257,9 @@ func (job Job) Origin(t *catalog.Table) *catalog.Origin {
 // Finished reports whether a job has come to its end, on this node or another.
 func (job Job) Finished(s *catalog.Snapshot) bool {
 	t := catalog.Get[*catalog.Table](s, job.Table)
-	if job.Rebuilds != 0 { // a DROP of the index or the table counts as coming after it
+	if t != nil && t.Index(job.ID) != nil && t.Index(job.ID).Filled {
+		return true
+	} else if job.Rebuilds != 0 { // a DROP of the index or the table counts as coming after it
 		return t == nil || t.Index(job.ID) == nil && (t.Index(job.Rebuilds) == nil || t.Index(job.Rebuilds).EntriesOf >= job.ID)
 	} else if t == nil {
 		return false

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/settings"
@@ -116,7 +117,7 @@ func (d *change) replaceEntries(table catalog.ID, index *catalog.Index, mends bo
 	rebuilt.Mends = mends
 	d.addIndex(table, rebuilt, true)
 	d.edit(table, func(t *catalog.Table) {
-		handOverEntries(t, t.Index(rebuilt.ID)) // a large table may have got new keys
+		t.HandOverEntries(t.Index(rebuilt.ID)) // a large table may have got new keys
 		t.Index(index.ID).Stale = false
 		t.Index(index.ID).Unmendable = false
 		t.Index(index.ID).Outdated = false
@@ -146,6 +147,23 @@ func BeginRebuild(s Session, wanted Job) (job Job, err error) {
 	return job, err
 }
 
+// BeginLatestCopy is BeginRebuild for a copy that is computed by the latest rules, even if those are not in force. As in
+// MendIndex, it starts from what the index's routines have returned.
+func BeginLatestCopy(s Session, wanted Job) (Job, error) {
+	job, err := BeginRebuild(s, wanted)
+	if err != nil || job.ID == 0 {
+		return job, err
+	}
+	return job, do(s, func(d *change) {
+		d.edit(job.Table, func(t *catalog.Table) {
+			if d.Scope().Rules() == exprversion.Former {
+				t.Index(job.ID).Expressions = exprversion.Current
+			}
+			t.Index(job.ID).Mends = t.Index(job.Rebuilds).Recorded
+		})
+	})
+}
+
 // endRebuilds follows a truncation, which has left a REINDEX nothing to do.
 func (d *change) endRebuilds(t *catalog.Table) {
 	for _, rebuilt := range t.Indexes {
@@ -168,21 +186,6 @@ func WithoutCopysName(err error, t *catalog.Table, built *catalog.Index) error {
 		return WhileIndexing(e)
 	}
 	return err
-}
-
-// handOverEntries removes the complete copy of an index, which gets its entries. It does not if it has been dropped, has
-// become the primary key, or has got newer entries.
-func handOverEntries(t *catalog.Table, rebuilt *catalog.Index) {
-	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x == rebuilt })
-	if index := t.Index(rebuilt.Replaces); index != nil && index != t.Primary && index.EntriesOf < rebuilt.ID {
-		index.EntriesOf = rebuilt.ID
-		index.Number = rebuilt.Number
-		index.Machine = rebuilt.Machine
-		index.Origin = rebuilt.Origin
-		index.Recorded = rebuilt.Recorded
-		index.Outdated = index.Outdated || rebuilt.Outdated
-		index.Stale = index.Stale || rebuilt.Stale
-	}
 }
 
 // checkDistinct fails if two rows break a deferrable unique constraint.

@@ -366,6 +366,7 @@ func giveNewKeys(t *catalog.Table, in *catalog.Area) {
 		index.Stale = false
 		index.Unmendable = false
 		index.Outdated = false
+		index.Filled = false
 	}
 	t.StrayFields = false
 	t.Primary.In = in

@@ -93,7 +93,7 @@ func (b *Backfill) record(c *Context, rowKey base.Key, stored []byte) (*catalog.
 	switch {
 	case old == nil:
 		return t.computeRecord(c, b.Index, rowKey)
-	case b.Mended.MayComputeOtherwise():
+	case b.Mended.MayComputeOtherwise() || b.Mended.Expressions != b.Index.Def.Expressions:
 		return b.renewed(c, rowKey, old)
 	}
 	return old, nil

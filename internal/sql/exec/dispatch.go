@@ -57,6 +57,7 @@ func (s *sweep) runOver(pieces iter.Seq[piece], work func(*worker) error, take f
 	s.leftRows = map[*Join]int{}
 	d := &dispatcher{sweep: s, work: work, take: take, width: s.workers}
 	d.env = types.Env{Zone: c.Env.Zone, Styles: c.Env.Styles, TxnTime: c.Env.TxnTime, StatementTime: c.Env.StatementTime}
+	d.env.Rules = c.Env.Rules
 	if take != nil && s.isRepeatable() {
 		d.Shed = d.shed
 	}

@@ -26,6 +26,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
@@ -110,6 +111,7 @@ type Plan struct {
 	// nil, by the session's as the plan begins to run.
 	ReadsLiterals bool
 	Notation      *types.Notation
+	Rules         exprversion.Rules // that are in force in its catalog
 
 	// Outdated, if not nil, reports whether the statistics have changed so that another plan may be better.
 	Outdated func() bool
@@ -301,6 +303,9 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		return err
 	}
 	c.prepare(p.Slots, p.Caches)
+	if !c.Env.Pinned {
+		c.Env.Rules = p.Rules
+	}
 	if input != nil {
 		c.caches[0] = &buffer{values: input}
 	}

@@ -23,7 +23,9 @@ func (c *Context) inParallel(tasks int, do func(c *Context, task int) error) err
 	var taken atomic.Int64
 	var running sync.WaitGroup
 	for i := range helpers {
-		helper := &Context{Env: &types.Env{Context: c.Env.Context, Overdue: c.Env.Overdue, Work: c.Env.Work.Fork()}}
+		helper := &Context{Env: &types.Env{
+			Context: c.Env.Context, Overdue: c.Env.Overdue, Work: c.Env.Work.Fork(), Rules: c.Env.Rules,
+		}}
 		running.Go(func() {
 			defer func() { panics[i] = recover() }()
 			for task := int(taken.Add(1)) - 1; task < tasks; task = int(taken.Add(1)) - 1 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/types"
 )
@@ -97,6 +98,19 @@ func (r *Regenerate) compare(c *Context, pair kv.Pair) (set []*Expr, _ error) {
 type OutdatedColumn struct {
 	Position int
 	Reads    []int // the positions of the columns that its expression reads
+	IsUnique bool  // it is part of a unique key
+}
+
+// mayMissDuplicate reports whether a generated column, which has just been computed, is unique and had another value by
+// the former rules. A row with the same inputs may still have that value, so the write must wait for Regenerate.
+func (t *Target) mayMissDuplicate(c *Context, position int) bool {
+	isIt := func(column OutdatedColumn) bool { return column.Position == position && column.IsUnique }
+	if !exprversion.HasChanged() || !slices.ContainsFunc(t.Outdated, isIt) {
+		return false
+	}
+	defer c.Env.PinRules(exprversion.Former)()
+	was, err := t.Generated[position].Eval(c)
+	return err == nil && !identical(t.Table.Columns[position], was, t.values(c)[position])
 }
 
 // keepRounded gives such columns back the values that Regenerate would have kept, unless an update has another reason to

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
@@ -72,6 +73,8 @@ type Index struct {
 	Keys  []*Expr
 	Names []string // of Keys, for messages
 	Where *Expr
+	// Rules, if not nil, are those by which its entries are computed. They may not be the ones in force.
+	Rules *exprversion.Rules
 	// Records says that the index keeps a catalog.EntryRecord for each row: see recorded.go.
 	Records bool
 	// IsInferred, if not nil, reports whether one of the Arbiters is that in a session. A plan is shared between time
@@ -121,6 +124,8 @@ func (t *Target) complete(c *Context, event catalog.Event, old oldRow, set []*Ex
 		if e != nil && (event == catalog.OnInsert || values[i].IsNull()) {
 			if values[i], err = e.Eval(c); err != nil {
 				return err
+			} else if t.Outdated != nil && t.mayMissDuplicate(c, i) {
+				return catalog.ErrClosed
 			}
 		}
 	}
@@ -204,6 +209,9 @@ func (t *Target) duplicate(c *Context, index *Index, key base.Key, stored []byte
 	} else if err := t.Table.Decode(key, stored, t.Row, c.slots); err != nil {
 		return err
 	}
+	if index.Rules != nil {
+		defer c.Env.PinRules(*index.Rules)()
+	}
 	var texts []string
 	for _, e := range index.Keys {
 		v, err := e.Eval(c)
@@ -248,6 +256,9 @@ func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (_ entry, err 
 			err = catalog.ErrUnfinished
 		}
 	}()
+	if index.Rules != nil {
+		defer c.Env.PinRules(*index.Rules)()
+	}
 	if ok, err := index.Where.Passes(c); !ok || err != nil {
 		return entry{}, err
 	}

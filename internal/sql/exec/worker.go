@@ -29,6 +29,7 @@ func (s *sweep) newWorker(ctx context.Context, number int, statement *types.Env)
 	w.Env = &types.Env{
 		Context: ctx, Work: c.Env.Work.Fork(), Memory: c.Env.Account().Fork(), Names: borrowedNames{w},
 		Zone: statement.Zone, Styles: statement.Styles, TxnTime: statement.TxnTime, StatementTime: statement.StatementTime,
+		Rules: statement.Rules,
 	}
 	w.Params = slices.Clone(c.Params)
 	// The room at the ends keeps the values that two workers write out of one line of the processor's cache.

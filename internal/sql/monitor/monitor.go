@@ -31,6 +31,7 @@ const (
 	TopicStatements      Topic = "statements"
 	TopicResetStatements Topic = "reset statements"
 	TopicRangeRates      Topic = "range rates"
+	TopicRebuilds        Topic = "rebuilds"
 	// These two say that somebody is waiting for the catalog's lock, and that a superuser has been for long.
 	TopicTurnWanted  Topic = "turn wanted"
 	TopicTurnOverdue Topic = "turn overdue"
@@ -49,6 +50,7 @@ type Report struct {
 	Advisory    []ordering.AdvisoryHold  `json:",omitempty"`
 	LongWaits   []LongWait               `json:",omitempty"`
 	RangeRates  map[base.RangeID]float64 `json:",omitempty"`
+	Rebuilds    []Progress               `json:",omitempty"` // of the work that the node does unasked
 	Statements  []usage.Totals           `json:",omitempty"`
 }
 

@@ -91,7 +91,7 @@ func (b *builder) indexesOf(scan *exec.Scan) []*exec.Index {
 	if b.indexes[scan] == nil {
 		b.indexes[scan] = []*exec.Index{b.index(scan.Table, scan.Slots, scan.Table.Primary)}
 		for _, def := range scan.Table.Indexes {
-			if !def.Building && !def.Stale && !def.IsOfOtherMachine() {
+			if !def.Building && !def.Stale && !def.IsOfOtherMachine() && b.Scope.RulesOf(def) == b.Scope.Rules() {
 				b.indexes[scan] = append(b.indexes[scan], b.index(scan.Table, scan.Slots, def))
 			}
 		}

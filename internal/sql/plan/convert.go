@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -128,7 +129,7 @@ func (b *builder) fold(e *expr) *expr {
 	}
 	const maxKept = 64 << 10 // since plans are cached
 	v, err := e.EvalAlone(b.env)
-	if err != nil || v.Size() > maxKept && e.Op == exec.Call {
+	if err != nil || v.Size() > maxKept && e.Op == exec.Call || exprversion.HasChanged() && b.dependsOnRules(e, v) {
 		return e
 	}
 	b.spend(v.Size())
@@ -316,4 +317,16 @@ func (b *builder) namedType(n *pg.TypeName) (t *types.Type, oid types.OID) {
 		return b.arrayOf(t), t.Array().OID
 	}
 	return t, oid
+}
+
+// dependsOnRules reports whether an expression of constants has another value by the rules that are not in force. It must
+// then stay as it is, since an index and the routines that it calls may be evaluated by those.
+func (b *builder) dependsOnRules(e *expr, v types.Value) bool {
+	other := exprversion.Former
+	if b.env.Rules == other {
+		other = exprversion.Latest
+	}
+	defer b.env.PinRules(other)()
+	w, err := e.EvalAlone(b.env)
+	return err != nil || v.IsNull() != w.IsNull() || !v.IsNull() && !sameText(constant(e.Type, v), constant(e.Type, w))
 }

@@ -201,7 +201,7 @@ func CarriedIndexes(old, now *catalog.Table, using map[row.Column]*pg.Node) (lis
 		if to.Mends {
 			from = old.Index(to.Replaces)
 		}
-		if from != nil && from.Recorded && !from.MayComputeOtherwise() {
+		if from != nil && from.Recorded && !from.MayComputeOtherwise() && from.Expressions == to.Expressions {
 			list = append(list, exec.Carried{From: from, To: to})
 		}
 	}

@@ -143,7 +143,8 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	b.takenForText = map[*expr]bool{}
 	b.lateFields = map[slot]types.Field{}
 	b.paramsReadAs = map[slot]*types.Type{}
-	b.env = &types.Env{Names: literalNames{o.Scope.Unchecked(), b}}
+	b.plan.Rules = outer.Rules()
+	b.env = &types.Env{Names: literalNames{o.Scope.Unchecked(), b}, Rules: b.plan.Rules}
 	if session := o.Scope.Env; session != nil {
 		b.env.Context = session.Context
 		b.env.Memory = session.Memory

@@ -108,3 +108,10 @@ func neverAwaitIndex(p *exec.Parent) {
 		neverAwaitIndex(part)
 	}
 }
+
+// isInUniqueKey reports whether an index enforces uniqueness by a column's values.
+func isInUniqueKey(table *catalog.Table, column row.Column) bool {
+	return slices.ContainsFunc(table.AllIndexes(), func(x *catalog.Index) bool {
+		return (x.Unique || x.Deferrable) && slices.Contains(x.Uses, column)
+	})
+}

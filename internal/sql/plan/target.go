@@ -9,6 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
@@ -59,6 +60,9 @@ func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
 func (b *builder) index(table *catalog.Table, slots []slot, def *catalog.Index) *exec.Index {
 	defer b.withoutNeeds()() // to read an index needs no privilege on its functions; for writes, see needToStore
 	index := &exec.Index{Def: def}
+	if exprversion.HasChanged() && def.HasExpression() {
+		index.Rules = new(b.Scope.RulesOf(def))
+	}
 	for _, key := range def.Keys {
 		if i := table.Ordinal(key.Column); i >= 0 {
 			index.Keys = append(index.Keys, slotExpr(slots[i], table.Columns[i].Type))
@@ -231,7 +235,9 @@ func (b *builder) unlinkedTarget(table *catalog.Table, slots []slot) *exec.Targe
 		}
 		// A row must not take its old value along to a key that Regenerate has passed.
 		if regenerates(table.Columns[i], e) {
-			t.Outdated = append(t.Outdated, exec.OutdatedColumn{Position: i, Reads: slices.Clone(positions)})
+			t.Outdated = append(t.Outdated, exec.OutdatedColumn{
+				Position: i, Reads: slices.Clone(positions), IsUnique: isInUniqueKey(table, table.Columns[i].ID),
+			})
 			for _, id := range table.Primary.Uses {
 				positions = append(positions, table.Ordinal(id))
 			}

@@ -315,6 +315,7 @@ func (b *batch) runStep(st *step) error {
 	b.inQueryBlock = st.kind == stepSimple && !st.alone
 	b.deadline = time.Time{}
 	s.env.Context = s.presence.ctx
+	s.env.Rules = s.engine.catalog.Current().Rules() // for what is read or shown outside a plan
 	s.env.Zone = s.settings.current.Zone
 	s.env.Styles = s.settings.current.Styles
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 {

@@ -67,11 +67,14 @@ type Config struct {
 	Way *run.Mode
 	// Memos, which may be nil, are kept outside the data folder.
 	Memos feed.Memos
+	// Finalized, if not nil, reports whether the cluster can no longer go back to the previous release.
+	Finalized func() bool
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
 type Engine struct {
 	busyPartitions sync.Map // the IDs of those that have failed a load, until the next: see mayMove
+	ownProgress    sync.Map // the monitor.Progress of each internal *Session that has any
 
 	config      Config
 	catalog     *catalog.Store
@@ -136,6 +139,9 @@ func NewEngine(config Config) *Engine {
 	e.lease = config.Cluster.CatalogLease()
 	e.catalog = catalog.NewStore(config.DB, e.lease)
 	e.catalog.WatchRecoveries(config.Cluster)
+	if e.isFinalized() {
+		e.catalog.BeginWithLatestRules()
+	}
 	life := func() context.Context { return e.background }
 	e.ordering = ordering.NewNode(life, config.DB, config.Cluster, e.lease, e.catalog, lockHolders{e})
 	e.lease.Attach(catalogCache{e})

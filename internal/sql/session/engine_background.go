@@ -29,6 +29,7 @@ func (e *Engine) internalSession(ctx context.Context, database catalog.ID) *Sess
 
 // closeInternal frees what an internal session holds. A function that it has called may have taken anything.
 func (s *Session) closeInternal() {
+	s.engine.noteOwnProgress(s, nil)
 	s.schema.disownTempSchema()
 	s.closeUnlisted()
 }

@@ -341,6 +341,9 @@ func signalFunction(name string, terminate bool) builtin.Func {
 
 // showProgress takes how far the running statement has come, or nil at its end. Any goroutine may call it.
 func (pr *presence) showProgress(p *monitor.Progress) {
+	if pr.s.internal {
+		pr.s.engine.noteOwnProgress(pr.s, p)
+	}
 	pr.mu.Lock()
 	defer pr.mu.Unlock()
 	pr.activity.progress = p

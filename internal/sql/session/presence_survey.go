@@ -33,6 +33,8 @@ func (e *Engine) Report(topic monitor.Topic) monitor.Report {
 		if rates := e.config.RangeRates; rates != nil {
 			report.RangeRates = rates(context.Background()) // it bounds its own wait
 		}
+	case monitor.TopicRebuilds:
+		report.Rebuilds = e.reportOwnProgress()
 	case monitor.TopicResetStatements:
 		e.usage.Reset()
 	case monitor.TopicTurnWanted, monitor.TopicTurnOverdue, monitor.TopicTurnToRevoke:

@@ -118,7 +118,7 @@ func (e *Engine) newSession(client frontend.Client) *Session {
 	}
 	s.env = types.Env{
 		Clock: s.batch.readClock, SettleStatementTime: s.batch.settleStatementTime,
-		Names: names{s}, Session: s, Memory: &s.account,
+		Names: names{s}, Session: s, Memory: &s.account, Rules: e.catalog.Current().Rules(),
 	}
 	s.origin.nodeStarted = types.NewTimestamptz(e.started).Int()
 	s.account.Pool = &e.budget

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"slices"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retry"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -31,6 +33,7 @@ const maxRegenerations = 4
 type regeneration struct {
 	*Session
 	table *catalog.Table
+	rules exprversion.Rules // that were in force when it began
 	// In the latest pass, kept is how many values could not be renewed, and refusals says why, by column.
 	kept      int
 	refusals  map[row.Column]*refusedValues
@@ -46,6 +49,7 @@ type refusedValues struct {
 func (e *Engine) regenerate(ctx context.Context, table catalog.ID) error {
 	return e.whileDoubted(ctx, table, (*catalog.Table).HasOutdatedColumns, func(s *Session, t *catalog.Table) error {
 		r := &regeneration{Session: s, table: t, spared: map[string]bool{}, differing: map[string]bool{}}
+		r.rules = e.catalog.Current().Rules()
 		for range maxRegenerations {
 			before := r.kept
 			if err := r.pass(ctx); err != nil {
@@ -80,6 +84,7 @@ func (r *regeneration) pass(ctx context.Context) error {
 			columns = append(columns, c.ID)
 		}
 	}
+	progress := monitor.Progress{Table: r.table.ID}
 	for rest := r.table.Primary.Span(); !rest.Empty(); {
 		err := retry.ThroughFailover(ctx, func() error {
 			txn := r.engine.config.DB.Begin(kv.Options{})
@@ -90,6 +95,8 @@ func (r *regeneration) pass(ctx context.Context) error {
 			}
 			if err == nil {
 				rest = after
+				progress.Rows += int64(len(rows))
+				r.presence.showProgress(new(progress))
 			}
 			return err
 		})
@@ -103,7 +110,7 @@ func (r *regeneration) pass(ctx context.Context) error {
 // present returns the table as the transaction has it, if its rows are still where the pass reads them.
 func (r *regeneration) present() (*catalog.Table, error) {
 	now := catalog.Get[*catalog.Table](r.pin.Snapshot(), r.table.ID)
-	if now == nil || now.Primary.Number != r.table.Primary.Number {
+	if now == nil || now.Primary.Number != r.table.Primary.Number || r.pin.Snapshot().Rules() != r.rules {
 		return nil, ddl.ErrRewritten
 	}
 	return now, nil

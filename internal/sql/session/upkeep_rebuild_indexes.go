@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv/retry"
 	"regionfast/internal/sql/catalog"
@@ -21,7 +22,12 @@ const staleRetry = 10 * time.Minute
 func (e *Engine) watchRecoveries(ctx context.Context) {
 	failedAt := map[workID]time.Time{}
 	var clean *catalog.Snapshot // the last that had none
+	wasFinalized := false
 	for sleep.For(ctx, catalogPoll) == nil {
+		if !wasFinalized && e.isFinalized() {
+			wasFinalized = true
+			clean = nil
+		}
 		if e.catalog.Mend(ctx) != nil || e.catalog.Current().Snapshot == clean {
 			continue
 		}
@@ -36,6 +42,9 @@ type workID struct {
 	object catalog.ID
 	leaps  int64
 }
+
+// tryWork does some work on an object, unless that has lately failed. It logs a failure that will not pass by itself.
+type tryWork func(object catalog.ID, work func() error, failure string, details ...any)
 
 // doWork does the most urgent kind of work that the catalog asks for, and reports whether it asks for any.
 // Writes wait for entry records, sequences and unique indexes, and some of those for generated columns. The checks of foreign keys are
@@ -108,6 +117,9 @@ func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt
 				"a table stays in doubt after an upgrade or an unsafe recovery, and will be checked again",
 				"table", t.Name)
 		}
+	}
+	if !tried && exprversion.HasChanged() && e.isFinalized() {
+		e.switchRules(ctx, current, try)
 	}
 	return found
 }

@@ -1,11 +1,13 @@
 package types
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/types/datetime"
@@ -18,6 +20,9 @@ type Env struct {
 	Work    *priority.Work  // by which a long statement gives way to short ones; may be nil
 	Zone    *time.Location  // from LoadZone; nil means UTC
 	Styles
+	// Rules are those of the running plan's catalog, unless they are Pinned.
+	Rules  exprversion.Rules
+	Pinned bool
 	// Staging counts the running statements that have rows which they have yet to give the transaction.
 	Staging          int
 	TxnTime          time.Time       // now()
@@ -48,18 +53,25 @@ type Notation struct {
 }
 
 // Notation returns the session's.
-func (e *Env) Notation() Notation { return Notation{e.Location(), e.Styles} }
+func (e *Env) Notation() Notation { return Notation{cmp.Or(e.Zone, time.UTC), e.Styles} }
 
 // Equal goes by the names of the zones, since each SET may load its own.
 func (n Notation) Equal(other Notation) bool {
 	return n.Styles == other.Styles && n.Zone.String() == other.Zone.String()
 }
 
-func (e *Env) dateOrder() datetime.DateOrder {
+func (e *Env) reading() datetime.Reading {
 	if e == nil {
-		return datetime.MonthFirst
+		return datetime.Reading{Now: e.now()}
 	}
-	return e.DateOrder
+	return datetime.Reading{Now: e.now(), Order: e.DateOrder, Rules: e.Rules}
+}
+
+// PinRules has all evaluate by some rules until unpin, routines and their statements too.
+func (e *Env) PinRules(rules exprversion.Rules) (unpin func()) {
+	was, wasPinned := e.Rules, e.Pinned
+	e.Rules, e.Pinned = rules, true
+	return func() { e.Rules, e.Pinned = was, wasPinned }
 }
 
 // Names translates between the OIDs and the names of the catalog's objects. The kind is RegClass,
@@ -75,6 +87,8 @@ type Names interface {
 func (e *Env) Location() *time.Location {
 	if e == nil || e.Zone == nil {
 		return time.UTC
+	} else if e.Rules == exprversion.Former {
+		return datetime.FormerZone(e.Zone)
 	}
 	return e.Zone
 }

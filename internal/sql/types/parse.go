@@ -101,13 +101,13 @@ func (t *Type) parseScalar(env *Env, text string) (Value, error) {
 	case UUID:
 		return parseUUID(text)
 	case Date:
-		return intResult(datetime.ParseDate(text, env.now(), env.dateOrder()))
+		return intResult(datetime.ParseDate(text, env.reading()))
 	case Time:
-		return intResult(datetime.ParseTime(text, env.now(), env.dateOrder()))
+		return intResult(datetime.ParseTime(text, env.reading()))
 	case Timestamp:
-		return intResult(datetime.ParseTimestamp(text, env.now(), env.dateOrder()))
+		return intResult(datetime.ParseTimestamp(text, env.reading()))
 	case Timestamptz:
-		return intResult(datetime.ParseInstant(text, env.now(), env.dateOrder()))
+		return intResult(datetime.ParseInstant(text, env.reading()))
 	case Interval:
 		largest, smallest := t.intervalRange()
 		minutesFirst := intervalFields[largest].unit == datetime.Minutes && largest != smallest

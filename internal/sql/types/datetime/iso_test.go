@@ -18,8 +18,8 @@ func TestThePlainFormIsReadAsAnyOther(t *testing.T) {
 		}
 		text = text[:len(text)-r.IntN(2)*r.IntN(len(text))]
 		order := DateOrder(r.IntN(3))
-		got, err := ParseInstant(string(text), now, order)
-		want, wantErr := ParseInstant(" "+string(text), now, order)
+		got, err := ParseInstant(string(text), Reading{Now: now, Order: order})
+		want, wantErr := ParseInstant(" "+string(text), Reading{Now: now, Order: order})
 		if got != want || (err == nil) != (wantErr == nil) {
 			t.Fatalf("%q is %d (%v), and not %d (%v)", text, got, err, want, wantErr)
 		}
@@ -36,7 +36,7 @@ func BenchmarkParseInstant(b *testing.B) {
 	for name, text := range map[string]string{"plain": "2026-12-31 23:59:59.5+01", "other": " 2026-12-31 23:59:59.5+01"} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, _ = ParseInstant(text, time.Time{}, 0)
+				_, _ = ParseInstant(text, Reading{})
 			}
 		})
 	}

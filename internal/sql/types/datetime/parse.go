@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -41,9 +42,16 @@ const (
 	YearFirst
 )
 
-// ParseDate reads a date. Words like "today" are taken from now, which is in the session's zone.
-func ParseDate(text string, now time.Time, order DateOrder) (int64, error) {
-	m, err := parseMoment(text, now, order, false)
+// Reading is all that decides what the text of a date or a time means.
+type Reading struct {
+	Now   time.Time // in the session's zone, for words like "today"
+	Order DateOrder
+	Rules exprversion.Rules
+}
+
+// ParseDate reads a date.
+func ParseDate(text string, in Reading) (int64, error) {
+	m, err := parseMoment(text, in, false)
 	if err != nil || !IsFinite(m.date) {
 		return m.date, explain(err, "date", text)
 	}
@@ -51,23 +59,23 @@ func ParseDate(text string, now time.Time, order DateOrder) (int64, error) {
 }
 
 // ParseTime reads a time of day.
-func ParseTime(text string, now time.Time, order DateOrder) (int64, error) {
-	m, err := parseMoment(text, now, order, true)
+func ParseTime(text string, in Reading) (int64, error) {
+	m, err := parseMoment(text, in, true)
 	return m.clock, explain(err, "time", text)
 }
 
 // ParseTimestamp reads a timestamp without a time zone, and ignores any zone in the text.
-func ParseTimestamp(text string, now time.Time, order DateOrder) (int64, error) {
-	m, err := parseMoment(text, now, order, false)
+func ParseTimestamp(text string, in Reading) (int64, error) {
+	m, err := parseMoment(text, in, false)
 	if err != nil {
 		return 0, explain(err, "timestamp", text)
 	}
 	return Join(m.date, m.clock)
 }
 
-// ParseInstant reads a timestamp with a time zone, which is now's if the text has none.
-func ParseInstant(text string, now time.Time, order DateOrder) (int64, error) {
-	m, err := parseMoment(text, now, order, false)
+// ParseInstant reads a timestamp with a time zone, which is the session's if the text has none.
+func ParseInstant(text string, in Reading) (int64, error) {
+	m, err := parseMoment(text, in, false)
 	if err != nil {
 		return 0, explain(err, "timestamp with time zone", text)
 	}
@@ -200,6 +208,7 @@ type moment struct {
 	clockOnly                   bool
 	order                       DateOrder
 	now                         time.Time
+	rules                       exprversion.Rules
 }
 
 func (m *moment) saw(p part) {
@@ -207,11 +216,11 @@ func (m *moment) saw(p part) {
 	m.seen |= p
 }
 
-func parseMoment(text string, now time.Time, order DateOrder, clockOnly bool) (moment, error) {
-	if date, clock, zone, ok := plainMoment(text, now.Location()); ok && !clockOnly {
+func parseMoment(text string, in Reading, clockOnly bool) (moment, error) {
+	if date, clock, zone, ok := plainMoment(text, in.Now.Location()); ok && !clockOnly {
 		return moment{date: date, clock: clock, zone: zone}, nil
 	}
-	m := moment{zone: now.Location(), now: now, order: order, clockOnly: clockOnly}
+	m := moment{zone: in.Now.Location(), now: in.Now, order: in.Order, rules: in.Rules, clockOnly: clockOnly}
 	tokens, err := tokenize(text)
 	if len(tokens) > 2 && tokens[0] == "y" && isDigit(tokens[1][0]) && tokens[2] == "m" {
 		return m, sqlerr.Unsupported("a date with labelled fields, such as Y2001M12D27,")
@@ -285,7 +294,7 @@ func (m *moment) token(s string) (err error) {
 			return errSyntax
 		}
 		m.saw(partZone)
-		if m.zone, err = FindZone(s); err != nil && !strings.Contains(s, "/") && !isUnsupported(err) {
+		if m.zone, err = FindZone(s, m.rules); err != nil && !strings.Contains(s, "/") && !isUnsupported(err) {
 			return errSyntax
 		}
 		m.namedZone = true
@@ -394,7 +403,7 @@ func (m *moment) word(s string) error {
 		} else if isWeekday(s) {
 			m.saw(partWeekday)
 		} else {
-			zone, err := FindZone(s)
+			zone, err := FindZone(s, m.rules)
 			if isUnsupported(err) {
 				return err
 			} else if err != nil {
@@ -402,7 +411,7 @@ func (m *moment) word(s string) error {
 			}
 			m.saw(partZone)
 			m.zone = zone
-			m.namedZone = changingAbbreviations[s] == nil
+			m.namedZone = zonesBehindAbbreviations[s] == ""
 		}
 	}
 	return nil

@@ -34,8 +34,8 @@ func TestTheMachinesTimeZonesAreIgnored(t *testing.T) {
 }
 
 func TestEveryZoneIsFoundInAnyCase(t *testing.T) {
-	for lower, load := range ianaZones() {
-		if zone, err := LoadZone(lower); err != nil || zone.String() != load().String() {
+	for lower, iana := range ianaZones[exprversion.Latest]() {
+		if zone, err := LoadZone(lower); err != nil || zone.String() != iana.load().String() {
 			t.Errorf("%s gives %v, %v", lower, zone, err)
 		}
 	}
@@ -43,7 +43,10 @@ func TestEveryZoneIsFoundInAnyCase(t *testing.T) {
 
 func TestTheZonesAreThoseThatTheVersionNames(t *testing.T) {
 	digests := map[string]string{"2025c": "8f55634d05f8bca1"}
-	if got := fmt.Sprintf("%.8x", sha256.Sum256([]byte(tzdata))); got != digests[exprversion.Zones] {
-		t.Errorf("zoneinfo.zip has the digest %s; name its release in exprversion.Zones, and add both here", got)
+	for rules, zipped := range []string{exprversion.Latest: tzdata, exprversion.Former: previousTzdata} {
+		named := exprversion.Rules(rules).Version().Zones
+		if got := fmt.Sprintf("%.8x", sha256.Sum256([]byte(zipped))); got != digests[named] {
+			t.Errorf("the file for %s has the digest %s; name its release in package exprversion, and add both here", named, got)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package datetime
 
 import (
+	"cmp"
 	"encoding/binary"
 	"regexp"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -77,15 +79,12 @@ var missingAbbreviations = strings.Fields(`acsst act acwst aesst aft almst almt 
 	pht pkst pmdt pmst pont pwt pyst pyt ret sadt sct taht tft tjt tkt tmt tot trut tvt ulast ulat uyst uyt uzst
 	uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst yakt yapt yekst yekt`)
 
-// changingAbbreviations are those whose offset PostgreSQL takes from the history of a zone.
-var changingAbbreviations = map[string]func() *time.Location{
-	"msk": sync.OnceValue(moscowStandardTime),
-	"sgt": func() *time.Location { return namedZone("Asia/Singapore") },
-}
+// zonesBehindAbbreviations has those whose offset PostgreSQL takes from the history of a zone.
+var zonesBehindAbbreviations = map[string]string{"msk": "europe/moscow", "sgt": "asia/singapore"}
 
 // moscowStandardTime is three hours east, but was four from March 2011 to October 2014. Unlike Europe/Moscow it has
 // no summer time. Go makes a zone that changes only from the TZif format, which RFC 8536 describes.
-func moscowStandardTime() *time.Location {
+var moscowStandardTime = sync.OnceValue(func() *time.Location {
 	data := append([]byte("TZif"), make([]byte, 28)...)
 	for _, n := range []uint32{2, 2, 4, 1301180400, 1414274400} { // changes, offsets, bytes of names; the two instants
 		data = binary.BigEndian.AppendUint32(data, n)
@@ -97,17 +96,17 @@ func moscowStandardTime() *time.Location {
 	zone, err := time.LoadLocationFromTZData("MSK", append(data, "MSK\x00"...))
 	assert.NoError(err, "making the zone MSK")
 	return zone
-}
+})
 
 // FindZone looks a zone up as AT TIME ZONE and timestamp literals do: an abbreviation comes first.
-func FindZone(name string) (*time.Location, error) {
+func FindZone(name string, by exprversion.Rules) (*time.Location, error) {
 	if minutes, ok := abbreviations[strings.ToLower(name)]; ok {
 		return time.FixedZone(strings.ToUpper(name), 60*minutes), nil
 	}
-	if zone := changingAbbreviations[strings.ToLower(name)]; zone != nil {
-		return zone(), nil
+	if strings.EqualFold(name, "MSK") {
+		return moscowStandardTime(), nil
 	}
-	if zone := namedZone(name); zone != nil {
+	if zone := namedZone(cmp.Or(zonesBehindAbbreviations[strings.ToLower(name)], name), by); zone != nil {
 		return zone, nil
 	}
 	if slices.Contains(missingAbbreviations, strings.ToLower(name)) {
@@ -119,9 +118,9 @@ func FindZone(name string) (*time.Location, error) {
 }
 
 // FindOffsetOrZone is FindZone for make_timestamptz. There an offset needs its sign, and is east, as in a timestamp.
-func FindOffsetOrZone(name string) (*time.Location, error) {
+func FindOffsetOrZone(name string, by exprversion.Rules) (*time.Location, error) {
 	if name == "" || !strings.Contains("+-"+digits, name[:1]) {
-		return FindZone(name)
+		return FindZone(name, by)
 	}
 	var m moment
 	if isDigit(name[0]) || m.offset(name) != nil {
@@ -131,7 +130,7 @@ func FindOffsetOrZone(name string) (*time.Location, error) {
 }
 
 // LoadZone reads a value of the setting TimeZone, where a bare number is hours east. The zone's String
-// is what SHOW gives.
+// is what SHOW gives. A session outlasts a change of rules, so this is the latest form of the zone: see FormerZone.
 func LoadZone(name string) (*time.Location, error) {
 	if hours, err := strconv.ParseFloat(name, 64); err == nil && hours > -168 && hours < 168 {
 		offset := int64(hours * 3600)
@@ -142,7 +141,7 @@ func LoadZone(name string) (*time.Location, error) {
 		}
 		return time.FixedZone("<"+string(east)+">"+string(west), int(offset)), nil
 	}
-	if zone := namedZone(name); zone != nil {
+	if zone := namedZone(name, exprversion.Latest); zone != nil {
 		return zone, nil
 	}
 	if posixSummerTime.MatchString(name) {
@@ -159,13 +158,13 @@ func errSummerTime() error { return sqlerr.Unsupported("a time zone in POSIX's f
 var posixZone = regexp.MustCompile(`^(?:[A-Za-z]*|<[^<>]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
 
 // namedZone finds a zone of the IANA database, or one in POSIX's form, where UTC+3 is three hours west.
-func namedZone(name string) *time.Location {
+func namedZone(name string, by exprversion.Rules) *time.Location {
 	lower := strings.ToLower(name)
 	if lower == "utc" {
 		return time.UTC
 	}
-	if load := ianaZones()[strings.TrimPrefix(lower, "posix/")]; load != nil {
-		return load()
+	if zone, ok := ianaZones[by]()[strings.TrimPrefix(lower, "posix/")]; ok {
+		return zone.load()
 	}
 	if len(name) > 64 {
 		return nil

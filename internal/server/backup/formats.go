@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"context"
+	"errors"
+)
+
+// These are the versions of manifests and of files of rows, and so of the rows and the catalog in them. Format 7 only
+// adds kinds of object to the catalog, such as partitions and publications, which an older binary would misread.
+// Format 8 only adds collations, format 9 the version of expressions, and format 10 its second revision.
+// Format 11 only adds the entry records of indexes, which an older binary would take for entries.
+const (
+	newestFormat   = 11 // this binary writes it, once the upgrade to it is finalized
+	previousFormat = 11 // and this until then: the newest that the release of version.Oldest reads
+	oldestFormat   = 6  // it reads back to here
+)
+
+// These are the same for the segments of the archive. Format 2 has no receipt, and in format 1 marks have no epoch either.
+const (
+	segmentFormat         = 3
+	previousSegmentFormat = 3
+)
+
+// formats returns those in which to write what has been read before the call. The node chooses them, and not the command,
+// which may be of either release.
+func (s *Server) formats(ctx context.Context) (ofBackups, ofSegments int, err error) {
+	if finalized, err := s.isFinalized(ctx); err != nil || !finalized {
+		return previousFormat, previousSegmentFormat, err
+	}
+	return newestFormat, segmentFormat, nil
+}
+
+func (s *Server) isFinalized(ctx context.Context) (bool, error) {
+	if s.Finalized == nil {
+		return true, nil
+	}
+	return s.Finalized(ctx)
+}
+
+// checkMayRestore keeps out of a cluster what the previous release, which it can still go back to, might not read.
+func (s *Server) checkMayRestore(ctx context.Context) error {
+	if finalized, err := s.isFinalized(ctx); err != nil || finalized {
+		return err
+	}
+	return errors.New("the cluster is being upgraded; run 'regionfast upgrade finalize' before you restore into it")
+}
