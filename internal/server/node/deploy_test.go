@@ -17,6 +17,8 @@ func TestTheExamplesOfDeploymentsKeepToTheManual(t *testing.T) {
 			`(?s)REGIONFAST_PEERS_DIR, value: /peers.*name: peers, mountPath: /peers.*volumeClaimTemplates.*name: peers`},
 		{"haproxy.cfg", "find an idle client that has vanished", `(?m)^ *clitcpka-idle 6s$`},
 		{"haproxy.cfg", "find a client that vanishes during an answer", `(?m)^ *bind .* tcp-ut 14s$`},
+		{"haproxy.cfg", "hear of a drain beforehand", `\?draining=404\n *http-check disable-on-404\n`},
+		{"pgbouncer.ini", "connect again at once after a refusal", `(?m)^server_login_retry = 0\.1$`},
 	} {
 		text, err := os.ReadFile("../../../docs/deploy/" + c.file)
 		ok(t, err)

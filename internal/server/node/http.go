@@ -64,7 +64,10 @@ func (n *node) serveHTTP(l net.Listener) *http.Server {
 
 // answerReadiness tells a load balancer whether to send clients here. Only a minority of the nodes is ever sick.
 // One with a lesser condition names it, and stays in service.
-func (n *node) answerReadiness(w http.ResponseWriter, _ *http.Request) {
+func (n *node) answerReadiness(w http.ResponseWriter, r *http.Request) {
+	if m := n.member.Load(); m != nil && m.proxies.answer(w, r) {
+		return
+	}
 	if n.state() != Ready {
 		http.Error(w, n.whyNotReady(), http.StatusServiceUnavailable)
 		return

@@ -81,6 +81,7 @@ type member struct {
 	serving      atomic.Bool
 	clearing     clearing
 	draining     atomic.Bool
+	proxies      proxies
 	drain        func() error // runs until it has succeeded
 	diskFull     atomic.Bool
 	space        atomic.Pointer[datadir.Space]
@@ -458,6 +459,7 @@ func untilSuccess(try func() error) func() error {
 // handOver takes the node out of service. Clients go first, as their transactions need the rest.
 func (m *member) handOver(ctx context.Context) error {
 	m.log.Info("draining")
+	m.proxies.warn(ctx)
 	m.dismissClients(ctx)
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
