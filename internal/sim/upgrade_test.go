@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"regionfast/internal/base"
@@ -116,6 +117,7 @@ func (r *rollout) finish(*cluster) {
 }
 
 func TestTheVersionRisesInTheMiddleOfRandomRuns(t *testing.T) {
+	var midway atomic.Int64 // runs in which it had risen before the last fault ended
 	eachSeed(*first, 3**scenarioSeeds, func(seed uint64) Result {
 		p := randomPlan(seed)
 		r := &rollout{choices: rand.New(rand.NewPCG(seed, 6)), installed: map[base.NodeID]*installation{}}
@@ -123,7 +125,12 @@ func TestTheVersionRisesInTheMiddleOfRandomRuns(t *testing.T) {
 			r.cluster = c
 			c.Every(500*ms, r.step)
 		}
-		p.episodes = slices.Concat([]episode{begin}, p.episodes, []episode{r.finish})
+		count := func(*cluster) {
+			if r.risen {
+				midway.Add(1)
+			}
+		}
+		p.episodes = slices.Concat([]episode{begin}, p.episodes, []episode{count, r.finish})
 		return run(seed, p)
 	}, func(seed uint64, r Result) bool {
 		if r.Err != nil {
@@ -131,4 +138,8 @@ func TestTheVersionRisesInTheMiddleOfRandomRuns(t *testing.T) {
 		}
 		return r.Err == nil
 	})
+	t.Logf("it rose among the faults in %d of %d runs", midway.Load(), 3**scenarioSeeds)
+	if midway.Load() == 0 {
+		t.Error("the version only ever rose after the faults")
+	}
 }
