@@ -26,7 +26,7 @@ func benchCommand() *cobra.Command {
 	}
 	cmd.AddCommand(benchLedgerCommand(), benchFailoverCommand(), benchStressCommand(),
 		benchIdleCommand(), benchReturnCommand(), benchPgledgerCommand(), benchLocksCommand(), benchQueueCommand())
-	cmd.AddCommand(benchFollowCommand(), benchMonthEndCommand())
+	cmd.AddCommand(benchFollowCommand(), benchMonthEndCommand(), benchUpgradeCommand())
 	return cmd
 }
 
@@ -83,7 +83,7 @@ func addLocalClusterFlags(flags *pflag.FlagSet, c *localcluster.Config) {
 	flags.StringVar(&c.Memory, "memory", c.Memory, "each node's --memory")
 	flags.StringVar(&c.Binary, "bin", "", "run the nodes of this other build")
 	flags.StringVar(&c.Dir, "dir", "", "keep the nodes' data and logs in this empty `folder` (default: a temporary one)")
-	flags.BoolVar(&c.Secure, "secure", false, "use TLS, between nodes and for clients")
+	flags.BoolVar(&c.Secure, "secure", c.Secure, "use TLS, between nodes and for clients")
 	flags.StringArrayVar(&c.Env, "node-env", nil, "add `NAME=value` to each node's environment")
 }
 

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -36,6 +37,7 @@ type Node struct {
 	pastCPU  time.Duration // of earlier processes
 	crash    error
 	flags    []string // added to the command line
+	binary   string   // if it is not the cluster's
 }
 
 // DSN is the administrator's connection string for the node.
@@ -85,6 +87,20 @@ func (n *Node) SetFlags(flags ...string) {
 	n.flags = flags
 }
 
+// SetBinary gives the node another binary for its later starts.
+func (n *Node) SetBinary(path string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.binary = path
+}
+
+// Binary returns the path of the node's binary.
+func (n *Node) Binary() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return cmp.Or(n.binary, n.cluster.config.Binary)
+}
+
 func (n *Node) start(witnessed bool) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -111,7 +127,7 @@ func (n *Node) start(witnessed bool) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(c.config.Binary, "start", c.security(), "--data", n.DataDir(), "--region", n.Region.String(),
+	cmd := exec.Command(cmp.Or(n.binary, c.config.Binary), "start", c.security(), "--data", n.DataDir(), "--region", n.Region.String(),
 		"--listen", n.Listen.String(), "--advertise", n.Advertise.String(),
 		"--sql", n.SQL.String(), "--http", n.HTTP.String(), "--join", c.join)
 	if c.config.Memory != "" {

@@ -47,6 +47,11 @@ func (c *Cluster) Operate(ctx context.Context, args ...string) (string, error) {
 	return c.run(ctx, append(args, "--host", c.Nodes[0].Listen.String())...)
 }
 
+// Operate runs an operator's command on the node's machine: with its binary, and against it.
+func (n *Node) Operate(ctx context.Context, args ...string) (string, error) {
+	return n.cluster.runBinary(ctx, n.Binary(), append(args, "--host", n.Listen.String(), n.cluster.security())...)
+}
+
 // IsAdvisedToUnmount reports whether the node's status says that ranges wait for folders under mounted disks.
 func (n *Node) IsAdvisedToUnmount(ctx context.Context) bool {
 	out, err := n.cluster.run(ctx, "status", "--host", n.Listen.String())
@@ -81,7 +86,11 @@ func (c *Cluster) run(ctx context.Context, args ...string) (string, error) {
 
 // RunOffline runs a command that needs no node, such as "backup list", and returns what it printed.
 func (c *Cluster) RunOffline(ctx context.Context, args ...string) (string, error) {
-	out, err := exec.CommandContext(ctx, c.config.Binary, args...).CombinedOutput()
+	return c.runBinary(ctx, c.config.Binary, args...)
+}
+
+func (c *Cluster) runBinary(ctx context.Context, binary string, args ...string) (string, error) {
+	out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
 	if err != nil {
 		return "", errors.Join(fmt.Errorf("%s: %w: %s", args[0], err, out), c.Crashed())
 	}
