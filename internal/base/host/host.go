@@ -108,6 +108,7 @@ const (
 	HealthPort      Port = 10 // probes of the connections that replication uses
 	GuarantorPort   Port = 11 // grants of leases on the catalog
 	SequencePort    Port = 12 // loans of a sequence's values
+	StraysPort      Port = 13 // the ages of transactions that have left a gateway
 
 	// Shard i of a node's replicas has ShardPort + i. Every other port is below these.
 	ShardPort Port = 128

@@ -15,8 +15,8 @@
 // transactions that need it.
 //
 // A transaction that finds no credit waits in a queue, oldest first, for MaxWait if many others wait too. It is then
-// refused, with none of it sent. If its client sends it again, it keeps the age of its first try (see refusals).
-// Each role has its own queue (see roles.go).
+// refused, with none of it sent. If its client sends it again, it keeps the age of its first try (see refusals),
+// at any gateway (see strays.go). Each role has its own queue (see roles.go).
 //
 // Only a transaction's first call waits. Refusing a later one would waste what the earlier ones cost.
 package admission

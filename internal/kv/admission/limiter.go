@@ -27,23 +27,26 @@ type Limiter struct {
 	loginsQueue    atomic.Bool  // see SetLoginsQueue
 	refusedAt      atomic.Int64 // when a transaction was last refused, or zero
 
-	mu       sync.Mutex
-	own      account    // for all of this gateway's calls, wherever they go
-	ownPeak  int        // the most own credits in use since takeUse
-	admitted admissions // since takeUse
-	nodes    map[base.NodeID]*account
-	lanes    [lanes]lane // for shipments
-	refusals refusals
-	misses   misses
-	lapses   lapses
-	delay    time.Duration // the lasting one in the node's queues
-	stats    Stats
+	mu         sync.Mutex
+	own        account    // for all of this gateway's calls, wherever they go
+	ownPeak    int        // the most own credits in use since takeUse
+	admitted   admissions // since takeUse
+	nodes      map[base.NodeID]*account
+	lanes      [lanes]lane // for shipments
+	refusals   refusals
+	departures departures
+	misses     misses
+	lapses     lapses
+	delay      time.Duration // the lasting one in the node's queues
+	stats      Stats
 
 	roles        map[uint64]*role // all that have logged in here
 	noRole       role             // of the tickets that name none
 	heaviest     *role            // which had the most credits when it last took one
 	busiest      *role            // which had the highest load when that last rose
 	waitingRoles int
+
+	heard heardStrays
 
 	// unread has each node's latest grant that came while mu was held. The clients' tasks never take unreadMu.
 	unreadMu sync.Mutex
@@ -87,6 +90,8 @@ func (a *account) hasRoom(now time.Duration) bool {
 // NewLimiter returns the limiter of a node.
 func NewLimiter(self base.NodeID, h host.Host) *Limiter {
 	g := &Limiter{self: self, host: h, own: account{limit: idleWindow}, nodes: map[base.NodeID]*account{}}
+	g.refusals.period = rememberFor
+	g.heard.firstTries.period = keepStraysFor
 	g.roles = map[uint64]*role{}
 	g.heaviest, g.busiest = &g.noRole, &g.noRole
 	for i := range g.lanes {

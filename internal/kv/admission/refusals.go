@@ -9,7 +9,7 @@ import (
 const (
 	// rememberFor is how long a refused transaction is expected back, at least. It is forgotten within twice that.
 	rememberFor = 3 * time.Second
-	// maxRemembered bounds each of the two maps, at some 12 MiB. Transactions beyond it lose their age when refused.
+	// maxRemembered bounds each of a memory's two maps, at some 12 MiB.
 	maxRemembered = 100_000
 )
 
@@ -17,49 +17,68 @@ const (
 //
 // Without it, every retry would draw lots again, and the unluckiest transaction would wait for as long as the whole
 // backlog lasts. With it, the backlog that clients hold is served in order, as if it were a queue.
-type refusals struct {
-	recent, older map[uint64]refused // by fingerprint
-	rotatedAt     time.Duration
-}
+type refusals struct{ memory[refused] }
 
 // refused is what is known of such a transaction.
 type refused struct {
-	firstTry time.Duration // when it first waited, in this try or an earlier one; zero if it never has
-	ranges   []base.Key    // where those of its first call start, if it has got that far
+	firstTry  time.Duration // when it first waited, in this try or an earlier one; zero if it never has
+	lastEnded time.Duration // when its previous try at this gateway ended
+	ranges    []base.Key    // where those of its first call start, if it has got that far
 }
 
-func (r *refusals) add(fingerprint uint64, known refused, now time.Duration) {
-	r.rotate(now)
-	if r.recent == nil {
-		r.recent = map[uint64]refused{}
+// awaits reports whether a transaction has not been back since a departure.
+func (r *refusals) awaits(d departure) bool {
+	known, ok := r.find(d.fingerprint)
+	return ok && known.lastEnded == d.at
+}
+
+// memory keeps something of each transaction, by fingerprint, for between one and two periods. A period ends early if
+// it has brought maxRemembered.
+type memory[T any] struct {
+	period        time.Duration
+	recent, older map[uint64]T
+	rotatedAt     time.Duration
+}
+
+func (m *memory[T]) put(fingerprint uint64, known T, now time.Duration) {
+	m.rotate(now)
+	if m.recent == nil {
+		m.recent = map[uint64]T{}
 	}
-	if len(r.recent) < maxRemembered {
-		r.recent[fingerprint] = known
+	m.recent[fingerprint] = known
+}
+
+func (m *memory[T]) find(fingerprint uint64) (T, bool) {
+	known, ok := m.recent[fingerprint]
+	if !ok {
+		known, ok = m.older[fingerprint]
 	}
+	return known, ok
 }
 
 // take returns what is known of a transaction, if anything. It forgets the transaction, so that only one of many
 // identical requests inherits the age.
-func (r *refusals) take(fingerprint uint64, now time.Duration) refused {
-	r.rotate(now)
-	for _, remembered := range []map[uint64]refused{r.recent, r.older} {
-		if known, ok := remembered[fingerprint]; ok {
-			delete(remembered, fingerprint)
-			return known
-		}
+func (m *memory[T]) take(fingerprint uint64, now time.Duration) T {
+	m.rotate(now)
+	known, ok := m.find(fingerprint)
+	if ok {
+		delete(m.recent, fingerprint)
+		delete(m.older, fingerprint)
 	}
-	return refused{}
+	return known
 }
 
-func (r *refusals) rotate(now time.Duration) {
-	age := now - r.rotatedAt
-	if age < rememberFor {
+func (m *memory[T]) isEmpty() bool { return len(m.recent)+len(m.older) == 0 }
+
+func (m *memory[T]) rotate(now time.Duration) {
+	age := now - m.rotatedAt
+	if age < m.period && len(m.recent) < maxRemembered {
 		return
 	}
-	r.older = r.recent
-	if age >= 2*rememberFor {
-		r.older = nil
+	m.older = m.recent
+	if age >= 2*m.period {
+		m.older = nil
 	}
-	r.recent = nil
-	r.rotatedAt = now
+	m.recent = nil
+	m.rotatedAt = now
 }

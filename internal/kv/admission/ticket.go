@@ -21,6 +21,7 @@ type Ticket struct {
 
 	refused
 	admitted    bool          // a call of the transaction has been sent
+	keyed       bool          // see NoteKeyedCommit
 	fingerprint uint64        // identify's answer, or zero until it is needed
 	waited      time.Duration // for credits, in this try
 	enteredAt   time.Duration // when this try first asked for a credit, or zero
@@ -47,7 +48,8 @@ type need struct {
 }
 
 // NewTicket returns a ticket. identify, if not nil, returns a number that is the same when the client sends the same
-// transaction again. It is called only if the transaction has to wait, or others have lately been refused.
+// transaction again, here or at another gateway. One that fits in 32 bits holds only here. It is called only if the
+// transaction has to wait or gets no answer, or others have lately been refused.
 func (g *Limiter) NewTicket(identify func() uint64) *Ticket {
 	t := &Ticket{limiter: g, role: &g.noRole, identify: identify}
 	t.needs = t.room[:0]
@@ -213,10 +215,12 @@ func (t *Ticket) recall(now time.Duration) {
 	}
 	t.fingerprint = t.identify()
 	g := t.limiter
+	elsewhere := g.heard.take(t.fingerprint, now)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	t.refused = g.refusals.take(t.fingerprint, now)
-	g.expectsRetries.Store(len(g.refusals.recent)+len(g.refusals.older) > 0)
+	t.firstTry = earlier(t.firstTry, elsewhere)
+	g.expectsRetries.Store(!g.refusals.isEmpty())
 }
 
 // NoteRanges takes where the ranges of a call start, which has been refused.
@@ -273,16 +277,49 @@ func (t *Ticket) Release() {
 	g.giveBack(t, now)
 }
 
-// End readies the ticket for the client's next transaction. answered says that the client has got an answer that it
-// will not retry.
-func (t *Ticket) End(answered bool) {
-	t.Release()
-	if t.firstTry != 0 && t.identify != nil && !answered {
-		t.limiter.mu.Lock()
-		t.limiter.refusals.add(t.fingerprint, t.refused, t.limiter.host.Now())
-		t.limiter.expectsRetries.Store(true)
-		t.limiter.mu.Unlock()
+// Ending is how a try has ended, for its client.
+type Ending uint8
+
+// The endings.
+const (
+	Answered Ending = iota // it has an answer that it will not retry
+	Refused                // it is told to try here again
+	Left                   // it has hung up, or is told to try another node
+)
+
+// NoteKeyedCommit says that the transaction has an idempotency key, so that its client can send it again at any time.
+func (t *Ticket) NoteKeyedCommit() { t.keyed = true }
+
+// remember keeps the transaction's age for its next try.
+func (t *Ticket) remember(ending Ending) {
+	g := t.limiter
+	now := g.host.Now()
+	if t.keyed { // its age counts even if it has been admitted at once
+		t.recall(now)
+		t.firstTry = earlier(t.firstTry, t.enteredAt)
 	}
+	t.lastEnded = now
+	if t.firstTry == 0 {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.refusals.put(t.fingerprint, t.refused, now)
+	g.departures.add(departure{t.fingerprint, t.firstTry, now}, ending)
+	g.expectsRetries.Store(true)
+}
+
+// End readies the ticket for the client's next transaction.
+func (t *Ticket) End(ending Ending) {
+	t.Release()
+	// The answer to a slow commit may find its client gone. The repeat must not wait through the backlog a second time.
+	if ending == Answered && t.keyed && t.fingerprint > lastLocal && t.Age() > AnswerWithin+roomForQueues {
+		ending = Left
+	}
+	if ending != Answered && t.identify != nil {
+		t.remember(ending)
+	}
+	t.keyed = false
 	t.admitted = false
 	t.refused = refused{}
 	t.fingerprint = 0

@@ -48,8 +48,15 @@ func (t ticket) explain(err error) error {
 }
 
 func (t ticket) End(err error) {
-	retried := errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrAmbiguous) || errors.Is(err, context.Canceled)
-	t.Ticket.End(!retried)
+	ending := admission.Answered
+	switch {
+	case err == nil:
+	case errors.Is(err, kv.ErrAmbiguous) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, context.Canceled):
+		ending = admission.Left
+	case errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrBacklogged):
+		ending = admission.Refused
+	}
+	t.Ticket.End(ending)
 }
 
 // admit waits until a call may be sent, and may refuse a transaction's first call.
@@ -68,6 +75,9 @@ func (t *Txn) admit(ctx context.Context, call *route.Call) error {
 		}
 	}
 	call.Repeatable = t.key != nil
+	if call.Repeatable {
+		t.ticket.NoteKeyedCommit()
+	}
 	err := t.c.cfg.Router.Admit(ctx, call, t.ticket)
 	if errors.Is(err, kv.ErrOverloaded) {
 		t.c.overloaded.Add(1)

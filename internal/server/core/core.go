@@ -368,6 +368,8 @@ func (c *Core) Receive(from base.Process, port host.Port, message []byte) {
 		c.shipping.Receive(from, message)
 	case host.SequencePort:
 		c.sequencePeers.receive(from, message)
+	case host.StraysPort:
+		c.hearOfStrays(from.Node, message)
 	case host.ChangesPort:
 		c.changes.Receive(from, message)
 	case host.CatalogPort:

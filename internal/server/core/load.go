@@ -53,7 +53,7 @@ func (c *Core) watchQueues(ctx context.Context) {
 	c.grantor.Cores = c.cfg.Scheduler.Cores()
 	var state overload
 	var cores fullness
-	var silentFor time.Duration
+	var silentFor, toldAt time.Duration
 	for signal := h.NewSignal(); ctx.Err() == nil; {
 		pause := admission.ObserveEvery
 		if c.grantor.Quiet() {
@@ -79,6 +79,10 @@ func (c *Core) watchQueues(ctx context.Context) {
 		c.grantor.Observe(now, c.steeringDelay(waits, state.strain), c.limiter, c.others())
 		c.tellScheduler(waits[cpu], &cores)
 		c.reportOverload(&state, waits, pause+now-due)
+		if now-toldAt >= admission.TellStraysEvery {
+			toldAt = now
+			c.tellOfStrays()
+		}
 		silentFor += pause
 		if !c.seemsCutOff() {
 			silentFor = 0

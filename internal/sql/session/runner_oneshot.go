@@ -46,14 +46,13 @@ func (r *runner) runSome(steps []step) (int, error) {
 		return found.steps, err
 	}
 	err := r.runOneShot(steps[:found.steps], found)
-	r.ticket.End(err)
 	r.queueing.Reset()
 	return found.steps, err
 }
 
 // runOneShot runs a whole transaction as often as it takes. One that has a cursor's statement or a COPY gets a
 // single try, but an error that stands for all of it still comes in place of its answers.
-func (r *runner) runOneShot(steps []step, found shape) error {
+func (r *runner) runOneShot(steps []step, found shape) (err error) {
 	s := r.s
 	a := &r.attempt
 	r.beginAttempt(found)
@@ -72,6 +71,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 	}
 	defer func() {
 		r.stopSpeculating()
+		r.ticket.End(err) // which may ask for the attempt's fingerprint
 		r.endAttempt()
 		s.draws.drawn.ForgetKept()
 	}()

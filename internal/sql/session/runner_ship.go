@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/cespare/xxhash/v2"
 
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/latency"
@@ -212,7 +213,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 // sendShipment waits for a credit, and then for the executor's reply.
 func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt, err error) {
 	s := r.s
-	if err := r.ticket.EnterLane(ctx, maphash.String(fingerprintSeed, r.attempt.lastQuery.text)); err != nil {
+	if err := r.ticket.EnterLane(ctx, xxhash.Sum64String(r.attempt.lastQuery.text)); err != nil {
 		return got, err
 	}
 	s.presence.committing.Store(true)
