@@ -1,11 +1,48 @@
 """Makes one transfer, exactly once. Usage: python transfer.py ID PAYER PAYEE AMOUNT (needs psycopg 3)."""
+import contextlib
+import itertools
 import random
 import sys
+import threading
 import time
+from collections.abc import Iterator
 
 import psycopg
+from psycopg.pq import TransactionStatus
 
 RETRYABLE = {None, "40001", "40P01", "40003", "53000", "57P01", "57P03"}  # None: the connection was lost
+
+
+class Pool:
+    """A fixed number of connections. With psycopg_pool installed, ConnectionPool(min_size=n, max_size=n) does the same."""
+
+    def __init__(self, size: int) -> None:
+        self.connections: list[psycopg.Connection | None] = [None] * size
+        self.locks = [threading.Lock() for _ in range(size)]
+        self.turns = itertools.cycle(range(size))
+
+    @contextlib.contextmanager
+    def connection(self) -> Iterator[psycopg.Connection]:
+        turn = next(self.turns)
+        with self.locks[turn]:
+            db = self.connections[turn]
+            self.connections[turn] = None  # until it is known to be fit for the next attempt
+            db = db or psycopg.connect(autocommit=True)  # from PGHOST, PGPORT, PGUSER and PGDATABASE
+            try:
+                yield db
+                self.connections[turn] = db
+            except psycopg.Error:
+                if db.info.transaction_status == TransactionStatus.INERROR:
+                    db.rollback()  # so that a refusal does not cost a login
+                if db.info.transaction_status == TransactionStatus.IDLE:
+                    self.connections[turn] = db
+                raise
+            finally:
+                if self.connections[turn] is None:
+                    db.close()
+
+
+POOL = Pool(4)
 
 
 def attempt(db: psycopg.Connection, id: str, payer: int, payee: int, amount: int, declined: bool) -> None:
@@ -26,8 +63,7 @@ def settle(id: str, payer: int, payee: int, amount: int) -> bool:
     declined = settled = False
     for n in range(20):
         try:
-            # From PGHOST, PGPORT, PGUSER and PGDATABASE. A service would take a connection from a pool of a fixed size.
-            with psycopg.connect(autocommit=True) as db:
+            with POOL.connection() as db:
                 if settled:
                     return bool(db.execute("SELECT 1 FROM transfers WHERE payer = %s AND id = %s", [payer, id]).rowcount)
                 attempt(db, id, payer, payee, amount, declined)
