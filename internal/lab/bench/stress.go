@@ -46,6 +46,10 @@ var Scenarios = []Scenario{
 		Hold: 20 * time.Second, Victim: "us-east", share: 1, play: (*stressRun).loseAtPeak},
 	{Name: "flood", Story: "three times the peak is offered for --hold, and then half of it",
 		Hold: time.Minute, share: 0.5, play: (*stressRun).flood},
+	{Name: "surge", Story: "twice the peak is offered for --hold, and then half of it",
+		Hold: 10 * time.Second, share: 0.5, play: (*stressRun).surge},
+	{Name: "stall", Story: "every node is frozen for --hold, at 70% of the peak",
+		Hold: 5 * time.Second, share: 0.7, play: (*stressRun).stall},
 	{Name: "restart", Story: "every node is killed at 70% of the peak, and started again after --hold",
 		Hold: 5 * time.Second, share: 0.7, play: (*stressRun).restart},
 	{Name: resizing, Story: "the nodes are doubled at half the smaller cluster's peak, and after --hold halved",
@@ -177,6 +181,55 @@ func (r *stressRun) flood(ctx context.Context) error {
 		normal := untilNormal(whole.Timeline, (fell - began).Seconds(), r.Peak/2, normalFor(r.bank.Workload))
 		v.requireWithin("at half the peak, normal", normal, r.Patience)
 		v.requireNoFailure(whole)
+		return v
+	})
+	return nil
+}
+
+func (r *stressRun) surge(ctx context.Context) error {
+	began := r.bank.Now()
+	r.flows.SetRate(2 * r.Peak)
+	if err := r.wait(ctx, "twice the peak", r.Hold); err != nil {
+		return err
+	}
+	r.mark("twice the peak", began, r.bank.Now())
+	r.flows.SetRate(r.Peak / 2)
+	subject := fmt.Sprintf("twice the peak of %.0f/s for %v", r.Peak, r.Hold)
+	return r.judgeBacklog(ctx, subject, began, began, r.Peak/2)
+}
+
+func (r *stressRun) stall(ctx context.Context) error {
+	began := r.bank.Now()
+	r.Progress("every node is frozen", 0, 0)
+	freeze(r.cluster.Nodes, r.Hold)
+	thawed := r.bank.Now()
+	r.mark("every node frozen", began, thawed)
+	rate := r.Scenario.share * r.Peak
+	subject := fmt.Sprintf("a stall of %v at %.0f/s, with a peak of %.0f/s", r.Hold, rate, r.Peak)
+	return r.judgeBacklog(ctx, subject, began, thawed, rate)
+}
+
+// judgeBacklog lets a backlog drain at a rate. From busyFrom to its end the nodes must commit nearly their peak, and
+// the waits must be normal soon after.
+func (r *stressRun) judgeBacklog(ctx context.Context, subject string, began, busyFrom time.Duration, rate float64) error {
+	const leastShare, normalLimit = 0.9, 10 * time.Second
+	if err := r.awaitNoBacklog(ctx, rate); err != nil {
+		return err
+	}
+	end := r.bank.Now()
+	r.note("the trouble and its backlog", began)
+	r.judges = append(r.judges, func() Verdict {
+		v := Verdict{Subject: subject}
+		timeline := r.bank.Summarize(busyFrom, end).Timeline
+		busy := backlogEnds(timeline, r.Peak)
+		v.tell("the backlog lasted %d s", busy)
+		if busy > 0 {
+			v.requireShare(slowest(timeline[:busy])/r.Peak, leastShare)
+		}
+		v.requireWithin("then normal", untilNormal(timeline, float64(busy), rate, normalFor(r.bank.Workload)), normalLimit)
+		whole := r.bank.Summarize(began-underWay, end)
+		v.requireNoFailure(whole)
+		v.tell("longest wait %.1f s", whole.All.Max.Seconds())
 		return v
 	})
 	return nil
