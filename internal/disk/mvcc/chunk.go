@@ -20,7 +20,7 @@ var ErrBadChunk = errors.New("bad snapshot chunk")
 // chunk is the versions in the stretch [from, to) of stored keys, which may begin or end among the versions of one row.
 // In its binary form each key is written as its difference from the one before, and the versions are compressed:
 //
-//	0 | from | to | whether compressed | Since | the versions | checksum
+//	0 | from | to | flags | Since | blocks, if it has any | the versions | checksum
 //
 // Logs may still have merges with an earlier form, which never begins with 0.
 type chunk struct {
@@ -29,15 +29,23 @@ type chunk struct {
 	since      Since
 	// If since.ListsOld is set, a version that is not after since.Time stands for all such versions of its row.
 	versions []storedVersion
+	blocks   storedBlocks // once the chunk has been read, versions has their entries too
 }
 
-type storedVersion struct{ key, row []byte }
+type storedVersion struct {
+	key, row []byte
+	removed  bool // from the chunk's blocks; a chunk that has been read has none such
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 const (
 	// sameTxn and sameGateway are flags beside a version's last byte. What they name is left out.
 	sameTxn, sameGateway, lastByteMask = 0x10, 0x20, 0x0f
+	// removesVersion is a flag there too: see storedVersion.removed.
+	removesVersion = 0x40
+	// compressedChunk and chunkWithBlocks are a chunk's flags.
+	compressedChunk, chunkWithBlocks = 1, 2
 	// gatewayAt is where the gateway's eight bytes are in a suffix.
 	gatewayAt = 16
 	// maxChunkBytes is above any value that a message can carry.
@@ -49,9 +57,12 @@ type versionWriter struct {
 	data   []byte
 	prefix []byte // of the last one
 	suffix [suffixBytes]byte
+	blocks []byte // see storedBlocks.data
 }
 
-func (w *versionWriter) reset() { *w = versionWriter{data: w.data[:0], prefix: w.prefix[:0]} }
+func (w *versionWriter) reset() {
+	*w = versionWriter{data: w.data[:0], prefix: w.prefix[:0], blocks: w.blocks[:0]}
+}
 
 // addRow writes only that a row has versions which the receiver has too.
 func (w *versionWriter) addRow(prefix []byte) {
@@ -70,7 +81,9 @@ func (w *versionWriter) addPrefix(prefix []byte) {
 	w.prefix = append(w.prefix[:shared], prefix[shared:]...)
 }
 
-func (w *versionWriter) add(stored, row []byte) {
+func (w *versionWriter) add(stored, row []byte) { w.addOrRemove(stored, row, false) }
+
+func (w *versionWriter) addOrRemove(stored, row []byte, removed bool) {
 	prefix := prefixOf(stored)
 	suffix := stored[len(prefix):]
 	if len(suffix) == 0 {
@@ -79,6 +92,10 @@ func (w *versionWriter) add(stored, row []byte) {
 	}
 	w.addPrefix(prefix)
 	flags := suffix[suffixBytes-1]
+	if removed {
+		flags |= removesVersion
+		row = nil
+	}
 	if bytes.Equal(suffix[:suffixBytes-1], w.suffix[:suffixBytes-1]) {
 		w.data = append(w.data, flags|sameTxn)
 	} else {
@@ -100,7 +117,8 @@ func (w *versionWriter) add(stored, row []byte) {
 
 // seal returns the binary form of a chunk with the versions that have been added.
 func (w *versionWriter) seal(k *chunk) []byte {
-	data := make([]byte, 1, len(k.from)+len(k.to)+s2.MaxEncodedLen(len(w.data))+64)
+	head := len(k.from) + len(k.to) + len(k.blocks.first) + len(k.blocks.last) + len(k.blocks.data) + 96
+	data := make([]byte, 1, head+s2.MaxEncodedLen(len(w.data)))
 	data = codec.Append(data, (*chunkHead)(k))
 	if k.compressed {
 		data = data[:len(data)+len(s2.Encode(data[len(data):cap(data)], w.data))]
@@ -116,13 +134,25 @@ type chunkHead chunk
 func (k *chunkHead) Code(c *codec.Coder) {
 	c.Bytes(&k.from)
 	c.Bytes(&k.to)
-	c.Bool(&k.compressed)
+	var flags uint8
+	if k.compressed {
+		flags |= compressedChunk
+	}
+	if len(k.blocks.data) > 0 {
+		flags |= chunkWithBlocks
+	}
+	codec.Uint(c, &flags)
+	k.compressed = flags&compressedChunk != 0
 	codec.Uint(c, &k.since.Time)
 	c.Bool(&k.since.ListsOld)
+	if flags&chunkWithBlocks != 0 {
+		k.blocks.Code(c)
+	}
 }
 
 func (k *chunk) encode() []byte {
 	var w versionWriter
+	k.blocks = storedBlocks{}
 	for _, v := range k.versions {
 		w.add(v.key, v.row)
 	}
@@ -144,7 +174,10 @@ func (k *plainChunk) Code(c *codec.Coder) {
 // chunkReader has the memory of a decoded chunk, which lasts until it reads the next.
 type chunkReader struct {
 	chunk
-	unpacked, keys []byte
+	intact []intactBlock // in order
+
+	unpacked, keys, entries []byte
+	overlay, inBlock        []storedVersion
 }
 
 func decodeChunk(data []byte, within base.Span) (*chunk, error) {
@@ -158,7 +191,8 @@ func (r *chunkReader) read(data []byte, within base.Span) (*chunk, error) {
 	}
 	k := &r.chunk
 	isBound := func(b []byte) bool { return isVersion(b) || len(b) > 0 && b[len(b)-1] == isBare }
-	if !r.parse(data[:n]) || !isBound(k.from) || !isBound(k.to) || compare(k.from, k.to) > 0 {
+	r.intact = r.intact[:0]
+	if !r.parse(data[:n]) || !isBound(k.from) || !isBound(k.to) || compare(k.from, k.to) > 0 || !r.mergeBlocks() {
 		return nil, fmt.Errorf("%w: malformed", ErrBadChunk)
 	}
 	if lower, upper := bounds(within); compare(k.from, lower) < 0 || compare(k.to, upper) > 0 {
@@ -226,7 +260,7 @@ func (r *chunkReader) parseVersions(in *cutter) (ok bool) {
 		}
 		suffix[suffixBytes-1] = flags[0] & lastByteMask
 		keys = append(keys, suffix[:]...)
-		r.versions = append(r.versions, storedVersion{keys[start:], in.take(in.uvarint())})
+		r.versions = append(r.versions, storedVersion{keys[start:], in.take(in.uvarint()), flags[0]&removesVersion != 0})
 	}
 	r.keys = keys
 	return !in.failed

@@ -32,6 +32,10 @@ type Export struct {
 	since    Since
 	streams  bool
 	files    *fileStream // nil until a stream has begun
+
+	blocks     *blockStream // in place of files, or nil
+	packsRows  bool         // it has met what cannot be sent as blocks
+	leastChunk int          // for blocks: leastBlockChunk, but for tests
 }
 
 // ErrExportClosed is what Next returns after Close.
@@ -40,7 +44,7 @@ var ErrExportClosed = errors.New("the export is closed")
 // Export begins an export of what has been committed so far. It must be closed.
 func (s *Store) Export(span base.Span) *Export {
 	from, to := bounds(span)
-	return &Export{snapshot: s.newSnapshot(from, to), from: from, to: to}
+	return &Export{snapshot: s.newSnapshot(from, to), from: from, to: to, leastChunk: leastBlockChunk}
 }
 
 // LeaveOut is for a receiver that has an old copy. It must come before Next. It returns the export.
@@ -104,11 +108,14 @@ func (e *Export) gather(w *versionWriter, maxBytes int) (*chunk, error) {
 // gatherStreamed returns nil if the export does not stream. It stops doing so at any error, since Pebble may only have
 // compacted a file away. If not, its iterator meets the same error.
 func (e *Export) gatherStreamed(w *versionWriter, maxBytes int) *chunk {
-	if e.streams && e.files == nil {
+	if e.streams && e.files == nil && e.blocks == nil {
 		e.streams = e.snapshot.onlyAdds() && (e.since.Time == 0 || e.since.ListsOld && e.since.End >= keyOf(e.to))
 	}
 	if !e.streams {
 		return nil
+	}
+	if k := e.gatherBlocks(w, maxBytes); k != nil {
+		return k
 	}
 	if e.files == nil {
 		e.files = newFileStream(e.snapshot.files, keyRange{e.from, e.to})
@@ -117,18 +124,45 @@ func (e *Export) gatherStreamed(w *versionWriter, maxBytes int) *chunk {
 	arenas := e.snapshot.iterateArenas(&pebble.IterOptions{LowerBound: k.from, UpperBound: k.to})
 	k.gather(w, &streamedKeys{files: e.files, arenas: arenas}, maxBytes)
 	if errors.Join(arenas.Close(), e.files.err()) != nil {
-		e.endStream()
+		e.closeStreams()
+		e.streams = false
 		return nil
 	}
 	return k
 }
 
-func (e *Export) endStream() {
+// gatherBlocks returns nil if the chunk is to have only rows.
+func (e *Export) gatherBlocks(w *versionWriter, maxBytes int) *chunk {
+	if e.blocks == nil && !e.packsRows && e.since.Time == 0 && maxBytes >= e.leastChunk {
+		e.closeStreams()
+		e.blocks = newBlockStream(e.snapshot.files, keyRange{e.from, e.to})
+		e.packsRows = e.blocks == nil
+	}
+	if e.blocks == nil {
+		return nil
+	}
+	if maxBytes >= e.leastChunk/4 {
+		k := e.nextStretch()
+		arenas := e.snapshot.iterateArenas(&pebble.IterOptions{LowerBound: k.from, UpperBound: k.to})
+		gathered := e.blocks.gather(k, w, arenas, maxBytes)
+		if errors.Join(arenas.Close(), e.blocks.runs.err()) == nil && gathered {
+			return k
+		}
+		e.packsRows = true
+	}
+	e.closeStreams()
+	return nil
+}
+
+func (e *Export) closeStreams() {
 	if e.files != nil {
 		_ = closeAll(e.files.inputs) // each chunk has looked for errors
 	}
+	if e.blocks != nil {
+		e.blocks.close()
+	}
 	e.files = nil
-	e.streams = false
+	e.blocks = nil
 }
 
 // nextStretch returns an empty chunk for the rest of the keys of which the receiver has a copy, or else of all.
@@ -192,7 +226,7 @@ func (k *chunk) gather(w *versionWriter, it exportedKeys, maxBytes int) {
 func (e *Export) Close() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.endStream()
+	e.closeStreams()
 	if e.snapshot != nil {
 		e.snapshot.close()
 		e.snapshot = nil

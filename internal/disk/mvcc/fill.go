@@ -76,18 +76,21 @@ func (f *Filling) Add(data []byte) {
 		f.files.err = err
 		return
 	}
-	if f.table.size() >= f.store.tableBytes() && len(k.versions) > 0 { // a table ends only between two rows
-		first := prefixOf(k.from)
-		for len(k.versions) > 0 && bytes.Equal(prefixOf(k.versions[0].key), first) {
-			f.table.add(k.versions[0].key, isSet, k.versions[0].row)
-			k.versions = k.versions[1:]
+	full := f.store.tableBytes()
+	intact := f.reader.intact
+	for i := 0; i < len(k.versions); {
+		v := k.versions[i]
+		if f.table.size() >= full && !bytes.Equal(prefixOf(v.key), prefixOf(f.table.writer.last)) {
+			f.table.finish() // a table ends only between two rows
 		}
-		if len(k.versions) > 0 {
-			f.table.finish()
+		if len(intact) > 0 && intact[0].first == i {
+			f.table.addBlock(intact[0], k.versions[i:intact[0].end])
+			i = intact[0].end
+			intact = intact[1:]
+		} else {
+			f.table.add(v.key, isSet, v.row)
+			i++
 		}
-	}
-	for _, v := range k.versions {
-		f.table.add(v.key, isSet, v.row)
 	}
 	f.next = append(f.next[:0], k.to...)
 }

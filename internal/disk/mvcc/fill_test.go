@@ -74,13 +74,17 @@ func TestAFillingGivesTheSameRowsAsAnImport(t *testing.T) {
 	})
 }
 
+// versionsOf returns stored keys and their rows, as Pebble's iterators read them.
 func versionsOf(t *testing.T, s *Store, spans []base.Span) (all [][]byte) {
-	for _, data := range exportInTurns(t, s, spans, 1<<20) {
-		k, err := decodeChunk(data, base.Everything)
+	for _, span := range spans {
+		it, err := s.iterate(span)
 		must(t, err)
-		for _, v := range k.versions {
-			all = append(all, v.key, v.row)
+		for ok := it.First(); ok; ok = it.Next() {
+			row, err := copyValue(it)
+			must(t, err)
+			all = append(all, bytes.Clone(it.Key()), row)
 		}
+		must(t, it.Close())
 	}
 	return all
 }

@@ -84,14 +84,28 @@ type stagedTable struct {
 }
 
 func (t *stagedTable) add(stored []byte, kind byte, value []byte) {
-	if t.writer == nil {
-		file := t.files.create()
-		if file == nil {
-			return
-		}
+	if t.writer != nil || t.begin() {
+		t.writer.add(stored, kind, value)
+		t.stopAtError()
+	}
+}
+
+func (t *stagedTable) addBlock(b intactBlock, versions []storedVersion) {
+	if t.writer != nil || t.begin() {
+		t.writer.addBlock(b, versions)
+		t.stopAtError()
+	}
+}
+
+func (t *stagedTable) begin() bool {
+	file := t.files.create()
+	if file != nil {
 		t.writer = t.files.store.newTableWriter(file, t.space)
 	}
-	t.writer.add(stored, kind, value)
+	return file != nil
+}
+
+func (t *stagedTable) stopAtError() {
 	if t.writer.err != nil {
 		t.finish()
 	}

@@ -33,9 +33,10 @@ type input struct {
 	cleared clearedSpans         // those that end above the key
 	table   *tableReader         // the one that it is reading, or nil
 	path    string               // of that
-	lastKey []byte               // of that; Pebble may have cut the rest off
-	inside  bool                 // the rest of the table's block is within all of those bounds
-	rest    *pebble.Iterator     // nil until it asks Pebble
+	// Pebble may have cut off what that has outside these stored keys.
+	firstOfTable, lastKey []byte
+	inside                bool             // the rest of the table's block is within all of those bounds
+	rest                  *pebble.Iterator // nil until it asks Pebble
 }
 
 // newInput takes Pebble's list of tables. The keyspace's contents must be the same there as in the set.
@@ -196,6 +197,7 @@ func (in *input) beginTable() bool {
 		in.closeTable()
 		return false
 	}
+	in.firstOfTable = first
 	in.lastKey = in.stored(table.Largest.UserKey)
 	in.fail(in.table.begin(in.space.appendKey(nil, first)))
 	return in.err == nil
@@ -215,7 +217,7 @@ func (in *input) nextInTable() bool {
 		}
 		in.cleared = in.cleared[in.cleared.from(in.key):]
 		if in.isBelowCleared(in.key) {
-			blockEnd := in.stored(t.levels[len(t.levels)-2].userKey())
+			blockEnd := in.stored(t.index().userKey())
 			in.inside = in.wants(blockEnd) && in.isBelowCleared(blockEnd)
 			return true
 		}

@@ -263,9 +263,9 @@ func summarize(p *pinPlan, file vfs.File) error {
 	p.onlyTombstones = t.hasOnlyTombstones()
 	p.timeAbove = t.timeAbove()
 	p.filterAt = t.named[filterName]
-	p.tailAt.Offset = min(t.index.Offset, t.endOfRows())
+	p.tailAt.Offset = min(t.topIndex.Offset, t.endOfRows())
 	if p.filterAt.Length > 0 {
-		p.tailAt.Offset = min(t.index.Offset, endOf(p.filterAt))
+		p.tailAt.Offset = min(t.topIndex.Offset, endOf(p.filterAt))
 	}
 	p.tailAt.Length = t.size - p.tailAt.Offset
 	return nil

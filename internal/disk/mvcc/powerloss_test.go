@@ -38,7 +38,7 @@ func (c *change) versions() (all []storedVersion) {
 		if row == nil {
 			last = isDeletion
 		}
-		all = append(all, storedVersion{appendVersion(nil, f.key, f.v, last), row})
+		all = append(all, storedVersion{key: appendVersion(nil, f.key, f.v, last), row: row})
 	}
 	slices.SortFunc(all, func(a, b storedVersion) int { return compare(a.key, b.key) })
 	return all

@@ -85,10 +85,22 @@ func cpuOf(work func()) time.Duration {
 // BenchmarkRebuild fills an empty store from eight ranges at once. It gives the CPU of each side, and the bytes that
 // are sent, written and kept, all for one row.
 func BenchmarkRebuild(b *testing.B) {
+	b.Run("all in the bottom", func(b *testing.B) { benchmarkRebuild(b, false) })
+	b.Run("a later row in every block", func(b *testing.B) { benchmarkRebuild(b, true) })
+}
+
+func benchmarkRebuild(b *testing.B, scattered bool) {
 	const accounts, ranges = 100_000, 8
 	const rows = accounts * transfersPerAccount
 	from := openOnDisk(b, 1<<30)
 	putTransfers(b, from, accounts)
+	compact(b, from)
+	batch := from.NewBatch()
+	for account := 0; scattered && account < accounts; account += 2 {
+		batch.Put(base.Key(payerKey(account)), at(1), noise(account, 8))
+	}
+	must(b, batch.Commit())
+	must(b, from.Flush())
 	var spans []base.Span
 	for i := range ranges {
 		spans = append(spans, accountSpan(i*accounts/ranges, (i+1)*accounts/ranges))
@@ -138,7 +150,7 @@ func TestTheRowsOfARebuildAreWrittenOnce(t *testing.T) {
 	if written := to.Metrics().WrittenBytes; written > size*5/4 {
 		t.Errorf("%d bytes were written, to keep %d", written, size)
 	}
-	if !slices.EqualFunc(exportInTurns(t, from, spans, 1<<20), exportInTurns(t, to, spans, 1<<20), bytes.Equal) {
+	if !slices.EqualFunc(versionsOf(t, from, spans), versionsOf(t, to, spans), bytes.Equal) {
 		t.Error("the stores differ")
 	}
 }

@@ -211,7 +211,7 @@ func TestAnExportIsAboutAsLargeAsWhatItsReceiverLacks(t *testing.T) {
 func TestAChunkInTheEarlierFormIsRead(t *testing.T) {
 	var want chunk
 	want.from, want.to = bounds(base.Everything)
-	want.versions = []storedVersion{{appendVersion(nil, "a", at(3), isRow), []byte("row")}}
+	want.versions = []storedVersion{{key: appendVersion(nil, "a", at(3), isRow), row: []byte("row")}}
 	data := codec.Append(nil, (*plainChunk)(&want))
 	got, err := decodeChunk(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)), base.Everything)
 	if err != nil || !reflect.DeepEqual(*got, want) {

@@ -12,17 +12,31 @@ import (
 type fileStream struct {
 	inputs []*input
 	order  []*input // those that have more: the nearest first, and then the newest
+
+	showsRemovals bool
 }
 
 func newFileStream(set *fileSet, keys keyRange) *fileStream {
-	f := new(fileStream)
-	for _, space := range set.spaces {
-		in := set.store.newInput(set, set.levels, space, keys)
-		f.inputs = append(f.inputs, in)
-		f.order = advance(slices.Insert(f.order, 0, in))
-	}
+	f := newRunStream(set, keys)
+	f.showsRemovals = false
+	f.include(set, bottom, keys)
 	f.skipRemoved()
 	return f
+}
+
+// newRunStream leaves the bottom out, and so shows the removals too.
+func newRunStream(set *fileSet, keys keyRange) *fileStream {
+	f := &fileStream{showsRemovals: true}
+	for _, space := range set.spaces[:len(set.spaces)-1] {
+		f.include(set, space, keys)
+	}
+	return f
+}
+
+func (f *fileStream) include(set *fileSet, space keyspace, keys keyRange) {
+	in := set.store.newInput(set, set.levels, space, keys)
+	f.inputs = append(f.inputs, in)
+	f.order = advance(slices.Insert(f.order, 0, in))
 }
 
 // key returns nil at the end, and after an error.
@@ -48,7 +62,7 @@ func (f *fileStream) pass() {
 }
 
 func (f *fileStream) skipRemoved() {
-	for len(f.order) > 0 && f.order[0].kind == isRemoval {
+	for !f.showsRemovals && len(f.order) > 0 && f.order[0].kind == isRemoval {
 		f.pass()
 	}
 }
@@ -123,6 +137,8 @@ func (s *streamedKeys) ValueAndErr() ([]byte, error) {
 	}
 	return s.arenas.ValueAndErr()
 }
+
+func (s *streamedKeys) isRemoval() bool { return s.order < 0 && s.files.order[0].kind == isRemoval }
 
 // onlyAdds reports whether a snapshot's arenas hide nothing that its files have.
 func (s *snapshot) onlyAdds() bool {

@@ -80,7 +80,7 @@ type tableReader struct {
 
 	named      map[string]block.Handle // by the metaindex
 	properties map[string]string
-	index      block.Handle
+	topIndex   block.Handle
 
 	from   []byte        // the key to begin at, until that has been found
 	levels []blockReader // of the index, and then the rows
@@ -104,7 +104,7 @@ func (t *tableReader) describe() error {
 	}
 	handles := bytes.NewReader(footer[1:])
 	meta := readHandle(handles)
-	t.index = readHandle(handles)
+	t.topIndex = readHandle(handles)
 	t.named, t.properties = map[string]block.Handle{}, map[string]string{}
 	if err := t.each(meta, func(b *blockReader) { t.named[string(b.key)] = b.handle() }); err != nil {
 		return err
@@ -156,17 +156,24 @@ func (t *tableReader) read(offset, length uint64) ([]byte, error) {
 	return t.window[offset-t.windowAt:][:length], nil
 }
 
-// readBlock returns a block in some memory, if that is large enough.
-func (t *tableReader) readBlock(memory []byte, h block.Handle) ([]byte, error) {
+// readStored returns a block as it is in the file, with its trailer. It lasts until the next read.
+func (t *tableReader) readStored(h block.Handle) ([]byte, error) {
 	data, err := t.read(h.Offset, h.Length+block.TrailerLen)
 	if len(data) > readAheadBytes {
 		t.window = nil // or each run of a merge would keep its largest row twice
 	}
+	if err == nil && !passesChecksum(data) {
+		return nil, fmt.Errorf("%w: the block of %d bytes at %d fails its checksum", pebble.ErrCorruption, h.Length, h.Offset)
+	}
+	return data, err
+}
+
+// readBlock returns a block in some memory, if that is large enough.
+func (t *tableReader) readBlock(memory []byte, h block.Handle) ([]byte, error) {
+	data, err := t.readStored(h)
 	switch {
 	case err != nil:
 		return nil, err
-	case !passesChecksum(data):
-		return nil, fmt.Errorf("%w: the block of %d bytes at %d fails its checksum", pebble.ErrCorruption, h.Length, h.Offset)
 	case data[h.Length] == snappyCompressed:
 		return s2.Decode(memory[:cap(memory)], data[:h.Length])
 	}
@@ -193,7 +200,7 @@ func (t *tableReader) begin(from []byte) error {
 		depth++
 	}
 	t.from, t.levels, t.blocks = from, make([]blockReader, depth), make([][]byte, depth)
-	return t.load(0, t.index)
+	return t.load(0, t.topIndex)
 }
 
 func (t *tableReader) load(level int, h block.Handle) (err error) {
@@ -206,12 +213,18 @@ func (t *tableReader) load(level int, h block.Handle) (err error) {
 // rows is at the entry that next has found.
 func (t *tableReader) rows() *blockReader { return &t.levels[len(t.levels)-1] }
 
-func (t *tableReader) next() (found bool, _ error) {
-	for level := len(t.levels) - 1; level >= 0; {
+// index is at the entry of the block that has those rows. Its key is not below any of them, and is below all later ones.
+func (t *tableReader) index() *blockReader { return &t.levels[len(t.levels)-2] }
+
+func (t *tableReader) next() (found bool, _ error) { return t.nextAt(len(t.levels) - 1) }
+
+// nextAt moves to the next entry of one level, and reads none of the blocks beneath it.
+func (t *tableReader) nextAt(wanted int) (found bool, _ error) {
+	for level := wanted; level >= 0; {
 		switch b := &t.levels[level]; {
 		case !b.nextFrom(t.from):
 			level--
-		case b == t.rows():
+		case level == wanted:
 			t.from = nil
 			return true, nil
 		default:

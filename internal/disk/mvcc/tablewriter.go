@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
+
+	"regionfast/internal/base/assert"
 )
 
 // The store writes its own tables, in Pebble's format of rows, which is LevelDB's with a byte before each value. They are
@@ -157,8 +159,9 @@ type tableWriter struct {
 	threshold  uint64 // the store's
 
 	rows       blockBuilder
-	untilWhole int  // how many more entries may share bytes
-	sameRow    bool // all keys since the last whole one have its prefix
+	copied     block.Handle // in place of those, a block that addBlock has written and the index lacks
+	untilWhole int          // how many more entries may share bytes
+	sameRow    bool         // all keys since the last whole one have its prefix
 	garbage    blockGarbage
 	times      sstable.BlockInterval
 	last       []byte // the last stored key
@@ -197,16 +200,44 @@ func sharedBytes(a, b []byte) (n int) {
 
 var errOutOfOrder = errors.New("a table's keys are out of order")
 
-// add takes isSet, or in a run also isRemoval.
-func (w *tableWriter) add(stored []byte, kind byte, value []byte) {
+// follow checks that a key may come next. It returns how much of its prefix the last key has, and whether that is all of both.
+func (w *tableWriter) follow(stored []byte) (shared int, sameRow bool) {
 	prefix, lastPrefix := prefixOf(stored), prefixOf(w.last)
-	shared := sharedBytes(prefix, lastPrefix) // Pebble's readers count on no more being shared
-	sameRow := shared == len(prefix) && shared == len(lastPrefix)
+	shared = sharedBytes(prefix, lastPrefix) // Pebble's readers count on no more being shared
+	sameRow = shared == len(prefix) && shared == len(lastPrefix)
 	if sameRow && bytes.Compare(stored[shared:], w.last[shared:]) <= 0 ||
 		shared < len(lastPrefix) && (shared == len(prefix) || prefix[shared] < lastPrefix[shared]) {
 		w.err = cmp.Or(w.err, errOutOfOrder)
 	}
-	if filled := len(w.rows.data); filled >= w.blockBytes*9/10 && filled+len(stored)+len(value) > w.blockBytes-64 {
+	return shared, sameRow
+}
+
+// addBlock takes a block of another table of the bottom, with its entries.
+func (w *tableWriter) addBlock(b intactBlock, versions []storedVersion) {
+	assert.That(w.space == bottom, "a block of the bottom is written to a run")
+	if _, sameRow := w.follow(versions[0].key); sameRow != b.continues {
+		for _, v := range versions {
+			w.add(v.key, isSet, v.row)
+		}
+		return
+	}
+	if w.entries > 0 {
+		w.finishBlock(versions[0].key)
+	}
+	w.copied = block.Handle{Offset: uint64(w.size), Length: uint64(len(b.data) - block.TrailerLen)}
+	w.buffered = append(w.buffered, b.data...)
+	w.wrote(w.copied)
+	for _, v := range versions {
+		_, sameRow := w.follow(v.key)
+		w.note(v.key, isSet, v.row, sameRow)
+	}
+}
+
+// add takes isSet, or in a run also isRemoval.
+func (w *tableWriter) add(stored []byte, kind byte, value []byte) {
+	shared, sameRow := w.follow(stored)
+	filled := len(w.rows.data)
+	if w.copied.Length > 0 || filled >= w.blockBytes*9/10 && filled+len(stored)+len(value) > w.blockBytes-64 {
 		w.finishBlock(stored)
 	}
 
@@ -228,9 +259,6 @@ func (w *tableWriter) add(stored []byte, kind byte, value []byte) {
 	var flags byte
 	if sameRow {
 		flags = sameRowFlag
-	} else {
-		w.key = append(w.key[:len(w.space)], prefix...)
-		w.filter.AddKey(w.key)
 	}
 	data = append(appendSetKind(append(data, stored[shared:]...)), flags)
 	if w.space != bottom {
@@ -239,15 +267,18 @@ func (w *tableWriter) add(stored []byte, kind byte, value []byte) {
 	w.rows.data = append(data, value...)
 
 	w.note(stored, kind, value, sameRow)
-	w.last = append(w.last[:0], stored...)
 }
 
 func appendSetKind(key []byte) []byte {
 	return binary.LittleEndian.AppendUint64(key, uint64(pebble.InternalKeyKindSet))
 }
 
-// note counts an entry in the properties of its block and of the table.
+// note counts an entry in the filter, and in the properties of its block and of the table. It becomes the last.
 func (w *tableWriter) note(stored []byte, kind byte, value []byte, sameRow bool) {
+	if !sameRow {
+		w.key = append(w.key[:len(w.space)], prefixOf(stored)...)
+		w.filter.AddKey(w.key)
+	}
 	w.entries++
 	w.keyBytes += uint64(len(w.space) + len(stored) + kindBytes)
 	w.valueBytes += uint64(len(value))
@@ -255,13 +286,13 @@ func (w *tableWriter) note(stored []byte, kind byte, value []byte, sameRow bool)
 		frees, _ := binary.Uvarint(value)
 		w.frees += frees
 	}
-	if !isVersion(stored) {
-		return
+	if isVersion(stored) {
+		w.times.UnionWith(instant(timeOf(stored)))
+		if kind == isSet {
+			w.garbage.note(stored, w.last, sameRow)
+		}
 	}
-	w.times.UnionWith(instant(timeOf(stored)))
-	if kind == isSet {
-		w.garbage.note(stored, w.last, sameRow)
-	}
+	w.last = append(w.last[:0], stored...)
 }
 
 // finishBlock writes the rows so far. next is the stored key that follows them, or nil.
@@ -278,7 +309,12 @@ func (w *tableWriter) finishBlock(next []byte) {
 	}
 	w.key = appendSetKind(key)
 	times := blockTimes{w.garbage.dueIfWorthAVisit(), coarsened(w.times, w.threshold)}
-	part.add(w.key, w.writeBlock(w.rows.finish(), snappyCompressed), times)
+	handle := w.copied
+	if handle.Length == 0 {
+		handle = w.writeBlock(w.rows.finish(), snappyCompressed)
+	}
+	part.add(w.key, handle, times)
+	w.copied = block.Handle{}
 	w.blocks++
 	w.untilWhole, w.sameRow, w.garbage, w.times = 0, false, blockGarbage{}, sstable.BlockInterval{}
 }
@@ -297,11 +333,16 @@ func (w *tableWriter) writeBlock(data []byte, compression byte) block.Handle {
 	handle := block.Handle{Offset: uint64(w.size), Length: uint64(len(out) - start)}
 	out = append(out, compression)
 	w.buffered = binary.LittleEndian.AppendUint32(out, blockChecksum(out[start:]))
-	w.size = int(endOf(handle))
+	w.wrote(handle)
+	return handle
+}
+
+// wrote follows each block that has been buffered.
+func (w *tableWriter) wrote(h block.Handle) {
+	w.size = int(endOf(h))
 	if len(w.buffered) >= writeBufferBytes {
 		w.writeBuffered()
 	}
-	return handle
 }
 
 func (w *tableWriter) writeBuffered() {
