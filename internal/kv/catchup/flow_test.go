@@ -272,12 +272,31 @@ func TestAReceiverTakesInWhatItsClientsLeaveRoomFor(t *testing.T) {
 		r.Synced(0, ms)
 		rate := 0.0
 		for now := time.Second; now < 6*time.Second; now += 10 * ms {
-			r.SetClientWait(c.wait(rate))
+			r.SetClientWait(c.wait(rate), 1)
 			answer := r.Answer(now, 1, Probe{Bytes: int(rate / 100)}, 0)
 			rate = min(float64(answer.Share), 100e6)
 		}
 		if rate < c.least || rate > c.most {
 			t.Errorf("with %s it takes in %.0f bytes a second", c.name, rate)
 		}
+	}
+}
+
+func TestAReceiverTakesInLittleWhileItsClientsComeBack(t *testing.T) {
+	var r Receiver
+	r.Synced(0, ms)
+	r.SetClientWait(0, 4)
+	rate := 0.0
+	rateAfter := func(from, to time.Duration) float64 {
+		for now := from; now < to; now += 10 * ms {
+			rate = min(float64(r.Answer(now, 1, Probe{Bytes: int(rate / 100)}, 0).Share), 100e6)
+		}
+		return rate
+	}
+	before := rateAfter(time.Second, 3*time.Second)
+	r.ExpectClients(3 * time.Second)
+	during, after := rateAfter(3*time.Second, 5*time.Second), rateAfter(5*time.Second, 7*time.Second)
+	if before < 100e6 || during > leastIntake || after < 100e6 {
+		t.Errorf("it takes in %.0f, %.0f and then %.0f bytes a second", before, during, after)
 	}
 }

@@ -6,9 +6,12 @@ import "time"
 // quickest of them, and some shard is always free. So the receiver limits what all senders together may send, by how
 // long its clients' requests wait.
 const (
-	// leastIntake is what any node can take in, in bytes a second: about a fifth of a core's work.
-	leastIntake = 4 << 20
+	// leastIntake is what a node can take in for each core, in bytes a second. That is about a twentieth of the core's work.
+	leastIntake = 1 << 20
 	intakeEvery = 250 * time.Millisecond
+	// A region's clients come back all at once when their node is ready, and each must log in. By the time that shows in the
+	// queues, they have waited long enough to open twice the connections. So the node takes in little for clientsReturnIn.
+	clientsReturnIn = 3 * time.Second
 	// The limit doubles in a second while requests wait less than shortWait, and in a quarter of one below noWait.
 	// It falls above longWait. A commit passes through about six such queues.
 	noWait, shortWait, longWait = time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond
@@ -21,11 +24,12 @@ type intake struct {
 	bytes int           // taken in during it
 }
 
-// take counts some bytes, while clients' requests wait so long. It returns the limit.
-func (in *intake) take(now time.Duration, bytes int, wait time.Duration) float64 {
+// take counts some bytes, while clients' requests wait so long at a node of so many cores. It returns the limit.
+func (in *intake) take(now time.Duration, bytes int, wait time.Duration, cores float64) float64 {
+	least := leastIntake * max(cores, 1)
 	length := now - in.began
 	if in.limit == 0 || length > forgetAfter {
-		*in = intake{limit: leastIntake, began: now}
+		*in = intake{limit: least, began: now}
 		length = 0
 	}
 	in.bytes += bytes
@@ -35,7 +39,7 @@ func (in *intake) take(now time.Duration, bytes int, wait time.Duration) float64
 	rate := float64(in.bytes) / length.Seconds()
 	switch {
 	case wait > longWait:
-		in.limit = max(leastIntake, 0.7*min(in.limit, rate))
+		in.limit = max(least, 0.7*longWait.Seconds()/wait.Seconds()*min(in.limit, rate))
 	case rate < in.limit/4: // something else holds the senders back, so this limit is untried
 	case wait < noWait:
 		in.limit *= 2

@@ -50,6 +50,8 @@ type Receiver struct {
 	syncedAt time.Duration
 	intake   intake
 	wait     time.Duration // of clients' requests at this node
+	cores    float64       // of this node
+	lowUntil time.Duration // see ExpectClients
 	roomCap  int64         // like Cap, from SetRoom
 }
 
@@ -71,11 +73,19 @@ func (g *Receiver) SetRoom(bytes int64) {
 // and as a row, and it takes most of a second for the senders to hear that the disk is full.
 const fillsIn = 8
 
-// SetClientWait tells the receiver how long its clients' requests now wait in its queues.
-func (g *Receiver) SetClientWait(wait time.Duration) {
+// SetClientWait tells the receiver how long its clients' requests now wait in its queues, and how many cores it has.
+func (g *Receiver) SetClientWait(wait time.Duration, cores float64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.wait = wait
+	g.cores = cores
+}
+
+// ExpectClients says that the node has just begun to serve.
+func (g *Receiver) ExpectClients(now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lowUntil = now + clientsReturnIn
 }
 
 // Synced notes how long a sync of the log took.
@@ -97,7 +107,10 @@ func (g *Receiver) Answer(now time.Duration, from base.NodeID, p Probe, held tim
 	defer g.mu.Unlock()
 	// It waits for the sync that was under way, for a pause, and for its own.
 	a := Answer{Probe: p, Held: held, Excused: min(held, 2*g.quickest+2*time.Millisecond)}
-	limit := int64(g.intake.take(now, p.Bytes, g.wait))
+	limit := int64(g.intake.take(now, p.Bytes, g.wait, g.cores))
+	if now < g.lowUntil {
+		limit = leastIntake
+	}
 	capped := min(cmp.Or(g.Cap, g.roomCap), cmp.Or(g.roomCap, g.Cap))
 	if capped > 0 {
 		limit = min(limit, capped)

@@ -195,6 +195,9 @@ func (st *Store) Tune(retention, mergeAfter time.Duration, catchUpRate int64) {
 	st.links.Receiver.SetCap(catchUpRate)
 }
 
+// ExpectClients has catching up make way for a moment, when the node begins to serve.
+func (st *Store) ExpectClients() { st.links.Receiver.ExpectClients(st.cfg.Host.Now()) }
+
 // KeepHistoryFrom stops the collection of the versions that a read at or above a timestamp would need.
 func (st *Store) KeepHistoryFrom(t base.Timestamp) { st.storage.GC.KeepFrom(t) }
 

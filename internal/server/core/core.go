@@ -401,7 +401,9 @@ func (c *Core) Clock() *clock.Service { return c.clock }
 func (c *Core) Ready() bool {
 	if !c.ready.Load() {
 		e, _ := c.directory.Find("")
-		c.ready.Store(e != nil && e.Leased && c.clock.Status().Ready)
+		if e != nil && e.Leased && c.clock.Status().Ready && !c.ready.Swap(true) {
+			c.replicas.ExpectClients()
+		}
 	}
 	_, ok := c.clock.Now()
 	return ok && c.ready.Load()

@@ -382,7 +382,7 @@ func (s *Flows) answerProbes() {
 		return
 	}
 	if s.Config.Grantor != nil {
-		s.links.Receiver.SetClientWait(s.Config.Grantor.Delay())
+		s.links.Receiver.SetClientWait(s.Config.Grantor.Delay(), s.Config.Scheduler.Cores())
 	}
 	written := s.Config.Log.Written()
 	synced := s.Syncer.Durable()
