@@ -155,3 +155,29 @@ func TestARunThatPeeksDefersOnlyASnapshotThatItsClockHasReached(t *testing.T) {
 		c.commitNow(gateway, o)
 	})
 }
+
+// us-east is one of the two nearest witnesses of every other region.
+func TestCommitsAreNoSlowerWhileAWitnessCatchesUpThanWhileItWasAway(t *testing.T) {
+	runScenario(t, stoppable(idle), func(c *cluster) {
+		c.Conditions.Jitter = 0
+		c.pinSpan(accounts, world.USCentral)
+		gateway := c.in(world.EUCentral)[0]
+		slowestIn := func(length time.Duration) (slowest time.Duration) {
+			for end := c.Now() + length; c.Now() < end; c.pass(100 * ms) {
+				began := c.Now()
+				c.mustEnd(second, "a payment commits", gateway, oneAddition())
+				slowest = max(slowest, c.Now()-began)
+			}
+			return slowest
+		}
+		back := c.in(world.USEast)[0]
+		c.kill(back)
+		c.pass(10 * second)
+		away := slowestIn(2 * second)
+		c.sever(bulk, back) // so that it stays behind
+		c.start(back)
+		if returning := slowestIn(10 * second); returning > away+10*ms {
+			c.fail("a payment took %v, and %v at most while us-east was away", returning, away)
+		}
+	})
+}

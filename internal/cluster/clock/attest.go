@@ -19,8 +19,9 @@ type Attester struct {
 	RoundTrip     time.Duration
 }
 
-// Attesters returns the two nearest time servers that are enough as witnesses, the nearer first.
-func (s *Service) Attesters() (pair [witnessesNeeded]Attester, found bool) {
+// Attesters returns the two nearest time servers that are enough as witnesses, the nearer first. It passes over the
+// seats that are marked.
+func (s *Service) Attesters(passedOver [Seats]bool) (pair [witnessesNeeded]Attester, found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.cfg.Monotonic()
@@ -33,7 +34,7 @@ func (s *Service) Attesters() (pair [witnessesNeeded]Attester, found bool) {
 		for seat, holder := range s.m.holders {
 			v := &s.m.views[seat]
 			isNew := !slices.Contains(nodes, holder.node) && (alone || !slices.Contains(machines, v.reply.machine))
-			if isNew && v.speaks(now) && (nearest == nil || v.quickest < nearest.quickest) {
+			if isNew && !passedOver[seat] && v.speaks(now) && (nearest == nil || v.quickest < nearest.quickest) {
 				nearest = v
 				pair[i] = Attester{base.Process{Node: holder.node, Incarnation: v.run}, seat, alone, v.quickest}
 			}

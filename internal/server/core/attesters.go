@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,17 +52,34 @@ func (a *attesters) Choose(exact bool) (pair [2]rpc.Attestation, found bool) {
 	if a.busy.Load() && !exact || c.grantor.Delay() > admission.TargetDelay/2 {
 		return pair, false
 	}
-	pair, found = a.wanted()
+	pair, found = a.nearestThatLead()
 	resting := c.cfg.Host.Now() < time.Duration(a.restOf(pair).Load())
-	return pair, found && !resting && a.isReady(pair[0]) && a.isReady(pair[1])
+	return pair, found && !resting && a.isWell(pair[0]) && a.isWell(pair[1])
+}
+
+// nearestThatLead passes over a witness that does not lead its range. One that has been away is heard again long before it
+// has caught up, and commits would meanwhile take a trip more than they did without it.
+func (a *attesters) nearestThatLead() (pair [2]rpc.Attestation, found bool) {
+	var passedOver [clock.Seats]bool
+	for {
+		pair, found = a.wanted(passedOver)
+		if !found {
+			return pair, false
+		}
+		i := slices.IndexFunc(pair[:], func(at rpc.Attestation) bool { return !a.leads(at) })
+		if i < 0 {
+			return pair, true
+		}
+		passedOver[pair[i].Seat] = true
+	}
 }
 
 // wanted returns the attestations that would save this node time.
-func (a *attesters) wanted() (pair [2]rpc.Attestation, found bool) {
+func (a *attesters) wanted(passedOver [clock.Seats]bool) (pair [2]rpc.Attestation, found bool) {
 	if !a.nodesAreApart.Load() || a.c.cfg.ClocksNeverStop {
 		return pair, false
 	}
-	witnesses, found := a.c.clock.Attesters()
+	witnesses, found := a.c.clock.Attesters(passedOver)
 	for i, w := range witnesses {
 		pair[i] = rpc.Attestation{Seat: uint8(w.Seat), Witness: w.Process, SharesMachine: w.SharesMachine}
 	}
@@ -91,22 +109,21 @@ func (a *attesters) Missed(pair [2]rpc.Attestation, after time.Duration) {
 	rest.Store(max(rest.Load(), int64(until))) // a race only shortens the rest
 }
 
-// isReady reports whether a witness is well and leads its range.
-func (a *attesters) isReady(at rpc.Attestation) bool {
+func (a *attesters) isWell(at rpc.Attestation) bool {
 	c := a.c
 	node := c.cluster.Load().Node(at.Witness.Node)
 	peer := c.liveness.View().Peers[at.Witness.Node]
-	entry := c.router.RangeOf(at.Key())
-	queueing := peer.Gossip.Health.Measures.Queueing
-	if entry == nil || !node.Fit || !peer.Live || peer.Overdue || queueing > admission.TargetDelay/2 {
-		return false
-	}
-	return entry.Leased && entry.Publisher == at.Witness
+	return node.Fit && peer.Live && !peer.Overdue && peer.Gossip.Health.Measures.Queueing <= admission.TargetDelay/2
+}
+
+func (a *attesters) leads(at rpc.Attestation) bool {
+	entry := a.c.router.RangeOf(at.Key())
+	return entry != nil && entry.Leased && entry.Publisher == at.Witness
 }
 
 // keepRanges sees to it that the ranges of this node's witnesses have their homes there.
 func (a *attesters) keepRanges() {
-	pair, found := a.wanted()
+	pair, found := a.wanted([clock.Seats]bool{})
 	if !found {
 		return
 	}
