@@ -34,6 +34,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/sleep"
 )
 
@@ -89,6 +90,11 @@ func takeNext(ctx context.Context, node *Client, a *Archive, parent *Chain, o Op
 	}
 	m.Taken = time.Unix(0, began.wall).UTC()
 	m.notePlacement(began.ranges)
+	if parent == nil {
+		if began.ranges, err = cutLargest(ctx, node.ask, began, o.Workers); err != nil {
+			return nil, fmt.Errorf("backup %d %w: %w", m.Number, ErrUnfinished, err)
+		}
+	}
 	tasks := divide(began.ranges, o.Direct)
 	if parent != nil {
 		m.Parent = parent.Manifests[0].Number
@@ -174,6 +180,32 @@ func (m *Manifest) notePlacement(ranges []rangeInfo) {
 			m.Homes = append(m.Homes, Home{[]byte(r.span.Start), []byte(r.span.End), r.home})
 		}
 	}
+}
+
+// cutLargest returns the ranges, with those in parts that one worker would still be reading when the others are done.
+// A large cluster has none such.
+func cutLargest(ctx context.Context, ask asker, began message, workers int) (parts []rangeInfo, _ error) {
+	const tasksPerWorker = 4
+	var total int64
+	for _, r := range began.ranges {
+		total += r.bytes
+	}
+	largest := max(total/int64(tasksPerWorker*max(workers, 1)), 2*fileBytes)
+	for _, r := range began.ranges {
+		if r.bytes <= largest {
+			parts = append(parts, r)
+			continue
+		}
+		cut, err := ask(ctx, message{op: opDivide, at: began.at, spans: []base.Span{r.span}, limit: int(1 + r.bytes/largest)})
+		if err != nil {
+			return nil, err
+		}
+		assert.That(len(cut.spans) > 0 && bounds(cut.spans) == r.span, "the parts of %v are %v", r.span, cut.spans)
+		for _, span := range cut.spans {
+			parts = append(parts, rangeInfo{span: span, bytes: r.bytes / int64(len(cut.spans)), leaseholder: r.leaseholder})
+		}
+	}
+	return parts, nil
 }
 
 // divide gives each task a file's worth of neighbouring ranges, so that small ranges do not make small files.

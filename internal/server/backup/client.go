@@ -15,7 +15,7 @@ import (
 )
 
 // Method is the call that opens a line to a node's Server. It ends with the version of the messages.
-const Method = "backup.7"
+const Method = "backup.8"
 
 type op uint8
 
@@ -24,7 +24,7 @@ const (
 	opBegin   op = 0  // returns at, its wall clock, ranges, a receipt, the cluster's id as text, the format as limit
 	opHold    op = 1  // at
 	opRelease op = 2  // at
-	opRead    op = 3  // at, a span, limit, the cap in bytes: returns rows, pause, and the rest of the span
+	opRead    op = 3  // at, a span, limit, the cap in bytes: returns page, pause, and the rest of the span
 	opConfirm op = 4  // at, receipts: fails unless the reads can be trusted; returns a receipt, and the id as text
 	opCheck   op = 5  // text names the backup: fails unless opClaim would succeed; returns nodes
 	opClaim   op = 6  // text
@@ -52,14 +52,19 @@ const (
 	// They return the spans that are left.
 	// at, the parent's as since, spans, the cap in bytes, a folder as text: returns files, pause, and the bytes read
 	opCopy   op = 23
-	opVerify op = 24 // nothing more
+	opVerify op = 24 // yes to check only the files' checksums
 	opLoad   op = 25 // text, a span
+
+	opDivide op = 26 // at, a span, how many parts as limit: returns spans that cover it
 )
 
 func (m *message) lacksArguments() bool {
 	return m.op.takesSpans() && len(m.spans) == 0 || (m.op == opCheck || m.op == opClaim) &&
 		strings.TrimSpace(m.text) == ""
 }
+
+// isWork reports whether a request is a worker's.
+func (o op) isWork() bool { return o == opCopy || o == opVerify || o == opLoad }
 
 // timeout is how long a node works on a request.
 func (o op) timeout() time.Duration {
@@ -70,7 +75,7 @@ func (o op) timeout() time.Duration {
 }
 
 func (o op) takesSpans() bool {
-	return o == opRead || o == opChanges || o == opHome || o == opDiscard || o == opCopy || o == opLoad
+	return o == opRead || o == opDivide || o == opChanges || o == opHome || o == opDiscard || o == opCopy || o == opLoad
 }
 
 // message is a request or a reply.
@@ -86,6 +91,7 @@ type message struct {
 	spans    []base.Span
 	text     string
 	rows     pairs
+	page     rowBlock
 	ranges   []rangeInfo
 	nodes    []string // the addresses of those that are live
 	to       string   // the address of the node that is to do the work, if not the one that is asked
@@ -128,6 +134,7 @@ func (m *message) Code(c *codec.Coder) {
 	c.Spans(&m.spans)
 	codec.String(c, &m.text)
 	m.rows.Code(c)
+	m.page.Code(c)
 	codec.Slice(c, &m.ranges, func(r *rangeInfo, c *codec.Coder) {
 		c.Span(&r.span)
 		codec.Uint(c, &r.bytes)
@@ -149,7 +156,8 @@ func (m *message) Code(c *codec.Coder) {
 
 func (m *message) encode() []byte {
 	const perRow, rest = 4, 256
-	return codec.Append(make([]byte, 0, m.rows.size()+perRow*len(m.rows)+rest), m)
+	page := len(m.page.lengths) + len(m.page.data) + len(m.page.first) + len(m.page.last)
+	return codec.Append(make([]byte, 0, m.rows.size()+perRow*len(m.rows)+page+rest), m)
 }
 
 // borrow fills a zero message, whose keys and rows then point into its binary form.

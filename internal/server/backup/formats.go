@@ -9,9 +9,10 @@ import (
 // adds kinds of object to the catalog, such as partitions and publications, which an older binary would misread.
 // Format 8 only adds collations, format 9 the version of expressions, and format 10 its second revision.
 // Format 11 only adds the entry records of indexes, which an older binary would take for entries.
+// In format 12 the keys of a block of rows share their prefixes.
 const (
-	newestFormat   = 11 // this binary writes it, once the upgrade to it is finalized
-	previousFormat = 11 // and this until then: the newest that the release of version.Oldest reads
+	newestFormat   = 12 // this binary writes it, once the upgrade to it is finalized
+	previousFormat = 12 // and this until then: the newest that the release of version.Oldest reads
 	oldestFormat   = 6  // it reads back to here
 )
 

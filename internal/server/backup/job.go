@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,6 +82,8 @@ func (j *job) run(ctx context.Context, stage string, tasks []*task) error {
 	advance(0)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, queue := range queues {
+		// A large task that began last would keep one worker busy while the others idle.
+		slices.SortStableFunc(queue, func(a, b *task) int { return cmp.Compare(b.weight, a.weight) })
 		var taken atomic.Int64
 		for range j.Workers {
 			group.Go(func() (err error) {

@@ -23,18 +23,19 @@ const (
 
 // Verify reads every file of the chain, and reports the first that is missing, cut short or corrupt.
 func (c *Chain) Verify(ctx context.Context, o Options) error {
-	if err := c.verify(ctx, newJob(o, nil, c.archive), nil); err != nil {
+	if err := c.verify(ctx, newJob(o, nil, c.archive), nil, false); err != nil {
 		return err
 	}
 	_, _, err := c.readCatalog(ctx, o)
 	return err
 }
 
-func (c *Chain) verify(ctx context.Context, j *job, nodes []string) error {
+func (c *Chain) verify(ctx context.Context, j *job, nodes []string, onlyChecksums bool) error {
 	var tasks []*task
 	for _, m := range c.Manifests {
 		for _, f := range m.Files {
-			tasks = append(tasks, &task{weight: f.Bytes, request: message{op: opVerify, files: [][]File{{f}}}})
+			request := message{op: opVerify, files: [][]File{{f}}, yes: onlyChecksums}
+			tasks = append(tasks, &task{weight: f.Bytes, request: request})
 		}
 	}
 	return j.run(ctx, "verifying", deal(tasks, nodes))
@@ -64,7 +65,7 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 		checked.nodes = nil
 	}
 	if err == nil {
-		err = c.verify(ctx, r.job, checked.nodes)
+		err = c.verify(ctx, r.job, checked.nodes, true)
 	}
 	var catalogRows pairs
 	if err == nil {

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -19,7 +21,7 @@ import (
 	"regionfast/internal/base/codec"
 )
 
-// fileBytes is the weight of the rows in one file. A worker holds one file for each backup in the chain.
+// fileBytes is the size of the blocks in one file, before they are compressed. A worker holds one file for each backup in the chain.
 const fileBytes = 8 << 20
 
 // pair is a row. In an incremental backup, a nil value says that the parent's row is gone.
@@ -75,45 +77,64 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-// blockBytes is the weight of the rows that are compressed at a time. A file is a series of such blocks, so
-// that making it is spread out at the pace of reading. Whole files at once took every core for a tenth of a second.
+// blockBytes is the weight of the rows that are compressed at a time, unless they are a page. A file is a series of such
+// blocks, so that making it is spread out at the pace of reading. Whole files at once took every core for a tenth of a second.
 const blockBytes = 128 << 10
 
-// fileWriter puts blocks of rows into files.
+// fileWriter puts rows into files.
 type fileWriter struct {
 	archive *Archive
 	folder  string
 	files   []File // that are done
 
-	file   File
-	weight int
-	block  codec.Coder
-	data   []byte
-	sum    hash.Hash
+	file  File
+	size  int      // of its blocks
+	begun rowBlock // the rows that have been added one by one since the last block
+	plain codec.Coder
+	data  []byte
+	sum   hash.Hash
 }
 
-func (w *fileWriter) add(ctx context.Context, rows pairs) error {
-	if w.file.Rows == 0 {
-		// Neither two commands nor two tries of one request may share a name.
-		w.file, w.sum = File{Name: w.folder + strings.ToLower(rand.Text()[:16]) + ".rows", First: []byte(rows[0].key)}, sha256.New()
-	}
-	w.file.Last = []byte(rows[len(rows)-1].key)
-	w.file.Rows = w.file.Rows + len(rows)
-	for _, row := range rows {
-		w.weight += row.weight()
-	}
-	w.block.Reset()
-	rows.Code(&w.block)
-	before := len(w.data)
-	w.data = compressor.EncodeAll(w.block.Written(), w.data)
-	w.sum.Write(w.data[before:])
-	if w.weight < fileBytes {
+func (w *fileWriter) add(ctx context.Context, row pair) error {
+	w.begun.add(row.key, row.value)
+	if w.begun.weight() < blockBytes {
 		return nil
 	}
-	return w.flush(ctx)
+	defer w.begun.reset()
+	return w.addBlock(ctx, &w.begun)
 }
 
-func (w *fileWriter) flush(ctx context.Context) error {
+func (w *fileWriter) addBlock(ctx context.Context, b *rowBlock) error {
+	if b.rows == 0 {
+		return nil
+	}
+	if w.file.Rows == 0 {
+		// Neither two commands nor two tries of one request may share a name.
+		w.file, w.sum = File{Name: w.folder + strings.ToLower(rand.Text()[:16]) + ".rows", First: bytes.Clone(b.first)}, sha256.New()
+	}
+	w.file.Last = append(w.file.Last[:0], b.last...)
+	w.file.Rows += b.rows
+	w.plain.Reset()
+	b.writeTo(&w.plain)
+	w.size += len(w.plain.Written())
+	before := len(w.data)
+	w.data = compressor.EncodeAll(w.plain.Written(), w.data)
+	w.sum.Write(w.data[before:])
+	if w.size < fileBytes {
+		return nil
+	}
+	return w.endFile(ctx)
+}
+
+// finish stores the rest of the rows, and returns all the files.
+func (w *fileWriter) finish(ctx context.Context) (_ [][]File, err error) {
+	if err = w.addBlock(ctx, &w.begun); err == nil {
+		err = w.endFile(ctx)
+	}
+	return [][]File{w.files}, err
+}
+
+func (w *fileWriter) endFile(ctx context.Context) error {
 	if w.file.Rows == 0 {
 		return nil
 	}
@@ -121,7 +142,7 @@ func (w *fileWriter) flush(ctx context.Context) error {
 	err := w.archive.put(ctx, w.file.Name, w.data)
 	w.files = append(w.files, w.file)
 	w.file = File{}
-	w.weight = 0
+	w.size = 0
 	w.data = w.data[:0]
 	return err
 }
@@ -134,39 +155,37 @@ func (a *Archive) shared(ctx context.Context, f File) error {
 	return nil
 }
 
-func (a *Archive) getRows(ctx context.Context, f File) (rows pairs, _ error) {
-	err := a.eachBlock(ctx, f, func(block pairs) {
-		rows = append(slices.Grow(rows, max(f.Rows-len(rows), 0)), block...)
-	})
+// getChecked returns a file that is as it was written.
+func (a *Archive) getChecked(ctx context.Context, f File) ([]byte, error) {
+	data, err := a.get(ctx, f.Name)
+	if err != nil {
+		return nil, err
+	} else if int64(len(data)) < f.Bytes {
+		return nil, fmt.Errorf("%s is cut short: it has %d of %d bytes", f.Name, len(data), f.Bytes)
+	} else if checksum(data) != f.SHA256 {
+		return nil, fmt.Errorf("%s is corrupt: its checksum is wrong", f.Name)
+	}
+	return data, nil
+}
+
+// readFile returns a file's rows a block at a time. Those last, but the list of a block is used again.
+func (a *Archive) readFile(ctx context.Context, f File) (next func() (_ pairs, last bool, _ error), _ error) {
+	data, err := a.getChecked(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	return rows, nil
-}
-
-// eachBlock visits a file's rows. Those last, but the list of a block is used again.
-func (a *Archive) eachBlock(ctx context.Context, f File, visit func(pairs)) error {
-	data, err := a.get(ctx, f.Name)
-	if err != nil {
-		return err
-	} else if int64(len(data)) < f.Bytes {
-		return fmt.Errorf("%s is cut short: it has %d of %d bytes", f.Name, len(data), f.Bytes)
-	} else if checksum(data) != f.SHA256 {
-		return fmt.Errorf("%s is corrupt: its checksum is wrong", f.Name)
-	}
 	// The decoder would otherwise copy all that it has so far for each further block.
-	expected := min(max(fileBytes+blockBytes-(rowWeight-4)*f.Rows, len(data)), 16*len(data))
-	data, err = decompressor.DecodeAll(data, make([]byte, 0, expected))
-	var c codec.Coder
+	expected := min(max(fileBytes+fileBytes/8, len(data)), 4*len(data))
+	if data, err = decompressor.DecodeAll(data, make([]byte, 0, expected)); err != nil || len(data) == 0 {
+		return nil, fmt.Errorf("%s is corrupt: %w", f.Name, cmp.Or(err, codec.ErrMalformed))
+	}
 	var block pairs
-	for c.Borrow(data); err == nil && c.More(); err = c.Err() {
-		codec.Refill(&c, (*[]pair)(&block), (*pair).code)
-		visit(block)
-	}
-	if err != nil {
-		return fmt.Errorf("%s is corrupt: %w", f.Name, err)
-	}
-	return nil
+	return func() (_ pairs, last bool, err error) {
+		if block, data, err = appendBlock(block[:0], data); err != nil {
+			return nil, false, fmt.Errorf("%s is corrupt: %w", f.Name, err)
+		}
+		return block, len(data) == 0, nil
+	}, nil
 }
 
 // stream is rows in order of key, fetched a page at a time.
@@ -221,17 +240,30 @@ func (a *Archive) rows(ctx context.Context, chain [][]File, span base.Span) iter
 // streams returns the rows that each backup of a chain has in a span.
 func (a *Archive) streams(ctx context.Context, chain [][]File, span base.Span) (streams []*stream) {
 	for _, files := range chain {
-		files = overlapping(files, span)
-		streams = append(streams, &stream{more: func() (pairs, bool, error) {
-			if len(files) == 0 {
-				return nil, true, nil
-			}
-			rows, err := a.getRows(ctx, files[0])
-			files = files[1:]
-			return slices.DeleteFunc(rows, func(p pair) bool { return !span.Contains(p.key) }), false, err
-		}})
+		streams = append(streams, a.stream(ctx, overlapping(files, span), span))
 	}
 	return streams
+}
+
+// stream returns the rows that some files have in a span.
+func (a *Archive) stream(ctx context.Context, files []File, span base.Span) *stream {
+	var nextBlock func() (pairs, bool, error) // of the file that has been begun, or nil
+	return &stream{more: func() (_ pairs, _ bool, err error) {
+		if nextBlock == nil {
+			if len(files) == 0 {
+				return nil, true, nil
+			} else if nextBlock, err = a.readFile(ctx, files[0]); err != nil {
+				return nil, false, err
+			}
+			files = files[1:]
+		}
+		rows, last, err := nextBlock()
+		if last {
+			nextBlock = nil
+		}
+		from := func(key base.Key) int { return sort.Search(len(rows), func(i int) bool { return rows[i].key >= key }) }
+		return rows[from(span.Start):from(max(span.Start, span.End))], false, err
+	}}
 }
 
 // merged is a key, with its value in the first of some streams, and in the first of the others that names it.

@@ -53,7 +53,7 @@ type Server struct {
 func CommandOf(body []byte) string {
 	first, _ := binary.Uvarint(body)
 	switch op(first) {
-	case opBegin, opRead, opChanges, opCopy:
+	case opBegin, opRead, opDivide, opChanges, opCopy:
 		return "backup"
 	case opClaim, opWrite, opLoad, opFinish:
 		return "restore"
@@ -90,7 +90,7 @@ func (s *Server) try(ctx context.Context, request message) (reply message) {
 		return message{cluster: s.ClusterID, problem: "the node is of cluster " + s.ClusterID, passing: true}
 	} else if request.to != "" {
 		return s.passOn(ctx, request)
-	} else if request.op >= opCopy {
+	} else if request.op.isWork() {
 		reply, err = s.work(ctx, request)
 	} else {
 		err = s.do(ctx, &request, &reply)
@@ -138,7 +138,7 @@ func (s *Server) work(ctx context.Context, request message) (message, error) {
 
 func (s *Server) do(ctx context.Context, q, reply *message) error {
 	var options kv.Options
-	if q.op == opRead {
+	if q.op == opRead || q.op == opDivide {
 		options = kv.Options{At: q.at, MaxStaleness: 1}
 	} else if q.op == opFinish { // it writes the catalog
 		options.Guard = s.Cluster.CatalogLease().Change(&kv.Footprint{All: true})
@@ -174,6 +174,9 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		}
 	case opRead:
 		return s.read(ctx, txn, q, reply)
+	case opDivide:
+		reply.spans = cutEvenly(ctx, txn, q.spans[0], q.limit)
+		return nil
 	case opChanges:
 		return s.readChanges(ctx, q, reply)
 	case opDescribe:
@@ -330,10 +333,10 @@ func (s *Server) read(ctx context.Context, txn kv.FullTxn, q, reply *message) (e
 	span := q.spans[0].Intersect(base.Span{End: kv.FirstTransientKey})
 	rest := span
 	if !span.Empty() {
-		reply.rows, rest, err = readPage(ctx, txn, span, q.limit)
+		reply.page, rest, err = readPage(ctx, txn, span, q.limit)
 	}
 	reply.spans = []base.Span{rest}
-	reply.pause = s.pause(began, reply.rows, queueing, q.bytes)
+	reply.pause = s.pause(began, reply.page.rows, reply.page.size, queueing, q.bytes)
 	return err
 }
 
@@ -357,15 +360,14 @@ func (s *Server) readChanges(ctx context.Context, q, reply *message) error {
 		}
 	}
 	reply.spans = page.Rest
-	reply.pause = s.pause(began, reply.rows, queueing, q.bytes)
+	reply.pause = s.pause(began, len(reply.rows), reply.rows.size(), queueing, q.bytes)
 	return err
 }
 
 // pause returns how long to rest after a page that was begun at some time. limit is in bytes a second, or zero.
-func (s *Server) pause(began time.Time, page pairs, queueing time.Duration, limit int64) time.Duration {
+func (s *Server) pause(began time.Time, rows, bytes int, queueing time.Duration, limit int64) time.Duration {
 	const tripWeight, idleSpeedUp = 8 << 10, 32
-	bytes := page.size()
-	weight := tripWeight + bytes + rowWeight*len(page)
+	weight := tripWeight + bytes + rowWeight*rows
 	if s.Scheduler.IsIdle() { // there is no need to feel the way up. If payments begin, the pace falls back at once
 		weight /= idleSpeedUp
 	}

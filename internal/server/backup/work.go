@@ -35,11 +35,23 @@ func (w worker) do(ctx context.Context, q message) (reply message, err error) {
 		return w.load(ctx, q)
 	}
 	for _, f := range slices.Concat(q.files...) {
-		if err := w.archive.eachBlock(ctx, f, func(pairs) {}); err != nil {
+		if err := w.verify(ctx, f, q.yes); err != nil {
 			return reply, err
 		}
 	}
 	return reply, nil
+}
+
+func (w worker) verify(ctx context.Context, f File, onlyChecksum bool) error {
+	if onlyChecksum {
+		_, err := w.archive.getChecked(ctx, f)
+		return err
+	}
+	nextBlock, err := w.archive.readFile(ctx, f)
+	for last := false; err == nil && !last; {
+		_, last, err = nextBlock()
+	}
+	return err
 }
 
 // copyChanges stores a page of the rows that have been written since the parent backup. If the ranges cannot tell which
@@ -52,76 +64,97 @@ func (w worker) copyChanges(ctx context.Context, q message) (reply message, _ er
 		return w.copy(ctx, q)
 	}
 	files := fileWriter{archive: w.archive, folder: q.text}
-	out := batcher{limit: blockBytes, send: func(rows pairs) error { return files.add(ctx, rows) }}
 	for _, row := range page.rows {
 		reply.bytes += int64(row.size())
-		if err := out.add(row); err != nil {
+		if err := files.add(ctx, row); err != nil {
 			return reply, err
 		}
 	}
-	if err = out.flush(); err == nil {
-		err = files.flush(ctx)
-	}
-	reply.files = [][]File{files.files}
+	reply.files, err = files.finish(ctx)
 	reply.spans = page.spans
 	reply.pause = page.pause
 	return reply, err
 }
 
 // copy stores the rows of neighbouring spans, where they differ from those of the earlier backups.
-func (w worker) copy(ctx context.Context, q message) (reply message, _ error) {
+func (w worker) copy(ctx context.Context, q message) (reply message, err error) {
 	files := fileWriter{archive: w.archive, folder: q.text}
+	nextPage := w.pages(ctx, q, &reply)
+	if len(slices.Concat(q.files...)) > 0 {
+		err = w.copyDifferences(ctx, q, nextPage, &reply, &files)
+	} else {
+		for last := false; err == nil && !last; {
+			var page rowBlock
+			if page, last, err = nextPage(); err == nil {
+				err = files.addBlock(ctx, &page)
+			}
+		}
+	}
+	if err == nil {
+		reply.files, err = files.finish(ctx)
+	}
+	return reply, err
+}
+
+// pages reads a request's spans until the stint is over. With the last page, the reply says what is left.
+func (w worker) pages(ctx context.Context, q message, reply *message) func() (_ rowBlock, last bool, _ error) {
 	limit := firstPageRows
-	out := batcher{limit: blockBytes, send: func(rows pairs) error { return files.add(ctx, rows) }}
 	start := time.Now()
 	rest := slices.Clone(q.spans)
-	covered := bounds(q.spans)
 	askAfter := func(pause time.Duration) func() (message, error) {
 		return w.askAhead(ctx, pause, message{op: opRead, at: q.at, spans: []base.Span{rest[0]}, limit: limit, bytes: q.bytes})
 	}
-	nextPage := askAfter(0)
-	live := &stream{more: func() (pairs, bool, error) {
-		page, err := nextPage()
+	asked := askAfter(0)
+	return func() (rowBlock, bool, error) {
+		read, err := asked()
 		if err != nil {
-			return nil, false, err
+			return rowBlock{}, false, err
 		}
-		rest[0] = page.spans[0]
+		rest[0] = read.spans[0]
 		if rest[0].Empty() {
 			rest = rest[1:]
 		}
-		size := page.rows.size()
-		reply.bytes += int64(size)
-		if size > 0 {
-			limit = min(1+pageBytes*len(page.rows)/size, pageRows)
+		reply.bytes += int64(read.page.size)
+		if read.page.size > 0 {
+			limit = min(1+pageBytes*read.page.rows/read.page.size, pageRows)
 		}
-		if len(rest) > 0 && reply.bytes < workBytes && time.Since(start)+page.pause < w.stint {
-			nextPage = askAfter(page.pause) // while this one is compressed
-			return page.rows, false, nil
+		if len(rest) > 0 && reply.bytes < workBytes && time.Since(start)+read.pause < w.stint {
+			asked = askAfter(read.pause) // while this one is compressed
+			return read.page, false, nil
 		}
 		reply.spans = rest
-		reply.pause = page.pause
-		if len(rest) > 0 {
-			covered.End = rest[0].Start
+		reply.pause = read.pause
+		return read.page, true, nil
+	}
+}
+
+func (w worker) copyDifferences(
+	ctx context.Context, q message, nextPage func() (rowBlock, bool, error), reply *message, files *fileWriter,
+) error {
+	covered := bounds(q.spans)
+	live := &stream{more: func() (pairs, bool, error) {
+		page, last, err := nextPage()
+		if err != nil {
+			return nil, false, err
 		}
-		return page.rows, true, nil
+		if last && len(reply.spans) > 0 {
+			covered.End = reply.spans[0].Start
+		}
+		rows, err := page.appendRows(nil)
+		return rows, last, err
 	}}
 	for m, err := range merge(append([]*stream{live}, w.archive.streams(ctx, q.files, covered)...)) {
 		if err == nil && m.key >= covered.End {
 			break // the earlier backups' rows from here on have not been deleted, only not reached
 		}
 		if err == nil && (!bytes.Equal(m.first, m.older) || (m.first == nil) != (m.older == nil)) {
-			err = out.add(pair{m.key, m.first})
+			err = files.add(ctx, pair{m.key, m.first})
 		}
 		if err != nil {
-			return reply, err
+			return err
 		}
 	}
-	err := out.flush()
-	if err == nil {
-		err = files.flush(ctx)
-	}
-	reply.files = [][]File{files.files}
-	return reply, err
+	return nil
 }
 
 // askAhead sends a request after a pause, and returns a function that waits for the reply.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +9,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 )
 
 // table is a node that reads three rows at a time.
@@ -24,8 +24,8 @@ func (db table) ask(_ context.Context, q message) (reply message, _ error) {
 	}
 	reply.spans = []base.Span{{}}
 	for _, key := range slices.Sorted(maps.Keys(db)) {
-		if q.spans[0].Contains(key) && len(reply.rows) < 3 {
-			if reply.rows = append(reply.rows, pair{key, append([]byte{}, db[key]...)}); len(reply.rows) == 3 {
+		if q.spans[0].Contains(key) && reply.page.rows < 3 {
+			if reply.page.add(key, append([]byte{}, db[key]...)); reply.page.rows == 3 {
 				reply.spans[0] = base.Span{Start: key.Next(), End: q.spans[0].End}
 			}
 		}
@@ -86,8 +86,36 @@ func TestFileThatOnlyTheNodeSeesIsNoticed(t *testing.T) {
 	nodes, _ := Open(t.Context(), t.TempDir(), true)
 	commands, _ := Open(t.Context(), t.TempDir(), true)
 	w := fileWriter{archive: nodes, folder: folderOf(1)}
-	err := errors.Join(w.add(t.Context(), pairs{{"k", nil}}), w.flush(t.Context()))
+	ok(t, w.add(t.Context(), pair{"k", nil}))
+	_, err := w.finish(t.Context())
 	if f := w.files[0]; err != nil || nodes.shared(t.Context(), f) != nil || commands.shared(t.Context(), f) == nil {
 		t.Fatal(err, nodes.shared(t.Context(), f), commands.shared(t.Context(), f))
+	}
+}
+
+func TestARangeThatHasMostOfASmallDatabaseIsSharedAmongTheWorkers(t *testing.T) {
+	f := newFragile(t)
+	f.db.DivideEvery(3)
+	keyOf := func(i int) base.Key { return kv.FirstTableKey + base.Key(fmt.Sprintf("%03d", i)) }
+	for i := range 300 {
+		f.put(keyOf(i), "row")
+	}
+	began, err := f.ask(t.Context(), message{op: opBegin})
+	ok(t, err)
+	began.ranges = []rangeInfo{
+		{span: base.Span{Start: tableKeys.Start, End: keyOf(10)}, bytes: fileBytes},
+		{span: base.Span{Start: keyOf(10), End: tableKeys.End}, bytes: 60 * fileBytes},
+	}
+	parts, err := cutLargest(t.Context(), f.ask, began, 4)
+	ok(t, err)
+	next := tableKeys.Start
+	for _, part := range parts {
+		if part.span.Start != next || part.bytes > 5*fileBytes {
+			t.Fatalf("after %q come %d bytes in %v", next, part.bytes, part.span)
+		}
+		next = part.span.End
+	}
+	if next != tableKeys.End {
+		t.Errorf("the parts end at %q", next)
 	}
 }
