@@ -129,22 +129,33 @@ func (l *Log) finishCheckpoint(durable uint64) {
 // Oldest returns, sorted, the groups with entries in the segments that would have to go for the log
 // to fit in keepBytes. The caller compacts or relocates them.
 func (l *Log) Oldest(keepBytes int64) []base.RangeID {
+	keepFrom, allFit := l.firstSegmentWithin(keepBytes)
+	if allFit {
+		return nil
+	}
+	return l.groupsWhere(func(g *Group) bool { return g.pinsBelow(keepFrom) })
+}
+
+// IsAmongOldest reports whether Log.Oldest would name the group.
+func (g *Group) IsAmongOldest(keepBytes int64) bool {
+	keepFrom, _ := g.log.firstSegmentWithin(keepBytes)
+	return g.pinsBelow(keepFrom)
+}
+
+func (l *Log) firstSegmentWithin(keepBytes int64) (number uint32, allFit bool) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	segments, size := l.segments, sizeOf(l.segments)
 	for len(segments) > 1 && size > keepBytes {
 		size -= segments[0].size
 		segments = segments[1:]
 	}
-	allFit := len(segments) == len(l.segments)
-	keepFrom := segments[0].number
-	l.mu.Unlock()
-	if allFit {
-		return nil
-	}
-	return l.groupsWhere(func(g *Group) bool {
-		pinned := g.pinned.Load()
-		return pinned != 0 && pinned < keepFrom
-	})
+	return segments[0].number, len(segments) == len(l.segments)
+}
+
+func (g *Group) pinsBelow(segment uint32) bool {
+	pinned := g.pinned.Load()
+	return pinned != 0 && pinned < segment
 }
 
 // Collect removes the segments that the last checkpoint freed, and works on the next checkpoint if

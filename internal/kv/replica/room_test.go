@@ -86,7 +86,7 @@ func TestAFullDiskIsNotSpentOnACopyOfTheNewestLog(t *testing.T) {
 	}
 	w.leaveFree(60<<20, 2)
 	before := w.cfg.Log.Bytes()
-	w.unpinLog(1)
+	w.unpinLog(1, 0)
 	if grown := w.cfg.Log.Bytes() - before; grown > 0 {
 		t.Errorf("a log of %d bytes has grown by %d", before, grown)
 	}

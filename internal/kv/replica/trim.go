@@ -38,17 +38,18 @@ func (st *Store) trimLog() {
 	log := st.cfg.Log
 	for _, id := range log.Oldest(budget) {
 		s := st.shard(id)
-		s.loop.Post(func() { s.unpinLog(id) })
+		s.loop.Post(func() { s.unpinLog(id, budget) })
 	}
 	recent, known := st.logAges.within(st.cfg.Limits.LogAge, st.cfg.Host.Now(), log.Written())
 	if !known {
 		return
 	}
-	for _, id := range log.Oldest(recent + log.SegmentBytes()) {
+	recent += log.SegmentBytes()
+	for _, id := range log.Oldest(recent) {
 		s := st.shard(id)
 		s.loop.Post(func() {
 			if r := s.replicas[id]; r == nil || !r.prefersLog() {
-				s.unpinLog(id)
+				s.unpinLog(id, recent)
 			}
 		})
 	}
@@ -71,9 +72,11 @@ func (r *replica) prefersLog() bool {
 	return s.rows.Size(r.state.Descriptor.Span) > max(large, storedPerKept*r.log.Bytes())
 }
 
-// unpinLog has a range let go of the oldest segments. What it cannot drop it copies to the head of the log, if there is
-// room, and unless that is much and the checkpoint which has just begun will drop it.
-func (s *shard) unpinLog(id base.RangeID) {
+// unpinLog has a range let go of the segments beyond the newest keepBytes. If it cannot drop all that it has there, it copies
+// its log to the head, if there is room, and unless that is much and the checkpoint which has just begun will drop it.
+//
+// A copy takes a read for each entry. A minute after a node is lost, all of a shard's ranges come here at once.
+func (s *shard) unpinLog(id base.RangeID, keepBytes int64) {
 	log := s.cfg.Log.Group(id)
 	if r := s.replicas[id]; r != nil {
 		log.Compact(r.trimmable())
@@ -81,7 +84,7 @@ func (s *shard) unpinLog(id base.RangeID) {
 			return
 		}
 	}
-	if s.cfg.Room.Claim(room.Copying, log.Bytes()) {
+	if log.IsAmongOldest(keepBytes) && s.cfg.Room.Claim(room.Copying, log.Bytes()) {
 		log.Relocate()
 	}
 }
