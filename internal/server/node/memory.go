@@ -189,7 +189,9 @@ func overdraft(memory int64) int64 {
 	}
 	metrics.Read(samples)
 	ofGo, scanned := samples[0].Value.Uint64()-samples[1].Value.Uint64(), samples[2].Value.Uint64()
-	return overdraftOf(memory, residentBytes()-int64(ofGo), int64(scanned))
+	// The store may begin two arenas before the next look, and the heap takes a while to give pages back.
+	margin := memory / 12
+	return overdraftOf(memory, residentBytes()-int64(ofGo)+margin, int64(scanned))
 }
 
 // overdraftOf takes what is resident outside Go, and how much a collection scans.

@@ -35,11 +35,19 @@ import (
 
 // trimCHeap gives the C library's free pages back to the system while the process is near its allowance. The store's
 // cache lives there, and is filled and emptied by many threads, each of whose arenas keeps the most that it ever had.
-// A trim holds each arena's lock for a while, so a node with memory to spare goes without.
+// A trim holds each arena's lock for a while, so a node with memory to spare goes without. One that is about to overdraw
+// trims sooner, for a fiftieth of the time at most: a load empties a third of the cache within a second.
 func trimCHeap(ctx context.Context, memory int64) {
-	for sleep(ctx, 10*time.Second) {
-		if residentBytes() > memory*3/4 {
+	const usually, restPerTrim = 10 * time.Second, 50
+	var trimmedAt time.Time
+	var took time.Duration
+	for sleep(ctx, 250*time.Millisecond) {
+		resident, since := residentBytes(), time.Since(trimmedAt)
+		if resident > memory/4*3 && since >= usually || resident > memory/10*9 && since >= restPerTrim*took {
+			began := time.Now()
 			C.trim()
+			trimmedAt = time.Now()
+			took = trimmedAt.Sub(began)
 		}
 	}
 }
