@@ -12,6 +12,7 @@
 package transfer
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,14 +82,19 @@ type nodeFlow struct {
 	replicas, bytes atomic.Int64 // behind, and left to send
 
 	claimedUntil [catchup.Safe + 1]atomic.Int64 // by priority, until when some shard waits for a turn
-	carrier      atomic.Pointer[carrier]
+
+	carrying sync.Mutex
+	carriers []carrier // in the order in which they began
 }
 
-// LargeSnapshot is the size from which a flow carries only one at a time. Each flush of the receiver then has long
+// LargeSnapshot is the size from which a slow flow carries only one at a time. Each flush of the receiver then has long
 // stretches of a few ranges, which become tables that are never merged again.
 const LargeSnapshot = 8 << 20
 
-// carrier is the shard that is sending a large snapshot.
+// One task of the receiver writes a snapshot, at 100 MB/s or more. So a flow carries another for each speedPerCarrier.
+const speedPerCarrier, mostCarriers = 32 << 20, 4
+
+// carrier is a shard that is sending a large snapshot.
 type carrier struct {
 	line     *shardQueue
 	priority catchup.Priority
@@ -98,23 +104,39 @@ type carrier struct {
 // carrierLasts outlasts the pauses between a snapshot's turns.
 const carrierLasts = 2 * failoverTurnEvery
 
-// mayFeed reports whether a waiter need not wait for another shard's large snapshot. If it is one itself, the others
-// wait for it from now on.
+// mayFeed reports whether a waiter need not wait for other shards' large snapshots. If it is one itself, it counts among
+// those from now on.
 func (ln *shardQueue) mayFeed(now time.Duration, w Waiter, p catchup.Priority) bool {
 	if p < catchup.Register || !w.IsLarge() {
 		return true
 	}
-	if c := ln.nodeFlow.carrier.Load(); c != nil && c.line != ln && c.priority <= p && now < c.until {
-		return false
+	flow := ln.nodeFlow
+	most := min(1+int(flow.Speed(now)/speedPerCarrier), mostCarriers)
+	flow.carrying.Lock()
+	defer flow.carrying.Unlock()
+	flow.carriers = slices.DeleteFunc(flow.carriers, func(c carrier) bool { return now >= c.until })
+	own := slices.IndexFunc(flow.carriers, func(c carrier) bool { return c.line == ln })
+	ahead := 0
+	for i, c := range flow.carriers {
+		if i != own && (c.priority < p || c.priority == p && (own < 0 || i < own)) {
+			ahead++
+		}
 	}
-	ln.nodeFlow.carrier.Store(&carrier{ln, p, now + carrierLasts}) // if two shards race, one stops at its next turn
+	if ahead >= most {
+		return false
+	} else if own < 0 {
+		own = len(flow.carriers)
+		flow.carriers = append(flow.carriers, carrier{})
+	}
+	flow.carriers[own] = carrier{ln, p, now + carrierLasts}
 	return true
 }
 
 func (ln *shardQueue) stopCarrying(p catchup.Priority) {
-	if c := ln.nodeFlow.carrier.Load(); c != nil && c.line == ln && c.priority == p {
-		ln.nodeFlow.carrier.CompareAndSwap(c, nil)
-	}
+	flow := ln.nodeFlow
+	flow.carrying.Lock()
+	defer flow.carrying.Unlock()
+	flow.carriers = slices.DeleteFunc(flow.carriers, func(c carrier) bool { return c.line == ln && c.priority == p })
 }
 
 // claimLasts outlasts the longest pause after which a shard that waits for a turn asks again.

@@ -89,6 +89,27 @@ func TestAFlowCarriesOneLargeSnapshotAtATime(t *testing.T) {
 	expect(second, catchup.NoSpare, true, "a more urgent one")
 }
 
+func TestAFastFlowCarriesSeveralLargeSnapshots(t *testing.T) {
+	var links Links
+	links.Init(0)
+	first := NewFlows(shardOfNode2(), &links).flowTo(1)
+	now := time.Hour
+	for ; first.nodeFlow.Speed(now) < mostCarriers*speedPerCarrier; now += time.Millisecond {
+		if allowed, _ := first.flow.Allow(now, false); allowed > 0 {
+			first.flow.Answered(now, now, 0, catchup.Answer{Probe: first.flow.Sent(now, allowed)})
+		}
+	}
+	carriers := 0
+	for range 2 * mostCarriers {
+		if NewFlows(shardOfNode2(), &links).flowTo(1).mayFeed(now, largeSnapshot{}, catchup.Safe) {
+			carriers++
+		}
+	}
+	if carriers != mostCarriers {
+		t.Errorf("it carries %d", carriers)
+	}
+}
+
 // steppedHost has a clock that the test moves, and runs no task until it is told to.
 type steppedHost struct {
 	host.Machine
