@@ -212,6 +212,7 @@ These twenty entries explain most of the design, in this order.
 - [Reading a row that has thousands of pending changes](hot-reads.md)
 - [Rebuilding a node from snapshots](rebuilding.md)
 - [Sending a returning node the rows that have changed](partial-snapshots.md)
+- [What raises p99 while a region catches up](return-tail.md)
 - [Go's garbage collector needs a spare core](collector-stalls.md)
 - [What the slowest 1% of transfers wait for](tail.md)
 - [A link's reader must not wait for the clients' locks](lock-convoys.md)

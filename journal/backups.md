@@ -122,3 +122,27 @@ one worker, so a small store ends with few at work. A restore keeps three of the
 
 **Expiry.** In a store of 28 GB, with the least `key_retention` lowered in the build, 191,594 idempotency keys were deleted in 7 s, at under 10 µs of CPU each. The keys have a span of their own, so the
 other rows do not matter. A pass still reads every key, and billions of keys have not been tried.
+
+## A page is a block
+
+**Problem.** A backup had to reach 100 MB/s. Each row was copied four times, was listed twice at 40 bytes, and zstd spent more on finding the keys' prefixes than the node did on reading them.
+
+The node now writes each page once, as a block whose keys leave out what they share (`server/backup/block.go`). A full backup compresses that as it is. That is format 12.
+
+| For 28.8 million rows in 0.89 GB, with `--direct`, on a busy machine; one run each | CPU, s | The backup, MiB |
+| --- | --- | --- |
+| Format 11 | 41 | 582 |
+| Keys share prefixes | 24 | 677 |
+| And the lengths lie apart from the bytes | 24 | 619 |
+
+With the prefixes gone, zstd's fastest level found no match of six bytes, and stored the blocks as they were. **Forcing its entropy coder changed nothing,** as that wants to save a sixteenth. The backup stays 6% larger.
+
+Three more changes were not measured apart:
+
+- A file has 8 MiB of blocks, where narrow rows filled one with 1.5 MB. Each file costs three syncs, and a line of the manifest.
+- A range with over a quarter of a worker's share of the database is cut into parts, and the largest tasks go first.
+- A restore checks only the files' checksums before it begins. It used to decode every row twice. `backup verify` still decodes them.
+
+**A wrong turn.** Our backups took 28 s whatever we changed. They began a second after a restart, when no range has been measured yet, so all ranges seemed empty and went to one worker. That lasts until the first checkpoint, and is not mended.
+
+**What stands in the way.** A backup still reads through the block cache, and pushes the payments' blocks out of it. A manifest lists every file, which for 30 TB is 2.6 million of them, in about 600 MB.

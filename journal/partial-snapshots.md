@@ -40,7 +40,7 @@ machine's load average was about 280 at the return. Several times during the out
 | No wait over 1 s | **Missed:** 1.5 s. |
 
 We cannot say how much of those misses is the machine's. The leaders' count of what was left to send was too low in that run, 309 MB.
-The returns after fifteen minutes, with one core in a region and with three nodes in a region, **have not been run.**
+[A later entry](return-tail.md) found three causes of them.
 
 Leases went home at 100 a second in both runs, which is a twentieth of the ranges. They now move at 2% of them, or 40 a second. Its gain has not been measured.
 

@@ -77,6 +77,10 @@ That node has no other regions to wait for, which would add their trip. On the b
 1,844 ms, and the node said that it was short of CPU. **Memory is still 4 to 12% over.** The program and the C library's spare pages were in nobody's
 share. The heap now makes way for them while collections are cheap, but it never gets less than half as much again as is live.
 
+**The rest of the overdraft** had two causes. A load's arenas take a third of the block cache within a second, and the C library kept the freed pages until its next trim, up to ten seconds later. And the heap's
+limit aimed at exactly `--memory`, half a second late. A node above nine tenths now trims at once, and the heap leaves a twelfth free. With the cache full at the start, and on a busy machine,
+the most that was resident went from 1,070 to 998 MiB of 1,024, in one run each.
+
 ## A sweep that doubled the store
 
 After a restart in the middle of a merge into the bottom, the store grew from 27.5 to 30.5 GB in two minutes. **Wrong guess:** that some

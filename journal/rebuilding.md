@@ -1,7 +1,7 @@
 # Rebuilding a node from snapshots
 
 **Status:** in use since 8c06e0a1. The code is `disk/mvcc/fresh.go` and `kv/replica/transfer/flows.go`. Large ranges now go
-[straight from files to files](#from-files-to-files).
+[straight from files to files](#from-files-to-files), [in the blocks in which they are stored](#stored-blocks).
 
 **Problem.** An emptied node should be rebuilt at 100 MB/s, with p99 within 20%. At 85308f66 narrow rows came at 25 MB/s. They
 went through the store like any others, and so were written again by each merge.
@@ -65,3 +65,38 @@ has 27 million rows of about 20 bytes. **All five nodes** and the load shared fi
 and four cores in each region, on a quiet machine, all met our limit of four minutes, and left no figures. Loading and checking a third as many rows takes three minutes on five cores.
 
 What is left is the cost for each row, about half of which is compression at both ends. To send the files' blocks as they are would remove that, for ranges that lie wholly in the bottom.
+
+## Stored blocks
+
+The code is `disk/mvcc/storedblocks.go`.
+
+**The floor.** A stored byte must be read, encrypted, sent, decrypted and written. By estimate that is 1.5 ns on each side, so a core at each end would carry 650 MB/s. A table's filter needs
+each key too, and so each block decompressed, at about 100 ns for a row. With rows of 30 bytes that makes 200 MB/s for each of the receiver's cores. Packing rows anew cost
+another 200 ns there, and 300 at the sender, whose cores serve the payments.
+
+A large store has nearly all its rows in the bottom. But with random keys, runs of a hundredth of its size have a row in nearly every block.
+
+| Option | Verdict |
+| --- | --- |
+| Send whole files | A file has parts of other ranges, and parts that a merge has cut off. The receiver would need the sender's runs as well, under new numbers. Not built. |
+| Send a block only if no later row falls into it | It gains nothing in a ledger that is in use. Not built. |
+| Send all the bottom's blocks, and have the receiver store the later rows as a run | It is the cheapest. But a run for each range must be merged anyway, and until both parts are in, the store has rows without their removals. Not built. |
+| **Send all the bottom's blocks with the later rows beside them, and let the receiver pack anew only the blocks that those touch** | Chosen. The sender never decompresses the bottom, and the receiver's files are as before. |
+
+A chunk says between which keys its blocks count, so a block may reach beyond the chunk or the range, and is then sent twice. That spares all rules for the edges. A receiver
+that is not empty reads such a chunk as rows.
+
+| `BenchmarkRebuild`, for a row of 52 bytes, on a busy machine | Sender, ns | Receiver, ns | Bytes sent |
+| --- | --- | --- | --- |
+| Packed rows, from the table above | 288 to 478 | 357 to 493 | 42 |
+| Blocks, with no later rows | 64 | 199 | 50 |
+| Blocks, with a later row in each | 79 | 354 | 51 |
+
+Blocks are a fifth larger than packed rows. So a flow sends them only once it is at 4 MB/s, and below that packs rows as before. Tombstones over a range, tables that Pebble has
+written, and blocks of over 32 KiB also end the sending of blocks.
+
+**One flow stopped at about 120 MB/s,** with either form, because one task of the receiver writes a snapshot and a flow carried one at a time. In a small cluster one node may lead
+most of the data. A flow now carries another for each 32 MB/s that it has reached, up to four.
+
+**Wrong guesses.** We first blamed the relay between the regions for that limit, and gave it four cores. And the first test of the bounds passed with the bounds taken out: it needs tables
+that have been cut beside a cleared span, whose files still have the cleared rows.
