@@ -122,19 +122,26 @@ func isNodesFault(err error) bool {
 	return slices.ContainsFunc(faults, func(fault error) bool { return errors.Is(err, fault) })
 }
 
-// choose picks the nearest node that is neither shunned nor to be avoided, or any if there is none.
+// choose picks one of the nearest nodes that are neither shunned nor to be avoided, or any node if there is none. Each
+// is equally likely, so that they divide a shunned node's share.
 func (f *fleet) choose(from world.Region, avoid func(*pool) bool) *pool {
-	nodes := f.c.nodes
-	start := f.c.rand.IntN(len(nodes))
 	distance := func(p *pool) time.Duration { return world.RoundTrip(from, p.node.region) }
-	var best *pool
-	for i := range nodes {
-		p := f.pool(nodes[(start+i)%len(nodes)])
-		if !avoid(p) && !p.shunned && (best == nil || distance(p) < distance(best)) {
-			best = p
+	var all, nearest []*pool
+	for _, n := range f.c.nodes {
+		p := f.pool(n)
+		all = append(all, p)
+		switch {
+		case avoid(p) || p.shunned:
+		case len(nearest) == 0 || distance(p) < distance(nearest[0]):
+			nearest = append(nearest[:0], p)
+		case distance(p) == distance(nearest[0]):
+			nearest = append(nearest, p)
 		}
 	}
-	return cmp.Or(best, f.pool(nodes[start]))
+	if len(nearest) == 0 {
+		nearest = all
+	}
+	return nearest[f.c.rand.IntN(len(nearest))]
 }
 
 // blame shuns a node that is gone, or that answers nobody, until a probe gets through.
