@@ -29,7 +29,8 @@ type stored struct {
 	gc       storage.GarbageNotes
 }
 
-// SetSurrendering makes the node count as stalled, so that its leases lapse and it stands in no election, or ends that.
+// SetSurrendering makes the node's leaders step down, or ends that. It also counts as stalled, so that it stands in no
+// election, and so that its leases lapse if it is too slow even to release its followers.
 func (st *Store) SetSurrendering(surrendering bool) { st.surrendering.Store(surrendering) }
 
 // Stalled reports whether the disk, the network or anything else has held the replicas up for too long.

@@ -181,6 +181,7 @@ func (l *leader) tickLease() bool {
 	s := l.shard
 	now, hasTime := s.cfg.Clock.Now()
 	facts := lease.Leadership{Now: s.loop.Now, Slowness: s.loop.Slowest, Self: l.r.id, FeedsQuorum: l.feedsMajority()}
+	facts.Surrenders = s.store.surrendering.Load()
 	if hasTime {
 		facts.Earliest = now.Earliest
 		facts.Supported = l.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool {

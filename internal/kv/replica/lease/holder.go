@@ -107,6 +107,7 @@ type Leadership struct {
 	Serving     bool // it has applied all earlier terms' entries, and the lease covers the present
 	FeedsQuorum bool // it only waits for a follower to catch up, which another leader would have to begin again
 	Excused     bool // a failover explains why it has no lease yet
+	Surrenders  bool // its node is too sick for a transfer, which takes several of its turns
 }
 
 // Verdict is what a leader must do after a Tick.
@@ -133,6 +134,8 @@ func (h *Holder) Tick(l Leadership) Verdict {
 		limit = SlowTimeout + 6*l.Slowness
 	}
 	switch {
+	case l.Surrenders: // its followers are then released, and need not wait for their support to lapse
+		return StepDown
 	case h.unleasedAt != 0 && l.Now-h.unleasedAt > limit && !l.Excused:
 		return StepDown
 	case h.transferee != 0 && l.Now-h.transferAt > transferTimeout:
