@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/cluster/health"
 	"regionfast/internal/kv"
 	kvrun "regionfast/internal/kv/run"
 	"regionfast/internal/sim/world"
@@ -52,9 +53,35 @@ type pool struct {
 	lent    int
 	waiters []*waiter // for a connection, oldest first
 
+	sentAway   bool // by that process
 	shunned    bool
 	answeredAt time.Duration
 }
+
+// Sessions implements health.Clients. The whole fleet is one client, as the benchmark's is on one machine.
+func (p *pool) Sessions() map[health.ClientID]int {
+	if p.sentAway || p.idle+p.lent == 0 {
+		return nil
+	}
+	return map[health.ClientID]int{1: p.idle + p.lent}
+}
+
+// SendAway implements health.Clients.
+func (p *pool) SendAway(clients []health.ClientID) { p.sentAway = len(clients) > 0 }
+
+// meet begins the connections to the node's present process.
+func (p *pool) meet() {
+	p.process = p.node.process
+	p.idle = 0
+	p.logins = &logins{}
+	p.sentAway = false
+	if p.process.Alive() {
+		p.node.Health().SetClients(p)
+	}
+}
+
+// isRefused reports whether the node ends the clients' connections.
+func (p *pool) isRefused() bool { return p.node.ClientsShouldLeave() || p.sentAway }
 
 type waiter struct {
 	proceed func()
@@ -73,8 +100,7 @@ func (f *fleet) pool(n *node) *pool {
 // openAll gives the clients all the connections to a node that they may have, at no cost.
 func (f *fleet) openAll(n *node) {
 	p := f.pool(n)
-	p.process = n.process
-	p.logins = &logins{}
+	p.meet()
 	p.idle = f.connections
 }
 
@@ -175,9 +201,7 @@ func (f *fleet) try(p *pool, distance time.Duration, o *order, ended func(error)
 	serve := func(s *session) error { return s.runWhole(o) }
 	proceed := func() {
 		if p.process != p.node.process {
-			p.process = p.node.process
-			p.idle = 0
-			p.logins = &logins{}
+			p.meet()
 		}
 		if p.idle > 0 {
 			p.idle--
@@ -227,7 +251,7 @@ func (f *fleet) accept(p *pool) func(*session) error {
 	n := p.node
 	logins := p.logins
 	return func(s *session) error {
-		if !n.Ready() || n.ClientsShouldLeave() {
+		if !n.Ready() || p.isRefused() {
 			return errConnectionLost
 		}
 		kind := plainLogin
@@ -263,7 +287,7 @@ func (f *fleet) exchange(n *node, distance time.Duration, serve func(*session) e
 	c.After(distance/2, func() {
 		err := errConnectionLost
 		answer := func() { c.After(distance/2, func() { end(err) }) }
-		if !process.Alive() || n.ClientsShouldLeave() {
+		if !process.Alive() || f.pool(n).isRefused() {
 			answer()
 			return
 		}

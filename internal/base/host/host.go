@@ -109,6 +109,7 @@ const (
 	GuarantorPort   Port = 11 // grants of leases on the catalog
 	SequencePort    Port = 12 // loans of a sequence's values
 	StraysPort      Port = 13 // the ages of transactions that have left a gateway
+	NeighbourPort   Port = 14 // how the nodes of a region fare, and which clients they have
 
 	// Shard i of a node's replicas has ShardPort + i. Every other port is below these.
 	ShardPort Port = 128

@@ -9,6 +9,8 @@
 //	n1       900 ms     1 ms       0 ms     SlowDisk: far above the median, so n1 is sick
 //	n2..n5     2 ms    40 ms       0 ms     alike, so an overload of them all makes nobody sick
 //
+// A node that is only short of CPU first sends SQL clients to its neighbours (shedding.go), which is often enough.
+//
 // What is wrong with a node is a list of conditions. A condition makes the node sick only while the sick stay a
 // minority of the group, so that leases always have somewhere to go. Each node decides for itself, and nothing here
 // bears on safety: a wrong verdict moves leases by the ordinary means, and costs only time.
@@ -109,6 +111,8 @@ type Report struct {
 	Surrenders bool
 	Conditions []Condition // the most severe first; never modified
 	Measures   Measures
+	// ClientsAway is how many SQL clients it has sent to the other nodes of its region: see shedding.go.
+	ClientsAway int
 	// BrokenLinks is the peers that answer its pings but not its probes; never modified. A minority of those is no
 	// condition, as either end may be at fault, and package detour goes round them.
 	BrokenLinks []base.NodeID
@@ -119,11 +123,16 @@ func (r Report) Has(kind Kind) bool {
 	return slices.ContainsFunc(r.Conditions, func(c Condition) bool { return c.Kind == kind })
 }
 
+// IsStruggling reports whether the node cannot do all of the work that it has already.
+func (r Report) IsStruggling() bool {
+	return r.Has(Overloaded) || r.Has(ShortOfCPU) || r.ClientsAway > 0
+}
+
 // IsFull reports whether more leases would make the node's work wait.
 func (r Report) IsFull() bool {
 	const spareOneIn = 5 // a third more leases take about a tenth of a node
 	m := r.Measures
-	return r.Has(Overloaded) || r.Has(ShortOfCPU) || m.Queueing > 2*toleratedQueueing || m.Supply-m.CPU < m.Supply/spareOneIn
+	return r.IsStruggling() || m.Queueing > 2*toleratedQueueing || m.Supply-m.CPU < m.Supply/spareOneIn
 }
 
 // SameVerdict reports whether two reports differ in nothing but figures.
@@ -160,6 +169,7 @@ func (r *Report) Code(c *codec.Coder) {
 		codec.String(c, &condition.Detail)
 	})
 	codec.Uints(c, &r.BrokenLinks)
+	codec.Uint(c, &r.ClientsAway)
 	codec.Uint(c, &r.Measures.Sync)
 	codec.Uint(c, &r.Measures.Queueing)
 	codec.Uint(c, &r.Measures.Network)

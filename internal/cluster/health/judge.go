@@ -19,6 +19,8 @@ const (
 	// normal, so the probation doubles each time that the condition returns within relapseWithin.
 	firstProbation, longestProbation = 3 * time.Second, 10 * time.Minute
 	relapseWithin                    = 30 * time.Second
+	// A supply of CPU does not depend on the leases, so a relapse there is the host's doing. Hosts change within a minute.
+	longestProbationOfSupply = 12 * time.Second
 
 	// trialEvery spaces the trials of the CPU, each of which takes it from the node's other work for a moment.
 	trialEvery = 10 * time.Second
@@ -36,6 +38,13 @@ type judge struct {
 	starvedCPU time.Duration
 	choked     bool          // it has just been found to get too little even to transfer its leases
 	triedAt    time.Duration // when the CPU was last tried, or found short
+
+	// mayShedClients says that the node can still lighten its load without giving up leases. It then only notes a
+	// shortage, unless that is too deep for the clients to make up.
+	mayShedClients bool
+	shortage       bool // in the last round
+	// showedInSupply says that the shortage did, so that its end will too.
+	showedInSupply bool
 
 	// peersStrainedUntil is when the peers may next be taken to have room for this node's work: see lookAtPeers.
 	peersStrainedUntil time.Duration
@@ -188,36 +197,62 @@ func (j *judge) compareCPU(now time.Duration, peers Measures, canGet func(cpu ti
 	f := &j.findings[ShortOfCPU]
 	used := j.cpuUsed()
 	j.supply.notePeers(peers)
-	j.choked = false
-	if j.supply.starves(&j.queueing, &j.cpu) {
-		j.choked = j.supply.own.latest() < j.cpu.sorted()[window-2]*hopelessTenths/10
-		if !f.present() {
-			j.starvedCPU = j.supply.own.latest()
-			j.triedAt = now
-		}
+	byItsSupply := j.supply.starves(&j.queueing, &j.cpu)
+	j.shortage = byItsSupply || j.starved(now, peers)
+	j.choked = byItsSupply && j.supply.isBelow(&j.cpu, hopelessTenths)
+	switch {
+	case !j.shortage:
+		j.reviewRecovery(now, peers, canGet)
+	case f.present():
+		f.normalFor = 0
+	case j.mayShedClients && !(byItsSupply && j.supply.isBelow(&j.cpu, deepTenths)):
+	case byItsSupply:
+		j.noteStarved(now, j.supply.own.latest(), true)
 		f.begin(now, "its work waits %v for a core, and its peers' %v; it can get %.2f cores, and they %.2f",
 			rounded(j.queueing.latest()), rounded(peers.Queueing), j.starvedCPU.Seconds(), peers.Supply.Seconds())
-		return
-	}
-	if j.starved(now, peers) {
-		if !f.present() {
-			j.starvedCPU = used
-			j.triedAt = now
-		}
+		f.probation = min(f.probation, longestProbationOfSupply)
+	default:
+		j.noteStarved(now, used, false)
 		f.begin(now, "its work waits %v for a core, and its peers' %v; it uses %.2f cores, and they %.2f",
 			rounded(j.queueing.persistent()), rounded(peers.Queueing), used.Seconds(), peers.CPU.Seconds())
-		return
 	}
-	// Without its leases a starved node has no queue either, so only a trial shows whether its CPU is back.
-	enough := j.starvedCPU * 3 / 2
+}
+
+func (j *judge) noteStarved(now, got time.Duration, showedInSupply bool) {
+	j.starvedCPU = got
+	j.triedAt = now
+	j.showedInSupply = showedInSupply
+}
+
+// reviewRecovery ends the condition once the CPU is back. Without its leases a starved node has no queue either, so
+// only its supply or a trial shows that. A trial asks for no more than a healthy node has, or it could never pass.
+func (j *judge) reviewRecovery(now time.Duration, peers Measures, canGet func(cpu time.Duration) bool) {
+	f := &j.findings[ShortOfCPU]
+	enough := min(j.starvedCPU, max(peers.CPU, j.unqueuedCPU)) * 3 / 2
+	if peers.Supply > 0 {
+		enough = min(enough, peers.Supply*backPercent/100)
+	}
 	normal := j.queueing.normal(peers.Queueing) && !j.supply.wasShort(0) && j.supply.mayBeBack(enough)
-	if f.served(normal) && now-j.triedAt >= trialEvery {
+	switch {
+	case !f.served(normal):
+	case j.showedInSupply && j.supply.isBack():
+		f.end(now)
+	case now-j.triedAt >= trialEvery:
 		j.triedAt = now
 		if canGet(enough) {
 			f.end(now)
 		}
 	}
 }
+
+// seemsStarved reports whether one more round like the last would make the node sick at once.
+func (j *judge) seemsStarved() bool {
+	return !j.findings[ShortOfCPU].present() && j.queueing.latest() > shortQueueing &&
+		j.supply.wasShort(0) && j.supply.isBelow(&j.cpu, deepTenths)
+}
+
+// wantsCPU reports whether the node gets too little CPU, whether or not that has made it sick.
+func (j *judge) wantsCPU() bool { return j.shortage || j.findings[ShortOfCPU].present() }
 
 func rounded(d time.Duration) time.Duration {
 	if d < 10*time.Millisecond {

@@ -15,6 +15,10 @@ import (
 // round is how often a node measures and judges itself. It samples its queues samplesPerRound times in between.
 const round, samplesPerRound = 500 * time.Millisecond, 6
 
+// urgentRound is long enough to tell a pause that has ended from a shortage that goes on. A node with next to no CPU
+// takes about twice as long to work off each moment of backlog, even after its leases have gone.
+const urgentRound = 150 * time.Millisecond
+
 // Peer is a node that shares ranges with this one.
 type Peer struct {
 	ID        base.NodeID
@@ -43,6 +47,7 @@ type Config struct {
 	CPU     CPU // if nil, the node is never found short of CPU
 
 	Peers    func() []Peer                // in order of id
+	Region   func() []base.NodeID         // the live nodes of its region, in order of id
 	Live     func(base.NodeID) bool       // whether any node answers pings
 	Leases   func() int64                 // how many the node holds
 	Queueing func() time.Duration         // how long work is now waiting in the node's own queues
@@ -66,8 +71,13 @@ type Monitor struct {
 	measures  Measures
 	surrender surrender
 
+	clients     Clients // or nil
+	clientsAway int
+	offers      map[base.NodeID]offer
+
 	// The rest belongs to the monitor's task.
 	judge         *judge
+	shedder       shedder
 	used, offered time.Duration // of the CPU, when that was last read
 	readAt        time.Duration
 }
@@ -75,6 +85,8 @@ type Monitor struct {
 // New returns the monitor of a healthy node.
 func New(cfg Config) *Monitor {
 	m := &Monitor{cfg: cfg, judge: newJudge(), suspects: map[base.NodeID]time.Duration{}}
+	m.offers = map[base.NodeID]offer{}
+	m.shedder.salt = uint32(cfg.Self.Node) << 16
 	m.report.Store(&Report{})
 	return m
 }
@@ -102,7 +114,11 @@ func (m *Monitor) Start(ctx context.Context) {
 		m.readCPU()
 		pause := m.cfg.Host.NewSignal()
 		for ctx.Err() == nil {
-			queueing := m.sampleQueueing(ctx, pause)
+			length := round
+			if m.judge.seemsStarved() {
+				length = urgentRound
+			}
+			queueing := m.sampleQueueing(ctx, pause, length)
 			m.finishRound(queueing)
 		}
 	})
@@ -110,11 +126,11 @@ func (m *Monitor) Start(ctx context.Context) {
 
 // sampleQueueing takes a round, and returns the mean wait for a core: of the work in the node's queues, or of this
 // task when its timer fires. The gaps are random, or they could fall in step with a container's CPU quota.
-func (m *Monitor) sampleQueueing(ctx context.Context, pause host.Signal) time.Duration {
+func (m *Monitor) sampleQueueing(ctx context.Context, pause host.Signal, length time.Duration) time.Duration {
 	const gap = round / samplesPerRound
 	h := m.cfg.Host
 	var sum, samples time.Duration
-	for end := h.Now() + round; ctx.Err() == nil && h.Now() < end; samples++ {
+	for end := h.Now() + length; ctx.Err() == nil && h.Now() < end; samples++ {
 		wait := min(gap/2+time.Duration(h.Random()%uint64(gap)), end-h.Now())
 		due := h.Now() + wait
 		pause.Wait(ctx, wait)
@@ -135,7 +151,11 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 		reference = typical(live)
 	}
 	m.judge.lookAtPeers(m.cfg.Host.Now(), peers)
+	sessions := m.sessions()
+	region := m.canvassRegion(len(m.shedder.steps) > 0 || len(sessions) > 0 && isQueueing(readings))
+	m.judge.mayShedClients = m.shedder.mayRelieve(sessions, region)
 	m.judge.compare(m.cfg.Host.Now(), reference, m.tryCPU)
+	m.steerClients(readings, sessions, region)
 
 	bulkDetail := m.probeBulkLinks(live)
 
@@ -190,7 +210,7 @@ func (m *Monitor) tryCPU(cpu time.Duration) bool {
 // publish makes a new report, and tells of a new verdict.
 func (m *Monitor) publish(peers []Peer) {
 	m.mu.Lock()
-	report := &Report{Measures: m.measures, BrokenLinks: m.broken}
+	report := &Report{Measures: m.measures, BrokenLinks: m.broken, ClientsAway: m.clientsAway}
 	for kind, detail := range m.details {
 		if detail != "" {
 			report.Conditions = append(report.Conditions, Condition{Kind(kind), detail})
@@ -203,10 +223,11 @@ func (m *Monitor) publish(peers []Peer) {
 	if len(report.BrokenLinks) > 0 && !slices.Equal(report.BrokenLinks, old.BrokenLinks) {
 		m.cfg.Log.Warn("replication traffic is lost on links that pass pings", "peers", report.BrokenLinks)
 	}
-	if report.SameVerdict(*old) {
+	if report.SameVerdict(*old) && report.IsStruggling() == old.IsStruggling() {
 		return
 	}
 	switch {
+	case report.SameVerdict(*old):
 	case report.Surrenders:
 		m.cfg.Log.Warn("this node is too sick to transfer its leases, and lets them lapse", "why", report.Reasons())
 	case report.Sick:

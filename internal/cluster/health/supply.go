@@ -23,6 +23,9 @@ const (
 	moreWorkPercent = 115
 	// A starved node is tried again once it has this many percent of its usual supply, or of its peers'.
 	backPercent = 85
+	// SQL clients take a quarter to a half of a node's CPU. So one that gets less than this many tenths of what it was
+	// using gives up its leases without waiting to see whether their leaving is enough.
+	deepTenths = 7
 )
 
 // supply is the history of a node's supply of CPU, and of its peers'.
@@ -82,8 +85,20 @@ func (s *supply) starves(queueing, cpu *gauge) bool {
 			ranOut++
 		}
 	}
-	isShort := s.wasShort(0) && (s.wasShort(1) || short >= shortRounds)
-	return waited(0) && (isShort || ranOut >= shortRounds)
+	lasts := s.wasShort(1) && (waited(1) || s.isBelow(cpu, deepTenths))
+	isShort := s.wasShort(0) && (lasts || short >= shortRounds)
+	hasPlenty := cpu.latest() < s.own.latest()/2 // see isUnused
+	return waited(0) && !hasPlenty && (isShort || ranOut >= shortRounds)
+}
+
+// isBelow reports whether the supply is below so many tenths of the CPU that the node has lately been using.
+func (s *supply) isBelow(cpu *gauge, tenths time.Duration) bool {
+	return s.own.latest() < cpu.sorted()[window-2]*tenths/10
+}
+
+// isBack reports whether the node has had about its usual supply, or its peers', for most of a window.
+func (s *supply) isBack() bool {
+	return min(s.own.persistent(), s.own.latest()) >= min(s.usual, s.peers.latest())*backPercent/100
 }
 
 // mayBeBack reports whether a trial of some CPU could pass. One that cannot would only hold up the node's clients.

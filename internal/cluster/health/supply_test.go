@@ -92,3 +92,28 @@ func TestNoTrialEndsASicknessBetweenTwoBursts(t *testing.T) {
 		t.Errorf("it stayed sick for %v after the last burst", had)
 	}
 }
+
+// It shares a large machine, whose idle cores all count towards its supply.
+func TestANodeWithPlentyOfCPUToSpareIsNotStarved(t *testing.T) {
+	w, peers := &ward{judge: newJudge()}, supplied(ms, 500*ms, 15680*ms)
+	w.pass(10*time.Second, peers, peers, ShortOfCPU)
+	if had := w.pass(10*time.Second, supplied(12*ms, 500*ms, 6560*ms), peers, ShortOfCPU); had > 0 {
+		t.Errorf("it was short of CPU for %v", had)
+	}
+}
+
+// Other programs take a third of each machine, so no trial could get half as much again as the node had when starved.
+func TestANodeIsWellOnceItsSupplyIsBack(t *testing.T) {
+	usual := supplied(ms, 1500*ms, 2700*ms)
+	w := &ward{judge: newJudge()}
+	w.pass(10*time.Second, usual, usual, ShortOfCPU)
+	for relapse := range 10 {
+		if w.pass(2*time.Second, supplied(25*ms, 1600*ms, 1850*ms), usual, ShortOfCPU) == 0 {
+			t.Fatal("it is not starved")
+		}
+		had := w.pass(20*time.Second, supplied(ms, 700*ms, 2600*ms), usual, ShortOfCPU)
+		if had > longestProbationOfSupply+2*time.Second {
+			t.Errorf("after %d relapses it stayed sick for %v", relapse, had)
+		}
+	}
+}

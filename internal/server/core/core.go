@@ -354,6 +354,8 @@ func (c *Core) Receive(from base.Process, port host.Port, message []byte) {
 		c.liveness.Receive(from, message)
 	case host.HealthPort:
 		c.health.Receive(from, message)
+	case host.NeighbourPort:
+		c.health.ReceiveOffer(from, message)
 	case host.MembershipPort:
 		c.membership.Receive(from, message)
 	case host.DirectoryPort:

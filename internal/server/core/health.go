@@ -18,7 +18,7 @@ func (c *Core) newMonitor() *health.Monitor {
 	return health.New(health.Config{
 		Self: c.cfg.Self, Host: c.cfg.Host, Network: c.cfg.Network, Log: c.cfg.Logger, CPU: c.cfg.CPU,
 		Peers: c.activePeers, Queueing: c.replicas.ShardWait, SyncTime: c.replicas.TakeSyncTime,
-		Leases: c.replicas.Leases, Live: c.answersPings,
+		Leases: c.replicas.Leases, Live: c.answersPings, Region: c.liveNeighbours,
 		TrySync: func() {
 			c.cfg.Log.SetNote(syncTrialNote, nil)
 			c.replicas.SyncSoon()
@@ -26,7 +26,7 @@ func (c *Core) newMonitor() *health.Monitor {
 		Changed: func() {
 			report := c.health.Report()
 			c.replicas.SetSick(report.Sick)
-			c.replicas.SetOverloaded(report.Has(health.Overloaded))
+			c.replicas.SetOverloaded(report.IsStruggling())
 			c.replicas.SetSurrendering(report.Surrenders)
 			c.survey()
 		},

@@ -84,6 +84,9 @@ func (n *node) answerReadiness(w http.ResponseWriter, r *http.Request) {
 	switch report := n.member.Load().core.Health().Report(); {
 	case report.Sick:
 		http.Error(w, n.whyNotReady(), http.StatusServiceUnavailable)
+	case report.ClientsAway > 0:
+		const why = "the node has less CPU to spare than the others of its region, and sends some clients to them"
+		http.Error(w, why, http.StatusServiceUnavailable)
 	case len(report.Conditions) > 0:
 		fmt.Fprintf(w, "%s, but in trouble: %s\n", Ready, report.Reasons())
 	default:

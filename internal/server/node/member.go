@@ -351,6 +351,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 		Encrypted: n.cfg.EncryptionKey != "", Log: m.log, Finalized: m.upgrades.IsFinalized}
 	m.serving.Store(true)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())
+	m.core.Health().SetClients(m.clients)
 	if err := m.clients.Serve(n.sqlListener); err != nil && !m.draining.Load() {
 		return fmt.Errorf("cannot accept SQL connections: %w", err)
 	}

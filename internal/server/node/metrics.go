@@ -219,6 +219,11 @@ func (s scrape) network(m *member) {
 
 func (s scrape) health(report health.Report) {
 	s.add("sick", "Whether the node gives up its leases because it cannot commit as fast as its peers.", one(report.Sick))
+	s.add("clients_sent_away", "SQL clients that the node has sent to the others of its region, for lack of CPU.",
+		float64(report.ClientsAway))
+	const cores = "The CPU that the node uses, and that which it could have."
+	s.add("health_cores", cores, report.Measures.CPU.Seconds(), "of", "used")
+	s.add("health_cores", cores, report.Measures.Supply.Seconds(), "of", "supply")
 	for _, kind := range health.Kinds() {
 		s.add("condition", "Whether the node has a condition.", one(report.Has(kind)), "kind", kind.String())
 	}

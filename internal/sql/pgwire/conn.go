@@ -14,6 +14,7 @@ import (
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/latency"
+	"regionfast/internal/cluster/health"
 	"regionfast/internal/sql/copyio"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/session"
@@ -31,10 +32,11 @@ type conn struct {
 	raw          syscall.RawConn // of the socket, or nil
 	descriptor   int32           // of the socket, until that is closed
 	session      *session.Session
-	leavePreauth func()         // of the one that it is in, while it is a stranger
-	address      *clientAddress // nil unless the client has asked for TLS
-	invitation   invitation     // likewise
-	endLogin     func()         // or nil: see loginPacer
+	client       health.ClientID // see clientOf
+	leavePreauth func()          // of the one that it is in, while it is a stranger
+	address      *clientAddress  // nil unless the client has asked for TLS
+	invitation   invitation      // likewise
+	endLogin     func()          // or nil: see loginPacer
 
 	// The rest is shared with other goroutines.
 	writing      sync.Mutex       // held while writing to the client; it guards the next two fields
@@ -44,6 +46,8 @@ type conn struct {
 	cancel       context.CancelCauseFunc
 	atRest       atomic.Bool   // between transactions
 	woken        atomic.Bool   // at rest, so its next read may fail
+	sentAway     atomic.Bool   // see Server.SendAway
+	settled      atomic.Bool   // its session has something that a new one would lack
 	inTLS        atomic.Bool   // its request for TLS has been granted
 	terminated   atomic.Bool   // by pg_terminate_backend
 	progress     atomic.Uint64 // odd while a batch runs
@@ -61,8 +65,6 @@ func newConn(s *Server, socket net.Conn) *conn {
 	c.leavePreauth = s.arriving.Enter(stranger{c})
 	return c
 }
-
-var errDismissed = sqlerr.New(sqlerr.AdminShutdown, "terminating connection because this node is sick; connect to another")
 
 var errShutdown = sqlerr.New(sqlerr.AdminShutdown, "terminating connection due to administrator command")
 
@@ -139,7 +141,7 @@ func (c *conn) sayWhy(err error) {
 	case c.terminated.Load() && errors.As(c.session.Evicted(), &reason):
 	case c.server.draining.Load() || c.terminated.Load():
 		reason = errShutdown
-	case c.server.dismissing.Load() && errors.Is(err, os.ErrDeadlineExceeded):
+	case c.woken.Load() && errors.Is(err, os.ErrDeadlineExceeded):
 		reason = errDismissed
 	case !errors.As(err, &reason):
 		return
@@ -169,8 +171,7 @@ func (c *conn) converse() error {
 		if atRest && c.server.draining.Load() {
 			return errShutdown
 		}
-		c.atRest.Store(atRest)
-		if atRest && c.server.dismissing.Load() {
+		if atRest && c.comeToRest() {
 			return errDismissed
 		}
 		last, err := c.gatherInTime()

@@ -20,14 +20,17 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base/priority"
+	"regionfast/internal/cluster/health"
 	"regionfast/internal/network/preauth"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/session"
+	"regionfast/internal/sql/sqlerr"
 )
 
 const (
@@ -77,6 +80,8 @@ type Server struct {
 	listeners   []net.Listener
 	conns       map[*conn]struct{}
 	sessions    map[uint32]*conn // by process id
+	sessionsOf  map[health.ClientID]int
+	away        []health.ClientID // see SendAway
 }
 
 // NewServer returns a server, which does nothing until Serve.
@@ -94,6 +99,7 @@ func NewServer(engine *session.Engine, config Config) *Server {
 		forwarding:  make(chan struct{}, maxForwarded),
 		conns:       map[*conn]struct{}{},
 		sessions:    map[uint32]*conn{},
+		sessionsOf:  map[health.ClientID]int{},
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -169,18 +175,6 @@ func (s *Server) Shutdown(ctx context.Context) {
 	}
 }
 
-// SetDismissing starts or stops ending connections with FATAL 57P01, each as soon as it is between transactions, so
-// that their clients go to another node. Unlike Shutdown it interrupts nothing, and leaves the listeners open.
-func (s *Server) SetDismissing(dismissing bool) {
-	s.dismissing.Store(dismissing)
-	if !dismissing {
-		return
-	}
-	for _, c := range s.connections() {
-		c.wakeIfAtRest()
-	}
-}
-
 func (s *Server) connections() []*conn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -191,8 +185,8 @@ func (s *Server) connections() []*conn {
 	return conns
 }
 
-// register counts a connection's session, unless there are too many.
-func (s *Server) register(c *conn) bool {
+// register counts a connection's session, unless there are too many, or its client has been sent away.
+func (s *Server) register(c *conn) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	most := s.maxSessions
@@ -200,17 +194,29 @@ func (s *Server) register(c *conn) bool {
 		most += reservedSessions
 	}
 	if len(s.sessions) >= most {
-		return false
+		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already")
+	}
+	if slices.Contains(s.away, c.client) {
+		return errSentAway
 	}
 	s.sessions[c.session.ID()] = c
-	return true
+	if c.client != 0 {
+		s.sessionsOf[c.client]++
+	}
+	return nil
 }
 
 func (s *Server) forget(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)
-	if c.session != nil {
-		delete(s.sessions, c.session.ID())
+	if c.session == nil || s.sessions[c.session.ID()] != c {
+		return
+	}
+	delete(s.sessions, c.session.ID())
+	if s.sessionsOf[c.client] > 1 {
+		s.sessionsOf[c.client]--
+	} else {
+		delete(s.sessionsOf, c.client)
 	}
 }

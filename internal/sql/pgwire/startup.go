@@ -42,8 +42,9 @@ func (c *conn) start() error {
 		c.interrupt()
 	})
 	key := c.session.NewCancelKey()
-	if !c.server.register(c) {
-		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already")
+	c.client = c.clientOf(params)
+	if err := c.server.register(c); err != nil {
+		return err
 	}
 	c.keep((&pgproto3.BackendKeyData{ProcessID: c.session.ID(), SecretKey: key[:]}).Encode(c.buf))
 	c.ReadyForQuery('I')

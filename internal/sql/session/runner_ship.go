@@ -295,8 +295,13 @@ func (r *runner) canName(name string, p *prepared) bool {
 // isPortable reports whether another node can open a session that no transaction could tell from this one.
 func (r *runner) isPortable() bool {
 	s := r.s
-	return !s.txn.open && s.schema.tempSchema == "" && s.locks.Count() == 0 && len(s.portals.heldCursors) == 0 &&
-		len(s.notifier.listener.Channels()) == 0 && s.settings.current.Encoding == 0 && s.replication.subscriber == nil
+	return !s.txn.open && !HoldsResources(s) && s.settings.current.Encoding == 0
+}
+
+// HoldsResources reports whether a session has temporary tables, advisory locks, cursors, channels or a subscription.
+func HoldsResources(s *Session) bool {
+	return s.schema.tempSchema != "" || s.locks.Count() > 0 || len(s.portals.heldCursors) > 0 ||
+		len(s.notifier.listener.Channels()) > 0 || s.replication.subscriber != nil
 }
 
 // isPortable reports whether a statement can be part of a shipped transaction. One that leaves a transaction open,

@@ -1,0 +1,127 @@
+package health
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+// gatewayModel is a node of 2.7 cores with four clients, and nine neighbours that use 1.5 of theirs.
+type gatewayModel struct {
+	shedder
+	now            time.Duration
+	leases, supply time.Duration // the CPU that its leases take, and that it gets
+	neighbours     Measures
+	elsewhere      []ClientID // the clients that the neighbours have
+	changes        int
+}
+
+func newGatewayModel() *gatewayModel {
+	return &gatewayModel{
+		leases: 900 * ms, supply: 2700 * ms, neighbours: supplied(ms, 1500*ms, 2700*ms), elsewhere: []ClientID{1, 2, 3, 4},
+	}
+}
+
+// pass runs rounds, and returns how many clients are then away. Work waits once the node has under 0.8 cores to spare.
+func (g *gatewayModel) pass(length time.Duration) int {
+	for end := g.now + length; g.now < end; g.now += round {
+		before := g.away()
+		sessions := map[ClientID]int{1: 40, 2: 41, 3: 39, 4: 40}
+		maps.DeleteFunc(sessions, func(client ClientID, _ int) bool { return slices.Contains(before, client) })
+		own := supplied(ms, min(g.leases+time.Duration(len(sessions))*150*ms, g.supply), g.supply)
+		if own.Supply-own.CPU < 800*ms {
+			own.Queueing = 12 * ms
+		}
+		n := g.neighbours
+		neighbour := offer{Queueing: n.Queueing, CPU: n.CPU, Supply: n.Supply, Clients: g.elsewhere}
+		g.decide(g.now+round, own, false, sessions, region{asked: 9, takers: slices.Repeat([]offer{neighbour}, 9)})
+		if !slices.Equal(before, g.away()) {
+			g.changes++
+		}
+	}
+	return len(g.away())
+}
+
+func TestABusyNodeShedsOnlyAsManyClientsAsItMust(t *testing.T) {
+	g := newGatewayModel()
+	if away := g.pass(time.Minute); away != 0 {
+		t.Fatalf("a node like its neighbours sent %d clients away", away)
+	}
+	g.leases = 1550 * ms
+	if away := g.pass(3 * round); away != 1 {
+		t.Errorf("%d clients were away after a second and a half", away)
+	}
+	if away := g.pass(time.Hour); away != 2 || g.changes != 2 {
+		t.Errorf("%d clients are away, after %d changes", away, g.changes)
+	}
+	g.leases = 800 * ms
+	if away := g.pass(firstHold); away != 1 {
+		t.Errorf("%d clients are away, just after the load has fallen", away)
+	}
+	if away := g.pass(firstHold); away != 0 {
+		t.Errorf("%d clients stay away", away)
+	}
+}
+
+func TestClientsStayUnlessTheyAreBetterOffElsewhere(t *testing.T) {
+	for name, change := range map[string]func(*gatewayModel){
+		"they know no other node":      func(g *gatewayModel) { g.elsewhere = []ClientID{7} },
+		"the neighbours are as busy":   func(g *gatewayModel) { g.neighbours.CPU = 2100 * ms },
+		"the neighbours' work waits":   func(g *gatewayModel) { g.neighbours.Queueing = 11 * ms },
+		"the neighbours have no cores": func(g *gatewayModel) { g.neighbours.Supply = 1600 * ms },
+	} {
+		g := newGatewayModel()
+		g.leases = 1550 * ms
+		change(g)
+		if g.pass(time.Minute); g.changes > 0 {
+			t.Errorf("%s, and yet clients were sent away", name)
+		}
+	}
+}
+
+func TestClientsComeBackOnceTheyAreWorseOffElsewhere(t *testing.T) {
+	for name, change := range map[string]func(*gatewayModel){
+		"their other nodes have lost them": func(g *gatewayModel) { g.elsewhere = nil },
+		"the neighbours are full":          func(g *gatewayModel) { g.neighbours = supplied(30*ms, 2600*ms, 2700*ms) },
+	} {
+		g := newGatewayModel()
+		g.leases = 1400 * ms
+		before := g.pass(time.Minute)
+		change(g)
+		if away := g.pass(round); before == 0 || away != 0 {
+			t.Errorf("%s, and %d of %d stay away", name, away, before)
+		}
+	}
+}
+
+func TestHalfOfARegionAlwaysTakesClients(t *testing.T) {
+	neighbour := offer{Queueing: ms, CPU: 500 * ms, Supply: 2000 * ms, Clients: []ClientID{1}}
+	for _, c := range []struct{ nodes, takers, away int }{{1, 0, 0}, {2, 1, 1}, {3, 1, 0}, {3, 2, 1}, {10, 4, 0}, {10, 5, 1}} {
+		var s shedder
+		r := region{asked: c.nodes - 1, takers: slices.Repeat([]offer{neighbour}, c.takers)}
+		s.decide(round, supplied(50*ms, 500*ms, 500*ms), true, map[ClientID]int{1: 10}, r)
+		if len(s.away()) != c.away {
+			t.Errorf("%+v: %v are away", c, s.away())
+		}
+	}
+}
+
+func TestANodeIsSickOnlyIfSheddingClientsIsNotEnough(t *testing.T) {
+	usual := supplied(ms, 1500*ms, 2700*ms)
+	for own, sickAtOnce := range map[Measures]bool{
+		supplied(25*ms, 1400*ms, 1600*ms): false,
+		supplied(90*ms, 900*ms, 900*ms):   true,
+	} {
+		w := &ward{judge: newJudge()}
+		w.pass(10*time.Second, usual, usual, ShortOfCPU)
+		w.mayShedClients = true
+		if had := w.pass(2*time.Second, own, usual, ShortOfCPU); (had > 0) != sickAtOnce || !w.wantsCPU() {
+			t.Errorf("%+v: it was short of CPU for %v, while it had clients to shed", own, had)
+		}
+		w.mayShedClients = false
+		if had := w.pass(round, own, usual, ShortOfCPU); had == 0 {
+			t.Errorf("%+v: it keeps its leases, with no clients left to shed", own)
+		}
+	}
+}
