@@ -67,6 +67,9 @@ func (h *Heat) exceeds(now time.Duration, rate float64) bool {
 	return float64(most) > rate*HeatWindow.Seconds()
 }
 
+// Hot reports whether the range has more requests than splitting leaves a range, as one with a merchant's row has.
+func (h *Heat) Hot(now time.Duration, limit int) bool { return h.exceeds(now, float64(limit)) }
+
 // Warm reports whether the range is too busy to merge.
 func (h *Heat) Warm(limit int) bool {
 	return int(h.count) > limit*int(HeatWindow/time.Second)/coldShare

@@ -56,6 +56,26 @@ func (c *Cluster) DealSuccessors(
 	return idsOf(line)
 }
 
+// HotSuccessors is Successors for a range that is too busy to be one of many. Among equally good regions, the first is
+// that through which commits from everywhere are quickest.
+func (c *Cluster) HotSuccessors(d *directory.Descriptor, old base.NodeID, m Measurements) []directory.ReplicaID {
+	line := c.lineOfSuccession(d, old, m)
+	outage := c.newOutage(d, old, m)
+	total := func(s successor) time.Duration {
+		sum := commitTime(outage.gateway.ID, s.id.Node(), outage.survivors, outage.quorum, m)
+		for _, gateway := range outage.survivors {
+			sum += commitTime(gateway.ID, s.id.Node(), outage.survivors, outage.quorum, m)
+		}
+		return sum
+	}
+	if outage.quorum > 0 {
+		slices.SortStableFunc(line, func(a, b successor) int {
+			return cmp.Or(cmp.Compare(a.preference, b.preference), cmp.Compare(total(a), total(b)))
+		})
+	}
+	return idsOf(line)
+}
+
 // Relievers returns the voters that should take a lease off its holder, in order, while the range's home is down. There
 // are none unless the holder is in the region that has the home's clients too. It may have had the lease from before
 // the loss, or have had the only complete log.
@@ -130,8 +150,10 @@ func (o *outage) preferenceFor(n Node) preference {
 
 // outage is how a range would fare if the whole region of one of its nodes were lost.
 type outage struct {
+	survivors  []Node   // its live voters in other regions
+	quorum     int      // of those
 	gateway    Node     // the surviving voter nearest to that region, which stands for where its clients go
-	spared     string   // the region that has a lost one's clients: the gateway's, unless the node is only sick
+	spared     string   // the region that has a lost one's clients, if any: as a rule the gateway's
 	nearEnough []string // the regions through which those clients' commits take at most maxDetour longer than the best
 }
 
@@ -155,20 +177,23 @@ func (c *Cluster) newOutage(d *directory.Descriptor, lost base.NodeID, m Measure
 			return cmp.Compare(m.RoundTrip(node, a.ID), m.RoundTrip(node, b.ID))
 		})
 	}
-	var o outage
+	o := outage{survivors: survivors, quorum: min(voters/2+1, len(survivors))}
 	o.gateway = nearestTo(lost)
 	o.spared = o.gateway.Region
-	// A sick node's region is not lost. If another one is, its neighbour has twice the clients already.
-	if n := c.Node(lost); n.Live && n.Sick {
+	// A sick node's region is not lost. If another one is, its neighbour has twice the clients already. That holds for a
+	// healthy node too, which names its successors before it is known what will become of it.
+	if n := c.Node(lost); n.Live {
+		if n.Sick {
+			o.spared = ""
+		}
 		isAway := func(r directory.Replica) bool { return c.isDown(c.Node(r.ID.Node()).Region) }
 		if i := slices.IndexFunc(d.Replicas, isAway); i >= 0 {
 			o.spared = nearestTo(d.Replicas[i].ID.Node()).Region
 		}
 	}
-	quorum := min(voters/2+1, len(survivors))
 	times := make([]time.Duration, 0, Copies)
 	for _, n := range survivors {
-		times = append(times, commitTime(o.gateway.ID, n.ID, survivors, quorum, m))
+		times = append(times, commitTime(o.gateway.ID, n.ID, survivors, o.quorum, m))
 	}
 	for i, n := range survivors {
 		if times[i] <= slices.Min(times)+maxDetour && !slices.Contains(o.nearEnough, n.Region) {

@@ -134,3 +134,18 @@ func TestASickNodesLeasesSpareTheRegionThatHasALostOnesClients(t *testing.T) {
 		t.Errorf("the leases go to %v, want %v", shares, want)
 	}
 }
+
+func TestAHotRangeGoesToTheNearestGoodRegion(t *testing.T) {
+	lost, d := fiveRegions.without(1)
+	nodes := grid(5, 1)
+	nodes[0].Sick, nodes[0].Fit = true, false
+	sick := NewCluster(nodes)
+	for d.ID = range 20 {
+		if first := sick.HotSuccessors(d, 1, fiveRegions)[0].Node(); first != 2 {
+			t.Errorf("a sick node in us-east gives it to node %d, and not to us-central", first)
+		}
+		if first := lost.HotSuccessors(d, 1, fiveRegions)[0].Node(); first != 4 {
+			t.Errorf("when us-central has the clients of us-east it goes to node %d, and not to eu-west", first)
+		}
+	}
+}

@@ -89,7 +89,7 @@ func (l *Range) TickPlacement() (unfinished bool) {
 		// Its leases spread as if it were lost. The nearest node would have twice its share of them.
 		if first, found := l.firstWithRoom(); found {
 			transferee = first
-		} else if first, found := l.firstReady(l.currentRanking().order); found {
+		} else if first, found := l.firstReady(l.successorsByRoom()); found {
 			transferee = first
 		}
 	}
@@ -256,6 +256,7 @@ type ranking struct {
 	number     uint64 // of this lease, among all that the node has had in this run
 	order      []directory.ReplicaID
 	relievers  []directory.ReplicaID // see placement.Cluster.Relievers
+	hot        bool
 	forRange   *directory.Descriptor
 	forCluster *placement.Cluster
 	at         time.Duration
@@ -264,9 +265,15 @@ type ranking struct {
 func (l *Range) currentRanking() *ranking {
 	s := l.shard
 	rank := &l.ranking
+	hot := l.heat.Hot(s.Loop.Now, s.Config.Limits.RangeRate)
 	if d := l.state.Descriptor; rank.forRange != d || rank.forCluster != s.Peers.Cluster ||
-		s.Loop.Now-rank.at > rankEvery {
-		rank.order = s.Peers.Cluster.DealSuccessors(d, l.id.Node(), s.Peers, rank.number)
+		s.Loop.Now-rank.at > rankEvery || hot != rank.hot {
+		if hot {
+			rank.order = s.Peers.Cluster.HotSuccessors(d, l.id.Node(), s.Peers)
+		} else {
+			rank.order = s.Peers.Cluster.DealSuccessors(d, l.id.Node(), s.Peers, rank.number)
+		}
+		rank.hot = hot
 		rank.relievers = s.Peers.Cluster.Relievers(d, l.id.Node(), s.Peers)
 		rank.forRange = d
 		rank.forCluster = s.Peers.Cluster
