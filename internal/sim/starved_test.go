@@ -58,10 +58,12 @@ func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
 		name      string
 		factor    float64
 		on, outOf time.Duration
+		copes     bool // with its leases, if not with its clients
 	}{
-		{"two thirds", 3, second, second},
-		{"five sixths", 6, second, second},
-		{"bursts", 4, 1500 * ms, 3 * second},
+		{"half", 2, second, second, true},
+		{"two thirds", 3, second, second, false},
+		{"five sixths", 6, second, second, false},
+		{"bursts", 4, 1500 * ms, 3 * second, false},
 	}
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
@@ -89,7 +91,7 @@ func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
 					}
 					report := starved.Health().Report()
 					if now := fmt.Sprintf("sick: %v, surrenders: %v, leases: %v, clients leave: %v", report.Sick,
-						report.Surrenders, starved.Stats().Leases > 0, starved.ClientsShouldLeave()); now != state {
+						report.Surrenders, starved.Stats().Leases > 0, l.pool(starved).isRefused()); now != state {
 						state = now
 						l.logEvent("%s", state)
 					}
@@ -101,7 +103,11 @@ func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
 						}
 					}
 				}
-				l.require(sickAfter > 0 && sickAfter <= 2*second, "it was sick after %v", sickAfter)
+				if fault.copes {
+					l.require(sickAfter == 0, "it was sick after %v, where zero is never", sickAfter)
+				} else {
+					l.require(sickAfter > 0 && sickAfter <= 2*second, "it was sick after %v", sickAfter)
+				}
 				var worst time.Duration
 				for at := from + 3*second; at < l.Now()-second; at += second {
 					worst = max(worst, l.period(at, at+second).percentile(99))
