@@ -74,6 +74,7 @@ These twenty entries explain most of the design, in this order.
 - [Shrinking a cluster, and regions that nobody asked for](shrinking.md)
 - [A sick node loses its leases](sick-nodes.md)
 - [A starved node is told by its supply of CPU](starved-nodes.md)
+- [A node that is short of CPU sheds clients before leases](shedding-clients.md)
 - [Going round a broken link](detours.md)
 - [A directory that is stored nowhere](directory.md)
 - [Placing replicas by consistent hashing](placement.md)

@@ -72,9 +72,35 @@ eu-west, which had eu-central's clients too, and their backlog queued there for 
 
 Seeds 2 and 4 still miss the 400 ms. They find the node after 1.5 s, which leaves too little time for the lapse and the backlog. The test runs only seed 1.
 
+## Ending the leases without a lapse
+
+We had planned a new message, by which a node would end its own support and name the last timestamp that it had served. That changes the rule of leases, and turned out to be needless.
+A leader that steps down already releases its followers, once what it has served is past. So a node that surrenders now steps down in every range. That costs it four messages a range,
+and the lapse still comes if it cannot send those.
+
+Each row includes those above it. Each cell has when the node was sick, and the worst second's p99 from 3 s on, in ms. The node loses five sixths.
+
+| | Seed 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| b611df48 | 1.2; 310 | 1.5; 702 | 1.2; 302 | 1.5; 418 | 1.1; 241 |
+| It steps down, and [sheds clients](shedding-clients.md) | 1.3; 583 | 1.4; 1,004 | 1.0; 264 | 1.5; 1,192 | 0.9; 177 |
+| The simulated clients divide a shunned node's share evenly | 1.4; 1,152 | 1.4; 561 | 1.2; 213 | 1.6; 599 | 1.3; 215 |
+| A deep shortage is confirmed by a round of 150 ms | 1.0; 406 | 1.0; 273 | 1.2; 213 | 1.1; 212 | 1.3; 215 |
+| **A healthy node too spares the region that has a lost one's clients** | 1.0; 207 | 1.0; 210 | 1.2; 266 | 1.1; 240 | 1.3; 273 |
+
+Stepping down made things worse at first. A sick leader used to name new successors while it waited for the lapse, and now the names that it had given when healthy decided.
+The starved node's rounds of half a second also took 0.7 to 0.8 s, since the task that ends them waits for the core too.
+
+## Why nodes stayed sick
+
+On 50 machines, several nodes were sick while their hosts took under half a core and two were idle. We read the cause from the code. The trial asked for half as much again as the node's
+supply had been when it fell sick. A supply of 2 cores thus had to become 3, where a healthy node had 2.7. The probation also doubled up to ten minutes, though hosts change within one.
+A shortage that showed in the supply now ends when the supply is back, with no trial, and after 12 s at most. Other trials ask for no more than the peers have.
+
+On a shared machine, a node that could get 6.6 cores was once sick because its peers could get 15.7. A node that leaves half of its supply unused is no longer short by that rule.
+
 ## Wrong guesses, and what is left
 
 - We thought that the leases were the trouble. But the clients came back to the starved node twice, because its neighbours were working off its backlog and so had queues.
 - Whether clients should leave went by the slowest other node of the region. Among ten real machines one is always slow, and the decision changed every few seconds. The slowest quarter no longer counts.
-- A node could end its own support, with a message that names the last timestamp that it served. Its successors would then not wait for the lapse. That changes the rule of leases, so it needs a model first.
-- The answer is all or nothing. Shedding a share of the leases and clients, in proportion to the supply, was not built.
+- Clients now leave [by degrees](shedding-clients.md). Leases still go all together.

@@ -703,7 +703,7 @@ var rules = []rule{
 	},
 	{
 		"A session with temporary tables ships nothing", "sql/session.ASessionWithTemporaryTables",
-		"sql/session/runner_ship.go", ` && s.schema.tempSchema == ""`, "",
+		"sql/session/runner_ship.go", `s.schema.tempSchema != "" || `, "",
 	},
 
 	// The gateway.
