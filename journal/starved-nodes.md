@@ -86,9 +86,11 @@ Each row includes those above it. Each cell has when the node was sick, and the 
 | It steps down, and [sheds clients](shedding-clients.md) | 1.3; 583 | 1.4; 1,004 | 1.0; 264 | 1.5; 1,192 | 0.9; 177 |
 | The simulated clients divide a shunned node's share evenly | 1.4; 1,152 | 1.4; 561 | 1.2; 213 | 1.6; 599 | 1.3; 215 |
 | A deep shortage is confirmed by a round of 150 ms | 1.0; 406 | 1.0; 273 | 1.2; 213 | 1.1; 212 | 1.3; 215 |
-| **A healthy node too spares the region that has a lost one's clients** | 1.0; 207 | 1.0; 210 | 1.2; 266 | 1.1; 240 | 1.3; 273 |
+| A healthy node too spares the region that has a lost one's clients | 1.0; 207 | 1.0; 210 | 1.2; 266 | 1.1; 240 | 1.3; 273 |
+| **In place of that, it names new successors as it steps down** (on a later base) | 0.8; 192 | 0.9; 207 | 0.9; 262 | 0.9; 179 | 1.0; 178 |
 
 Stepping down made things worse at first. A sick leader used to name new successors while it waited for the lapse, and now the names that it had given when healthy decided.
+Changing those names also changed a second region's loss, and leases then came to rest later in 8 of 200 seeds of `TestALeaseRestsThoughASurvivorHasForgottenItsLostHome`.
 The starved node's rounds of half a second also took 0.7 to 0.8 s, since the task that ends them waits for the core too.
 
 ## Why nodes stayed sick

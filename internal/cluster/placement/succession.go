@@ -153,7 +153,7 @@ type outage struct {
 	survivors  []Node   // its live voters in other regions
 	quorum     int      // of those
 	gateway    Node     // the surviving voter nearest to that region, which stands for where its clients go
-	spared     string   // the region that has a lost one's clients, if any: as a rule the gateway's
+	spared     string   // the region that has a lost one's clients, if any: the gateway's, unless the node is only sick
 	nearEnough []string // the regions through which those clients' commits take at most maxDetour longer than the best
 }
 
@@ -180,12 +180,9 @@ func (c *Cluster) newOutage(d *directory.Descriptor, lost base.NodeID, m Measure
 	o := outage{survivors: survivors, quorum: min(voters/2+1, len(survivors))}
 	o.gateway = nearestTo(lost)
 	o.spared = o.gateway.Region
-	// A sick node's region is not lost. If another one is, its neighbour has twice the clients already. That holds for a
-	// healthy node too, which names its successors before it is known what will become of it.
-	if n := c.Node(lost); n.Live {
-		if n.Sick {
-			o.spared = ""
-		}
+	// A sick node's region is not lost. If another one is, its neighbour has twice the clients already.
+	if n := c.Node(lost); n.Live && n.Sick {
+		o.spared = ""
 		isAway := func(r directory.Replica) bool { return c.isDown(c.Node(r.ID.Node()).Region) }
 		if i := slices.IndexFunc(d.Replicas, isAway); i >= 0 {
 			o.spared = nearestTo(d.Replicas[i].ID.Node()).Region

@@ -143,6 +143,17 @@ func (l *leader) rangeUpdate() wire.RangeUpdate {
 	}
 }
 
+// nameLastSuccessors is for a leader that is about to step down because its node is sick. It named its successors as if
+// its region were to be lost. The new names leave in this turn, and so arrive no later than its followers' release.
+func (l *leader) nameLastSuccessors() {
+	update := wire.RangeUpdate{Range: l.r.of, Term: l.r.term(), Successors: l.successors()}
+	for _, f := range l.followers {
+		next := &l.shard.closingWith(f.id.Node()).next
+		next.Names = append(next.Names, update)
+	}
+	l.shard.closing.sentAt = 0
+}
+
 // revokeClosing tells a follower that this leader's silence means nothing from now on.
 func (l *leader) revokeClosing(f *follower) {
 	next := &l.shard.closingWith(f.id.Node()).next

@@ -200,6 +200,9 @@ func (l *leader) tickLease() bool {
 		}
 		l.sendTimeoutNow(l.follower(l.lease.Transferee()))
 	case lease.StepDown:
+		if facts.Surrenders {
+			l.nameLastSuccessors()
+		}
 		l.r.raft.StepDown()
 		return false
 	case lease.StandAgain:
