@@ -22,16 +22,18 @@ import (
 
 var record = flag.Bool("record", false, "record the digests of results, once exprversion.Revision has been raised")
 
-// results has the revision, and a digest of what each immutable overload returns.
-const results = "testdata/results.txt"
+// results has the revision, and a digest of what each immutable overload returns. previousResults is the
+// previous release's copy of it.
+const results, previousResults = "testdata/results.txt", "testdata/results_previous.txt"
 
 // digestOfResults calls an overload with arguments that depend only on its signature.
-func digestOfResults(f *Func, signature string) string {
+func digestOfResults(f *Func, signature string, by exprversion.Rules) string {
 	const calls = 40
 	seed := fnv.New64()
 	seed.Write([]byte(signature))
 	g := generator{rand.New(rand.NewPCG(seed.Sum64(), 0))}
 	env := testEnv()
+	env.Rules = by
 	digest := sha256.New()
 	for range calls {
 		if question := g.call(f, false); question != "" {
@@ -47,16 +49,30 @@ func hasSamples(f *Func) bool {
 	})
 }
 
-func TestResultsChangeOnlyWithTheRevision(t *testing.T) {
-	now := map[string]string{"revision": fmt.Sprint(exprversion.Revision)}
+func digestsOfResults(by exprversion.Rules) map[string]string {
+	now := map[string]string{"revision": fmt.Sprint(by.Version().Revision)}
 	for name, overloads := range declared {
 		for _, f := range overloads {
 			if f.Volatility == Immutable && f.Aggregate == nil && !DependsOnMachine(name) && hasSamples(f) {
 				signature := fmt.Sprint(name, f.Args)
-				now[signature] = digestOfResults(f, signature)
+				now[signature] = digestOfResults(f, signature, by)
 			}
 		}
 	}
+	return now
+}
+
+func TestTheFormerRulesGiveThePreviousRevisionsResults(t *testing.T) {
+	now := digestsOfResults(exprversion.Former)
+	for _, was := range load(t, previousResults) {
+		if now[was.question] != was.answer {
+			t.Errorf("%s must give the previous release's results if env.Rules is exprversion.Former", was.question)
+		}
+	}
+}
+
+func TestResultsChangeOnlyWithTheRevision(t *testing.T) {
+	now := digestsOfResults(exprversion.Latest)
 	recorded := load(t, results)
 	isRaised := !slices.Contains(recorded, exchange{"revision", now["revision"]})
 	for _, was := range recorded {
