@@ -57,8 +57,20 @@ a new row gets the new value, while its twin still has the old one.
 That one no longer has the former rules. If it joined before the switch, or while an index had stayed behind, it would compute other entries than its peers.
 So `upgrade check` fails then, and nodes tell each other in the handshake which old version they still use. A restored backup in that state takes the old path, on which writes wait.
 
+## What it costs
+
+Three nodes had the table of that trial, with four million rows, on eight cores of a busy machine. The next release had another revision, so the index was rebuilt.
+Six clients each inserted a row, looked one up by the index, and tried a duplicate, again and again. None got a wrong answer. These are single runs.
+
+| | From `finalize` to the switch | The three statements: p99 | Longest |
+| --- | --- | --- | --- |
+| cb830dda, in the trial | | | 28 s, after a full stop |
+| Now | 4 to 6 s | 0.18 s | 0.36 s |
+| Now, with the builder's node killed after a second | 10 to 11 s | 0.28 s | 4.1 s, from the kill on |
+
 ## What stands in the way
 
 - Unicode's tables come with the Go compiler, and only one set is in the binary. A release that moves to a Go with a newer one must carry the old tables, or else it needs a stop.
 - A new revision rebuilds every index that is not a plain form, unless its author narrows that in `catalog/revisions.go`.
+- The switch needs a moment at which every affected index has its copy. A table with such an index that is made or truncated every second could put it off, and `status` would name that.
 - Folders and backups from before 0.1.0 still take the old path, since no binary has their rules.

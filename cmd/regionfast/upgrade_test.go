@@ -220,6 +220,10 @@ You can go back`, "upgrade", "check", next)
 
 	// Now the backups and the archive have new formats.
 	a.archives(next, place, payer)
+	restored := newMachine(t, "a").start(next) // through the switch, from a backup and segments of both formats
+	restored.says(next, true, "Restored", "restore", place, "--at", "latest")
+	evaluatesBy(restored, "14", "!")
+	restored.kill()
 	refusesPlace := func(saying string, flags ...string) {
 		output, _ := exec.Command(present, append([]string{"backup", "verify", place}, flags...)...).CombinedOutput()
 		if !strings.Contains(string(output), saying) {
@@ -248,6 +252,9 @@ You can go back`, "upgrade", "check", next)
 
 	young := newMachine(t, "a")
 	young.start(next).awaitAnswer("SELECT 1", "1")
+	young.says(next, true, "Restored", "restore", place, "--backup", "1") // of the former rules
+	evaluatesBy(young, "14", "!")
+	young.usesIndex("by_hour", "SELECT id FROM payments WHERE "+hour+" = 14")
 	young.stop()
 	refusesFolder(young, present, "use a newer one")
 }
