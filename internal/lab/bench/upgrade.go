@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -83,7 +84,7 @@ func (e *experiment) roll(ctx context.Context, binary string) error {
 			return err
 		}
 		e.mark(n.Name, from, e.bank.Now())
-		if err := e.awaitStatus(ctx, n, DefaultSettleFor, " 0 degraded, 0 unavailable", true); err != nil {
+		if err := e.awaitStatus(ctx, n, DefaultSettleFor, isHealthy); err != nil {
 			return err
 		}
 	}
@@ -97,17 +98,23 @@ func (e *experiment) finalize(ctx context.Context) error {
 		return err
 	}
 	e.Note("%s", strings.TrimSpace(said))
-	if err := e.awaitStatus(ctx, n, rebuildPatience, "Rebuilding:", false); err != nil {
+	if err := e.awaitStatus(ctx, n, rebuildPatience, hasRebuilt); err != nil {
 		return err
 	}
 	return e.wait(ctx, "after the upgrade", 5*time.Second)
 }
 
-// awaitStatus asks a node for 'regionfast status' each second, until that has some words, or no longer has them.
-func (e *experiment) awaitStatus(ctx context.Context, n *localcluster.Node, patience time.Duration, words string, has bool) error {
+func isHealthy(status string) bool { return strings.Contains(status, " 0 degraded, 0 unavailable") }
+
+var unfinishedRebuild = regexp.MustCompile(`in database ".*": (due|under way|done)`)
+
+func hasRebuilt(status string) bool { return !unfinishedRebuild.MatchString(status) }
+
+// awaitStatus asks a node for 'regionfast status' each second, until that is as wanted.
+func (e *experiment) awaitStatus(ctx context.Context, n *localcluster.Node, patience time.Duration, wanted func(string) bool) error {
 	for began := e.bank.Now(); ; {
 		said, err := n.Operate(ctx, "status")
-		if err != nil || strings.Contains(said, words) == has {
+		if err != nil || wanted(said) {
 			return err
 		} else if e.bank.Now()-began > patience {
 			return fmt.Errorf("after %v the status of %s is still this:\n%s", patience, n.Name, said)

@@ -29,11 +29,12 @@ type RebuildState string
 
 // The states.
 const (
-	RebuildDue        RebuildState = "due"
-	RebuildUnderWay   RebuildState = "under way"
-	RebuildDone       RebuildState = "done, and waits for the others"
-	RebuildHoldsUp    RebuildState = "due, and writes wait for it"
-	RebuildImpossible RebuildState = "failed: mend the rows that REINDEX names"
+	RebuildDue         RebuildState = "due"
+	RebuildUnderWay    RebuildState = "under way"
+	RebuildDone        RebuildState = "done, and waits for the others"
+	RebuildHoldsUp     RebuildState = "due, and writes wait for it"
+	RebuildImpossible  RebuildState = "failed: mend the rows that REINDEX names"
+	RebuildRowsAtFault RebuildState = "failed: mend the rows that the log names, and wait ten minutes"
 )
 
 // Rebuilds returns the work that is left. That of a switch to the latest rules counts only withSwitch.

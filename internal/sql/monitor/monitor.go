@@ -51,6 +51,7 @@ type Report struct {
 	LongWaits   []LongWait               `json:",omitempty"`
 	RangeRates  map[base.RangeID]float64 `json:",omitempty"`
 	Rebuilds    []Progress               `json:",omitempty"` // of the work that the node does unasked
+	RowsAtFault []catalog.ID             `json:",omitempty"` // the tables in which that has last found any
 	Statements  []usage.Totals           `json:",omitempty"`
 }
 

@@ -75,6 +75,7 @@ type Config struct {
 type Engine struct {
 	busyPartitions sync.Map // the IDs of those that have failed a load, until the next: see mayMove
 	ownProgress    sync.Map // the monitor.Progress of each internal *Session that has any
+	rowsAtFault    sync.Map // a bool by catalog.ID: whether this node's last check of that table has found any
 
 	config      Config
 	catalog     *catalog.Store

@@ -34,7 +34,7 @@ func (e *Engine) Report(topic monitor.Topic) monitor.Report {
 			report.RangeRates = rates(context.Background()) // it bounds its own wait
 		}
 	case monitor.TopicRebuilds:
-		report.Rebuilds = e.reportOwnProgress()
+		e.reportOwnWork(&report)
 	case monitor.TopicResetStatements:
 		e.usage.Reset()
 	case monitor.TopicTurnWanted, monitor.TopicTurnOverdue, monitor.TopicTurnToRevoke:

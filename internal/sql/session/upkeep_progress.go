@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/monitor"
@@ -16,11 +17,15 @@ func (e *Engine) noteOwnProgress(s *Session, p *monitor.Progress) {
 	}
 }
 
-func (e *Engine) reportOwnProgress() (all []monitor.Progress) {
+func (e *Engine) reportOwnWork(report *monitor.Report) {
 	for _, p := range e.ownProgress.Range {
-		all = append(all, p.(monitor.Progress))
+		report.Rebuilds = append(report.Rebuilds, p.(monitor.Progress))
 	}
-	return all
+	for table, found := range e.rowsAtFault.Range {
+		if found.(bool) {
+			report.RowsAtFault = append(report.RowsAtFault, table.(catalog.ID))
+		}
+	}
 }
 
 // Rebuilds returns what the nodes have yet to rebuild. It takes no transaction, and asks them only if there is any.
@@ -30,17 +35,21 @@ func (e *Engine) Rebuilds(ctx context.Context) []catalog.Rebuild {
 	if list == nil {
 		return nil
 	}
-	progress := e.reportOwnProgress()
+	all := e.Report(monitor.TopicRebuilds)
 	if e.config.Peers != nil {
 		reports, _ := e.config.Peers.Survey(ctx, monitor.TopicRebuilds) // a silent node's work is shown as due
 		for _, report := range reports {
-			progress = append(progress, report.Rebuilds...)
+			all.Rebuilds = append(all.Rebuilds, report.Rebuilds...)
+			all.RowsAtFault = append(all.RowsAtFault, report.RowsAtFault...)
 		}
 	}
 	for i := range list {
 		r := &list[i]
 		t := catalog.Get[*catalog.Table](current, r.Table)
-		for _, p := range progress {
+		if r.Index == 0 && !t.HasOutdatedColumns() && slices.Contains(all.RowsAtFault, t.ID) {
+			r.State = catalog.RebuildRowsAtFault
+		}
+		for _, p := range all.Rebuilds {
 			built := t.Index(p.Index)
 			// The copy of a Stale index is its builder's alone.
 			isIt := built != nil && built.Replaces == r.Index || built == nil && (p.Index == 0) == (r.Index == 0)

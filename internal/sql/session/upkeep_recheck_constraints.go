@@ -77,6 +77,7 @@ func (e *Engine) recheck(ctx context.Context, table catalog.ID) error {
 			e.config.Log.Error("an upgrade or an unsafe recovery has left rows that need mending",
 				"table", t.Name, "problem", problem)
 		}
+		e.rowsAtFault.Store(table, found.Lasting)
 		if found.Lasting {
 			return errRowsAtFault
 		}

@@ -249,6 +249,27 @@ func TestSchemaChangesWhileACopyWaitsForTheSwitch(t *testing.T) {
 	}
 }
 
+func TestEveryKindOfTableFollowsNewTimeZones(t *testing.T) {
+	const rows = "SELECT i AS id, timestamptz '2030-01-01' + i * interval '7 hours' AS at FROM generate_series(1, 50) i"
+	u := beginUpgrade(t, "CREATE TEMP TABLE temporary AS "+rows, "CREATE MATERIALIZED VIEW materialized AS "+rows,
+		"CREATE TABLE parent (id int, at timestamptz) PARTITION BY HASH (id)",
+		"CREATE TABLE part PARTITION OF parent FOR VALUES WITH (MODULUS 1, REMAINDER 0)", "INSERT INTO parent "+rows,
+		"CREATE TABLE inverted AS "+rows, "CREATE INDEX ON inverted USING gin ((ARRAY["+dayInTokyo+"]))")
+	for _, table := range []string{"temporary", "materialized", "parent"} {
+		u.must("CREATE UNIQUE INDEX ON " + table + " (id) WHERE " + dayInTokyo + " > '2030-01-05'")
+	}
+	u.finalized.Store(true)
+	u.step()
+	u.must("REFRESH MATERIALIZED VIEW materialized")
+	u.adoptOrphans()
+	u.finish()
+	u.expectRebuilds()
+	u.expect("SELECT count(*), bool_and(indisvalid) FROM pg_index WHERE indrelid >= 'temporary'::regclass", "5|t; SELECT 1")
+	for _, table := range []string{"temporary", "materialized", "part", "inverted"} {
+		checkIndexes(u.conn, u.db, table)
+	}
+}
+
 func TestACopyWhoseBuilderHasDiedIsTakenOver(t *testing.T) {
 	u := beginUpgrade(t, "CREATE TABLE t (id int, at timestamptz)",
 		"CREATE FUNCTION day(at timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS $$SELECT "+dayInTokyo+"$$",
@@ -298,7 +319,7 @@ func TestOtherStoredResultsFollowNewTimeZones(t *testing.T) {
 	u.expect("SELECT day FROM g ORDER BY id", "2030-01-11; 2030-01-20; SELECT 2")
 	u.expect("SELECT convalidated FROM pg_constraint WHERE conrelid = 'c'::regclass", "f; SELECT 1")
 	u.expect("SELECT count(*) FROM p WHERE "+dayInTokyo+" = '2030-01-11'", "1; SELECT 1")
-	u.expectRebuilds(`a check of the rows of table "p1": due`)
+	u.expectRebuilds(`a check of the rows of table "p1": ` + string(catalog.RebuildRowsAtFault))
 }
 
 // Writers on two nodes go on through the rebuild and the switch. The indexes must then have what a scan finds.
