@@ -34,6 +34,7 @@ func TestATransferAllocatesLittle(t *testing.T) {
 	config := localcluster.Config{Binary: testbinary.Build(t)}
 	for _, bound := range maxAllocations {
 		t.Run(bound.shape, func(t *testing.T) {
+			t.Parallel() // each mostly waits for the distances
 			checkAllocations(t, config, ledger.Config{Workload: bound.workload, AsAdmin: bound.asAdmin}, bound.most)
 		})
 	}
@@ -46,6 +47,10 @@ func checkAllocations(t *testing.T, config localcluster.Config, load ledger.Conf
 	load.Seed = 1
 	load.Accounts = 50_000
 	load.Layout = ledger.Together
+	// A login allocates as much as ten transfers, so all are made beforehand, and no slow answer leads to another.
+	load.FixedPools = true
+	load.Connections = wan.Regions * transfersAtOnce
+	load.Patience = time.Minute
 	err := WithCluster(t.Context(), config, func(ctx context.Context, c *localcluster.Cluster) error {
 		quiet := func(string, int64, int64) {}
 		target := Local(c)
@@ -59,6 +64,12 @@ func checkAllocations(t *testing.T, config localcluster.Config, load ledger.Conf
 			return err
 		}
 		if err := bank.Load(ctx, quiet); err != nil {
+			return err
+		}
+		if err := bank.Warm(ctx, 1); err != nil {
+			return err
+		}
+		if _, err := sendTransfers(ctx, bank); err != nil { // the first use of each session and range allocates more
 			return err
 		}
 		least := math.Inf(1)
@@ -81,27 +92,38 @@ func checkAllocations(t *testing.T, config localcluster.Config, load ledger.Conf
 	}
 }
 
-// allocationsOfATransfer sends a fixed number of transfers that seldom share an account. It leaves out
-// what the nodes allocate when they are idle for as long, so that the result does not depend on the machine's speed.
-func allocationsOfATransfer(ctx context.Context, target *Target, bank *ledger.Bank) (float64, error) {
+// transfersAtOnce is how many each region has under way.
+const transfersAtOnce = 30
+
+// sendTransfers sends a fixed number that seldom share an account, and returns that number.
+func sendTransfers(ctx context.Context, bank *ledger.Bank) (int, error) {
 	const sweeps = 10
-	sweepers := wan.Regions * max(1, 30/int(bank.Probes())) // a ledger that is not split has one probe
+	sweepers := wan.Regions * max(1, transfersAtOnce/int(bank.Probes())) // a ledger that is not split has one probe
+	err := client.InParallel(ctx, sweepers, sweepers, func(ctx context.Context, i int) (err error) {
+		region := wan.Region(i % wan.Regions)
+		for sweep := 0; sweep < sweeps && err == nil; sweep++ {
+			_, err = bank.Sweep(ctx, region, region, 0)
+		}
+		return err
+	})
+	return sweeps * sweepers * int(bank.Probes()), err
+}
+
+// allocationsOfATransfer leaves out what the nodes allocate when they are idle for as long as the transfers took, so
+// that the result does not depend on the machine's speed.
+func allocationsOfATransfer(ctx context.Context, target *Target, bank *ledger.Bank) (float64, error) {
+	var transfers int
 	start := time.Now()
-	busy, err := allocationsDuring(ctx, target, func() error {
-		return client.InParallel(ctx, sweepers, sweepers, func(ctx context.Context, i int) (err error) {
-			region := wan.Region(i % wan.Regions)
-			for sweep := 0; sweep < sweeps && err == nil; sweep++ {
-				_, err = bank.Sweep(ctx, region, region, 0)
-			}
-			return err
-		})
+	busy, err := allocationsDuring(ctx, target, func() (err error) {
+		transfers, err = sendTransfers(ctx, bank)
+		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	length := time.Since(start)
 	idle, err := allocationsDuring(ctx, target, func() error { return sleep(ctx, length) })
-	return float64(busy-idle) / float64(sweeps*sweepers*int(bank.Probes())), err
+	return float64(busy-idle) / float64(transfers), err
 }
 
 func allocationsDuring(ctx context.Context, target *Target, work func() error) (int64, error) {
