@@ -216,6 +216,7 @@ These twenty entries explain most of the design, in this order.
 - [What raises p99 while a region catches up](return-tail.md)
 - [Go's garbage collector needs a spare core](collector-stalls.md)
 - [What the slowest 1% of transfers wait for](tail.md)
+- [The model's p99 is missed only around Go's collections](collections-and-the-tail.md)
 - [A link's reader must not wait for the clients' locks](lock-convoys.md)
 - [Five regions on one machine](the-relay-between-regions.md)
 

@@ -378,3 +378,31 @@ func TestUpkeepOnAFullNodeGetsATenthUntilItIsUrgent(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyUpkeepThatIsNotUrgentWaitsWhileItIsHeld(t *testing.T) {
+	defer priority.HoldUpkeep(false)
+	for _, kind := range []string{"upkeep", "urgent upkeep", "statement"} {
+		n := newNode(t, 1, 1)
+		work := n.scheduler.NewUpkeep(priority.Line{Kind: priority.Upkeep}, func() bool { return kind != "upkeep" })
+		if kind == "statement" {
+			work = n.scheduler.NewWork(func() (priority.Line, bool) { return priority.Line{}, true })
+		}
+		var ran time.Duration
+		n.Go(func() {
+			for {
+				const tick = 2 * time.Microsecond
+				n.Compute(tick)
+				ran += tick
+				work.Tick(context.Background())
+			}
+		})
+		for _, held := range []bool{true, false} {
+			priority.HoldUpkeep(held)
+			ran = 0
+			n.w.Run(time.Second)
+			if waited := ran < 10*time.Millisecond; waited != (held && kind == "upkeep") {
+				t.Errorf("held: %v; the %s has run for %v", held, kind, ran)
+			}
+		}
+	}
+}

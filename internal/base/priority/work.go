@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -118,12 +119,26 @@ func (w *Work) payIfDue(ctx context.Context) {
 		w.unpaid /= urgentDiscount
 	}
 	if line, mayRest := w.line(); mayRest {
+		w.waitWhileHeld(ctx)
 		w.scheduler.Pay(ctx, line, w.unpaid)
 		w.lookedAt = w.scheduler.host.Now()
 	}
 	w.unpaid = 0
 	w.free = slice
 	w.isBulk = true
+}
+
+// upkeepIsHeld is for the whole process, as Go's collector is.
+var upkeepIsHeld atomic.Bool
+
+// HoldUpkeep stops or frees all upkeep that is not urgent. The caller bounds the time between the two.
+func HoldUpkeep(held bool) { upkeepIsHeld.Store(held) }
+
+func (w *Work) waitWhileHeld(ctx context.Context) {
+	const askEvery = 20 * time.Millisecond
+	for w.isUrgent != nil && upkeepIsHeld.Load() && !w.isUrgent() && ctx.Err() == nil {
+		w.scheduler.rest(ctx, askEvery)
+	}
 }
 
 // Fork returns the Work of another task that does a part of this one's. That is bulk work from its start.

@@ -13,13 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"regionfast/internal/server/core"
 )
-
-// roomyPercent lets the heap grow to five times what is live: a node has little live data and much garbage.
-// While it commits steadily, each collection makes some of its commits slow, and busyPercent makes those rare.
-const roomyPercent, busyPercent, tightPercent = 400, 1200, 50
 
 // maxRowCacheBytes bounds the leaseholders' cache: some two million rows, and filters for a hundred million keys. A
 // shard's part of it grows by copying, which then takes a few milliseconds.
@@ -103,64 +97,10 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	}
 }
 
-// building is set when a node of this process gains or loses replicas in bulk, and has little else to do.
-var building atomic.Bool
-
-// committing is set when one has many prepares.
-var committing atomic.Bool
-
-// paceCollector sets how much garbage may gather.
-//
-// It is little while replicas are being made. Go never moves an object, so those born in a roomy heap pin its pages
-// for good, and an idle replica then costs twice as much.
-func paceCollector(ctx context.Context, memory int64) {
-	// A lull in the commits, as in a failover, is the worst time to lower the allowance and so set a collection off.
-	const buildingLingers, committingLingers = 5 * time.Second, 30 * time.Second
-	var builtAt, committedAt time.Time
-	for percent := roomyPercent; sleep(ctx, watchEvery); {
-		if building.Swap(false) {
-			builtAt = time.Now()
-		}
-		if committing.Swap(false) {
-			committedAt = time.Now()
-		}
-		wanted := garbagePercent(memory, liveBytes(), time.Since(committedAt) < committingLingers)
-		if time.Since(builtAt) < buildingLingers {
-			wanted = tightPercent
-		}
-		if wanted != percent {
-			percent = wanted
-			debug.SetGCPercent(percent)
-		}
-	}
-}
-
-// garbagePercent keeps the garbage to a part of memory. When a region fails, thousands of waiting connections double
-// what is live, and to take four times that again from the system, just then, cost a seventh of a node's CPU in page
-// faults.
-func garbagePercent(memory, live int64, isCommitting bool) int {
-	allowance, most := memory/4, int64(roomyPercent)
-	if isCommitting {
-		allowance, most = memory/3, busyPercent
-	}
-	return int(min(max(allowance*100/max(live, 1), 100), most)) / 10 * 10
-}
-
 func liveBytes() int64 {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(live)
 	return int64(live[0].Value.Uint64() + live[1].Value.Uint64())
-}
-
-// noteWork takes a node's counts, watchEvery apart. Under load the collector's CPU matters more than memory.
-func noteWork(before, now core.Stats) {
-	const bulk, busy = 32, 50
-	switch {
-	case now.Prepares-before.Prepares >= busy:
-		committing.Store(true)
-	case max(now.Replicas-before.Replicas, before.Replicas-now.Replicas) >= bulk && before.Replicas > 0:
-		building.Store(true)
-	}
 }
 
 // returnMemory gives the collector's headroom back to the system whenever the node has been idle for a while.
