@@ -8,7 +8,7 @@ import (
 )
 
 // A commit need not wait for a round if its two witnesses put their time into records of its own: see rpc.Attestation.
-// This file picks those two. It allows only pairs whose answers would end a round.
+// This file picks those two, or judges two of its leaseholders. It allows only pairs whose answers would end a round.
 
 // An Attester is a witness for commits.
 type Attester struct {
@@ -46,6 +46,44 @@ func (s *Service) Attesters(passedOver [Seats]bool) (pair [witnessesNeeded]Attes
 		machines = append(machines, nearest.reply.machine)
 	}
 	return pair, s.rounds.panel.abroad.admits(pair)
+}
+
+// machineOf says which machine a run of a node is on.
+type machineOf struct {
+	run     uint32
+	machine uint64
+}
+
+// noteMachine remembers where a witness runs, unless its time is missing or would keep commits waiting.
+func (s *Service) noteMachine(witness base.Process, answer *timeAnswer) {
+	if own, _ := s.Now(); answer.hasTime && answer.latest.Sub(own.Latest) <= maxRaise {
+		s.rounds.machines[witness.Node] = machineOf{witness.Incarnation, answer.machine}
+	} else {
+		delete(s.rounds.machines, witness.Node)
+	}
+}
+
+// CanAttest reports whether two processes in this region are enough as witnesses, and their Attester.SharesMachine.
+func (s *Service) CanAttest(a, b base.Process) (sharesMachine, enough bool) {
+	if a.Node == b.Node || a.Node == s.cfg.Self.Node || b.Node == s.cfg.Self.Node {
+		return false, false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	one, knowsOne := s.rounds.machines[a.Node]
+	other, knowsOther := s.rounds.machines[b.Node]
+	switch {
+	case !knowsOne || !knowsOther || one.run != a.Incarnation || other.run != b.Incarnation:
+		return false, false
+	case !s.rounds.panel.abroad.admits([witnessesNeeded]Attester{{Process: a}, {Process: b}}):
+		return false, false
+	case one.machine != other.machine && one.machine != s.cfg.Machine && other.machine != s.cfg.Machine:
+		return false, true
+	case one.machine != s.cfg.Machine || other.machine != s.cfg.Machine:
+		return false, false
+	}
+	own, hasTime := s.Now()
+	return true, hasTime && s.knowsNoOtherMachine(own.Latest)
 }
 
 // widestAttested is twice the longest round trip between regions. A commit would have to wait a wider interval out.

@@ -41,6 +41,7 @@ type rounds struct {
 	sought    base.Moment   // the search that found them, until it has found the spare one too
 	trip      time.Duration // that the last round took
 	sharing   sharing
+	machines  map[base.NodeID]machineOf // of the nodes that would do as witnesses, by their last answers
 
 	askedAt, searchedAt time.Duration
 	searches            int
@@ -275,11 +276,15 @@ func (s *Service) testify(to base.NodeID, question timeQuestion) {
 }
 
 // takeTestimony takes the answer to one of this node's questions.
-func (s *Service) takeTestimony(from base.NodeID, answer timeAnswer) {
+func (s *Service) takeTestimony(sender base.Process, answer timeAnswer) {
+	from := sender.Node
 	s.NotePast(answer.past)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &s.rounds
+	if !answer.shared { // as the answers to searches are, which reach every neighbour in turn
+		s.noteMachine(sender, &answer)
+	}
 	i := slices.IndexFunc(r.open, func(open round) bool { return open.number == answer.round })
 	// A far one would only burden a time server, with the rounds of every region that has just three nodes.
 	if answer.round == r.sought && s.cfg.Monotonic() < r.searchedAt+3*r.trip+roundGap {

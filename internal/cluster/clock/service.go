@@ -115,6 +115,7 @@ func New(cfg Config) *Service {
 	s.witnessed.Store(uint64(base.LongAgo))
 	s.nextRound.Store(uint64(base.LongAgo) + 1)
 	s.rounds.panel.machine = cfg.Machine
+	s.rounds.machines = map[base.NodeID]machineOf{}
 	s.m = newMachine(cfg.Self, stored)
 	s.m.host = cfg.Machine
 	if cfg.Recovering {
@@ -291,7 +292,7 @@ func (s *Service) receive(from base.Process, data []byte) (err error) {
 		defer d.free()
 		d.answer.Code(&d.coder)
 		if err = d.coder.Finish(); err == nil {
-			s.takeTestimony(from.Node, d.answer)
+			s.takeTestimony(from, d.answer)
 		}
 	case farewellTag:
 		var farewell timeAnswer

@@ -60,6 +60,8 @@ type Call struct {
 	resent      bool
 	wentAsBulk  bool // a request was too large for the Live connection
 
+	attesters []attester // none, or two
+
 	movedFrom base.NodeID // the last leaseholder that a request has had to leave
 	heardLast base.NodeID // the leaseholder of the last share that was answered
 
@@ -71,13 +73,14 @@ type Call struct {
 	answered []answer
 
 	// The rest is memory, so that a small call allocates nothing.
-	items      []rpc.Item  // see Room
-	packer     codec.Coder // see SetAllKeys
-	roomUsed   int
-	room       [fewSubRequests]subRequest
-	listRoom   [fewSubRequests]*subRequest
-	rangeRoom  [fewSubRequests]*directory.Entry
-	answerRoom [fewSubRequests]answer
+	items        []rpc.Item  // see Room
+	packer       codec.Coder // see SetAllKeys
+	roomUsed     int
+	room         [fewSubRequests]subRequest
+	listRoom     [fewSubRequests]*subRequest
+	rangeRoom    [fewSubRequests]*directory.Entry
+	answerRoom   [fewSubRequests]answer
+	attesterRoom [2]attester
 }
 
 // Vouchers is what leaseholders have vouched for at a call's timestamp.

@@ -61,6 +61,9 @@ type Config struct {
 	RoundTrip  func(base.NodeID) time.Duration
 	Unreadable func(base.NodeID, host.Port) // called for a reply that cannot be parsed
 
+	// CanAttest reports whether two leaseholders are enough as a commit's witnesses: see clock.Service.CanAttest.
+	CanAttest func(a, b base.Process) (sharesMachine, enough bool)
+
 	// Proxy returns a healthy replica of a range in this region that reaches its leaseholder in another, or else zero.
 	Proxy             func(*directory.Entry) base.NodeID
 	ProxyAnswers      func(base.NodeID) bool // false as soon as its answer to a ping is overdue
@@ -110,6 +113,8 @@ type Handlers struct {
 	// BeforeLast, if not nil, is called when all shares have been sent but that of the nearest leaseholder. It may wait,
 	// and change the request for the copies that are yet to be sent. An error ends the call, with that share unsent.
 	BeforeLast func() error
+	// MayAttest says that BeforeLast only waits for witnesses, and is left out if two leaseholders can stand in for those.
+	MayAttest bool
 	// AfterSending, if not nil, is called before any answer is taken. It may wait.
 	AfterSending func()
 }
@@ -124,7 +129,12 @@ func (r *Router) Do(ctx context.Context, c *Call, h Handlers) error {
 	if err := r.start(ctx, c); err != nil {
 		return err
 	}
-	if c.holding {
+	if c.holding && h.MayAttest && r.chooseAttesters(c) {
+		c.holding = false
+		for _, l := range c.subRequests {
+			r.launch(l, true, c.startedAt)
+		}
+	} else if c.holding {
 		if err := r.sendNearestLast(c, h.BeforeLast); err != nil {
 			return err
 		}
@@ -533,6 +543,7 @@ func (r *Router) transmit(l *subRequest, to base.NodeID) {
 		q.Flags |= rpc.Resent
 		c.resent = true
 	}
+	l.nameAttester(q)
 	if !l.entry.Span.Contains(q.Anchor) {
 		q.AllKeys = nil
 	}

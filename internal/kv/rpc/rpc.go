@@ -87,7 +87,7 @@ func IsUrgent(message []byte) bool {
 }
 
 // Flags are a request's options.
-type Flags uint16
+type Flags uint32
 
 // The flags.
 const (
@@ -107,6 +107,7 @@ const (
 	ShowRow     Flags = 1 << 13 // if this Lock must wait, it is told so at once, and is shown the row that it waits for
 	Vouched     Flags = 1 << 14 // this Get or Scan has a Voucher
 	MakesRoom   Flags = 1 << 15 // this Prepare's entries of the audit log describe a change that a full disk takes: see package diskuse
+	Attested    Flags = 1 << 16 // only this Prepare's Attester may prepare it, and does so above all that is past
 )
 
 // Request is one range's share of a call.
@@ -131,6 +132,7 @@ type Request struct {
 	Anchor    base.Key       // Prepare: a key of the range that gets AllKeys
 	NotBefore base.Timestamp // Prepare: the record's timestamp must be no lower than this
 	Before    base.Timestamp // Prepare: unless it is zero, the record's timestamp must be below this
+	Attester  Attestation    // Prepare: if it is Attested. It has no Seat
 	AllKeys   Packed         // Prepare, at the anchor: an outline of all parts
 	Limit     int            // Scan: rows; with tallies, zero asks for a small reply. Lock: if not zero, see kv.Choice
 	Pushdown  *row.Pushdown  // Scan
@@ -190,6 +192,10 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Uint(c, &r.Before)
 		r.AllKeys.Code(c)
 		codec.Uint(c, &r.Allowance)
+		if r.Flags&Attested != 0 {
+			c.Process(&r.Attester.Witness)
+			c.Bool(&r.Attester.SharesMachine)
+		}
 		fallthrough
 	case Resolve, QueryTxn:
 		c.Txn(&r.Owner)

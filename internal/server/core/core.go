@@ -226,6 +226,7 @@ func New(cfg Config) (*Core, error) {
 	c.router = route.New(route.Config{
 		Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Limiter: c.limiter, Sizes: cfg.Limits.Sizes,
 		Running: c.running, Answering: c.answering, Nearby: c.nearby, IsFar: c.isFar, Unanswered: c.suspect,
+		CanAttest: c.clock.CanAttest,
 		RoundTrip: func(node base.NodeID) time.Duration { return c.cluster.Load().Node(node).RoundTrip },
 		Proxy:     c.proxy, ProxyAnswers: c.proxyAnswers, SendVia: c.detours.SendVia, AlwaysUsesProxies: cfg.AlwaysUsesProxies,
 		CutOff: c.cutOff.Load, Wanted: func(d *directory.Descriptor) { c.replicas.Want(d) }, Unreadable: c.noteUnreadable,

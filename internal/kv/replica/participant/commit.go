@@ -156,7 +156,7 @@ func (p *Participant) prepare(q *Request) {
 		record.Time = q.Time
 	}
 	status := rpc.Unattested
-	if p.attest(record) {
+	if p.attest(q, record) {
 		status = p.admit(q, record)
 	}
 	if status != rpc.Waiting {
@@ -218,16 +218,19 @@ func (p *Participant) prepare(q *Request) {
 }
 
 // attest raises a record above all that is past, if it has attestations. It returns false if one cannot be given.
-func (p *Participant) attest(record *state.PreparedTxn) bool {
+func (p *Participant) attest(q *Request, record *state.PreparedTxn) bool {
+	give := func(a rpc.Attestation) bool {
+		latest, ok := p.server.node.Attest(a)
+		probe.HitIf(!ok, "an attestation is refused")
+		record.Time = max(record.Time, latest)
+		return ok
+	}
 	for _, item := range record.Attestations() {
-		latest, ok := p.server.node.Attest(rpc.AttestationOf(item.Key))
-		if !ok {
-			probe.Hit("an attestation is refused")
+		if !give(rpc.AttestationOf(item.Key)) {
 			return false
 		}
-		record.Time = max(record.Time, latest)
 	}
-	return true
+	return q.Flags&rpc.Attested == 0 || give(q.Attester)
 }
 
 // Holds reports whether an attempt has been admitted, and has yet to be resolved.

@@ -127,6 +127,9 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 			if attested && heard.attestations < len(call.Attestations()) {
 				c.noteAwaitedAttestation(call, watch.sentAt)
 			}
+			if call.HasAttesters() {
+				c.replaceAttesters(call, terms.Began, &watch.awaitsRound)
+			}
 			return watch.check(call)
 		},
 	}
@@ -135,6 +138,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		handlers.AfterSending = func() { _ = c.cfg.Clock.Witness(ctx, terms.Began) }
 	} else if !witnessed {
 		// The highest record gives the timestamp, so only one need wait for the witnesses. The others travel meanwhile.
+		handlers.MayAttest = terms.allowAttestations() && terms.Exact == 0
 		handlers.BeforeLast = func() error {
 			present, err := c.WitnessedNow(ctx, terms.Began)
 			call.NotBefore = present.Latest
@@ -203,6 +207,8 @@ type watch struct {
 	extender kv.Extender
 	grace    graceTimer
 	sentAt   time.Duration
+
+	awaitsRound bool // see replaceAttesters
 }
 
 func (w *watch) check(call *route.Call) error {

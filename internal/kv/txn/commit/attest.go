@@ -72,6 +72,19 @@ func (c *Committer) noteAwaitedAttestation(call *route.Call, sentAt time.Duratio
 	}
 }
 
+// replaceAttesters is for a call that is late or in trouble. A lease may have moved, and its new holder would refuse a
+// share that names the old one. So it asks for a round of witnesses once, and uses that as soon as it has ended.
+func (c *Committer) replaceAttesters(call *route.Call, began base.Moment, asked *bool) {
+	if c.cfg.Clock.Witnessed(began) {
+		if now, ok := c.cfg.Clock.Now(); ok {
+			call.ReplaceAttesters(now.Latest)
+		}
+	} else if !*asked {
+		*asked = true
+		c.cfg.Host.Go(func() { _ = c.cfg.Clock.Witness(c.life, began) }) // if it fails, the attesters stay
+	}
+}
+
 // pairOf returns the attestations of a prepare that has them.
 func pairOf(call *route.Call) [2]rpc.Attestation {
 	items := call.Attestations()
