@@ -140,8 +140,8 @@ var _ = plant([]plantedBug{
 	{"a follower reads without its latest rows", "", "kv/replica/serve.go", "s.rows.Commit()\n\t\ts.server.ReadClosed", "s.server.ReadClosed"},
 	{"no split by size", "ARangeSplitsBySize", "kv/replica/reshape/split.go", "ok && middle > span.Start", "ok && false"},
 	{
-		"a follower that is behind counts as near", "AFollowerThatIsBehindIsNotTakenForAQueue", "kv/replica/credits.go",
-		"!l.takesPart(id)", "!s.peers.Live(id.Node())",
+		"a follower that is behind counts as near", "AFollowerThatIsBehindIsNotTakenForAQueue", "kv/replica/decider.go",
+		"!l.takesPart(id)", "!l.shard.peers.Live(id.Node())",
 	},
 	{
 		"recovery runs inside a failover", "RecoveryAfterAReboot", "kv/replica/followers.go",

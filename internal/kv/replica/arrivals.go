@@ -229,6 +229,7 @@ func (r *replica) takeAck(m *wire.Ack) bool {
 	had, scheduled := f.Match(), r.raft.Scheduled()
 	r.raft.OnAck(&f.Progress, m.Index)
 	l.noteProgress(f, had)
+	l.sampleDecider()
 	if b := &r.shard.batch; !scheduled && r.raft.Scheduled() {
 		b.committing = append(b.committing, r)
 	}

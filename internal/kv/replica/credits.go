@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
-	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/replica/participant"
 )
@@ -49,14 +47,7 @@ func (s *shard) noteLoad(q *participant.Request, waited time.Duration) {
 // trip to a quorum, it spent in queues: on the links, at the disks and in the followers' shards.
 func (l *leader) noteReplicated(proposedAt time.Duration) {
 	s := l.shard
-	closeness := func(id directory.ReplicaID) int64 {
-		if !l.takesPart(id) { // it is dead, or is catching up and gets no live appends
-			return math.MinInt64 / 2
-		}
-		return -int64(s.peers.View.Peers[id.Node()].RoundTrip)
-	}
-	toQuorum := time.Duration(-l.state.Descriptor.Majority(closeness))
-	s.waits.replication.add(max(s.loop.Now-proposedAt-toQuorum, 0))
+	s.waits.replication.add(max(s.loop.Now-proposedAt-l.tripToQuorum(), 0))
 }
 
 // TakeRequestWaits returns how long clients' requests have waited on average since the last call: in an inbox, and in

@@ -38,7 +38,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ASnapshotOfADiscardedHalf", "young.go", "r.shard.repair.ReplayCommitted", ""},
 	{"ARangeWithAYoungHalf", "reshape/merge.go", "len(l.state.Young) == 0", "true"},
 	{"NewsOfAMergeEvictsNothing", "destroy.go", "return member &&", "return false && member &&"},
-	{"AFollowerThatIsBehindDoesNot", "credits.go", "!l.takesPart(id)", "!s.peers.Live(id.Node())"},
+	{"AFollowerThatIsBehindDoesNot", "decider.go", "!l.takesPart(id)", "!l.shard.peers.Live(id.Node())"},
 	{"ASurvivorAnswersThePoll", "repair/recovery.go", "lastResort := s.lost(m.Descriptor)", "lastResort := false"},
 	{"AStalledMerge", "apply.go", "\t\tif !r.shard.hold(merged) {", "if false {"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(in.From, in.Log.Index)", ""},

@@ -55,6 +55,7 @@ type shard struct {
 	transferredLocks map[base.RangeID]transferredLocks
 	largeRecords     map[recordIn]int64 // the bytes of each, as they are counted in Store.largeCommits
 	raft             consensus.Scheduler
+	acks             int          // see sampleDecider
 	gatewayAcks      []gatewayAck // waiting for the disk
 	rows             storage.Rows
 	unsaved          []*replica // applied since the last checkpoint

@@ -63,6 +63,8 @@ type Store struct {
 	sick         atomic.Bool // see SetSick
 	surrendering atomic.Bool // see SetSurrendering
 
+	decider atomic.Uint32 // a node, or zero: see decider.go
+
 	lateDeletions atomic.Int64 // see maxLateDeletions
 }
 
@@ -160,7 +162,7 @@ func (st *Store) everyShard(do func(*shard)) {
 // Receive takes a message for one of the shards' ports.
 func (st *Store) Receive(from base.Process, port host.Port, message []byte) {
 	if i := int(port - host.ShardPort); i < len(st.shards) {
-		st.shards[i].loop.Deliver(from, message)
+		st.shards[i].loop.Deliver(from, message, uint32(from.Node) == st.decider.Load())
 	} else {
 		st.cfg.Unreadable(from.Node, port)
 	}

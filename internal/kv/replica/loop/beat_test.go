@@ -26,7 +26,7 @@ func TestAWaitForTheBeatIsNoQueueing(t *testing.T) {
 	l.Init(&config.Config{Host: h}, host.ShardPort, pool.Add(func() time.Duration { return time.Hour }))
 	pool.Start(t.Context(), func() {})
 	pool.Beat(t.Context(), 0)
-	l.Deliver(base.Process{}, nil)
+	l.Deliver(base.Process{}, nil, false)
 
 	h.now += host.LongestBeat
 	if wait := l.QueuedFor(); wait != 0 {

@@ -82,10 +82,11 @@ func (l *Loop) Post(do func()) {
 	l.Wake()
 }
 
-// Deliver puts a row of messages in the inbox, unless that is full. Any task may call it.
-func (l *Loop) Deliver(from base.Process, message []byte) {
+// Deliver puts a row of messages in the inbox, unless that is full. It may wait for the beat unless it is
+// urgent, or the caller says that it is awaited. Any task may call it.
+func (l *Loop) Deliver(from base.Process, message []byte, isAwaited bool) {
 	l.deliver(Event{From: from, Message: message})
-	if rpc.IsUrgent(message) || len(message) > largeMessage {
+	if isAwaited || rpc.IsUrgent(message) || len(message) > largeMessage {
 		l.Wake()
 	} else {
 		l.WakeOnBeat()

@@ -20,7 +20,7 @@ func TestAShardThatWaitsForItsDiskQueuesOnlySoMuch(t *testing.T) {
 	l.Init(&config.Config{Host: stillHost{}}, host.ShardPort, workerpool.New(stillHost{}, 0).Add(nil))
 	l.busySince.Store(int64(time.Hour - 2*config.StalledAfter))
 	for range 2 * config.MaxStalledBytes >> 20 {
-		l.Deliver(base.Process{Node: 1}, make([]byte, 1<<20))
+		l.Deliver(base.Process{Node: 1}, make([]byte, 1<<20), false)
 	}
 	if held := len(l.inbox); held > config.MaxStalledBytes>>20+1 {
 		t.Errorf("it holds %d MiB of messages", held)
