@@ -15,6 +15,9 @@ Control connection. Counted by source, they were 7.3 of a transfer's 15.8 frames
 A round that waited for the last one to end would now wait for two frames more. So shared rounds overlap, at most two in a millisecond.
 They set no timer: the next caller or the next answer starts one.
 
+**One round for each frame.** Where a link is waiting for its tick anyway, the round now begins just before that tick. Several rounds used to leave in one frame, and
+yet a caller who came within half a millisecond of the last could miss that frame. Now a node has at most one round for each tick, and nobody misses it.
+
 By itself, sharing takes `TestFramesForATransfer` from 16.7 frames for a transfer to 12.9, and those on Control from 6.4 to 0.4. That is in the simulator, with
 three nodes a region and 300 transfers a second at each.
 

@@ -167,7 +167,7 @@ func (c *cluster) start(n *node) {
 		Self: p.ID(), Founder: fresh && n.ID == membership.FounderID, Members: n.joined, Recovering: inDoubt, Seeds: seeds,
 		Timelines: n.identity.timelines, Behind: n.identity.behind, TellTimelines: c.timelineTeller(n, p),
 		ExactCheckpoints: true, // the plan chooses them
-		Host:             p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
+		Host:             p, Network: c.networkOf(p), Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
 		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
 		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler, BalanceEvery: c.balanceEvery,

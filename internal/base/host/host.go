@@ -137,6 +137,9 @@ type Breakable interface {
 type Batching interface {
 	// FrameGap returns about how long one may now wait for its frame, on its way to a node of this region or back.
 	FrameGap(with base.NodeID) time.Duration
+	// BeforeFrame reports whether a message for a node would now be held. If so, it has a function called once, on
+	// another task, at the last moment at which a message can join that frame. It replaces any earlier function.
+	BeforeFrame(to base.NodeID, do func()) bool
 }
 
 // Receiver takes a message, which is its own to keep. It may be called from many goroutines at

@@ -146,6 +146,10 @@ func (r *rounds) release(pick func(*waiter) bool) {
 // askIfDue sends a round if one is due, and sees to it that the task looks when the next is.
 func (s *Service) askIfDue(now time.Duration) {
 	r := &s.rounds
+	if len(r.waiters) > 0 && s.asksWithNextFrame(now) {
+		s.tendBy(r.sharing.frameDue)
+		return
+	}
 	if len(r.waiters) > 0 && (now >= s.nextRoundAt() || s.mayOverlap(now)) {
 		s.ask(now)
 	}
@@ -195,6 +199,7 @@ func (s *Service) ask(now time.Duration) {
 	searches := isStuck || now >= r.searchedAt+searchEvery
 	number := base.Moment(s.nextRound.Add(1) - 1)
 	r.askedAt = now
+	r.sharing.frameDue = 0
 	shared := !searches && r.panel.areNeighbours(r.witnesses) && r.sharing.begin(now)
 	r.open = append(r.open, round{number: number, askedAt: now, slack: s.slackOf(shared), searches: searches, shared: shared})
 	if s.tryToEnd(now, len(r.open)-1) { // a node that is alone needs no answer

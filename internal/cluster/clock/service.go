@@ -80,6 +80,7 @@ type Service struct {
 	nextRound, witnessed atomic.Uint64 // moments: see rounds.go
 	pollNow, saveNow     host.Signal
 	tendNow              host.Signal
+	beforeFrame          func() // askBeforeFrame, allocated once
 
 	mu                sync.Mutex
 	m                 *machine
@@ -112,6 +113,7 @@ func New(cfg Config) *Service {
 	}
 	s := &Service{cfg: cfg, pollNow: cfg.Host.NewSignal(), saveNow: cfg.Host.NewSignal()}
 	s.tendNow = cfg.Host.NewSignal()
+	s.beforeFrame = s.askBeforeFrame
 	s.witnessed.Store(uint64(base.LongAgo))
 	s.nextRound.Store(uint64(base.LongAgo) + 1)
 	s.rounds.panel.machine = cfg.Machine

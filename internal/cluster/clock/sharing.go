@@ -31,6 +31,7 @@ const (
 type sharing struct {
 	controlTrip time.Duration // that the last round on Control took
 	askedAt     time.Duration // of the last shared round
+	frameDue    time.Duration // the latest for the frame with which the next round is to leave, or zero
 	// unprovenSince is when the first shared round left that has had no quick one end after it, or zero.
 	unprovenSince time.Duration
 }
@@ -59,6 +60,33 @@ func (s *sharing) end(ended *round, trip time.Duration) {
 		s.controlTrip = trip
 	} else if trip <= 2*s.controlTrip+ended.slack {
 		s.unprovenSince = 0
+	}
+}
+
+// asksWithNextFrame reports whether those who wait get their round just as the next frame leaves. One round then
+// serves all who have come since the last frame, and none of them misses this one.
+func (s *Service) asksWithNextFrame(now time.Duration) bool {
+	r := &s.rounds
+	if r.sharing.frameDue != 0 {
+		return now < r.sharing.frameDue
+	}
+	network, isBatching := s.cfg.Network.(host.Batching)
+	sharedLast := len(r.witnesses) > 0 && r.askedAt == r.sharing.askedAt && r.sharing.works(now)
+	if !isBatching || !sharedLast || r.wanted < s.Moment() || !network.BeforeFrame(r.witnesses[0], s.beforeFrame) {
+		return false
+	}
+	r.sharing.frameDue = now + s.slackOf(true)
+	return true
+}
+
+func (s *Service) askBeforeFrame() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.rounds
+	r.sharing.frameDue = 0
+	if len(r.waiters) > 0 && r.wanted >= s.Moment() {
+		s.ask(s.cfg.Monotonic())
+		s.tendBy(s.nextRoundAt())
 	}
 }
 

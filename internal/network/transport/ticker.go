@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 )
 
 // ShortestTick is the usual time between a busy node's Live frames to a peer in its region.
@@ -17,10 +18,11 @@ const ShortestTick = time.Millisecond
 // woke a goroutine twice for every frame, and mostly a thread too. journal/ticks.md has the measurements.
 type ticker struct {
 	every atomic.Int64
-	timer *time.Timer // runs while there are batches
+	timer *time.Timer // runs while anything waits
 
 	mu       sync.Mutex
 	batches  []heldBatch // some may have left already
+	before   func()      // see BeforeFrame
 	tickedAt time.Duration
 }
 
@@ -39,8 +41,28 @@ func (t *ticker) gap() time.Duration { return time.Duration(t.every.Load()) }
 func (t *ticker) add(l *link, number uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.startIfIdle(l)
 	t.batches = append(t.batches, heldBatch{link: l, number: number, until: l.wantedFrom()})
-	if len(t.batches) == 1 {
+}
+
+// BeforeFrame implements host.Batching.
+func (n *Network) BeforeFrame(to base.NodeID, do func()) bool {
+	l := &n.peer(to).links[host.Live]
+	if l.urgencyOf(host.Live) != onTick {
+		return false
+	}
+	t := &n.ticker
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.startIfIdle(l)
+	t.before = do
+	return true
+}
+
+func (t *ticker) isIdle() bool { return len(t.batches) == 0 && t.before == nil }
+
+func (t *ticker) startIfIdle(l *link) {
+	if t.isIdle() {
 		last := max(t.tickedAt, time.Duration(l.lastWrite.Load()))
 		t.timer.Reset(last + t.gap() - time.Since(epoch))
 	}
@@ -81,9 +103,16 @@ func (t *ticker) tick(least time.Duration) {
 	var room [32]heldBatch
 	now := time.Since(epoch)
 	t.mu.Lock()
-	if len(t.batches) == 0 || now-t.tickedAt < least {
+	if t.isIdle() || now-t.tickedAt < least {
 		t.mu.Unlock()
 		return
+	}
+	t.tickedAt = now
+	if before := t.before; before != nil {
+		t.before = nil
+		t.mu.Unlock()
+		before()
+		t.mu.Lock()
 	}
 	due := room[:0]
 	t.batches = slices.DeleteFunc(t.batches, func(held heldBatch) bool {
@@ -92,8 +121,7 @@ func (t *ticker) tick(least time.Duration) {
 		}
 		return held.until <= now
 	})
-	t.tickedAt = now
-	if len(t.batches) == 0 {
+	if t.isIdle() {
 		t.timer.Stop()
 	} else {
 		t.timer.Reset(t.gap())

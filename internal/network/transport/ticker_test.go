@@ -166,3 +166,30 @@ func TestAPeerThatIsShortOfCPUIsSentFewerFrames(t *testing.T) {
 		})
 	}
 }
+
+func TestAMessageThatIsSentBeforeAFrameLeavesWithIt(t *testing.T) {
+	from, to := startNode(t, 1, options{configure: busyWithTick(time.Hour)}), startNode(t, 2, options{})
+	from.members.Merge(to.member)
+	send := func() { from.Send(2, host.Live, 0, nil) }
+	if from.BeforeFrame(2, send) {
+		t.Error("a quiet link has a frame to wait for")
+	}
+	send()
+	next(t, to.inbox)
+	for others := range 2 {
+		for range others {
+			send()
+		}
+		if !from.BeforeFrame(2, send) {
+			t.Fatal("a busy link has no frame to wait for")
+		}
+		from.ticker.tick(0)
+		for range others + 1 {
+			next(t, to.inbox)
+		}
+	}
+	from.ticker.tick(0)
+	if traffic := from.Traffic(host.Live); traffic.SentFrames != 3 || traffic.SentMessages != 4 {
+		t.Errorf("%d messages took %d frames, and not 4 in 3", traffic.SentMessages, traffic.SentFrames)
+	}
+}
