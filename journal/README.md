@@ -102,7 +102,7 @@ These twenty entries explain most of the design, in this order.
 - [An account's rows share a range](table-groups.md)
 - [Fewer packets for a transfer in a large cluster](fewer-packets.md)
 - [Witnesses' rounds share frames](shared-rounds.md)
-- [One tick for a region's frames](ticks.md)
+- [One tick for a region's frames](ticks.md), and [longer beats with one wait fewer](longer-beats.md)
 - [A transfer's CPU, after table groups](cost-of-a-transfer.md)
 - [Repeated batches: trim the general path, and do not compile it](repeated-batches.md)
 - [The leaseholder's memory: a cache of rows, filters for new keys, and a hash table](leaseholders-memory.md)

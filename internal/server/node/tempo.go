@@ -11,12 +11,12 @@ import (
 	"regionfast/internal/network/transport"
 )
 
-// journal/the-beat.md has the measurements behind these.
+// journal/the-beat.md and journal/longer-beats.md have the measurements behind these.
 const (
 	tempoEvery = 500 * time.Millisecond
 	// Below this many Live messages a second, a beat would find little to put together.
 	fewestMessages = 1000
-	// The period rises from the first to the second as the node's cores fill, and mostly in the last quarter.
+	// The period rises from the first to the second as the node's cores fill.
 	roomyPeriod, fullPeriod = 2 * time.Millisecond, host.LongestBeat
 	// A period is at most this share of the trip to a majority, so a cluster in one building has no beat.
 	periodsPerTrip = 8
@@ -57,13 +57,14 @@ func (t *tempo) Period() time.Duration {
 	return t.period
 }
 
-// tickFor returns the time between frames inside the region. Each millisecond more adds about three to a read, which
-// makes four hops. So it rises only once the cores are two thirds full, when reads queue for longer than that anyway.
-func tickFor(busy float64) time.Duration { return max(lengthening(busy), transport.ShortestTick) }
+// tickFor returns the time between frames inside the region. Each millisecond more adds two or three to a read,
+// which makes four hops. So it rises only once the cores are half full.
+func tickFor(busy float64) time.Duration { return max(lengthening(busy, 2.5), transport.ShortestTick) }
 
-// lengthening returns how much a node waits longer for the sake of its CPU, with cores that are so full.
-func lengthening(busy float64) time.Duration {
-	return time.Duration(math.Pow(min(max(busy, 0), 1), 4) * float64(fullPeriod-roomyPeriod))
+// lengthening returns how much a node waits longer for the sake of its CPU, with cores that are so full. A higher
+// power keeps more of that for full cores.
+func lengthening(busy, power float64) time.Duration {
+	return time.Duration(math.Pow(min(max(busy, 0), 1), power) * float64(fullPeriod-roomyPeriod))
 }
 
 // coreGauge measures how full a node's cores are.
@@ -91,7 +92,7 @@ func (g *coreGauge) busy() float64 {
 func periodFor(busy float64, trips []time.Duration) time.Duration {
 	trips = append(trips, 0) // to the node itself
 	slices.Sort(trips)
-	period := min(roomyPeriod+lengthening(busy), trips[len(trips)/2]/periodsPerTrip)
+	period := min(roomyPeriod+lengthening(busy, 1), trips[len(trips)/2]/periodsPerTrip)
 	if period < roomyPeriod {
 		return 0
 	}

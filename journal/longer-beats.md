@@ -1,0 +1,50 @@
+# Longer beats, and one wait fewer
+
+Status: in use. The code is `kv/replica/decider.go` and `server/node/tempo.go`.
+
+**Problem, and how we knew.** On [50 machines](fifty-machines.md) a server sent 8,600 packets a second at a fifth of the target, and 11,400 at four fifths.
+Those took a core of four in the tunnel and the kernel. We split them by calculation, from the nodes' counts of frames and packets.
+
+| Packets that a server sends a second | 20,000/s | 80,000/s | What sets the rate |
+| --- | --- | --- | --- |
+| Frames to its nine neighbours | 3,800 | 4,400 | the [tick](ticks.md): 1 ms, and then 2 |
+| Frames to its four partners in other regions | 1,600 | 1,000 | the [beat](the-beat.md): 2.5 ms, and then 4 |
+| Pings, polls, far reads, and bare acknowledgements between nodes | 1,700 | 1,300 | |
+| Answers to clients | 800 | 3,200 | two for a transfer and its read |
+| Bare acknowledgements to clients | 700 | 1,500 | Linux sends one for a request that has no answer within 40 ms |
+
+The clients' 3 packets for a transfer are a floor, which is 6,000 a second at the target. The rest is the product of links and of how long a message may wait.
+A beat also costs a sync, 16 turns and a few wake-ups: about 0.6 ms of CPU with its four frames. At 1,000 transfers a second and 4 ms, that is 150 µs for each.
+
+**Every saving was partly lost again.** The period rose with the fourth power of the cores' use. A node that became a fifth cheaper went from beats of 4 ms to 2.8,
+and from a tick of 2 ms to 1, and so spent much of the gain on more frames.
+
+## The waits of a commit
+
+A commit waited for three beats: at the leader, at a follower, and at the leader again. The third only had the acknowledgement read. It needs no sync and no far frame.
+
+These are five nodes on eight cores of a shared machine, at 1,500 transfers a second, with logs in memory and no witnesses. The period was held at 5 ms, and one cluster
+changed variant every 3 s. A cell is a local transfer's median over the trip to its majority, in ms, as the mean of the five regions. The CPU was too noisy to compare.
+
+| | With | Without | Beats were apart, ms |
+| --- | --- | --- | --- |
+| The beat follows the frames of the deciding follower, within a quarter of a period | 14.7; 14.0; 18.4; 15.0 | 14.3; 15.9; 13.3; 17.4 | 6.3 against 5.7 |
+| The same, but it may also come early | 12.1; 12.2; 12.7; 13.4 | 14.8; 13.5; 14.3; 14.0 | 6.2 against 5.7 |
+| The same, within two fifths | 12.6; 11.5; 13.3 | 13.6; 12.2; 12.2 | 6.5 against 5.6 |
+| **That follower's messages get a turn at once** | 10.5; 8.8; 11.0 | 11.9; 12.8; 12.3 | 5.6 |
+
+**Wrong guess: that beats could be kept in step for nothing.** us-east and us-west decide each other's commits, so in step they would each lose two waits.
+A first design only ever waited longer for a frame. Two such nodes slow down alike, and never meet. The second did fall in step under a test's exact clock.
+On real timers, a beat that has given up waiting leaves a gap which is too long for its follower too. That gap goes round for ever, so only 55% of beats were in step,
+and the period crept to its upper bound. [The patch](results/beat-in-step.patch) has 100 lines, and the plain way gains more with 20.
+
+## The period and the tick
+
+The period now rises in proportion to the cores' use, from 2 to 8 ms. The tick rises with the power 2.5, so a node that has become cheaper keeps about the tick that its load had before.
+
+| Cores in use | 30% | 60% | 75% | 90% |
+| --- | --- | --- | --- | --- |
+| Period before, ms | 2.0 | 2.8 | 3.9 | 5.9 |
+| Now | 3.8 | 5.6 | 6.5 | 7.4 |
+| Tick before, ms | 1 | 1 | 1.9 | 3.9 |
+| Now | 1 | 1.7 | 2.9 | 4.6 |
