@@ -20,6 +20,9 @@ const (
 	fewNodes, minorNewsPerNode = 10, 200 * time.Millisecond
 	// recheckEvery spaces the questions of Withdrawn to one publisher, whose answer may be megabytes.
 	recheckEvery = 5 * time.Second
+	// When a relay is late, each of its nodes misses every publisher. So after its first questionsAtOnce about gaps, a node
+	// sends only one in each questionEvery. A gap that it passes over shows again with the publisher's next ping.
+	questionsAtOnce, questionEvery = 100, 40 * time.Millisecond
 )
 
 // Config is what a Directory needs.
@@ -55,11 +58,12 @@ type Directory struct {
 	askedAt     map[base.NodeID]time.Duration // see directFor
 
 	// Pings use these, and so must never wait for the map, which in a storm of changes has a long queue.
-	changes    atomic.Uint64 // published here; raised under mu
-	sent       atomic.Uint64 // of those
-	sourcesMu  sync.Mutex
-	sources    map[base.NodeID]*source
-	unreported unreported // by this node
+	changes        atomic.Uint64 // published here; raised under mu
+	sent           atomic.Uint64 // of those
+	sourcesMu      sync.Mutex
+	sources        map[base.NodeID]*source
+	unreported     unreported    // by this node
+	questionsUntil time.Duration // by when the questions so far would have been sent, at their pace
 }
 
 // source is how much of a publisher's changes this node has.
@@ -237,7 +241,7 @@ func (d *Directory) Heard(from base.Process, published uint64, unreported ...bas
 	switch stuck := s.have < s.known && s.have == s.had; {
 	case s.known == 0 && s.have < published && !s.asking:
 		d.ask(from.Node, s)
-	case stuck:
+	case stuck && d.mayQuestion():
 		d.send(&batch{Sound: true, Asks: s.asks + 1}, from.Node)
 		if d.cfg.Unanswered != nil {
 			d.cfg.Unanswered(from.Node)
@@ -245,6 +249,16 @@ func (d *Directory) Heard(from base.Process, published uint64, unreported ...bas
 	}
 	s.known = published
 	s.had = s.have
+}
+
+// mayQuestion takes a turn to ask about a gap, if there is one. It needs d.sourcesMu.
+func (d *Directory) mayQuestion() bool {
+	now := d.cfg.Host.Now()
+	if d.questionsUntil >= now+questionsAtOnce*questionEvery {
+		return false
+	}
+	d.questionsUntil = max(d.questionsUntil, now) + questionEvery
+	return true
 }
 
 func (d *Directory) ask(node base.NodeID, s *source) {
@@ -332,7 +346,7 @@ func (d *Directory) count(from base.Process, b *batch) {
 	s := d.source(from)
 	s.noteCurrent(b)
 	if b.After > s.have {
-		if !s.asking || b.Asks > s.asks {
+		if b.Asks > s.asks || !s.asking && d.mayQuestion() { // a sounding has had its turn
 			d.ask(from.Node, s)
 		}
 	} else if b.Through > s.have {

@@ -22,9 +22,14 @@ import (
 	"regionfast/internal/base/host"
 )
 
-// directFor is how long a node that has missed a batch gets its own copies. Its link to the relay may be cut, and each
-// further miss would cost it two pings.
-const directFor = 10 * time.Second
+const (
+	// directFor is how long a node that has missed a batch gets its own copies. Its link to the relay may be cut, and each
+	// further miss would cost it two pings. Only mostDirect nodes get them. When more ask, it is the relay that is late,
+	// and copies from every publisher to every node would keep it so.
+	directFor, mostDirect = 10 * time.Second, 16
+	// bundlePerNeighbour spaces the bundles of a large region, so that a relay sends at most 1,000 messages a second.
+	bundlePerNeighbour = time.Millisecond
+)
 
 // Routes is the nodes to which a publisher sends a batch, so that all get it. It may name the publisher.
 type Routes struct {
@@ -48,36 +53,46 @@ func (d *Directory) broadcast(b batch) {
 func (d *Directory) noteAsker(node base.NodeID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.askedAt[node] = d.cfg.Host.Now()
+	now := d.cfg.Host.Now()
+	d.forgetAskers(now)
+	if _, known := d.askedAt[node]; known || len(d.askedAt) < mostDirect {
+		d.askedAt[node] = now
+	}
+}
+
+// forgetAskers needs d.mu.
+func (d *Directory) forgetAskers(now time.Duration) {
+	maps.DeleteFunc(d.askedAt, func(_ base.NodeID, at time.Duration) bool { return now-at > directFor })
 }
 
 func (d *Directory) recentAskers() []base.NodeID {
 	now := d.cfg.Host.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.askedAt, func(_ base.NodeID, at time.Duration) bool { return now-at > directFor })
+	d.forgetAskers(now)
 	return slices.Collect(maps.Keys(d.askedAt))
 }
 
 // relay passes batches on until ctx is done.
 func (d *Directory) relay(ctx context.Context) {
 	for ctx.Err() == nil {
-		if d.sendBundle() {
-			host.Sleep(ctx, d.cfg.Host, batchEvery)
+		if sentTo := d.sendBundle(); sentTo > 0 {
+			host.Sleep(ctx, d.cfg.Host, max(batchEvery, time.Duration(sentTo)*bundlePerNeighbour))
 		} else {
 			d.unrelayed.filled.Wait(ctx, time.Hour)
 		}
 	}
 }
 
-// sendBundle sends the neighbours the batches that have gathered, and reports whether there were any.
-func (d *Directory) sendBundle() bool {
+// sendBundle sends the neighbours the batches that have gathered, and returns how many messages that took.
+func (d *Directory) sendBundle() int {
 	bundle := d.unrelayed.take()
 	if len(bundle) == 0 {
-		return false
+		return 0
 	}
-	d.send(&batch{Bundle: bundle}, d.cfg.Neighbours()...)
-	return true
+	neighbours := d.cfg.Neighbours()
+	d.send(&batch{Bundle: bundle}, neighbours...)
+	return len(neighbours)
 }
 
 // applyBundle applies the batches that a relay has passed on.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 )
 
@@ -40,7 +41,7 @@ func TestARelaySendsOneMessageForManyPublishers(t *testing.T) {
 	for i := range publishers {
 		gateway.Heard(base.Process{Node: base.NodeID(10 + i), Incarnation: 1}, 1)
 	}
-	if gateway.sendBundle() || gateway.Len() != publishers || len(back.messages) > 0 {
+	if gateway.sendBundle() > 0 || gateway.Len() != publishers || len(back.messages) > 0 {
 		t.Errorf("the gateway has %d ranges, and sent %d messages", gateway.Len(), len(back.messages))
 	}
 }
@@ -80,5 +81,37 @@ func TestAPublisherKeepsAndRepeatsOnlyItsCurrentEntries(t *testing.T) {
 	p.out.deliver(p.publisher, p.gateway)
 	if p.gateway.Len() != ranges || p.gateway.News() != ranges {
 		t.Errorf("the answer had %d entries for %d ranges", p.gateway.News(), p.gateway.Len())
+	}
+}
+
+func TestALateRelayMakesNoNodeQuestionAllPublishers(t *testing.T) {
+	const publishers = 1000
+	var back queue
+	gateway := relayed(base.Process{Node: 3, Incarnation: 1}, &back)
+	ping := func(published uint64) {
+		for i := range publishers {
+			gateway.Heard(base.Process{Node: base.NodeID(10 + i), Incarnation: 1}, published)
+		}
+	}
+	ping(1)
+	back.messages = nil // a node's first question to each is paced by its connections
+	began := gateway.cfg.Host.Now()
+	ping(2)
+	most := questionsAtOnce + 1 + int((gateway.cfg.Host.Now()-began)/questionEvery)
+	if sent := len(back.messages); sent < questionsAtOnce || sent > most {
+		t.Errorf("it sent %d questions", sent)
+	}
+}
+
+func TestALateRelayMakesNoPublisherSendToAllNodes(t *testing.T) {
+	var out queue
+	publisher := relayed(base.Process{Node: 1, Incarnation: 1}, &out)
+	for i := range 200 {
+		publisher.Receive(base.Process{Node: base.NodeID(10 + i), Incarnation: 1}, codec.Append(nil, &batch{Ask: true}))
+	}
+	out.messages = nil
+	publishRange(publisher, 1, 1)
+	if len(out.messages) != mostDirect+1 {
+		t.Errorf("a batch took %d messages", len(out.messages))
 	}
 }
