@@ -160,6 +160,20 @@ func (t *Tracker) passOn(now time.Duration) {
 	t.passOnAt = now + passOnEvery
 }
 
+// callBack has a peer pinged that has been heard of only at second hand. Every node does so, and each needs a new
+// connection. So they call ever less often, or a node that is too slow to answer would never become quick enough.
+func (t *Tracker) callBack(p *peer) {
+	now := t.cfg.Host.Now()
+	if now < p.calledAt+p.callPause {
+		return
+	} else if now > p.calledAt+p.callPause+t.round() {
+		p.callPause = 0
+	}
+	p.calling = true
+	p.calledAt = now
+	p.callPause = min(max(2*p.callPause, pingEvery), t.round())
+}
+
 // readBulletins takes what a relay has passed on. The next tick's view shows it.
 func (t *Tracker) readBulletins(bulletins []bulletin) {
 	t.mu.Lock()
@@ -169,7 +183,7 @@ func (t *Tracker) readBulletins(bulletins []bulletin) {
 		switch p := t.peers[b.From.Node]; {
 		case p == nil || b.From.Node == t.cfg.Self.Node:
 		case !p.Live || p.Incarnation != b.From.Incarnation:
-			p.calling = true
+			t.callBack(p)
 		case b.Sent > p.gossipedAt:
 			t.takeGossip(p, &b.Gossip, b.Sent)
 			news = append(news, b)

@@ -85,3 +85,29 @@ func TestBulletinsTellOnlyWhatTheSameRunHasSaid(t *testing.T) {
 		return !peer.Live || peer.Gossip.Swept == c.gossip[id].Swept
 	})
 }
+
+func TestANodeThatIsHeardOfButDoesNotAnswerIsCalledEverLessOften(t *testing.T) {
+	const slow, nodes, seconds = base.NodeID(100), 100, 20
+	c := newCrowd(t, nodes, false)
+	calls := 0
+	isRelay := func(id base.NodeID) bool { return id <= 20 }
+	c.Intercept = func(m world.Message) world.Fate {
+		if m.To == slow && !isRelay(m.From.Node) {
+			calls++
+			return world.Fate{Drop: true}
+		}
+		return world.Fate{Drop: m.From.Node == slow && !isRelay(m.To)}
+	}
+	withNews := func(seconds int) {
+		for range 5 * seconds {
+			c.gossip[slow] = liveness.Gossip{Fit: true, Published: c.gossip[slow].Published + 1}
+			c.Run(200 * time.Millisecond)
+		}
+	}
+	withNews(seconds)
+	calls = 0
+	withNews(seconds)
+	if each := float64(calls) / (nodes - 20) / seconds; each > 0.6 {
+		t.Errorf("a node called it %.1f times a second", each)
+	}
+}

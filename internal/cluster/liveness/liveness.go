@@ -123,6 +123,8 @@ type peer struct {
 	gossipedAt time.Duration // its clock, when it said what Gossip has
 	checkedAt  time.Duration // when it was last pinged because of an alarm
 	missedAt   time.Duration // when this node, as a relay, last hurried an alarm about it
+	calledAt   time.Duration // see callBack
+	callPause  time.Duration
 	samples    int
 	givenUntil base.Timestamp
 }

@@ -14,6 +14,8 @@ import (
 type Dialer struct {
 	From net.IP      // the local address, or nil
 	TLS  *tls.Config // or nil
+
+	isAwaited func() bool // or nil for always: see synEvery
 }
 
 // Call sends a request to the node at an address, and waits for its reply or for ctx. Both travel as JSON.
@@ -86,7 +88,8 @@ func (d Dialer) exchange(conn net.Conn, h hello) (_ net.Conn, w welcome, err err
 }
 
 // While a link is cut the kernel repeats a SYN after 1 s, 2 s, 4 s... A fresh attempt every synEvery,
-// which is above our longest round trip, finds the end of a cut sooner.
+// which is above our longest round trip, finds the end of a cut sooner. But a link makes one only if it has been given
+// a message since its last. Otherwise a thousand idle peers would bury a slow machine in SYNs, and keep it slow.
 const (
 	synEvery       = 200 * time.Millisecond
 	maxSynsAtOnce  = 10
@@ -108,21 +111,25 @@ func (d Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
 	first := make(chan outcome)
 	decided := make(chan struct{})
 	defer close(decided)
-	for {
-		go func() {
-			conn, err := dialer.DialContext(ctx, "tcp", address)
-			select {
-			case first <- outcome{conn, err}:
-			case <-decided:
-				if conn != nil {
-					abort(conn)
-				}
+	attempt := func() {
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		select {
+		case first <- outcome{conn, err}:
+		case <-decided:
+			if conn != nil {
+				abort(conn)
 			}
-		}()
+		}
+	}
+	go attempt()
+	for {
 		select {
 		case o := <-first:
 			return o.conn, o.err
 		case <-time.After(synEvery):
+			if d.isAwaited == nil || d.isAwaited() {
+				go attempt()
+			}
 		}
 	}
 }

@@ -244,7 +244,9 @@ func (l *link) dial(ctx context.Context) error {
 	}
 	self, _ := view.Member(n.cfg.Self.Node)
 	asked := l.peer.runsSeen()
-	conn, w, err := n.cfg.Dialer.greet(ctx, to.Address, handshakeTimeout, hello{
+	dialer := n.cfg.Dialer
+	dialer.isAwaited = l.queue.watchGrowth()
+	conn, w, err := dialer.greet(ctx, to.Address, handshakeTimeout, hello{
 		Peer: &peerHello{
 			Cluster: n.cfg.Cluster, From: self, Incarnation: n.cfg.Self.Incarnation, To: to.ID, Class: l.class,
 			Told: n.introduce(to.ID),

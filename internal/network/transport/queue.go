@@ -177,3 +177,17 @@ func (q *queue) size() int {
 	defer q.mu.Unlock()
 	return q.bytes[0] + q.bytes[1]
 }
+
+// watchGrowth returns a function that reports whether messages have come since its last call, while none are taken.
+func (q *queue) watchGrowth() func() bool {
+	seen := 0
+	grew := func() bool {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		before := seen
+		seen = q.waiting.messages
+		return seen != before
+	}
+	grew()
+	return grew
+}
