@@ -21,10 +21,13 @@ const formingKey base.Key = "\x01forming"
 
 const (
 	fewestRegions = 3
-	formingLook   = 100 * time.Millisecond
-	formingRead   = 500 * time.Millisecond // for a distant node to read formingKey
-	initTimeout   = 45 * time.Second       // below the command's own limit
-	viewTimeout   = 5 * time.Second
+	// Up to so many nodes, the first ranges also reach their places before the cluster serves. Among more that takes
+	// minutes, and at any moment some node may be slow.
+	settledUpTo = 50
+	formingLook = 100 * time.Millisecond
+	formingRead = 500 * time.Millisecond // for a distant node to read formingKey
+	initTimeout = 45 * time.Second       // below the command's own limit
+	viewTimeout = 5 * time.Second
 )
 
 type forming struct{ regions int }
@@ -87,7 +90,7 @@ func (m *member) checkFormed(ctx context.Context) error {
 	switch report := m.picture().Report(); {
 	case len(report.Regions) < f.regions:
 		return fmt.Errorf("%s; nodes have joined in %d of the %d regions that init found", still, len(report.Regions), f.regions)
-	case !report.Survives || report.Ranges.Healthy < report.Ranges.Total:
+	case !report.Survives || report.Ranges.Healthy < report.Ranges.Total && len(report.Nodes) <= settledUpTo:
 		return fmt.Errorf("%s; that takes about ten seconds with all its nodes up, see 'regionfast status'", still)
 	}
 	return m.setForming(ctx, nil)
