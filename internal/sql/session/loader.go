@@ -108,7 +108,7 @@ func (c changer) IsWritten(t *catalog.Table) (bool, error) {
 	if t.Loaded != nil {
 		since = max(since, min(t.Loaded.Ended, t.Written))
 	}
-	if written, err := c.loader.beginsWithWriteAfter(t, since); written || err != nil {
+	if written, isTiny, err := c.loader.beginsWithWriteAfter(t, since); written || isTiny || err != nil {
 		return written, err
 	}
 	written, err := c.loader.isWrittenBetween(t, since, now)
@@ -125,13 +125,15 @@ func isOfRewrite(t *catalog.Table, written base.Timestamp) bool {
 }
 
 // beginsWithWriteAfter looks at a table's first rows. A read sees a commit at once, whereas the changes wait for its
-// ranges to hear of it, which on a quiet table takes most of a second.
-func (ld *bulkLoader) beginsWithWriteAfter(t *catalog.Table, after base.Timestamp) (bool, error) {
+// ranges to hear of it, which on a quiet table takes most of a second. If it has no other rows, the changes could add only
+// deletes, and work on so few rows is not worth that wait: a new schema has thousands of indexes and keys.
+func (ld *bulkLoader) beginsWithWriteAfter(t *catalog.Table, after base.Timestamp) (written, isTiny bool, _ error) {
 	const firstRows = 16
 	txn := ld.s.engine.config.DB.Begin(kv.Options{})
 	defer txn.Rollback()
-	rows, _, err := t.Primary.Scan(ld.s.env.Context, txn, t.Primary.Span(), firstRows)
-	return slices.ContainsFunc(rows, func(r kv.Pair) bool { return r.Written > after && !isOfRewrite(t, r.Written) }), err
+	rows, rest, err := t.Primary.Scan(ld.s.env.Context, txn, t.Primary.Span(), firstRows)
+	written = slices.ContainsFunc(rows, func(r kv.Pair) bool { return r.Written > after && !isOfRewrite(t, r.Written) })
+	return written, rest.Empty() && len(rows) < firstRows, err
 }
 
 // isWrittenBetween leaves out the writes of a rewrite.
