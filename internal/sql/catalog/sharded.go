@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"maps"
-	"slices"
 )
 
 // Sessions and plans keep the catalog that they last used, and any role can make another by changing its password. So a
@@ -73,29 +72,14 @@ func (c *contents) all() iter.Seq2[ID, Object] {
 // byID is Snapshot.object without a note.
 func (c *contents) byID(id ID) Object { return c.objects[idKey(id).shard()][idKey(id)] }
 
-// runOf says which objects are kept in one slice of contents.sorted.
-func runOf(o Object) ID { return o.Header().ID / shards }
-
 func same[T comparable](a, b T) bool { return a == b }
 
 // shareWith lets go of whatever a snapshot that has just been built has in common with another.
 func (s *Snapshot) shareWith(old *Snapshot) {
-	s.derive()
 	old.derive()
 	s.objects.share(old.objects, same)
-	s.names.share(&old.names, same)
-	s.owners.share(&old.owners, same)
-	s.refs.share(&old.refs, slices.Equal)
-	s.routines.share(&old.routines, slices.Equal)
-	oldRuns := map[ID][]Object{}
-	for _, run := range old.sorted {
-		oldRuns[runOf(run[0])] = run
-	}
-	for i, run := range s.sorted {
-		if was := oldRuns[runOf(run[0])]; slices.Equal(run, was) {
-			s.sorted[i] = was
-		}
-	}
+	s.basis.Store(old.contents)
+	s.derive()
 }
 
 // shareWith does the same for a role that has just been decoded, which may have a grant on every table.

@@ -33,12 +33,9 @@ type contents struct {
 	futureOnce      sync.Once
 	withForthcoming *Cached // see Cached.future
 
-	once     sync.Once              // what follows is derived on first use, since DDL makes many snapshots that nobody asks
-	sorted   [][]Object             // by ID: see runOf
-	names    sharded[name, Object]  // an index's name gives its table
-	owners   sharded[idKey, *Table] // of indexes
-	refs     sharded[idKey, []Reference]
-	routines sharded[name, []*Routine]
+	once  sync.Once                // see derive
+	basis atomic.Pointer[contents] // whose look-ups these will be derived from: itself once they are, or nil
+	lookups
 }
 
 type counters struct {
@@ -84,7 +81,7 @@ func nameOf(object Object) name {
 // named returns the object with a name, or nil.
 func (s *Snapshot) named(key name) Object {
 	s.derive()
-	object := s.names.get(key)
+	object := newest(s.names.get(key))
 	if object == nil || !IsSystem(object) {
 		s.reads.note(nameEntry, key.parent, key.name)
 	}
@@ -99,41 +96,12 @@ func (s *Snapshot) object(id ID) Object {
 	return s.byID(id)
 }
 
-// derive builds the indexes of the objects. Whoever adds one must have its readers and addObject note it.
-func (s *Snapshot) derive() {
-	s.once.Do(func() {
-		for _, object := range s.inOrder() {
-			if last := len(s.sorted) - 1; last >= 0 && runOf(s.sorted[last][0]) == runOf(object) {
-				s.sorted[last] = append(s.sorted[last], object)
-			} else {
-				s.sorted = append(s.sorted, []Object{object})
-			}
-			key := nameOf(object)
-			switch o := object.(type) {
-			case *Routine:
-				s.routines.put(key, append(s.routines.get(key), o))
-				continue
-			case *Table:
-				for _, index := range o.AllIndexes() {
-					s.names.put(name{parent: o.Parent, name: index.Name}, o)
-					s.owners.put(idKey(index.ID), o)
-				}
-				for _, fk := range o.ForeignKeys {
-					parent := idKey(fk.Parent)
-					s.refs.put(parent, append(s.refs.get(parent), Reference{o, fk}))
-				}
-			}
-			s.names.put(key, object)
-		}
-	})
-}
-
 // inOrder returns the objects by ID.
 func (c *contents) inOrder() (objects []Object) {
 	for _, object := range c.all() {
 		objects = append(objects, object)
 	}
-	slices.SortFunc(objects, func(a, b Object) int { return cmp.Compare(a.Header().ID, b.Header().ID) })
+	slices.SortFunc(objects, compareIDs)
 	return objects
 }
 
@@ -169,7 +137,7 @@ func (s *Snapshot) Database(databaseName string) *Database {
 // Schema returns a schema by name, or nil.
 func (s *Snapshot) Schema(database ID, schemaName string) *Schema {
 	s.derive()
-	if schema, ok := s.names.get(name{0, false, schemaName}).(*Schema); ok { // a system schema, which nothing can hide
+	if schema, ok := newest(s.names.get(name{0, false, schemaName})).(*Schema); ok { // a system schema, which nothing can hide
 		return schema
 	}
 	schema, _ := s.named(name{database, false, schemaName}).(*Schema)
@@ -206,7 +174,7 @@ func (s *Snapshot) Domain(id ID) *Table {
 func (s *Snapshot) Index(id ID) (*Table, *Index) {
 	s.derive()
 	s.reads.note(objectEntry, id, "")
-	if table := s.owners.get(idKey(id)); table != nil {
+	if table := newest(s.owners.get(idKey(id))); table != nil {
 		return table, table.Index(id)
 	}
 	return nil, nil
@@ -247,8 +215,10 @@ func (s *Snapshot) copy() *Snapshot { return s.withObjects(new(*s.objects)) }
 // withObjects returns a snapshot that takes no notes, so whoever makes one depends on all of this one.
 func (s *Snapshot) withObjects(objects *sharded[idKey, Object]) *Snapshot {
 	s.reads.noteAll()
-	return &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects, bytes: s.bytes,
+	next := &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects, bytes: s.bytes,
 		lastEdit: s.lastEdit, unknownIn: s.unknownIn}}
+	next.basis.Store(s.basis.Load())
+	return next
 }
 
 // Measure returns the stored size of a transaction's own snapshot, and how much that has grown since an earlier one.
