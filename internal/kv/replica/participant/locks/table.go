@@ -32,7 +32,7 @@ type Stored interface {
 	Get(key base.Key, at base.Timestamp) ([]byte, base.Version)
 	Before(key base.Key, v base.Version) []byte
 	// Scan also calls fn with a nil row for a key that has versions, but no row at that time. It may leave out keys
-	// that are not the member's, or give them nil rows.
+	// that are not the member's, or give them nil rows. Below base.MaxTimestamp, it may also leave out deleted keys.
 	Scan(span base.Span, only row.Member, at base.Timestamp, reverse bool, fn Visitor)
 	// ChangedAfter takes spans that are in order.
 	ChangedAfter(spans []base.Span, only row.Member, t base.Timestamp) bool

@@ -4,7 +4,9 @@
 //	    --> the key's newest version is in memory -------> that row        (newest.go: updates and reads)
 //	    --> otherwise the store answers, and the cache learns from it
 //
-// The promise: Get returns exactly what the store would. That rests on three facts.
+// Scans leap over long runs of deleted keys (cleared.go).
+//
+// The promise: Get returns exactly what the store would, and Scan the same rows. That rests on three facts.
 //
 //   - All that a Range knows was read from the store while its replica led, with all earlier entries applied.
 //   - From then on the range's keys get versions only through Put. The collector removes none that a read may see.
@@ -53,6 +55,8 @@ type Cache struct {
 	hand        int      // the next of those to give up its unused filters
 	filterBytes int
 	hashes      []uint64 // of the keys of the filter that is being built
+
+	walk walk
 }
 
 // New returns a cache of a store's rows.
@@ -71,6 +75,8 @@ type Range struct {
 	place   int      // in Cache.filtered, if it has filters
 	credit  int      // what it may spend on building a filter, in keys read
 	reach   int      // how many keys the next filter may take in on each side of a new one
+
+	cleared []cleared // in no order
 
 	prefix      [15]byte // see notePrefix
 	prefixBytes uint8
@@ -94,6 +100,7 @@ func every(*filter) bool { return true }
 
 func (r *Range) forget() {
 	r.dropFilters(every)
+	r.cleared = nil
 	r.cache.eras++
 	r.era = r.cache.eras
 	r.descriptor = r.state.Descriptor
@@ -151,6 +158,9 @@ func (r *Range) Put(key base.Key, v base.Version, written []byte) {
 	if c == nil {
 		return
 	}
+	if len(r.cleared) > 0 {
+		r.divideCleared(key)
+	}
 	hash := hashOf(key)
 	if place, covered := r.filterOf(key); covered && r.addKey(place, hash) {
 		return // it had no version, so none is cached
@@ -161,12 +171,8 @@ func (r *Range) Put(key base.Key, v base.Version, written []byte) {
 	}
 }
 
-// Before asks the store, as Scan and ChangedAfter do.
+// Before asks the store, as ChangedAfter does.
 func (r *Range) Before(key base.Key, v base.Version) []byte { return r.cache.store.Before(key, v) }
-
-func (r *Range) Scan(span base.Span, only row.Member, at base.Timestamp, reverse bool, fn locks.Visitor) {
-	r.cache.store.Scan(span, only, at, reverse, fn)
-}
 
 func (r *Range) ChangedAfter(spans []base.Span, only row.Member, t base.Timestamp) bool {
 	return r.cache.store.ChangedAfter(spans, only, t)
