@@ -24,8 +24,8 @@ type Scope struct {
 	Namer Namer
 	// Definer is the role whose rights the session has borrowed, if it has, and if it has a temporary schema.
 	Definer ID
-	// Replicates says that the session applies a subscription's changes. It may set any identity column, and may name a
-	// row's key as ctid.
+	// Replicates says that the session applies a subscription's changes. It may set any identity column, and may use
+	// ctid in any way.
 	Replicates bool
 	// Env, if not nil, is the session's, so that planning in this scope counts its memory and can be cancelled.
 	// A Scope that outlives its statement must not keep it.

@@ -99,7 +99,7 @@ func (b *builder) namedItem(name *pg.RangeVar, outer *scope) item {
 		root = b.visibleRows(scan, ifPopulated(scan))
 		r = b.tableRelation(table, scan.Slots)
 		r.tableOID = b.oidOfScan(scan)
-		r.rowKey = b.rowKeyOf(scan)
+		r.rowKey = scan.Key
 		r.scans = []*exec.Scan{scan}
 		if table.IsMaterialized() {
 			r.noLocks = "a materialized view"

@@ -61,6 +61,9 @@ type builder struct {
 	plan *exec.Plan
 	env  *types.Env // for constants; it has no session's settings, since plans are shared
 
+	root         *pg.Node // the statement, if it is a whole one
+	namesRowKeys bool     // and has been permitted to
+
 	effects       int   // counts what must not be repeated or skipped: volatile calls, locks and writes
 	callsRoutine  bool  // one that may read tables
 	routines      int   // counts the calls of any routine
@@ -223,6 +226,7 @@ func (b *builder) parse(sql string) *pg.Node {
 // Statement plans a SELECT, INSERT, UPDATE, DELETE, MERGE, CALL, DO or NOTIFY.
 func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
 	return buildTypingRows(o, func(b *builder) *exec.Plan {
+		b.root = statement
 		q := b.statement(statement, b.outermost())
 		if o.MaxRows > 0 && q.command == "SELECT" {
 			q.root = firstRows(q.root, o.MaxRows)

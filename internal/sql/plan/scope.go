@@ -28,6 +28,7 @@ type column struct {
 	id        row.Column
 	yields    bool   // to an earlier column of the same name, as the fields of a routine's record do
 	used      *bool  // set when it is referred to, if not nil
+	isRowKey  bool   // it is ctid
 	untyped   **expr // where its expression is, while that is a literal or parameter of unknown type
 	// computed, if it has no slot, returns what it stands for. The planner changes expressions and subqueries in
 	// place, so each call returns one that nothing else shares.
@@ -279,14 +280,14 @@ func (s site) hasTable(name string) bool {
 	return false
 }
 
-// systemColumn returns one of the two that clients have: tableoid, which names a row's partition and which pg_dump
+// systemColumn returns one of the three that clients have: ctid (see rowkey.go), tableoid, which names a row's partition and which pg_dump
 // reads from the tables of pg_catalog, and xmax, which is how applications ask whether an upsert inserted.
 func (r *relation) systemColumn(name string) *column {
 	if name == "xmax" {
 		return r.xmax
 	}
-	if name == "ctid" && r.rowKey != 0 {
-		return &column{name: name, typ: types.Bytea, slot: r.rowKey, used: r.used}
+	if name == rowKeyName && r.rowKey != 0 {
+		return &column{name: name, typ: types.Bytea, slot: r.rowKey, used: r.used, isRowKey: true}
 	}
 	if name == "tableoid" && r.tableOID != nil {
 		return &column{name: name, typ: types.Oid, slot: r.tableOID(), used: r.used}
@@ -298,14 +299,6 @@ func (r *relation) systemColumn(name string) *column {
 	id := constant(types.Oid, types.NewInt(int64(r.table.ID)))
 	oid := &expr{Op: exec.Case, Type: types.Oid, Args: []*expr{missing, constant(types.Oid, types.Null), id}}
 	return &column{name: name, typ: types.Oid, computed: copiesOf(oid)}
-}
-
-// rowKeyOf returns relation.rowKey for the rows that a scan reads.
-func (b *builder) rowKeyOf(scan *exec.Scan) slot {
-	if !b.Scope.Replicates {
-		return 0
-	}
-	return scan.Key
 }
 
 // copiesOf returns column.computed for an expression that has no subquery.
@@ -333,6 +326,9 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		s.fail(ref.Location, sqlerr.FeatureNotSupported, "cannot use column reference in %s", s.clause)
 	}
 	if c := s.findColumn(ref); c != nil {
+		if c.isRowKey {
+			s.permitRowKey()
+		}
 		s.noteColumns(c)
 		return c.ref()
 	}

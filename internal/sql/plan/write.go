@@ -545,7 +545,9 @@ func (b *builder) source(
 		s.Input = &exec.Join{Left: s.Scan, Right: b.from(from, others)}
 	}
 	r, conditions := b.through(l, s.Scan.Slots, true)
-	r.rowKey = b.rowKeyOf(s.Scan)
+	if l.views == nil {
+		r.rowKey = s.Scan.Key
+	}
 	if l.table.Partitioning != nil && l.views == nil {
 		r.tableOID = b.oidOfScan(s.Scan)
 	}
