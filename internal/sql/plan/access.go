@@ -114,7 +114,8 @@ func (b *builder) bestPath(scan *exec.Scan, d demand) (best path) {
 		if i > 0 {
 			cost *= 2 // a second trip, for the rows
 		}
-		if cost < lowest {
+		// Of two that seem alike, as in a new table, the narrower conflicts with fewer writers.
+		if cost < lowest || cost == lowest && len(p.used) > len(best.used) {
 			best = p
 			lowest = cost
 		}
