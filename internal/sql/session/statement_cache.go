@@ -15,7 +15,7 @@ import (
 // old one is dropped, and whatever is still in use has by then been carried over.
 //
 // A statement that any session has prepared under a name is pinned. It stays to be found, and counts against the node's
-// memory once, however many sessions have prepared it.
+// memory once, however many sessions have prepared it. Its plans can be made again, so they give way to other plans.
 type statementCache struct {
 	pool *budget.Pool
 
@@ -25,12 +25,16 @@ type statementCache struct {
 	held               map[*statement]struct{} // all that are pinned, also those that cannot be found by their text
 	// byRole divides the memory of the pinned statements among the roles that were the first to prepare them.
 	byRole map[catalog.ID]int64
+	// heldPlans is the bytes of the pinned statements' plans.
+	heldPlans int64
 }
 
 const (
 	maxCachedText   = 16 << 10
 	maxCachedBytes  = 4 << 20 // of one text's trees, or of one statement with its plans
 	generationBytes = 16 << 20
+	// plansShare is the part of the pool, one in so many, beyond which pinned statements lose their plans.
+	plansShare = 4
 )
 
 var emptyQuery = []*statement{{class: classEmpty}} // shared by all engines, so it is never pinned
@@ -112,12 +116,14 @@ func (c *statementCache) setPlans(st *statement, plans []*planned) error {
 	defer c.mu.Unlock()
 	more := int64(bytes) - st.planBytes.Load()
 	if st.pins > 0 {
+		c.makeRoomForPlans(more, st)
 		if more <= 0 || bytes <= commonBytes { // a statement that has been prepared must survive a change of the schema
 			c.pool.Force(more)
 		} else if err := c.pool.Take(more); err != nil {
 			return err
 		}
 		c.byRole[st.pinnedBy] += more
+		c.heldPlans += more
 	}
 	st.planBytes.Store(int64(bytes))
 	st.plans.Store(&plans)
@@ -130,6 +136,26 @@ func (c *statementCache) setPlans(st *statement, plans []*planned) error {
 	return nil
 }
 
+// makeRoomForPlans drops the plans of other pinned statements than one, until so many more bytes of them fit well. It
+// takes any: those in use are soon planned again, and the rest stay without. The caller holds c.mu.
+func (c *statementCache) makeRoomForPlans(bytes int64, spared *statement) {
+	most := min(c.pool.Limit()/plansShare, c.heldPlans+c.pool.Limit()-c.pool.Used())
+	if bytes <= 0 || c.heldPlans+bytes <= most {
+		return
+	}
+	for st := range c.held {
+		if c.heldPlans+bytes <= most-most/8 {
+			return
+		} else if st != spared {
+			freed := st.planBytes.Swap(0)
+			st.plans.Store(nil)
+			c.pool.Release(freed)
+			c.byRole[st.pinnedBy] -= freed
+			c.heldPlans -= freed
+		}
+	}
+}
+
 // pin counts a statement's memory until as many calls of unpin. The first pin takes that from the pool.
 func (c *statementCache) pin(st *statement, role catalog.ID, take func(bytes int64) error) error {
 	if st.class == classEmpty {
@@ -138,12 +164,14 @@ func (c *statementCache) pin(st *statement, role catalog.ID, take func(bytes int
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if st.pins == 0 {
+		c.makeRoomForPlans(int64(st.bytes()), st)
 		if err := take(int64(st.bytes())); err != nil {
 			return err
 		}
 		st.pinnedBy = role
 		c.held[st] = struct{}{}
 		c.byRole[role] += int64(st.bytes())
+		c.heldPlans += st.planBytes.Load()
 		if st.alone && len(st.source) <= maxCachedText {
 			c.pinned[st.source] = []*statement{st}
 		}
@@ -165,6 +193,7 @@ func (c *statementCache) unpin(st *statement) {
 	delete(c.held, st)
 	c.pool.Release(int64(st.bytes()))
 	c.byRole[st.pinnedBy] -= int64(st.bytes())
+	c.heldPlans -= st.planBytes.Load()
 	if found := c.pinned[st.source]; found != nil && found[0] == st {
 		delete(c.pinned, st.source)
 	}
