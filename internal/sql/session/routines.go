@@ -32,6 +32,7 @@ type runningRoutines struct {
 	viewCalls        int            // routines that a view has called
 	loops            []func() error // see host.BeforeEnd
 	triggerDepth     int
+	schemaChanges    int // that any routine has begun so far
 }
 
 func (r *runningRoutines) enterTrigger() { r.triggerDepth++ }
@@ -189,7 +190,7 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 	case n.GetVacuumStmt() != nil:
 		_, err = h.vacuum(n.GetVacuumStmt(), inBlock)
 		return err
-	case c.Busy():
+	case c.Busy() && !ddl.OnlyAddsTemporary(n):
 		return sqlerr.Unsupported("%s in a trigger, or in a function whose caller is using a table,", plan.Describe(n))
 	case n.GetConstraintsSetStmt() != nil:
 		return h.setConstraints(n.GetConstraintsSetStmt())
@@ -207,6 +208,13 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 	case ddl.Standalone(n) != "":
 		return h.outsideBlock(inBlock, ddl.Standalone(n))
 	}
+	if notice := ddl.SkippedTemporary(h.Scope(), n); notice != nil {
+		if err = h.mayWrite(ddl.Command(n)); err == nil {
+			h.Notice(notice)
+		}
+		return err
+	}
+	h.routines.schemaChanges++
 	return h.schema.asSchemaStatement(n, func() (err error) {
 		*tag, err = ddl.Run(innerChanger{changer(h), c}, n, o)
 		return err

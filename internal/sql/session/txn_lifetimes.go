@@ -102,6 +102,10 @@ type statementStart struct {
 
 	mark, gaps             int // of the answers to the client
 	flushes, unrepeatables int // see canStartOver
+
+	// A routine that the statement calls may make a temporary table.
+	schemaChanges int
+	ownCatalog    *catalog.Snapshot // or nil
 }
 
 func (to *statementStart) save(s *Session) {
@@ -110,12 +114,19 @@ func (to *statementStart) save(s *Session) {
 	to.lasting.save(s)
 	to.mark, to.gaps = s.client.Buffered(), s.runner.gaps()
 	to.flushes, to.unrepeatables = s.out.flushes, s.unrepeatables
+	to.schemaChanges, to.ownCatalog = s.routines.schemaChanges, nil
+	if s.pin.Locked() {
+		to.ownCatalog = s.pin.Snapshot()
+	}
 }
 
 // restore takes back all that the statement has done but its writes.
 func (to *statementStart) restore(s *Session) {
 	s.client.Truncate(to.mark)
 	s.runner.keepGaps(to.gaps)
+	if s.routines.schemaChanges != to.schemaChanges {
+		s.pin.RollbackTo(to.ownCatalog, to.ownCatalog != nil)
+	}
 	s.txn.statementState = to.state
 	to.point.restore(s)
 	to.lasting.restore(s)
