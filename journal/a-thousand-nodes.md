@@ -15,3 +15,15 @@ shows a gap. Every publisher then sends each batch to every node for ten seconds
 
 **Question.** A tenth of a core is too little to tell a choke from starvation. With ten nodes on each of 100 machines of four cores, do 1,000 nodes form, make 60,000 ranges, commit with a p99 of 250 ms,
 and come through a region's loss and return? If not, what fills the machines?
+
+**They joined within a minute, and never served.** A new cluster waited until all its ranges were healthy. The rows of the catalog's lease split into 300 ranges for their load, and those moved at one a second.
+A cluster of over 50 nodes now serves once it could lose a region.
+
+**Four machines then fell out for good.** Each had been slow for a while, as its host took two cores. Every link to it then sent a fresh SYN five times a second, and each of its bulletins had every node call it again.
+One had 40,800 half-open connections, and had dialled 886,000 times in ten minutes. A link now repeats a SYN only for a new message, and the calls back off.
+
+An idle machine used two of its four cores, of which its ten nodes had 0.7 and the tunnel 0.6. A node with a time server used 0.3 to 0.44, and sent 3,600 to 3,900 frames a second. A node took 300 to 520 MB.
+
+## The second cluster
+
+**Question.** The same, with those changes.
