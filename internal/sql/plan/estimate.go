@@ -16,6 +16,9 @@ const (
 	// minRows is the least that a table is taken to have. It may grow before it is sampled again, and a plan that reads
 	// a small table whole would conflict with all its writers.
 	minRows = 1000
+	// With fewer than tellingRows, a table does not show how many rows will share a value. Each would seem to have one or
+	// two, and a plan might read all of a tenant's.
+	tellingRows = 100
 	// Without knowing values, a bound is taken to keep this share of the rows, and any other condition that share.
 	boundShare, conditionShare = 0.2, 0.1
 	// An equality keeps at most this share, however few values its column has. It is usually the rare one that is asked for.
@@ -73,9 +76,13 @@ func (b *builder) estimate(table *catalog.Table, p *path) {
 		return
 	}
 	all := max(known.Rows, minRows)
+	perKey := known.RowsPerKey
+	if known.Rows < tellingRows {
+		perKey = nil
+	}
 	switch {
 	case p.ranges != nil:
-		p.rows = rowsWithin(p.ranges, all, known.RowsPerKey[p.index.Def.ID])
+		p.rows = rowsWithin(p.ranges, all, perKey[p.index.Def.ID])
 	case p.search == nil:
 		p.rows = all
 	case p.search.Arms == nil:
@@ -86,7 +93,7 @@ func (b *builder) estimate(table *catalog.Table, p *path) {
 			if arm.Point {
 				p.rows += float64(len(arm.Ranges))
 			} else {
-				p.rows += rowsWithin(arm.Ranges, all, known.RowsPerKey[arm.Index.ID])
+				p.rows += rowsWithin(arm.Ranges, all, perKey[arm.Index.ID])
 			}
 		}
 		p.rows = min(p.rows, all*likeShare)
