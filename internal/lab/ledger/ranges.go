@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -37,34 +38,40 @@ func (b *Bank) RaftGroups() string {
 // Settle returns once every range has been healthy for longer than ViewLag. It fails if the count of
 // unhealthy ranges stops falling.
 func (b *Bank) Settle(ctx context.Context, progress Progress) error {
-	return b.settle(ctx, progress, "NOT healthy")
+	return b.settle(ctx, progress, "NOT healthy", false)
 }
 
 // homewardPatience is how long a new ledger waits for its leases to go home.
 const homewardPatience = 30 * time.Second
 
+// Among over manyNodes, some machine is always down or slow. A new ledger then waits only until the count of its unhealthy
+// ranges has reached no new low for stuckAfter.
+const manyNodes, stuckAfter = 200, 20 * time.Second
+
 // settleTables is Settle without the ranges of the cluster's own data, but for the first. Among a thousand nodes, some of
 // those are always being split for their load.
 func (b *Bank) settleTables(ctx context.Context, progress Progress) error {
 	const unsettled = "NOT healthy AND (table_name IS NOT NULL OR range_id = 1)"
-	err := b.settle(ctx, progress, unsettled+" AND (home_region IS NULL OR home_region = leaseholder_region)")
-	if err != nil {
+	isLarge := len(b.Endpoints) > manyNodes
+	err := b.settle(ctx, progress, unsettled+" AND (home_region IS NULL OR home_region = leaseholder_region)", isLarge)
+	if err != nil || isLarge {
 		return err
 	}
 	// Among many machines one is nearly always sick, and then its leases stay away from home.
 	homeward, cancel := context.WithTimeout(ctx, homewardPatience)
 	defer cancel()
-	if err := b.settle(homeward, progress, unsettled); homeward.Err() == nil {
+	if err := b.settle(homeward, progress, unsettled, false); homeward.Err() == nil {
 		return err
 	}
 	return ctx.Err()
 }
 
-func (b *Bank) settle(ctx context.Context, progress Progress, unsettled string) error {
+func (b *Bank) settle(ctx context.Context, progress Progress, unsettled string, asFarAsItGoes bool) error {
 	const pause, patience = 250 * time.Millisecond, 3 * time.Minute
 	var most, last int64
 	lastUnhealthy := time.Now()
 	lastFall := time.Now()
+	lowest, lowestAt := int64(math.MaxInt64), time.Now()
 	for b.System == Regionfast {
 		asked := time.Now()
 		unhealthy, err := b.CountRanges(ctx, wan.USCentral, unsettled)
@@ -76,6 +83,12 @@ func (b *Bank) settle(ctx context.Context, progress Progress, unsettled string) 
 		if unhealthy > 0 {
 			lastUnhealthy = time.Now()
 		} else if asked.Sub(lastUnhealthy) > ViewLag {
+			break
+		}
+		if unhealthy < lowest || unhealthy > 2*lowest+100 { // the splits may show late
+			lowest, lowestAt = unhealthy, time.Now()
+		} else if asFarAsItGoes && time.Since(lowestAt) > stuckAfter {
+			progress(fmt.Sprintf("going on with %d ranges that are not healthy", unhealthy), 0, 0)
 			break
 		}
 		if unhealthy < last {
