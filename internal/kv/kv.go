@@ -24,6 +24,13 @@ const FirstTableKey base.Key = "\x11"
 // recovery takes them all back to one moment.
 var Definitions = base.Prefix(FirstSQLKey + "o")
 
+// CatalogLeases holds two rows for each node, which that node reads every second, and every schema change reads them all.
+// No range splits within it for its load. Among 1,000 nodes it became 300 ranges, any of which could hold a change up.
+var CatalogLeases = base.Prefix(CatalogLeasePrefix)
+
+// CatalogLeasePrefix begins those keys.
+const CatalogLeasePrefix base.Key = "\x02catalog "
+
 // PlacePrefix begins the keys by which DrawOrder.Drew keeps its order. They never have rows.
 const PlacePrefix = FirstSQLKey + "p"
 

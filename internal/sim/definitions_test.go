@@ -45,6 +45,25 @@ func TestTheCatalogsDefinitionsStayInOneRange(t *testing.T) {
 	})
 }
 
+func TestTheRowsOfTheCatalogsLeasesDoNotSplitForTheirLoad(t *testing.T) {
+	busy := func(p *plan) { p.clients, p.splits, p.limits.RangeRate = 0, 0, 20 }
+	runScenario(t, busy, func(c *cluster) {
+		for i := range 4000 {
+			c.command(func(ctx context.Context, n *node) error {
+				txn := n.DB().Begin(kv.Options{})
+				defer txn.Rollback()
+				return txn.Do(ctx, []kv.Op{{Kind: kv.Get, Key: kv.CatalogLeases.Start + base.Key(fmt.Sprint("test ", i%100))}})
+			}, func() {})
+			c.pass(second / 200)
+		}
+		for _, r := range c.nodes[0].Cluster().Ranges() {
+			if r.Span.Overlaps(kv.CatalogLeases) && !r.Span.Covers(kv.CatalogLeases) {
+				c.fail("the range %v has only some of the leases", r.Span)
+			}
+		}
+	})
+}
+
 // The gateway of a large transaction asks for splits among its keys.
 func TestALargeMigrationLeavesTheDefinitionsInOneRange(t *testing.T) {
 	runScenario(t, shortMessages, func(c *cluster) {

@@ -40,7 +40,7 @@ const (
 	// A holder that runs takes a mark off within renewEvery and a commit. Its guarantors are told only of an older one.
 	staleMark = 2 * renewEvery
 
-	panelsPrefix base.Key = "\x02catalog guarantors "
+	panelsPrefix = kv.CatalogLeasePrefix + "guarantors "
 )
 
 // panel is the guarantors of one lease. A node counts as often as it is named. An empty panel sets no limit.

@@ -19,7 +19,7 @@ import (
 // If the process is alive after all, it takes the mark
 // off at its next renewal, long before its lease has run out.
 
-const holderPrefix base.Key = "\x02catalog lease "
+const holderPrefix = kv.CatalogLeasePrefix + "lease "
 
 // The values of a holder's row.
 const (

@@ -86,6 +86,9 @@ func (l *Range) SplitForLoad() {
 	keys := l.heat.SplitKeys(s.Loop.Now, s.Config.Limits.RangeRate, d.Home != "")
 	for i, key := range keys {
 		keys[i] = besideDefinitions(key, d.Span)
+		if kv.CatalogLeases.Contains(key) {
+			keys[i] = kv.CatalogLeases.Start
+		}
 	}
 	keys = slices.Compact(keys)
 	// A gateway that has not heard of an earlier split sends keys that are no longer the range's.
