@@ -32,8 +32,8 @@ const (
 	greetEvery = 200 * time.Millisecond
 	// silence is how long a way is used after the last greeting came by it: about what a ping is given.
 	silence = 1500 * time.Millisecond
-	// greetingsPerRound bounds those to passive peers, which beyond it take turns. In an overload every node may miss most
-	// others, and 1,000 nodes that all greeted each other never recovered.
+	// greetingsPerRound bounds those that a node sends to passive peers, and those that it gets from them. In a larger
+	// cluster they take turns. A slow node is missed by all others, and their greetings would keep it slow.
 	greetingsPerRound = 50
 )
 
@@ -194,14 +194,14 @@ func (n *Network) greet() {
 		return
 	}
 	n.rounds++
-	turns := 1 + (len(vias)-1)/greetingsPerRound
 	peers := n.cfg.View().Peers
+	turns := 1 + (len(peers)-1)/greetingsPerRound
 	g := greeting{Gossip: n.cfg.Gossip()}
 	for _, to := range slices.Sorted(maps.Keys(vias)) {
 		switch {
 		case peers[to].Active:
 			g.Rounds = 0
-		case (int(to)+n.rounds)%turns == 0:
+		case (int(to+n.cfg.Self.Node)+n.rounds)%turns == 0:
 			g.Rounds = turns - 1
 		default:
 			continue

@@ -42,11 +42,13 @@ func TestANodeThatMissesMostPeersGreetsThemSlowly(t *testing.T) {
 	start(3, func(base.NodeID) bool { return true })
 
 	var first base.Process
-	greetings := 0
+	greetings, greetingsOfSecond := 0, 0
 	w.Intercept = func(m world.Message) world.Fate {
 		if m.From.Node == 1 {
 			first = m.From
 			greetings++
+		} else if m.From.Node == 2 {
+			greetingsOfSecond++
 		}
 		return world.Fate{}
 	}
@@ -58,5 +60,8 @@ func TestANodeThatMissesMostPeersGreetsThemSlowly(t *testing.T) {
 	}
 	if greetings > 3000 {
 		t.Errorf("node 1 sent %d greetings in ten seconds", greetings)
+	}
+	if greetingsOfSecond > 3 { // each of the others would send it as many
+		t.Errorf("node 2 greeted it %d times", greetingsOfSecond)
 	}
 }
