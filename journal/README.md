@@ -50,6 +50,7 @@ These twenty entries explain most of the design, in this order.
 - [A region's loss under TLS, seen from the clients' pools](losses-under-tls.md)
 - [Less work that grows with the square of the nodes](relays.md)
 - [What still grows with the number of nodes](many-nodes.md)
+- [A thousand nodes, again](a-thousand-nodes.md)
 - [Testing our part of Raft against the library](consensus.md)
 - [A commit in one round, and forgetting it afterwards](commit.md)
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)
@@ -146,6 +147,7 @@ These twenty entries explain most of the design, in this order.
 - [Batch jobs and long reports beside payments](batch-jobs.md)
 - [Locks that keep others out, at no cost where nobody takes them](turnstiles.md)
 - [A queue with workers in every region](queues.md)
+- [Other people's applications](other-applications.md)
 - [One-shot transactions run optimistically, with their answers held back](whole-transactions-in-sql.md)
 - [One array of slots, and trips as the only cost](executor.md)
 - [How a SQL value is held](values.md)

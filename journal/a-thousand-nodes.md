@@ -27,3 +27,21 @@ An idle machine used two of its four cores, of which its ten nodes had 0.7 and t
 ## The second cluster
 
 **Question.** The same, with those changes.
+ Each machine has six cores, as the hosts take up to three.
+
+**They served after a minute,** and no machine had over 14 half-open connections while the cluster was idle. One to five machines were out of reach at any time, each while its host took 2.7 to 3.8 cores, and they came back.
+The benchmark waited for all ranges to be healthy, which never happened, so it now goes on without them among hundreds of nodes.
+
+**They choked again, two minutes after 60,000 ranges had been split off.** No transfer was committed. These are from three machines in us-central.
+
+| | Before the splits | 30 s after | 90 s after | Choked |
+| --- | --- | --- | --- | --- |
+| Control frames a second of a node that is no relay | 130 to 175 | 460 to 560 | 380 to 630 | 850 to 1,250 |
+| Packets a second on the machine's interfaces | 17,000 to 23,000 | 42,000 to 49,000 | 47,000 to 57,000 | 85,000 to 110,000 |
+| Idle cores | 1.2 to 3.6 | 1.6 to 2.3 | 1.8 to 1.9 | 0.7 to 1.1 |
+
+A machine's tunnel is one thread, and was then 90 to 98% busy. So the limit was packets, and not the nodes' CPU. Active peers stayed between 4 and 19, so the first cause is gone.
+The control frames were about 85 bytes each, which fits the greetings of detours: every node greeted each node that it missed five times a second, through a third. They are now spread over four seconds in such a cluster.
+That is a guess from the code and the sizes, as no metric counts messages by their port. The rows of the catalog's leases no longer split either.
+
+The two clusters cost 89 and 112 core-hours.
