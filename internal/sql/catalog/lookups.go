@@ -113,7 +113,8 @@ func (l *lookups) enter(original *lookups, object Object) {
 
 func (l *lookups) leave(original *lookups, object Object) {
 	i, _ := l.findRun(object)
-	if l.sorted[i] = without(l.sorted[i], is(object)); l.sorted[i] == nil {
+	l.sorted[i] = without(l.sorted[i], is(object))
+	if l.sorted[i] == nil {
 		l.sorted = slices.Delete(l.sorted, i, i+1)
 	}
 	dropName := func(key name) { dropFrom(l.names.apart(&original.names, key), key, is(object)) }
@@ -142,7 +143,8 @@ func withInserted[T any](list []T, element T, isLater func(T) bool) []T {
 
 // without returns a copy of a list, which is nil if nothing is left.
 func without[T any](list []T, goes func(T) bool) []T {
-	if list = slices.DeleteFunc(slices.Clone(list), goes); len(list) > 0 {
+	list = slices.DeleteFunc(slices.Clone(list), goes)
+	if len(list) > 0 {
 		return list
 	}
 	return nil
@@ -162,7 +164,8 @@ func addTo[K comparable, T Object](lists map[K][]T, key K, object T) {
 }
 
 func dropFrom[K comparable, T any](lists map[K][]T, key K, goes func(T) bool) {
-	if lists[key] = without(lists[key], goes); lists[key] == nil {
+	lists[key] = without(lists[key], goes)
+	if lists[key] == nil {
 		delete(lists, key)
 	}
 }

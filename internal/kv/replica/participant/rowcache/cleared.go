@@ -53,7 +53,8 @@ func (r *Range) Scan(span base.Span, only row.Member, at base.Timestamp, reverse
 	}
 	for more := true; more && !span.Empty(); {
 		piece, leap, rest := r.divideAtCleared(span, only, at, reverse)
-		if more = piece.Empty() || r.scanAndLearn(piece, only, at, reverse, fn); more && !leap.Empty() {
+		more = piece.Empty() || r.scanAndLearn(piece, only, at, reverse, fn)
+		if more && !leap.Empty() {
 			probe.Hit("a scan leaps over deleted keys")
 			r.cache.checkCleared(leap, only, at)
 		}
