@@ -48,6 +48,8 @@ var _ = plant([]plantedBug{
 		"st.syncer.StepAge() > config.StalledAfter", "st.syncer.Age() > config.StalledAfter"},
 	{"a survivor that has left a range counts for it", "AnOverrideDoesNotCountOn", "kv/replica/repair/unsaferecovery.go",
 		"answer.Index = placeLost", ""},
+	{"a survivor that has only a log counts for its range", "HaveOnlyALog", "kv/replica/repair/unsaferecovery.go",
+		" || claim.Index < log.FirstIndex()-1", ""},
 	{"a lease is relieved again at once", "ALeaseThatComesBack", "kv/replica/reshape/move.go", " && s.Loop.Now >= l.RestsTo", ""},
 	{"replicas that are behind count as votes", "ReplicasThatAreBehind", "kv/replica/lease.go",
 		"e.Behind = l.behind()", ""},

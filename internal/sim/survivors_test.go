@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"regionfast/internal/sim/world"
 )
@@ -60,6 +61,51 @@ func TestAnOverrideDoesNotCountOnSurvivorsThatHaveLeftTheRange(t *testing.T) {
 		}
 		c.filters = nil
 		c.pass(5 * second)
+		c.force(stale)
+		c.mustServeAfterOverride(survivors)
+		c.removeForGood(lost)
+	})
+}
+
+// The two that have left lose power before their tombstones are synced. So they have the range's log and no replica, and
+// that log begins beyond the end of the stale survivor's.
+func TestAnOverrideDoesNotCountOnSurvivorsThatHaveOnlyALog(t *testing.T) {
+	shortLog := func(p *plan) { idle(p); p.lossy, p.deadAfter, p.limits.LogBytes = true, 2*second, 32<<10 }
+	runScenario(t, shortLog, func(c *cluster) {
+		id := rangesOfRows(c.pin(world.USEast))[0].ID
+		stale, leavers := c.nodes[2], slices.Clone(c.nodes[3:])
+		c.sever(func(m world.Message) bool { return replication(m) || bulk(m) }, stale)
+		for _, key := range numbered("b", 20) {
+			c.mustAllCommit(c.nodes[:1], noise(5000, key))
+		}
+		c.pass(10 * second)
+		c.grow(leavers[0].region, leavers[1].region)
+		for _, n := range leavers {
+			c.kill(n)
+			c.pass(15 * second)
+		}
+		c.sever(replication, leavers...) // so that they are not given the range again
+		for _, n := range leavers {
+			c.start(n)
+			for !n.log.Group(id).State().Destroyed && c.Now() < 2*time.Minute {
+				c.pass(ms / 10)
+			}
+			c.cutPower(n)
+		}
+		survivors := append(leavers, stale)
+		lost := without(c.nodes, survivors...)
+		for _, n := range lost {
+			c.remove(n)
+		}
+		c.filters = nil
+		c.startAll()
+		c.pass(5 * second)
+		for _, n := range leavers {
+			first, last := n.log.Group(id).FirstIndex(), stale.log.Group(id).LastIndex()
+			if first <= last+1 {
+				c.fail("the log of %v begins at %d, and the stale one ends at %d", n, first, last)
+			}
+		}
 		c.force(stale)
 		c.mustServeAfterOverride(survivors)
 		c.removeForGood(lost)

@@ -34,7 +34,6 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
   recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
-- [A range can stay without a leader after `recover`](cb830dda/half-dropped-replicas-block-recover.md) (open). It was seen once, in the simulator.
 - [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (the cost of a fix, so no test fails)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose links lose messages for part of every second can keep its leases for too long. Schema

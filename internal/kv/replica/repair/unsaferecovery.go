@@ -285,11 +285,6 @@ func (s *Shard) OnClaiming(m *wire.Message) {
 	}
 	answer := m.Answer(wire.Consenting)
 	answer.Index = 0
-	if s.hasLostItsPlace(d, r) {
-		answer.Index = placeLost
-	} else if r == nil && s.Config.Log.Group(m.Range).LastIndex() == 0 {
-		answer.Index = neverHad
-	}
 	for _, h := range s.Storage.Spans.Within(d.Span) {
 		if h.By != d.ID && h.Generation > d.Generation {
 			if h.Start <= d.Span.Start {
@@ -299,7 +294,19 @@ func (s *Shard) OnClaiming(m *wire.Message) {
 			break
 		}
 	}
+	if s.hasLostItsPlace(d, r) || r == nil && s.cannotTakeSnapshot(m, answer.Descriptor != nil) {
+		answer.Index = placeLost
+	} else if r == nil && s.Config.Log.Group(m.Range).LastIndex() == 0 {
+		answer.Index = neverHad
+	}
 	s.Loop.Send(m.Sender().Node(), answer)
+}
+
+// cannotTakeSnapshot reports whether this node has a range's log but no replica, and can get none from a claimant. A crash
+// leaves such a log amid the drop of a replica. A snapshot must reach the log's start, and have no keys of a newer range.
+func (s *Shard) cannotTakeSnapshot(claim *wire.Message, holdsNewerRange bool) bool {
+	log := s.Config.Log.Group(claim.Range)
+	return log.LastIndex() > 0 && (holdsNewerRange || claim.Index < log.FirstIndex()-1)
 }
 
 // OnConsenting takes a survivor's consent to the replica's bid.
