@@ -419,6 +419,7 @@ func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 		case op.Duplicate != nil:
 			op.Duplicate.Err = errDuplicate
 			s.presumed = append(s.presumed, history.Step{Kind: history.Lock, Key: op.Key})
+			s.note(history.Step{Kind: history.Presume, Key: op.Key})
 		case op.Done:
 			s.note(history.Step{Kind: history.Lock, Key: op.Key, Row: op.Row})
 		}

@@ -72,6 +72,11 @@ func (o *Order) checkRealTime(txns []*Txn) error {
 				places[t] = max(places[t], place)
 			}
 		}
+		for _, steps := range t.claimsOfPresumptions() {
+			if _, err := o.fit(t, steps, 0); err != nil {
+				return err
+			}
+		}
 		if errors.Is(t.Err, kv.ErrKeyUsed) {
 			if w := o.writes[t.Key]; len(w) == 0 || o.txns[w[0].place-1].Start > t.End {
 				return fmt.Errorf("nothing had used the key %q of %v", t.Key, t)
@@ -125,6 +130,27 @@ func (t *Txn) claims() (claims [][]Step) {
 			shown = append([]Step{{Kind: Get, Key: t.Key}}, shown...)
 		}
 		claims = append(claims, shown)
+	}
+	return claims
+}
+
+// claimsOfPresumptions is like claims, but for any place, however old. A key may be wrongly presumed to be free. But each
+// row that the client is then shown for the first time must be of a state in which that key was free.
+func (t *Txn) claimsOfPresumptions() (claims [][]Step) {
+	if t.Guessed {
+		return nil
+	}
+	shown := t.Steps[:len(t.Steps)-t.Withheld]
+	var presumed []Step
+	for i, s := range shown {
+		touches := func(earlier Step) bool { return earlier.Key == s.Key || earlier.Kind == Scan || earlier.Kind == Total }
+		if s.Kind == Presume {
+			presumed = append(presumed, Step{Kind: Get, Key: s.Key})
+		} else if presumed != nil && (s.Kind == Get || s.Kind == Lock) && !slices.ContainsFunc(shown[:i], touches) {
+			for _, free := range presumed {
+				claims = append(claims, []Step{free, s})
+			}
+		}
 	}
 	return claims
 }

@@ -45,6 +45,8 @@ func (t *Txn) staleBy(d time.Duration) *Txn {
 func TestCheck(t *testing.T) {
 	write := func() *Txn { return txn(2, 3, 2, put("a", 20), put("b", 20)) }
 	slow := func() *Txn { return txn(2, 9, 2, put("a", 20)) }
+	twin := func() *Txn { return txn(2, 3, 2, put("a", 20), put("new", 1)) }
+	presume := Step{Kind: Presume, Key: "new"}
 	onlyA := Step{Kind: Scan, Span: base.Everything, Rows: []kv.Pair{{Key: "a", Row: value(10)}}}
 	for name, c := range map[string]struct {
 		txns []*Txn
@@ -66,6 +68,9 @@ func TestCheck(t *testing.T) {
 		"stale beyond the bound":             {[]*Txn{write(), txn(7, 8, 0, get("a", 10)).staleBy(3)}, false},
 		"an overdraft":                       {[]*Txn{txn(2, 5, 2, debit("a", 6, true)), txn(2, 5, 3, debit("a", 6, true))}, false},
 		"a right decline":                    {[]*Txn{txn(2, 5, 2, debit("a", 6, true)), txn(2, 5, 0, debit("a", 6, false)).ending(Failed, nil)}, true},
+		"an old row beside a presumed key":   {[]*Txn{twin(), txn(4, 5, 0, presume, get("b", 10)).ending(Failed, nil)}, true},
+		"a twin's row beside a presumed key": {[]*Txn{twin(), txn(4, 5, 0, presume, get("a", 20)).ending(Failed, nil)}, false},
+		"a twin's row before a presumed key": {[]*Txn{twin(), txn(4, 5, 0, get("a", 20), presume).ending(Failed, nil)}, true},
 		"a wrong decline":                    {[]*Txn{txn(2, 5, 0, debit("a", 6, false)).ending(Failed, nil)}, false},
 		"a decline for the key's own use":    {[]*Txn{txn(2, 5, 2, put("key", 1), debit("a", 6, true)), txn(2, 5, 0, debit("a", 6, false)).ending(Failed, nil)}, false},
 		"a decline that belies a read":       {[]*Txn{txn(2, 5, 2, debit("a", 1, true)), txn(2, 5, 0, get("a", 10), debit("a", 10, false)).ending(Failed, nil)}, false},

@@ -68,6 +68,7 @@ const (
 	RollbackTo                 // the writes since the last Savepoint are undone
 	Total                      // the rows of Spans with at least Least in Column came to Count and Sum
 	Plan                       // the transaction relies on a cached catalog, which is Row at Key
+	Presume                    // Key was taken to be free, on the word of a replica that may lag
 )
 
 // Step is one operation with its result.
@@ -127,7 +128,8 @@ func (t *Txn) String() string {
 }
 
 func (s Step) String() string {
-	switch name := [...]string{"get", "lock", "put", "change", "scan", "savepoint", "rollback to savepoint", "total", "plan"}[s.Kind]; s.Kind {
+	names := [...]string{"get", "lock", "put", "change", "scan", "savepoint", "rollback to savepoint", "total", "plan", "presume"}
+	switch name := names[s.Kind]; s.Kind {
 	case Change:
 		text := fmt.Sprintf("change %q", s.Key)
 		for _, t := range s.Change.Tests {
