@@ -28,17 +28,17 @@ type pace struct{ work *priority.Work }
 // tick is called for each entry, with no mutex held.
 func (p pace) tick() { p.work.Tick(context.Background()) }
 
-// paceFlush is urgent once writes are about to wait for it.
-func (s *Store) paceFlush() pace {
-	return pace{s.scheduler.NewUpkeep(flushLine, func() bool { return s.arenasAreFull() || s.isClosing() })}
-}
+func (s *Store) paceFlush() pace { return pace{s.scheduler.NewUpkeep(flushLine, s.flushIsUrgent)} }
 
-// paceMerge is urgent once every read is slowed by what merges have left undone. Transactions then find the node busier,
+// flushIsUrgent holds once writes are about to wait for a flush.
+func (s *Store) flushIsUrgent() bool { return s.arenasAreFull() || s.isClosing() }
+
+func (s *Store) paceMerge() pace { return pace{s.scheduler.NewUpkeep(mergeLine, s.mergeIsUrgent)} }
+
+// mergeIsUrgent holds once every read is slowed by what merges have left undone. Transactions then find the node busier,
 // and admission slows them gradually. A flush may also be waiting for the step to end.
-func (s *Store) paceMerge() pace {
-	return pace{s.scheduler.NewUpkeep(mergeLine, func() bool {
-		return len(s.view.Load().files.spaces) > urgentRuns || s.arenasAreFull() || s.isClosing()
-	})}
+func (s *Store) mergeIsUrgent() bool {
+	return len(s.view.Load().files.spaces) > urgentRuns || s.flushIsUrgent()
 }
 
 func (s *Store) paceChecksum() pace { return pace{s.scheduler.NewUpkeep(checksumLine, s.isClosing)} }

@@ -43,3 +43,16 @@ func TestFlushesMergesAndChecksumsPayForTheirCPU(t *testing.T) {
 		t.Errorf("%v counted as long statements, for which Go gets spare processors", paid)
 	}
 }
+
+func TestUpkeepIsUrgentOnlyWhileTheStoreIsBehind(t *testing.T) {
+	for _, c := range []struct {
+		arenas, runs int
+		flush, merge bool
+	}{{1, 5, false, false}, {1, maxRuns - 1, false, true}, {maxArenas, 5, true, true}} {
+		s := new(Store)
+		s.view.Store(&view{arenas: make([]*arena, c.arenas), files: &fileSet{spaces: make([]keyspace, c.runs)}})
+		if flush, merge := s.flushIsUrgent(), s.mergeIsUrgent(); flush != c.flush || merge != c.merge {
+			t.Errorf("%+v: a flush is urgent: %v; a merge is: %v", c, flush, merge)
+		}
+	}
+}

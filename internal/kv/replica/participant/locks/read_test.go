@@ -80,9 +80,11 @@ func TestAScanAmongManyPendingWrites(t *testing.T) {
 			return rows
 		}
 		for i, limit := range []int{keys, keys, 1 + rng.IntN(50), 1 + rng.IntN(50)} {
-			got, want := list(table, &progress, i%2 == 0, limit), list(NewTable(&truth), new(Progress), i%2 == 0, limit)
-			if !slices.Equal(got, want) {
-				t.Fatalf("seed %d: scanned %v, and not %v", seed, got, want)
+			want := list(NewTable(&truth), new(Progress), i%2 == 0, limit)
+			for _, from := range []*Progress{&progress, new(Progress)} {
+				if got := list(table, from, i%2 == 0, limit); !slices.Equal(got, want) {
+					t.Fatalf("seed %d: scanned %v, and not %v", seed, got, want)
+				}
 			}
 		}
 	}
