@@ -250,3 +250,13 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 | The expected failures of KB25, UB7 and TL3 are ordinary tests, and KB40's demands the wait (96c4cbc7, 633d30f4, 40a63bdd, a50ff055). | As strict or stricter. The reader made these changes, so another read them. |
 | The simulator releases no held message while the clock makes a detour (0c2c5727). | No assertion changed. The reader made this change, so another read it. |
 | Three tests of subscriptions hold their copies up with locks again (81cef719), and a new test catches a planted bug of snapshots (34bf778f). | Stricter. The reader made these changes, so another read them. |
+
+### What that reading had left out
+
+| Change | As strict as before? |
+| --- | --- |
+| The checker of histories no longer held a failed transaction to the keys that it had presumed to be free (dc356a49). | No. It dropped more than the new rule gives up. It now demands that each row which is first shown after such an INSERT is of a state in which the key was free. Random runs then catch a planted bug that only a script did. |
+| The test of pauses between frames became one of the pacer's verdict alone (77958a2e). | Yes. The pauses are gone. `TestOnlyABusyLinkOfABusyNodeWaitsForTheTick` has the quiet node and the quiet link, and the test of the beat has the distant peer. The rates are the same. |
+| The test of a scan among pending writes has 60 seeds for 20, and decides some writes beforehand (ae05a203). | Nearly. It no longer compared a scan that has not waited, which other callers still make. It now compares both. |
+| The test of compactions under a quota went with its rule, and another test reads a narrower metric (a9a027fc). | No. Nothing checked any more that a store which is behind rests less. `TestUpkeepIsUrgentOnlyWhileTheStoreIsBehind` now does. |
+| The manual says that `--catch-up-rate` caps what a node is sent, "unless a range cannot commit without it". | Yes. The manual of cb830dda has the same words. |
