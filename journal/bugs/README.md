@@ -26,7 +26,7 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
 - [Z2, AU2. Logins that were given up kept an overload going](5e2a1ea6/z2-logins-after-a-loss.md) (partly fixed).
   Under TLS, with five nodes on two cores in each region, a loss at 2,500 transfers a second still takes 10 to 19 s.
 - [KB46. A schema change waits for the rewrite of any table](new-schema-change-slow-after-a-loss.md) (partly fixed).
-  It still does if the rewrite is in a transaction block. After a region's loss that has taken 16 s.
+  It still does if the rewrite follows other statements in a transaction block. After a region's loss that has taken 16 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
 - [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
 - [K33, K35, KB31. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).

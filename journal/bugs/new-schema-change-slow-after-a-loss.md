@@ -1,6 +1,6 @@
 # KB46. A schema change took 15.5 s after a region's loss
 
-Status: partly fixed. A REINDEX no longer causes it, nor does the rewrite of a large table by a statement of its own. A rewrite inside a transaction block still does.
+Status: partly fixed. A REINDEX no longer causes it, nor does the rewrite of a large table by a statement of its own, or by the first of a transaction block. A later rewrite in a block still does.
 
 **How it showed.** `regionfast verify --with all --seed 8211766` at 6634b882 called promise 3 broken.
 us-east was cut off at 77.6 s. Rows took writes within 2 s, but the probe's schema change ended at 93.1 s.
@@ -68,8 +68,25 @@ Every acknowledged payment was in the table in both. 56 forms of ALTER TABLE on 
 **Cost.** The table's writers are kept out for a little longer, and join no group for 4 s afterwards, as after any LOCK TABLE. A rewrite starts again if a type is made or changed meanwhile,
 or a routine if it uses any. After three tries it takes the turn as before.
 
-**What is left.** These still hold the turn while they work: a rewrite inside a transaction block, one of a table of up to 10,000 rows, one that draws from a sequence or calls a routine that is not IMMUTABLE, and one whose statement
+**What is left.** These still hold the turn while they work: a rewrite that follows a read, a write or a savepoint in a transaction block, one of a table of up to 10,000 rows, one that draws from a sequence or calls a routine that is not IMMUTABLE, and one whose statement
 also adds an index or a constraint or has to check a large table's foreign key. A published table that fits in one commit is locked first, and holds the turn only while that commit is made.
 
 **Test.** `TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable` and `TestARewriteOfABusyTableHoldsUpNoOtherSchemaChange` in `sql/session`, and
-`TestARewriteThatHasNoTurnKeepsItsWritersOut` in `server/node`. `TestASchemaChangeDoesNotWaitForARewriteInABlock` is expected to fail.
+`TestARewriteThatHasNoTurnKeepsItsWritersOut` in `server/node`. `TestASchemaChangeDoesNotWaitForARewriteLateInABlock` is expected to fail.
+
+## A rewrite that begins a block
+
+Migration tools send `BEGIN`, the rewrite, a row of their own history and `COMMIT`. Such a rewrite now works ahead too, if the block has touched nothing yet.
+
+We first let a statement whose work was in vain go on in the ordinary way, in the same transaction. That gave `40001` where the old way had not, since the transaction
+still relied on the rows that it had read. So the session now puts the block back to its start, which a copy of its state allows, and tries again.
+
+| Other design (by argument) | Why it lost |
+| --- | --- |
+| Close the table too, once the block has the turn | The turn would again be held while older transactions end, which is most of the wait. |
+| Work ahead later in a block too | A block that has changed the catalog has the turn already. One that has written cannot start again. |
+
+**Cost.** Only the lock keeps writers out until the commit. If a failover takes that and a writer gets in, the `COMMIT` gets `40001`.
+
+**Tests.** `TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable` has such a block, and `TestWorkAheadIsRightWhateverHappensAtAnyStep` has two.
+On three real nodes, 70 random blocks gave PostgreSQL 15's answers and rows. Three clients then sent 77 blocks beside six writers of their tables. None failed, and no write was lost.

@@ -21,3 +21,21 @@ func TestARewriteThatHasNoTurnKeepsItsWritersOut(t *testing.T) {
 	idle.ends("COMMIT", "40001")
 	n.expect("SELECT count(v) || ' ' || min(v) FROM rows", "11999 1")
 }
+
+// The client sends one statement at a time, and pauses for longer than a gate stays closed by itself.
+func TestARewriteThatBeginsABlockKeepsItsWritersOutUntilTheCommit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it pauses for 5 s")
+	}
+	n := nodeWithRows(t)
+	n.run("INSERT INTO rows SELECT g, g FROM generate_series(101, 12000) g")
+	migration := n.openSession("BEGIN", "ALTER TABLE rows ALTER v TYPE text")
+	n.expect("SELECT count(*) FROM pg_locks WHERE granted AND mode = 'ShareLock' AND relation = 'rows'::regclass", "1")
+	written := n.openSession().later("UPDATE rows SET v = NULL WHERE id = 2")
+	migration.ends("SELECT pg_sleep(5); UPDATE rows SET v = 'own' WHERE id IN (2, 3)", "")
+	migration.ends("COMMIT", "")
+	if write := <-written; write != "UPDATE 1" {
+		t.Fatalf("the writer ended with %s", write)
+	}
+	n.expect("SELECT count(v) || ' ' || max(v) FROM rows", "11999 own")
+}

@@ -26,7 +26,7 @@ import (
 // Small tables have no tasks, and are read by the transaction itself.
 //
 // A rewrite keeps its table's writers out in any case. So that of a large table does not wait for it to be at rest, but
-// locks it as LOCK TABLE would, and then works ahead too.
+// locks it as LOCK TABLE would, and then works ahead too. It does so as the first statement of a transaction block too.
 
 // Ahead is the work that has been done for a statement before its turn.
 type Ahead struct {
@@ -63,7 +63,7 @@ func MayWorkAhead(n *pg.Node) bool {
 	if _, ok := Online(n); ok {
 		return !n.GetIndexStmt().GetConcurrent() // which asks that even the rarest writer be spared
 	}
-	return addsPrimaryKey(n) || mayRewriteColumns(n)
+	return addsPrimaryKey(n) || MayRewriteColumns(n)
 }
 
 func addsPrimaryKey(n *pg.Node) bool {
@@ -72,8 +72,8 @@ func addsPrimaryKey(n *pg.Node) bool {
 		commands[0].GetAlterTableCmd().GetDef().GetConstraint().GetContype() == pg.ConstrType_CONSTR_PRIMARY
 }
 
-// mayRewriteColumns reports whether a statement only changes types and defaults, or adds one column that a function fills.
-func mayRewriteColumns(n *pg.Node) (may bool) {
+// MayRewriteColumns reports whether a statement only changes types and defaults, or adds one column that a function fills.
+func MayRewriteColumns(n *pg.Node) (may bool) {
 	commands := n.GetAlterTableStmt().GetCmds()
 	for _, node := range commands {
 		switch command := node.GetAlterTableCmd(); command.GetSubtype() {
@@ -96,7 +96,7 @@ func WorkAhead(s Session, n *pg.Node) (*Ahead, error) {
 	r := &rehearsal{Session: s, scope: s.Scope()}
 	r.scope.Snapshot = s.Committed()
 	a := &Ahead{rehearsing: true, in: s.Committed(), large: map[catalog.ID]bool{}}
-	a.locks = mayRewriteColumns(n)
+	a.locks = MayRewriteColumns(n)
 	a.mayLock = a.locks || addsPrimaryKey(n)
 	r.ahead = a
 	if _, err := a.Finish(r, n); err != nil || a.atRest == nil {

@@ -122,6 +122,8 @@ func (sc *schemaChanges) trySchemaChange(n *pg.Node, at *step) (tag string, err 
 		case online:
 			return tag, sc.changeOnline(n, tag)
 		}
+	} else if done, err := sc.rewriteAheadInBlock(n, at); done || err != nil {
+		return tag, err
 	}
 	err = sc.asSchemaStatement(n, func() (err error) {
 		if drop := n.GetDropdbStmt(); drop != nil {

@@ -13,7 +13,7 @@ import (
 // This file has the schema changes that do without the turn to change the catalog for as long as they can, so that many
 // sessions can load and index tables at once.
 
-// workAhead returns nil if a statement is to be run in the ordinary way. It must be all of its transaction.
+// workAhead returns nil if a statement is to be run in the ordinary way. Its transaction must have read and written nothing.
 func (sc *schemaChanges) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
 	s := sc.s
 	if !ddl.MayWorkAhead(n) || at.triesAhead == s.engine.loadSizes.triesAhead || s.mayWrite(ddl.Command(n)) != nil {
@@ -28,11 +28,40 @@ func (sc *schemaChanges) workAhead(n *pg.Node, at *step) (*ddl.Ahead, error) {
 	if errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrBacklogged) { // nothing has been changed so far
 		err = nil
 	}
-	if ahead == nil && err == nil && s.txn.kv != nil { // it must not go on relying on the tables
+	if ahead == nil && err == nil && s.txn.kv != nil && s.runner.isLone() { // it must not go on relying on the tables
 		s.rollback()
 		s.open()
 	}
 	return ahead, err
+}
+
+// rewriteAheadInBlock reports whether it has run a rewrite with which a transaction block begins, as migrations do. The
+// block then has the turn only from the end of that work. Its client would not send the statement again, so after work
+// that was in vain, the block is put back to its start.
+func (sc *schemaChanges) rewriteAheadInBlock(n *pg.Node, at *step) (done bool, _ error) {
+	s := sc.s
+	if !ddl.MayRewriteColumns(n) || !s.txn.untouched() || s.txn.imported != 0 || s.locks.TxnHasLocked() {
+		return false, nil
+	}
+	start, catalogReads, mark := s.txn, s.pin.StatementStart(), s.client.Buffered()
+	for { // workAhead bounds the tries
+		ahead, err := sc.workAhead(n, at)
+		if ahead != nil {
+			err = sc.runAhead(n, ahead)
+		}
+		inVain := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock) || errors.Is(err, catalog.ErrReplan)
+		if !inVain && (ahead != nil || err != nil || s.txn.kv == nil) {
+			return ahead != nil, err
+		}
+		s.client.Truncate(mark)
+		s.release()
+		s.txn = start
+		if !s.pin.StartOver(catalogReads) {
+			return false, catalog.ErrOutdated
+		} else if !inVain {
+			return false, nil
+		}
+	}
 }
 
 // runAhead takes the turn, and runs a statement with the work that has been done for it, which may be nil.

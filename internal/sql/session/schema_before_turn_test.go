@@ -31,12 +31,15 @@ var changesAhead = map[string]string{
 
 	"ALTER TABLE t ALTER id TYPE numeric USING id + 0":               "SELECT WHERE false",
 	"ALTER TABLE t ADD twice int GENERATED ALWAYS AS (v * 2) STORED": "SELECT FROM t WHERE twice <> v * 2",
+
+	"BEGIN; ALTER TABLE t ALTER id TYPE numeric USING id + 0; COMMIT":               "SELECT WHERE false",
+	"BEGIN; ALTER TABLE t ADD twice int GENERATED ALWAYS AS (v * 2) STORED; COMMIT": "SELECT FROM t WHERE twice <> v * 2",
 }
 
 func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
 	meddles := []string{
 		"INSERT INTO t VALUES (0, 2)", "UPDATE t SET v = -1 WHERE id = 2", "DELETE FROM p WHERE id = 2",
-		"ALTER TABLE t ALTER v TYPE bigint USING v / 2", "CREATE INDEX ON t (id)", "COMMIT",
+		"ALTER TABLE t ALTER v TYPE bigint USING v / 2", "CREATE INDEX ON t (id)", "CREATE TYPE pair AS (a int, b int)", "COMMIT",
 	}
 	for change, broken := range changesAhead {
 		t.Run(change, func(t *testing.T) {
@@ -75,7 +78,11 @@ func meddleAhead(t *testing.T, rows int, rested time.Duration, change, broken, m
 			done <- other.ask("%s", meddle)
 		}
 	}
-	got := c.ask("%s", change)
+	var answers []string
+	for statement := range strings.SplitSeq(change, "; ") { // so that the node cannot run a block again
+		answers = append(answers, c.ask("%s", statement))
+	}
+	got := strings.Join(answers, "; ")
 	reached = calls.Swap(int64(step)) >= int64(step)
 	if !reached {
 		done <- other.ask("%s", meddle) // with the old catalog
@@ -85,10 +92,15 @@ func meddleAhead(t *testing.T, rows int, rested time.Duration, change, broken, m
 		plain.must(meddle)
 	}
 	plain.must("ROLLBACK")
-	if !strings.Contains(got, "ERROR") {
+	switch {
+	case !strings.Contains(got, "ERROR"):
 		other.expect(broken, "SELECT 0")
-	} else if want := plain.ask("%s", change); got != want {
-		t.Errorf("got %s, want %s", got, want)
+	case got == "BEGIN; ALTER TABLE; ERROR 40001" && !strings.Contains(meddled, "ERROR"):
+		// The other engine hears nothing of the table's lock, so the block has as good as lost that.
+	default:
+		if want := plain.ask("%s", change); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 	const all = "SELECT id, v FROM t ORDER BY id + 0"
 	other.expect(all, plain.ask(all))

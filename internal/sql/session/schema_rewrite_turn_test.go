@@ -47,13 +47,15 @@ func waitBehindRewrite(t *testing.T, rewrite string) (symptom error) {
 const retype = "ALTER TABLE t ALTER v TYPE text USING v || ''"
 
 func TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable(t *testing.T) {
-	if err := waitBehindRewrite(t, retype); err != nil {
-		t.Error(err)
+	for _, rewrite := range []string{retype, "BEGIN; SET LOCAL lock_timeout = '9s'; " + retype + "; INSERT INTO u DEFAULT VALUES; COMMIT"} {
+		if err := waitBehindRewrite(t, rewrite); err != nil {
+			t.Errorf("%s: %v", rewrite, err)
+		}
 	}
 }
 
-func TestASchemaChangeDoesNotWaitForARewriteInABlock(t *testing.T) {
-	knownbug.Expect(t, "KB46", waitBehindRewrite(t, "BEGIN; "+retype+"; COMMIT"))
+func TestASchemaChangeDoesNotWaitForARewriteLateInABlock(t *testing.T) {
+	knownbug.Expect(t, "KB46", waitBehindRewrite(t, "BEGIN; CREATE TABLE first (); "+retype+"; COMMIT"))
 }
 
 func TestARewriteOfABusyTableHoldsUpNoOtherSchemaChange(t *testing.T) {
