@@ -194,6 +194,7 @@ type Flows struct {
 
 	filler      filler
 	probes      []heldProbe
+	awaitsSync  bool // some of those do. The others wait only for the filler, which wakes the shard itself
 	hushedUntil time.Duration
 }
 
@@ -206,7 +207,7 @@ func NewFlows(shard env.Shard, links *Links) *Flows {
 func (s *Flows) Due() time.Duration { return s.turnAt }
 
 // AwaitsSync reports whether some probes can be answered only after a sync of the log.
-func (s *Flows) AwaitsSync() bool { return len(s.probes) > 0 }
+func (s *Flows) AwaitsSync() bool { return s.awaitsSync }
 
 // Hush says that greetings are on their way, until a time.
 func (s *Flows) Hush(until time.Duration) { s.hushedUntil = until }
@@ -400,6 +401,7 @@ func (s *Flows) waitForCores(peer base.NodeID) time.Duration {
 }
 
 func (s *Flows) answerProbes() {
+	s.awaitsSync = false
 	if len(s.probes) == 0 {
 		return
 	}
@@ -416,6 +418,7 @@ func (s *Flows) answerProbes() {
 		}
 		if p.written > synced || p.steps > s.filler.done.Load() {
 			left = append(left, p)
+			s.awaitsSync = s.awaitsSync || p.written > synced
 			continue
 		}
 		answer := s.links.Receiver.Answer(now, p.from, p.Probe, now-p.since)

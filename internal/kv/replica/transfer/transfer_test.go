@@ -14,9 +14,11 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/env"
+	"regionfast/internal/kv/replica/logsync"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/peers"
 	"regionfast/internal/kv/replica/wire"
@@ -41,6 +43,30 @@ func shardOfNode2() env.Shard {
 	}
 	s.Peers.Meet(&shared)
 	return s
+}
+
+// Each sync wakes the shard that has asked for it. So the two would spin for as long as a snapshot's file is written.
+func TestAProbeThatWaitsOnlyForAFileAsksForNoSync(t *testing.T) {
+	s := shardOfNode2()
+	log, err := raftlog.Open(raftlog.Options{FS: vfs.NewMem(), Dir: "log"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	s.Config.Log, s.Syncer = log, new(logsync.Syncer)
+	w := NewFlows(s, new(Links))
+	w.filler.given.Add(1)
+	log.SetNote("some", []byte("bytes"))
+	w.OnProbe(1, &wire.Message{Kind: wire.Probe, Probe: new(catchup.Answer)}, 0)
+	w.Run()
+	if !w.AwaitsSync() {
+		t.Error("it asks for no sync, though the log has news")
+	}
+	s.Syncer.End(log.Written())
+	w.Run()
+	if w.AwaitsSync() || len(w.probes) != 1 {
+		t.Errorf("it holds %d probes, and asks for a sync: %v", len(w.probes), w.AwaitsSync())
+	}
 }
 
 func TestGreetingsAreNotPacedWhileTwoNodesCannotVote(t *testing.T) {
