@@ -51,3 +51,22 @@ func TestALockerInsertsTheKeyOfAnUndoneInsert(t *testing.T) {
 	n.awaitWaiters("1")
 	knownbug.Expect(t, "TV2", deadlockAmong(t, writer.later("INSERT INTO rows VALUES (-2, 0); COMMIT"), locked))
 }
+
+// Soon after another LOCK TABLE the locker takes no turnstile, so the payer can get in when the locker makes way.
+func TestAQueuedPaymentDoesNotFailAWritersLockTableSoonAfterAnother(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays a race until that shows")
+	}
+	n := nodeWithRows(t)
+	var symptom error
+	for round := 0; symptom == nil && round < 40; round++ {
+		n.run("BEGIN; LOCK rows IN SHARE MODE; COMMIT")
+		writer := n.openSession("BEGIN", "UPDATE rows SET v = 0 WHERE id = 1")
+		locked := n.openSession("BEGIN").later("LOCK rows IN SHARE MODE; COMMIT")
+		n.awaitWaiters("1")
+		paid := n.openSession("BEGIN").later("UPDATE rows SET v = 2 WHERE id = 1; COMMIT")
+		n.awaitWaiters("2")
+		symptom = deadlockAmong(t, writer.later("LOCK rows IN SHARE ROW EXCLUSIVE MODE; COMMIT"), paid, locked)
+	}
+	knownbug.Expect(t, "TV4", symptom)
+}

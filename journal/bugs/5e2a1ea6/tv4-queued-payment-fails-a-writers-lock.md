@@ -19,3 +19,4 @@ turnstile, ahead of C since it is older. That is a second deadlock, at which B g
 READ ONLY, since its locks are then taken by a younger transaction.
 
 **Test.** `TestAQueuedPaymentDoesNotFailAWritersLockTable` in `server/node`. Without the fix it is a race, and failed in one run of three.
+`TestAQueuedPaymentDoesNotFailAWritersLockTableSoonAfterAnother` shows what is left, and is expected to fail.
