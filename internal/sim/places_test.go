@@ -382,3 +382,128 @@ func TestADrawThatNothingForetellsDoesNotDeadlock(t *testing.T) {
 		c.within(patience, "both commit", allCommitted(slow, later))
 	})
 }
+
+// witnessedPosting is posting in a statement of its own, which has asked the clock's witnesses as package sql's do.
+func (o *outbox) witnessedPosting(pause time.Duration) statement {
+	return func(s *session) error {
+		clock := s.c.nodes[slices.IndexFunc(s.c.nodes, func(n *node) bool { return n.process == s.process })].Clock()
+		if err := kv.Witness(s.ctx, clock, clock.Moment()); err != nil {
+			return err
+		}
+		return o.posting(pause)(s)
+	}
+}
+
+// placeIsTaken reports whether the place key of the row "a0" has ever been written.
+func (c *cluster) placeIsTaken() bool {
+	sum := sha256.Sum256([]byte("a0")) // as package txn names it
+	ops := []kv.Op{{Kind: kv.Get, Key: kv.PlacePrefix + base.Key(sum[:10])}}
+	done := false
+	c.command(func(ctx context.Context, n *node) error {
+		_, err := kv.View(n.DB(), func(txn kv.Txn) (any, error) { return nil, txn.Do(ctx, ops) })
+		return err
+	}, func() { done = true })
+	c.within(patience, "the place key is read", func() bool { return done })
+	return ops[0].Written != 0
+}
+
+func TestWritersThatHaveTheirLocksNeedNoPlaceKeys(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USEast)
+		var events outbox
+		calls := c.sendMany(10, func() *order {
+			return &order{prompt: true, statements: []statement{rewriting("a0"), events.witnessedPosting(ms)}}
+		})
+		c.within(patience, "all commit", allCommitted(calls...))
+		c.mustHaveOrderedEvents(len(calls))
+		if c.placeIsTaken() {
+			c.fail("a writer has written the place key")
+		}
+		c.mustRunTo(nil, c.in(world.EUWest)[0], onlyLocking, events.witnessedPosting(ms))
+		if !c.placeIsTaken() {
+			c.fail("one that only locks has not written the place key")
+		}
+	})
+}
+
+func TestIdsCommitInOrderBesideWritersWithoutPlaceKeys(t *testing.T) {
+	for name, meanwhile := range map[string]episode{"in peace": peace, "through faults": storm} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, idle, func(c *cluster) {
+				c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
+				c.keepPosting(new(outbox).witnessedPosting, 12*second, meanwhile)
+				c.heal()
+				c.Heal()
+				c.startAll()
+				c.mustHaveOrderedEvents(0)
+			})
+		})
+	}
+}
+
+// A writer's lock is lost with the leaseholder. It may still commit, unless another has drawn under the row meanwhile.
+func TestAWriterThatHasLostItsLockFallsBackOnThePlaceKey(t *testing.T) {
+	for name, want := range map[string]error{"alone": nil, "overtaken": kv.ErrConflict} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, idle, func(c *cluster) {
+				holder := c.pin(world.USWest)
+				gateway := c.in(world.USEast)[0]
+				var events outbox
+				statements := []statement{rewriting("a0"), events.witnessedPosting(ms), pausing(15 * second)}
+				writer := c.send(gateway, &order{prompt: true, statements: statements})
+				c.pass(second)
+				c.kill(holder)
+				if want != nil {
+					locker := c.send(gateway, &order{prompt: true, statements: []statement{onlyLocking, events.posting(ms)}})
+					c.within(12*second, "the locker commits", allCommitted(locker))
+				}
+				c.mustEndWith(writer, want)
+			})
+		})
+	}
+}
+
+// The locker does not know that its lock is lost, and draws after a writer that now has it, and that has no place key.
+func TestALockerThatHasLostItsLockDoesNotOvertakeAWriter(t *testing.T) {
+	drawing := func(s *session) error {
+		now, err := kv.ConfirmedNow(s.ctx, s.db)
+		s.txn.Drew("ids", now)
+		return err
+	}
+	for _, writesEvent := range []bool{true, false} {
+		t.Run(fmt.Sprint("writes an event ", writesEvent), func(t *testing.T) {
+			runScenario(t, idle, func(c *cluster) {
+				holder := c.pin(world.USWest)
+				gateway := c.in(world.USEast)[0]
+				var events outbox
+				last := statement(drawing)
+				if writesEvent {
+					last = events.posting(ms)
+				}
+				locker := c.send(gateway, &order{prompt: true, statements: []statement{onlyLocking, pausing(13 * second), last}})
+				c.pass(second)
+				c.kill(holder)
+				statements := []statement{rewriting("a0"), events.witnessedPosting(ms), pausing(16 * second)}
+				writer := c.send(gateway, &order{prompt: true, statements: statements})
+				c.mustEndWith(locker, kv.ErrConflict)
+				c.mustEndWith(writer, nil)
+			})
+		})
+	}
+}
+
+// The late one has drawn before its lock, which it then gets at once. A writer has come and gone between the two.
+func TestAValueFromBeforeALockDoesNotOutlastAWriter(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		late := c.send(n, &order{prompt: true, statements: []statement{func(s *session) error {
+			s.txn.WillLock("a0")
+			return errors.Join(events.posting(ms)(s), pausing(3*second)(s), onlyLocking(s))
+		}}})
+		c.pass(second)
+		c.mustRunTo(nil, n, rewriting("a0"), events.witnessedPosting(ms))
+		c.within(patience, "the late one ends", func() bool { return late.done })
+		c.mustHaveOrderedEvents(1)
+	})
+}

@@ -96,12 +96,19 @@ func (t *Txn) commitWithoutWrites(ctx context.Context) error {
 
 // placesToLeave returns the place keys of the rows under whose real locks the transaction has drawn.
 func (t *Txn) placesToLeave() (keys []base.Key) {
-	for _, row := range slices.Concat(t.claims.rows[:t.claims.drawnUnder()], t.shares.drawnUnder) {
-		if row != nil && (row.LockedAt != 0 || row.Shared) {
-			keys = append(keys, placeKey(row.Key))
-		}
+	for _, row := range t.lockedRowsDrawnUnder() {
+		keys = append(keys, placeKey(row.Key))
 	}
 	return keys
+}
+
+func (t *Txn) lockedRowsDrawnUnder() (rows []*buffer.Entry) {
+	for _, row := range slices.Concat(t.claims.rows[:t.claims.drawnUnder()], t.shares.drawnUnder) {
+		if row != nil && (row.LockedAt != 0 || row.Shared) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
 }
 
 // LeavePlaces is as in kv.DrawOrder.

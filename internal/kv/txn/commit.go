@@ -85,6 +85,14 @@ func (t *Txn) Commit(ctx context.Context) error {
 				continue
 			}
 		}
+		if err != nil && !errors.Is(err, kv.ErrAmbiguous) && t.attempts.committedAt == 0 {
+			mayHelp, placesErr := t.takeSparedPlaces()
+			if placesErr != nil {
+				return placesErr
+			} else if mayHelp && err == kv.ErrConflict {
+				continue
+			}
+		}
 		fence, isFenced := errors.AsType[refusal.SchemaChanged](err)
 		refused, showsRows := errors.AsType[*refusal.Digests](err)
 		switch {

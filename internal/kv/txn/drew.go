@@ -39,7 +39,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 	if !t.hasPeeked && len(t.claims.rows) == 0 && t.shares.isEmpty() {
 		return nil
 	}
-	if err := t.HoldRows(ctx); err != nil {
+	if err := t.holdRows(ctx, false); err != nil {
 		return err
 	}
 	// The rows' last writers must be in the past here too, or their places would refuse this transaction. They nearly

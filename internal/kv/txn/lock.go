@@ -397,6 +397,7 @@ func (t *Txn) hold(
 			fresh.Items = append(fresh.Items, rpc.Item{Key: e.Key})
 		}
 		e.Asked = true
+		e.HeldSince = 0           // it may have lost the lock, and be granted it anew
 		if p != nil && p.shares { // it is to learn whether the row has changed at all
 			return rpc.Item{Key: e.Key, Mode: rpc.Delta, Delta: p.delta}
 		} else if p != nil {

@@ -27,6 +27,11 @@ import (
 //
 // The wall clock counts as one more sequence: see ReadClock.
 //
+// Place keys lie in ranges of their own, which may be far away. So a transaction needs none for a row that it writes, and
+// whose real lock it has had from before its draw until its prepare. Whoever drew later could not commit first, as the
+// lock refuses writers, and one that only locks the row commits only if it has kept its own lock. Whoever drew earlier
+// is refused by the row's new version. If the lock turns out to be lost, the next attempt has the place key after all.
+//
 // That is all that the order rests on. HoldRows and the rest only spare refusals: whoever is refused for a place key
 // contends for its row, so that nobody queues for the key itself.
 
@@ -47,6 +52,9 @@ type claims struct {
 
 	behind    base.Timestamp // the highest of its draws'; it commits above this
 	needLocks bool           // it has drawn a value that no exact commit could have
+
+	reliesOnLocks  bool // some of its rows have buffer.Entry.LockOrders
+	distrustsLocks bool // an attempt that did so has failed
 
 	// See exact.go.
 	exact       base.Timestamp // at which it must commit, or zero
@@ -149,7 +157,10 @@ func (t *Txn) noteClaims(ops []kv.Op) {
 }
 
 // HoldRows is as in kv.DrawOrder.
-func (t *Txn) HoldRows(ctx context.Context) error {
+func (t *Txn) HoldRows(ctx context.Context) error { return t.holdRows(ctx, true) }
+
+// holdRows comes before a draw, or before a reading of the clock, which has no need of witnesses.
+func (t *Txn) holdRows(ctx context.Context, willBeWitnessed bool) error {
 	if t.claims.exact != 0 {
 		return kv.ErrInexact
 	} else if err := t.holdShares(ctx); err != nil {
@@ -170,12 +181,22 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 			if err := t.witnessLocks(ctx); err != nil {
 				return err
 			}
+		} else if willBeWitnessed && t.view.lockedAt <= t.lastAsked() { // the draw would make this trip
+			if err := kv.Witness(ctx, t.c.cfg.Clock, t.lastAsked()); err != nil {
+				return err
+			}
 		}
+		isWitnessed := t.c.cfg.Clock.Witnessed(t.view.lockedAt)
 		now, err := t.c.now(ctx)
 		if err != nil {
 			return err
 		}
 		c.above = now.Latest
+		for _, e := range fresh {
+			if isWitnessed && isLocked(e) {
+				e.HeldSince = now.Latest
+			}
+		}
 	}
 	c.held = len(c.rows)
 	return nil
@@ -247,10 +268,19 @@ func (t *Txn) takePlaces() error {
 }
 
 func (t *Txn) takePlace(row *buffer.Entry, d draw) {
-	switch {
-	case row.Delta != nil:
-		row.DrewBehind = buffer.Earliest(row.DrewBehind, d.behind) // see manyClaims
-	case !row.ClaimsWrite(), row.Put && row.LockedAt != 0 && len(t.claims.rows) > manyClaims:
+	if row.Delta == nil && !row.ClaimsWrite() {
+		return
+	}
+	isLocked := row.LockedAt != 0
+	if row.Key >= kv.FirstTableKey { // a rival that writes it may leave only its version, and look only at its lock
+		row.DrewBehind = buffer.Earliest(row.DrewBehind, d.behind)
+		row.MustRetain = row.MustRetain || isLocked && !row.Put
+	}
+	if row.Put && isLocked && len(t.claims.rows) > manyClaims {
+		return
+	} else if row.Put && isLocked && t.lockKeepsOrder(row, d) {
+		row.LockOrders = true
+		t.claims.reliesOnLocks = true
 		return
 	}
 	e := t.buf.Entry(placeKey(row.Key))
@@ -266,6 +296,30 @@ func (t *Txn) takePlace(row *buffer.Entry, d draw) {
 	if !e.Put {
 		t.Put(e.Key, nil)
 	}
+}
+
+// lockKeepsOrder reports whether a value was drawn after all earlier holders of a row's lock had ended.
+func (t *Txn) lockKeepsOrder(row *buffer.Entry, d draw) bool {
+	isAfterLock := row.HeldSince != 0 && d.behind >= row.HeldSince
+	return isAfterLock && row.Key >= kv.FirstTableKey && !t.claims.distrustsLocks && t.job == nil
+}
+
+// takeSparedPlaces follows an attempt that has failed. It reports whether that may have been only for a lost lock,
+// which the transaction can do without once it has the place keys.
+func (t *Txn) takeSparedPlaces() (mayHelp bool, _ error) {
+	c := &t.claims
+	if !c.reliesOnLocks {
+		return false, nil
+	}
+	c.reliesOnLocks = false
+	c.distrustsLocks = true
+	for _, row := range c.rows {
+		if row != nil && row.LockOrders {
+			row.LockOrders = false
+			mayHelp = mayHelp || !row.KeepsLock()
+		}
+	}
+	return mayHelp, t.takePlaces()
 }
 
 // placeKey is short whatever the row's key. If two rows have the same one, a transaction may be refused for nothing.

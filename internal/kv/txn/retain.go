@@ -32,12 +32,18 @@ func (t *Txn) Retain(key base.Key) {
 // version, however long the locks have been held.
 func (t *Txn) confirmLocks(ctx context.Context) error {
 	queueing := t.options.Queueing
-	if queueing == nil || !queueing.CountsOnLocks {
+	countsOnLocks := queueing != nil && queueing.CountsOnLocks
+	drawnUnder := t.lockedRowsDrawnUnder()
+	if !countsOnLocks && drawnUnder == nil {
 		return nil
+	}
+	for _, e := range drawnUnder { // a writer that has had such a lock meanwhile may not look at the place key
+		e.MustRetain = true
 	}
 	var retained rpc.Footprint
 	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
-		if e.Retained && key >= kv.FirstTableKey { // a gate is retained only for the sake of writes
+		isNeeded := countsOnLocks && e.Retained || e.MustRetain
+		if isNeeded && key >= kv.FirstTableKey { // a gate is retained only for the sake of writes
 			retained.Items = append(retained.Items, rpc.Item{Key: key, Mode: rpc.Exists, Retains: true})
 		}
 		return true
@@ -45,7 +51,7 @@ func (t *Txn) confirmLocks(ctx context.Context) error {
 	if retained.Empty() {
 		return nil
 	}
-	if queueing.LockedRows != nil {
+	if countsOnLocks && queueing.LockedRows != nil {
 		t.options.Catalog = queueing.LockedRows // it reads nothing more
 	}
 	now, err := t.now(ctx)

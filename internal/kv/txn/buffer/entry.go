@@ -43,6 +43,9 @@ type Entry struct {
 	// See txn/places.go.
 	Claim   int    // its position among the transaction's claims, from 1; zero if it is not among them
 	PlaceOf *Entry // the row, if this is a place key
+	// HeldSince, if not zero, is above the commits of all who had the row's lock before this transaction.
+	HeldSince  base.Timestamp
+	LockOrders bool // the commit relies on that lock in place of the row's place key
 
 	// See txn/share.go.
 	Shared     bool // it has asked for the shared lock, which a speculative run does not really take

@@ -44,9 +44,11 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 		}
 		if (e.OrdersDraws() || e.Delta != nil) && e.DrewBehind != 0 {
 			it.ReadAt = s.newestAllowed(e)
+		} else if e.LockedAt != 0 {
+			it.ReadAt = Earliest(it.ReadAt, e.DrewBehind)
 		}
 		it.ForUpdate = e.ForUpdate && s.Peeks != nil
-		it.Retains = e.KeepsLock()
+		it.Retains = e.KeepsLock() || e.LockOrders
 		switch {
 		case e.Put:
 			it.Mode = rpc.Write

@@ -91,7 +91,7 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 	}
 	switch it.Mode {
 	case rpc.Write:
-		committing := s.blocksRead(base.MaxTimestamp) || s.unfolded() || s.hasCommittingSharer()
+		committing := s.blocksRead(base.MaxTimestamp) || s.unfolded() || s.hasCommittingSharer() || s.hasCommittingLocker()
 		if s.lockedAgainst(owner, rpc.Write) || committing || own == nil && t.queued[s.key]&writeQueued != 0 {
 			if queue {
 				t.enqueue(s.key, lockQueued)

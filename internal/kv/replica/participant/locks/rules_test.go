@@ -48,3 +48,17 @@ func TestAScanIsValidatedAgainstEveryLaterCommit(t *testing.T) {
 		t.Error("it misses an insert that is stored")
 	}
 }
+
+// The lock's next holder may have no place key, and must not draw before the record's outcome is known.
+func TestALockWaitsForARecordThatStandsForIt(t *testing.T) {
+	table := NewTable(new(versions))
+	record := table.Add(preparedOf(1, rpc.Footprint{Items: []rpc.Item{{Key: "b", ForUpdate: true}}}))
+	lock := &rpc.Item{Key: "b", Mode: rpc.Write}
+	if answer, _, _ := table.Hold(base.TxnID{Time: 2}, lock, 2, false); answer != Blocked {
+		t.Error("the lock is granted while a speculative locker may yet commit")
+	}
+	table.Decide(record, 1, func(*Prepared, base.Timestamp, [][]byte) {})
+	if answer, _, _ := table.Hold(base.TxnID{Time: 2}, lock, 2, false); answer != Granted {
+		t.Error("the lock is not granted afterwards")
+	}
+}
