@@ -31,8 +31,8 @@ type Groups interface {
 type Member interface {
 	// Next waits until another run is likely to join a group.
 	Next(ctx context.Context) error
-	// Confirm follows a run that has ended in an error for the client. It returns nil once a group has committed in
-	// which the run would have read the same. The run's writes take no effect.
+	// Confirm follows a run that has ended in ROLLBACK, or in an error for the client. It returns nil once a group has
+	// committed in which the run would have read the same. The run's writes take no effect.
 	Confirm(ctx context.Context) error
 	// Rehearse makes the present run a rehearsal, because it has done something that a member cannot. The run goes on
 	// to its end, where Commit or Confirm fails with a *LostSpeculation. So a transaction that never ends is never sent

@@ -152,7 +152,8 @@ func (t *Txn) avoidLongQueues(ops []kv.Op) error {
 	now := t.c.cfg.Host.Now()
 	wouldQueue := func(op kv.Op) bool {
 		needsLock := op.Kind == kv.Lock || op.Kind == kv.Delta && !onlyExists(op.Delta)
-		meetsGroups := reallyLocks && op.Kind == kv.Lock && t.c.heat.Contention.Has(op.Key, now)
+		isAssumed := op.Kind == kv.Delta && t.mode.Assumes()
+		meetsGroups := reallyLocks && !isAssumed && t.c.heat.Contention.Has(op.Key, now)
 		return needsLock && op.Wait == kv.Wait && (meetsGroups || t.c.heat.LongQueues.Has(op.Key, now))
 	}
 	if slices.ContainsFunc(ops, wouldQueue) && t.canShip() {

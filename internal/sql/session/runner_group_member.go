@@ -113,7 +113,7 @@ func (r *runner) resumeFrom(packed *shipment) (_ []step, ok bool) {
 	steps := s.batch.divide(packed.requests)
 	found := r.survey(steps)
 	r.beginAsMember(found, packed.mayReturn)
-	return steps[:found.steps], found.oneShot && found.repeatable && found.steps == packed.steps
+	return steps[:found.steps], found.oneShot && (found.repeatable || found.rollsBack) && found.steps == packed.steps
 }
 
 func (r *runner) beginAsMember(found shape, mayReturn bool) {
@@ -203,15 +203,23 @@ func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
 		}
 		r.member.took = worked()
 		got.inBlock = s.txn.explicit
-		s.txn.outbox.Truncate(0) // Confirm drops the run's writes, and its notifications go with them
-		// The error rests on the writes of earlier members, and on rows that nobody has validated yet.
-		if unconfirmed := r.member.Confirm(s.presence.ctx); unconfirmed != nil {
+		if unconfirmed := r.confirmAnswers(); unconfirmed != nil {
 			return receipt{}, unconfirmed
 		}
 		s.rollback()
 	}
 	got.fate = ended
 	return got, err
+}
+
+// confirmAnswers comes before a member ends in an error or in ROLLBACK. Its answers rest on the writes of earlier
+// members, and on rows that nobody has validated yet.
+func (r *runner) confirmAnswers() error {
+	if overdue := r.stopClock(); overdue != nil {
+		return overdue
+	}
+	r.s.txn.outbox.Truncate(0) // Confirm drops the run's writes, and its notifications go with them
+	return r.member.Confirm(r.s.presence.ctx)
 }
 
 // isVerdict reports whether an error is SQL's answer to the rows that a transaction has read, such as a failed check.

@@ -16,6 +16,7 @@ type shape struct {
 	mayAssume  bool // it may write, and all its statements can run on assumptions
 	mayWrite   bool
 	repeatable bool // it has only statements that can run provisionally, and does not roll back
+	rollsBack  bool // it would be repeatable, but ends in ROLLBACK
 	queries    int  // statements of classQuery
 	lastQuery  *statement
 	statements int // that are executed, BEGIN and COMMIT included
@@ -75,6 +76,7 @@ func (r *runner) survey(steps []step) shape {
 			ended = true
 		case classRollback:
 			ended = true
+			found.rollsBack = canAssume
 			canAssume = false
 		case classCopyFrom:
 			found.oneShot = found.oneShot && found.steps == 1 // asking for its data sends what is held

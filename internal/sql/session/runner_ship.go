@@ -124,7 +124,7 @@ func (r *runner) shouldShip() bool {
 func (r *runner) mayShip() bool {
 	a := &r.attempt
 	e := r.s.engine
-	suitable := a.mayAssume && a.repeatable && a.lastQuery != nil && !a.policy.Shipped
+	suitable := (a.mayAssume && a.repeatable || a.rollsBack) && a.lastQuery != nil && !a.policy.Shipped
 	return suitable && e.config.Groups != nil && !e.groupCommitOff.Load()
 }
 
@@ -314,7 +314,7 @@ func (st *statement) isPortable() bool {
 		kind := st.node.GetTransactionStmt().GetKind()
 		return kind == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT || kind == pg.TransactionStmtKind_TRANS_STMT_RELEASE
 	}
-	return st.class == classCommit && !st.node.GetTransactionStmt().Chain
+	return (st.class == classCommit || st.class == classRollback) && !st.node.GetTransactionStmt().Chain
 }
 
 // beginsRequest reports whether a step is the first of its request. A Query may hold several transactions.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -178,4 +179,19 @@ func TestASessionWithTemporaryTablesIsNotShipped(t *testing.T) {
 	c.must("CREATE TEMP TABLE accounts (id int PRIMARY KEY, name text, balance int, next int)",
 		"INSERT INTO accounts VALUES (1, 'a', 100), (2, 'b', 7)", "SET search_path = pg_temp, public")
 	c.expect(payAll, "107; SELECT 1")
+}
+
+func TestAWholeTransactionThatRollsBackIsAMember(t *testing.T) {
+	c, db := open(t, append(readingLedger, createPayAll)...)
+	const sql = "BEGIN; SET app.tenant = 'acme'; UPDATE accounts SET name = name WHERE false; SELECT pay_all(); ROLLBACK"
+	const answers = "BEGIN; SET; UPDATE 0; %d; SELECT 1; ROLLBACK"
+	executor := c.shipAll(sql)
+	c.expect(sql, fmt.Sprintf(answers, 200))
+	c.expect("SELECT sum(balance), current_setting('app.tenant', true) = 'acme' IS TRUE FROM accounts WHERE id = 2", "100|f; SELECT 1")
+
+	// What it has read from an outdated replica is not shown.
+	db.FreezeReplica(base.Everything)
+	c.must("BEGIN", "SELECT FROM audit", "UPDATE accounts SET balance = 7 WHERE id = 2", "COMMIT")
+	executor.unconfirmed = &kv.LostSpeculation{}
+	c.expect(sql, fmt.Sprintf(answers, 107))
 }

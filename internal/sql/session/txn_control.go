@@ -42,7 +42,10 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 	}
 	tag = "ROLLBACK"
 	if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
-		if err = s.batch.keepMarks(); err == nil && s.runner.holdsUnvalidated() {
+		err = s.batch.keepMarks()
+		if err == nil && s.runner.member != nil {
+			err = s.runner.confirmAnswers()
+		} else if err == nil && s.runner.holdsUnvalidated() {
 			err = s.validate()
 		}
 		s.rollback()
