@@ -11,7 +11,7 @@
 // executors at once would be slow, but right.
 //
 // A member (member.go) runs until one of its runs (run.go) joins the open batch (executor.go). seal.go divides that
-// into groups and commits them, and recall.go deals with a group that is refused.
+// into groups and commits them. refusal.go deals with a group that is refused, and recall.go locks its rows.
 //
 // This package runs no statement and reads no range. Package txn does that for a Run, and takes a recall's locks.
 package group
@@ -44,9 +44,8 @@ type Config struct {
 
 // Locker is the transaction by which a recall locks rows. It ends any deadlock that it is in by failing.
 type Locker interface {
-	// Do, ID and Rollback are as in kv.Txn.
+	// Do and Rollback are as in kv.Txn. Its locks are joint: see rpc.Item.
 	Do(ctx context.Context, ops []kv.Op) error
-	ID() base.TxnID
 	Rollback()
 	// Buffer returns the rows that its locks have shown.
 	Buffer() *buffer.Set

@@ -32,21 +32,11 @@ func divide(runs []*Run, obstacles []*buffer.Set) (independent, dependent []*Run
 	return independent, dependent
 }
 
-// connectedSet is some lockers and runs that depend on each other.
-type connectedSet struct {
-	lockers []Locker
-	runs    []*Run
-}
-
-// connectedSets divides transactions into as many sets as it can without parting two that conflict. Each set keeps
-// their order.
-func connectedSets(lockers []Locker, runs []*Run) []connectedSet {
-	txns := make([]*buffer.Set, 0, len(lockers)+len(runs))
-	for _, locker := range lockers {
-		txns = append(txns, locker.Buffer())
-	}
-	for _, run := range runs {
-		txns = append(txns, run.buf)
+// connectedSets divides runs into as many sets as it can without parting two that conflict. Each set keeps their order.
+func connectedSets(runs []*Run) [][]*Run {
+	txns := make([]*buffer.Set, len(runs))
+	for i, run := range runs {
+		txns[i] = run.buf
 	}
 	keys := 0
 	for _, t := range txns {
@@ -86,16 +76,12 @@ func connectedSets(lockers []Locker, runs []*Run) []connectedSet {
 			}
 		}
 	}
-	sets := make([]connectedSet, len(txns))
-	for i := range txns {
+	sets := make([][]*Run, len(runs))
+	for i, run := range runs {
 		root := connected.find(i)
-		if set := &sets[root]; i < len(lockers) {
-			set.lockers = append(set.lockers, lockers[i])
-		} else {
-			set.runs = append(set.runs, runs[i-len(lockers)])
-		}
+		sets[root] = append(sets[root], run)
 	}
-	return slices.DeleteFunc(sets, func(set connectedSet) bool { return set.lockers == nil && set.runs == nil })
+	return slices.DeleteFunc(sets, func(set []*Run) bool { return set == nil })
 }
 
 // disjointSets is a union-find structure over indexes. Each element is the index of its parent.

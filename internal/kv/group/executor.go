@@ -49,12 +49,12 @@ type Executor struct {
 
 	lackRoom btree.Map[base.Timestamp, *Member] // members that have found the open batch full, by age
 
-	retries     []*group                     // refused groups whose members are running again
-	reserved    btree.Map[base.Key, *group]  // the rows that those groups wrote, which no other member may use
-	recalls     btree.Map[base.Key, *recall] // keys whose locks the executor is waiting for
-	widening    []*recall                    // recalls that are locking the other rows of their cohorts
-	granted     []*recall                    // recalls that have their locks, until a group uses them
-	lastRefused base.TxnID                   // the owner of the latest refused group, which peeks overlook
+	recalls       []*recall            // that have not ended
+	forming       *recall              // that is still taking newcomers, or nil
+	wanted        map[base.Key]int     // for each key, how many recalls have it among their rows
+	awaited       map[base.Key]*recall // keys that other transactions hold, with a recall that queues for each
+	cautiousUntil time.Duration        // before which a newcomer to a wanted key needs a recall too
+	lastRefused   base.TxnID           // the owner of the latest refused group, which peeks overlook
 
 	turnedAway      int // newcomers to crowded rows, in the period that ends at the next time
 	turnedAwayUntil time.Duration
@@ -73,14 +73,14 @@ type Stats struct {
 	Groups        int64 `counter:"" help:"Groups of contended transactions that this node has committed."`
 	GroupMembers  int64 `counter:"" help:"Transactions in those groups."`
 	RefusedGroups int64 `counter:"" help:"Groups that did not commit, so that their members ran again."`
-	GroupRecalls  int64 `counter:"" help:"Times that a group had to queue for locks behind other transactions."`
+	GroupRecalls  int64 `counter:"" help:"Times that this node has locked rows for its groups, because other transactions were using them."`
 }
 
 // New returns an executor. Its background work ends with life.
 func New(life context.Context, cfg Config) *Executor {
 	return &Executor{
 		cfg: cfg, life: life, turns: turns{host: cfg.Host, queues: map[base.Key][]*Member{}},
-		open: newGroup(), emptied: new(event),
+		open: newGroup(), emptied: new(event), wanted: map[base.Key]int{}, awaited: map[base.Key]*recall{},
 	}
 }
 
@@ -108,7 +108,7 @@ func (x *Executor) leave(m *Member) {
 	x.turns.release(m)
 	x.mu.RLock()
 	_, lacksRoom := x.lackRoom.Get(m.firstID.Time)
-	awaited := lacksRoom || m.returnsFrom != nil
+	awaited := lacksRoom || m.recall != nil
 	x.mu.RUnlock()
 	if !awaited {
 		return
@@ -116,80 +116,36 @@ func (x *Executor) leave(m *Member) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.lackRoom.Delete(m.firstID.Time)
-	m.stopReturning()
-}
-
-// stopReturning tells the retry of a member's last group not to wait for it. The caller holds x.mu.
-func (m *Member) stopReturning() {
-	if m.returnsFrom != nil {
-		m.returnsFrom.returning--
-		m.returnsFrom = nil
-	}
+	m.leaveRecall()
 }
 
 // mayRun reports whether the rows for which a member takes turns are available. If not, it has the member wait.
 func (x *Executor) mayRun(m *Member) bool {
 	x.mu.RLock()
-	var found obstacle
-	for i := 0; i < len(m.contestedKeys) && found.ends == nil; i++ {
-		found = x.obstacleTo(m, m.contestedKeys[i])
+	var straggler *group
+	for i := 0; i < len(m.contestedKeys) && straggler == nil; i++ {
+		straggler = x.stragglerThatWrote(m.contestedKeys[i])
 	}
-	found = m.stoppedBy(found)
 	x.mu.RUnlock()
-	return x.waitBehind(m, found) == nil
+	return x.waitBehind(m, straggler) == nil
 }
 
-// obstacle is why a member cannot use a key yet. The zero value is none.
-type obstacle struct {
-	ends     *event
-	keptFor  *group // the refused group whose retry is waiting for the same event, or nil
-	recalled bool   // it is a recall
-	locksOut bool   // the member must not wait for it
-}
-
-// obstacleTo returns what a member must wait for before it uses a key. It waits outside the open batch, so that the
-// members after it on its other rows need not wait too. The caller holds x.mu.
-func (x *Executor) obstacleTo(m *Member, key base.Key) obstacle {
-	if r, recalled := x.recalls.Get(key); recalled {
-		return obstacle{&r.ended, r.refused, true, m.noWaitKeys[key] && r.awaitsHolderOf(key)}
-	}
-	if g, reserved := x.reserved.Get(key); reserved && g != m.returnsFrom {
-		return obstacle{ends: &g.retryEnded}
-	}
-	if g := x.stragglerThatWrote(key); g != nil {
-		return obstacle{ends: &g.decided}
-	}
-	return obstacle{}
-}
-
-// stoppedBy returns an obstacle if it keeps the member from running, and not only from joining. A recall does not until
-// the member has once run to its end, since it must know which other rows to lock for it. The caller holds x.mu.
-func (m *Member) stoppedBy(o obstacle) obstacle {
-	if o.recalled && !o.locksOut && m.claimedKeys == nil {
-		return obstacle{}
-	}
-	return o
-}
-
-// waitBehind ends a member's run if there is an obstacle, and has its next run wait for that.
-func (x *Executor) waitBehind(m *Member, o obstacle) error {
-	if o.ends == nil {
+// waitBehind ends a member's run unless the straggler is nil, and has its next run wait for that. It waits outside the
+// open batch, so that the members after it on its other rows need not wait too.
+func (x *Executor) waitBehind(m *Member, straggler *group) error {
+	if straggler == nil {
 		return nil
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return m.noteObstacle(o)
+	return m.noteStraggler(straggler)
 }
 
-// noteObstacle is waitBehind for a caller that holds x.mu, and has found an obstacle.
-func (m *Member) noteObstacle(o obstacle) error {
-	m.awaited = o.ends
-	m.lockedOut = o.locksOut
+// noteStraggler is waitBehind for a caller that holds x.mu, and has found one.
+func (m *Member) noteStraggler(straggler *group) error {
+	m.awaited = &straggler.decided
 	m.metOthers = true
 	m.x.lackRoom.Delete(m.firstID.Time)
-	if o.keptFor != m.returnsFrom {
-		m.stopReturning()
-	}
 	return kv.ErrRunAgain
 }
 
@@ -225,10 +181,8 @@ func (x *Executor) awaitOutcome(ctx context.Context, m *Member) bool {
 func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 	awaited := m.awaited
 	m.awaited = nil
-	if m.crowdedOut {
+	if awaited == nil && m.crowdedOut {
 		return kv.ErrCrowded
-	} else if m.lockedOut {
-		return &kv.LostSpeculation{} // its gateway asks for the lock, and is told whether that is still held
 	} else if awaited == nil {
 		return nil
 	}
@@ -255,7 +209,15 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 	m.moves += awaited.moves + 1
 	m.hasQueuedTooLong(m.moves) // its gateway is told the time, if it is sent back
 	awaited.waiters = slices.DeleteFunc(awaited.waiters, func(waiter *Member) bool { return waiter == m })
-	x.mu.Unlock()
+	defer x.mu.Unlock()
+	switch {
+	case err != nil:
+		m.leaveRecall()
+	case m.crowdedOut:
+		err = kv.ErrCrowded
+	case m.lockedOut:
+		err = &kv.LostSpeculation{} // its gateway asks for the lock, and is told whether that is still held
+	}
 	return cmp.Or(err, ctx.Err())
 }
 
@@ -263,10 +225,7 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 func (x *Executor) peekOwner(m *Member) base.TxnID {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if m.returnsFrom != nil {
-		return m.returnsFrom.owner
-	}
-	return x.lastRefused
+	return cmp.Or(m.refusedIn, x.lastRefused)
 }
 
 // lookUp returns a row as the next member is to see it, if the executor knows better than the replicas.
@@ -275,11 +234,10 @@ func (x *Executor) lookUp(m *Member, key base.Key) (_ []byte, known bool, _ erro
 		return nil, false, err
 	}
 	x.mu.RLock()
-	found := x.obstacleTo(m, key)
-	found = m.stoppedBy(found)
+	straggler := x.stragglerThatWrote(key)
 	stored, known := x.row(key)
 	x.mu.RUnlock()
-	return stored, known, x.waitBehind(m, found)
+	return stored, known, x.waitBehind(m, straggler)
 }
 
 // checkRoomInQueue turns a newcomer away from a row whose queue is too long.
@@ -370,13 +328,14 @@ func (x *Executor) overlay(stored []kv.Pair, spans []base.Span, only row.Member)
 func (x *Executor) join(m *Member) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if err := x.checkRows(m); err != nil {
+	if x.recallIfNeeded(m) {
+		return kv.ErrRunAgain
+	} else if err := x.checkRows(m); err != nil {
 		return err
 	} else if err := x.checkSpans(m); err != nil {
 		return err
 	} else if !x.makeRoomFor(m) {
 		m.awaited = x.emptied
-		m.stopReturning()
 		return kv.ErrRunAgain
 	}
 	if guard, ok := m.run.guard.(kv.OrderedGuard); ok {
@@ -386,8 +345,7 @@ func (x *Executor) join(m *Member) error {
 	m.run.joins = x.joins.Add(1)
 	x.open.add(m.run)
 	m.group = nil
-	m.isRetry = m.returnsFrom != nil
-	m.stopReturning()
+	m.hasJoined = true
 	x.startSealing()
 	return nil
 }
@@ -412,11 +370,8 @@ func (x *Executor) checkRows(m *Member) (err error) {
 		if !e.Peeked && !e.Put {
 			return true
 		}
-		if found := x.obstacleTo(m, key); found.ends != nil {
-			if found.recalled {
-				m.claimedKeys = x.claimedKeys(m.run.buf)
-			}
-			err = m.noteObstacle(found)
+		if straggler := x.stragglerThatWrote(key); straggler != nil {
+			err = m.noteStraggler(straggler)
 			return false
 		}
 		if !e.Peeked {

@@ -25,12 +25,11 @@ type group struct {
 	runs  []*Run // of its members, in their serial order
 	spans map[rpc.SpanItem]bool
 
-	owner   base.TxnID     // zero until it commits, unless it has a locker
+	owner   base.TxnID     // zero until it commits
 	after   base.Timestamp // the latest that its members have drawn behind
 	before  base.Timestamp // the earliest end of its members' windows, or zero
 	catalog catalogAt
 
-	locker   Locker        // nil, or a transaction that has taken locks in the group's name
 	sealedAt time.Duration // when its commit began
 	written  *rowSet       // its writes, among the executor's recent rows
 
@@ -38,13 +37,6 @@ type group struct {
 	err         error          // once it is decided
 	committedAt base.Timestamp // if it has committed
 	conflicts   []rpc.Conflict // that the ranges which refused it have named
-
-	// The rest is for a group that has been refused: see recall.go.
-	returning  int           // how many of its members are running again
-	retryBy    time.Duration // after which those that are back wait no longer for the others
-	stalled    int           // how many of them wait for a trip: see Member.Stall
-	resumedAt  time.Duration // when the last such wait ended
-	retryEnded event         // its rows are no longer reserved
 }
 
 func newGroup() *group {
@@ -168,9 +160,7 @@ func (x *Executor) commit(g *group) error {
 	if err != nil {
 		return err
 	}
-	if g.owner.Time == 0 {
-		g.owner = x.cfg.Committer.NewID(now.Latest, 0)
-	}
+	g.owner = x.cfg.Committer.NewID(now.Latest, 0)
 	if x.cfg.Sealed != nil {
 		members := make([]kv.FullTxn, len(g.runs))
 		for i, run := range g.runs {

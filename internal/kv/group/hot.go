@@ -73,13 +73,19 @@ func (x *Executor) forgetOld() (hot []base.Key, more bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	now := x.cfg.Host.Now()
-	x.recent.expire(now, x.turns.anyWaiting())
-	hot = x.hot.Review(now, func(key base.Key) bool {
-		_, recalled := x.recalls.Get(key)
-		return recalled
-	})
+	x.expireRows(now)
+	hot = x.hot.Review(now, func(key base.Key) bool { return x.awaited[key] != nil })
 	x.tending = x.hot.Len() > 0 || len(x.recent.sets) > 0
 	return hot, x.tending
+}
+
+// expireRows forgets the rows that have had their time. A member that is queued, or a recall, may have been
+// shown older ones. So they then stay for as long as those are trusted.
+func (x *Executor) expireRows(now time.Duration) {
+	if len(x.recalls) > 0 || x.turns.anyWaiting() {
+		now -= maxFetchedAge
+	}
+	x.recent.expire(now)
 }
 
 const (
@@ -184,12 +190,8 @@ func (r *recentRows) remove(set *rowSet) {
 	set.keys = nil
 }
 
-// expire forgets the sets that have had their time. If members are queued, they may have fetched rows from before
-// such a set, so it stays for as long as they trust those.
-func (r *recentRows) expire(now time.Duration, queued bool) {
-	if queued {
-		now -= maxFetchedAge
-	}
+// expire forgets the sets that have ended by some time.
+func (r *recentRows) expire(now time.Duration) {
 	r.sets = slices.DeleteFunc(r.sets, func(set *rowSet) bool {
 		if set.until > now {
 			return false

@@ -62,20 +62,27 @@ type Member struct {
 	spentBefore time.Duration // at its gateway
 	moves       int           // see hasQueuedTooLong
 
-	// Only the member's own task changes the next four, so it may read them without Executor.mu.
+	// Others change these only while the member waits, so its own task may read them without Executor.mu.
 	contended  bool   // it has met others on a row that it must see or lock
 	metOthers  bool   // on any row
 	misguesses bool   // it inserts a key that has a row, so its gateway would run it with locks
-	crowdedOut bool   // it is a newcomer, and one of its rows has too long a queue
+	crowdedOut bool   // one of its rows has too long a queue
 	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys
 	awaited    *event // what must happen before its next run, or nil
 
 	// Executor.mu guards the rest.
-	returnsFrom *group     // its refused group, until it has joined the open batch again or must wait
-	isRetry     bool       // its latest run has joined as part of the retry of a refused group
-	group       *group     // once that run's outcome is known, the group that has it
-	claimedKeys []base.Key // which a recall locks for it: of its latest run that was refused, or met a recall
-	misses      int        // how often a recall has had some of those, and has waited in vain for the rest
+	hasJoined bool       // its latest run is in the open batch, or in a group that is being committed
+	group     *group     // once that run's outcome is known, the group that has it
+	refusedIn base.TxnID // the owner of its latest refused group, or zero
+
+	recall      *recall       // that is asking for its locks, or has them; or nil
+	recalled    *event        // that recall lets it go
+	claimedKeys []base.Key    // which that recall locks for it
+	hadRecall   bool          // some recall has let it go
+	letGoAt     time.Duration // when the latest did
+	joinsBy     time.Duration // after which that keeps no locks for it, unless it has joined
+	wasHeldUp   bool          // other transactions have had its group refused, or have held one of its rows
+	misses      int           // how often a recall has had some of its rows, and has waited in vain for the rest
 	idsUsed     int
 }
 
@@ -123,23 +130,18 @@ func (m *Member) Rehearse() {
 	m.x.leave(m) // nobody is to wait for it
 }
 
-// Stall is as in kv.Member. The member gives up its turn, so that those behind it can share the trip. But a retry waits
-// for it, or the locks for which a recall has long queued would be given up unused.
+// Stall is as in kv.Member. The member gives up its turn, so that those behind it can share the trip. But its recall waits
+// for it, or the locks for which that has long queued would be given up unused.
 func (m *Member) Stall() (resume func()) {
 	x := m.x
 	x.turns.release(m)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	retry := m.returnsFrom
-	if retry == nil {
-		return func() {}
-	}
-	retry.stalled++
+	m.joinsBy = m.letGoAt + maxUnused + maxStall
 	return func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		retry.stalled--
-		retry.resumedAt = x.cfg.Host.Now()
+		m.joinsBy = min(m.joinsBy, x.cfg.Host.Now()+maxUnused)
 	}
 }
 

@@ -45,7 +45,7 @@ func (x *Executor) sealIfDue() (wait time.Duration, more bool) {
 	if now >= x.nextBatchAt() {
 		x.seal(now)
 	}
-	if len(x.open.runs) == 0 && len(x.retries) == 0 && len(x.granted) == 0 {
+	if len(x.open.runs) == 0 {
 		x.sealing = false
 		return 0, false
 	}
@@ -79,49 +79,23 @@ func (x *Executor) stragglerThatWrote(key base.Key) *group {
 	return nil
 }
 
-// seal starts to commit the members of the open batch, except those that must wait for a straggler or for other
-// members.
+// seal starts to commit the members of the open batch, except those that must wait for a straggler.
 func (x *Executor) seal(now time.Duration) {
-	x.endGatheredRetries(now)
-	var obstacles []*buffer.Set
-	var lockers []Locker
-	for _, g := range slices.Concat(x.committing, x.retries) {
-		obstacles = append(obstacles, g.buf)
+	var stragglers []*buffer.Set
+	for _, g := range x.committing {
+		stragglers = append(stragglers, g.buf)
 	}
-	x.granted = slices.DeleteFunc(x.granted, func(r *recall) bool {
-		if r.isGathering(now) {
-			obstacles = append(obstacles, r.locker.Buffer())
-			return false
-		}
-		lockers = append(lockers, r.locker)
-		return true
-	})
-	ready, held := divide(x.open.runs, obstacles)
+	ready, held := divide(x.open.runs, stragglers)
 	whole := x.open
 	if len(ready) > 0 {
 		x.replaceOpenBatch(held)
 	}
-	for _, connected := range connectedSets(lockers, ready) {
-		if len(connected.runs) == 0 {
-			rollBackAll(connected.lockers) // the members that wanted these locks have gone
-			continue
-		}
+	for _, runs := range connectedSets(ready) {
 		g := whole
-		if len(connected.runs) < len(whole.runs) {
-			g = groupOf(connected.runs)
-		}
-		if len(connected.lockers) > 0 {
-			g.locker = connected.lockers[0]
-			g.owner = g.locker.ID()
-			rollBackAll(connected.lockers[1:]) // a group has one owner, and these would refuse it
+		if len(runs) < len(whole.runs) {
+			g = groupOf(runs)
 		}
 		x.startCommit(g, now)
-	}
-}
-
-func rollBackAll(lockers []Locker) {
-	for _, locker := range lockers {
-		locker.Rollback()
 	}
 }
 
@@ -152,9 +126,6 @@ func (x *Executor) startCommit(g *group, now time.Duration) {
 
 // decide takes a group's outcome.
 func (x *Executor) decide(g *group, err error) {
-	if g.locker != nil {
-		defer g.locker.Rollback()
-	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	now := x.cfg.Host.Now()
@@ -167,15 +138,18 @@ func (x *Executor) decide(g *group, err error) {
 		x.usualRound += (took - x.usualRound) / 8
 		g.written.until = now + keepCommitted(len(g.written.keys))
 		g.written.committedAt = g.committedAt
+		for _, run := range g.runs {
+			run.member.leaveRecall()
+		}
 		x.stats.Groups++
 		x.stats.GroupMembers += int64(len(g.runs))
 	} else {
 		g.written.until = now
-		x.beginRetry(g, now)
+		x.noteFailure(g, now)
 		x.startSealing()
 	}
 	if now >= x.nextBatchAt() {
-		x.recent.expire(now, x.turns.anyWaiting())
+		x.expireRows(now)
 		x.wake.Notify()
 	}
 }
@@ -186,6 +160,8 @@ func (g *group) announce(err error) {
 	g.decided.happen()
 	for _, run := range g.runs {
 		run.member.group = g
+		run.member.hasJoined = false
+		run.member.joinsBy = run.member.x.cfg.Host.Now() + maxUnused // if it has to run again
 		run.member.signal.Notify()
 	}
 }

@@ -35,9 +35,12 @@ type Item struct {
 	// Retains says that the transaction must still have the key's exclusive lock, or the one that it took with an empty
 	// Delta. Otherwise a Prepare or a Lock is refused as Changed. A Lock in mode Exists asks for nothing else.
 	Retains bool
-	Absent  bool // there must be no row
-	Mode    Mode
-	Rank    uint16 // for a Lock with a Limit: the lowest are preferred
+	// Joint marks a Read or a Write of the executor of hot rows. The joint locks of one gateway keep out neither each
+	// other nor its joint prepares, and do not wait for those. So the rows that they show may be about to change.
+	Joint  bool
+	Absent bool // there must be no row
+	Mode   Mode
+	Rank   uint16 // for a Lock with a Limit: the lowest are preferred
 }
 
 // Writes reports whether committing the item makes a new version.

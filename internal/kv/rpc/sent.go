@@ -27,6 +27,7 @@ const (
 	itemForUpdate itemFlags = 1 << 7
 	itemRetains   itemFlags = 1 << 8
 	itemHasTrail  itemFlags = 1 << 9
+	itemJoint     itemFlags = 1 << 10
 )
 
 func flagIf[F itemFlags | spanFlags](set bool, flag F) F {
@@ -43,6 +44,7 @@ func (it *Item) flags() itemFlags {
 		flagIf(it.Mode == Delta || it.Mode == Write && it.Delta != nil, itemHasDelta)
 	if it.hasConditions() {
 		flags |= flagIf(it.Digest != "", itemHasDigest) | flagIf(it.Absent, itemAbsent) | flagIf(it.ForUpdate, itemForUpdate)
+		flags |= flagIf(it.Joint, itemJoint)
 	}
 	return flags
 }
@@ -59,6 +61,7 @@ func (it *Item) codeSent(c *codec.Coder) {
 		it.Absent = flags&itemAbsent != 0
 		it.ForUpdate = flags&itemForUpdate != 0
 		it.Retains = flags&itemRetains != 0
+		it.Joint = flags&itemJoint != 0
 	}
 	if flags&itemHasReadAt != 0 {
 		codec.Uint(c, &it.ReadAt)

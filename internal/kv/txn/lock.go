@@ -403,7 +403,7 @@ func (t *Txn) hold(
 		} else if p != nil {
 			return rpc.Item{Key: e.Key, Mode: rpc.Delta, Delta: p.delta, ReadAt: consistentAt}
 		}
-		return rpc.Item{Key: e.Key, Mode: rpc.Write, Retains: e.KeepsLock()}
+		return rpc.Item{Key: e.Key, Mode: rpc.Write, Retains: e.KeepsLock(), Joint: t.recalls}
 	})
 	if c := t.locks.choice; c != nil && policy == kv.SkipLocked && len(request.Items) > 1 {
 		c.addTo(&request)

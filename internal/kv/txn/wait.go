@@ -29,7 +29,7 @@ type waiter struct {
 func (t *Txn) waitForLocks(
 	ctx context.Context, request rpc.Request, w waiter, granted func(rpc.Footprint, *rpc.Reply),
 ) error {
-	// A recall keeps its members from their other rows.
+	// A recall stands for many transactions, and so gets the same head start.
 	if t.locks.vertex.Added() || len(request.Items) > 1 || t.recalls {
 		request.Flags |= rpc.Holding
 	}

@@ -106,7 +106,8 @@ func (t *Table) admitItem(r *state.PreparedTxn, it *rpc.Item, meet func(*Prepare
 	switch claimed {
 	case rpc.Write, rpc.Delta:
 		// This is for fairness. A lock may be lost at any time, so its holder's own prepare checks the row again.
-		if t.keepsOut(s, own, r.Owner, claimed) || it.Writes() && s.sharedAgainst(own) {
+		isKeptOut := t.keepsOut(s, own, r.Owner, claimed) && !s.isHeldJointly(r.Owner, it)
+		if isKeptOut || it.Writes() && s.sharedAgainst(own) {
 			return rpc.Busy
 		}
 	default:

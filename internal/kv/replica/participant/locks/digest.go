@@ -154,7 +154,7 @@ func (t *Table) inUse(owner base.TxnID, it *rpc.Item) bool {
 	}
 	s := t.keyState(it.Key)
 	defer t.tidy(s)
-	if (it.ForUpdate || it.Writes()) && t.keepsOut(s, s.heldBy(owner), owner, rpc.Write) {
+	if (it.ForUpdate || it.Writes()) && t.keepsOut(s, s.heldBy(owner), owner, rpc.Write) && !s.isHeldJointly(owner, it) {
 		return true
 	}
 	return slices.ContainsFunc(s.undecided, func(c *claim) bool { return conflict(it, c.Item) || conflict(c.Item, it) })

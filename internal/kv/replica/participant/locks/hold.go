@@ -44,7 +44,7 @@ func (t *Table) Retains(owner base.TxnID, key base.Key) bool {
 
 // lockedAgainst reports whether another transaction holds a lock that keeps out a claim of that mode.
 func (s *keyState) lockedAgainst(owner base.TxnID, mode rpc.Mode) bool {
-	// An exclusive lock is alone, so the first two claims tell.
+	// An exclusive lock is alone, or among joint ones, so the first two claims tell.
 	return slices.ContainsFunc(s.held[:min(2, len(s.held))], func(c *claim) bool {
 		return c.owner != owner && (mode == rpc.Write || c.Mode == rpc.Write)
 	})
@@ -91,8 +91,10 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 	}
 	switch it.Mode {
 	case rpc.Write:
-		committing := s.blocksRead(base.MaxTimestamp) || s.unfolded() || s.hasCommittingSharer() || s.hasCommittingLocker()
-		if s.lockedAgainst(owner, rpc.Write) || committing || own == nil && t.queued[s.key]&writeQueued != 0 {
+		committing := s.blocksRead(base.MaxTimestamp) || s.hasCommittingSharer() || s.hasCommittingLocker()
+		committing = committing && !s.isCommittingJointly(owner, it) || s.unfolded()
+		isLocked := s.lockedAgainst(owner, rpc.Write) && !s.isHeldJointly(owner, it)
+		if isLocked || committing || own == nil && t.queued[s.key]&writeQueued != 0 {
 			if queue {
 				t.enqueue(s.key, lockQueued)
 			}
@@ -375,7 +377,7 @@ func (t *Table) Inherit(held []Held, span base.Span) {
 			s := t.keyState(it.Key)
 			free := s.turn == nil
 			if it.Mode != rpc.Read {
-				free = s.heldBy(of.Owner) == nil && !s.lockedAgainst(of.Owner, it.Mode)
+				free = s.heldBy(of.Owner) == nil && (!s.lockedAgainst(of.Owner, it.Mode) || s.isHeldJointly(of.Owner, it))
 			}
 			if free {
 				t.hold(s, nil, of.Owner, it)
