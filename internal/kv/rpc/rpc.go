@@ -262,7 +262,7 @@ type Reply struct {
 	// For is the gateway, if the reply is sent to its proxy. In a Grant that a proxy passes on, it is the grantor.
 	For base.NodeID
 	// Time is the timestamp of a prepare, of a commit, or of a schema barrier. For a Lock, the rows that it has read in
-	// turn or locked exclusively hold then. For Waiting, if it is not zero, the holder is committing at it or later.
+	// turn or locked exclusively hold then.
 	Time base.Timestamp
 	// Rows has the rows of a Scan, or one for each Item of a Get or Lock. If those are large it has only the first
 	// few, and the router asks for the rest. In Waiting it may have the row for ShowRow, with its key.

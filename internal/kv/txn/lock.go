@@ -28,7 +28,6 @@ type lockState struct {
 	// These are of the Do or the request that is under way, or else of the latest.
 	lookUps      *lookUps                    // or nil
 	choice       *choice                     // or nil
-	early        *earlyRecheck               // if one was begun
 	refusedBy    map[base.Key]base.TxnID     // the holders of the locks that it has not waited for
 	shownAt      map[base.Key]base.Timestamp // at which rows that were locked together hold, if that is after the request
 	endedHolders int                         // that it has found to have ended
@@ -408,13 +407,10 @@ func (t *Txn) hold(
 	if c := t.locks.choice; c != nil && policy == kv.SkipLocked && len(request.Items) > 1 {
 		c.addTo(&request)
 	}
-	t.locks.early, t.locks.shownAt, t.locks.awaitedKey = nil, nil, ""
+	t.locks.shownAt, t.locks.awaitedKey = nil, ""
 	answers, askedAt, err := t.foreseen(ctx, &request)
 	if answers == nil && err == nil {
 		t.dropForesight(ctx) // so that it waits with no lock that it has taken in vain
-		if t.locks.justWaited {
-			t.recheckEarly(0)
-		}
 		askedAt = now.Latest
 		answers, err = t.askForLocks(ctx, request, fresh)
 	}
@@ -452,7 +448,6 @@ func (t *Txn) hold(
 		}
 	}
 	t.noteLock(len(changes) < len(request.Items))
-	t.useEarlyRecheck(ctx)
 	// Statements must not see a mixed state, so what is newer than the snapshot pulls it up.
 	switch {
 	case !t.behind():

@@ -235,7 +235,6 @@ func (t *Txn) returnBuffer() {
 	t.claims = claims{}
 	t.shares = shares{}
 	t.locks.habits = nil
-	t.locks.early = nil
 	t.presumed = presumptions{failure: t.presumed.failure}
 	t.predicted.deferredRows = nil
 }

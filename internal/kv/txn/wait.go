@@ -66,9 +66,6 @@ func (t *Txn) waitForLocks(
 			if err := queue.note(share, reply); err != nil {
 				return err
 			}
-			if reply.Time != 0 {
-				t.recheckEarly(reply.Time)
-			}
 		}
 		if waited && !onlyShows && c.cfg.Host.Now() >= t.locks.quietUntil {
 			t.locks.vertex.SetEdges(share, reply.Holders, t.remedy(w, share, reply))

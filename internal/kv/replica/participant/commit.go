@@ -213,7 +213,7 @@ func (p *Participant) prepare(q *Request) {
 	}
 	p.leader.Propose(command)
 	if p.table.Awaited(record) {
-		p.prepareToPassLocks(record)
+		s.node.HurrySync() // those that wait for its rows cannot join this sync, however long it waits to fill
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -91,32 +90,6 @@ func (p *Participant) block(q *Request, it *rpc.Item) {
 	if first || len(waiting.Holders) == 1 && waiting.Holders[0] != q.blockedBy {
 		q.blockedBy = waiting.Holders[0]
 		p.answer(q, waiting)
-	}
-}
-
-// prepareToPassLocks is called when a record is proposed whose rows others wait for.
-func (p *Participant) prepareToPassLocks(record *state.PreparedTxn) {
-	p.server.node.HurrySync() // they cannot join this sync, however long it waits to fill
-
-	// The next in line for each row will have to validate what it has, and can start on that now.
-	next := map[base.Key]*Request{}
-	for _, q := range p.parked {
-		if q.blockedOn == nil || q.blockedOn.Mode != rpc.Write {
-			continue
-		}
-		if ahead := next[q.blockedOn.Key]; ahead == nil || q.seniority() < ahead.seniority() {
-			next[q.blockedOn.Key] = q
-		}
-	}
-	for i := range record.Items {
-		q := next[record.Items[i].Key]
-		if q == nil || !record.Items[i].Writes() {
-			continue
-		}
-		if waiting := p.whoBlocks(q); len(waiting.Holders) > 0 {
-			waiting.Time = record.Time
-			p.answer(q, waiting)
-		}
 	}
 }
 
