@@ -3,6 +3,8 @@ package kv
 import (
 	"fmt"
 	"time"
+
+	"regionfast/internal/base"
 )
 
 // Queueing keeps a client's transaction out of the queues for locks that are too long. All runs of the transaction
@@ -26,6 +28,9 @@ type Queueing struct {
 	// Unbounded is set once a run has turned out to be a schema change, or to use hundreds of rows. Such a transaction
 	// may well take long, and has too much to lose to be refused.
 	Unbounded bool
+	// LostRows are rows that a one-shot transaction has read, and that had changed by the time that it locked them. Its
+	// later runs lock them before they read, or they could lose for ever on a row that groups keep changing.
+	LostRows []base.Key
 
 	unanswered time.Duration // see NoteSilence
 }

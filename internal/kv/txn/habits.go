@@ -64,6 +64,25 @@ func (t *Txn) noteLostRace(e *buffer.Entry) {
 			use.habit.SetContended(true)
 		}
 	}
+	if q := t.options.Queueing; q != nil && q.OneShot && len(q.LostRows) < maxHabitUses {
+		q.LostRows = append(q.LostRows, e.Key.Clone())
+	}
+}
+
+// lockLostRows comes before some operations, and locks those of their rows that are among kv.Queueing.LostRows.
+func (t *Txn) lockLostRows(ctx context.Context, ops []kv.Op) error {
+	q := t.options.Queueing
+	if q == nil || q.LostRows == nil || t.predicted.offer != nil || t.job != nil {
+		return nil
+	}
+	var lost []*buffer.Entry
+	for i := range ops {
+		if op := &ops[i]; op.Kind == kv.Get && slices.Contains(q.LostRows, op.Key) {
+			lost = append(lost, t.buf.Entry(op.Key))
+		}
+	}
+	_, err := t.lock(ctx, slices.DeleteFunc(lost, (*buffer.Entry).Known), kv.Wait)
+	return err
 }
 
 // learnHabits is called when the transaction ends.

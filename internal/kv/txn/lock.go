@@ -70,6 +70,9 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	if err := t.speculateOnCorrections(ctx, ops); err != nil {
 		return err
 	}
+	if err := t.lockLostRows(ctx, ops); err != nil {
+		return err
+	}
 	t.noteHabits(ops)
 	t.locks.refusedBy = nil
 	t.locks.endedHolders = 0
