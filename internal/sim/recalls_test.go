@@ -73,3 +73,47 @@ func TestRecallsThatOverlapDoNotStarveOthers(t *testing.T) {
 		}
 	})
 }
+
+// The row changes in every round, so it is never the same when it is locked as when it was read.
+func TestAWholeTransactionThatCannotBeShippedWinsARowFromTheGroups(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.keepBusy(20, c.Now()+5*second, c.payingHotRow)
+		c.pass(second)
+		slowly := []statement{doing(kv.Op{Kind: kv.Get, Key: "a0"}), pausing(300 * ms), updating("a0", kv.Lock, kv.Wait)}
+		k := c.send(c.in(world.EUWest)[0], &order{whole: true, limited: true, statements: slowly})
+		c.within(3*second, "it commits", allCommitted(k))
+		c.pass(5 * second)
+	})
+}
+
+// Each of its runs outlasts the usual turn, and the others take the row meanwhile.
+func TestASlowMemberGetsLongerTurns(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.keepBusy(100, c.Now()+3*second, c.payingHotRow)
+		c.pass(second)
+		wasSentBack := false
+		dawdling := func(s *session) error {
+			wasSentBack = wasSentBack || s.offer == nil || s.offer.Member == nil
+			return pausing(150 * ms)(s)
+		}
+		k := c.send(c.in(world.USEast)[0], shipped(updating("a0", kv.Lock, kv.Wait), dawdling))
+		c.within(1500*ms, "it commits", allCommitted(k))
+		if wasSentBack {
+			c.fail("it has been sent back to its gateway")
+		}
+		c.pass(4 * second)
+	})
+}
+
+// In PostgreSQL it would not wait for the other sharer at all, and the application may rely on that.
+func TestAMemberDoesNotWaitForEverBehindAnotherSharer(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		c.send(n, &order{prompt: true, statements: []statement{sharing, pausing(8 * second)}})
+		c.pass(300 * ms)
+		var events outbox
+		k := c.send(n, shipped(doing(kv.Op{Kind: kv.Get, Key: "a0"}), sharing, events.posting(ms)))
+		c.within(4*second, "the member commits", allCommitted(k))
+		c.pass(8 * second)
+	})
+}

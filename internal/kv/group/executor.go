@@ -196,9 +196,14 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 	awaited.waiters = append(awaited.waiters, m)
 	var err error
 	m.moves -= awaited.moves
+	began := x.cfg.Host.Now()
 	for !awaited.happened && err == nil {
 		if m.hasQueuedTooLong(m.moves + awaited.moves) {
 			err = kv.ErrCrowded
+			break
+		} else if x.cfg.Host.Now()-began >= maxSharersWait && m.awaitsSharedRow() {
+			m.lockedOut = true
+			m.leaveRecall()
 			break
 		}
 		x.mu.Unlock()

@@ -31,6 +31,8 @@ const (
 	maxRefusals = 32
 	// maxFetchedAge is how long a member trusts the rows that it has fetched.
 	maxFetchedAge = time.Second
+	// maxSharersWait is how long a member waits for a row that it has only read FOR SHARE: a few holders' commits.
+	maxSharersWait = 2 * time.Second
 	// idsPerMember is how many recalls can have one member's age. Each takes a nanosecond of its gateway's ids.
 	idsPerMember = 256
 )
@@ -52,6 +54,7 @@ type Member struct {
 
 	contestedKeys []base.Key        // for which it takes turns, as its latest complete run found them
 	noWaitKeys    map[base.Key]bool // whose locks its runs have asked for with kv.NoWait
+	sharedKeys    map[base.Key]bool // that its runs have read FOR SHARE, and then claimed
 	hasQueued     bool              // it has asked for a turn, so it is no longer turned away from a long queue
 	place         place             // in the queues for turns; turns.mu guards it
 
@@ -67,7 +70,7 @@ type Member struct {
 	metOthers  bool   // on any row
 	misguesses bool   // it inserts a key that has a row, so its gateway would run it with locks
 	crowdedOut bool   // one of its rows has too long a queue
-	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys
+	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys, or keeps one of its sharedKeys
 	awaited    *event // what must happen before its next run, or nil
 
 	// Executor.mu guards the rest.

@@ -43,7 +43,7 @@ const (
 	// recallEvery is how long newcomers gather for one recall. So a row has a few dozen joint locks at most.
 	recallEvery = 10 * time.Millisecond
 	// cautionLasts is how long newcomers get locks, after the last sign that other transactions are using the rows.
-	cautionLasts = time.Second
+	cautionLasts = 2 * time.Second
 	// maxUnused is how long locks are kept for a member that has not joined, and maxStall how much longer if it
 	// waits for a sequence: two reservations, of two trips each.
 	maxUnused, maxStall = 500 * time.Millisecond, 700 * time.Millisecond
@@ -191,6 +191,11 @@ func (m *Member) leaveRecall() {
 	if len(r.admitted) == 0 {
 		r.signal.Notify()
 	}
+}
+
+// awaitsSharedRow reports whether a member's recall is queued for one of its sharedKeys.
+func (m *Member) awaitsSharedRow() bool {
+	return m.recall != nil && slices.ContainsFunc(m.recall.awaited, func(key base.Key) bool { return m.sharedKeys[key] })
 }
 
 func (r *recall) eldest() *Member {

@@ -63,6 +63,15 @@ func (r *Run) NoteNoWait(key base.Key) {
 	m.noWaitKeys[key] = true
 }
 
+// NoteShared notes a lock that the member claims in place of a shared one. Its holder may be a sharer too.
+func (r *Run) NoteShared(key base.Key) {
+	m := r.member
+	if m.sharedKeys == nil {
+		m.sharedKeys = map[base.Key]bool{}
+	}
+	m.sharedKeys[key] = true
+}
+
 // LookUp returns the row of an entry if that takes no trip: an earlier member's write, or what an earlier run fetched.
 func (r *Run) LookUp(e *buffer.Entry) (stored []byte, found bool, err error) {
 	m := r.member

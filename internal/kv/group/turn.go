@@ -13,6 +13,9 @@ import (
 const (
 	// maxTurn is how long a member may keep others waiting: about fifty times what a transfer in PL/pgSQL takes.
 	maxTurn = 20 * time.Millisecond
+	// That doubles whenever a member has lost its turn and has still come to its end, up to 320 ms. Real locks, which
+	// are its other way to commit, would keep the others waiting for longer.
+	maxTurnDoublings = 4
 	// A newcomer is admitted to a row only while its queue is below both of these, so that it is answered before its
 	// client gives up, and sends it again.
 	maxQueueLength, maxQueueDelay = 1024, 150 * time.Millisecond
@@ -42,6 +45,7 @@ type place struct {
 	ahead   []int         // how many were before it in each of them, when it entered
 	askedAt time.Duration // when it entered them
 	takenAt time.Duration // when its turn began
+	length  time.Duration // that the turn may last
 }
 
 func (p *place) hasTurn() bool { return p.queued && p.behind == 0 }
@@ -101,7 +105,7 @@ func (t *turns) poll(ctx context.Context, m *Member) (wait time.Duration, _ erro
 		if len(queue) < 2 || queue[1] != m || !queue[0].place.hasTurn() {
 			continue
 		}
-		if left := queue[0].place.takenAt + maxTurn - now; left > 0 {
+		if left := queue[0].place.takenAt + queue[0].place.length - now; left > 0 {
 			wait = min(wait, left)
 		} else {
 			t.leave(queue[0])
@@ -126,7 +130,7 @@ func (t *turns) release(m *Member) {
 
 // enter puts a member at the end of its queues. The caller holds t.mu, as for the remaining methods.
 func (t *turns) enter(m *Member, now time.Duration) {
-	m.place = place{queued: true, keys: m.contestedKeys, askedAt: now}
+	m.place = place{queued: true, keys: m.contestedKeys, askedAt: now, length: maxTurn << min(m.overruns, maxTurnDoublings)}
 	for _, key := range m.place.keys {
 		if len(t.queues[key]) > 0 {
 			m.place.behind++
