@@ -29,8 +29,12 @@ import (
 // rpc.Attestation. The transaction draws at once, and a witness whose time is beyond the timestamp refuses it as late.
 //
 // A group relies on its rows' values, so exact commits refuse it, and its recalls then refuse them. If those were
-// shipped in their turn, that would never end. So the executor sends back whatever could commit exactly, unless other
-// members need its rows to themselves: see journal/groups-give-way.md.
+// shipped in their turn, that would never end. So there is one rule, which the executor alone applies (shouldReturn):
+//
+//	A row is the groups' while members that must see it contend for it, and otherwise the exact commits'.
+//
+// The executor announces the rows of the first kind, so that gateways ship whatever comes to them. It sends back any
+// other member that could commit exactly. No gateway tries an exact commit to find out: see journal/groups-give-way.md.
 
 const (
 	// maxLead bounds how far ahead of Latest an exact commit lies. It is nearly three times our longest one-way trip.

@@ -49,35 +49,23 @@ type contentionShare struct {
 	contendedAt atomic.Pointer[time.Time] // of the latest that was; set before millionths leaves zero
 	shipAll     atomic.Bool
 
-	exactIn, probedIn atomic.Int64 // the latest periods in which a run was exact, and in which one was let try
-	sinceProbe        atomic.Int64 // the runs that have been shipped since that
+	exactAt atomic.Int64 // when a run was last exact, in seconds of the wall clock
 }
 
-// Groups and exact commits refuse each other, and those refusals count as contention. So a statement that has been exact
-// within exactFor periods is shipped only for a row of its own. One that draws is let try that once in each period,
-// and after probeAfter runs. Otherwise all the runs of a slow load would be such tries, and would have its groups refused.
-const probePeriod, exactFor, probeAfter = 250 * time.Millisecond, 40, 32
-
-func presentPeriod() int64 { return time.Now().UnixNano() / int64(probePeriod) }
+// exactFor is how long after a run was exact that its statement is shipped only for a row of its own. Groups and exact
+// commits refuse each other, and those refusals count as contention. The executor decides between the two: see
+// kv/txn/exact.go.
+const exactFor = 10 // seconds
 
 // noteExact follows a draw for an exact commit.
 func (r *runner) noteExact() {
 	a := &r.attempt
-	if now := presentPeriod(); a.lastQuery != nil && a.lastQuery.contention.exactIn.Load() != now {
-		a.lastQuery.contention.exactIn.Store(now)
+	if now := time.Now().Unix(); a.lastQuery != nil && a.lastQuery.contention.exactAt.Load() != now {
+		a.lastQuery.contention.exactAt.Store(now)
 	}
 }
 
-func (c *contentionShare) mayBeExact(sessionHasDrawn bool) bool {
-	now := presentPeriod()
-	if now-c.exactIn.Load() < exactFor {
-		return true
-	} else if !sessionHasDrawn || c.sinceProbe.Add(1) <= probeAfter || c.probedIn.Swap(now) == now {
-		return false
-	}
-	c.sinceProbe.Store(0)
-	return true
-}
+func (c *contentionShare) hasBeenExact() bool { return time.Now().Unix()-c.exactAt.Load() < exactFor }
 
 func (c *contentionShare) note(contended bool) {
 	share := c.millionths.Load()
@@ -116,7 +104,7 @@ func (r *runner) shouldShip() bool {
 		return true
 	}
 	share := &r.attempt.lastQuery.contention
-	most := share.shipsAll() && !share.mayBeExact(r.s.draws.drawing.Until() != 0)
+	most := share.shipsAll() && !share.hasBeenExact()
 	return r.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: most})
 }
 
