@@ -62,6 +62,7 @@ These twenty entries explain most of the design, in this order.
 - [A trip only for a lock or the commit](fewer-trips.md)
 - [An ORM's transfer in one trip and one round](orm-trips.md)
 - [Why payments on hot rows waited over 10 s](hot-rows-and-lockers.md)
+- [Joint locks: a member is refused once](joint-locks.md)
 - [A sequence has one holder, and the holder decides](sequences-by-region.md)
 - [Hot rows that have nothing to do with each other commit apart](independent-groups.md)
 - [Forty-one ways to write a transfer](other-ledgers.md)

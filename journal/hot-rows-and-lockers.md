@@ -1,6 +1,6 @@
 # Why payments on hot rows waited over 10 s
 
-**Status:** four causes are mended. The aim, that no payment waits over 5 s, is missed, and the design for it is not built.
+**Status:** four causes are mended. [Joint locks](joint-locks.md) have since replaced the design that this entry ends with.
 
 **Problem, and how we knew.** With no fault, 9 to 20% of the payments of this command waited over 10 s:
 
