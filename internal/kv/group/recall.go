@@ -47,6 +47,8 @@ const (
 	// maxUnused is how long locks are kept for a member that has not joined, and maxStall how much longer if it
 	// waits for a sequence: two reservations, of two trips each.
 	maxUnused, maxStall = 500 * time.Millisecond, 700 * time.Millisecond
+	// maxCourtesy is how long a recall waits for the executor's other locks on its row to go: a try, and three rounds.
+	maxCourtesy = time.Second
 	// recallPause comes before the members of a recall that has failed run again.
 	recallPause = 50 * time.Millisecond
 )
@@ -353,7 +355,8 @@ func (x *Executor) queueAndTry(r *recall, key base.Key) {
 // queue waits for a row's lock for as long as its holder takes, but only while members do too.
 func (x *Executor) queue(r *recall, key base.Key) (granted bool) {
 	// If the row was missed for those that wait behind this executor's own locks, the first of them goes first.
-	for x.isLocked(key) && host.Sleep(x.life, x.cfg.Host, recallEvery) == nil {
+	for waited := time.Duration(0); waited < maxCourtesy && x.isLocked(key); waited += recallEvery {
+		_ = host.Sleep(x.life, x.cfg.Host, recallEvery)
 	}
 	keys := []base.Key{key}
 	for x.newLocker(r) {
