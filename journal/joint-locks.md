@@ -42,14 +42,14 @@ Joint locks commit 1,850 to 1,881, with one.
 - **Joint locks alone made the longest wait twice as long.** The groups now leave no gaps. So a whole transaction that took real locks waited for the recalls to drain at each of its rows, and held the others meanwhile.
   One that read a hot row before it locked it lost all its sixteen runs. The tail came from about one payment in a thousand that did not run as a member.
 - **Those had been sent back for three reasons.** They ended in ROLLBACK. They had lost a turn of 20 ms thirteen times on a busy machine. Or they had read a row FOR SHARE that somebody held for a moment.
-  Now the first are members, the second get turns of up to 320 ms, and the third wait for 2 s.
+  Now the first are members, the second get turns of up to 320 ms, and the third wait for 1 s.
 - **A recall has a head start in the row's queue, and passes its own executor's locks.** By reading, it would then have kept a client waiting for 5 s. So a recall that has missed a row first lets the executor's own locks on it go.
 
 ## What it costs
 
 - While other transactions are using its rows, each member makes one more trip, and each of its rows is locked and released.
 - A client that wants a hot row's lock waits for the recalls that have it, which is up to three rounds. It was one or two.
-- A sharer that draws may wait for 2 s behind another sharer, which in PostgreSQL it would not.
+- A sharer that draws may wait for 1 s behind another sharer, which in PostgreSQL it would not.
 
 ## Groups and exact commits
 

@@ -56,7 +56,7 @@ var _ = plant([]plantedBug{
 	{"a group is retried with newcomers", "GroupsAreSeldomRefused", "kv/group/recall.go", "isCautious && x.wanted[key] > 0", "isCautious && false"},
 	{"a rerun reads a lost row before it locks it", "WinsARowFromTheGroups", "kv/txn/habits.go", "q.LostRows == nil ||", "true ||"},
 	{"a slow member's turns do not grow", "ASlowMemberGets", "kv/group/turn.go", "maxTurnDoublings = 4", "maxTurnDoublings = 0"},
-	{"a member waits for an idle sharer", "BehindAnotherSharer", "kv/group/member.go", "maxSharersWait = 2 * time.Second", "maxSharersWait = time.Hour"},
+	{"a member waits for an idle sharer", "BehindAnotherSharer", "kv/group/member.go", "maxSharersWait = time.Second", "maxSharersWait = time.Hour"},
 	{"recalls keep others out for ever", "RecallsThatOverlap", "kv/group/recall.go", "maxCourtesy = time.Second", "maxCourtesy = 0"},
 	{"members that share a row commit apart", "GroupsAreSerial$", "kv/group/conflicts.go",
 		"written && e.IsUsed() {", "written && e.IsUsed() && writer-i != 2 {"},

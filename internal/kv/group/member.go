@@ -31,8 +31,8 @@ const (
 	maxRefusals = 32
 	// maxFetchedAge is how long a member trusts the rows that it has fetched.
 	maxFetchedAge = time.Second
-	// maxSharersWait is how long a member waits for a row that it has only read FOR SHARE: a few holders' commits.
-	maxSharersWait = 2 * time.Second
+	// maxSharersWait is how long a member waits for a row that it has only read FOR SHARE: a whole transaction's locks.
+	maxSharersWait = time.Second
 	// idsPerMember is how many recalls can have one member's age. Each takes a nanosecond of its gateway's ids.
 	idsPerMember = 256
 )
