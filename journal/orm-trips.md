@@ -71,13 +71,33 @@ The figures for cb830dda are from an earlier study on another machine.
 No row met its aim in all three runs, but for TPC-B's. Every ledger balanced, and no transfer had an error. The count of trips is at the floor, which `TestAnORMsLedger` checks, but for the
 waits of serials that several regions draw, and the witnesses. In the first five seconds of the four runs with serials from five regions, p50 was 208 to 594 ms and p99 795 to 1,757.
 
-**TPC-B with three nodes is below its earlier 142.** We do not know whether the crowding or a change is the cause. Run each row alone, beside cb830dda.
-A run of `--schema serial` with and without exact commits ran out of its time before it gave a figure, so that question is still open.
+### One cluster at a time
 
-## Place keys, which still share one prefix
+These are single runs at b611df48, each on eight cores that were kept ahead of other work. The machine's load was 50 to 270, so a statement that makes no trip still took 1 to 3 ms.
 
-A transaction that draws under a row's lock deletes that row's place key. All those keys are in ranges of their own, so an ORM's transfer has two more prepares, and its commit is as far as
-their lease. That costs nothing while one region draws, or while all do. It was the likely cause of 24 ms when applications in several regions shared a cluster. We looked at three ways to end it, and built none.
+| p50 / p99, ms | Figure | Aim |
+| --- | --- | --- |
+| Three nodes in a region, all clients in us-central | 58 / 132 | 55 / 80 |
+| The same on one hot row, commits a second | 18.7 | 20 |
+| Five regions, uuid keys | 148 / 215 | 160 / 250 |
+| Five regions, `bigserial`, at 5 and at 50 a second | 359 / 578; 365 / 512 | 355 / 550 |
+| Their first five seconds | 473 / 829; 408 / 1,192 | |
+| With `order_open_draws` off, at 5 and at 50 a second | 162 / 828; 159 / 244 | 160 / 250 |
+| Their first five seconds | 292 / 775; 190 / 1,303 | |
+| One node in a region, uuid keys | 239 / 307 | 260 / 380 |
+| TPC-B a second, with three nodes in a region and with one | 98; 69 | above PostgreSQL's 57 |
+
+In the first row the commit took 44 ms, which is the round trip to a majority, and the eight statements before it took 11. The hot row is held for 53 ms, of which 44 are that round.
+At 5 a second the fee's table has too few readers for read leases, so Europe pays a trip for it.
+
+**TPC-B has not become slower. Its leases are elsewhere.** `pgbench -i` leaves the accounts' leases in us-east, under cb830dda as well, and no region has enough of the traffic to draw them.
+Four clients in us-central then commit in 75 ms, and they make most of the total. With homes in us-central they committed in 52 ms, and the total was 128. The study's 142 had 46 ms.
+One after the other on crowded cores, cb830dda made 61 a second and b611df48 made 56. We did not run that pair on quiet ones.
+
+## Place keys
+
+A transaction that draws under a row's lock deletes that row's place key. All those keys are in ranges of their own, so an ORM's transfer had two more prepares, and its commit was as far as
+their lease. That costs nothing while one region draws, or while all do. It shows when applications in several regions share a cluster. We looked at three ways to end it.
 
 | Option | What stands in its way |
 | --- | --- |
@@ -85,4 +105,19 @@ their lease. That costs nothing while one region draws, or while all do. It was 
 | A mark in the leaseholder's memory, like a read's | A new leaseholder must assume that every place has just been taken. So each move of a lease would refuse the open transactions that have drawn, which now outlive it. |
 | No place key for a row that is written under a real lock | The row's new version does refuse later commits. But the place must still be read, since a rival that has lost its lock, and only locks, leaves no version. All such rivals would have to retain their locks. |
 
-The last is the smallest, and covers an ORM's transfer. It needs a fallback to the place key for a transaction whose own lock was lost in a failover.
+We built the last. For the first we counted some thirty places that read a table's versions, among them feeds, backups, rewrites and subscriptions, and a deletion that one of them
+failed to pass over would be a wrong answer. So place keys do not lie beside their rows, and nothing that is stored has changed. An ORM's transfer simply has none:
+
+- A writer needs no place key if it had the row's real lock, by a witnessed clock, before it drew. Its prepare checks that the lock was never lost. If it was, the next attempt has the place key.
+- One that only locks the row, and draws, now commits only if it has kept its lock. `FOR UPDATE` had that rule already.
+- Everyone who draws relies on the row's version, as the writer may leave nothing else.
+- A lock waits for the record of a speculative run that only locked the row.
+
+Two ORMs shared a cluster of 15 nodes, each with tables of its own. One sent 25 transfers a second from eu-central, and the other 8 from us-central. These are single runs on eight cores.
+
+| Medians, ms | us-central: commit | transfer | eu-central: commit | transfer |
+| --- | --- | --- | --- | --- |
+| Before | 129 | 162 | 107 | 143 |
+| After | 46 | 64 | 95 | 112 |
+
+**What is left.** Speculative runs, groups, transactions that only lock a row, and those that read the clock after a lock that no witness has followed, still prepare in the shared ranges.
