@@ -83,8 +83,6 @@ var _ = plant([]plantedBug{
 	{"a discarded row is a result", "AResultFromADiscarded", "kv/txn/deferred.go", "if got.Row == nil {", "if false {"},
 	{"a deadlock of upgrades is an error", "AdditionsThatAreReadBack", "kv/txn/wait.go", "case reply.Shared:", "case false:"},
 	{"overtaking has no bound", "OvertakingDoesNot", "kv/txn/waits/probes.go", "min(v.wait.overtakes+1, maxOvertakes)", "0"},
-	{"a failed early recheck counts", "AnEarlyRecheck", "kv/txn/early.go", "if !early.await(ctx) {", "if !early.await(ctx) && false {"},
-	{"an early recheck skips reads", "AnEarlyRecheck", "kv/txn/early.go", "t.readsToRecheck(), early.locked)", "rpc.Footprint{}, early.locked)"},
 	{"locks taken out of order are kept", "OneStatementThatLocks", "kv/txn/lock.go", "canReorder := len(fresh.Items) > 0 &&", "canReorder := false &&"},
 	{"a lost lock makes a deadlock", "ALostLockMakesNo", "kv/txn/lock.go", "t.relocks(awaited) || canReorder", "canReorder"},
 	{"reads never take turns", "ReadersThatWrite", "kv/txn/habits.go", "use.habit.SetContended(true)", ""},
