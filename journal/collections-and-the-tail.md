@@ -36,7 +36,7 @@ So the cores carry that rate with time to spare, and p99 is set by how often a n
 sweeps for about 110 ms more. The write barrier adds only a quarter of the marking by now. Three things made a collection worse than its quarter of the CPU.
 
 - **Tasks had to help with the marking.** Go begins so late that the mark just ends at the heap's goal. In 35 collections of the aged run above, tasks marked for a median of 14 ms, and
-  seven times for 33 to 77 ms. Marking then takes up to half of the core.
+  seven times for 33 to 77 ms. Marking then takes up to half of the core. A backlog has the same effect, since each goroutine's first help is of 64 KB, and we cannot say which cause was the commoner.
 - **A flush or a merge ran beside it,** in about a third of all seconds, with at least a tenth of the core.
 - **Each delay brings logins,** as pools grow. Those runs opened 3,400 to 12,000 connections.
 
@@ -44,11 +44,14 @@ sweeps for about 110 ms more. The write barrier adds only a quarter of the marki
 
 | Change | By itself |
 | --- | --- |
-| A node that commits lets its heap grow to 9/16 of `--memory`. Its garbage had a third. | With 3 GiB and 170 MB live, 1.46 GB of garbage for each collection in place of 0.93, by calculation. The node keeps that much more resident. |
-| It begins the collection itself, when a sixteenth of that allowance is left | It leaves the mark 90 MB to end in, where Go left about 10. |
+| A node that commits lets its heap grow to 9/16 of `--memory`. Its garbage had a third. | With 3 GiB, a collection came every 87 to 94 s at 5,000/s. It had come every 50 to 54 s at 5,400/s, so that is 1.6 times the transfers. A node keeps 0.5 GB more resident. |
+| It begins the collection itself, when a twelfth of that allowance is left | With 1.5 GiB at 4,200/s, all 15 marks had 19 to 31 MB to end in and used 3 to 6, and tasks marked for 1 to 14 ms. That rate is lower than the aged run's, so it is no comparison. |
 | Upkeep that is not urgent waits while that collection marks, for at most one second in ten | It is a tenth of a core, in a third of the collections, by calculation. |
 
 **None of these was measured for its effect on p99,** since no quiet machine was free. We tried on a busy one, with a forced collection every 2 s, and its noise hid everything.
+
+We first left a sixteenth, but Go counts whole spans, which took most of that. In that run the host took a quarter of the cores, and tasks still marked for 5 to 100 ms. So an early
+beginning does not help a node that has a backlog already.
 
 `runtime.GC` would begin a collection too, but its caller then sweeps, and yields after each span. So the node lowers `GOGC` to zero for the time of one allocation.
 
@@ -71,4 +74,4 @@ It costs 4% of the CPU, gains 3 ms at the median, and the slow seconds came unde
 - Go has no setting for the quarter that marking takes.
 - On a node of one core, Go's sweeper is always ready to run, and Go looks at the network only when nothing is. So for the half second of a sweep, sockets are read every
   10 to 20 ms, by the monitor. Only stopping the world makes Go look sooner.
-- A third to a half of the marking is for connections, at about 30 µs each. Four fifths of the garbage is of replication, chiefly copies of messages.
+- A node's marking grew from 76 to 157 ms as its pools grew, so up to half of it is for connections. Most of the garbage is of replication, and a third is copies of messages.

@@ -84,7 +84,8 @@ func noteWork(before, now core.Stats) {
 // Go begins a collection so late that it just ends at the heap's goal, going by the last few. Whenever the load has
 // risen since those, every task that allocates must help to mark, and marking then takes half of the CPU or more in
 // place of a quarter. So a node that commits begins it while a part of the garbage's allowance is left, 1/earlyBy.
-const earlyBy = 16
+// Go compares whole spans with the goal, which are some 4% more than the objects that the node can count.
+const earlyBy = 12
 
 // heapState is what Go says of its heap.
 type heapState struct {

@@ -24,7 +24,7 @@ func TestACollectionIsDueOnceAndBeforeTheGoal(t *testing.T) {
 		cycles, allocated, objects uint64
 		due                        bool
 	}{
-		{1, 5000, 200, false}, {1, 6399, 1599, false}, {1, 6400, 1600, true}, {1, 6410, 1610, false},
+		{1, 5000, 200, false}, {1, 6399, 1566, false}, {1, 6400, 1567, true}, {1, 6410, 1610, false},
 		{2, 6420, 1620, false}, {2, 6430, 1605, false}, {2, 7900, 1600, true},
 	} {
 		if due := early.isDue(heapState{step.cycles, step.allocated, 100, 1700, step.objects}); due != step.due {
