@@ -2,9 +2,13 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"regionfast/internal/base/prefetch"
 )
 
 // noReplicas is the fewest voters of no replicas.
@@ -21,10 +25,7 @@ func (st *Store) FewestVoters(ctx context.Context) (int, error) {
 	done := st.cfg.Host.NewSignal()
 	for i, s := range st.shards {
 		s.loop.Post(func() {
-			found[i] = noReplicas
-			for _, r := range s.replicas {
-				found[i] = min(found[i], r.state.Descriptor.FewestVoters())
-			}
+			found[i] = s.fewestVoters()
 			if waiting.Add(-1) == 0 {
 				done.Notify()
 			}
@@ -41,4 +42,26 @@ func (st *Store) FewestVoters(ctx context.Context) (int, error) {
 		fewest = min(fewest, voters)
 	}
 	return fewest, nil
+}
+
+// fewestVoters holds the shard up while it looks, so it asks for the memory of a batch of replicas together.
+func (s *shard) fewestVoters() int {
+	fewest := noReplicas
+	all := slices.AppendSeq(make([]*replica, 0, len(s.replicas)), maps.Values(s.replicas))
+	for batch := range slices.Chunk(all, warmBatch) {
+		for _, r := range batch {
+			prefetch.Value(&r.state)
+			prefetch.Value(&r.ownState.Descriptor)
+		}
+		for _, r := range batch {
+			prefetch.Value(r.state.Descriptor)
+		}
+		for _, r := range batch {
+			prefetch.Slice(r.state.Descriptor.Replicas)
+		}
+		for _, r := range batch {
+			fewest = min(fewest, r.state.Descriptor.FewestVoters())
+		}
+	}
+	return fewest
 }
