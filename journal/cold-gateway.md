@@ -104,3 +104,62 @@ Of the 295 µs above, the kernel has 66, the transaction and its routing 82, the
 - A transfer wakes once only to send its last prepare, after the witnesses have answered. The task that hears them could send it. We estimate 10 µs.
 - A read still goes to a shard's worker and back, also on its own node. That is a tenth of the reads when a region has ten nodes.
 - The last 20 entries cost a real node 2.5% of its CPU, two thirds of that in the store. We left them.
+
+## A second look, by function
+
+We came back to decide whether to compile repeated batches, or to serve connections from a few workers. This is b611df48 on five nodes of one core at 5,000/s, with TLS and an ordinary role,
+on a busy machine. The connections' goroutines took 274 µs of 775. Time in Go's runtime and in libraries counts for the package that called them.
+
+| What | µs | What a compiled batch, or a loop of workers, could leave |
+| --- | --- | --- |
+| The kernel: two writes, and four reads of which two find nothing | 56 | 50. A third of a write is waking the client. |
+| The session's rules, with the catalog's reads and the gates | 50 | 25 to 30. Parameters, rows, gates, the commit and what others see of a session remain. |
+| Fetching memory ahead | 28 | 20 |
+| The executor, with types and keys | 28 | The same, unless its checks were written twice |
+| TLS and the protocol | 20 | 17 |
+| Waits and wake-ups | 11 | 5 |
+| The transaction, routing, the directory, encoding and admission | 56 | The same |
+| Clocks, meters and the rest | 25 | 22 |
+
+The last column is an estimate. So all of it together is about 50 µs, or 7% of the model, and a compiled batch alone 3%. **We built neither.** A batch goes cold during its trip,
+whichever goroutine runs it. And a pool hands out the connection that has just come back, so a batch already begins on warm memory.
+
+The nodes then changed between these variants every 200 ms for seven minutes, at 5,400/s. Each figure is from 1,660 slots, and good to 0.3%.
+
+| Variant | A node's CPU, as a share of the same without it |
+| --- | --- |
+| The same again, as a control | 0.998 |
+| All hints to fetch memory are `PREFETCHNTA`, so that data would not push code out of the second cache | 1.004 |
+| No stack is fetched | 1.012 |
+| Nothing of a connection or a session is fetched | 1.022 |
+| A connection yields before it writes, so that the writes come together | 1.002 |
+
+What did go was work that no transfer asks for.
+
+| Change | Share of a node's CPU before | After |
+| --- | --- | --- |
+| The cores' times are read from an open `/proc/stat`, and only the node's own are parsed (47344866) | 0.95% | 0.1% |
+| The look at every replica's voters, on the five oldest nodes, fetches ahead | 0.41% | 0.1% |
+
+The figures after are from one overloaded run. Fetching ahead in the sample of slow statements, which takes 0.3 to 0.6%, gained nothing: Go's check for nil loads each session first.
+
+Two things were found and left. A node that has been idle gives its free pages back, and its live heap then stays on small pages until the kernel has joined them again. Joining them
+by hand on two nodes of five saved about 2% of their CPU, which was near the noise. And reading the last 20 entries takes 200 µs, since it seeks in every sorted run.
+
+**The test of allocations** counted logins, and the first use of each session and range. It now opens its connections first, sends one round without counting, and runs its six shapes
+side by side. Its bounds are the same. At a load average of 400 it then took 118 s in place of 333. Five shapes passed in their first or second round. The standard transfer passed in its fifth,
+as it takes 55 to 84 allocations against its bound of 75, probably by how many of its commits have attestations.
+
+## Five nodes beside cb830dda
+
+Each pair ran at the same time on a very busy machine, with TLS, today's client and 100,000 accounts, in steps of 10 s. The first two pairs of a row had four cores each, and the third shared eight.
+The newer builds were b611df48, and then two with the changes above. Every run passed the ledger's check. We left out the steps in which both builds stalled. **No peak was measured.**
+
+| Ledger; rates | CPU of cb830dda, µs | Of the newer build | Median of cb830dda, ms | Of the newer build |
+| --- | --- | --- | --- | --- |
+| Standard; 1,000, 1,200 | 2,430; 2,076 | 2,542; 1,949 | 124; 119 | 123; 128 |
+| `--schema mixed`; 1,200, 900, 800 | 2,242; 2,599; 2,910 | 1,904; 2,872; 2,976 | 123; 120; 125 | 160; 118; 111 |
+| `--function`; 700, 500, 500 | 3,628; 3,511; 3,775 | 3,680; 4,139; 4,564 | 349; 300; 458 | 335; 316; 292 |
+
+The first two rows are equal within the noise. `--function` waits no longer, but took 1 to 21% more CPU on cores that were far from full. It sent 15 to 45% more frames, and its witnesses cost twice as much.
+The likely cause is that a round to witnesses in other regions now leaves every 4 ms, and not eight times in a trip. That was done for the wait while a region is away, so we left it.
