@@ -85,3 +85,17 @@ differs: DELETE FROM k WHERE ctid::text = '(0,1)'
 	ERROR 0A000
 differs: DELETE FROM k RETURNING ctid
 	ERROR 0A000
+differs: DELETE FROM k WHERE (ctid, v) > ('(0,5)', 0)
+	ERROR 0A000
+differs: DELETE FROM k WHERE ctid IN (SELECT c FROM (SELECT ctid AS c FROM k) s WHERE c > '(0,5)')
+	ERROR 0A000
+differs: UPDATE k SET w = ctid
+	ERROR 0A000
+differs: UPDATE k SET w = concat(ctid)
+	ERROR 0A000
+differs: WITH gone AS (DELETE FROM bag WHERE false) SELECT ctid FROM k
+	ERROR 0A000
+differs: DELETE FROM k WHERE ctid NOT IN (SELECT min(ctid) FROM k GROUP BY v)
+	ERROR 0A000
+differs: DELETE FROM k WHERE ctid IN (SELECT ctid FROM pg_class)
+	ERROR 0A000
