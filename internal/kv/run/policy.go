@@ -163,20 +163,26 @@ type Heat struct {
 func (p *Policy) ShouldShip(heat Heat) bool {
 	// A statement that one slow run has barred from speculating would not notice a hot row, and would lock it.
 	blind := !p.Mode.MaySpeculate() && heat.Recent
-	lost, isLost := errors.AsType[*kv.LostSpeculation](p.lastErr)
+	_, isLost := errors.AsType[*kv.LostSpeculation](p.lastErr)
 	switch {
 	case p.Shipped:
 		return false
 	case p.LeftQueue():
 		return true
 	case isLost:
-		return len(lost.Contended) > 0
+		return p.MetContendedRow()
 	case p.lastCause == Overdue:
 		return blind
 	case p.Misguessed: // it cannot tell whether its rows are hot, and its next run would lock them
 		return heat.Recent
 	}
 	return p.isFirstRun() && (heat.Most || blind)
+}
+
+// MetContendedRow reports whether the last run has stopped speculating for a row that others are using.
+func (p *Policy) MetContendedRow() bool {
+	lost, isLost := errors.AsType[*kv.LostSpeculation](p.lastErr)
+	return isLost && len(lost.Contended) > 0
 }
 
 func (p *Policy) isFirstRun() bool { return p.lastErr == nil || p.lastCause == WritesAfterAll }

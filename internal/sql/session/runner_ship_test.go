@@ -195,3 +195,48 @@ func TestAWholeTransactionThatRollsBackIsAMember(t *testing.T) {
 	executor.unconfirmed = &kv.LostSpeculation{}
 	c.expect(sql, fmt.Sprintf(answers, 107))
 }
+
+// hotDB is a database in which every row that a speculative run asks for is contended.
+type hotDB struct{ kv.DB }
+
+type hotTxn struct {
+	kv.FullTxn
+	offer *kv.Speculation
+}
+
+func (db hotDB) Begin(options kv.Options) kv.FullTxn {
+	txn := db.DB.Begin(options)
+	if options.Speculation == nil {
+		return txn
+	}
+	return hotTxn{txn, options.Speculation}
+}
+
+func (t hotTxn) Do(ctx context.Context, ops []kv.Op) error {
+	if !t.offer.Start() {
+		return t.FullTxn.Do(ctx, ops)
+	}
+	return &kv.LostSpeculation{Contended: []base.Key{ops[0].Key}}
+}
+
+// The statement's text does not show that it writes, and it meets the hot row before it does.
+func TestAFunctionThatReadsAHotRowBeforeItWritesIsShipped(t *testing.T) {
+	c, _ := open(t, readingLedger...)
+	c.must(`CREATE FUNCTION read_and_pay(amount int) RETURNS int LANGUAGE plpgsql AS $$
+	DECLARE old int;
+	BEGIN
+		SELECT balance INTO old FROM accounts WHERE id = 2;
+		IF amount > 0 THEN UPDATE accounts SET balance = old + amount WHERE id = 2; END IF;
+		RETURN old;
+	END $$`)
+	executor := new(absentExecutor)
+	c.engine.config.Groups = executor
+	c.engine.config.DB = hotDB{c.engine.config.DB}
+	for amount, want := range []int{0, 1} {
+		c.expect(fmt.Sprintf("SELECT read_and_pay(%d), 7", amount), "100|7; SELECT 1")
+		if executor.shipments != want {
+			t.Errorf("with the amount %d there have been %d shipments, want %d", amount, executor.shipments, want)
+		}
+	}
+	c.expect("SELECT read_and_pay(0)", "101; SELECT 1")
+}

@@ -211,7 +211,9 @@ func (r *runner) forgoSpeculation() error {
 func (r *runner) expectWrites(plan *exec.Plan) error {
 	a := &r.attempt
 	onlyLocks := plan.Writes == exec.ForUpdate && r.s.execution.plan == nil // in a routine, writes will follow
-	if a.policy.Mode.MaySpeculate() && !a.mayAssume && !a.final && !r.s.pin.Locked() && !onlyLocks {
+	// One that has met a hot row before its first write reads without speculating, and has yet to be shipped.
+	wasTakenForReader := (a.policy.Mode.MaySpeculate() || a.policy.MetContendedRow()) && !a.mayAssume
+	if wasTakenForReader && !a.final && !r.s.pin.Locked() && !onlyLocks {
 		return errWritesAfterAll
 	}
 	return nil
