@@ -74,6 +74,7 @@ type Scheduler struct {
 	linesPaid            map[Line]time.Duration // of the lines that have had work lately
 
 	obtained                float64       // the cores that the node seems able to get
+	busy                    float64       // the share of its cores that it has used, in the last few rounds
 	loginShare              float64       // of those, while it has a backlog
 	bulkCores               float64       // the share of bulk work
 	load                    Load          // the latest
@@ -162,6 +163,20 @@ func (s *Scheduler) IsIdle() bool {
 	return !s.load.Serving
 }
 
+// Busy returns the share of its cores that the node has lately used, or zero if the cluster has no short transactions to
+// mind. The scheduler may be nil.
+func (s *Scheduler) Busy() float64 {
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.load.Serving {
+		return 0
+	}
+	return s.busy
+}
+
 // Pressure returns the wait by which work that loads every node should pace itself, given that on this one. While the
 // cluster has no short transactions, the queues are the work's own, and may be much longer. The scheduler may be nil.
 func (s *Scheduler) Pressure(wait time.Duration) time.Duration {
@@ -208,6 +223,7 @@ func (s *Scheduler) Observe(l Load) {
 	if r.began != 0 {
 		length := (now - r.began).Seconds()
 		used := (l.Used - r.usedBefore).Seconds() / length
+		s.busy += (used/s.cores - s.busy) / 4
 		s.setBulkCores(l.Serving, used, r.bulk.Seconds()/length, r.waits/r.samples)
 		s.setObtained(used, r.waits/r.samples)
 		s.setLoginShare(r.loginShare(l.Serving))

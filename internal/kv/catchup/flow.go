@@ -71,6 +71,8 @@ type Flow struct {
 	paid     time.Duration // when all that has been sent is covered by the rate
 	booked   time.Duration // when the last turn that has been promised ends
 	urgentAt time.Duration
+	// While the flow is urgent, its pace ignores the share. The bytes that are not urgent have kept to it by sharePaid.
+	sharePaid time.Duration
 
 	round round
 	speed float64 // what it has really sent, smoothed
@@ -98,6 +100,7 @@ type Stream struct {
 	flow        *Flow
 	turnAt      time.Duration // promised, or zero
 	turnEnd     time.Duration
+	urgent      bool // its last turn was
 	sent, taken int64
 	heardAt     time.Duration
 }
@@ -139,6 +142,10 @@ func (f *Stream) Allow(now time.Duration, urgent bool) (bytes int, again time.Du
 			l.booked = 0
 		}
 	}
+	f.urgent = urgent
+	if !urgent && l.urgent(now) && now < l.sharePaid {
+		return 0, min(l.sharePaid, now+slack)
+	}
 	piece := l.piece(now)
 	// The flow before may have overdrawn, as an entry cannot be cut.
 	if f.turnAt == 0 || now >= f.turnAt && now < l.paid-turn {
@@ -173,6 +180,9 @@ func (f *Stream) Sent(now time.Duration, bytes int) Probe {
 		cost = min(cost, max(slack, duration(bytes, largeRate), l.costUnderCap(now, bytes)))
 	}
 	l.paid = max(l.paid, now-turn) + cost // a turn that is taken a little late is made up for
+	if !f.urgent && l.urgent(now) && l.share > 0 {
+		l.sharePaid = max(l.sharePaid, now-turn) + duration(bytes, l.share)
+	}
 	f.sent = f.sent + int64(bytes)
 	l.round.bytes = l.round.bytes + bytes
 	l.guaranteed.bytes += bytes

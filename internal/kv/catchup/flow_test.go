@@ -272,7 +272,7 @@ func TestAReceiverTakesInWhatItsClientsLeaveRoomFor(t *testing.T) {
 		r.Synced(0, ms)
 		rate := 0.0
 		for now := time.Second; now < 6*time.Second; now += 10 * ms {
-			r.SetClientWait(c.wait(rate), 1)
+			r.SetLoad(Load{ClientWait: c.wait(rate)})
 			answer := r.Answer(now, 1, Probe{Bytes: int(rate / 100)}, 0)
 			rate = min(float64(answer.Share), 100e6)
 		}
@@ -285,7 +285,7 @@ func TestAReceiverTakesInWhatItsClientsLeaveRoomFor(t *testing.T) {
 func TestAReceiverTakesInLittleWhileItsClientsComeBack(t *testing.T) {
 	var r Receiver
 	r.Synced(0, ms)
-	r.SetClientWait(0, 4)
+	r.SetLoad(Load{Cores: 4})
 	rate := 0.0
 	rateAfter := func(from, to time.Duration) float64 {
 		for now := from; now < to; now += 10 * ms {
@@ -295,8 +295,44 @@ func TestAReceiverTakesInLittleWhileItsClientsComeBack(t *testing.T) {
 	}
 	before := rateAfter(time.Second, 3*time.Second)
 	r.ExpectClients(3 * time.Second)
-	during, after := rateAfter(3*time.Second, 5*time.Second), rateAfter(5*time.Second, 7*time.Second)
+	during, after := rateAfter(3*time.Second, 5*time.Second), rateAfter(5*time.Second, 8*time.Second)
 	if before < 100e6 || during > leastIntake || after < 100e6 {
 		t.Errorf("it takes in %.0f, %.0f and then %.0f bytes a second", before, during, after)
+	}
+}
+
+// Its clients take half of its core, and each MB/s a twentieth. Nothing queues until the core is full.
+func TestAReceiverLeavesSomeOfItsCoresIdle(t *testing.T) {
+	var r Receiver
+	r.Synced(0, ms)
+	rate, most := 0.0, 0.0
+	for now := time.Second; now < 10*time.Second; now += 10 * ms {
+		r.SetLoad(Load{Cores: 1, Busy: 0.5 + rate/20e6})
+		rate = float64(r.Answer(now, 1, Probe{Bytes: int(rate / 100)}, 0).Share)
+		most = max(most, rate)
+	}
+	if rate < 4e6 || most > 6e6 {
+		t.Errorf("it takes in %.0f bytes a second, and %.0f at most", rate, most)
+	}
+}
+
+func TestAFewUrgentBytesDoNotLiftTheShareOfTheRest(t *testing.T) {
+	const share = 100_000
+	var flow Flow
+	urgent, routine := flow.NewFlow(), flow.NewFlow()
+	sent := 0
+	for now := time.Hour; now < time.Hour+10*time.Second; now += ms {
+		if now%(500*ms) < 50*ms {
+			if allowed, _ := urgent.Allow(now, true); allowed > 0 {
+				urgent.Answered(now, now, 0, Answer{Probe: urgent.Sent(now, 100), Share: share})
+			}
+		}
+		if allowed, _ := routine.Allow(now, false); allowed > 0 {
+			sent += allowed
+			routine.Answered(now, now, 0, Answer{Probe: routine.Sent(now, allowed), Share: share})
+		}
+	}
+	if sent < 8*share || sent > 12*share {
+		t.Errorf("%d bytes were sent in ten seconds", sent)
 	}
 }

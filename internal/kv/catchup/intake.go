@@ -15,7 +15,17 @@ const (
 	// The limit doubles in a second while requests wait less than shortWait, and in a quarter of one below noWait.
 	// It falls above longWait. A commit passes through about six such queues.
 	noWait, shortWait, longWait = time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond
+	// What is taken in costs as much again a moment later, in flushes and merges, and queues show only once the cores are
+	// full. So the limit also stops rising when busyCores of them are in use, and falls from fullCores.
+	busyCores, fullCores = 0.7, 0.8
 )
+
+// Load is how a receiving node fares.
+type Load struct {
+	ClientWait time.Duration // of its clients' requests, in its queues
+	Cores      float64
+	Busy       float64 // the share of those that it uses
+}
 
 // intake is a receiver's own limit. The zero value is ready.
 type intake struct {
@@ -24,9 +34,10 @@ type intake struct {
 	bytes int           // taken in during it
 }
 
-// take counts some bytes, while clients' requests wait so long at a node of so many cores. It returns the limit.
-func (in *intake) take(now time.Duration, bytes int, wait time.Duration, cores float64) float64 {
-	least := leastIntake * max(cores, 1)
+// take counts some bytes, and returns the limit.
+func (in *intake) take(now time.Duration, bytes int, load Load) float64 {
+	wait := load.ClientWait
+	least := leastIntake * max(load.Cores, 1)
 	length := now - in.began
 	if in.limit == 0 || length > forgetAfter {
 		*in = intake{limit: least, began: now}
@@ -40,8 +51,11 @@ func (in *intake) take(now time.Duration, bytes int, wait time.Duration, cores f
 	switch {
 	case wait > longWait:
 		in.limit = max(least, 0.7*longWait.Seconds()/wait.Seconds()*min(in.limit, rate))
+	case load.Busy > fullCores:
+		in.limit = max(least, 0.8*min(in.limit, rate))
+	case load.Busy > busyCores:
 	case rate < in.limit/4: // something else holds the senders back, so this limit is untried
-	case wait < noWait:
+	case wait < noWait && load.Busy < busyCores/2:
 		in.limit *= 2
 	case wait < shortWait:
 		in.limit *= 1.2

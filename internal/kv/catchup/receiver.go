@@ -49,8 +49,7 @@ type Receiver struct {
 	quickest time.Duration                 // sync of late
 	syncedAt time.Duration
 	intake   intake
-	wait     time.Duration // of clients' requests at this node
-	cores    float64       // of this node
+	load     Load
 	lowUntil time.Duration // see ExpectClients
 	roomCap  int64         // like Cap, from SetRoom
 }
@@ -73,12 +72,11 @@ func (g *Receiver) SetRoom(bytes int64) {
 // and as a row, and it takes most of a second for the senders to hear that the disk is full.
 const fillsIn = 8
 
-// SetClientWait tells the receiver how long its clients' requests now wait in its queues, and how many cores it has.
-func (g *Receiver) SetClientWait(wait time.Duration, cores float64) {
+// SetLoad tells the receiver how its node fares now.
+func (g *Receiver) SetLoad(load Load) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.wait = wait
-	g.cores = cores
+	g.load = load
 }
 
 // ExpectClients says that the node has just begun to serve.
@@ -107,8 +105,9 @@ func (g *Receiver) Answer(now time.Duration, from base.NodeID, p Probe, held tim
 	defer g.mu.Unlock()
 	// It waits for the sync that was under way, for a pause, and for its own.
 	a := Answer{Probe: p, Held: held, Excused: min(held, 2*g.quickest+2*time.Millisecond)}
-	limit := int64(g.intake.take(now, p.Bytes, g.wait, g.cores))
+	limit := int64(g.intake.take(now, p.Bytes, g.load))
 	if now < g.lowUntil {
+		g.intake.limit = 0 // it begins afresh
 		limit = leastIntake
 	}
 	capped := min(cmp.Or(g.Cap, g.roomCap), cmp.Or(g.roomCap, g.Cap))

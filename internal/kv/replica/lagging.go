@@ -235,7 +235,15 @@ type laggard struct {
 	follower *follower
 }
 
-func (w laggard) Waits(p catchup.Priority) bool { return w.follower.queued == p }
+// Waits gives up the front of the line once the other followers keep up again. One slow moment may have put every range there.
+func (w laggard) Waits(p catchup.Priority) bool {
+	l, f := w.leader, w.follower
+	if f.queued == p && p == catchup.Needed && !l.needs(f) {
+		f.queued = 0
+		l.r.tickIn(0)
+	}
+	return f.queued == p
+}
 
 func (w laggard) IsLarge() bool {
 	l, f := w.leader, w.follower

@@ -406,7 +406,8 @@ func (s *Flows) answerProbes() {
 		return
 	}
 	if s.Config.Grantor != nil {
-		s.links.Receiver.SetClientWait(s.Config.Grantor.Delay(), s.Config.Scheduler.Cores())
+		cpu := s.Config.Scheduler
+		s.links.Receiver.SetLoad(catchup.Load{ClientWait: s.Config.Grantor.Delay(), Cores: cpu.Cores(), Busy: cpu.Busy()})
 	}
 	written := s.Config.Log.Written()
 	synced := s.Syncer.Durable()
