@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"regionfast/internal/kv"
@@ -30,10 +31,21 @@ func (r *Router) turnsClientsAway() bool {
 	return true
 }
 
-// giveUpIfCutOff ends a commit that is in doubt just before its client would hang up, if that can safely send it again.
-func (r *Router) giveUpIfCutOff(c *Call, now time.Duration) error {
-	if c.abandonableAt != 0 && now >= c.abandonableAt && r.turnsClientsAway() {
+// giveUpInDoubt ends a commit just before its client would hang up, if that can safely send it again, and the commit
+// cannot end soon. Either this node is cut off, or a leaseholder has fallen silent while pools are short of connections.
+// Those of a lost region's neighbour would otherwise all time out in the first second, and each cost a login.
+func (r *Router) giveUpInDoubt(c *Call, now time.Duration) error {
+	if c.abandonableAt == 0 || now < c.abandonableAt {
+		return nil
+	}
+	if r.turnsClientsAway() {
 		return errCutOff
+	}
+	awaitsElection := func(l *subRequest) bool {
+		return !l.done && l.entry != nil && !r.cfg.Answering(l.entry.Publisher)
+	}
+	if slices.ContainsFunc(c.subRequests, awaitsElection) && r.isCrowded(0, now) {
+		return r.refusal("a leaseholder that it needs has stopped answering, and many transactions wait already")
 	}
 	return nil
 }

@@ -292,7 +292,7 @@ func (r *Router) await(c *Call, h Handlers, isParked bool) error {
 			return r.timedOut(c, now)
 		} else if err := r.noteLateRead(c, now); err != nil {
 			return err
-		} else if err := r.giveUpIfCutOff(c, now); err != nil {
+		} else if err := r.giveUpInDoubt(c, now); err != nil {
 			return err
 		} else if h.Check != nil {
 			if err := h.Check(); err != nil {
