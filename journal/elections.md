@@ -1,6 +1,6 @@
 # Elections with one candidate
 
-Status: built in 9e45204 (package `replica/lease`). Electing inside the support period is not built.
+Status: built in 9e45204 (package `replica/lease`). The pre-votes come inside the support period, and the real vote after it.
 
 **Problem, and how we knew.** At eb4638d a second region lost while the first caught up took 7 to 25 s to recover, or
 never did, and a silent cut left a few hundred ranges without a leader for 5 s. A review reproduced both in the
@@ -89,7 +89,31 @@ A lease now moves only if no ping arrives for 1.2 s. A pause of 400 ms, with the
 which leaves as much again for lost packets. The half-hour scenario with pauses and losses still moves no lease, under four seeds.
 [The results](results/2027-01-01-returns.md) have the runs on real processes.
 
-## What it would take to elect inside the support period
+## Pre-votes inside the support period
+
+[A timeline of the model's loss](seconds-of-a-loss.md) showed its leases arriving 1.5 to 2 s after the cut, where support lapses after 1.0 to 1.2. A busy range is among the last:
+its first successor often lacks an entry, and finding the nominee takes a round and a half more.
+
+A pre-vote binds nobody and raises no term, so it need not wait for the lapse. A node now marks its support for an overdue peer as *lapsing* for the last 400 ms.
+Replicas that follow that peer then stand, grant, refuse and nominate as usual. The candidate asks Raft for votes only once it is free, and voters hold that request until they are.
+So the argument for safety is unchanged. If the peer is heard from in time, the candidate withdraws and all forget the election.
+
+These are the simulator's seconds until every range has a leader, over twelve losses each (`-run SoonAfterALoss`).
+
+| | Before: least, median, most | With early pre-votes |
+| --- | --- | --- |
+| Killed, with 100 ms added to each message | 1.73; 1.85; 1.89 | 1.42; 1.48; 1.55 |
+| Cut, with the same | 1.70; 1.81; 2.24 | 1.43; 1.55; 2.22 |
+| Cut, with nothing added, at 300 writes a second | 1.29; 1.55; 1.73 | 1.28; 1.47; 1.73 |
+
+The slowest cuts are those in which some range needs a nominee. Its two pre-vote rounds do not fit in 400 ms.
+
+**The cost.** A silence of 0.8 to 1.2 s now costs a round of pre-votes for each of the node's ranges. If the node comes back between the lapse of the candidate's
+support and that of the others, the candidate has raised its term, and the lease moves. Before, that needed a quorum to have lapsed.
+
+**A mistake on the way.** The later successors' turns first counted from the early start too. One with a longer log could then stand just as the first asked for its votes.
+
+## What it would take to vote inside the support period
 
 With the period of 1.5 s, a failover took 1.8 s. About 1.4 of that is waiting for support to lapse, and the two rounds come after it. They could run meanwhile:
 

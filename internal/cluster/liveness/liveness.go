@@ -33,6 +33,10 @@ const (
 	// Period is how far ahead a server gives support, and so most of the time that a failover takes.
 	Period = 1200 * time.Millisecond
 
+	// lapsingFor is the end of a promise in which elections are prepared. It has room for two rounds across regions.
+	// A pause of 400 ms does not reach it.
+	lapsingFor = 400 * time.Millisecond
+
 	silence   = 1300 * time.Millisecond // after a ping, before a peer no longer counts as live
 	tickEvery = 25 * time.Millisecond
 )
@@ -56,6 +60,7 @@ type Peer struct {
 	Queueing    time.Duration // how much longer the last round trip took
 	Breaks      uint32        // how often its answers have stopped for a moment: see breaks.go
 	Given       uint64        // the epoch of this node's promise to it, or zero once that has lapsed
+	Lapsing     bool          // it is overdue, and that promise is about to lapse
 	GivenTo     uint32        // the run that holds that promise
 	Received    Support
 	Gossip      Gossip
@@ -65,7 +70,7 @@ type Peer struct {
 // View is every peer at one moment. It is never modified.
 type View struct {
 	Peers map[base.NodeID]Peer
-	// Changes rises when a peer comes or goes, restarts, or changes an epoch, its fitness or Shaky.
+	// Changes rises when a peer comes or goes, restarts, or changes an epoch, its fitness, Shaky or Lapsing.
 	Changes uint64
 }
 
@@ -302,6 +307,12 @@ func (t *Tracker) endLapsedPromises() {
 			if p.sharing > 0 {
 				p.flaps.lapse(t.cfg.Host.Now())
 			}
+			t.changed = true
+			t.note(p)
+		}
+		lapsing := ok && p.Given != 0 && p.Overdue && p.sharing > 0 && now.Earliest.Add(lapsingFor) > p.givenUntil
+		if lapsing != p.Lapsing {
+			p.Lapsing = lapsing
 			t.changed = true
 			t.note(p)
 		}

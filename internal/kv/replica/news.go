@@ -32,7 +32,7 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 	if regrouped {
 		s.placeAgain()
 	}
-	var forLeaders, forOthers []base.NodeID
+	var forLeaders, forOthers, forBound []base.NodeID
 	for _, p := range s.loop.Peers() {
 		was := oldView.Peers[p.Node]
 		is := view.Peers[p.Node]
@@ -45,6 +45,9 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 		if changed || was.Given != is.Given {
 			forOthers = append(forOthers, p.Node)
 		}
+		if was.Lapsing != is.Lapsing {
+			forBound = append(forBound, p.Node)
+		}
 	}
 	var leading []*replica
 	s.tickEach(func(r *replica) bool {
@@ -52,7 +55,7 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 		case r.lead != nil:
 			leading = append(leading, r)
 			return false
-		case r.recovering() || r.voter.Releasing():
+		case r.recovering() || r.voter.Releasing() || slices.Contains(forBound, r.voter.Promise().Leader.Node()):
 			return true
 		case len(forOthers) == 0 && !regrouped || r.bound():
 			return false // as nearly all are, which is known without a look at their descriptors

@@ -76,7 +76,7 @@ func (e *election) resendAfter(s *Situation) time.Duration {
 
 // stand begins a campaign with its pre-vote round.
 func (v *Voter) stand(s *Situation, place uint8, fx *Effects) {
-	assert.That(v.free(s, false), "range %d has a candidate that is not free", s.Members.ID)
+	assert.That(v.mayPreVote(s), "range %d has a candidate whose leader is not lost", s.Members.ID)
 	e := v.election
 	e.nominated = false
 	e.queued = false
@@ -118,6 +118,8 @@ func (v *Voter) tickCampaign(s *Situation, fx *Effects) {
 		v.withdraw(s, c.nominee(s), fx)
 	case !c.current(s) || !c.voting && c.bid.log != s.Log:
 		v.withdraw(s, 0, fx)
+	case !c.voting && c.hasPreVotes(s) && v.free(s, false): // they came while it was bound
+		v.countPreVotes(s, fx)
 	case s.Now < c.resendAt:
 		fx.tickAt(c.resendAt)
 	case c.voting && c.resends == maxVoteResends:
@@ -144,21 +146,24 @@ func (v *Voter) onPreVoteAnswer(s *Situation, m *Message, fx *Effects) {
 		return
 	}
 	c := v.election.campaign
-	if c.voting || m.Term != c.term || !c.current(s) || !v.free(s, false) {
+	if c.voting || m.Term != c.term || !c.current(s) || !v.mayPreVote(s) {
 		return
 	}
 	c.note(answer{bid: bidOf(m), granted: m.Kind == Grant, term: m.VoterTerm, at: s.Now})
 	v.countPreVotes(s, fx)
 }
 
-// countPreVotes goes on to the real vote, or withdraws, as soon as the answers decide it.
-func (v *Voter) countPreVotes(s *Situation, fx *Effects) {
-	c := v.election.campaign
-	granted := func(id directory.ReplicaID) bool {
+func (c *campaign) hasPreVotes(s *Situation) bool {
+	return s.Members.HasMajority(func(id directory.ReplicaID) bool {
 		a := c.answerOf(id)
 		return id == s.Self || a != nil && a.granted
-	}
-	if s.Members.HasMajority(granted) {
+	})
+}
+
+// countPreVotes withdraws as soon as the answers decide that, or goes on to the real vote once the replica is free.
+func (v *Voter) countPreVotes(s *Situation, fx *Effects) {
+	c := v.election.campaign
+	if c.hasPreVotes(s) && v.free(s, false) {
 		fx.StartVote = c.term
 		for _, a := range c.answers {
 			fx.StartVote = max(fx.StartVote, a.term+1)

@@ -11,7 +11,7 @@
 //	n2                [19 ======= 28)    a read at 17 is n1's; a read at 19 is n2's
 //
 // Holder is the leader's side of that, and Voter is every replica's. Safety rests on one rule, Voter.free: no request
-// for a vote reaches Raft, and no campaign starts, until every lease that the replica stood behind is over.
+// for a vote reaches Raft, and Raft asks for none, until every lease that the replica stood behind is over.
 //
 // # Elections with one candidate
 //
@@ -19,8 +19,9 @@
 // timeouts then make candidates throw away each other's terms. Here a pre-vote round (Ongaro's thesis, 9.6) picks one
 // candidate, and only that one begins a term:
 //
-//	the leader names its successors --> its support lapses --> the first in line asks for pre-votes
-//	--> each voter backs the best that it has heard --> with a quorum, it asks Raft for real votes
+//	the leader names its successors --> it falls silent, and its support is about to lapse
+//	--> the first in line asks for pre-votes --> each voter backs the best that it has heard
+//	--> the support lapses --> with a quorum of pre-votes, the candidate asks Raft for real votes
 //
 // An unanswered request is sent again, in the same term. A candidate that hears of a better one withdraws. So does one
 // whose log is too short to win, and it names who should stand in its place. A voter backs a candidate only for so

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base/assert"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 )
@@ -36,7 +37,8 @@ type election struct {
 	passedOver []directory.ReplicaID
 	lapses     int // how many backings have run out
 
-	firstCampaignAt time.Duration // when the first in line should stand; zero until the replica is free
+	firstCampaignAt time.Duration // when the first in line should stand; zero until the replica may pre-vote
+	early           bool          // the replica has taken part while still bound, and has had no Tick as a free one
 	nominated       bool          // it stands at once, whatever its place
 	queued          bool          // it waits in its shard's Queue
 	wanted          bool          // a request waits for the range
@@ -117,17 +119,19 @@ func (e *election) stepTimeout(s *Situation) time.Duration {
 // onRequest takes a PreVote or a Vote, which may have been held.
 func (v *Voter) onRequest(s *Situation, r request, fx *Effects) {
 	e := v.openElection()
-	if !v.free(s, r.Transfer) {
+	if !v.free(s, r.Transfer) && (r.Kind == Vote || !v.mayPreVote(s)) {
 		e.hold(s, r)
 		if !v.Bound(s.Nodes) {
 			fx.tickAt(s.Now + clockPoll)
 		}
 		return
 	}
+	e.early = e.early || v.Bound(s.Nodes)
 	e.expireBacking(s)
 	if r.Kind == PreVote {
 		v.onPreVote(s, r, fx)
 	} else if r.Log.Compare(s.MinElectableLog) >= 0 {
+		assert.That(!v.Bound(s.Nodes), "range %d admits a request for a vote while it is bound", s.Members.ID)
 		fx.Admit = r.Message
 		if s.canElect(r.Log) && (r.Term > s.Term || r.Term == s.Term && !s.HasVoted) {
 			v.Back(s, r.From)
@@ -215,12 +219,23 @@ func (e *election) expireBacking(s *Situation) {
 	e.firstCampaignAt = s.Now
 }
 
-// tickElection is the Tick of a replica that is free.
+// callOffEarlyElection is for a replica whose leader has been heard from again in time.
+func (v *Voter) callOffEarlyElection(s *Situation, fx *Effects) {
+	if v.election != nil && v.election.early {
+		v.withdraw(s, 0, fx)
+		v.election = nil
+	}
+}
+
+// tickElection is the Tick of a replica that may pre-vote.
 func (v *Voter) tickElection(s *Situation, fx *Effects) {
 	e := v.openElection()
-	if e.firstCampaignAt == 0 {
-		e.firstCampaignAt = s.Now
+	bound := v.Bound(s.Nodes)
+	// The turns of the later successors count from the lapse, or they would stand just as the first asks for its votes.
+	if e.firstCampaignAt == 0 || e.early && !bound {
+		e.firstCampaignAt = max(e.firstCampaignAt, s.Now)
 	}
+	e.early = bound
 	e.expireBacking(s)
 	if e.campaign != nil {
 		v.tickCampaign(s, fx)

@@ -42,6 +42,8 @@ type Nodes interface {
 	Fit(base.NodeID) bool
 	// SupportEpoch returns the epoch of this node's support for another, or zero once that has lapsed.
 	SupportEpoch(base.NodeID) uint64
+	// SupportIsLapsing reports whether a node is silent, and this node's support for it is about to lapse.
+	SupportIsLapsing(base.NodeID) bool
 	// DefaultSuccessors orders a range's voters for an election, where the last leader has named no successors.
 	DefaultSuccessors(members *directory.Descriptor, lastLeader base.NodeID) []directory.ReplicaID
 	// Jitter returns a random duration below a limit.

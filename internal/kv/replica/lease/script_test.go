@@ -21,6 +21,7 @@ import (
 //
 //	kill n1                  the node stops, and the others' support for it lapses
 //	lapse n3 n4              only these nodes' support for n1 lapses
+//	miss n3 n4, find n3 n4   their support for n1 is about to lapse, or no longer is
 //	deafen n3, hear n3       messages to the node are lost, or no longer are
 //	log n3 index=9           where its log ends
 //	restart n3, waited n3    support that its last incarnation gave may still hold, or no longer does
@@ -54,7 +55,7 @@ type member struct {
 	votes  int
 	tickAt time.Duration
 
-	leads, dead, deaf, lapsed, restarted bool
+	leads, dead, deaf, lapsing, lapsed, restarted bool
 }
 
 type delivery struct {
@@ -93,6 +94,8 @@ func (m *member) SupportEpoch(node base.NodeID) uint64 {
 	return 1
 }
 
+func (m *member) SupportIsLapsing(node base.NodeID) bool { return m.lapsing && node == 1 }
+
 func (m *member) DefaultSuccessors(members *directory.Descriptor, _ base.NodeID) (line []directory.ReplicaID) {
 	for _, r := range members.Replicas {
 		line = append(line, r.ID)
@@ -128,6 +131,8 @@ func (m *member) command(t *testing.T, d *datadriven.TestData) {
 		m.dead = true
 	case "lapse":
 		m.lapsed = true
+	case "miss", "find":
+		m.lapsing = d.Cmd == "miss"
 	case "deafen", "hear":
 		m.deaf = d.Cmd == "deafen"
 	case "restart", "waited":

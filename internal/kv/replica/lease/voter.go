@@ -73,6 +73,13 @@ func (v *Voter) free(s *Situation, transfer bool) bool {
 	return !v.Bound(s.Nodes) && s.isPast(v.maxServed) && (transfer || !s.Restarted)
 }
 
+// mayPreVote reports whether the replica takes part in the pre-vote round. That round binds nobody and raises no term,
+// so it is held while the promise to a silent leader runs out, and only the real vote is left for afterwards.
+func (v *Voter) mayPreVote(s *Situation) bool {
+	lapsing := v.Bound(s.Nodes) && s.Nodes.SupportIsLapsing(v.promise.Leader.Node())
+	return v.free(s, false) || lapsing && !s.Restarted && s.isPast(v.maxServed)
+}
+
 // Follow takes a message from the leader of the replica's term. The promise's epoch is that of this node's support for
 // the incarnation that sent the message, or zero. Follow returns when to call Tick, or zero.
 func (v *Voter) Follow(now time.Duration, p Promise) (tickAt time.Duration) {
@@ -180,10 +187,12 @@ func (v *Voter) Receive(s *Situation, m Message, fx *Effects) {
 func (v *Voter) Tick(s *Situation, fx *Effects) {
 	v.sendReleases(s, fx)
 	switch {
-	case v.free(s, false):
+	case v.mayPreVote(s):
 		v.tickElection(s, fx)
-	case v.Bound(s.Nodes) || s.Restarted && v.maxServed == 0:
-		// The caller ticks when either changes.
+	case v.Bound(s.Nodes):
+		v.callOffEarlyElection(s, fx) // the caller ticks when the support changes
+	case s.Restarted && v.maxServed == 0:
+		// The caller ticks when that changes.
 	default:
 		awaitTime(s, fx)
 	}

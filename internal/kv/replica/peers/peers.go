@@ -70,6 +70,9 @@ func (n *Peers) Shaky(node base.NodeID) bool { return n.View.Peers[node].Shaky }
 // HasRoom is by the node's last ping, even if it is dead.
 func (n *Peers) HasRoom(node base.NodeID) bool { return n.View.Peers[node].Gossip.HasRoom }
 
+// SupportIsLapsing reports whether a node is silent, and the support that this one gives it is about to lapse.
+func (n *Peers) SupportIsLapsing(node base.NodeID) bool { return n.View.Peers[node].Lapsing }
+
 // SupportEpoch returns the epoch of the support that this node gives to another.
 func (n *Peers) SupportEpoch(node base.NodeID) uint64 { return n.View.Peers[node].Given }
 
