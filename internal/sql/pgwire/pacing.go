@@ -32,7 +32,11 @@ const (
 	// slowestLogin is how long a login counts as under way, so that stalled ones cannot shut an address out.
 	slowestLogin = 250 * time.Millisecond
 	// freshLogin is how long a login can wait for its turn and still finish within the second that clients allow.
-	freshLogin = 550 * time.Millisecond
+	// Under TLS it has more trips left, each through the queues of a busy node.
+	freshLogin, freshSecureLogin = 550 * time.Millisecond, 250 * time.Millisecond
+	// A login whose turn comes between these two ages would be finished just as such a client gives it up. Pools dial in
+	// bursts, so a fifth of all handshakes were wasted so. It is held until the client has shown that it waits longer.
+	doubtfulFrom, doubtfulUntil = 600 * time.Millisecond, 1100 * time.Millisecond
 )
 
 // loginsAtOnce is the most logins that one address may have under way. 64 are enough for 700 a second from a client that
@@ -72,7 +76,7 @@ func (p *loginPacer) enter(client net.Addr) *clientAddress {
 	a := p.addresses[address]
 	if a == nil {
 		a = &clientAddress{pacer: p, address: address, quickest: farthestClient}
-		a.logins = turns{limit: p.most(), freshFor: freshLogin, scheduler: p.scheduler}
+		a.logins = turns{limit: p.most(), freshFor: freshSecureLogin, scheduler: p.scheduler}
 		p.addresses[address] = a
 	}
 	a.connections++
@@ -83,11 +87,20 @@ func (p *loginPacer) enter(client net.Addr) *clientAddress {
 func (a *clientAddress) awaitTurn(ctx context.Context, socket net.Conn) (end func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	asked := time.Now().Add(-sinceLastData(socket)) // it may have waited to be accepted
 	waited, err := a.logins.take(ctx)
+	if age := time.Since(asked); err == nil && age > doubtfulFrom && age < doubtfulUntil {
+		a.logins.end()
+		time.Sleep(doubtfulUntil - age)
+		if hungUp(socket) {
+			return nil, errClientLeft
+		}
+		waited, err = a.logins.take(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if waited && hungUp(socket) {
+	if (waited || time.Since(asked) > doubtfulFrom) && hungUp(socket) {
 		a.logins.end()
 		return nil, errClientLeft
 	}

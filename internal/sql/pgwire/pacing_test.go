@@ -105,3 +105,38 @@ func TestASlowClientIsInvitedOnlyToTheLoginsThatItCanFinish(t *testing.T) {
 		}
 	})
 }
+
+// A pool dials 300 connections at once, and the node can log in 200 a second. A login takes 200 ms from its invitation.
+func TestNoLoginBeginsThatWouldEndJustAfterItsClientsSecond(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		const takes = 200 * time.Millisecond
+		pacer := loginPacer{atOnce: 40, addresses: map[netip.Addr]*clientAddress{}}
+		address := pacer.enter(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)})
+		began := time.Now()
+		var timely, wasted, patient atomic.Int64
+		var clients sync.WaitGroup
+		for range 300 {
+			clients.Go(func() {
+				done, err := address.awaitTurn(t.Context(), nil)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer done()
+				switch age := time.Since(began); {
+				case age+takes < time.Second:
+					timely.Add(1)
+				case age <= time.Second:
+					wasted.Add(1)
+				default:
+					patient.Add(1)
+				}
+				time.Sleep(takes)
+			})
+		}
+		clients.Wait()
+		if took := time.Since(began); timely.Load() != 160 || wasted.Load() != 0 || took > 2*time.Second {
+			t.Errorf("%d were in time, %d were wasted, and %d patient ones took %v", timely.Load(), wasted.Load(), patient.Load(), took)
+		}
+	})
+}

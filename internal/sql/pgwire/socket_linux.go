@@ -92,6 +92,16 @@ func silenceOf(socket net.Conn) (silence time.Duration, owesAnswer bool) {
 	return silence, owesAnswer
 }
 
+// sinceLastData returns how long ago the kernel last received data from the peer, to a few milliseconds.
+func sinceLastData(socket net.Conn) (since time.Duration) {
+	_ = control(socket, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			since = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return since
+}
+
 // delayAcks has the kernel hold back its acknowledgement of the next request, so that the answer can carry it.
 func delayAcks(socket syscall.RawConn) {
 	_ = socket.Control(func(fd uintptr) {

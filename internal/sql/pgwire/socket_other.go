@@ -11,6 +11,7 @@ import (
 // hungUp needs POLLRDHUP. Without it a statement runs to its end, as in PostgreSQL by default.
 func hungUp(net.Conn) bool { return false }
 
+func sinceLastData(net.Conn) time.Duration    { return 0 }
 func mayHaveHungUp([]*conn) []*conn           { return nil }
 func rawOf(net.Conn) (syscall.RawConn, int32) { return nil, -1 }
 
