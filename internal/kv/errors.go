@@ -23,6 +23,8 @@ var (
 	ErrTooLarge      = errors.New("the transaction is too large")                                // 54000
 	ErrTooOld        = errors.New("snapshot too old")                                            // 72000
 	ErrUnknownRegion = errors.New("no node is in that region")                                   // 22023
+	// ErrShorthanded is 57P03 to a client, which should go to another region and not come back to the same node.
+	ErrShorthanded = fmt.Errorf("%w, and at least half of its region's nodes are down", ErrOverloaded)
 	// ErrClientGone is the cause of a cancellation, when the reason is that the client has closed its connection.
 	ErrClientGone = fmt.Errorf("%w: the client has gone", context.Canceled)
 	// ErrReplan ends a Statement that nobody has had anything from, so its reads are undone too.

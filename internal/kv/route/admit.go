@@ -200,10 +200,15 @@ func (r *Router) isCrowded(waiters int64, now time.Duration) bool {
 	return now < time.Duration(r.crowdedUntil.Load()) || r.cfg.Limiter.LoginsQueue()
 }
 
-// overloaded is Overloaded, but for a node that is cut off: see refusal.
+// overloaded is Overloaded, but sends clients elsewhere if they should not come back: from a node that is cut off (see
+// refusal), or that has several nodes' share of them, as the first one does of a region that returns.
 func (r *Router) overloaded(err error) error {
-	if errors.Is(err, admission.ErrRefused) && r.cfg.CutOff() {
+	switch {
+	case !errors.Is(err, admission.ErrRefused):
+	case r.cfg.CutOff():
 		return errCutOff
+	case r.cfg.Shorthanded != nil && r.cfg.Shorthanded():
+		return kv.ErrShorthanded
 	}
 	return Overloaded(err)
 }

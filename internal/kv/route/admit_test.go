@@ -130,3 +130,15 @@ func TestNoneOfABurstWithoutALeaseholderOutwaitsItsClient(t *testing.T) {
 		}
 	})
 }
+
+func TestAShorthandedNodeSendsOnlyThoseAwayThatItRefuses(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		r := gateway(1, false)
+		r.cfg.Shorthanded = func() bool { return true }
+		r.cfg.Limiter.SetLoginsQueue(true)
+		_, refused := offer(t, r, 1, kv.ErrShorthanded) // no call gives its credit back
+		if want := 1000 - r.cfg.Limiter.Stats().AdmissionWindow; refused != want {
+			t.Errorf("%d were sent away, where %d found no credit", refused, want)
+		}
+	})
+}

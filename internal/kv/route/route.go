@@ -64,6 +64,9 @@ type Config struct {
 	// CanAttest reports whether two leaseholders are enough as a commit's witnesses: see clock.Service.CanAttest.
 	CanAttest func(a, b base.Process) (sharesMachine, enough bool)
 
+	// Shorthanded, unless nil, reports whether at least half of this region's nodes are down, where another's are not.
+	Shorthanded func() bool
+
 	// Proxy returns a healthy replica of a range in this region that reaches its leaseholder in another, or else zero.
 	Proxy             func(*directory.Entry) base.NodeID
 	ProxyAnswers      func(base.NodeID) bool // false as soon as its answer to a ping is overdue

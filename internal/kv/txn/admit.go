@@ -53,6 +53,8 @@ func (t ticket) End(err error) {
 	case err == nil:
 	case errors.Is(err, kv.ErrAmbiguous) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, context.Canceled):
 		ending = admission.Left
+	case errors.Is(err, kv.ErrShorthanded):
+		ending = admission.Left
 	case errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrBacklogged):
 		ending = admission.Refused
 	}

@@ -229,7 +229,8 @@ func New(cfg Config) (*Core, error) {
 		CanAttest: c.clock.CanAttest,
 		RoundTrip: func(node base.NodeID) time.Duration { return c.cluster.Load().Node(node).RoundTrip },
 		Proxy:     c.proxy, ProxyAnswers: c.proxyAnswers, SendVia: c.detours.SendVia, AlwaysUsesProxies: cfg.AlwaysUsesProxies,
-		CutOff: c.cutOff.Load, Wanted: func(d *directory.Descriptor) { c.replicas.Want(d) }, Unreadable: c.noteUnreadable,
+		Shorthanded: func() bool { return c.cluster.Load().IsShorthanded(c.cfg.Self.Node) },
+		CutOff:      c.cutOff.Load, Wanted: func(d *directory.Descriptor) { c.replicas.Want(d) }, Unreadable: c.noteUnreadable,
 	})
 	c.txns = txn.New(c.life, txn.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Limiter: c.limiter, Working: c.working,

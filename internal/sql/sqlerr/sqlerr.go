@@ -91,6 +91,7 @@ var translations = []struct {
 	{kv.ErrLocked, LockNotAvailable, "", ""},
 	{kv.ErrLockTimeout, LockNotAvailable, "", ""},
 	{kv.ErrUnavailable, CannotConnectNow, "", notCommitted + "Retry it, through another node if this one is cut off."},
+	{kv.ErrShorthanded, CannotConnectNow, "", notCommitted + "Retry it, through another region if you can."},
 	{kv.ErrOverloaded, InsufficientResources, "", retryLater},
 	{kv.ErrBacklogged, InsufficientResources, "", retryLater},
 	{kv.ErrDiskFull, DiskFull, "", notCommitted + "Free some space or add nodes."},
