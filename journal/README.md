@@ -47,6 +47,7 @@ These twenty entries explain most of the design, in this order.
 - [Keeping a storm of logins in the kernel](login-storms.md)
 - [Why two simulated losses passed only narrowly](room-in-a-loss.md)
 - [A transaction keeps its age at any gateway](strays.md)
+- [Where the seconds of a loss go](seconds-of-a-loss.md)
 - [A region's loss under TLS, seen from the clients' pools](losses-under-tls.md)
 - [Less work that grows with the square of the nodes](relays.md)
 - [What still grows with the number of nodes](many-nodes.md)
