@@ -1,6 +1,6 @@
 # Moving ranges off busy nodes
 
-Status: built, and off unless `balance_load` is set. [`auto`](#by-requests-alone) is the form to try.
+Status: [removed](#removed). b1de0f8d still has the code.
 
 **Problem, and how we knew.** [Consistent hashing](placement.md) gives each node the same number of ranges, and knows
 nothing of their work. On 99 machines the merchant's leaseholders took three times the median's prepares, and refused
@@ -76,3 +76,13 @@ So `balance_load = auto` takes each node's load to be its region's mean, scaled 
 
 **One run on 50 machines gave no ground for making it the default.** At 65,000 transfers a second, p99 was 976 and 759 ms before it was set, and 526 ms in the next step. It then rose to 4,948 and 5,767 ms,
 when the merchant's node had inherited 2,700 leases from sick nodes. It shed 435 ranges, which did not save it. So the setting stays off.
+
+## Removed
+
+It had to become the default or go. We made no new run of it, and went by those above: on real nodes it was once harmful, once did nothing, and once showed no gain.
+None showed that its moves are harmless. It also needs 20 s to begin and more to finish, while hosts take a machine's CPU for about a minute.
+
+[Sending clients away](shedding-clients.md) now does its job. On 50 machines a node's clients and its ordinary leases each took 0.5 to 0.6 of a core, so the relief is about the same.
+It comes in a second and a half, and copies nothing. `balance_load` is now the switch for that.
+
+What is lost: a node whose leases alone are too much for it has no relief, and nor has one in a region of three replicas, where a lease could move without copying.

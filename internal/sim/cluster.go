@@ -170,7 +170,7 @@ func (c *cluster) start(n *node) {
 		Host:             p, Network: c.networkOf(p), Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
 		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
-		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler, BalanceEvery: c.balanceEvery,
+		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler,
 		AlwaysUsesProxies: c.alwaysUsesProxies, AlwaysRelays: c.alwaysRelays, Observer: n.witness,
 		Machine: c.machineOf(n), ClocksNeverStop: c.clocksNeverStop, ScriptedRanges: c.scriptedRanges,
 		WitnessAbroad: c.witnessAbroad,

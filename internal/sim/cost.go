@@ -76,17 +76,9 @@ func (c *cluster) schedulerOf(p *world.Process) *priority.Scheduler {
 
 // cpuSupplyOf returns core.Config.CPUSupply for a node's new process.
 func (c *cluster) cpuSupplyOf(n *node) func() (used, offered time.Duration) {
-	p := n.process
-	if c.cores > 0 {
-		return func() (used, offered time.Duration) { return p.CPUTime(), c.Now() * time.Duration(c.cores) }
-	}
-	if c.utilization == nil {
+	if c.cores == 0 {
 		return nil
 	}
-	var madeUp, readAt time.Duration
-	return func() (used, offered time.Duration) {
-		madeUp += time.Duration(c.utilization(c, n) * float64(c.Now()-readAt))
-		readAt = c.Now()
-		return madeUp, readAt
-	}
+	p := n.process
+	return func() (used, offered time.Duration) { return p.CPUTime(), c.Now() * time.Duration(c.cores) }
 }

@@ -25,10 +25,7 @@ type plan struct {
 	syncTime      time.Duration // of a healthy disk, at most
 	syncPerByte   time.Duration // besides
 	cores         int           // of each node; zero: computing takes no time
-	// utilization, if set, makes up how busy each node is, where computing takes no time.
-	utilization  func(*cluster, *node) float64
-	balanceEvery time.Duration // zero: a server's
-	bandwidth    int64         // of each link, in bytes a second; zero: any
+	bandwidth     int64         // of each link, in bytes a second; zero: any
 	// hearsRemovedFor is how long a removed node's messages still arrive. A server takes up to a second to hang up.
 	hearsRemovedFor time.Duration
 

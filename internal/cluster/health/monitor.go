@@ -58,8 +58,9 @@ type Config struct {
 
 // Monitor measures and judges one node. It is safe for concurrent use.
 type Monitor struct {
-	cfg    Config
-	report atomic.Pointer[Report]
+	cfg          Config
+	report       atomic.Pointer[Report]
+	keepsClients atomic.Bool
 
 	mu        sync.Mutex
 	links     map[base.NodeID]*link

@@ -48,6 +48,9 @@ func (m *Monitor) SetClients(clients Clients) {
 	m.clients = clients
 }
 
+// KeepClients has the node send no client away, and take back those that are, or ends that.
+func (m *Monitor) KeepClients(keep bool) { m.keepsClients.Store(keep) }
+
 // ReceiveOffer takes a message for host.NeighbourPort.
 func (m *Monitor) ReceiveOffer(from base.Process, message []byte) {
 	var o offer
@@ -98,7 +101,7 @@ func (m *Monitor) canvassRegion(askAgain bool) (r region) {
 	maps.DeleteFunc(m.offers, func(_ base.NodeID, o offer) bool { return m.cfg.Host.Now()-o.heardAt > offerLasts })
 	offers := maps.Clone(m.offers)
 	m.mu.Unlock()
-	if !askAgain && len(offers) == 0 {
+	if m.keepsClients.Load() || !askAgain && len(offers) == 0 {
 		return r
 	}
 	for _, node := range m.neighbours() {

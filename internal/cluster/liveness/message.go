@@ -22,7 +22,6 @@ type Gossip struct {
 	StoreBehind     bool           // loads should pause for its store
 	Moving          bool           // it has ranges that wait for their turn to move
 	Transferring    bool           // it has leases that do
-	Load            Load           // by which placement evens out the nodes
 	Membership      uint64         // digest of its membership table
 	Published       uint64         // how many changes it has published to the directory
 	Unreported      []base.NodeID  // these may be behind in any range that it leads, whatever the directory says
@@ -40,12 +39,6 @@ type Caveats struct {
 	Unfit    bool // it has no time, or its disk is stalled
 	// Unreached is its active peers that do not answer it. The Tracker fills that in. It is never modified.
 	Unreached []base.NodeID
-}
-
-// Load is how busy a node has been in the last few seconds.
-type Load struct {
-	CPUPerMille uint16 // the CPU time that it used, of a thousand that it could have had; zero if that is not known
-	Requests    uint32 // a second, at its leaseholders
 }
 
 // Finished is a set of one gateway's commit attempts, by the timestamps in their ids: all that are below a
@@ -145,8 +138,6 @@ func (g *Gossip) Code(c *codec.Coder) {
 	c.Bool(&g.StoreBehind)
 	c.Bool(&g.Moving)
 	c.Bool(&g.Transferring)
-	codec.Uint(c, &g.Load.CPUPerMille)
-	codec.Uint(c, &g.Load.Requests)
 	codec.Uint(c, &g.Membership)
 	codec.Uint(c, &g.Published)
 	codec.Uints(c, &g.Unreported)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,63 +28,34 @@ func (l *leader) fullyReplicated() bool {
 	return inPlace && !slices.ContainsFunc(l.followers, behind)
 }
 
-// SheddableRanges returns the load of the ranges that this node leads, and that are in use, in place and at rest.
-func (st *Store) SheddableRanges(ctx context.Context) []placement.RangeLoad {
-	return st.rangeLoads(ctx, func(l *leader) bool { return l.shape.Sheddable() })
-}
-
 // RangeRates returns the requests a second of the ranges that this node leads, and that are in use.
 func (st *Store) RangeRates(ctx context.Context) map[base.RangeID]float64 {
 	rates := map[base.RangeID]float64{}
-	for _, load := range st.rangeLoads(ctx, func(*leader) bool { return true }) {
-		rates[load.ID] = load.Requests
-	}
-	return rates
-}
-
-func (st *Store) rangeLoads(ctx context.Context, wanted func(*leader) bool) []placement.RangeLoad {
-	var ranges []placement.RangeLoad
 	for _, s := range st.shards {
-		var found []placement.RangeLoad
+		var found map[base.RangeID]float64
 		done := st.cfg.Host.NewSignal()
 		var finished atomic.Bool
 		s.loop.Post(func() {
-			found = s.rangeLoads(wanted)
+			found = s.rangeRates()
 			finished.Store(true)
 			done.Notify()
 		})
 		done.Wait(ctx, time.Second)
 		if finished.Load() {
-			ranges = append(ranges, found...)
+			maps.Copy(rates, found)
 		}
 	}
-	return ranges
+	return rates
 }
 
-func (s *shard) rangeLoads(wanted func(*leader) bool) (ranges []placement.RangeLoad) {
-	for _, r := range s.replicas {
-		if l := r.lead; l != nil && l.shape.Rate() > 0 && wanted(l) {
-			load := placement.RangeLoad{
-				Descriptor: l.state.Descriptor, Requests: l.shape.Rate(), Bytes: l.shape.Bytes(),
-			}
-			ranges = append(ranges, load)
+func (s *shard) rangeRates() map[base.RangeID]float64 {
+	rates := map[base.RangeID]float64{}
+	for id, r := range s.replicas {
+		if l := r.lead; l != nil && l.shape.Rate() > 0 {
+			rates[id] = l.shape.Rate()
 		}
 	}
-	return ranges
-}
-
-// Relocate starts the moves and lease transfers that placement has chosen, except for ranges that have changed since.
-// They take their turns like any others.
-func (st *Store) Relocate(relocations []placement.Relocation) {
-	for _, relocation := range relocations {
-		s := st.shard(relocation.Range.ID)
-		s.loop.Post(func() {
-			r := s.replicas[relocation.Range.ID]
-			if r != nil && r.lead != nil && r.state.Descriptor == relocation.Range && r.lead.shape.Sheddable() {
-				r.lead.shape.Relocate(relocation)
-			}
-		})
-	}
+	return rates
 }
 
 // SetPace limits how fast this node's leaders do what can wait.
@@ -95,17 +67,6 @@ func (st *Store) SetPace(pace placement.Pace) {
 
 // AwaitingTurns reports whether any leader is waiting to move its replicas, and any to transfer its lease.
 func (st *Store) AwaitingTurns() (moves, transfers bool) { return st.reshape.AwaitingTurns() }
-
-// Moving reports whether any range that this node leads is moving or transferring its lease, or waits for its turn.
-func (st *Store) Moving() bool {
-	for _, s := range st.shards {
-		if s.reshape.Count.Moving.Load() > 0 {
-			return true
-		}
-	}
-	moves, transfers := st.AwaitingTurns()
-	return moves || transfers
-}
 
 func (s *shard) findMergeCandidates() {
 	for _, r := range s.inOrder(func(r *replica) bool { return r.lead != nil && r.lead.shape.Cold() }) {

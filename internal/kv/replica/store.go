@@ -230,7 +230,6 @@ type Stats struct {
 	SnapshotsSent        int64 `counter:"" help:"Snapshots that other nodes have installed."`
 	PartialSnapshotsSent int64 `counter:"" help:"Of those, the ones with only the rows that had changed since an old copy."`
 	Splits               int64 `counter:"" help:"Ranges that this node has split off."`
-	RangesShed           int64 `counter:"" help:"Ranges and leases that this node has sent to quieter nodes."`
 	Overrides            int64 `counter:"" help:"Ranges that an operator has had carry on from this node's replica alone."`
 	Merges               int64 `counter:"" help:"Ranges that this node has merged into their neighbours."`
 	Thaws                int64 `counter:"" help:"Merges that were abandoned after the range had stopped serving."`
@@ -283,7 +282,6 @@ func (st *Store) Stats() (sum Stats) {
 		sum.SnapshotsSent += s.count.snapshotsSent.Load()
 		sum.PartialSnapshotsSent += s.count.partialSnapshotsSent.Load()
 		sum.Splits += s.count.splits.Load()
-		sum.RangesShed += s.reshape.Count.RangesShed.Load()
 		sum.Overrides += s.repair.Count.Overrides.Load()
 		sum.Merges += s.count.merges.Load()
 		sum.Thaws += s.reshape.Count.Thaws.Load()

@@ -69,7 +69,7 @@ type Config struct {
 	// never says that it has room for more leases.
 	CPUTime func() time.Duration
 	// CPUSupply returns the CPU time that the node has used, and that which it could have had. If it is nil, the node
-	// takes no part in evening out the load.
+	// never counts its cores as full.
 	CPUSupply func() (used, offered time.Duration)
 	// Delays, if not nil, is told how long work waits, many times a second.
 	Delays func(latency.Delays)
@@ -85,7 +85,6 @@ type Config struct {
 	ExactCheckpoints  bool             // otherwise each node adds up to a quarter to Limits.Checkpoints
 	DeadAfter         time.Duration    // before a dead node's replicas are rebuilt; zero: five minutes
 	SupportPeriod     time.Duration    // zero: liveness.Period
-	BalanceEvery      time.Duration    // zero: placement.BalanceEvery
 	OrphanedAfter     time.Duration    // see txn.Config; zero: a minute
 	AlwaysUsesProxies bool             // see route.Config
 	AlwaysRelays      bool             // the directory and gossip go through a relay even in a small region
@@ -138,8 +137,6 @@ type Core struct {
 	room         room
 	attesters    attesters
 	pacing       pacing
-	balancing    balancing
-	balancingOff atomic.Bool // an operator has stopped the shedding of ranges
 	reach        reach
 	seeds        seeds
 	offerAt      atomic.Int64 // see offerMembership
@@ -336,9 +333,6 @@ func (c *Core) Start(ctx context.Context) {
 	if c.cfg.Scheduler != nil && c.cfg.CPUSupply != nil {
 		host.Every(ctx, c.cfg.Host, attestersCPUEvery, c.attesters.sampleCPU)
 	}
-	if c.cfg.CPUSupply != nil {
-		c.cfg.Host.Go(func() { c.balance(ctx) })
-	}
 	if c.cfg.TellTimelines != nil {
 		c.cfg.Host.Go(func() { c.keepTimeline(ctx) })
 	}
@@ -466,15 +460,13 @@ func (c *Core) handOver(ctx context.Context) error {
 type Tuning struct {
 	Retention, DeadAfter, MergeAfter time.Duration
 	CatchUpRate                      int64
-	BalanceLoad                      bool // whether a busy node sheds ranges
-	BalanceByRequests                bool // see placement.Cluster.ByRequests
+	BalanceLoad                      bool // whether a busy node sends clients away
 }
 
 // Tune takes effect at once.
 func (c *Core) Tune(t Tuning) {
 	c.replicas.Tune(t.Retention, t.MergeAfter, t.CatchUpRate)
-	c.balancingOff.Store(!t.BalanceLoad)
-	c.balancing.byRequests.Store(t.BalanceByRequests)
+	c.health.KeepClients(!t.BalanceLoad)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cfg.DeadAfter = t.DeadAfter

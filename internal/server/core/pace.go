@@ -1,10 +1,12 @@
 package core
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/placement"
 )
@@ -89,4 +91,9 @@ func waitOf(r health.Report) time.Duration {
 		return 0
 	}
 	return max(r.Measures.Queueing, r.Measures.Sync/syncsPerQueue)
+}
+
+// RangeRates returns the requests a second of the ranges that this node leads, and that are in use.
+func (c *Core) RangeRates(ctx context.Context) map[base.RangeID]float64 {
+	return c.replicas.RangeRates(ctx)
 }

@@ -268,7 +268,7 @@ func (c *Core) gossip() liveness.Gossip {
 		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
 		Reach: c.reach.get(), Beat: c.ownBeat(), StoreBehind: c.cfg.Store.Behind(),
-		Serving: c.pacing.serving.Load(), Moving: moving, Transferring: transferring, Load: c.balancing.lastLoad(),
+		Serving: c.pacing.serving.Load(), Moving: moving, Transferring: transferring,
 	}
 }
 

@@ -45,7 +45,6 @@ func (n *node) followSettings(ctx context.Context, m *member) {
 		m.core.KeepHistoryFrom(keepFrom)
 		tuning := core.Tuning{Retention: now.VersionRetention, DeadAfter: now.DeadNodeDelay, MergeAfter: now.MergeDelay, CatchUpRate: now.CatchUpRate}
 		tuning.BalanceLoad = now.BalanceLoad != 0
-		tuning.BalanceByRequests = now.BalanceLoad == settings.Auto
 		if own := n.cfg.CatchUpRate; own > 0 && (own < now.CatchUpRate || now.CatchUpRate == 0) {
 			tuning.CatchUpRate = own
 		}

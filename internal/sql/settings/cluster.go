@@ -24,11 +24,8 @@ type Cluster struct {
 	MergeDelay        time.Duration
 	CatchUpRate       int64 // zero: no cap
 	GroupCommit       int64 // zero: off
-	BalanceLoad       int64 // zero: off; or else one, or Auto
+	BalanceLoad       int64 // zero: off
 }
-
-// Auto is the value of a setting that is neither on nor off, but "auto".
-const Auto = 2
 
 // ClusterSetting describes one of them. Its value is kept as the text that was given.
 type ClusterSetting struct {
@@ -46,8 +43,8 @@ var (
 
 // ClusterSettings lists them in order of name.
 var ClusterSettings = []ClusterSetting{
-	{"regionfast.balance_load", "off", "Whether a busy node moves ranges to quieter ones: auto goes by requests, on by CPU.",
-		nil, "off", "auto", func(c *Cluster) *int64 { return &c.BalanceLoad }},
+	{"regionfast.balance_load", "on", "Whether a node that is short of CPU sends SQL clients to the others of its region.",
+		nil, "off", "on", func(c *Cluster) *int64 { return &c.BalanceLoad }},
 	{"regionfast.catch_up_rate", "0", "The most bytes a second that one node takes in to catch up; 0 is no cap.",
 		sizeUnits, "1MB", "100GB", func(c *Cluster) *int64 { return &c.CatchUpRate }},
 	{"regionfast.change_retention", "12h", "How far a replication slot or an archive may fall behind before it is lost.",
@@ -98,13 +95,8 @@ func (s *ClusterSetting) Key() base.Key { return kv.FirstSQLKey + "c" + base.Key
 
 var quantity = regexp.MustCompile(`^([0-9]{1,9}) ?([a-z]+)$`)
 
-func (s *ClusterSetting) isAuto(text string) bool { return s.most == "auto" && Fold(text) == "auto" }
-
 // number returns zero for text that is not a quantity.
 func (s *ClusterSetting) number(text string) float64 {
-	if s.isAuto(text) {
-		return Auto
-	}
 	if s.units == nil {
 		if on, _ := Bool(s.Name, text); on {
 			return 1
@@ -121,9 +113,6 @@ func (s *ClusterSetting) number(text string) float64 {
 
 // Check returns an error unless the text is a value that the setting can have.
 func (s *ClusterSetting) Check(text string) error {
-	if s.isAuto(text) {
-		return nil
-	}
 	if s.units == nil {
 		_, err := Bool(s.Name, text)
 		return err

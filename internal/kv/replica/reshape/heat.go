@@ -5,11 +5,9 @@ import (
 	"strings"
 
 	"regionfast/internal/base"
-	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica/participant"
-	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -100,36 +98,3 @@ func (l *Range) SplitForLoad() {
 
 // Rate returns the range's requests a second.
 func (l *Range) Rate() float64 { return l.heat.Rate(l.shard.Loop.Now) }
-
-// Sheddable reports whether the range is in place and at rest.
-func (l *Range) Sheddable() bool {
-	busy := l.changing != 0 || l.moving || l.awaitsMove || l.awaitsTransfer
-	return l.leader.Open() && !busy && l.leader.FullyReplicated()
-}
-
-// Relocate starts a move or a lease transfer that placement has chosen.
-func (l *Range) Relocate(relocation placement.Relocation) {
-	l.shard.Count.RangesShed.Add(1)
-	l.leader.TickIn(0)
-	if replica, ok := l.state.Descriptor.On(relocation.Leaseholder); ok {
-		l.shedTo = replica.ID
-		return
-	}
-	next := l.state.Descriptor.Next()
-	next.PlacementKey = relocation.PlacementKey
-	l.ProposeDescriptor(state.Describe, next)
-}
-
-// shedTransferee returns the replica that placement has chosen to relieve this node of the lease, if it still can.
-func (l *Range) shedTransferee() (directory.ReplicaID, bool) {
-	if l.shedTo == 0 {
-		return 0, false
-	}
-	replica, _ := l.state.Descriptor.On(l.shedTo.Node())
-	isVoter := replica.ID == l.shedTo && replica.Role == directory.Voter
-	if node := l.shard.Peers.Cluster.Node(l.shedTo.Node()); !isVoter || !node.Live || !node.Fit ||
-		!l.readyToLead(l.shedTo) {
-		l.shedTo = 0
-	}
-	return l.shedTo, l.shedTo != 0
-}

@@ -49,7 +49,6 @@ func (l *Range) StartMoving() {
 	if !l.moving {
 		l.moving = true
 		l.shard.moving++
-		l.shard.Count.Moving.Add(1)
 	}
 }
 
@@ -58,7 +57,6 @@ func (l *Range) stopMoving() {
 		l.leaveLane()
 		l.moving = false
 		l.shard.moving--
-		l.shard.Count.Moving.Add(-1)
 	}
 }
 
@@ -92,9 +90,6 @@ func (l *Range) TickPlacement() (unfinished bool) {
 		} else if first, found := l.firstReady(l.successorsByRoom()); found {
 			transferee = first
 		}
-	}
-	if !handOver {
-		transferee, handOver = l.shedTransferee()
 	}
 	relieved := false
 	if !handOver && d.Home != "" && d.Home != node.Region && s.Loop.Now >= l.RestsTo {

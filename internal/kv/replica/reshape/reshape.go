@@ -136,9 +136,8 @@ type Shard struct {
 
 // Counts may be read by any task.
 type Counts struct {
-	TableRequests     atomic.Int64 // for users' rows, at leaseholders
-	Moving            atomic.Int64 // the same as Shard.moving
-	RangesShed, Thaws atomic.Int64
+	TableRequests atomic.Int64 // for users' rows, at leaseholders
+	Thaws         atomic.Int64
 }
 
 // NewShard takes the server that answers the shard's requests, and the count of its leases.
@@ -188,8 +187,7 @@ type Range struct {
 	ranking    ranking
 
 	traffic placement.Traffic
-	usedAt  time.Duration       // when traffic last counted a request, or zero
-	shedTo  directory.ReplicaID // the replica that is to take the lease off this busy node, or zero
+	usedAt  time.Duration // when traffic last counted a request, or zero
 
 	bytes, measured int64 // the size, and State.Written at the time
 
