@@ -61,6 +61,14 @@ func (c *Cluster) DealSuccessors(
 func (c *Cluster) HotSuccessors(d *directory.Descriptor, old base.NodeID, m Measurements) []directory.ReplicaID {
 	line := c.lineOfSuccession(d, old, m)
 	outage := c.newOutage(d, old, m)
+	isAway := func(r directory.Replica) bool { return c.isDown(c.Node(r.ID.Node()).Region) }
+	if n := c.Node(old); n.Live && n.Sick && !slices.ContainsFunc(d.Replicas, isAway) {
+		for i := range line { // no region has another's clients
+			if line[i].preference == hasClients {
+				line[i].preference = spreadOver
+			}
+		}
+	}
 	total := func(s successor) time.Duration {
 		sum := commitTime(outage.gateway.ID, s.id.Node(), outage.survivors, outage.quorum, m)
 		for _, gateway := range outage.survivors {
@@ -153,7 +161,7 @@ type outage struct {
 	survivors  []Node   // its live voters in other regions
 	quorum     int      // of those
 	gateway    Node     // the surviving voter nearest to that region, which stands for where its clients go
-	spared     string   // the region that has a lost one's clients, if any: the gateway's, unless the node is only sick
+	spared     string   // the region that has a lost one's clients: the gateway's, unless the node is only sick
 	nearEnough []string // the regions through which those clients' commits take at most maxDetour longer than the best
 }
 
@@ -182,7 +190,6 @@ func (c *Cluster) newOutage(d *directory.Descriptor, lost base.NodeID, m Measure
 	o.spared = o.gateway.Region
 	// A sick node's region is not lost. If another one is, its neighbour has twice the clients already.
 	if n := c.Node(lost); n.Live && n.Sick {
-		o.spared = ""
 		isAway := func(r directory.Replica) bool { return c.isDown(c.Node(r.ID.Node()).Region) }
 		if i := slices.IndexFunc(d.Replicas, isAway); i >= 0 {
 			o.spared = nearestTo(d.Replicas[i].ID.Node()).Region
