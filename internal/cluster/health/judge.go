@@ -251,8 +251,16 @@ func (j *judge) seemsStarved() bool {
 		j.supply.wasShort(0) && j.supply.isBelow(&j.cpu, deepTenths)
 }
 
-// wantsCPU reports whether the node gets too little CPU, whether or not that has made it sick.
-func (j *judge) wantsCPU() bool { return j.shortage || j.findings[ShortOfCPU].present() }
+// wantsCPU returns the verdict of the last round.
+func (j *judge) wantsCPU() want {
+	switch {
+	case j.findings[ShortOfCPU].present():
+		return wantsMuch
+	case j.shortage:
+		return wantsSome
+	}
+	return wantsNothing
+}
 
 func rounded(d time.Duration) time.Duration {
 	if d < 10*time.Millisecond {

@@ -154,7 +154,7 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 	m.judge.lookAtPeers(m.cfg.Host.Now(), peers)
 	sessions := m.sessions()
 	region := m.canvassRegion(len(m.shedder.steps) > 0 || len(sessions) > 0 && isQueueing(readings))
-	m.judge.mayShedClients = m.shedder.mayRelieve(sessions, region)
+	m.judge.mayShedClients = m.shedder.mayRelieve(readings, sessions, region)
 	m.judge.compare(m.cfg.Host.Now(), reference, m.tryCPU)
 	m.steerClients(readings, sessions, region)
 

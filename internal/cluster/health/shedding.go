@@ -29,14 +29,17 @@ type Clients interface {
 }
 
 const (
-	// Clients leave in so many steps, unless the node is starved.
+	// Clients leave in so many steps. A node that gets too little CPU takes two at a time, and a sick one all.
 	shedSteps = 4
 	// A step needs strainedRounds of the last strainWindow, so that one flush or collection costs no client anything.
 	strainedRounds, strainWindow = 3, 4
 	// settleRounds is how long a step takes to show in the node's queues.
 	settleRounds = 2
 	// A step is taken back after a hold in which the node had room. The hold doubles if it is then soon strained again.
-	firstHold, longestHold = 4 * time.Second, 64 * time.Second
+	firstHold, longestHold = 2 * time.Second, 16 * time.Second
+	// Each connection that moves costs a neighbour a login. So neighbours with less than this many tenths of their supply
+	// to spare are given clients only by a node that is far worse off.
+	roomyTenths = 3
 )
 
 // region is what the node's neighbours have just said.
@@ -63,10 +66,22 @@ func (r region) typical() (queue, spare, supply time.Duration) {
 // hasEnoughTakers reports whether at least half of the nodes, this one counted, take clients.
 func (r region) hasEnoughTakers() bool { return 2*len(r.takers) > r.asked }
 
+// hasPlentyOfTakers is the same for two thirds. Each node that sheds makes the next one busier.
+func (r region) hasPlentyOfTakers() bool { return len(r.takers) >= min(r.asked, (2*(r.asked+1)+2)/3) }
+
 // serves reports whether a client has shown that it knows another node.
 func (r region) serves(client ClientID) bool {
 	return slices.ContainsFunc(r.takers, func(o offer) bool { return slices.Contains(o.Clients, client) })
 }
+
+// want is how badly a node lacks CPU, as its judge has found.
+type want uint8
+
+const (
+	wantsNothing want = iota
+	wantsSome         // it gets too little, but may keep its leases
+	wantsMuch         // it has the condition ShortOfCPU
+)
 
 // shedder decides which clients are away. It has no I/O and no clock.
 type shedder struct {
@@ -101,38 +116,43 @@ func (s *shedder) movable(sessions map[ClientID]int, r region) []ClientID {
 	return clients
 }
 
-// mayRelieve reports whether sending clients away may yet end the node's queue.
-func (s *shedder) mayRelieve(sessions map[ClientID]int, r region) bool {
-	return s.settling > 0 && len(s.steps) > 0 || len(s.movable(sessions, r)) > 0
+// mayRelieve reports whether sending clients away may yet end the node's queue. It cannot if the node has plenty to spare.
+func (s *shedder) mayRelieve(own Measures, sessions map[ClientID]int, r region) bool {
+	return s.settling > 0 && len(s.steps) > 0 || own.CPU >= own.Supply/2 && len(s.movable(sessions, r)) > 0
 }
 
-// decide takes a round's readings. A node that is starved sends away all the clients that it can.
-func (s *shedder) decide(now time.Duration, own Measures, starved bool, sessions map[ClientID]int, r region) {
+// decide takes a round's readings.
+func (s *shedder) decide(now time.Duration, own Measures, wants want, sessions map[ClientID]int, r region) {
 	s.settling = max(s.settling-1, 0)
 	copy(s.strained[1:], s.strained[:])
 	s.strained[0] = isQueueing(own)
-	if !r.hasEnoughTakers() {
-		s.steps = nil
+	s.recallStranded(r)
+	if len(r.takers) == 0 {
 		return
 	}
-	s.recallStranded(r)
 	queue, spare, supply := r.typical()
 	ownSpare := own.Supply - own.CPU
-	s.strained[0] = s.strained[0] && own.Queueing > 2*queue && ownSpare < spare*3/4 && ownSpare < own.Supply/2
-	hasRoom := !starved && own.Queueing <= toleratedQueueing+queue && (ownSpare >= spare || ownSpare >= own.Supply/2)
-	s.roomyFor += round
-	if !hasRoom {
-		s.roomyFor = 0
+	s.strained[0] = s.strained[0] && own.Queueing > 2*queue && ownSpare < spare*2/3 && ownSpare < own.Supply/2
+	theyHaveRoom := spare >= supply*roomyTenths/10
+	if wants == wantsNothing && (ownSpare >= spare || ownSpare >= own.Supply/2) {
+		s.roomyFor += round
+	} else {
+		s.roomyFor = max(s.roomyFor-round, 0)
 	}
 	// After a region's loss even a weak node must take its share. One with next to no CPU would only lose them again.
-	betterHere := queue >= 2*toleratedQueueing && !isQueueing(own) && !HasFarLessCPU(own.Supply, supply)
+	theyAreWorseOff := queue >= 2*toleratedQueueing && !isQueueing(own) ||
+		wants != wantsMuch && !theyHaveRoom && ownSpare > spare*3/2
+	betterHere := theyAreWorseOff && !HasFarLessCPU(own.Supply, supply)
+	stepsLeft := max(shedSteps-len(s.steps), 1)
 	switch {
-	case starved && !betterHere:
-		s.shed(now, s.movable(sessions, r))
+	case wants == wantsMuch && !betterHere && r.hasEnoughTakers():
+		s.shed(now, s.movable(sessions, r), sessions, stepsLeft)
 	case s.settling > 0:
-	case s.isStrained():
-		s.shed(now, firstShare(s.movable(sessions, r), sessions, max(shedSteps-len(s.steps), 1)))
-	case len(s.steps) > 0 && (s.roomyFor >= s.hold || betterHere):
+	case wants == wantsSome && r.hasEnoughTakers() && (theyHaveRoom || ownSpare < spare/2):
+		s.shed(now, s.movable(sessions, r), sessions, min(2, stepsLeft))
+	case s.isStrained() && theyHaveRoom && r.hasPlentyOfTakers():
+		s.shed(now, s.movable(sessions, r), sessions, 1)
+	case len(s.steps) > 0 && (s.roomyFor >= s.hold || betterHere || !r.hasEnoughTakers()):
 		s.takeBack(now)
 	}
 }
@@ -155,8 +175,11 @@ func (s *shedder) recallStranded(r region) {
 	s.steps = slices.DeleteFunc(s.steps, func(step []ClientID) bool { return len(step) == 0 })
 }
 
-// firstShare returns the first clients that together have one part in so many of the sessions, or a little more.
+// firstShare returns the first clients that together have about one part in so many of the sessions.
 func firstShare(clients []ClientID, sessions map[ClientID]int, parts int) []ClientID {
+	if parts == 1 {
+		return clients
+	}
 	total := 0
 	for _, client := range clients {
 		total += sessions[client]
@@ -164,15 +187,15 @@ func firstShare(clients []ClientID, sessions map[ClientID]int, parts int) []Clie
 	taken := 0
 	for i, client := range clients {
 		taken += sessions[client]
-		if taken*parts >= total*9/10 { // pools of one size differ a little
+		if taken*parts >= total*2/3 {
 			return clients[:i+1]
 		}
 	}
 	return clients
 }
 
-// shed sends clients away. Many go as several steps, so that they come back by degrees.
-func (s *shedder) shed(now time.Duration, clients []ClientID) {
+// shed takes so many steps, with the first of some clients.
+func (s *shedder) shed(now time.Duration, clients []ClientID, sessions map[ClientID]int, steps int) {
 	if len(clients) == 0 {
 		return
 	}
@@ -182,8 +205,11 @@ func (s *shedder) shed(now time.Duration, clients []ClientID) {
 		s.hold = firstHold
 	}
 	s.returnedAt = 0
-	perStep := (len(s.away()) + len(clients) + shedSteps - 1) / shedSteps
-	s.steps = slices.AppendSeq(s.steps, slices.Chunk(clients, perStep))
+	for ; steps > 0 && len(clients) > 0; steps-- {
+		step := firstShare(clients, sessions, max(shedSteps-len(s.steps), 1))
+		s.steps = append(s.steps, step)
+		clients = clients[len(step):]
+	}
 	s.settling = settleRounds
 	s.roomyFor = 0
 }

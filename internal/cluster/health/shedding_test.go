@@ -35,7 +35,7 @@ func (g *gatewayModel) pass(length time.Duration) int {
 		}
 		n := g.neighbours
 		neighbour := offer{Queueing: n.Queueing, CPU: n.CPU, Supply: n.Supply, Clients: g.elsewhere}
-		g.decide(g.now+round, own, false, sessions, region{asked: 9, takers: slices.Repeat([]offer{neighbour}, 9)})
+		g.decide(g.now+round, own, wantsNothing, sessions, region{asked: 9, takers: slices.Repeat([]offer{neighbour}, 9)})
 		if !slices.Equal(before, g.away()) {
 			g.changes++
 		}
@@ -66,8 +66,12 @@ func TestABusyNodeShedsOnlyAsManyClientsAsItMust(t *testing.T) {
 
 func TestClientsStayUnlessTheyAreBetterOffElsewhere(t *testing.T) {
 	for name, change := range map[string]func(*gatewayModel){
-		"they know no other node":      func(g *gatewayModel) { g.elsewhere = []ClientID{7} },
-		"the neighbours are as busy":   func(g *gatewayModel) { g.neighbours.CPU = 2100 * ms },
+		"they know no other node":    func(g *gatewayModel) { g.elsewhere = []ClientID{7} },
+		"the neighbours are as busy": func(g *gatewayModel) { g.neighbours.CPU = 2100 * ms },
+		"the neighbours have little room": func(g *gatewayModel) {
+			g.leases = 1900 * ms
+			g.neighbours.CPU = 2000 * ms
+		},
 		"the neighbours' work waits":   func(g *gatewayModel) { g.neighbours.Queueing = 11 * ms },
 		"the neighbours have no cores": func(g *gatewayModel) { g.neighbours.Supply = 1600 * ms },
 	} {
@@ -82,8 +86,9 @@ func TestClientsStayUnlessTheyAreBetterOffElsewhere(t *testing.T) {
 
 func TestClientsComeBackOnceTheyAreWorseOffElsewhere(t *testing.T) {
 	for name, change := range map[string]func(*gatewayModel){
-		"their other nodes have lost them": func(g *gatewayModel) { g.elsewhere = nil },
-		"the neighbours are full":          func(g *gatewayModel) { g.neighbours = supplied(30*ms, 2600*ms, 2700*ms) },
+		"their other nodes have lost them":  func(g *gatewayModel) { g.elsewhere = nil },
+		"the neighbours have far less room": func(g *gatewayModel) { g.neighbours.CPU = 2200 * ms },
+		"the neighbours are full":           func(g *gatewayModel) { g.neighbours = supplied(30*ms, 2600*ms, 2700*ms) },
 	} {
 		g := newGatewayModel()
 		g.leases = 1400 * ms
@@ -100,7 +105,7 @@ func TestHalfOfARegionAlwaysTakesClients(t *testing.T) {
 	for _, c := range []struct{ nodes, takers, away int }{{1, 0, 0}, {2, 1, 1}, {3, 1, 0}, {3, 2, 1}, {10, 4, 0}, {10, 5, 1}} {
 		var s shedder
 		r := region{asked: c.nodes - 1, takers: slices.Repeat([]offer{neighbour}, c.takers)}
-		s.decide(round, supplied(50*ms, 500*ms, 500*ms), true, map[ClientID]int{1: 10}, r)
+		s.decide(round, supplied(50*ms, 500*ms, 500*ms), wantsMuch, map[ClientID]int{1: 10}, r)
 		if len(s.away()) != c.away {
 			t.Errorf("%+v: %v are away", c, s.away())
 		}
@@ -116,12 +121,32 @@ func TestANodeIsSickOnlyIfSheddingClientsIsNotEnough(t *testing.T) {
 		w := &ward{judge: newJudge()}
 		w.pass(10*time.Second, usual, usual, ShortOfCPU)
 		w.mayShedClients = true
-		if had := w.pass(2*time.Second, own, usual, ShortOfCPU); (had > 0) != sickAtOnce || !w.wantsCPU() {
+		if had := w.pass(2*time.Second, own, usual, ShortOfCPU); (had > 0) != sickAtOnce || w.wantsCPU() == wantsNothing {
 			t.Errorf("%+v: it was short of CPU for %v, while it had clients to shed", own, had)
 		}
 		w.mayShedClients = false
 		if had := w.pass(round, own, usual, ShortOfCPU); had == 0 {
 			t.Errorf("%+v: it keeps its leases, with no clients left to shed", own)
+		}
+	}
+}
+
+// Most clients are other regions' servers, which have one session each.
+func TestAStarvedNodeShedsHalfOfItsSessionsAtFirst(t *testing.T) {
+	sessions := map[ClientID]int{}
+	for client := range ClientID(20) {
+		sessions[client+1] = 1
+		if client < 4 {
+			sessions[client+1] = 100
+		}
+	}
+	neighbour := offer{Queueing: ms, CPU: 1500 * ms, Supply: 2700 * ms, Clients: slices.Collect(maps.Keys(sessions))}
+	r := region{asked: 9, takers: slices.Repeat([]offer{neighbour}, 9)}
+	for salt := range uint32(50) {
+		s := shedder{salt: salt << 16}
+		s.decide(round, supplied(20*ms, 1400*ms, 1700*ms), wantsSome, sessions, r)
+		if large := slices.DeleteFunc(s.away(), func(client ClientID) bool { return client > 4 }); len(large) != 2 {
+			t.Fatalf("of four large clients, %v are away", large)
 		}
 	}
 }
