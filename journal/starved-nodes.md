@@ -93,6 +93,18 @@ Stepping down made things worse at first. A sick leader used to name new success
 Changing those names also changed a second region's loss, and leases then came to rest later in 8 of 200 seeds of `TestALeaseRestsThoughASurvivorHasForgottenItsLostHome`.
 The starved node's rounds of half a second also took 0.7 to 0.8 s, since the task that ends them waits for the core too.
 
+**Real processes still miss the target, by one second.** These are 052458f3 and the same with all of those steps, in turns on a quiet machine of 32 cores. The model had 12,000 ranges and
+7,500 transfers a second, and eu-central had been dead for six seconds. Each cell has three runs, in ms. The host was busy during the first run of the old build.
+
+    tools/slow_node.py --loops 5,0,1 --at 7 --seconds 8 --away eu-central -- bin/regionfast --rate 7500 --ranges 12000 --accounts 200000
+
+| p99 | Five sixths lost: the first second | The fourth | The fifth | The sixth | Half lost: the worst from 3 s on |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4,588; 3,080; 3,539 | 2,294; 999; 1,212 | 1,311; 434; 852 | 1,049; 184; 344 | 311; 188; 184 |
+| After | 3,539; 3,146; 3,146 | 1,245; 705; 819 | 803; 180; 213 | 188; 180; 180 | 184; 201; 270 |
+
+The node was sick within about a second in every run, and well again 2.8 to 4.2 s after the loops had ended. When its clients came back, one second's p99 reached 303 to 401 ms.
+
 ## Why nodes stayed sick
 
 On 50 machines, several nodes were sick while their hosts took under half a core and two were idle. We read the cause from the code. The trial asked for half as much again as the node's
