@@ -30,10 +30,11 @@ A pool either uses a node or shuns it, so the degrees come from the number of ap
 | Part of the rule | What it is for |
 | --- | --- |
 | The node's work waits over 5 ms, and twice as long as its neighbours', in three rounds of four | Nobody loses a connection for one flush, or at a low load. |
-| It has under three quarters of their spare CPU, and uses over half of its supply | Nodes that share cores, or are all busy, keep their clients. |
+| It has under two thirds of their spare CPU, and uses over half of its supply | Nodes that share cores, or are all busy, keep their clients. |
 | It asks its neighbours each round while its work waits | Their pings are 2.5 s apart among 50 nodes. After a surge each node would have thought itself alone. |
 | Clients return when it has as much to spare as they do, or half of its supply | The gap between the two thresholds is wider than a quarter of the clients. |
-| A node that is starved sends all at once, and is sick only if its work still waits a second later | Leases cost a trip to another region. |
+| They have 30% to spare, and two thirds of the region take clients | Each connection that moves costs a neighbour a login. |
+| A node that is starved sends half and then the rest, and is sick only if its work still waits a second later | Leases cost a trip to another region. |
 
 ## Results
 
@@ -42,3 +43,17 @@ Its clients leave after 1.5 s, it keeps its leases, and p99 is 160 ms from the t
 
 In the model at 15,000 transfers a second, on a quiet machine, no node sent any client away. p99 was 168, 167 and 378 ms, against 4,817 (on a busy host), 176 and 167 before.
 So the merchant's node is not short of CPU there, and those runs show neither a gain nor a cost. Nor were clients sent away when one node lost half of its core at 7,500 a second.
+
+## On 50 machines, the first rule shed too much
+
+46d9f32a had the first rule, among other changes. In rising steps p99 was 234 ms at 60,000 transfers a second, 332 at 80,000 and 472 at 100,000, and at most two nodes were sick at the end of any 15 s.
+That is one run, so we do not know this change's share. But 15 to 25 nodes had clients away at once. After us-east was cut off, us-central had nodes with 235 to 446 commits a second and 1.2 idle cores,
+beside others with 3,400 and 0.5. A cold jump to 100,000 did not recover, and nor did that cut.
+
+| What the logs and samples showed | The rule since |
+| --- | --- |
+| Neighbours with a fifth to spare counted as having room, and paid a login for each connection. | They need 30%, unless the node is starved and has under half of their spare CPU. |
+| Half of a region shed. When one more did, all took every client back at once. | A busy node needs two thirds to take clients. Clients come back a step at a time. |
+| One round of a mild shortage sent all clients away. | It sends half. |
+| A return needed up to 64 s without one slow round, on hosts that cause such rounds all the time. | It needs 2 to 16 s with spare CPU, and a bad round costs one round. It needs none if the others have little room and the node half as much again. |
+| Clients came back by their number, though 16 of the 20 had hardly any sessions. | Steps go by sessions. |
