@@ -48,3 +48,11 @@ The period now rises in proportion to the cores' use, from 2 to 8 ms. The tick r
 | Now | 3.8 | 5.6 | 6.5 | 7.4 |
 | Tick before, ms | 1 | 1 | 1.9 | 3.9 |
 | Now | 1 | 1.7 | 2.9 | 4.6 |
+
+## What the other packets are
+
+We counted frames by link and by kind on 15 nodes at 1,800 transfers a second, on cores that were 77% busy. A node sent 525 Live frames a second to other regions, for 127 beats.
+So nearly all were the four of each beat. It sent 404 inside its region, and 250 on Control connections: polls for the time, pings, and searches for witnesses. TCP added
+16% of bare acknowledgements to the Live frames, and 46% to the others.
+
+That count also showed neighbours being taken for distant. One slow receipt was enough, and their reads then waited for the beat for a second. A link's distance now rises only slowly.

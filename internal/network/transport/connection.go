@@ -45,6 +45,7 @@ type connection struct {
 	// The sending direction. Neither count includes receipts.
 	written, confirmed atomic.Uint64 // bytes
 	roundTrip          atomic.Int64
+	bareTrip           atomic.Int64 // see noteTrip
 	frameCompressor
 
 	// The receiving direction.
@@ -178,11 +179,21 @@ func (c *connection) takeReceipt(f frame) error {
 	c.heardReceipts.Add(receiptSize)
 	count := binary.BigEndian.Uint64(f.body)
 	c.confirmed.Store(count &^ fullBit)
-	c.roundTrip.Store(int64(between(f.stamp, stamp())))
+	c.noteTrip(between(f.stamp, stamp()))
 	if count&fullBit != 0 {
 		c.toldFull(time.Since(epoch))
 	}
 	return nil
+}
+
+// noteTrip takes a round trip. The bare one falls at once, but needs about eight slow seconds to make a neighbour seem
+// distant. After one stall, that neighbour's reads would otherwise wait for the beat until the next receipt.
+func (c *connection) noteTrip(trip time.Duration) {
+	c.roundTrip.Store(int64(trip))
+	if bare := time.Duration(c.bareTrip.Load()); bare != 0 {
+		trip = min(trip, bare+bare/4+time.Millisecond)
+	}
+	c.bareTrip.Store(int64(trip))
 }
 
 // watch is called once a round. It sends a receipt if one is owed, and ends the connection if it has been silent for

@@ -35,7 +35,7 @@ func (l *link) urgencyOf(class host.Class) urgency {
 	if class == host.Unhurried && (beating || busy) && l.wroteWithin(3*host.MaxHold, now) {
 		return unhurried
 	}
-	switch far := l.peer.roundTrip() > distant; {
+	switch far := l.peer.isDistant(); {
 	case far && beating:
 		return onBeat
 	case !far && busy && l.wroteWithin(2*max(l.net.ticker.gap(), l.peer.wantedGap()), now):

@@ -348,7 +348,7 @@ func TestMessagesToADistantPeerWaitForTheBeatButNotForEver(t *testing.T) {
 	defer n.Close()
 	for id, trip := range map[base.NodeID]time.Duration{2: 2 * distant, 3: distant / 2} {
 		c := new(connection)
-		c.roundTrip.Store(int64(trip))
+		c.bareTrip.Store(int64(trip))
 		n.peer(id).links[host.Control].connections[dialled].Store(c)
 	}
 	send := func(to base.NodeID, class host.Class) *queue {

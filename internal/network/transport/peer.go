@@ -59,6 +59,12 @@ func (p *peer) roundTrip() time.Duration {
 	return 0
 }
 
+// isDistant reports whether the peer seems to be in another region.
+func (p *peer) isDistant() bool {
+	c := p.links[host.Control].connection()
+	return c != nil && time.Duration(c.bareTrip.Load()) > distant
+}
+
 func (p *peer) runsSeen() int {
 	p.mu.RLock()
 	defer p.mu.RUnlock()

@@ -148,7 +148,7 @@ func TestAPeerThatIsShortOfCPUIsSentFewerFrames(t *testing.T) {
 			to.members.Merge(from.member)
 			to.Send(1, host.Control, 0, nil)
 			next(t, from.inbox)
-			from.peer(2).links[host.Control].connection().roundTrip.Store(int64(trip))
+			from.peer(2).links[host.Control].connection().bareTrip.Store(int64(trip))
 
 			began, sent := time.Now(), 0
 			for ; time.Since(began) < lasts; sent++ {
@@ -191,5 +191,26 @@ func TestAMessageThatIsSentBeforeAFrameLeavesWithIt(t *testing.T) {
 	from.ticker.tick(0)
 	if traffic := from.Traffic(host.Live); traffic.SentFrames != 3 || traffic.SentMessages != 4 {
 		t.Errorf("%d messages took %d frames, and not 4 in 3", traffic.SentMessages, traffic.SentFrames)
+	}
+}
+
+func TestAFewSlowTripsDoNotMakeANeighbourDistant(t *testing.T) {
+	n := NewNetwork(Config{Self: base.Process{Node: 1}})
+	defer n.Close()
+	p, c := n.peer(2), new(connection)
+	p.links[host.Control].connections[dialled].Store(c)
+	for _, step := range []struct {
+		trip    time.Duration
+		times   int
+		distant bool
+	}{
+		{2 * distant, 1, true}, {time.Millisecond, 1, false}, {time.Second, 5, false}, {2 * distant, 5, true},
+	} {
+		for range step.times {
+			c.noteTrip(step.trip)
+		}
+		if p.isDistant() != step.distant {
+			t.Errorf("after %d more trips of %v, the peer is distant: %v", step.times, step.trip, !step.distant)
+		}
 	}
 }

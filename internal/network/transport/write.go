@@ -40,7 +40,7 @@ func (l *link) write(c *connection) {
 		now := time.Since(epoch)
 		lastWrite := time.Duration(l.lastWrite.Load())
 		pause := c.gatherFor(now, lastWrite)
-		if l.peer.roundTrip() > distant && l.net.pacer.busy(now) && !l.net.holding.hasBeat(now) {
+		if l.peer.isDistant() && l.net.pacer.busy(now) && !l.net.holding.hasBeat(now) {
 			pause = max(pause, lastWrite+farGap-now)
 		}
 		if pause > 0 && l.queue.size() < frameSize {
@@ -77,7 +77,7 @@ func (l *link) writeBatch(c *connection) (err error) {
 	for i, f := range b.frames {
 		var flags uint32
 		if l.class == host.Live { // Bulk keeps within the link by itself, and counts on knowing what it sends
-			f, flags = c.compress(now, f, b.bytes[0] > usual && l.peer.roundTrip() > distant)
+			f, flags = c.compress(now, f, b.bytes[0] > usual && l.peer.isDistant())
 			b.frames[i] = f
 		}
 		seal(f, uint32(now.Microseconds()), flags, l.net.ticker.gap())
