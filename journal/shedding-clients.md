@@ -39,7 +39,7 @@ A pool either uses a node or shuns it, so the degrees come from the number of ap
 ## Results
 
 In the simulator, one node of four in a region loses half of its CPU at 60% of the peak (`TestANodeThatIsALittleShortOfCPUShedsClientsAndKeepsItsLeases`).
-Its clients leave after 1.5 s, it keeps its leases, and p99 is 160 ms from the third second on.
+Its clients leave after 1.9 s, it keeps its leases, and p99 is 160 ms from the third second on.
 
 In the model at 15,000 transfers a second, on a quiet machine, no node sent any client away. p99 was 168, 167 and 378 ms, against 4,817 (on a busy host), 176 and 167 before.
 So the merchant's node is not short of CPU there, and those runs show neither a gain nor a cost. Nor were clients sent away when one node lost half of its core at 7,500 a second.

@@ -105,6 +105,9 @@ The starved node's rounds of half a second also took 0.7 to 0.8 s, since the tas
 
 The node was sick within about a second in every run, and well again 2.8 to 4.2 s after the loops had ended. When its clients came back, one second's p99 reached 303 to 401 ms.
 
+We do not know where the remaining time goes. Transfers that were due in the first second still waited over 3 s, whether the leases lapsed, were released or were transferred. A profile of the starved
+node's first three seconds, on a busy machine, is flat: stepping down took 7% of its CPU, and TLS handshakes with clients that it then refused took another 7%. So a message that ends all support at once may yet gain something.
+
 ## Why nodes stayed sick
 
 On 50 machines, several nodes were sick while their hosts took under half a core and two were idle. We read the cause from the code. The trial asked for half as much again as the node's
@@ -117,4 +120,4 @@ On a shared machine, a node that could get 6.6 cores was once sick because its p
 
 - We thought that the leases were the trouble. But the clients came back to the starved node twice, because its neighbours were working off its backlog and so had queues.
 - Whether clients should leave went by the slowest other node of the region. Among ten real machines one is always slow, and the decision changed every few seconds. The slowest quarter no longer counts.
-- Clients now leave [by degrees](shedding-clients.md). Leases still go all together.
+- Clients now leave [by degrees](shedding-clients.md). Leases still go all together. On 50 machines half of them were about 0.3 of a core, so few shortages would be cured by half and not by the clients.
