@@ -49,6 +49,46 @@ The period now rises in proportion to the cores' use, from 2 to 8 ms. The tick r
 | Tick before, ms | 1 | 1 | 1.9 | 3.9 |
 | Now | 1 | 1.7 | 2.9 | 4.6 |
 
+## What it gains
+
+This is the model at 15,000 a second on a quiet machine of 32 cores, with 300,000 accounts and 3,000 ranges. One young cluster changed variant for each step of 5 s, in three runs.
+Each run's first step is left out. The cores waited 2 to 9 s for the host's, and every run passed the ledger's check. The build is 587152f5, with switches that were not kept.
+
+| | CPU, µs | Packets between nodes | Syncs | us-central's local median over the trip, ms | A quiet read, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 750; 760; 750; 740; 750; 730 | 2.4 to 2.8 | 0.23 | 20 to 30 | 10.4 to 13.4 | 231; 169; 168; 165; 166; 166 |
+| The deciding follower, [near attesters](near-attesters.md), and one round of witnesses for each tick | 760; 770; 770 | 2.4 to 2.5 | 0.22 | 19 to 23 | 11.8 to 12.4 | 170; 185; 169 |
+| **Those, and the new period and tick** | 740; 730; 730; 700; 730; 690 | 1.9 to 2.1 | 0.15 | 18 to 25 | 9.7 to 14.1 | 172; 174; 171; 167; 174; 167 |
+
+So a transfer costs about 4% less CPU and a fifth fewer packets, and a local one takes no longer. The three changes of the second row save time and no CPU. They were not measured apart here.
+The slowest transfers gain nothing from them, and pay about 3 ms for the longer beats. **We had calculated 70 µs, and found 25.** A third fewer beats saved far less than a third of
+0.6 ms each, so much of what we had counted as a beat's fixed cost follows its bytes.
+
+On 50 machines, 46d9f32a had these changes among many others. The machines were not the same ones as before, and each figure is one step.
+
+| Offered | 40,000 | 60,000 | 80,000 |
+| --- | --- | --- | --- |
+| Packets between nodes for a transfer, before | 9.5 | 6.0 | 4.2 |
+| After | 6.5 | 4.6 | 3.3 |
+
+**A local transfer from us-central still took 81 ms there, at 60,000/s.** A TCP handshake inside a region took 2.5 to 7 ms under that load, and 5 to 9 to a load machine. So the commit's three
+round trips spend about 15 ms in tunnels. Two beats and two ticks take about 13 by calculation, which leaves 13 for syncs and for cores. We did not measure those, nor rule out the commit wait.
+
+## Tried or considered, and not built
+
+| | Gain | Why not |
+| --- | --- | --- |
+| A slack of 4 ms for Go's monitor thread, which took 3% of the CPU in `perf` | 710 µs against 720, as means of six steps, which is within the noise | A thread in a sync or a disk read would keep its processor four times as long. |
+| Writing the log with `O_DIRECT` | A write of 15 kB and its sync took 149 and 194 µs of CPU in place of 219 and 281, in a C program. That is 2% of a transfer. | A follower that catches up would have its entries read from the disk. |
+| One copy of an arrived frame, and not one for each message | Under 1%, by calculation | Most of the bytes are entries that followers keep, and one would keep the whole frame. |
+| Every second beat for partners beyond the majority | A fifth of the far frames | Those links carry the slowest 1% of transfers. |
+| Reading while the witnesses are asked | It halves a read's hops, so the tick could double | See below. |
+
+That last one can be safe. The leaseholder serves the read a margin above its own `Latest`, and raises the read mark to there. The gateway accepts the row only if no witness's
+`Latest` was higher, and otherwise reads again. But SQL waits for the witnesses before it takes the catalog, so that check must move too.
+
+The hot row was profiled again. `BenchmarkMerchant` takes 26 µs for a payment, on a shared machine, and no function has a tenth of that. We changed nothing there.
+
 ## What the other packets are
 
 We counted frames by link and by kind on 15 nodes at 1,800 transfers a second, on cores that were 77% busy. A node sent 525 Live frames a second to other regions, for 127 beats.

@@ -31,3 +31,5 @@ has the highest of its records' timestamps, so it is above three machines' readi
 
 **How often.** A transfer has three participants. If leases are spread evenly, two distinct other nodes are among them 94% of the time with ten nodes
 a region, and 44% with three. Such a commit also wakes its session once less.
+
+**What it gains** was not measured by itself. [With the changes to the beat](longer-beats.md#what-it-gains), the model's local median fell by about 3 ms. On 50 machines it did not fall.
