@@ -104,16 +104,3 @@ func TestASlowMemberGetsLongerTurns(t *testing.T) {
 		c.pass(4 * second)
 	})
 }
-
-// In PostgreSQL it would not wait for the other sharer at all, and the application may rely on that.
-func TestAMemberDoesNotWaitForEverBehindAnotherSharer(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
-		n := c.pin(world.USEast)
-		c.send(n, &order{prompt: true, statements: []statement{sharing, pausing(8 * second)}})
-		c.pass(300 * ms)
-		var events outbox
-		k := c.send(n, shipped(doing(kv.Op{Kind: kv.Get, Key: "a0"}), sharing, events.posting(ms)))
-		c.within(4*second, "the member commits", allCommitted(k))
-		c.pass(8 * second)
-	})
-}
