@@ -32,7 +32,8 @@ These are single runs of that command, on a shared machine whose load is given. 
 | Joint locks | 108 | 6,582 | 0.60 | 6.1 | 21.1 | 122 |
 | A transaction that ends in ROLLBACK is shipped, if its text writes | 125, pinned; 165 | 9,011; 6,361 | 0.45; 0.74 | 4.7; 5.4 | 21.4; 36.0 | 76; 78 |
 | Fewer members are sent back, and a rerun locks the row that it lost | 98, pinned | 9,863 | 0.42 | 4.6 | 13.9 | 87 |
-| It is shipped if it only calls functions, too | 220 | 6,409 | 0.74 | 3.7 | 5.2 | 1 |
+| One that ends in ROLLBACK is shipped whatever its text | 265, pinned; 220; 379 | 10,204; 6,409; 3,899 | 0.47; 0.74; 1.27 | 2.8; 3.7; 6.2 | 7.2; 5.2; 7.0 | 5; 1; 142 |
+| A function that reads a hot row before its first write is shipped (another seed) | 254, pinned | 11,290 | 0.45 | 2.3 | 9.0 | 5 |
 
 In the simulator, 40 clients pay one hot row from 17 others, which six more clients keep adding to and locking. The old recalls committed 1,014 to 1,123 members in 12 s, with 52 to 58 refused groups.
 Joint locks commit 1,850 to 1,881, with one.
@@ -43,6 +44,8 @@ Joint locks commit 1,850 to 1,881, with one.
   One that read a hot row before it locked it lost all its sixteen runs. The tail came from about one payment in a thousand that did not run as a member.
 - **Those had been sent back for three reasons.** They ended in ROLLBACK. They had lost a turn of 20 ms thirteen times on a busy machine. Or they had read a row FOR SHARE that somebody held for a moment.
   Now the first are members, the second get turns of up to 320 ms, and the third wait for 1 s.
+- **Some were never shipped.** `SELECT debit(...), credit(...)` does not show that it writes. If it met a hot row in a plain read, it stopped speculating before its first write, and so was never found out.
+  Our trace left out the transactions that seemed only to read, and we found these by sorting the slow payments by their form.
 - **A recall has a head start in the row's queue, and passes its own executor's locks.** By reading, it would then have kept a client waiting for 5 s. So a recall that has missed a row first lets the executor's own locks on it go.
 
 ## What it costs
@@ -50,6 +53,20 @@ Joint locks commit 1,850 to 1,881, with one.
 - While other transactions are using its rows, each member makes one more trip, and each of its rows is locked and released.
 - A client that wants a hot row's lock waits for the recalls that have it, which is up to three rounds. It was one or two.
 - A sharer that draws may wait for 1 s behind another sharer, which in PostgreSQL it would not.
+
+`bench ledger --function --rate 700`, on eight shared cores, had a p50 of 294 ms before and 310 after, in one run each. We have not measured the groups' peak since.
+
+## What stands in the way
+
+**The aim, that no payment waits over 5 s, is missed by about one payment in 2,000.** In the last run two of the five had read a hot row FOR SHARE and then drawn an id. Such a member is sent back after 1 s,
+whoever holds the row, and then takes real locks. It should be sent back only if the holder is a sharer, which the leaseholder does not yet say. In one earlier run two members were sent back just after
+a schema change of another table, and we did not find out why. A transaction that is sent back is never shipped again, so nothing bounds its rounds but its sixteen tries.
+
+Two pauses on hot rows are unchanged:
+
+- Transactions that take real locks can still deadlock, and the simulator still finds a seed in which 16 commits take 3 s.
+- `LOCK TABLE` stops a table's groups for 4 s, since its gate stays closed for that long. A closing could state its own term: half a second for the first, and 4 s for one that follows another.
+  That changes a stored row, and costs a periodic locker's writers a second refusal. It is not built.
 
 ## Groups and exact commits
 
@@ -69,6 +86,7 @@ regionfast bench ledger --schema serial --secure --cores-per-region 4 --accounts
 
 Groups carry a quarter as much, and that is one node's limit, however large the cluster. **So exact commits stay.** The two now have one rule, which only the executor applies: a row is the groups' while members that must see it contend
 for it, and otherwise the exact commits'. Gateways used to let a run try an exact commit four times a second, to find out. That is deleted.
+From a cold start at 1,500 a second on eight shared cores, p99 was 1.6 s and then 191 ms before all these changes, and 1.8 s and then 189 ms after them, in one run each.
 
 ## Smaller deletions
 
