@@ -53,6 +53,7 @@ func (c *Core) watchQueues(ctx context.Context) {
 	c.grantor.Cores = c.cfg.Scheduler.Cores()
 	var state overload
 	var cores fullness
+	var disks slowDisks
 	var silentFor, toldAt time.Duration
 	for signal := h.NewSignal(); ctx.Err() == nil; {
 		pause := admission.ObserveEvery
@@ -76,7 +77,8 @@ func (c *Core) watchQueues(ctx context.Context) {
 			})
 		}
 		c.followCores()
-		c.grantor.Observe(now, c.steeringDelay(waits, state.strain), c.limiter, c.others())
+		steering := disks.discount(waits, c.grantor.AtItsSmallest(), pause+now-due)
+		c.grantor.Observe(now, c.steeringDelay(steering, state.strain), c.limiter, c.others())
 		c.tellScheduler(waits[cpu], &cores)
 		c.reportOverload(&state, waits, pause+now-due)
 		if now-toldAt >= admission.TellStraysEvery {
