@@ -80,7 +80,7 @@ func TestAFewClientsWaitOutAStallAndAreNotRefused(t *testing.T) {
 				if err := ticket.Acquire(t.Context(), []base.NodeID{2}); err != nil {
 					t.Error(err)
 				}
-				ticket.End(Answered)
+				ticket.End(true)
 			})
 		}
 		time.Sleep(time.Second)
@@ -100,7 +100,7 @@ func TestOnlyTheFirstCallOfATransactionWaits(t *testing.T) {
 			}
 			ticket.Release()
 		}
-		ticket.End(Answered)
+		ticket.End(true)
 		if err := ticket.Acquire(t.Context(), []base.NodeID{2}); !errors.Is(err, ErrRefused) {
 			t.Errorf("the next transaction got %v", err)
 		}
@@ -117,7 +117,7 @@ func TestARefusedTransactionKeepsItsPlace(t *testing.T) {
 			if ticket.Acquire(t.Context(), []base.NodeID{2}) == nil {
 				admitted <- fingerprint
 			} else {
-				ticket.End(Refused)
+				ticket.End(false)
 			}
 		}
 		send(7) // refused
@@ -236,7 +236,7 @@ func TestAnOverloadedNodeStaysBusyQuickAndFair(t *testing.T) {
 			mu.Unlock()
 			time.Sleep(wait + roundTrip)
 			g.TakeGrant(node, grantor.Grant())
-			ticket.End(Answered)
+			ticket.End(true)
 		}
 		for gateway, rate := range offered {
 			g := NewLimiter(base.NodeID(gateway+1), h)
@@ -315,7 +315,7 @@ func TestALaneSettlesWhereTheExecutorIsFull(t *testing.T) {
 		var clients sync.WaitGroup
 		for range 5 * capacity {
 			clients.Go(func() {
-				for ticket := g.NewTicket(nil); h.Now() < end; ticket.End(Answered) {
+				for ticket := g.NewTicket(nil); h.Now() < end; ticket.End(true) {
 					if ticket.EnterLane(t.Context(), 7) != nil {
 						continue
 					}

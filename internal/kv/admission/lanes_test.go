@@ -20,7 +20,7 @@ func shipWithoutPause(t *testing.T, h host.Host, clients int, trip time.Duration
 	var all sync.WaitGroup
 	for range clients {
 		all.Go(func() {
-			for ticket := g.NewTicket(nil); h.Now() < end; ticket.End(Answered) {
+			for ticket := g.NewTicket(nil); h.Now() < end; ticket.End(true) {
 				if ticket.EnterLane(t.Context(), 7) != nil {
 					continue
 				}

@@ -58,7 +58,7 @@ func TestCreditsThatNoCallUsesLapse(t *testing.T) {
 		if held := g.Stats().AdmissionCredits; held != 2 {
 			t.Errorf("%s: the next call has %d credits", c.name, held)
 		}
-		ticket.End(Answered)
+		ticket.End(true)
 		if held := g.Stats().AdmissionCredits; held != 0 || len(g.lapses.free) != len(g.lapses.places) {
 			t.Errorf("%s: %d credits outlast the transaction, or its place does", c.name, held)
 		}

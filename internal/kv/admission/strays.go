@@ -53,9 +53,9 @@ type departure struct {
 // departures is those that the other gateways may have to be told of, in order. The limiter's mutex guards it.
 type departures struct{ refused, left []departure }
 
-func (d *departures) add(one departure, ending Ending) {
+func (d *departures) add(one departure, leaving bool) {
 	list := &d.refused
-	if ending == Left {
+	if leaving {
 		list = &d.left
 	}
 	if one.fingerprint > lastLocal && len(*list) < maxRemembered {

@@ -38,7 +38,7 @@ func admittedFirst(t *testing.T, g *Limiter) uint64 {
 			ticket := ticketOf(g, fingerprint)
 			if ticket.Acquire(t.Context(), []base.NodeID{9}) == nil {
 				admitted <- fingerprint
-				ticket.End(Answered)
+				ticket.End(true)
 			}
 		})
 		time.Sleep(MaxWait / 4)
@@ -50,19 +50,25 @@ func admittedFirst(t *testing.T, g *Limiter) uint64 {
 }
 
 func TestATransactionKeepsItsAgeAtAnotherGateway(t *testing.T) {
-	waitAndEnd := func(ending Ending) func(*Ticket) {
+	answer := func(ticket *Ticket) { ticket.End(true) }
+	refuse := func(ticket *Ticket) { ticket.End(false) }
+	leave := func(ticket *Ticket) {
+		ticket.NoteLeaving()
+		ticket.End(false)
+	}
+	waitAndEnd := func(end func(*Ticket)) func(*Ticket) {
 		return func(ticket *Ticket) {
 			ticket.NoteDelay()
 			time.Sleep(MaxWait)
-			ticket.End(ending)
+			end(ticket)
 		}
 	}
-	commit := func(took time.Duration, ending Ending) func(*Ticket) {
+	commit := func(took time.Duration, end func(*Ticket)) func(*Ticket) {
 		return func(ticket *Ticket) {
 			ticket.NoteKeyedCommit()
 			_ = ticket.Acquire(t.Context(), []base.NodeID{9})
 			time.Sleep(took)
-			ticket.End(ending)
+			end(ticket)
 		}
 	}
 	afterWaiting := func(then func(*Ticket)) func(*Ticket) {
@@ -75,11 +81,11 @@ func TestATransactionKeepsItsAgeAtAnotherGateway(t *testing.T) {
 		try  func(*Ticket)
 		want uint64
 	}{
-		"refused, and not back":           {waitAndEnd(Refused), traveller},
-		"its client hung up":              {waitAndEnd(Left), traveller},
-		"admitted at once, and in doubt":  {commit(time.Second, Left), traveller},
-		"committed after its client left": {afterWaiting(commit(time.Second, Answered)), traveller},
-		"committed in time":               {afterWaiting(commit(MaxWait, Answered)), newcomer},
+		"refused, and not back":           {waitAndEnd(refuse), traveller},
+		"its client hung up":              {waitAndEnd(leave), traveller},
+		"admitted at once, and in doubt":  {commit(time.Second, leave), traveller},
+		"committed after its client left": {afterWaiting(commit(time.Second, answer)), traveller},
+		"committed in time":               {afterWaiting(commit(MaxWait, answer)), newcomer},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, h host.Host) {
@@ -102,7 +108,7 @@ func TestOnlyTheOldestThatStayAwayAreToldOf(t *testing.T) {
 		refuse := func(fingerprint uint64) {
 			ticket := ticketOf(g, fingerprint)
 			ticket.NoteDelay()
-			ticket.End(Refused)
+			ticket.End(false)
 		}
 		refuse(7) // a session's number
 		refuse(traveller)

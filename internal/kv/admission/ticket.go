@@ -22,6 +22,7 @@ type Ticket struct {
 	refused
 	admitted    bool          // a call of the transaction has been sent
 	keyed       bool          // see NoteKeyedCommit
+	leaving     bool          // see NoteLeaving
 	fingerprint uint64        // identify's answer, or zero until it is needed
 	waited      time.Duration // for credits, in this try
 	enteredAt   time.Duration // when this try first asked for a credit, or zero
@@ -277,21 +278,14 @@ func (t *Ticket) Release() {
 	g.giveBack(t, now)
 }
 
-// Ending is how a try has ended, for its client.
-type Ending uint8
-
-// The endings.
-const (
-	Answered Ending = iota // it has an answer that it will not retry
-	Refused                // it is told to try here again
-	Left                   // it has hung up, or is told to try another node
-)
+// NoteLeaving says that the client has hung up, or is told to try another node.
+func (t *Ticket) NoteLeaving() { t.leaving = true }
 
 // NoteKeyedCommit says that the transaction has an idempotency key, so that its client can send it again at any time.
 func (t *Ticket) NoteKeyedCommit() { t.keyed = true }
 
 // remember keeps the transaction's age for its next try.
-func (t *Ticket) remember(ending Ending) {
+func (t *Ticket) remember() {
 	g := t.limiter
 	now := g.host.Now()
 	if t.keyed { // its age counts even if it has been admitted at once
@@ -305,21 +299,23 @@ func (t *Ticket) remember(ending Ending) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.refusals.put(t.fingerprint, t.refused, now)
-	g.departures.add(departure{t.fingerprint, t.firstTry, now}, ending)
+	g.departures.add(departure{t.fingerprint, t.firstTry, now}, t.leaving)
 	g.expectsRetries.Store(true)
 }
 
-// End readies the ticket for the client's next transaction.
-func (t *Ticket) End(ending Ending) {
+// End readies the ticket for the client's next transaction. answered says that the client has got an answer that it
+// will not retry.
+func (t *Ticket) End(answered bool) {
 	t.Release()
 	// The answer to a slow commit may find its client gone. The repeat must not wait through the backlog a second time.
-	if ending == Answered && t.keyed && t.fingerprint > lastLocal && t.Age() > AnswerWithin+roomForQueues {
-		ending = Left
+	if answered && t.keyed && t.fingerprint > lastLocal && t.Age() > AnswerWithin+roomForQueues {
+		t.NoteLeaving()
 	}
-	if ending != Answered && t.identify != nil {
-		t.remember(ending)
+	if (!answered || t.leaving) && t.identify != nil {
+		t.remember()
 	}
 	t.keyed = false
+	t.leaving = false
 	t.admitted = false
 	t.refused = refused{}
 	t.fingerprint = 0

@@ -85,7 +85,7 @@ func TestARetryIsRefusedBeforeItRunsWhileItsLeaseholderIsFull(t *testing.T) {
 		try := func(fingerprint uint64, grant int) (ran bool, err error) {
 			limiter.TakeGrant(2, grant)
 			ticket := limiter.NewTicket(func() uint64 { return fingerprint })
-			defer func() { ticket.End(map[bool]admission.Ending{true: admission.Refused}[err != nil]) }()
+			defer func() { ticket.End(err == nil) }()
 			if err := r.Enter(t.Context(), ticket, signal); err != nil {
 				return false, err
 			}

@@ -48,17 +48,17 @@ func (t ticket) explain(err error) error {
 }
 
 func (t ticket) End(err error) {
-	ending := admission.Answered
-	switch {
-	case err == nil:
-	case errors.Is(err, kv.ErrAmbiguous) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, context.Canceled):
-		ending = admission.Left
-	case errors.Is(err, kv.ErrShorthanded):
-		ending = admission.Left
-	case errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrBacklogged):
-		ending = admission.Refused
+	if err == nil {
+		t.Ticket.End(true)
+		return
 	}
-	t.Ticket.End(ending)
+	leaves := errors.Is(err, kv.ErrAmbiguous) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrShorthanded) ||
+		errors.Is(err, context.Canceled)
+	if leaves {
+		t.NoteLeaving()
+	}
+	refused := errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrBacklogged)
+	t.Ticket.End(!leaves && !refused)
 }
 
 // admit waits until a call may be sent, and may refuse a transaction's first call.
