@@ -101,6 +101,6 @@ These ran in the simulator, on 15 nodes with a copy of the benchmark's mended po
 - Having the other regions keep their queues three times shorter, for us-central's sake, gained nothing there: 6.3 and 7.3 s.
 - **A refused transaction keeps its age only at the node that refused it.** In a cut on 50 machines at 50,000 a second, one of the merchant's transfers waited 26.6 s, and no other transfer over 11.3 s.
   The merchant's leaseholder had a backlog for most of that time. A client that times out changes nodes, and there it is the youngest, behind all that the node remembers. That is our reading of the code, and was not reproduced.
-  A region's gateways could tell each other the fingerprints of old refusals.
-- A returning region's first node gets all of that region's clients until its neighbours are ready. That was found by reading, and neither measured nor mended.
+  Gateways [now tell each other](strays.md) of such transactions.
+- A returning region's first node gets all of that region's clients until its neighbours are ready. That was found by reading, and [is partly mended](seconds-of-a-loss.md#a-regions-first-node).
 - The simulator's own clients still have the old pools, and no CPU. So no simulated test can show the first change.

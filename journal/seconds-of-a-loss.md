@@ -1,6 +1,6 @@
 # Where the seconds of a loss go
 
-**Status:** a record of measurements, and of four changes that are in use. **None of the four has been timed alone on a quiet machine.**
+**Status:** a record of measurements, and of five changes that are in use. **None of them has been timed alone on a quiet machine.**
 
 **Problem.** [The model's cut at 12,000 transfers a second](results/2027-01-10-first-speed-work.md#losing-us-east) had a longest wait of 7 to 8 s, where 6 are required.
 We counted what the pools and the nodes of each region did in each half second, and recorded every try of the slowest requests.
@@ -83,15 +83,25 @@ After a stall every connection is gone. A node logged in about 190 a second, and
 **The choice** (`sql/pgwire/pacing.go`). A login counts as fresh for 250 ms, and not 550. One whose turn comes 0.6 to 1.1 s after the kernel received its request is held until 1.1 s, and dropped if its client has left by then.
 A patient client loses up to half a second, in a queue that was 0.6 s long already.
 
-| Stall of 5 s, one run each | Handshakes | Wasted | Worst 5 s, % of the peak | Backlog, s | Then normal after, s |
+| Stall of 5 s; a row is one run | Handshakes | Wasted | Worst 5 s, % of the peak | Backlog, s | Then normal after, s |
 | --- | --- | --- | --- | --- | --- |
 | As it was | 10,626 | 2,218 | 47 | 13 | 2 |
 | **The choice** | 9,561 | 98 | 82 | 9 | 1 |
-| That, and an address's limit goes only by the client's own delay | 9,900 | 335 | 56 | 9 | 2 |
+| The choice again | 7,916 | 150 | 80 | 6 | 2 |
+| The choice, and an address's limit goes only by the client's own delay | 9,900 | 335 | 56 | 9 | 2 |
 | That limit and 250 ms, with nothing held | 9,644 | 1,342 | 42 | 17 | not within the run |
 
 The counts are to be trusted, and the rates are not: the same build's worst five seconds varied from 19 to 58%. The other limit doubled the logins of a node with too few connections, but its commits rose no sooner.
 The worst five seconds begin at the thaw, and include the elections and a second of every core for logins. So 90% is out of reach there unless the cluster can commit well above its peak.
+
+Twice the peak for ten seconds, without the change, gave 53 and 67% in the worst five seconds, and was normal 2 s after its backlog. Its only run with the change collapsed, and so did a stall without it.
+
+**Those two collapses were of another kind.** The nodes committed 1 to 3% of their peak. In the surge they used half a core, with no wait for one. Their queues were 25 to 250 ms long from before the trouble, so every window stayed at its smallest.
+We take the shared disk for the cause, but the logs were gone. The simulator shows the same with syncs of 200 ms: 418 commits a second of 800 offered, at a third of the CPU, and a growing backlog.
+A sync takes as long for few commits as for many, so the smaller windows gained nothing.
+
+**The choice** (`server/core/slowdisks.go`). If the smallest window has not shortened the waits for disks and replication within half a second, on idle cores, those waits count a quarter until they are short again.
+The same simulation then commits all 800, with a p99 of 0.7 to 1.5 s. It was not run on real nodes. Syncs of over about half a second still leave the windows at their smallest. A disk that is slow because it is full of work now gets queues that are up to four times as long.
 
 **A client without CPU cannot be helped.** With the generator on the nodes' own eight cores, a loss at 2,500 transfers a second never ended. The generator took 100 to 360 ms to answer an invitation, and spent its time on 5,000 dials
 a second, while the nodes' queues were 3 ms. That may be what happened to the model on a busy host.
@@ -106,4 +116,6 @@ Keeping the port shut until the neighbours are up was not built. It would need a
 
 - us-central still takes twice its share of clients, and us-west the overflow. Only the clients could use Europe.
 - The wait follows the spare CPU of those two regions, so every saving in the gateway shortens it more than in proportion.
+- In a cut on 50 machines at 60,000 a second, without these five changes, the longest wait was 25 s, and the backlog stayed. Credits did not limit it: windows were twice what was used. Four of us-central's ten nodes sent their clients away, two of them with over a core idle.
+  On each of the others some 1,100 of 1,750 active sessions were in slow reads and prepares, above all of three starved nodes. The clients' pools were at their limits.
 - After a cut heals, a node whose neighbours answer pings but cannot serve yet is not taken for shorthanded.
