@@ -33,7 +33,7 @@ These are single runs of that command, on a shared machine whose load is given. 
 | A transaction that ends in ROLLBACK is shipped, if its text writes | 125, pinned; 165 | 9,011; 6,361 | 0.45; 0.74 | 4.7; 5.4 | 21.4; 36.0 | 76; 78 |
 | Fewer members are sent back, and a rerun locks the row that it lost | 98, pinned | 9,863 | 0.42 | 4.6 | 13.9 | 87 |
 | One that ends in ROLLBACK is shipped whatever its text | 265, pinned; 220; 379 | 10,204; 6,409; 3,899 | 0.47; 0.74; 1.27 | 2.8; 3.7; 6.2 | 7.2; 5.2; 7.0 | 5; 1; 142 |
-| A function that reads a hot row before its first write is shipped (another seed) | 254, pinned | 11,290 | 0.45 | 2.3 | 9.0 | 5 |
+| A function that reads a hot row before its first write is shipped (two other seeds) | 254, pinned; 138, pinned | 11,290; 11,313 | 0.45; 0.45 | 2.3; 2.3 | 9.0; 19.0 | 5; 3 |
 
 In the simulator, 40 clients pay one hot row from 17 others, which six more clients keep adding to and locking. The old recalls committed 1,014 to 1,123 members in 12 s, with 52 to 58 refused groups.
 Joint locks commit 1,850 to 1,881, with one.
@@ -58,9 +58,13 @@ Joint locks commit 1,850 to 1,881, with one.
 
 ## What stands in the way
 
-**The aim, that no payment waits over 5 s, is missed by about one payment in 2,000.** In the last run two of the five had read a hot row FOR SHARE and then drawn an id. Such a member is sent back after 1 s,
-whoever holds the row, and then takes real locks. It should be sent back only if the holder is a sharer, which the leaseholder does not yet say. In one earlier run two members were sent back just after
-a schema change of another table, and we did not find out why. A transaction that is sent back is never shipped again, so nothing bounds its rounds but its sixteen tries.
+**The aim, that no payment waits over 5 s, is missed by one payment in 2,000 to 4,000.** Those that we could explain had been sent back to their gateways, or had waited behind one that was.
+Such a transaction is never shipped again, so nothing bounds its rounds but its sixteen tries.
+
+- In the last run three members were sent back because they were rehearsals or too large for a group. We did not find out which, or why. One also scanned a hot row that it never locked. It lost seven runs of 1 to 3 s, we think to the groups on that row,
+  and took 19 s in all. A rerun locks only the rows that it goes on to write. For spans it would need a fence or a reservation, as a batch job has.
+- In the run before, two of the five had read a hot row FOR SHARE and then drawn an id. Such a member is sent back after 1 s, whoever holds the row. It should be sent back only if the holder is a sharer,
+  which the leaseholder does not yet say.
 
 Two pauses on hot rows are unchanged:
 
