@@ -18,10 +18,11 @@ func benchUpgradeCommand() *cobra.Command {
 		Long: `Starts a cluster of the old binary on this machine, and takes the steps of the manual's "Upgrading" while
 transfers flow. It gives each node the new binary, then the old one, then the new one again, and finalizes.
 In each stage no transfer may fail or wait over 1 s, and the p99 must stay within 250 ms.
+With one node in a region, each restart takes a whole region away, and the p99 is higher.
 
 Give the old binary with --bin, or the new one with --new. The other is this one.`,
 		Example: `  regionfast bench upgrade --new ./regionfast-new
-  regionfast bench upgrade --bin ./regionfast-0.1.0 --nodes-per-region 1 --rate 200`,
+  regionfast bench upgrade --bin ./regionfast-0.1.0 --rate 200`,
 		Args: cobra.NoArgs,
 	}
 	o := bench.UpgradeOptions{
