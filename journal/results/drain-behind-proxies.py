@@ -2,7 +2,14 @@
 
 Run it as root from the repository: drain-behind-proxies.py OLD NEW 127.N EMPTY-FOLDER
 """
-import os, re, subprocess, sys, threading, time, uuid
+import os
+import re
+import subprocess
+import sys
+import threading
+import time
+import uuid
+
 import psycopg
 
 old, new, net, work = sys.argv[1:]
