@@ -75,3 +75,22 @@ but its two binaries are the same code. Only `TestReleases` and `bench upgrade` 
 | **The node, from the version's row, which it reads after the backup's timestamp or the segment's changes** | It costs a read only while an upgrade is under way. |
 
 A restore into a cluster that is being upgraded is refused. Such a cluster is empty, so it loses nothing by finalizing first.
+
+## Fifteen nodes under load
+
+`regionfast bench upgrade` took 15 nodes with TLS to the tests' next release. The table of entries, which every transfer writes, had an index on a day in a zone
+that this release changes. So the last stage rebuilds that index and switches the rules. No transfer failed in any run, and every answer was right.
+Each cell has the p99 in ms, and the longest wait in s. The targets are 250 and 1.
+
+| Machine, and transfers a second | Before | Forward | Back | Forward again | Finalizing |
+| --- | --- | --- | --- | --- | --- |
+| 8 cores of a busy one, 500 | **268**, 0.59 | 193, 0.57 | 195, 0.64 | 190, 0.71 | **638**, **1.19** |
+| The same, far busier | **314**, 0.58 | **334**, **1.59** | 188, 0.56 | 182, 0.66 | **911**, **1.62** |
+| A quiet one of 32 cores, 2,000 | **276**, 0.57 | 176, 0.67 | not run | not run | **449**, 0.68 |
+
+A roll takes about 10 s for each node, of which the drain and the restart are under 3. The rest passes until `status` shows no degraded range.
+The ten seconds before the roll follow the CREATE INDEX at once. We did not find out why they miss the target, nor the cause of the one wait of 1.59 s in a roll.
+
+**What stands in the way.** Finalizing takes 13 to 16 s here, and misses the p99 in every run. It is four schema changes of the busiest table and a build. Writers of a table
+wait for a few trips between regions at the last of those, as at the end of any `REINDEX`. We did not measure the share of each step, nor this stage on 15 nodes with nothing to rebuild.
+With one node in a region, a restart sends that region's clients abroad, and the p99 of a roll was 320 to 670 ms on the busy machine.
