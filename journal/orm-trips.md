@@ -88,6 +88,8 @@ These are single runs at b611df48, each on eight cores that were kept ahead of o
 | TPC-B a second, with three nodes in a region and with one | 98; 69 | above PostgreSQL's 57 |
 
 In the first row the commit took 44 ms, which is the round trip to a majority, and the eight statements before it took 11. The hot row is held for 53 ms, of which 44 are that round.
+With [joint locks](joint-locks.md) and the change below, one more run of the first two rows gave 59 / 83 and 17.3 a second. The statements took 13 ms in it. The hot row may also have lost by the deletion
+of the early recheck, since a waiter now checks the fee again after it has the lock. We did not tell those two causes apart.
 At 5 a second the fee's table has too few readers for read leases, so Europe pays a trip for it.
 
 **TPC-B has not become slower. Its leases are elsewhere.** `pgbench -i` leaves the accounts' leases in us-east, under cb830dda as well, and no region has enough of the traffic to draw them.
