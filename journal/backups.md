@@ -145,4 +145,18 @@ Three more changes were not measured apart:
 
 **A wrong turn.** Our backups took 28 s whatever we changed. They began a second after a restart, when no range has been measured yet, so all ranges seemed empty and went to one worker. That lasts until the first checkpoint, and is not mended.
 
-**What stands in the way.** A backup still reads through the block cache, and pushes the payments' blocks out of it. A manifest lists every file, which for 30 TB is 2.6 million of them, in about 600 MB.
+These are three runs of each build, in turn, on a quiet machine. The node had four cores, and the command four others. The ranges' sizes were known.
+
+| For 0.89 GB | b611df48 | With all of this |
+| --- | --- | --- |
+| A backup, s | 6.2, 5.6, 6.3 | 5.8, 5.6, 5.6 |
+| Its CPU in the node, s | 19, 16, 18 | 17, 13, 14 |
+| Its CPU in the command, s | 17, 16, 18 | 7, 6, 6 |
+| A restore, s | 12.9, 11.2, 10.4 | 12.1, 8.6, 10.5 |
+| Its CPU in the node, s | 38, 33, 31 | 37, 27, 32 |
+| Its CPU in the command, s | 15, 13, 12 | 8, 8, 8 |
+
+So the old build's backup had already reached 141 to 159 MB/s, on eight cores. The new one has 153 to 159, for 40% less CPU. **A restore has 71 to 99 MB/s, and still misses 100.**
+
+**What stands in the way.** A restore keeps three of the node's four cores busy, at about 1.1 µs a row. In a profile, a fifth of that packed each block for the log and unpacked it again, and most of the rest went to the arena and the flush.
+A backup still reads through the block cache, and pushes the payments' blocks out of it. A manifest lists every file, which for 30 TB is 2.6 million of them, in about 600 MB.

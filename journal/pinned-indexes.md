@@ -48,6 +48,16 @@ depend on the machine's speed, and puts the large store at 33% and 25% more CPU.
 A second run of the small store was lost to a stall, in which the node refused 2,648 transfers. Three earlier runs, of 28 GB and of
 1 GB, had such stalls too, at load averages of up to 670. We blame the machine, and did not make sure.
 
+A later build ran both sizes side by side, on three cores each, for three spells of 20 s. The store of 24.4 GB was merging into its bottom throughout, and the payments went to 400,000 of its million accounts.
+
+| | KiB read | Less the merge's, at 1.35 for each byte written | CPU, µs | Most resident of 800 MiB |
+| --- | --- | --- | --- | --- |
+| 2.8 GB | 6.5, 6.1, 4.2 | | 1,270, 1,250, 1,244 | 820 |
+| 24.4 GB | 52, 52, 50 | 20, 19, 19 | 1,792, 1,862, 1,864 | 831 |
+
+So during such a merge both aims are missed. The merge could be spread over the hours until the next is due. We did not build that: the old runs would stay beside the new ones for longer, and every scan seeks in each.
+In a loop, a look-up that misses the cache takes 25 µs, of which a path of our own might save half. That is about 7% of a transfer.
+
 On the disk an index is 0.46% of a file with blocks of 8 KiB, and 0.67% with 4 KiB. After `kill -9`, with nothing in the page cache, the node
 of 28 GB was ready in 7.3 s, and had read 288 MB. Its first 20 s of payments had a p99 of 208 ms. A store that a2d16f61 had written opened, and
 its sums were right.
@@ -79,7 +89,15 @@ share. The heap now makes way for them while collections are cheap, but it never
 
 **The rest of the overdraft** had two causes. A load's arenas take a third of the block cache within a second, and the C library kept the freed pages until its next trim, up to ten seconds later. And the heap's
 limit aimed at exactly `--memory`, half a second late. A node above nine tenths now trims at once, and the heap leaves a twelfth free. With the cache full at the start, and on a busy machine,
-the most that was resident went from 1,070 to 998 MiB of 1,024, in one run each.
+the most that was resident went from 1,070 to 998 MiB of 1,024, in one run each. On a quiet machine it was 1,068, 1,096 and 1,089 before, and 1,015, 1,001 and 1,021 afterwards, with the
+payments' p99 at 284, 202 and 150 ms, and then at 159, 130 and 222.
+
+**That does not hold for a smaller node.** Seven COPYs keep up to 270 MB live, whatever `--memory` is. With 800 MiB, on a starved machine, a load to 10 GB reached 977 MiB.
+In one to 23 GB, a shard once stood still for 1.7 s. The live heap then grew by 60 MB a second to 970 MB, and the node to 1,770 MiB, before it fell back.
+
+To repeat that, stop such a node for two seconds amid seven COPYs of 80,000 scattered rows each: it reached 1,958 MiB. **Wrong guess:** prepares that were sent again. A profile showed the COPYs going row by row, with a lock for each.
+A COPY whose commit in blocks has failed runs again as INSERTs (`sql/session/loader_copy_route.go`), at about 1 KB a key, and a stall fails them all at once. That is right if its keys are in use, and needless after
+a stall. It is not mended: the second run would have to know why the first had failed.
 
 ## A sweep that doubled the store
 

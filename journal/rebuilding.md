@@ -100,3 +100,23 @@ most of the data. A flow now carries another for each 32 MB/s that it has reache
 
 **Wrong guesses.** We first blamed the relay between the regions for that limit, and gave it four cores. And the first test of the bounds passed with the bounds taken out: it needs tables
 that have been cut beside a cleared span, whose files still have the cleared rows.
+
+### Whole runs with blocks
+
+Five nodes with TLS had 2.6 GB of narrow rows in 273 ranges, with no homes, and took 300 payments a second. The emptied node had four cores, and the others two each. The machine was quiet, and the builds took turns.
+
+| | b611df48 | With blocks, and four at once |
+| --- | --- | --- |
+| From the node's start until all ranges were healthy, s | 23, 18, 18 | 20, 19, 24 |
+| Stored over that time, MB/s | 115, 147, 147 | 132, 139, 111 |
+| The same over the seconds in which at least 50 MB arrived | 146, 203, 204 | 203, 221, 242 |
+| The receiver's CPU, s | 37, 32, 37 | 31, 30, 30 |
+| The senders' CPU, with the payments, s | 70, 49, 55 | 54, 42, 47 |
+| p99 in each four of those seconds, ms | 163 to 357 | 177 to 362 |
+| p99 in the four seconds after the node joined, ms | 432, 824, 690 | 672, 609, 642 |
+
+**So the old build was far faster than we had thought,** and 42 MB/s had been the busy machine's figure. Blocks save about a sixth of the CPU. A whole run is no shorter, since the node now
+[waits three seconds for its clients](return-tail.md), and the last run spent five more on its last few ranges. We did not find out why.
+
+**The aim of 250 ms is missed.** In its first second at full speed the node takes in 400 to 500 MB, which fills its cores. All five nodes also shared one disk. The worst wait comes before any row is sent, while all ranges replace
+their member. Our client had only 120 connections, which lengthens those waits. The simulator, with one range, shows at most 264 ms there. The cause has not been found.

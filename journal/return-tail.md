@@ -29,6 +29,26 @@ connection opens one, so slow logins make more logins: 470 to 815 of them, where
 
 Those p99s are high before the return too. A node that uses over 60% of its core asks for no [attestations](attestations.md), and so a commit takes two trips.
 
+### After fifteen minutes
+
+The first such run, with a million accounts, had a p99 of 305 ms before and 387 during, and one wait of 1,258 ms. It was healthy after 67 s. The trace showed two more faults.
+
+- **One flow sent 11 MB/s while the clients logged in,** and the other three kept to their 280 kB/s. Only an urgent flow ignores its share, and a flow is urgent for a second after any turn for a range that a majority seems to need.
+  All its other bytes then rode along. They now keep to the share, and a follower leaves the front of the line once it is no longer needed. We did not find out which range had seemed to be.
+- **The intake swung between 1 and 11 MB/s.** Queues show only once the core is full, and the flushes and merges for what has been taken in come a second later. The limit now stops rising at 70% of the cores, and falls from 80%.
+
+| At 1,700 transfers/s; one run each | p99 before; during | Longest wait | Healthy after |
+| --- | --- | --- | --- |
+| One core in a region, no cap, 15 minutes, without those two changes | 305; 387 ms | 1,258 ms | 67 s |
+| The same with them | 319; 307 ms | 979 ms | 131 s |
+| Three nodes in a region on 16 cores, the default cap, 100 s, with them | 223; 224 ms | 868 ms | 52 s |
+| Three nodes in a region on 8 cores, the default cap, 15 minutes, without them | 410 ms; **it collapsed** | 194 s | 138 s |
+
+The price is a return that takes twice as long. At that pace an hour's absence would take a node of one core nearly nine minutes. The longest wait has little margin.
+
+In the last row the 15 nodes, the relay and the load had filled their eight cores before the return, on a machine with a load average of 200 to 400. The load generator fell a minute behind, 93,588 transfers never finished, and every
+answer was right. So that case **has not been shown,** and nor has the hour been run again. An earlier try of the first row, on cores that other programs shared, collapsed during the outage and was stopped.
+
 ## The returning node is everybody's nearest witness
 
 With one node in a region, us-east is one of the two nearest witnesses of all four others. They chose it as soon as its time server spoke. But it can attest only once it leads its range,
