@@ -1,6 +1,13 @@
 """Writes a folder, backups and an archive with an old build, and compares every row of them under today's.
 Usage: old-builds.py NEW-PROGRAM OLD-PROGRAM [encrypted]"""
-import collections, itertools, random, sys, threading, time
+import collections
+import itertools
+import random
+import subprocess
+import sys
+import threading
+import time
+
 import psycopg
 from nodes import TMP, Bug, Node, attempt, cluster, main, run, spawn, wait_for
 
@@ -59,10 +66,13 @@ THROUGH_INDEXES = {
     "accounts": "SELECT count(*) FROM accounts a WHERE (SELECT id FROM accounts WHERE owner = a.owner) IS DISTINCT FROM id",
     "moods": "SELECT count(*) FROM moods m WHERE (SELECT id FROM moods WHERE negated(id) = -m.id) IS DISTINCT FROM id",
     "kinds": "SELECT count(*) - (SELECT count(*) FROM kinds WHERE n > -1) FROM kinds"}
-ids, acknowledged, lacking = itertools.count(1), set(), []
+Rows = dict[str, collections.Counter[str]]
+ids = itertools.count(1)
+acknowledged: set[int] = set()
+lacking: list[str] = []
 
 
-def play(node, script):
+def play(node: Node, script: str) -> None:
     for text in script.strip().split("\n"):
         try:
             node.q(text)
@@ -70,9 +80,9 @@ def play(node, script):
             lacking.append(f"{text[:40]}: {e.sqlstate}")
 
 
-def pay(nodes, seconds, then=lambda: None):
-    """Sends transfers, and calls then() while they still go on."""
-    def work(node):
+def pay(nodes: list[Node], seconds: float, victims: tuple[Node | subprocess.Popen[bytes], ...] = ()) -> None:
+    """Sends transfers, and kills the victims while they still go on."""
+    def work(node: Node) -> None:
         with node.connect() as c:
             while not done.is_set() and not c.closed:
                 id, a, b = next(ids), random.randint(1, ACCOUNTS), random.randint(1, 3)
@@ -84,16 +94,23 @@ def pay(nodes, seconds, then=lambda: None):
                 time.sleep(0.01)
     done = threading.Event()
     payers = [threading.Thread(target=work, args=[n]) for n in nodes * 2]
-    [p.start() for p in payers], time.sleep(seconds), then(), done.set(), [p.join() for p in payers]
+    for p in payers:
+        p.start()
+    time.sleep(seconds)
+    for victim in victims:
+        victim.kill()
+    done.set()
+    for p in payers:
+        p.join()
 
 
-def rows(node):
+def rows(node: Node) -> Rows:
     names = [n for n, in node.q("SELECT relname FROM pg_class WHERE relkind IN ('r', 'm') AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'public')")]
     queries = {n: f"SELECT * FROM {n}" for n in names} | {"keys": "SELECT key FROM regionfast.idempotency_keys"}
     return {name: collections.Counter(map(repr, node.q(query))) for name, query in queries.items()}
 
 
-def compare(what, node, want, busy=()):
+def compare(what: str, node: Node, want: Rows, busy: tuple[str, ...] = ()) -> None:
     got = rows(node)
     for name in (want.keys() | got.keys()) - set(busy):
         if got.get(name) != want.get(name):
@@ -102,10 +119,11 @@ def compare(what, node, want, busy=()):
     for name, query in THROUGH_INDEXES.items():
         if name in want and not any("negated" in text for text in lacking if name == "moods") and node.one(query):
             raise Bug(f"{what}: an index of {name} is wrong")
-    balances, transfers = collections.Counter(), node.q("SELECT id, a, b FROM transfers")
-    for _, a, b in transfers:
-        balances[a] -= 1
-        balances[b] += 1
+    balances: collections.Counter[int] = collections.Counter()
+    transfers = node.q("SELECT id, a, b FROM transfers")
+    for _, payer, payee in transfers:
+        balances[payer] -= 1
+        balances[payee] += 1
     if any(balance != 1000 + balances[id] for id, balance in node.q("SELECT id, balance FROM accounts")) or len(got["keys"]) != len(transfers):
         raise Bug(f"{what}: the ledger does not add up")
     if attempt(node.connect(), f"BEGIN; SET LOCAL regionfast.idempotency_key = 'k{transfers[0][0]}'; DELETE FROM transfers WHERE id = 1; COMMIT") != "23505":
@@ -115,55 +133,72 @@ def compare(what, node, want, busy=()):
     print(what, "has", sum(sum(c.values()) for c in got.values()), "rows as it should")
 
 
-def restored(what, want, *flags):
+def restored(what: str, want: Rows, *flags: object) -> None:
     node = Node(BIN, *KEY).wait()
     node.command("restore", PLACE, *KEY, *flags)
     compare(what, node, want)
-    node.kill(), node.wipe()
+    node.kill()
+    node.wipe()
 
 
-def archive(node):
+def archive(node: Node) -> subprocess.Popen[bytes]:
     return spawn(node.binary, "archive", PLACE, "--host", node.host, *KEY, log="archive.log")
 
 
-def mark(node):
+def mark(node: Node) -> tuple[str, Rows]:
     """Returns a moment that the archive will have, and the rows of that moment."""
     moment = node.one("SELECT pg_current_wal_lsn()::text"), rows(node)
     time.sleep(10)
     return moment
 
 
-def test():
+def test() -> str:
     archives = "\n  archive " in run(OLD_BUILD, "help")  # the first release has none, and its folders do not open
-    ENCRYPTED and run(OLD_BUILD, "key", "new", KEY[1])
+    if ENCRYPTED:
+        run(OLD_BUILD, "key", "new", KEY[1])
     nodes = cluster(OLD_BUILD, *KEY)
     first = nodes[0]
     play(first, FIRST)
     with first.connect() as c, c.cursor().copy("COPY loaded FROM STDIN") as copy:
         copy.write("".join(f"{n * 7919 % 100003}\t{random.randbytes(40).hex()}\n" for n in range(40000)))
-    pay(nodes, 3), first.command("backup", PLACE, *KEY)
+    pay(nodes, 3)
+    first.command("backup", PLACE, *KEY)
     states = [rows(first)]
-    play(first, SECOND), pay(nodes, 3), first.command("backup", PLACE, "--incremental", *KEY)
+    play(first, SECOND)
+    pay(nodes, 3)
+    first.command("backup", PLACE, "--incremental", *KEY)
     states.append(rows(first))
     if archives:
         archiver = archive(first)
-        time.sleep(5), play(first, THIRD), pay(nodes, 3)
+        time.sleep(5)
+        play(first, THIRD)
+        pay(nodes, 3)
         old_moment, at_old_moment = mark(first)
-        pay(nodes, 2, then=lambda: [p.kill() for p in [archiver, *nodes]])
-        [n.start(BIN) for n in nodes], [n.wait() for n in nodes]
+        pay(nodes, 2, victims=(archiver, *nodes))
+        for n in nodes:
+            n.start(BIN)
+        for n in nodes:
+            n.wait()
         for n in nodes:
             compare("the folder", n, at_old_moment, busy=("accounts", "transfers", "keys"))
         if lost := acknowledged - {id for id, in first.q("SELECT id FROM transfers")}:
             raise Bug(f"the folders lack {len(lost)} transfers")
         archiver = archive(first)
-        first.q("DELETE FROM moods WHERE id < 10; UPDATE kinds SET n = n + 1 WHERE id < 99; INSERT INTO things VALUES (1, -1, 'new')"), pay(nodes, 3)
+        first.q("DELETE FROM moods WHERE id < 10; UPDATE kinds SET n = n + 1 WHERE id < 99; INSERT INTO things VALUES (1, -1, 'new')")
+        pay(nodes, 3)
         new_moment, at_new_moment = mark(first)
-        archiver.kill(), first.command("backup", PLACE, "--incremental", *KEY)
-        nodes[1].kill(), nodes[1].wipe(), nodes[1].start(BIN).wait(), wait_for("a healthy cluster", first.healthy), time.sleep(5)
+        archiver.kill()
+        first.command("backup", PLACE, "--incremental", *KEY)
+        nodes[1].kill()
+        nodes[1].wipe()
+        nodes[1].start(BIN).wait()
+        wait_for("a healthy cluster", first.healthy)
+        time.sleep(5)
         nodes[1].dsn += "?options=-c%20regionfast.max_staleness%3D4s"
         if rows(nodes[1]) != at_new_moment:
             raise Bug("a node that was rebuilt from the old folders has other rows")
-    [n.kill() for n in nodes]
+    for n in nodes:
+        n.kill()
     for number, state in enumerate(states, 1):
         restored(f"backup {number}", state, "--backup", number)
     if archives:
