@@ -260,3 +260,21 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 | The test of a scan among pending writes has 60 seeds for 20, and decides some writes beforehand (ae05a203). | Nearly. It no longer compared a scan that has not waited, which other callers still make. It now compares both. |
 | The test of compactions under a quota went with its rule, and another test reads a narrower metric (a9a027fc). | No. Nothing checked any more that a store which is behind rests less. `TestUpkeepIsUrgentOnlyWhileTheStoreIsBehind` now does. |
 | The manual says that `--catch-up-rate` caps what a node is sent, "unless a range cannot commit without it". | Yes. The manual of cb830dda has the same words. |
+
+## From 3430ca5b to 86ef11f6
+
+| Change | As strict as before? |
+| --- | --- |
+| The slow link in the test of shared rounds has its 15 ms again (85db4b34). | Yes. That undoes the loosening above. |
+| The starved node's case "half" is back (08506d7c). | Stricter than without it, with the same bound on p99. That node must now keep its leases, where the other cases demand that it is found sick. |
+| The simulated clients divide a shunned node's share evenly, and can be sent away (8669d54c, 7d55822e). | No limit changed. The load is easier on the next node, as the benchmark's is. |
+| The tests of moving ranges by load went with that feature (974c0a8e), and two planted bugs with the early recheck. | Yes, for what is left. |
+| The test of allocations opens its connections first, and does not count its first round (227cab54). | The bounds are the same. It no longer sees what a session's first use allocates. It is no fault test. |
+| A new test of a receiver's intake gives it 3 s to regain its rate, where it gave 2 (273d9005). | Looser by that second, since the rate now rises more slowly. |
+| Tables of beats, ticks and collections have the new formulas' values (587152f5, 57c6180b). | Yes. They state those formulas, and bound nothing. |
+| A new test of a member behind a sharer is gone (2573a85e). | By its author's word it repeated an older one, to which its planted bug now points. We did not run that. |
+| Other tests and planted bugs follow renamed code, or have more cases. | Yes |
+| The test of work ahead has two transaction blocks, which may get `40001` at their commit if a writer has passed their lock (53bace89). The expected failure of KB46 has another statement before its rewrite. | The older cases are as strict. The reader made this change, and nobody else has read it. |
+
+We also read the rule that lets two near leaseholders attest a commit (5762122f), and found no fault. Each is named by its run, and the two must be on two other machines.
+A range that has moved or merged refuses the prepare, and a copy that is sent again without the mark carries a witnessed time.

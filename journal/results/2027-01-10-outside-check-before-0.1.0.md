@@ -10,6 +10,9 @@ Every run is listed, the failed ones too.
 | The guarantees said that a range with a second voter loses nothing by an old copy of the founder. It lost its part of one or two transactions of the last 0.6 s, which also used a range of the founder alone. | The other range's record is on no disk, so nothing can show that they committed. The guarantees now say so. |
 | A shard and the log's syncer woke each other without end while a snapshot's file was being written. The simulator hung on that in 1 of 600 disasters. | Fixed |
 | [A range stayed without a leader after `recover`](../bugs/cb830dda/half-dropped-replicas-block-recover.md). | Fixed |
+| `ctid` gave wrong answers in silence: in a comparison of rows, under an alias, in `SET`, and in a subquery on `pg_class`, which matched every row. | Those get `0A000` since 63b6cade. Its value can still be had through an array or a list of column aliases. |
+| `status` called the check of a partition due for ever, if its rows were out of bounds under new time zones. | Fixed in 7525de2a |
+| After a region was killed, one table took no write for 19 s. | Seen once, and not explained. See below. |
 
 ## The fixes of KB25, UB7 and TL3
 
@@ -35,3 +38,35 @@ Three of those 24 runs failed the script's first rule, which is the first find a
 `checks/run old-builds` has each old program write its own data under load. At cd8aeecc, all rows agreed for eb4638d, a1363c0, 85308f66, 5e2a1ea6 and cb830dda, and with
 encryption for a1363c0 and cb830dda. Each had about 55,000 rows in twelve tables. The first has only backups. For the others that covers three killed folders, a node that
 was rebuilt from them, two backups, the old archive, and the archive and the backups that today's build added to the same place.
+The same seven runs passed at 86a5ab84, whose backups have format 12.
+
+## The day's changes
+
+The load average was 100 to 700. No run lost a commit or gave a wrong answer, but for `ctid`.
+
+| Run | Build | Result |
+| --- | --- | --- |
+| The ledger with TLS, an ordinary role and 15 nodes, seed 601: six faults, 42,094 transactions | 18550805 | **Promise 3 failed**, at a load of 540. The other checks passed. |
+| The same, with 43,831 transactions | 63b6cade | Passed, at a load of 144. Writes were back within 2.1 s of a region's loss. |
+| `verify`, mixed, for 4 minutes on 15 nodes, seed 621: 34,762 transactions | 2231c74e | All promises kept. Every range took a write within 4.4 s. |
+| A history of 6,378 transfers on 15 nodes, with stopped clocks and replaced nodes, seed 611 | 941bee19 | Passed |
+| Ids that are drawn under a row's lock, in up to 16 forms, on 15 nodes, beside pollers, sharers, rollbacks and faults; three runs | 60d58189, and its branch | No poll of 11,900 missed an id, and no rollback left a row, a key or a notification. Amid the faults, the slowest waited 16, 38 and 41 s. |
+| Five nodes rolled to other time zones, amid kills, schema changes and a paused node; four runs | d1748cb1 | Eleven kinds of index agreed with their table throughout. Two runs were stopped by the find about `status`. The others also restored three moments each. |
+| Five backups of large ranges of odd shapes, beside splits and kills | about b1de0f8d | Each restored whole. |
+| Rebuilds and returns among splits and merges, seed 601 | b1de0f8d | All replicas agreed. |
+| 6,585 polls over long runs of deleted keys, beside splits, COPY and reads of the past | 18550805 | All agreed with a model. |
+| 70 random sessions whose routines make temporary tables amid writes | 18550805 | All gave PostgreSQL's answers. |
+
+**The stall of 19 s.** An index on a column that every payment changes had been committed 2 s after the kill. A few writes passed just then, so its range had a leader. All others ended
+together with the `DROP INDEX` that followed. Payments on that table's hot rows had waited 10 s before the fault, so their backlog may be the cause. That build had no joint locks yet.
+Seven kills amid such an index build, with no hot rows, stopped writes for at most 3.3 s.
+
+## The cases of earlier reviews
+
+| Suite | Build | Passed | The others |
+| --- | --- | --- | --- |
+| Faults | 18550805 | 57 of 59 | U4 and Y8 were too slow at a load of 300. Y8 failed once more, as did b611df48 beside it. Both passed at 86a5ab84, at a load of 100. |
+| Bugs | 18550805 | 169 of 170 | A2 did not compile. It passes since d7448fa7. |
+| Hunt | 18550805 | 153 of 162 | KB30, KB31 and KB40 fail as before. E4, E5 and E6 had no room to spill, as the disk was over nine tenths full, and passed with room. KB52 lost its program to a clean-up, and Z1 could not carry its load; both passed at 86a5ab84. KB44 could not carry its load in either run, so it has **no verdict**. |
+| Reports | 63b6cade | 11 of 12 | W7 had no room to spill, and passed with room. |
+| Rights and SQL | 63b6cade | 3 of 3 | |
