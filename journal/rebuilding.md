@@ -120,3 +120,5 @@ Five nodes with TLS had 2.6 GB of narrow rows in 273 ranges, with no homes, and 
 
 **The aim of 250 ms is missed.** In its first second at full speed the node takes in 400 to 500 MB, which fills its cores. All five nodes also shared one disk. The worst wait comes before any row is sent, while all ranges replace
 their member. Our client had only 120 connections, which lengthens those waits. The simulator, with one range, shows at most 264 ms there. The cause has not been found.
+
+One run of `regionfast bench return --wipe`, with homes, 0.2 GB and pools that may grow, was healthy after 10 s. Its p99 was 291 ms against 192, the longest wait was 414 ms, and every answer was checked.
