@@ -143,3 +143,8 @@ Its lease went to eu-central, which is the farthest region, and that node was ag
 **What stands in the way of 100,000.** The first limit is the merchant's node, and the leases that gather on it. The second is the fixed cost of packets: a server still sends 8,600 a second at a
 fifth of the target, and those take a whole core outside the node's process. The third is that these hosts take over one core from a tenth of the machines, in turns.
 A local transfer from us-central also takes 80 ms at the median, where its majority is 40 ms away. We have not found out why. No run lasted six minutes at one rate.
+
+## The fourth cluster
+
+**Questions.** A busy node now sends SQL clients to its neighbours, near leaseholders are a commit's witnesses, and a refused transaction keeps its age. Do those end the merchant's node as the first limit, and the 27 s wait after a loss?
+Does `balance_load` then gain anything? The build is 46d9f32a. Each region has ten servers as they come, and four load machines of six cores.
