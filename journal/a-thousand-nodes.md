@@ -45,3 +45,7 @@ The control frames were about 85 bytes each, which fits the greetings of detours
 That is a guess from the code and the sizes, as no metric counts messages by their port. The rows of the catalog's leases no longer split either.
 
 The two clusters cost 89 and 112 core-hours.
+
+## The third cluster
+
+**Question.** The same again, with fewer greetings. A throwaway counter logs each node's messages by port.
