@@ -148,3 +148,37 @@ A local transfer from us-central also takes 80 ms at the median, where its major
 
 **Questions.** A busy node now sends SQL clients to its neighbours, near leaseholders are a commit's witnesses, and a refused transaction keeps its age. Do those end the merchant's node as the first limit, and the 27 s wait after a loss?
 Does `balance_load` then gain anything? The build is 46d9f32a. Each region has ten servers as they come, and four load machines of six cores.
+
+**100,000 transfers a second were committed for the first time,** in the last of four rising steps of 25 s. Every run passed the ledger's check. No step met the p99 of 200 ms.
+
+| Offered, all achieved | Median, ms | p99, ms | p99.9, ms | CPU, µs | Packets between nodes, for a transfer | The third cluster's p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40,000 | 122 | 346 | 558 | 1,420 | 6.5 | 294 |
+| 60,000 | 114 | 234 | 443 | 1,070 | 4.6 | 1,055 |
+| 80,000 | 123 | 332 | 916 | 910 | 3.3 | 3,105 |
+| 100,000 | 132 | 472 | 819 | 790 | 2.6 | 21,103, with 82,000 achieved |
+
+The hosts took over 1.2 cores from 9 to 13 servers in the first step, and from only one or two in the last. So this is again no comparison of builds in turns.
+
+**A cold start at 100,000/s, in the seventh minute, did not recover in 100 s.** Its three steps achieved 93,700, 102,200 and 94,500, with a p99 of 10.9, 3.5 and 4.2 s. `balance_load` was `auto` in the last two, and changed nothing that we could see.
+
+| | The limit | 60,000 offered | 100,000, rising | 100,000, cold and older |
+| --- | --- | --- | --- | --- |
+| A typical transfer; the slowest 1%, ms | about 70; 153 | 114; 234 | 132; 472 | 906; 4,235 |
+| A typical quiet read; the slowest 1%, ms | 6 | 19; 156 | 26; 261 | 795; 3,334 |
+| The nodes' CPU for a commit, µs | 105 | 1,110 | 820 | 960 |
+| Cores in the node's process | | 1.33; 1.55; 1.64 | 1.62; 1.87; 2.00 | 1.85; 2.09; 2.32 |
+| Cores in the tunnel and the rest of the kernel, by subtraction | | 1.06 | 1.17 | 1.13 |
+| Cores taken by the host | 0 | 0.37; 1.20; 2.50 | 0.15; 0.54; 1.54 | 0.20; 0.56; 2.23 |
+| Cores waiting for the disk | | 0.02 | 0.02 | 0.02 |
+| Cores idle, at the median | | 1.22 | 1.04 | 0.80 |
+| Packets that a server sends a second | | 10,655; 12,430; 13,403 | 13,420; 16,563; 17,372 | 14,060; 17,167; 18,598 |
+| What slow statements waited for: admission; reads; prepares; the clock | | 1%; 79%; 16%; 3% | 3%; 70%; 24%; 3% | 17%; 52%; 28%; 3% |
+
+**The median is 40 ms above its limit, and the network has a part in that.** Under load, a bare TCP handshake inside a region took 2.5 to 7 ms at the median and 5 to 23 ms at the 90th percentile, and 5 to 9 ms to a load machine.
+A quiet read makes three such trips.
+
+**Sending clients away went too far.** 15 to 25 of the 50 nodes did so at once. After the loss, two nodes in us-central ran 235 and 446 commits a second with over 1.2 idle cores, beside others at 3,400 with 0.5.
+
+**A cut at 60,000/s missed its verdict.** No transfer failed, and the survivors committed 57,000 a second from the third second on. But every range had been written only after 14.0 s, the longest wait was 25.2 s, and the backlog never went,
+though the median server had an idle core. The clients opened 484,000 connections. Their pools were also bounded, at 350 for each node and load machine, which we had overlooked: 3.4 million requests found theirs full.
