@@ -49,3 +49,25 @@ The two clusters cost 89 and 112 core-hours.
 ## The third cluster
 
 **Question.** The same again, with fewer greetings. A throwaway counter logs each node's messages by port.
+
+**1,000 nodes committed transfers for the first time, and then collapsed in a loss.** The build was 18550805 or a little later, with that counter. They served after a minute. Detours now took 3 to 60 of a node's messages a second, and liveness 150 to 600.
+The tunnels were 43 to 75% busy while the ranges moved, and nothing choked. But one to five machines were out of reach at any time, and after eight minutes 16,500 of the 60,000 ranges were still not healthy.
+
+| | Achieved | Median, ms | p99, ms | Longest, s |
+| --- | --- | --- | --- | --- |
+| 2,000/s for 30 s, while ranges moved | all | 129 | 473 | 7.3 |
+| 5,000/s for 30 s | 4,316 | 178 | 44,302 | 49.8 |
+| 2,000/s, before the loss | all | 129 | 410 | 1.1 |
+| 2,000/s, with us-east cut off for 38 s and then back | 575 | 52,494 | 129,892 | 138 |
+
+The ledger passed its check after the first two. At 5,000/s only us-central's clients were far behind, and we do not know whether their machine or its region was at fault.
+
+In the loss, 78 of 4,500 probes of us-east's ranges were never answered, and 188,270 transfers were unfinished. We gave the cluster back before that run's check had ended, so **its answers are unchecked.**
+For 20 s after the cut, the one node that we looked at sent no more than before, but its clients already timed out. They opened 4.2 million connections. From the return on, it sent 100 to 450 messages of the directory a second,
+and 350 to 900 by detours, and its tunnel was 90% busy. That did not end in two minutes.
+
+**What stands in the way.** With a region away, a range is lost to any two of its four other nodes, and several machines always were out of reach. That may explain the probes, and would not happen on hosts that give a machine its cores.
+The collapse is ours. Traffic that takes a detour is sent twice, and has no bound. Every node reads every change of every lease. And a client that times out on one of 200 nodes needs a new connection to the next.
+A node that cannot be reached also needs a budget for all that is sent to it.
+
+This cluster cost 185 core-hours.
