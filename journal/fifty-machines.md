@@ -182,3 +182,8 @@ A quiet read makes three such trips.
 
 **A cut at 60,000/s missed its verdict.** No transfer failed, and the survivors committed 57,000 a second from the third second on. But every range had been written only after 14.0 s, the longest wait was 25.2 s, and the backlog never went,
 though the median server had an idle core. The clients opened 484,000 connections. Their pools were also bounded, at 350 for each node and load machine, which we had overlooked: 3.4 million requests found theirs full.
+
+## The fifth cluster
+
+**Questions.** At most three of a region's ten nodes now send clients away, and a failover keeps more connections. With pools of up to 1,000 for each node, does 100,000/s last beyond the sixth minute, and does a cut at 60,000/s end?
+The build is 86ef11f6, on machines of the same sizes.
