@@ -1,6 +1,6 @@
 # A thousand nodes choke while ranges are made
 
-Status: open. This cause is mended, and [1,000 nodes then choked for another](../a-thousand-nodes.md).
+Status: open. This cause is mended, and 1,000 nodes now make their ranges, but [collapse in a loss](../a-thousand-nodes.md#the-third-cluster).
 
 **How it showed.** [1,000 nodes](../full-size.md#the-fifth-cluster), ten on each machine of four cores, formed a cluster. While 3,000 ranges
 were made, control messages rose from 160,000 to 1.5 million a second, and stayed there. No transfer was committed.
