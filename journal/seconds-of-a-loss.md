@@ -112,6 +112,12 @@ After a kill, three nodes of a region opened their ports up to two seconds apart
 A node now refuses with `57P03` while at least half of its region's nodes are down, and another region's are not (`placement/shorthanded.go`). This has unit tests, and was not measured under load.
 Keeping the port shut until the neighbours are up was not built. It would need a time limit, and would not help after that.
 
+## A loss with no CPU to spare
+
+One check loses a region with the whole cluster and its load on four cores, at 3,600 transfers a second. The machine was crowded, and in seven runs of nine the cluster did not hold that rate even before the loss:
+in two of four with these five changes, and in all five without. **In the other two, both with the changes, the longest waits were 20.8 and 34.5 s, and the second left 11,557 transfers unanswered.** So there is no older run to compare those with.
+At half the rate, side by side, the longest waits were 3.9 and 7.8 s without the changes, and 5.3 and 4.4 s with them.
+
 ## What stands in the way
 
 - us-central still takes twice its share of clients, and us-west the overflow. Only the clients could use Europe.
