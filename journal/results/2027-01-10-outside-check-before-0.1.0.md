@@ -67,6 +67,12 @@ Seven kills amid such an index build, with no hot rows, stopped writes for at mo
 | --- | --- | --- | --- |
 | Faults | 18550805 | 57 of 59 | U4 and Y8 were too slow at a load of 300. Y8 failed once more, as did b611df48 beside it. Both passed at 86a5ab84, at a load of 100. |
 | Bugs | 18550805 | 169 of 170 | A2 did not compile. It passes since d7448fa7. |
-| Hunt | 18550805 | 153 of 162 | KB30, KB31 and KB40 fail as before. E4, E5 and E6 had no room to spill, as the disk was over nine tenths full, and passed with room. KB52 lost its program to a clean-up, and Z1 could not carry its load; both passed at 86a5ab84. KB44 could not carry its load in either run, so it has **no verdict**. |
+| Hunt | 18550805 | 153 of 162 | KB30, KB31 and KB40 fail as before. E4, E5 and E6 had no room to spill, as the disk was over nine tenths full, and passed with room. KB52 lost its program to a clean-up, and Z1 could not carry its load; both passed at 86a5ab84. KB44 could not carry its load in either run. See below. |
 | Reports | 63b6cade | 11 of 12 | W7 had no room to spill, and passed with room. |
 | Rights and SQL | 63b6cade | 3 of 3 | |
+
+**KB44** offers 3,600 transfers a second on four cores, and cuts a region off if nine tenths of them commit. We ran it six more times at loads of 50 to 110, in turns.
+b611df48 held 3,169, 2,310 and 1,994, and so had no verdict. fd111f1a held 1,912, 3,427 and 2,878. In its one run with a cut it **failed**: the longest wait was 33.5 s, and 7,670 transfers
+got no answer. Those cores were full before the cut, which is [the known issue of nodes with no CPU to spare](../bugs/k21-promise-3-needs-cpu.md). It needs a quiet machine to show whether anything has changed.
+
+700 disasters of the simulator, from seed 62000001, passed at c04d4ac1. Of the 600 from 61000001, only the one that hung had failed.
