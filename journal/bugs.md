@@ -445,7 +445,7 @@ Found from outside, by comparison with PostgreSQL 15. **Mended:** subscripts of 
 `substring(... SIMILAR ...)`, whose first part was greedy; a power whose base is within 1e-308 of 1; infinite window
 frames; `row() IS NULL`; the field names of an aliased row; READ ONLY outliving its savepoint; a temporary function
 hiding another; the place of `pg_temp` in the search path; and a cursor FOR UPDATE returning rows that its transaction
-had changed. **Refused with `0A000`:** the forms listed at the end of docs/sql.md. **Still different:** a time in MSK
+had changed. **Refused with `0A000`:** the forms listed at the end of docs/differences.md. **Still different:** a time in MSK
 during the hour that Moscow skipped on 27 March 2011. **Test.** `sqltest/testdata/rare.sql`.
 ## Errors and results that no serial order gives
 A funded debit got `23514` or `UPDATE 0`, a row was called its own duplicate after a lost lock, and a retry saw its

@@ -296,7 +296,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 - The node protocol is 23, so stop all nodes before you start the new build.
 - The disk format is 14 from the first start, and backups have format 9. **Older builds refuse both,** so take a backup first.
 - **A `bigserial` that is busy on several nodes now skips tens of thousands of values a second,** and makes no trip. A value may
-  now be below that of another session's open transaction, unless they share a lock: see [what a sequence promises](../docs/sql.md).
+  now be below that of another session's open transaction, unless they share a lock: see [what a sequence promises](../docs/sequences.md#what-a-sequence-promises).
   If a program keeps such ids in 32 bits, first give the sequence `MAXVALUE 2147483647`.
 - **Readers of a materialized view now wait for its `REFRESH`,** as in PostgreSQL, which makes it serializable. To keep nobody
   waiting, give the view a unique index and add `CONCURRENTLY`.
@@ -349,7 +349,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 - A subscription's first copy is shared by all nodes, and goes on after a failure. Neither readers nor feeds see a part of a source's transaction.
 - COPY and `client_encoding` take single-byte encodings, such as WIN1252 and LATIN1. COPY skips a CSV file's byte order
   mark, and its errors name the line and the column.
-- Large sorts, joins and groupings [spill to encrypted files](../docs/sql.md) in the node's folder, where they failed with `53200`.
+- Large sorts, joins and groupings [spill to encrypted files](../docs/limits.md#spilling-to-the-disk) in the node's folder, where they failed with `53200`.
 - A BEFORE row trigger may write its own table.
 - `EXPLAIN ANALYZE` shows each operator's time and rows.
 - [To find trouble](../docs/diagnosis.md) there are `log_min_duration_statement`, and metrics for sessions, errors, statements' times,
@@ -358,7 +358,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 
 ### Batch jobs and queues
 
-- [Batch jobs](../docs/sql.md#batch-jobs) on a busy table now finish. A lone `INSERT ... SELECT` stops none of that table's writers, but
+- [Batch jobs](../docs/queries.md#batch-jobs) on a busy table now finish. A lone `INSERT ... SELECT` stops none of that table's writers, but
   **readers of its target wait**. A large UPDATE or DELETE holds up **the writers of all the rows that it scans**. For other jobs,
   such as `CREATE TABLE AS`, **all the busy table's writers wait**.
 - A transaction keeps its snapshot for up to `regionfast.snapshot_retention`, which is six hours.
@@ -382,7 +382,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 
 - Reading the latest rows of a very busy account no longer overloads its leaseholder.
 - A cluster of more than 64 nodes sends far fewer pings, and a region's return costs it far less. Rebuilding a node from large ranges takes half the CPU, and writes each row once.
-- A transaction that is sent one statement at a time [makes fewer trips](../docs/sql.md#transactions-that-are-sent-one-statement-at-a-time).
+- A transaction that is sent one statement at a time [makes fewer trips](../docs/fast-transactions.md#transactions-that-are-sent-one-statement-at-a-time).
   Tables that are seldom written are read in the client's own region. **A write to such a table may wait for a second.**
 - [A transfer takes less CPU](../docs/benchmarks.md#the-cost-of-a-transfer). A busy node of a cluster that spans regions
   [replicates in batches](../docs/architecture/replication.md#the-beat), which adds a few milliseconds to a commit.
@@ -626,7 +626,7 @@ These are new since 6d63ac8e too:
   not IMMUTABLE and writes `COLLATE "C"`.
 - Also refused with `0A000`, where the answer used to be wrong: a change that would give a name in a view or in a body
   with BEGIN ATOMIC another meaning, and a few rare forms in
-  [docs/sql.md](../docs/sql.md). `ALTER SEQUENCE` fails if its new limits leave out the sequence's value.
+  [the list of differences](../docs/differences.md#not-supported). `ALTER SEQUENCE` fails if its new limits leave out the sequence's value.
 - A role gets `42501` for a read of the past through a right that it lacked then, or through a policy or a view that
   asks for the time or the catalog.
 - A node whose `--memory` is most of its machine gives statements less: 2.9 GiB with 24 of 32, where they had 12. Under

@@ -13,7 +13,7 @@ outer one never sees theirs. `kv.Txn` has one version of each row that it has wr
 | Versions by command number in `kv.Txn` | Every read of every transfer would pay, and commuting changes are made at the leaseholder, where there are no such versions. |
 | Let each see what it happens to | Wrong answers: a running balance in a BEFORE trigger would miss the rows of its own INSERT. |
 | Refuse any function that uses a table of its caller's | Refuses that trigger, and `SELECT transfer((SELECT id FROM accounts WHERE ...))`. |
-| **Hand staged writes over when an inner statement needs them; read the outer rows first; refuse the rest when it happens** | Chosen. What is left is in docs/sql.md. |
+| **Hand staged writes over when an inner statement needs them; read the outer rows first; refuse the rest when it happens** | Chosen. What is left is in docs/routines.md. |
 
 The refusal is by what happens, and not by the plan: a table is marked when it is written behind a statement's back, and the statement fails only if it then reads on. A first draft on paper
 refused at the write, which would have turned away the subquery above.
@@ -27,7 +27,7 @@ refused at the write, which would have turned away the subquery above.
 
 **Checked at random.** 34 shapes of statement, 14 function bodies and up to two triggers were combined at random and run beside PostgreSQL, comparing the answer and then every table. The 150 steps written by hand had passed, but
 this found four faults: a filter outside a subquery was applied after its function had been called for every row; EXISTS called the functions in its select list; RETURNING was computed after all the rows were written; and a statement saw
-what its own BEFORE STATEMENT trigger wrote. Since then 6,000 combinations differ only in the two ways that docs/sql.md names, and about a tenth are refused, mostly for writing the table that the caller is updating.
+what its own BEFORE STATEMENT trigger wrote. Since then 6,000 combinations differ only in the two ways that docs/routines.md names, and about a tenth are refused, mostly for writing the table that the caller is updating.
 
 **Other choices.** The parser of PL/pgSQL is our own, of about 700 lines over PostgreSQL's scanner: the library's gives JSON with expressions as text and no scopes. A domain or a composite type is
 a `catalog.Table` without rows, so its checks are made, renamed and shown by the code for tables, and a domain's `VALUE >= 0` is a bound under which additions commute.

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-**How it showed.** Each line of "Where we differ" in docs/sql.md was read against PostgreSQL's manual, and the catalog's
+**How it showed.** Each line of "Where we differ" in docs/differences.md was read against PostgreSQL's manual, and the catalog's
 views were compared with PostgreSQL's. Tools were told that an INSTEAD OF trigger is a BEFORE one, that a column of a
 NOT NULL domain may be NULL, that a partition has no triggers, and that there is no function `gen_random_uuid`. An error
 did not name its table's schema.

@@ -70,8 +70,8 @@ left at 25bb028.
 | With `-in-step` | Statements | What they are |
 | --- | --- | --- |
 | Another error, which follows from an earlier difference | 48 | 21 follow a refused PREPARE TRANSACTION, which leaves our transaction failed and ends PostgreSQL's. 8 need the invalid index of a failed build. |
-| Another error, of its own | 28 | 10 compare a timestamp with a date beyond its range. All are in [sql.md](../../docs/sql.md#not-supported), or follow from the differences that it lists. |
-| Another result | 257 | Most show the catalog, or rows that tie in a window. [sql.md](../../docs/sql.md#where-we-differ) lists them by kind. |
+| Another error, of its own | 28 | 10 compare a timestamp with a date beyond its range. All are in [differences.md](../../docs/differences.md#not-supported), or follow from the differences that it lists. |
+| Another result | 257 | Most show the catalog, or rows that tie in a window. [differences.md](../../docs/differences.md#where-we-differ) lists them by kind. |
 | Another order under ORDER BY | 12 | The rows tie. |
 | Accepted, though PostgreSQL refuses it | 98 | We read a sample of each kind. |
 

@@ -21,7 +21,7 @@ import (
 // gives up, and rolls back.
 //
 // Every statement takes a lock, so PostgreSQL's READ COMMITTED gives what a serializable transaction must. The statements
-// leave out what "Where we differ" in docs/sql.md lists.
+// leave out what "Where we differ" in docs/differences.md lists.
 
 var recordSchedules = flag.String("record-schedules", "", "record the schedules' answers from the PostgreSQL at this URL")
 

@@ -1,7 +1,7 @@
 # SL18. Three rare statements answer otherwise than PostgreSQL
 
 Status: one is fixed. In the other two PostgreSQL itself gives our answer under another plan, so they are differences, and
-[the manual](../../../docs/sql.md#where-we-differ) lists them. All three were leads of the independent tests of queries and drivers.
+[the manual](../../../docs/differences.md#where-we-differ) lists them. All three were leads of the independent tests of queries and drivers.
 
 ## Two equal volatile calls were both made, though one is a sort key
 

@@ -4,7 +4,7 @@ Status: fixed.
 
 An independent test of stopped clocks found it, at 460852e5. No clock needs to stop.
 
-**The promise.** A transaction's number rises with time (`docs/sql.md`).
+**The promise.** A transaction's number rises with time (`docs/differences.md`).
 
 **To repeat it.** Start five regions of one node, and run `SELECT txid_current()` in a loop at each. Cut one node off for 1.6 to 1.8 s, eight times.
 Compare each number with those that had been answered before it was asked for.

@@ -4,7 +4,7 @@ Status: fixed.
 
 An independent test of stopped clocks found it, at 460852e5. It needs no fault. No committed id was out of order.
 
-**The promise.** A sequence's value is above those of every statement that had been answered before its own began (`docs/sql.md`).
+**The promise.** A sequence's value is above those of every statement that had been answered before its own began (`docs/sequences.md`).
 
 **To repeat it.** Keep a `bigserial` busy on several nodes, so that its values follow the time. Send this as one string, at the leaseholder of `fee` and `acc`.
 

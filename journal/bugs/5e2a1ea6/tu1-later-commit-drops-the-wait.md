@@ -3,7 +3,7 @@
 Status: fixed. An independent test of the operator's tools found it, at fc9ab64e. The fixes of [TN1](tn1-txid-falls-after-a-cut.md) and
 [TN2](tn2-failed-batch-shows-an-id-from-ahead.md) missed it. It needs no fault, and 5e2a1ea6 has it too.
 
-**The promise.** A transaction's number rises with time. A sequence's value is above those of every statement that had been answered before its own began (`docs/sql.md`).
+**The promise.** A transaction's number rises with time. A sequence's value is above those of every statement that had been answered before its own began (`docs/sequences.md`).
 
 **To repeat it.** Start five regions, and make `e (id bigserial PRIMARY KEY)`. At each node, send each of these strings in a loop, beside a plain `nextval` and a plain
 `txid_current()`. Count the answers that are above one which was asked for afterwards. After 12 s, cut five nodes off in turn, for 1.7 s each.

@@ -12,7 +12,7 @@ are not kept. No statement gave `XX000`, panicked or hung.
 | Aggregates, frames, inserts and additions, over tables of 29 types and modifiers | 97,000 | [Frames over times](../new-range-over-times-counted-days.md) |
 | Mangled text, the binary format both ways, `DateStyle`, `IntervalStyle` and `to_date` | 244,000 | Only what is listed below |
 | Pictures for amounts, arrays with other bounds, assignments to subscripts, rows, escapes in JSON | 161,000 | [Escapes in `json`](../new-json-escapes-became-other-text.md) |
-| Every time zone and abbreviation from 1970 to 2200, the code points up to U+D000, and numbers of up to 1,600 digits | 8,600 | Only `initcap` after rare letters, as docs/sql.md says |
+| Every time zone and abbreviation from 1970 to 2200, the code points up to U+D000, and numbers of up to 1,600 digits | 8,600 | Only `initcap` after rare letters, as docs/differences.md says |
 
 These differ, and are left as they are:
 

@@ -5,7 +5,7 @@ Each was compared with PostgreSQL 15. Scripts are in `internal/sql/sqltest/testd
 | Suspicion | What was found |
 | --- | --- |
 | Replacing an IMMUTABLE function leaves an index on it wrong | So it does in PostgreSQL, whose manual forbids that. A read that meets such an entry fails with `XX001`. |
-| ADD COLUMN does so to an index on the whole row | It is refused with `0A000`, as docs/sql.md says. |
+| ADD COLUMN does so to an index on the whole row | It is refused with `0A000`, as docs/differences.md says. |
 | Some 32 enum labels beside one neighbour fail with `54000` | True, and loud. Ranks are stored in keys, so they cannot be renumbered. |
 | ALTER DOMAIN does not look at materialized views | It was true, and is [mended](../new-domains-of-rows-and-parameters.md). |
 | `lower` and `\w` know letters beyond ASCII | As in PostgreSQL under C.UTF-8, which is what the scripts are recorded with. |
