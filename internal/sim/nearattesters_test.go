@@ -117,7 +117,7 @@ func TestAnAttemptOutlivesALeaseholderThatWasToAttestIt(t *testing.T) {
 		p := c.newAttestedPayment()
 		c.kill(oneOf(c.rand, p.holders...))
 		k := c.send(p.gateway, p.order())
-		c.within(recovery, "it commits", allCommitted(k))
+		c.within(recovery, "it commits", func() bool { return allCommitted(k)() && k.record.Version.Time != 0 })
 		if len(p.attempts) != 1 || !p.attempts[k.record.Version.Txn] {
 			c.fail("the attested attempts were %v, and this has committed: %v", p.attempts, k.record)
 		}
