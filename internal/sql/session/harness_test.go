@@ -113,7 +113,7 @@ func connect(t testing.TB, e *Engine) conn {
 	if c.Session, err = e.NewSession(t.Context(), map[string]string{"user": "admin", "database": "regionfast"}, c.out); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(c.Close)
+	t.Cleanup(c.closeAtEnd)
 	return c
 }
 
@@ -200,3 +200,9 @@ const (
 	DescribeStatement, DescribePortal = frontend.DescribeStatement, frontend.DescribePortal
 	CloseStatement, ClosePortal       = frontend.CloseStatement, frontend.ClosePortal
 )
+
+// closeAtEnd leaves the session's temporary tables, since dropping them would go on beside the next test.
+func (c conn) closeAtEnd() {
+	c.schema.disownTempSchema()
+	c.Close()
+}

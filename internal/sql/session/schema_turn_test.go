@@ -20,7 +20,7 @@ func connectAs(t testing.TB, e *Engine, user string) conn {
 	if c.Session, err = e.NewSession(t.Context(), startup, c.out); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(c.Close)
+	t.Cleanup(c.closeAtEnd)
 	return c
 }
 
