@@ -163,7 +163,9 @@ func (c *campaign) hasPreVotes(s *Situation) bool {
 // countPreVotes withdraws as soon as the answers decide that, or goes on to the real vote once the replica is free.
 func (v *Voter) countPreVotes(s *Situation, fx *Effects) {
 	c := v.election.campaign
-	if c.hasPreVotes(s) && v.free(s, false) {
+	if fx.Admit.Kind != 0 { // a rival's request has waited for the same lapse, and may raise the term
+		fx.tickAt(s.Now)
+	} else if c.hasPreVotes(s) && v.free(s, false) {
 		fx.StartVote = c.term
 		for _, a := range c.answers {
 			fx.StartVote = max(fx.StartVote, a.term+1)

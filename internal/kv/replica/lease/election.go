@@ -237,10 +237,10 @@ func (v *Voter) tickElection(s *Situation, fx *Effects) {
 	}
 	e.early = bound
 	e.expireBacking(s)
+	v.takeHeld(s, fx)
 	if e.campaign != nil {
 		v.tickCampaign(s, fx)
 	}
-	v.takeHeld(s, fx)
 	switch {
 	case e.campaign != nil || fx.StartVote != 0:
 	case e.backing.bid.id != 0:
