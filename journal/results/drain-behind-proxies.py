@@ -14,31 +14,33 @@ import psycopg
 
 old, new, net, work = sys.argv[1:]
 nodes = [f"{net}.0.{i}" for i in (1, 2, 3)]
-processes, running, results = [], {}, {}
+processes: list[subprocess.Popen[bytes]] = []
+running: dict[str, subprocess.Popen[bytes]] = {}
+results: dict[str, list[tuple[float, int]]] = {}
 
 
-def spawn(name, *command, **env):
+def spawn(name: str, *command: str, **env: str) -> subprocess.Popen[bytes]:
     log = open(f"{work}/{name}.log", "a")
     processes.append(subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | env))
     return processes[-1]
 
 
-def sh(command):
+def sh(command: str) -> None:
     subprocess.run(command, shell=True, check=True)
 
 
-def start(ip, binary):
+def start(ip: str, binary: str) -> None:
     running[ip] = spawn(ip, binary, "start", "--insecure", "--data", f"{work}/{ip}", "--region", "r" + ip[-1], "--memory", "256MiB",
                         "--listen", ip + ":7400", "--sql", ip + ":5432", "--http", ip + ":7480", "--join", ",".join(n + ":7400" for n in nodes),
                         REGIONFAST_WITNESS_DIR=f"{work}/{ip}.witness", REGIONFAST_PEERS_DIR=f"{work}/{ip}.peers")
 
 
-def await_healthy(ip, binary):
+def await_healthy(ip: str, binary: str) -> None:
     sh(f"until curl -sf http://{ip}:7480/health/ready; do sleep 1; done >/dev/null")
     sh(f"until {binary} status --host {ip}:7400 | grep ' 0 degraded, 0 unavailable'; do sleep 1; done >/dev/null")
 
 
-def haproxy(ip, hears):
+def haproxy(ip: str, hears: bool) -> tuple[str, int]:
     text = re.sub(r"(?m)^ *server .*\n", "", open("docs/deploy/haproxy.cfg").read()).replace("10.0.1.100", ip)
     text += "".join(f"    server n{i} {n}:5432\n" for i, n in enumerate(nodes))
     if not hears:
@@ -48,7 +50,7 @@ def haproxy(ip, hears):
     return ip, 5432
 
 
-def pgbouncer(ip, hosts, at_once):
+def pgbouncer(ip: str, hosts: str, at_once: bool) -> tuple[str, int]:
     text = re.sub(r"server_tls.*\n", "", open("docs/deploy/pgbouncer.ini").read()).replace("scram-sha-256", "trust")
     text = text.replace("127.0.0.1", ip).replace("host=10.0.1.100", "host=" + hosts).replace("/etc/pgbouncer", work) + "unix_socket_dir =\n"
     if not at_once:
@@ -58,7 +60,7 @@ def pgbouncer(ip, hosts, at_once):
     return ip, 6432
 
 
-def pay(name, ip, port):
+def pay(name: str, ip: str, port: int) -> None:
     conn = None
     while not done.wait(0.05):
         began, key, tries = time.time(), uuid.uuid4(), 0
@@ -114,7 +116,7 @@ try:
     for name in ways:
         waits = results[name]
         print(f"{name:42} {len(waits):5} payments, {sum(t > 0 for _, t in waits):3} sent again, longest {max(waits)[0]:.2f} s")
-    print(sum(map(len, results.values())), "acknowledged, and so many stored:", flush=True)
+    print(sum(len(waits) for waits in results.values()), "acknowledged, and so many stored:", flush=True)
     sh(f"psql -At -h {nodes[0]} -U admin regionfast -c 'SELECT count(*) FROM payments'")
 finally:
     for process in processes:
