@@ -187,3 +187,24 @@ though the median server had an idle core. The clients opened 484,000 connection
 
 **Questions.** At most three of a region's ten nodes now send clients away, and a failover keeps more connections. With pools of up to 1,000 for each node, does 100,000/s last beyond the sixth minute, and does a cut at 60,000/s end?
 The build is 86ef11f6, on machines of the same sizes.
+
+**100,000 a second lasted for one step of 50 s, and then collapsed.** The steps followed each other, and the ledger passed its check after them. No step met the p99 of 200 ms.
+
+| Offered | From second | Achieved | Median, ms | p99, ms | CPU, µs | Idle cores at the median | Servers that lost over 1.2 cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 50,000 | 0 | all | 131 | 347 | 1,320 | 1.2 | 6 to 8 |
+| 70,000 | 57 | all | 139 | 429 | 1,100 | 1.1 | 2 to 5 |
+| 85,000 | about 115 | all | 156 | 1,985 | 960 | 0.9 | 4 to 6 |
+| 100,000 | about 170 | all | 154 | 1,182 | 850 | 1.0 | 3 to 4 |
+| 100,000 | about 230 | 83,900 | 1,954 | 25,657 | 1,150 | 0.5 | 2 to 5 |
+| 100,000 | about 295 | 74,000 | 5,358 | 37,749 | 1,300 | 0.5 | 5 to 7 |
+| 60,000 | about 360 | all | 134 | 330 | 1,100 | 1.2 | 9 to 10 |
+
+When it fell behind, the median store wrote 8.8 MB a second where it had written 4.5, and a merge ran for 31% of the time where it had for 6%. Logins then began to wait. So we suspect that merges started it, and that new connections kept it going.
+The cluster was normal again as soon as the rate fell. We took no profile.
+
+**The cut at 60,000/s was worse than the fourth cluster's.** Every range had a leaseholder after 3.9 s. But the nodes' counters show only 44,000 to 59,000 commits a second afterwards, and 35,000 at 43 s after the return, with half a core idle at the median.
+We gave the machines back too early by mistake, so **that run has no verdict and its answers are unchecked.** Larger pools, less shedding and busier hosts all differ from the fourth cluster, and we cannot say which mattered.
+
+**What stands in the way.** The tunnel and the kernel take over a quarter of each machine, and the hosts half of a tenth of them. What is left carries 100,000 a second with nothing to spare, so any upkeep or loss tips it over.
+An overload does not hold the peak, because late answers still bring new connections. A transfer would have to cost about 550 µs here, where it costs 850.

@@ -278,3 +278,6 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 
 We also read the rule that lets two near leaseholders attest a commit (5762122f), and found no fault. Each is named by its run, and the two must be on two other machines.
 A range that has moved or merged refuses the prepare, and a copy that is sent again without the mark carries a witnessed time.
+
+One change came after that reading, and has had no second reader. `TestAnAttemptOutlivesALeaseholderThatWasToAttestIt` now waits until the checker knows the commit's version before it compares it.
+A trace showed that the same attempt had committed. The test still fails if a late call keeps its attesters.

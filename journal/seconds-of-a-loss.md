@@ -125,3 +125,8 @@ At half the rate, side by side, the longest waits were 3.9 and 7.8 s without the
 - In a cut on 50 machines at 60,000 a second, without these five changes, the longest wait was 25 s, and the backlog stayed. Credits did not limit it: windows were twice what was used. Four of us-central's ten nodes sent their clients away, two of them with over a core idle.
   On each of the others some 1,100 of 1,750 active sessions were in slow reads and prepares, above all of three starved nodes. The clients' pools were at their limits.
 - After a cut heals, a node whose neighbours answer pings but cannot serve yet is not taken for shorthanded.
+
+## A node that stopped at an assertion
+
+One of 10,000 seeds (1270557027) met a fault of the early pre-votes. A candidate that had its pre-votes and also held a rival's request for a vote acted on both in the tick after the lapse.
+The request raised its term, and its own campaign for that term then failed an assertion. The held request now goes first. The 850 seeds before that change landed had not met it.
