@@ -68,5 +68,8 @@ func TestAQueuedPaymentDoesNotFailAWritersLockTableSoonAfterAnother(t *testing.T
 		n.awaitWaiters("2")
 		symptom = deadlockAmong(t, writer.later("LOCK rows IN SHARE ROW EXCLUSIVE MODE; COMMIT"), paid, locked)
 	}
+	if symptom == nil {
+		t.Skip("the race did not show, which is no sign that it is mended: as few as one round in ten may lose it")
+	}
 	knownbug.Expect(t, "TV4", symptom)
 }

@@ -19,4 +19,8 @@ turnstile, ahead of C since it is older. That is a second deadlock, at which B g
 READ ONLY, since its locks are then taken by a younger transaction.
 
 **Test.** `TestAQueuedPaymentDoesNotFailAWritersLockTable` in `server/node`. Without the fix it is a race, and failed in one run of three.
-`TestAQueuedPaymentDoesNotFailAWritersLockTableSoonAfterAnother` shows what is left, and is expected to fail.
+`TestAQueuedPaymentDoesNotFailAWritersLockTableSoonAfterAnother` shows what is left, and is expected to fail. That is a race too: it showed in 4, 18 and 26 of 40 rounds,
+and once in none, so the test is skipped when it does not show.
+
+We tried to settle the race by holding A up on a second table until C had got in. A still failed in only 33 of 60 rounds, and did so before it had that table, so while it
+waited for B. The cause above is therefore not the whole of it. A's edge to B may outlive B's lock.
