@@ -208,3 +208,8 @@ We gave the machines back too early by mistake, so **that run has no verdict and
 
 **What stands in the way.** The tunnel and the kernel take over a quarter of each machine, and the hosts half of a tenth of them. What is left carries 100,000 a second with nothing to spare, so any upkeep or loss tips it over.
 An overload does not hold the peak, because late answers still bring new connections. A transfer would have to cost about 550 µs here, where it costs 850.
+
+## The sixth cluster
+
+**Questions.** Does sending clients away gain anything, when it is turned on and off in turns on the same machines? Where do the survivors of a cut spend their CPU, and why does their backlog stay?
+The build is 0.1.0, on machines of the same sizes.
