@@ -152,7 +152,7 @@ func printUpgradeStatus(w io.Writer, s upgrade.Status) {
 		fmt.Fprintf(w, "%d\t%s\t%s\n", m.Node, cmp.Or(m.Build, "not reported"), reads)
 	}
 	if s.Target() == s.Version {
-		fmt.Fprintf(w, "\nThere is nothing to finalize. You cannot go back to a binary that does not read version %d.\n", s.Version)
+		fmt.Fprintf(w, "\nThere is nothing to finalize. You can go back to a binary that reads version %d, and to no other.\n", s.Version)
 		return
 	}
 	fmt.Fprintf(w, "\nAn upgrade to version %d is under way. You can still go back, on any node, and lose nothing.\n", s.Target())

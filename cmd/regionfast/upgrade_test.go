@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -25,6 +26,27 @@ func TestABinaryIsKnownByWhatItPrints(t *testing.T) {
 	}
 	if got, ok := parseVersionText("git version 2.39\n"); ok {
 		t.Errorf("another program is read as %+v", got)
+	}
+}
+
+func TestTheChangelogAndTheBinaryNameTheSameReleases(t *testing.T) {
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	must(t, err)
+	roll, err := os.ReadFile("../../.ci/roll")
+	must(t, err)
+	heading, _, _ := strings.Cut(node.Version(), "+")
+	if strings.HasSuffix(heading, "-dev") {
+		heading = "Since " + node.LastRelease
+	}
+	if !strings.HasPrefix(string(changelog), "# Changelog\n\n## "+heading+"\n") {
+		t.Errorf("this build is %s, so the changelog's first section must be %q", node.Version(), heading)
+	}
+	last := fmt.Sprintf("## %s\n\nThis release is commit %s.", node.LastRelease, node.LastReleaseCommit)
+	if !strings.Contains(string(changelog), last) {
+		t.Errorf("the changelog lacks %q", last)
+	}
+	if !strings.Contains(string(roll), "release=${1:-"+node.LastReleaseCommit+"}") {
+		t.Errorf(".ci/roll does not begin with %s", node.LastReleaseCommit)
 	}
 }
 

@@ -25,9 +25,10 @@ func versionCommand() *cobra.Command {
 func versionText() string {
 	b := node.ThisBinary()
 	return fmt.Sprintf("regionfast %s (%s %s/%s)\nnode protocol: %d to %d\ndisk format:   %d to %d\n"+
-		"expressions:   %s\n  until finalized: %s\n",
+		"expressions:   %s\n  until finalized: %s\nupgrades from: %s (commit %s)\n",
 		b.Build, runtime.Version(), runtime.GOOS, runtime.GOARCH,
-		b.Oldest, b.Newest, datadir.OldestFormat, datadir.NewestFormat, b.Expressions, b.PreviousExpressions)
+		b.Oldest, b.Newest, datadir.OldestFormat, datadir.NewestFormat, b.Expressions, b.PreviousExpressions,
+		node.LastRelease, node.LastReleaseCommit)
 }
 
 var versionLines = regexp.MustCompile(

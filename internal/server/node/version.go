@@ -5,8 +5,14 @@ import (
 	"sync"
 )
 
-// release is the latest one in CHANGELOG.md.
-const release = "0.1.0"
+// release ends in -dev in every commit but a release's own. CONTRIBUTING.md has the steps.
+const release = "0.1.1-dev"
+
+// The latest release in CHANGELOG.md before this commit. This build must be able to serve beside it.
+const (
+	LastRelease       = "0.1.0"
+	LastReleaseCommit = "e1194d8c"
+)
 
 // Version names this build by its release and, where the compiler has noted it, its commit: 0.1.0+3f2a9c41d0.
 var Version = sync.OnceValue(func() string {
