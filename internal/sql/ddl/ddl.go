@@ -8,8 +8,8 @@
 //
 // What needs no row touches none: adding a column with a constant default, dropping one, renaming,
 // widening a type. Work on rows that others are writing would conflict with them, so it is done in other
-// transactions: see online.go for a statement by itself, and pending.go for one in a migration. ahead.go is for tables
-// at rest.
+// transactions: see online.go for a statement by itself, and pending.go for one in a migration. workahead.go is for
+// tables at rest.
 //
 // Inside the package errors unwind by panic, which the exported functions turn back into errors.
 package ddl

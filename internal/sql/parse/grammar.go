@@ -37,16 +37,16 @@ func parseAs15(sql string) (*pg.ParseResult, error) {
 			blank(token)
 		}
 	})
-	disguises := map[string]string{} // by keyword
+	placeholders := map[string]string{} // by keyword
 	eachToken(text, func(t *pg.ScanToken, token []byte) {
 		if t.Token == pg.Token_SCONST && (token[0] == 'e' || token[0] == 'E') {
 			unescapeV(token)
 		} else if t.KeywordKind != pg.KeywordKind_NO_KEYWORD {
-			disguise(token, disguises)
+			replaceByPlaceholder(token, placeholders)
 		}
 	})
 	var pairs []string
-	for word, name := range disguises {
+	for word, name := range placeholders {
 		pairs = append(pairs, name, word)
 	}
 	reveal := strings.NewReplacer(pairs...)
@@ -54,7 +54,7 @@ func parseAs15(sql string) (*pg.ParseResult, error) {
 	if err != nil {
 		return nil, inTermsOf(sql, string(text), reveal, err)
 	}
-	if len(disguises) > 0 {
+	if len(placeholders) > 0 {
 		Each(tree, func(m proto.Message) { rename(m.ProtoReflect(), reveal) })
 	}
 	return tree, nil
@@ -70,16 +70,16 @@ func eachToken(text []byte, visit func(*pg.ScanToken, []byte)) {
 	}
 }
 
-// disguise replaces a later keyword by a name. That is random, so that no other name or string can be taken for it.
-func disguise(keyword []byte, disguises map[string]string) {
+// replaceByPlaceholder replaces a later keyword by a random name, which no other name or string can be taken for.
+func replaceByPlaceholder(keyword []byte, placeholders map[string]string) {
 	word := strings.ToLower(string(keyword))
 	if !slices.Contains(laterKeywords, word) {
 		return
 	}
-	if disguises[word] == "" {
-		disguises[word] = "_" + strings.ToLower(rand.Text())[:len(word)-1]
+	if placeholders[word] == "" {
+		placeholders[word] = "_" + strings.ToLower(rand.Text())[:len(word)-1]
 	}
-	copy(keyword, disguises[word])
+	copy(keyword, placeholders[word])
 }
 
 // blank turns a comment into spaces.

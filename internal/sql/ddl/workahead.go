@@ -190,7 +190,7 @@ func (a *Ahead) Finish(s Session, n *pg.Node) (gently bool, err error) {
 // ReliesOn returns the keys that must have stayed as they were, for the work to stand. The receiver may be nil.
 func (a *Ahead) ReliesOn() (sets []kv.KeySet) {
 	for i := 0; a != nil && i < len(a.reads); i++ {
-		sets = append(sets, kv.KeySet{Span: a.reads[i].Primary.Span(), Only: a.reads[i].Primary.Member()})
+		sets = append(sets, kv.KeySet{Span: a.reads[i].Primary.Span(), Only: a.reads[i].Primary.TableFilter()})
 	}
 	return sets
 }
