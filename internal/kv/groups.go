@@ -14,7 +14,7 @@ import (
 type Groups interface {
 	// Serve names the function that runs a shipped transaction on this node, and returns its reply. It is called once.
 	// The function's context ends if the gateway cancels the transaction, or dies.
-	Serve(run func(ctx context.Context, request []byte, member Member) (reply []byte))
+	Serve(run func(ctx context.Context, request []byte, member GroupMember) (reply []byte))
 	// Ship has the executor run a transaction, at most once, and returns the reply. If ctx ends, Ship still waits a
 	// little for the reply. After ErrAmbiguous the transaction may yet commit. After any other error it has not run.
 	Ship(ctx context.Context, request []byte) (reply []byte, err error)
@@ -22,13 +22,13 @@ type Groups interface {
 	Hot(base.Key) bool
 }
 
-// Member is a shipped transaction at the executor, through all its runs. Each run is a Txn with Options.Optimistic and
-// a Speculation that names the member. A run reads every row that it relies on, so its errors rest on no assumption.
-// Its Commit joins a group, and waits for that group's outcome even if it is cancelled.
+// GroupMember is a shipped transaction at the executor, through all its runs. Each run is a Txn with
+// Options.Optimistic and a Speculation that names the member. A run reads every row that it relies on, so its errors
+// rest on no assumption. Its Commit joins a group, and waits for that group's outcome even if it is cancelled.
 //
 // A run that fails with ErrRunAgain is followed by Next and another run. After any other kind of ErrWrongAssumption,
 // the transaction cannot be a member, and its gateway may run it in the ordinary way.
-type Member interface {
+type GroupMember interface {
 	// Next waits until another run is likely to join a group.
 	Next(ctx context.Context) error
 	// Confirm follows a run that has ended in ROLLBACK, or in an error for the client. It returns nil once a group has

@@ -145,7 +145,7 @@ type Holder interface {
 // KeySet is the keys of a span that belong to one member of a table group, or all of them if Only is zero.
 type KeySet struct {
 	Span base.Span
-	Only row.Member
+	Only row.TableFilter
 }
 
 // LockPolicy is asked now and then while its transaction waits for another's lock, whichever operation that is in.
@@ -307,7 +307,7 @@ type Op struct {
 	Columns []row.Column
 	// Only, if not nil, is the member of a table group whose key a Get names. A transaction with very many Gets then
 	// does not conflict with writes of the other members.
-	Only *row.Member
+	Only *row.TableFilter
 
 	Row     []byte         // result
 	Written base.Timestamp // result of Get: as in Pair

@@ -9,9 +9,9 @@ import (
 
 // Query is what Txn.Read is asked for.
 type Query struct {
-	Spans   []base.Span // in ascending order, apart, and none empty
-	Only    row.Member  // the other keys of the spans are neither returned nor relied on
-	Limit   int         // on the rows returned; 0 is as many as fit in a few megabytes
+	Spans   []base.Span     // in ascending order, apart, and none empty
+	Only    row.TableFilter // the other keys of the spans are neither returned nor relied on
+	Limit   int             // on the rows returned; 0 is as many as fit in a few megabytes
 	Reverse bool
 	// SkipDeleting lets the ranges leave out the rows whose deletion is committing, and not wait for its outcome. It is for
 	// SKIP LOCKED, in a transaction that writes nothing.
@@ -57,8 +57,10 @@ func ScanBy(ctx context.Context, read func(context.Context, Query) (Page, error)
 	return page.Rows, rest, err
 }
 
-// ScanMember is a forward Txn.Scan for the rows of one member.
-func ScanMember(ctx context.Context, txn Txn, span base.Span, only row.Member, limit int) ([]Pair, base.Span, error) {
+// ScanTable is a forward Txn.Scan for the rows that the filter picks.
+func ScanTable(
+	ctx context.Context, txn Txn, span base.Span, only row.TableFilter, limit int,
+) ([]Pair, base.Span, error) {
 	read := func(ctx context.Context, q Query) (Page, error) {
 		q.Only = only
 		return txn.Read(ctx, q)

@@ -23,7 +23,7 @@ type Speculation struct {
 	// NotBefore is the timestamp of the catalog. A replica that may lack older commits is not asked.
 	NotBefore base.Timestamp
 	// Member, if not nil, makes the transaction the next run of that member of a group. Start must agree.
-	Member Member
+	Member GroupMember
 }
 
 // LostSpeculation is the error of a speculative transaction that has to run again. It has not committed.

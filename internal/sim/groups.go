@@ -42,7 +42,7 @@ type shipment struct {
 	forsworn bool  // its gateway has been told that it has not committed
 	err      error // for the client
 
-	contended bool // see kv.Member
+	contended bool // see kv.GroupMember
 	mayReturn bool // see kv.Exactness
 }
 
@@ -65,7 +65,7 @@ func (s *session) ship(o *order, mayReturn bool) (done bool, err error) {
 // serveShipments lets a node that has just started run shipped orders.
 func (c *cluster) serveShipments(n *node) {
 	process, db, cached, views := n.process, n.DB(), n.catalog, n.views
-	n.Groups().Serve(func(ctx context.Context, request []byte, member kv.Member) []byte {
+	n.Groups().Serve(func(ctx context.Context, request []byte, member kv.GroupMember) []byte {
 		number, _ := binary.Uvarint(request)
 		sent := c.shipments[number]
 		if sent.started || sent.forsworn {
@@ -79,7 +79,7 @@ func (c *cluster) serveShipments(n *node) {
 	})
 }
 
-func (s *session) runAsMember(sent *shipment, member kv.Member) error {
+func (s *session) runAsMember(sent *shipment, member kv.GroupMember) error {
 	s.offer = &kv.Speculation{Start: func() bool { return true }, Member: member}
 	s.exactness.MayReturn = sent.mayReturn
 	if sent.order.limited {
@@ -104,7 +104,7 @@ func (s *session) runAsMember(sent *shipment, member kv.Member) error {
 }
 
 // confirm shows the client a run that has failed, once a group has validated it.
-func (s *session) confirm(member kv.Member, verdict error) error {
+func (s *session) confirm(member kv.GroupMember, verdict error) error {
 	t := s.record
 	t.Err = nil
 	if err := member.Confirm(s.ctx); err != nil {

@@ -242,7 +242,7 @@ func TestGroupsCommitWithinEveryMembersWindow(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		executor := c.in(world.USEast)[0]
 		var outcome error
-		executor.Groups().Serve(func(ctx context.Context, _ []byte, member kv.Member) []byte {
+		executor.Groups().Serve(func(ctx context.Context, _ []byte, member kv.GroupMember) []byte {
 			offer := &kv.Speculation{Start: func() bool { return true }, Member: member}
 			txn := executor.DB().Begin(kv.Options{Optimistic: true, Speculation: offer, Guard: window(1)})
 			c.memberRuns[txn] = &history.Txn{}

@@ -19,7 +19,7 @@ type servedReads struct {
 
 type readSpan struct {
 	base.Span
-	only row.Member
+	only row.TableFilter
 }
 
 // Reads notes a read. It copies the keys, which may lie in a buffer that the node uses again.

@@ -16,8 +16,8 @@ type abroad struct {
 	asked   []base.NodeID // a live one of each region, which spreads the rounds over more nodes than the time servers
 }
 
-func abroadOf(self base.NodeID, members []Member) (a abroad) {
-	own := slices.IndexFunc(members, func(m Member) bool { return m.ID == self })
+func abroadOf(self base.NodeID, members []Node) (a abroad) {
+	own := slices.IndexFunc(members, func(m Node) bool { return m.ID == self })
 	if own < 0 {
 		return a
 	}
@@ -33,7 +33,7 @@ func abroadOf(self base.NodeID, members []Member) (a abroad) {
 			live[m.Region] = append(live[m.Region], m.ID)
 		}
 	}
-	rank := len(slices.DeleteFunc(slices.Clone(members[:own]), func(m Member) bool { return a.has(m.ID) }))
+	rank := len(slices.DeleteFunc(slices.Clone(members[:own]), func(m Node) bool { return a.has(m.ID) }))
 	for _, region := range regions {
 		a.asked = append(a.asked, live[region][rank%len(live[region])])
 	}

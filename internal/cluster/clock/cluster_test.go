@@ -47,7 +47,7 @@ type node struct {
 	disk       Record
 	diskFails  bool
 	recovering bool // the stamp page: recovery lasts until the service has stored it
-	members    []Member
+	members    []Node
 	noGossip   bool
 	last       base.Interval
 }
@@ -128,7 +128,7 @@ func (c *cluster) start(n *node) {
 	ctx := context.Background()
 	s := New(Config{
 		Self: p.ID(), Host: p, Network: p, Monotonic: p.Now, Saved: n.disk, Recovering: n.recovering, Founder: founder,
-		Members: func() []Member { return n.members },
+		Members: func() []Node { return n.members },
 		Log:     slog.New(slog.NewTextHandler(c, nil)).With("node", n.id),
 		Save: func(data Record) error {
 			if n.diskFails {
@@ -177,10 +177,10 @@ func (c *cluster) isolate(cut world.Cut, nodes ...*node) {
 	c.Partition(ids(nodes), ids(without(c.nodes, nodes...)), cut)
 }
 
-func (c *cluster) members() (members []Member) {
+func (c *cluster) members() (members []Node) {
 	for _, n := range c.nodes {
 		live := n.process == nil || n.process.Alive() && !n.process.Paused()
-		members = append(members, Member{n.id, n.region.String(), live, n.removed})
+		members = append(members, Node{n.id, n.region.String(), live, n.removed})
 	}
 	return members
 }

@@ -102,7 +102,7 @@ func (m *machine) formerServers(now time.Duration) (nodes []base.NodeID) {
 
 // coldQuorum reports whether the nodes whose server tables count know, between them, all that any three seats ever
 // stored.
-func (m *machine) coldQuorum(now time.Duration, counts func(*message) bool, members []Member) bool {
+func (m *machine) coldQuorum(now time.Duration, counts func(*message) bool, members []Node) bool {
 	if !m.cold.forced && m.mayHaveBeenLeftBehind(now, members) {
 		return false
 	}
@@ -129,7 +129,7 @@ func (m *machine) coldQuorum(now time.Duration, counts func(*message) bool, memb
 
 // mayHaveBeenLeftBehind reports whether the cluster may have grown and gone on, with nobody that this node has heard
 // to say so. A node that holds a majority of the seats would otherwise be its own cold quorum.
-func (m *machine) mayHaveBeenLeftBehind(now time.Duration, members []Member) bool {
+func (m *machine) mayHaveBeenLeftBehind(now time.Duration, members []Node) bool {
 	if m.views.where(now, func(v *view) bool { return v.reply.waiting }) != 0 {
 		return true
 	}
@@ -140,12 +140,12 @@ func (m *machine) mayHaveBeenLeftBehind(now time.Duration, members []Member) boo
 //
 // One or two members may all be old disks, so they wait for every address. Of more, one at least is sound, and is the
 // only witness that they need. While some do not answer, as many addresses are taken to be theirs.
-func (m *machine) noteUnreached(now time.Duration, members []Member, addresses []string) {
+func (m *machine) noteUnreached(now time.Duration, members []Node, addresses []string) {
 	m.unreached = addresses
 	if len(addresses) == 0 {
 		return
 	}
-	present := slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return member.Removed })
+	present := slices.DeleteFunc(slices.Clone(members), func(member Node) bool { return member.Removed })
 	if unheard := len(m.unheard(now, members)); len(present) >= majority && (unheard == 0 || unheard >= len(addresses)) {
 		m.unreached = nil
 	}
@@ -155,7 +155,7 @@ func (m *machine) noteUnreached(now time.Duration, members []Member, addresses [
 func (m *machine) waiting() bool { return !m.confirmed && len(m.unreached) > 0 }
 
 // heldByRemoved returns the seats whose holders will never be back.
-func (m *machine) heldByRemoved(members []Member) (seats seatSet) {
+func (m *machine) heldByRemoved(members []Node) (seats seatSet) {
 	for _, member := range members {
 		if member.Removed {
 			seats |= m.heldBy(member.ID)
@@ -175,7 +175,7 @@ func (m *machine) crowded() bool {
 }
 
 // unheard returns the members that have not answered lately.
-func (m *machine) unheard(now time.Duration, members []Member) (nodes []base.NodeID) {
+func (m *machine) unheard(now time.Duration, members []Node) (nodes []base.NodeID) {
 	for _, member := range members {
 		if !member.Removed && member.ID != m.self.Node && !m.contacts[member.ID].answers(now) {
 			nodes = append(nodes, member.ID)
@@ -185,7 +185,7 @@ func (m *machine) unheard(now time.Duration, members []Member) (nodes []base.Nod
 }
 
 // startCold makes what progress it can, on a node that hears fewer than three time servers.
-func (m *machine) startCold(now time.Duration, members []Member) {
+func (m *machine) startCold(now time.Duration, members []Node) {
 	c := &m.cold
 	if c.giveUpAt == 0 {
 		m.considerProposing(now, members)
@@ -212,7 +212,7 @@ func (m *machine) startCold(now time.Duration, members []Member) {
 	}
 }
 
-func (m *machine) considerProposing(now time.Duration, members []Member) {
+func (m *machine) considerProposing(now time.Duration, members []Node) {
 	c := &m.cold
 	heard := m.views.heard(now)
 	own := m.heldBy(m.self.Node)

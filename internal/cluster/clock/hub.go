@@ -32,7 +32,7 @@ type naming struct {
 }
 
 // chooseWitnesses picks the seats to name. Only a node that is alone in its region asks for attestations.
-func (m *machine) chooseWitnesses(now time.Duration, members []Member) {
+func (m *machine) chooseWitnesses(now time.Duration, members []Node) {
 	m.naming.wanted = 0
 	if m.views.speaking(now).size() < Seats || len(circleOf(m.self.Node, members).neighbours) > 0 {
 		return

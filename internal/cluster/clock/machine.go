@@ -81,7 +81,7 @@ func (m *machine) note(format string, args ...any) {
 func (m *machine) running(now time.Duration) bool { return m.views.speaking(now).size() >= majority }
 
 // tick does the regular work, and returns how long to wait before the next.
-func (m *machine) tick(now time.Duration, members []Member) time.Duration {
+func (m *machine) tick(now time.Duration, members []Node) time.Duration {
 	m.advance(now)
 	running := m.running(now)
 	if running {
@@ -131,7 +131,7 @@ func (m *machine) newPoll(now time.Duration) message {
 	return poll
 }
 
-func (m *machine) poll(now time.Duration, members []Member, running bool) {
+func (m *machine) poll(now time.Duration, members []Node, running bool) {
 	poll := m.newPoll(now)
 	ask := func(node base.NodeID) {
 		if node != 0 && node != m.self.Node {

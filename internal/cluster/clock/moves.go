@@ -60,7 +60,7 @@ func (h *health) steady(now time.Duration, removed bool) bool {
 }
 
 // reconsider renews this time server's wish.
-func (m *machine) reconsider(now time.Duration, members []Member) {
+func (m *machine) reconsider(now time.Duration, members []Node) {
 	var l layout
 	var removed seatSet
 	for i, t := range m.holders {
@@ -179,7 +179,7 @@ func (m *machine) retired() bool {
 }
 
 // hasSuccessor reports whether any other node could ever take this one's seats.
-func hasSuccessor(self base.NodeID, members []Member) bool {
+func hasSuccessor(self base.NodeID, members []Node) bool {
 	for _, member := range members {
 		if member.ID != self && !member.Removed {
 			return true

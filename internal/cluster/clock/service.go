@@ -14,8 +14,8 @@ import (
 	"regionfast/internal/base/host"
 )
 
-// Member is a node of the cluster, as gossip describes it.
-type Member struct {
+// Node is a member of the cluster, as gossip describes it.
+type Node struct {
 	ID      base.NodeID
 	Region  string
 	Live    bool // only a live node is given a seat
@@ -44,7 +44,7 @@ type Config struct {
 	WitnessAbroad bool
 	// Members lists the nodes by id. It must be cheap, and may be stale. It must not need time, and is
 	// called with no lock held.
-	Members func() []Member
+	Members func() []Node
 	// Unreached, if it is set, returns the addresses that may hold nodes of which Members knows nothing, and have
 	// not answered yet. They can hold up a cold start: see noteUnreached. It is called like Members.
 	Unreached func() []string

@@ -17,7 +17,7 @@ import (
 func onMachine(t testing.TB) *Service {
 	s := New(Config{
 		Self: base.Process{Node: 1, Incarnation: 1}, Host: host.Machine{}, Monotonic: Monotonic, Founder: true,
-		Members: func() []Member { return []Member{{ID: 1, Live: true}} },
+		Members: func() []Node { return []Node{{ID: 1, Live: true}} },
 		Save:    func(Record) error { return nil },
 	})
 	s.Start(t.Context())

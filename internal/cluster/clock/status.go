@@ -30,7 +30,7 @@ type SeatStatus struct {
 	Speaking   bool        // this node has an unexpired reading of its counter
 }
 
-func (m *machine) status(now time.Duration, members []Member) Status {
+func (m *machine) status(now time.Duration, members []Node) Status {
 	s := Status{Epoch: m.epoch.round, HandingOver: m.handingOver()}
 	for i, t := range m.holders {
 		s.Seats[i] = SeatStatus{t.node, t.generation, m.views[i].speaks(now)}
@@ -43,7 +43,7 @@ func (m *machine) status(now time.Duration, members []Member) Status {
 	return s
 }
 
-func (m *machine) problem(now time.Duration, members []Member) string {
+func (m *machine) problem(now time.Duration, members []Node) string {
 	heard := m.views.heard(now)
 	var missing []base.NodeID
 	for i, t := range m.holders {

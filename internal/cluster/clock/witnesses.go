@@ -49,9 +49,9 @@ type circle struct {
 	neighbours []base.NodeID // all that are live in its region
 }
 
-func circleOf(self base.NodeID, members []Member) (c circle) {
+func circleOf(self base.NodeID, members []Node) (c circle) {
 	var region string
-	if i := slices.IndexFunc(members, func(m Member) bool { return m.ID == self }); i >= 0 {
+	if i := slices.IndexFunc(members, func(m Node) bool { return m.ID == self }); i >= 0 {
 		region = members[i].Region
 	}
 	for _, m := range members {

@@ -11,11 +11,11 @@ import (
 // Status says how far an upgrade has come.
 type Status struct {
 	Version version.Version
-	Members []Member // in order of id
+	Members []NodeBinary // in order of id
 }
 
-// Member is a node, with the binary that it last reported. That is zero if it is not known.
-type Member struct {
+// NodeBinary is a node, with the binary that it last reported. That is zero if it is not known.
+type NodeBinary struct {
 	Node base.NodeID
 	Binary
 }

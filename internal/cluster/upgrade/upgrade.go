@@ -169,7 +169,7 @@ func (s *Service) read(ctx context.Context, txn kv.Txn) (Status, error) {
 	}
 	status := Status{Version: max(stored.Version, s.cfg.Gate.Active())}
 	for i, id := range members {
-		member := Member{Node: id}
+		member := NodeBinary{Node: id}
 		if err := decode(ops[1+i].Row, &member.Binary); err != nil {
 			return Status{}, err
 		}

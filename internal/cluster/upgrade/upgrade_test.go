@@ -87,11 +87,11 @@ func TestANodeThatWasAwayFollowsOrStops(t *testing.T) {
 }
 
 func TestWhichBinariesCanRoll(t *testing.T) {
-	settled := Status{Version: 7, Members: []Member{{1, previous}, {Node: 2}}}
-	midway := Status{Version: 7, Members: []Member{{1, previous}, {2, next}}}
-	finalized := Status{Version: 8, Members: []Member{{1, next}}}
+	settled := Status{Version: 7, Members: []NodeBinary{{1, previous}, {Node: 2}}}
+	midway := Status{Version: 7, Members: []NodeBinary{{1, previous}, {2, next}}}
+	finalized := Status{Version: 8, Members: []NodeBinary{{1, next}}}
 	afterNext := Binary{Oldest: 8, Newest: 9}
-	zoned := Status{Version: 7, Members: []Member{{1, Binary{Build: "x", Oldest: 7, Newest: 7, Expressions: "old zones"}}}}
+	zoned := Status{Version: 7, Members: []NodeBinary{{1, Binary{Build: "x", Oldest: 7, Newest: 7, Expressions: "old zones"}}}}
 	for _, c := range []struct {
 		status  Status
 		binary  Binary

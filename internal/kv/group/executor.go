@@ -293,7 +293,7 @@ func (x *Executor) row(key base.Key) (_ []byte, known bool) {
 }
 
 // rowsIn returns all that lookUp knows of a span, in order. A nil row is one that is known to be missing.
-func (x *Executor) rowsIn(span base.Span, only row.Member) (rows []kv.Pair) {
+func (x *Executor) rowsIn(span base.Span, only row.TableFilter) (rows []kv.Pair) {
 	x.recent.keysInOrder().Ascend(span.Start, func(key base.Key) bool {
 		if _, overwritten := x.open.row(key); key < span.End && only.Holds(key) && !overwritten {
 			rows = append(rows, kv.Pair{Key: key, Row: x.recent.rows[key].row})
@@ -310,7 +310,7 @@ func (x *Executor) rowsIn(span base.Span, only row.Member) (rows []kv.Pair) {
 }
 
 // overlay lays what the executor knows over the rows that the replicas have in some spans. Both are in order.
-func (x *Executor) overlay(stored []kv.Pair, spans []base.Span, only row.Member) (merged []kv.Pair) {
+func (x *Executor) overlay(stored []kv.Pair, spans []base.Span, only row.TableFilter) (merged []kv.Pair) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for _, span := range spans {

@@ -37,7 +37,7 @@ const (
 	idsPerMember = 256
 )
 
-// Member is a kv.Member.
+// Member is a kv.GroupMember.
 type Member struct {
 	x       *Executor
 	signal  host.Signal
@@ -124,17 +124,17 @@ func (m *Member) End() {
 	m.ended.Store(true)
 }
 
-// Contended is as in kv.Member.
+// Contended is as in kv.GroupMember.
 func (m *Member) Contended() bool { return m.contended || m.metOthers && m.misguesses }
 
-// Rehearse is as in kv.Member.
+// Rehearse is as in kv.GroupMember.
 func (m *Member) Rehearse() {
 	m.rehearsing = true
 	m.x.leave(m) // nobody is to wait for it
 }
 
-// Stall is as in kv.Member. The member gives up its turn, so that those behind it can share the trip. But its recall waits
-// for it, or the locks for which that has long queued would be given up unused.
+// Stall is as in kv.GroupMember. The member gives up its turn, so that those behind it can share the trip. But its
+// recall waits for it, or the locks for which that has long queued would be given up unused.
 func (m *Member) Stall() (resume func()) {
 	x := m.x
 	x.turns.release(m)
@@ -148,7 +148,7 @@ func (m *Member) Stall() (resume func()) {
 	}
 }
 
-// Next is as in kv.Member.
+// Next is as in kv.GroupMember.
 func (m *Member) Next(ctx context.Context) error {
 	m.serial = m.run != nil && m.run.cameToJoin
 	m.run = nil
@@ -175,7 +175,7 @@ func (m *Member) takeTurnIfSerial(ctx context.Context) error {
 	return m.x.turns.take(ctx, m)
 }
 
-// Confirm is as in kv.Member.
+// Confirm is as in kv.GroupMember.
 func (m *Member) Confirm(ctx context.Context) error {
 	if m.run == nil || m.run.buf.Peeks == nil { // it has read no row
 		return nil

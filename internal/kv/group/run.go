@@ -40,7 +40,7 @@ func (r *Run) Begin(m *Member, txn Transaction, buf *buffer.Set, options *kv.Opt
 	m.noteQueueing(options.Queueing)
 }
 
-// Rehearsing reports whether the run will not commit: see kv.Member.Rehearse.
+// Rehearsing reports whether the run will not commit: see kv.GroupMember.Rehearse.
 func (r *Run) Rehearsing() bool { return r.member.rehearsing }
 
 // Rehearse makes the run a rehearsal, unless it is one.
@@ -109,7 +109,7 @@ func (r *Run) EndFetch(entries []*buffer.Entry) {
 func (r *Run) PeekOwner() base.TxnID { return r.member.x.peekOwner(r.member) }
 
 // Overlay lays the writes of earlier members over the rows that the replicas have in some spans. Both are in order.
-func (r *Run) Overlay(stored []kv.Pair, spans []base.Span, only row.Member) []kv.Pair {
+func (r *Run) Overlay(stored []kv.Pair, spans []base.Span, only row.TableFilter) []kv.Pair {
 	x := r.member.x
 	r.buf.Peeks.Joins = x.joins.Load()
 	return x.overlay(stored, spans, only)

@@ -17,7 +17,7 @@ import (
 // read is some keys that a transaction relies on.
 type read struct {
 	span base.Span
-	only row.Member
+	only row.TableFilter
 }
 
 // errRestart unwinds a statement whose reads are out of date.
@@ -442,7 +442,9 @@ func (t *txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	return page, nil
 }
 
-func (t *txn) scan(ctx context.Context, span base.Span, only row.Member, limit int, reverse bool) ([]kv.Pair, base.Span, error) {
+func (t *txn) scan(
+	ctx context.Context, span base.Span, only row.TableFilter, limit int, reverse bool,
+) ([]kv.Pair, base.Span, error) {
 	if err := t.checkBarriers(ctx, span); err != nil {
 		return nil, span, err
 	}

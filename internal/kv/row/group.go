@@ -14,7 +14,7 @@ type Grouping struct {
 	// Key describes the first columns of the key, which begin after Prefix bytes.
 	Prefix int
 	Key    []KeyColumn
-	Tag    int // the length of the Member's tag, which follows the first column
+	Tag    int // the length of the TableFilter's tag, which follows the first column
 }
 
 // KeyColumn is a column of a row's key.

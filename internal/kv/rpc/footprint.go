@@ -54,9 +54,9 @@ func (it *Item) OnlyShares() bool {
 // SpanItem is one span of a request: one that was read, that a schema change puts a barrier on, or that gets a block.
 type SpanItem struct {
 	Span    base.Span
-	Only    row.Member     // which of the span's keys are meant
-	ReadAt  base.Timestamp // if not zero, the span must have no later version
-	Digest  Digest         // if not empty, the span's rows must be as it says
+	Only    row.TableFilter // which of the span's keys are meant
+	ReadAt  base.Timestamp  // if not zero, the span must have no later version
+	Digest  Digest          // if not empty, the span's rows must be as it says
 	Barrier bool
 	// Reserves says that the record is a reservation: see kv.BatchJobs. All its items then say so.
 	Reserves bool
@@ -118,7 +118,7 @@ func (p Footprint) LiesIn(spans []SpanItem) bool {
 func (s *SpanItem) liesIn(outer SpanItem) bool {
 	if !outer.Span.Covers(s.Span) {
 		return false
-	} else if outer.Only == (row.Member{}) || outer.Only == s.Only && !s.Ingests {
+	} else if outer.Only == (row.TableFilter{}) || outer.Only == s.Only && !s.Ingests {
 		return true
 	}
 	for key := range s.Rows.All() {
@@ -254,11 +254,11 @@ func (p Footprint) Spans() (spans []base.Span) {
 }
 
 // Members returns the members that the spans name, each once.
-func (p Footprint) Members() (members []row.Member) {
+func (p Footprint) Members() (members []row.TableFilter) {
 	for _, s := range p.SpanItems {
 		members = append(members, s.Only)
 	}
-	slices.SortFunc(members, row.Member.Compare)
+	slices.SortFunc(members, row.TableFilter.Compare)
 	return slices.Clone(slices.Compact(members))
 }
 

@@ -28,7 +28,7 @@ const (
 	SpeculativeRead
 	// Speculative may read those replicas, and assumes what it need not read.
 	Speculative
-	// Member is a speculative run at the executor of hot rows, which commits in a group: see kv.Member.
+	// Member is a speculative run at the executor of hot rows, which commits in a group: see kv.GroupMember.
 	Member
 )
 

@@ -180,7 +180,7 @@ func (s sweeper) read(ctx context.Context, v *voucher, do func(*mvcc.Store) erro
 
 // fill reads a page from the start of some spans, if this node can. The page is complete below end.
 func (s sweeper) fill(
-	ctx context.Context, page *mvcc.Page, spans []base.Span, only row.Member,
+	ctx context.Context, page *mvcc.Page, spans []base.Span, only row.TableFilter,
 ) (end base.Key, ok bool) {
 	v := s.vouchers.of(spans[0].Start)
 	ok = s.read(ctx, v, func(rows *mvcc.Store) (err error) {

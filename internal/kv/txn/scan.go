@@ -102,7 +102,7 @@ func (t *Txn) makePage(q kv.Query, stored []kv.Pair, covered base.Span) (page kv
 	return page, covered
 }
 
-func (t *Txn) noteRead(spans []base.Span, only row.Member) {
+func (t *Txn) noteRead(spans []base.Span, only row.TableFilter) {
 	// A scan does not say when the rows that it lacks were deleted.
 	t.noteShownFrom(t.view.snapshot)
 	t.buf.NoteSpans(spans, only)

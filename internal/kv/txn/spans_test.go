@@ -14,7 +14,7 @@ import (
 func TestTheSpansThatATransactionHasReadAreCounted(t *testing.T) {
 	txn := New(t.Context(), Config{Memory: 4 << 20}).Begin(kv.Options{Began: base.LongAgo}).(*Txn)
 	for i := range 500 {
-		txn.noteRead([]base.Span{base.Prefix(base.Key(fmt.Sprint("ti", i, strings.Repeat("x", 8000))))}, row.Member{})
+		txn.noteRead([]base.Span{base.Prefix(base.Key(fmt.Sprint("ti", i, strings.Repeat("x", 8000))))}, row.TableFilter{})
 	}
 	if err := txn.account(); !errors.Is(err, kv.ErrOutOfMemory) {
 		t.Errorf("8 MB of spans got %v, where transactions may hold 4", err)

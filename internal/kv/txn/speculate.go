@@ -241,7 +241,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*buffer.Entry)
 }
 
 // notePeekedSpan takes a digest of each range's part of a span. stored is in ascending order, and has all its rows.
-func (t *Txn) notePeekedSpan(name base.Key, span base.Span, only row.Member, stored []kv.Pair) error {
+func (t *Txn) notePeekedSpan(name base.Key, span base.Span, only row.TableFilter, stored []kv.Pair) error {
 	next, _ := slices.BinarySearchFunc(stored, span.Start, buffer.ComparePairWithKey)
 	for !span.Empty() {
 		piece := t.c.cfg.Router.LimitSpan(span, 1, false)

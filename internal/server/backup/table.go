@@ -187,7 +187,7 @@ func (c *Chain) eachRowOf(ctx context.Context, t *catalog.Table, o Options, visi
 		part := rest
 		var changed netChanges
 		err := c.eachChange(ctx, "reading the archive", o, func(change *kv.Change) error {
-			if part.Contains(change.Key) && t.Primary.Member().Holds(change.Key) {
+			if part.Contains(change.Key) && t.Primary.TableFilter().Holds(change.Key) {
 				changed.put(change.Key, change.Row)
 			}
 			if changed.weight > o.replayBytes() && len(changed.rows) > 1 {
@@ -201,7 +201,7 @@ func (c *Chain) eachRowOf(ctx context.Context, t *catalog.Table, o Options, visi
 		// merge takes the first stream apart, and the first of the others that names a key gives its row.
 		streams := append([]*stream{{}, {page: changed.sorted()}}, c.archive.streams(ctx, c.files(part), part)...)
 		for m, err := range merge(streams) {
-			if err == nil && m.older != nil && t.Primary.Member().Holds(m.key) {
+			if err == nil && m.older != nil && t.Primary.TableFilter().Holds(m.key) {
 				err = visit(pair{m.key, m.older})
 			}
 			if err != nil {

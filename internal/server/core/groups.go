@@ -15,7 +15,7 @@ func (c *Core) Groups() kv.Groups { return groups{c} }
 
 type groups struct{ c *Core }
 
-func (g groups) Serve(run func(context.Context, []byte, kv.Member) []byte) {
+func (g groups) Serve(run func(context.Context, []byte, kv.GroupMember) []byte) {
 	g.c.shipping.Serve(func(ctx context.Context, request []byte) ([]byte, error) {
 		member, err := g.c.txns.Executor().NewMember(ctx)
 		if err != nil {

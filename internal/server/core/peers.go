@@ -168,9 +168,9 @@ func (c *Core) working(p base.Process) bool {
 	return c.detours.Reaches(p) && c.detours.Fit(p.Node)
 }
 
-func (c *Core) timeServers() (members []clock.Member) {
+func (c *Core) timeServers() (members []clock.Node) {
 	for _, m := range c.membership.View().Members {
-		members = append(members, clock.Member{
+		members = append(members, clock.Node{
 			ID: m.ID, Region: m.Region, Live: c.live(m.ID) && m.StoresData(), Removed: m.Status == membership.Removed,
 		})
 	}

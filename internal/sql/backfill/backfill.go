@@ -68,7 +68,7 @@ func (b *build) LockTimeout() time.Duration { return 0 }
 
 // Preempts implements kv.LockPolicy. A writer that is idle with the lock of an entry must not hold the build up.
 func (b *build) Preempts() []kv.KeySet {
-	return []kv.KeySet{{Span: b.job.Index.Span(), Only: b.job.Index.Member()}}
+	return []kv.KeySet{{Span: b.job.Index.Span(), Only: b.job.Index.TableFilter()}}
 }
 
 // Refresh lets the build go on through any schema change that leaves the rows and the entries where they are.

@@ -85,7 +85,7 @@ func jsonContains(env *env, container, part string) bool {
 		for _, m := range jsontext.Members(container) {
 			values[m.Key] = m.Value
 		}
-		return !slices.ContainsFunc(jsontext.Members(part), func(m jsontext.Member) bool {
+		return !slices.ContainsFunc(jsontext.Members(part), func(m jsontext.ObjectMember) bool {
 			return values[m.Key] == "" || !jsonContains(env, values[m.Key], m.Value)
 		})
 	case kind == jsontext.Array:
@@ -139,7 +139,8 @@ func jsonWithout(s string, keys []value) (string, error) {
 	}
 	switch jsontext.KindOf(s) {
 	case jsontext.Object:
-		return jsontext.NewObject(slices.DeleteFunc(jsontext.Members(s), func(m jsontext.Member) bool { return unwanted[m.Key] })), nil
+		isUnwanted := func(m jsontext.ObjectMember) bool { return unwanted[m.Key] }
+		return jsontext.NewObject(slices.DeleteFunc(jsontext.Members(s), isUnwanted)), nil
 	case jsontext.Array:
 		return jsontext.NewArray(slices.DeleteFunc(jsontext.Elements(s), func(e string) bool {
 			return jsontext.KindOf(e) == jsontext.String && unwanted[jsontext.Unquote(e)]
@@ -188,10 +189,10 @@ func (e jsonEdit) within(s string, path []value) (string, error) {
 	return s, nil
 }
 
-func (e jsonEdit) inObject(members []jsontext.Member, path []value) (_ []jsontext.Member, err error) {
-	switch i := slices.IndexFunc(members, func(m jsontext.Member) bool { return m.Key == path[0].Str() }); {
+func (e jsonEdit) inObject(members []jsontext.ObjectMember, path []value) (_ []jsontext.ObjectMember, err error) {
+	switch i := slices.IndexFunc(members, func(m jsontext.ObjectMember) bool { return m.Key == path[0].Str() }); {
 	case i < 0 && len(path) == 1 && e.action > overwrite:
-		members = append(members, jsontext.Member{Key: path[0].Str(), Value: e.value})
+		members = append(members, jsontext.ObjectMember{Key: path[0].Str(), Value: e.value})
 	case i < 0:
 	case len(path) > 1:
 		members[i].Value, err = e.within(members[i].Value, path[1:])

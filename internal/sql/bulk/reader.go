@@ -132,7 +132,7 @@ func (s Source) readPiece(ctx context.Context, p piece, began base.Timestamp, vi
 	page := pageBuilder{Page: Page{At: p.at}}
 	start := time.Now()
 	var after base.Key
-	set := kv.KeySet{Span: p.span, Only: s.Rows.Member()}
+	set := kv.KeySet{Span: p.span, Only: s.Rows.TableFilter()}
 	rest, err := p.sweeper.Scan(ctx, set, nil, func(key base.Key, row []byte) error {
 		if !page.add(key, row) {
 			return nil

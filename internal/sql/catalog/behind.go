@@ -62,7 +62,7 @@ func retiredSpans(was, now *Table) (spans []base.Span) {
 	}
 	for _, index := range append([]*Index{was.Primary}, was.Indexes...) {
 		isSame := func(other *Index) bool {
-			return !other.Building && other.Span() == index.Span() && other.Member() == index.Member()
+			return !other.Building && other.Span() == index.Span() && other.TableFilter() == index.TableFilter()
 		}
 		if !index.Building && !isSame(now.Primary) && !slices.ContainsFunc(now.Indexes, isSame) {
 			spans = append(spans, index.Span())

@@ -312,7 +312,7 @@ type Index struct {
 	Inferred bool `json:",omitempty"`
 
 	prefix base.Key
-	member row.Member
+	member row.TableFilter
 }
 
 // Method returns the name of the index's access method.

@@ -171,7 +171,7 @@ func (s *stretch) keysOf(t *Table) (keys []base.Key) {
 	first, _ := slices.BinarySearch(s.keys, span.Start)
 	end, _ := slices.BinarySearch(s.keys, span.End)
 	for _, key := range s.keys[first:end] {
-		if t.Primary.Member().Holds(key) {
+		if t.Primary.TableFilter().Holds(key) {
 			keys = append(keys, key)
 		}
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // Tables whose primary keys begin with the same kind of value can form a table group. Their rows are interleaved by
-// that value (see row.Member), so that a transaction which writes an account and its entries prepares in one range.
+// that value (see row.TableFilter), so that a transaction which writes an account and its entries prepares in one
+// range.
 //
 // A group has no object of its own. It is the tables whose rows are in one Area. A table joins by getting new keys
 // there, and the others do not change: every scan of a primary key leaves out the rows of other members, whether or
@@ -74,7 +75,7 @@ func CanInterleave(a, b *Table) bool {
 func (t *Table) linkPrimary() {
 	primary := t.Primary
 	primary.prefix = t.Area().prefix()
-	primary.member = row.Member{}
+	primary.member = row.TableFilter{}
 	if !t.HasPrimaryKey() {
 		return
 	}
@@ -82,15 +83,15 @@ func (t *Table) linkPrimary() {
 	if !ok {
 		return
 	}
-	primary.member = row.Member{Prefix: uint8(len(primary.prefix)), Shape: shape}
+	primary.member = row.TableFilter{Prefix: uint8(len(primary.prefix)), Shape: shape}
 	if primary.In != nil {
 		// An index number is never used twice, so a table never sees rows that an earlier member left behind.
 		primary.member.Tag = row.TagStart + string(Area{t.Space, primary.Number}.prefix())
 	}
 }
 
-// Member returns which keys of its Span are the index's. Whoever scans the index must ask for only those.
-func (x *Index) Member() row.Member { return x.member }
+// TableFilter returns which keys of its Span are the index's. Whoever scans the index must ask for only those.
+func (x *Index) TableFilter() row.TableFilter { return x.member }
 
 // Get returns the operation that reads one of the index's keys.
 func (x *Index) Get(key base.Key) kv.Op { return kv.Op{Kind: kv.Get, Key: key, Only: &x.member} }
@@ -120,7 +121,7 @@ func (x *Index) MovedKey(key base.Key, to *Index) base.Key {
 
 // Scan is kv.Txn.Scan for the index's keys in a part of its Span.
 func (x *Index) Scan(ctx context.Context, txn kv.Txn, span base.Span, limit int) ([]kv.Pair, base.Span, error) {
-	return kv.ScanMember(ctx, txn, span, x.member, limit)
+	return kv.ScanTable(ctx, txn, span, x.member, limit)
 }
 
 // HasKeys reports whether a transaction sees any key of the index.

@@ -19,8 +19,8 @@ type stranded struct {
 	From  []byte // the rows below this key have been deleted
 }
 
-func (s *stranded) member() row.Member {
-	return row.Member{Prefix: uint8(len(s.Area.prefix())), Shape: s.Shape, Tag: string(s.Tag)}
+func (s *stranded) member() row.TableFilter {
+	return row.TableFilter{Prefix: uint8(len(s.Area.prefix())), Shape: s.Shape, Tag: string(s.Tag)}
 }
 
 // StrandedSpan holds the notes.
@@ -35,7 +35,7 @@ func Strand(txn kv.Txn, t *Table) base.Key {
 
 func strandedNote(t *Table) []byte {
 	member := t.Primary.member
-	assert.That(member != row.Member{}, "the rows of %q cannot be told from its group's", t.Name)
+	assert.That(member != row.TableFilter{}, "the rows of %q cannot be told from its group's", t.Name)
 	return encode(stranded{Area: t.Area(), Shape: member.Shape, Tag: []byte(member.Tag)})
 }
 
@@ -64,7 +64,7 @@ func DeleteStranded(ctx context.Context, db kv.DB, key base.Key) (done bool, _ e
 	scan := db.Begin(kv.Options{})
 	defer scan.Rollback()
 	span := note.Area.Span().Intersect(base.Span{Start: base.Key(note.From), End: base.MaxKey})
-	rows, rest, err := kv.ScanMember(ctx, scan, span, note.member(), strandedAtOnce)
+	rows, rest, err := kv.ScanTable(ctx, scan, span, note.member(), strandedAtOnce)
 	if err != nil {
 		return false, err
 	}

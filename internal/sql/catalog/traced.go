@@ -67,7 +67,7 @@ func (s *Snapshot) publishesMore(before *Snapshot) bool {
 func keysOf(tables []*Table) func(base.Key) bool {
 	var sets []kv.KeySet
 	for _, t := range tables {
-		sets = append(sets, kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
+		sets = append(sets, kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.TableFilter()})
 		for _, index := range t.Indexes {
 			if index.Unique {
 				sets = append(sets, kv.KeySet{Span: index.EntrySpan()})

@@ -65,7 +65,7 @@ func (l *LockRows) showOwnWrites(c *Context, aside kv.Txn) (bool, error) {
 }
 
 func storesKey(t *catalog.Table, key base.Key) bool {
-	holds := func(x *catalog.Index) bool { return x.Span().Contains(key) && x.Member().Holds(key) }
+	holds := func(x *catalog.Index) bool { return x.Span().Contains(key) && x.TableFilter().Holds(key) }
 	return holds(t.Primary) || slices.ContainsFunc(t.Indexes, holds)
 }
 

@@ -52,7 +52,7 @@ func (f *scanFence) consider(c *Context, rows int) error {
 	f.scan = nil
 	var sets []kv.KeySet
 	for _, span := range f.spans {
-		sets = append(sets, kv.KeySet{Span: span, Only: s.Index.Member()})
+		sets = append(sets, kv.KeySet{Span: span, Only: s.Index.TableFilter()})
 	}
 	isUp, err := c.Session.Txn().Fence(c.ctx(), sets)
 	if isUp && fencing == FenceOnly {

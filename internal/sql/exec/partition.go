@@ -157,7 +157,7 @@ func (t *Target) holderOf(c *Context, old oldRow) (*Target, error) {
 // holds reports whether a key is that of a row of the target's table.
 func (t *Target) holds(key base.Key) bool {
 	primary := t.Table.Primary
-	return strings.HasPrefix(string(key), string(primary.Prefix())) && primary.Member().Holds(key)
+	return strings.HasPrefix(string(key), string(primary.Prefix())) && primary.TableFilter().Holds(key)
 }
 
 // change updates a row, and leaves it as it now is in t.Row.

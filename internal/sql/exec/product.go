@@ -57,7 +57,7 @@ func (s *Scan) expandPresent(c *Context, building *buffer, r *KeyRange, spans []
 		return nil, err
 	}
 	var last string
-	for q := (kv.Query{Spans: union(wide), Only: s.Index.Member()}); len(q.Spans) > 0; {
+	for q := (kv.Query{Spans: union(wide), Only: s.Index.TableFilter()}); len(q.Spans) > 0; {
 		page, err := s.txn(c).Read(c.ctx(), q)
 		if err != nil {
 			return nil, err

@@ -246,7 +246,7 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 	}
 	if s.Index != s.Table.Primary && s.Stored == 0 && !q.Pushdown.Counts() && c.worker == nil {
 		rows := kv.IndexedRows{Entries: q, Table: s.Table, Locks: s.Lock}
-		rows.Entries.Only, rows.Entries.Reverse = s.Index.Member(), s.Reverse
+		rows.Entries.Only, rows.Entries.Reverse = s.Index.TableFilter(), s.Reverse
 		if err := s.txn(c).Foresee(c.ctx(), rows); err != nil {
 			return err
 		}
@@ -260,7 +260,7 @@ func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit
 }
 
 func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, visit visitor) error {
-	q.Only = s.Index.Member()
+	q.Only = s.Index.TableFilter()
 	fence := s.newFence(c, q.Spans)
 	if err := fence.consider(c, 0); err != nil {
 		return err

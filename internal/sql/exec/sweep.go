@@ -215,7 +215,7 @@ func (s *sweep) begin() (ok bool, err error) {
 		if _, err := txn.Snapshot(c.ctx(), stretch.scan.Table.Written); err != nil {
 			return false, err
 		}
-		sets = append(sets, kv.KeySet{Span: stretch.span, Only: stretch.scan.Index.Member()})
+		sets = append(sets, kv.KeySet{Span: stretch.span, Only: stretch.scan.Index.TableFilter()})
 	}
 	if s.sweeper, err = txn.Sweep(c.ctx(), sets); s.sweeper == nil || err != nil {
 		return false, err

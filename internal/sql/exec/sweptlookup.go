@@ -68,9 +68,9 @@ func (s *sweep) sweeperFor(scan *Scan, count int) (_ kv.Sweeper, err error) {
 		_, err = txn.Snapshot(s.c.ctx(), scan.Table.Written)
 	}
 	if l.sweeper == nil && err == nil && l.made >= s.c.rowsPerTask() {
-		sets := []kv.KeySet{{Span: scan.Table.Primary.Span(), Only: scan.Table.Primary.Member()}}
+		sets := []kv.KeySet{{Span: scan.Table.Primary.Span(), Only: scan.Table.Primary.TableFilter()}}
 		if scan.Index != scan.Table.Primary && scan.Point {
-			sets = append(sets, kv.KeySet{Span: scan.Index.Span(), Only: scan.Index.Member()})
+			sets = append(sets, kv.KeySet{Span: scan.Index.Span(), Only: scan.Index.TableFilter()})
 		}
 		l.sweeper, err = txn.Sweep(s.c.ctx(), sets)
 		scan.noteRead(s.c, sweptRows)

@@ -137,7 +137,7 @@ func (w *worker) scan(emit func() error) error {
 // read visits the keys of the worker's piece.
 func (w *worker) read(visit func(key base.Key, stored []byte) error) error {
 	c, scan := &w.Context, w.job.scan
-	only := scan.Index.Member()
+	only := scan.Index.TableFilter()
 	rest, err := w.sweep.sweeper.Scan(c.ctx(), kv.KeySet{Span: w.job.span, Only: only}, w.job.filter, visit)
 	if err != nil || rest.Empty() {
 		return err

@@ -169,7 +169,7 @@ func (d *decoder) tableOf(key base.Key) published {
 		return published{}
 	}
 	for _, t := range d.tables[d.areas[i].Start] {
-		if t.Primary.Member().Holds(key) {
+		if t.Primary.TableFilter().Holds(key) {
 			return t
 		}
 	}

@@ -56,7 +56,7 @@ func (d *decoder) applyNote(
 // withOnlyRows returns a commit in which a table has only some of its changes, with other rows. Those are in order.
 func withOnlyRows(commit []kv.Change, t *catalog.Table, rows []catalog.NotedRow) (changes []kv.Change) {
 	for _, change := range commit {
-		if t.Primary.Span().Contains(change.Key) && t.Primary.Member().Holds(change.Key) {
+		if t.Primary.Span().Contains(change.Key) && t.Primary.TableFilter().Holds(change.Key) {
 			i := sort.Search(len(rows), func(i int) bool { return base.Key(rows[i].Key) >= change.Key })
 			if i == len(rows) || base.Key(rows[i].Key) != change.Key {
 				continue

@@ -54,7 +54,9 @@ func (d *decoder) explainSchemaChange(
 	return events, nil
 }
 
-func sameKeys(a, b *catalog.Index) bool { return a.Prefix() == b.Prefix() && a.Member() == b.Member() }
+func sameKeys(a, b *catalog.Index) bool {
+	return a.Prefix() == b.Prefix() && a.TableFilter() == b.TableFilter()
+}
 
 // keyOf returns the index by which a consumer finds a table's rows, or nil if it goes by all their columns.
 func keyOf(t *catalog.Table) *catalog.Index {
@@ -297,7 +299,7 @@ func (d *decoder) eachRow(
 	}
 	written := map[base.Key]bool{}
 	for _, change := range netChanges(then.steps) {
-		if !t.Primary.Span().Contains(change.Key) || !t.Primary.Member().Holds(change.Key) {
+		if !t.Primary.Span().Contains(change.Key) || !t.Primary.TableFilter().Holds(change.Key) {
 			continue
 		}
 		written[change.Key] = true

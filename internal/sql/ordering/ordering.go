@@ -81,7 +81,7 @@ type Env interface {
 	// LeaveWitnessesToCommit reports whether the commit will ask the clock's witnesses for the running statement.
 	LeaveWitnessesToCommit() bool
 	// Member returns nil unless the run is a member of a group.
-	Member() kv.Member
+	Member() kv.GroupMember
 	// ForgoSpeculation comes before a wait for a real lock, and CannotRepeat before something that outlasts the run.
 	// Each fails if the transaction must first run in another mode.
 	ForgoSpeculation() error

@@ -60,7 +60,7 @@ func (l *Locks) keepsRowsOf(id catalog.ID) bool {
 	}
 	table := catalog.Get[*catalog.Table](snapshot.Unnoted(), id)
 	return table != nil && table.Kind == catalog.Stored && slices.ContainsFunc(table.AllIndexes(), func(x *catalog.Index) bool {
-		return txn.MayLockRows(kv.KeySet{Span: x.Span(), Only: x.Member()})
+		return txn.MayLockRows(kv.KeySet{Span: x.Span(), Only: x.TableFilter()})
 	})
 }
 

@@ -144,7 +144,7 @@ func listRanges(env *types.Env, rates map[base.NodeID]map[base.RangeID]float64, 
 
 // TableOfKey returns the table whose row or index entry has a key, or nil.
 func TableOfKey(snapshot *catalog.Snapshot, key base.Key) *catalog.Table {
-	holds := func(x *catalog.Index) bool { return x.Span().Contains(key) && x.Member().Holds(key) }
+	holds := func(x *catalog.Index) bool { return x.Span().Contains(key) && x.TableFilter().Holds(key) }
 	for _, t := range StoredTables(snapshot) {
 		if holds(t.Primary) || slices.ContainsFunc(t.Indexes, holds) {
 			return t
@@ -177,13 +177,13 @@ func ShowKey(env *types.Env, table *catalog.Table, key base.Key) string {
 		if err != nil {
 			return text + fmt.Sprintf("\\x%x", rest)
 		}
-		if i == 0 && after != "" && !index.Member().Holds(key) {
+		if i == 0 && after != "" && !index.TableFilter().Holds(key) {
 			return showOthersKey(env, index, t, v, key, after)
 		}
 		text += t.Format(env, v)
 		rest = after
 		if i == 0 {
-			rest = strings.TrimPrefix(rest, index.Member().Tag)
+			rest = strings.TrimPrefix(rest, index.TableFilter().Tag)
 		}
 	}
 	return text

@@ -152,7 +152,7 @@ func grouping(a *exec.Aggregate, scan *exec.Scan) (g row.Grouping, _ bool) {
 		} else if table.Columns[i].InKey() {
 			g.Prefix = len(table.Primary.Prefix())
 			g.Key = key
-			g.Tag = len(table.Primary.Member().Tag)
+			g.Tag = len(table.Primary.TableFilter().Tag)
 		}
 	}
 	return g, named == 0 || named < len(table.Primary.Keys)

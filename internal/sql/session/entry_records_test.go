@@ -73,7 +73,7 @@ func storedIn(db kv.DB, span base.Span) map[base.Key]string {
 
 func rowsIn(db kv.DB, table *catalog.Table) (rows []kv.Pair) {
 	for _, r := range scanAll(db, table.Primary.Span()) {
-		if table.Primary.Member().Holds(r.Key) {
+		if table.Primary.TableFilter().Holds(r.Key) {
 			rows = append(rows, r)
 		}
 	}

@@ -142,7 +142,7 @@ func (ld *bulkLoader) isWrittenBetween(t *catalog.Table, after, through base.Tim
 		Spans: []base.Span{t.Primary.Span()}, After: max(after, 0), Through: through, Mode: kv.NewestChange,
 		MaxBytes: 64 << 10,
 	}
-	counts := func(c kv.Change) bool { return !isOfRewrite(t, c.Version.Time) && t.Primary.Member().Holds(c.Key) }
+	counts := func(c kv.Change) bool { return !isOfRewrite(t, c.Version.Time) && t.Primary.TableFilter().Holds(c.Key) }
 	for len(query.Spans) > 0 {
 		page, err := ld.s.engine.config.Cluster.Changes(ld.s.env.Context, query)
 		if err != nil || slices.ContainsFunc(page.Changes, counts) {
@@ -181,7 +181,7 @@ func (c changer) RelyOn(tables ...*catalog.Table) error {
 		if c.replication.isWithheld(t) { // its rows are read past the shield
 			return catalog.ErrAwaitSubscription
 		}
-		c.Txn().RelyOn(kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.Member()})
+		c.Txn().RelyOn(kv.KeySet{Span: t.Primary.Span(), Only: t.Primary.TableFilter()})
 	}
 	return nil
 }

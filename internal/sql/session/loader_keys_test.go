@@ -166,7 +166,7 @@ func TestALoadIsRefusedKeysThatAreNotItsOwn(t *testing.T) {
 		txn := db.Begin(kv.Options{})
 		_, err := c.txn.loads[0].SwapReceipt(t.Context(), txn, rows.Sort().Block, "worker", []byte("receipt"))
 		txn.Rollback()
-		if own := table.Primary.Member().Holds(pair.Key); own && err != nil || !own && err != catalog.ErrOutsideLoad {
+		if own := table.Primary.TableFilter().Holds(pair.Key); own && err != nil || !own && err != catalog.ErrOutsideLoad {
 			t.Errorf("the key %q gave %v", pair.Key, err)
 		}
 	}

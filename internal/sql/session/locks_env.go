@@ -35,11 +35,11 @@ func (e lockEnv) IsTemporary(table *catalog.Table) bool {
 	return e.s.schema.tempSchema != "" && e.s.schema.allTemporary(table)
 }
 
-func (e lockEnv) Member() kv.Member {
+func (e lockEnv) Member() kv.GroupMember {
 	if e.s.runner.member == nil {
 		return nil
 	}
-	return e.s.runner.member.Member
+	return e.s.runner.member.GroupMember
 }
 
 // EnterPartition implements exec.Session. As in PostgreSQL, a lock on one partition keeps nobody out of the others.

@@ -44,7 +44,7 @@ func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 	for _, table := range catalog.All[*catalog.Table](pin.Committed()) {
 		if table.Kind == catalog.Stored && (pin.Alters(table) || slices.Contains(p.s.txn.truncated, table.ID)) {
 			for _, index := range append([]*catalog.Index{table.Primary}, table.Indexes...) {
-				sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.Member()})
+				sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.TableFilter()})
 			}
 		}
 	}

@@ -164,7 +164,7 @@ func (lg *login) confirmLookups() error {
 	var sets []kv.KeySet
 	for _, t := range l.tables {
 		for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
-			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.Member()})
+			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.TableFilter()})
 		}
 	}
 	if sets != nil && !s.txn.kv.ReadsHoldIn(s.env.Context, sets) {

@@ -196,7 +196,7 @@ func (r *runner) reserveTargets() error {
 			continue
 		}
 		for _, index := range append([]*catalog.Index{table.Primary}, table.Indexes...) {
-			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.Member()})
+			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.TableFilter()})
 		}
 	}
 	isReserved, err := r.s.Txn().Reserve(r.s.env.Context, sets, yields)
@@ -339,7 +339,7 @@ func (r *runner) isWrittenSince(table *catalog.Table, at base.Timestamp) bool {
 	if _, err := txn.Snapshot(r.s.presence.ctx, 0); err != nil {
 		return false
 	}
-	txn.RelyOn(kv.KeySet{Span: table.Primary.Span(), Only: table.Primary.Member()})
+	txn.RelyOn(kv.KeySet{Span: table.Primary.Span(), Only: table.Primary.TableFilter()})
 	_, err := txn.Snapshot(r.s.presence.ctx, at+1)
 	return errors.Is(err, kv.ErrConflict)
 }

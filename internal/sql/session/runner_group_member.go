@@ -24,7 +24,7 @@ import (
 
 // membership is the part of a session that is for a shipped transaction.
 type membership struct {
-	kv.Member
+	kv.GroupMember
 	// patience is how long a run may take. Rows of different ages may have sent it into an endless loop, so it then
 	// starts again, with more time. It is not sent back, since it would then hold the hot row's lock while it loops.
 	patience time.Duration
@@ -53,7 +53,7 @@ const (
 )
 
 // runShipped is the function for kv.Groups.Serve.
-func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Member) []byte {
+func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.GroupMember) []byte {
 	// As for a connection, a panic ends only the session. The gateway gets an empty reply, and says 40003.
 	defer func() {
 		if p := recover(); p != nil {
@@ -68,7 +68,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 	if codec.Decode(request, &packed) == nil {
 		client := &frontend.AnswerLog{}
 		s := e.newSession(client)
-		s.runner.member = &membership{Member: member, patience: maxSpeculationTime}
+		s.runner.member = &membership{GroupMember: member, patience: maxSpeculationTime}
 		s.presence.setRunning(ctx, true)
 		defer s.closeUnlisted()
 		defer s.draws.drawing.End()
@@ -179,7 +179,7 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 // runMemberOnce makes one run. Its fate is ended if the answers so far, and the error, are for the client.
 func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
 	s := r.s
-	r.attempt.speculation = speculation{offer: kv.Speculation{Member: r.member.Member}}
+	r.attempt.speculation = speculation{offer: kv.Speculation{Member: r.member.GroupMember}}
 	s.out.lastComplete = -1
 	defer r.stopSpeculating()
 	began := time.Now()

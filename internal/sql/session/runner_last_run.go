@@ -99,7 +99,7 @@ func (r *runner) putUpDueFences(p *exec.Plan) error {
 		}
 	}
 	for len(l.due) > 0 {
-		rows := kv.KeySet{Span: l.due[0].Primary.Span(), Only: l.due[0].Primary.Member()}
+		rows := kv.KeySet{Span: l.due[0].Primary.Span(), Only: l.due[0].Primary.TableFilter()}
 		if _, err := r.s.Txn().Fence(r.s.env.Context, []kv.KeySet{rows}); err != nil {
 			return err
 		}

@@ -14,8 +14,8 @@ import (
 // absentExecutor is a kv.Groups that counts shipments, and runs none.
 type absentExecutor struct{ shipments int }
 
-func (*absentExecutor) Serve(func(context.Context, []byte, kv.Member) []byte) {}
-func (*absentExecutor) Hot(base.Key) bool                                     { return false }
+func (*absentExecutor) Serve(func(context.Context, []byte, kv.GroupMember) []byte) {}
+func (*absentExecutor) Hot(base.Key) bool                                          { return false }
 
 func (e *absentExecutor) Ship(context.Context, []byte) ([]byte, error) {
 	e.shipments++
@@ -95,7 +95,7 @@ func TestAStatementThatWasPreparedInAnotherZoneIsNotShipped(t *testing.T) {
 	c.expect("SELECT count(*) FROM due WHERE at = '2024-01-02 00:00Z'", "2; SELECT 1")
 }
 
-// lonelyExecutor is a kv.Groups that runs each shipment at once, and is also its kv.Member.
+// lonelyExecutor is a kv.Groups that runs each shipment at once, and is also its kv.GroupMember.
 type lonelyExecutor struct {
 	absentExecutor
 	engine      *Engine

@@ -50,7 +50,7 @@ type sessionState struct {
 // receipt is the executor's reply.
 type receipt struct {
 	fate      fate
-	contended bool // see kv.Member
+	contended bool // see kv.GroupMember
 	steps     int  // that have succeeded
 	inBlock   bool // the error came between BEGIN and COMMIT
 	answers   frontend.AnswerLog

@@ -132,7 +132,7 @@ func (x withheldIndex) findParts(
 		Spans: spans, After: parts.Since, Through: at, Mode: kv.NewestChange, MaxBytes: bytes,
 	})
 	for _, c := range page.Changes {
-		if c.Version.Time <= parts.Until && x.Member().Holds(c.Key) {
+		if c.Version.Time <= parts.Until && x.TableFilter().Holds(c.Key) {
 			gets = append(gets, x.Get(c.Key))
 		}
 	}
@@ -187,7 +187,7 @@ func (x withheldIndex) commitOldRows(ctx context.Context, gets []kv.Op, foundAt 
 		return 0, err
 	}
 	for _, get := range gets {
-		txn.RelyOn(kv.KeySet{Span: base.Point(get.Key), Only: x.Member()})
+		txn.RelyOn(kv.KeySet{Span: base.Point(get.Key), Only: x.TableFilter()})
 		txn.Put(get.Key, get.Row)
 		bytes += len(get.Key) + len(get.Row)
 	}

@@ -43,11 +43,11 @@ type shield struct {
 }
 
 func (x withheldIndex) holds(key base.Key) bool {
-	return x.Span().Contains(key) && x.Member().Holds(key)
+	return x.Span().Contains(key) && x.TableFilter().Holds(key)
 }
 
 func (x withheldIndex) overlaps(set kv.KeySet) bool {
-	return x.Span().Overlaps(set.Span) && (set.Only == x.Member() || set.Only == row.Member{})
+	return x.Span().Overlaps(set.Span) && (set.Only == x.TableFilter() || set.Only == row.TableFilter{})
 }
 
 func (s *shield) covers(sets []kv.KeySet) bool {
@@ -211,7 +211,7 @@ func (s *shield) Read(ctx context.Context, q kv.Query) (page kv.Page, _ error) {
 		if len(q.Spans) == 0 || !x.overlaps(kv.KeySet{Span: q.Bounds(), Only: q.Only}) {
 			continue
 		}
-		isWithin := q.Only == x.Member() && x.Span().Covers(q.Bounds())
+		isWithin := q.Only == x.TableFilter() && x.Span().Covers(q.Bounds())
 		if !isWithin {
 			if err := s.clear(ctx, x, x.Span().Clip(q.Spans)); err != nil {
 				return page, err

@@ -228,9 +228,9 @@ func (r *keyReader) json() string {
 		}
 		return jsontext.NewArray(elements)
 	case jsontext.Object:
-		var members []jsontext.Member
+		var members []jsontext.ObjectMember
 		for n := r.integer(); n > 0 && !r.failed; n-- {
-			members = append(members, jsontext.Member{Key: r.text(), Value: r.json()})
+			members = append(members, jsontext.ObjectMember{Key: r.text(), Value: r.json()})
 		}
 		return jsontext.NewObject(members)
 	default:

@@ -114,11 +114,13 @@ func (w *payments) Get(key base.Key, _ base.Timestamp) ([]byte, base.Version) {
 
 func (w *payments) Before(base.Key, base.Version) []byte { panic("not asked") }
 
-func (w *payments) Scan(base.Span, row.Member, base.Timestamp, bool, func(base.Key, []byte, base.Version) bool) {
+func (w *payments) Scan(base.Span, row.TableFilter, base.Timestamp, bool, func(base.Key, []byte, base.Version) bool) {
 	panic("not asked")
 }
 
-func (w *payments) ChangedAfter([]base.Span, row.Member, base.Timestamp) bool { panic("not asked") }
+func (w *payments) ChangedAfter([]base.Span, row.TableFilter, base.Timestamp) bool {
+	panic("not asked")
+}
 
 func bigint(cents int64) row.Field { return row.Field{Column: 1, Kind: row.Integer, Int: cents} }
 

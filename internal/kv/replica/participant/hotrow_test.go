@@ -113,7 +113,7 @@ func (m *merchant) Reply(_ base.NodeID, reply rpc.Reply) {
 	delete(m.asked, reply.ID)
 }
 
-func (m *merchant) Scan(base.Span, row.Member, base.Timestamp, bool, func(base.Key, []byte, base.Version) bool) {
+func (m *merchant) Scan(base.Span, row.TableFilter, base.Timestamp, bool, func(base.Key, []byte, base.Version) bool) {
 	m.storeScans++
 }
 

@@ -307,7 +307,7 @@ func (v versions) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
 
 func (versions) Before(base.Key, base.Version) []byte { panic("not scripted") }
 
-func (v versions) Scan(span base.Span, _ row.Member, at base.Timestamp, _ bool, visit locks.Visitor) {
+func (v versions) Scan(span base.Span, _ row.TableFilter, at base.Timestamp, _ bool, visit locks.Visitor) {
 	for _, key := range slices.Sorted(maps.Keys(v)) {
 		if stored, version := v.Get(key, at); span.Contains(key) && !visit(key, stored, version) {
 			return
@@ -315,7 +315,9 @@ func (v versions) Scan(span base.Span, _ row.Member, at base.Timestamp, _ bool, 
 	}
 }
 
-func (versions) ChangedAfter([]base.Span, row.Member, base.Timestamp) bool { panic("not scripted") }
+func (versions) ChangedAfter([]base.Span, row.TableFilter, base.Timestamp) bool {
+	panic("not scripted")
+}
 
 // A kind that is added to package rpc needs a case in Serve, whose default would stop the node.
 func TestEveryKindThatDecodesIsServed(t *testing.T) {

@@ -147,7 +147,7 @@ func (v peekedRows) Get(key base.Key, _ base.Timestamp) ([]byte, base.Version) {
 	return v.overlay(row, v.pending.byKey.writes[key]), version
 }
 
-func (v peekedRows) Scan(span base.Span, only row.Member, _ base.Timestamp, reverse bool, fn locks.Visitor) {
+func (v peekedRows) Scan(span base.Span, only row.TableFilter, _ base.Timestamp, reverse bool, fn locks.Visitor) {
 	written := v.pending.byKey.keysIn(span, reverse)
 	more := true
 	emitWritten := func(stored []byte, version base.Version) {

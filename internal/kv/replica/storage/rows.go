@@ -88,7 +88,7 @@ func (r *Rows) Before(key base.Key, v base.Version) []byte {
 	return row
 }
 
-func (r *Rows) Scan(span base.Span, only row.Member, at base.Timestamp, reverse bool, fn locks.Visitor) {
+func (r *Rows) Scan(span base.Span, only row.TableFilter, at base.Timestamp, reverse bool, fn locks.Visitor) {
 	r.commitLed()
 	if only.Prefix != 0 && !reverse {
 		assert.NoError(r.Reader.WalkOnly(span, at, only, fn), "reading rows")
@@ -97,7 +97,7 @@ func (r *Rows) Scan(span base.Span, only row.Member, at base.Timestamp, reverse 
 	assert.NoError(r.Reader.Walk(span, at, reverse, fn), "reading rows")
 }
 
-func (r *Rows) ChangedAfter(spans []base.Span, only row.Member, t base.Timestamp) bool {
+func (r *Rows) ChangedAfter(spans []base.Span, only row.TableFilter, t base.Timestamp) bool {
 	r.commitLed()
 	changed, err := r.Reader.ChangedAfter(spans, only.Holds, t)
 	assert.NoError(err, "reading rows")

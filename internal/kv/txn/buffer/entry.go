@@ -11,7 +11,7 @@ import (
 // Entry is all that the transaction knows, relies on and will do about one key.
 type Entry struct {
 	Key  base.Key
-	Only *row.Member // see kv.Op.Only
+	Only *row.TableFilter // see kv.Op.Only
 
 	// The stored row, if it has been read at the snapshot, under a lock, or by a peek.
 	Read     bool

@@ -13,7 +13,7 @@ import (
 type read struct {
 	entry *Entry
 	span  base.Span
-	only  row.Member // of the span
+	only  row.TableFilter // of the span
 }
 
 // NoteRow takes in a row as it is at the snapshot.
@@ -25,7 +25,7 @@ func (s *Set) NoteRow(e *Entry, got rpc.Row) {
 }
 
 // NoteSpans takes in some spans that have been read at the snapshot.
-func (s *Set) NoteSpans(spans []base.Span, only row.Member) {
+func (s *Set) NoteSpans(spans []base.Span, only row.TableFilter) {
 	for _, span := range spans {
 		s.reads = append(s.reads, read{span: span, only: only})
 		s.freshReadBytes += bytesOfSpan(span)

@@ -178,7 +178,7 @@ func (s *Set) RollbackTo(to kv.Savepoint) {
 }
 
 // WithWrites lays the transaction's own writes over the stored rows of some spans.
-func (s *Set) WithWrites(stored []kv.Pair, spans []base.Span, only row.Member) []kv.Pair {
+func (s *Set) WithWrites(stored []kv.Pair, spans []base.Span, only row.TableFilter) []kv.Pair {
 	var merged []kv.Pair
 	for _, span := range spans {
 		s.EachEntry(span, func(e *Entry) {

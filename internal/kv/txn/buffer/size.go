@@ -42,7 +42,7 @@ func (s *Set) Condense() {
 		} else if e.Put || e.Delta != nil || e.everWritten || e.Claim != 0 || e.Asked || e.Absent || e.Exists {
 			kept = append(kept, r)
 		} else {
-			scans = append(scans, read{span: base.Point(e.Key), only: *cmp.Or(e.Only, new(row.Member))})
+			scans = append(scans, read{span: base.Point(e.Key), only: *cmp.Or(e.Only, new(row.TableFilter))})
 			s.entries.Delete(e.Key)
 			s.Bytes = s.Bytes - len(e.Key)
 			s.storedBytes = s.storedBytes - len(e.Stored)

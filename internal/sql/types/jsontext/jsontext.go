@@ -138,17 +138,17 @@ func children(text string, kind Kind) iter.Seq[string] {
 // Elements returns the elements of an array, and none for anything else.
 func Elements(text string) []string { return slices.Collect(children(text, Array)) }
 
-// Member is a member of an object. Its Key is plain text and its Value is JSON.
-type Member struct{ Key, Value string }
+// ObjectMember is a member of an object. Its Key is plain text and its Value is JSON.
+type ObjectMember struct{ Key, Value string }
 
 // Members returns the members of an object, and none for anything else.
-func Members(text string) []Member { return appendMembers(nil, text) }
+func Members(text string) []ObjectMember { return appendMembers(nil, text) }
 
-func appendMembers(members []Member, text string) []Member {
+func appendMembers(members []ObjectMember, text string) []ObjectMember {
 	isKey := true
 	for child := range children(text, Object) {
 		if isKey {
-			members = append(members, Member{Key: Unquote(child)})
+			members = append(members, ObjectMember{Key: Unquote(child)})
 		} else {
 			members[len(members)-1].Value = child
 		}
@@ -203,13 +203,13 @@ func AppendQuoted(buf []byte, s string) []byte {
 func NewArray(elements []string) string { return "[" + strings.Join(elements, ", ") + "]" }
 
 // NewObject returns an object, which is canonical if its values are. Of members with one key the last counts.
-func NewObject(members []Member) string {
+func NewObject(members []ObjectMember) string {
 	return string(appendObject(nil, members, func(buf []byte, value string) []byte { return append(buf, value...) }))
 }
 
 // appendObject sorts the members. It passes every value to appendValue, even one that a later member replaces.
-func appendObject(buf []byte, members []Member, appendValue func([]byte, string) []byte) []byte {
-	slices.SortStableFunc(members, func(a, b Member) int {
+func appendObject(buf []byte, members []ObjectMember, appendValue func([]byte, string) []byte) []byte {
+	slices.SortStableFunc(members, func(a, b ObjectMember) int {
 		return cmp.Or(cmp.Compare(len(a.Key), len(b.Key)), strings.Compare(a.Key, b.Key))
 	})
 	buf = append(buf, '{')
@@ -297,7 +297,7 @@ func (c *canonicalizer) appendValue(buf []byte, text string) []byte {
 		}
 		return append(buf, ']')
 	case Object:
-		return appendObject(buf, appendMembers(make([]Member, 0, 8), text), c.appendValue)
+		return appendObject(buf, appendMembers(make([]ObjectMember, 0, 8), text), c.appendValue)
 	}
 	return append(buf, text...)
 }

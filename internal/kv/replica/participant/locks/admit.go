@@ -204,5 +204,5 @@ func isOrdered(it *rpc.Item) bool { return it.Mode == rpc.Delta && it.ReadAt != 
 // record has scanned several members in different places.
 func (p *Prepared) scanned(key base.Key) bool {
 	return rpc.SpanAt(p.spans, key).Contains(key) &&
-		slices.ContainsFunc(p.members, func(m row.Member) bool { return m.Holds(key) })
+		slices.ContainsFunc(p.members, func(m row.TableFilter) bool { return m.Holds(key) })
 }

@@ -12,7 +12,7 @@ import (
 // graveyard is storage with many deleted keys, and one row after them.
 type graveyard struct{ versions }
 
-func (*graveyard) Scan(_ base.Span, _ row.Member, _ base.Timestamp, _ bool, fn Visitor) {
+func (*graveyard) Scan(_ base.Span, _ row.TableFilter, _ base.Timestamp, _ bool, fn Visitor) {
 	for i := range 2 * rpc.MaxDigestedRows {
 		if !fn(base.Key(fmt.Sprintf("a%05d", i)), nil, base.Version{}) {
 			return

@@ -85,7 +85,7 @@ func (t *Table) advanceCheck(c *blockCheck, allowed int) (steps int) {
 	passed := 0 // stored keys, since the last of the block's
 	stopped := false
 	rest := base.Span{Start: c.Rows.Key(c.next), End: c.Span.End}
-	t.stored.Scan(rest, row.Member{}, base.MaxTimestamp, false, func(key base.Key, stored []byte, v base.Version) bool {
+	t.stored.Scan(rest, row.TableFilter{}, base.MaxTimestamp, false, func(key base.Key, stored []byte, v base.Version) bool {
 		steps += 1 + len(stored)*stepsPerSeek/rowCost
 		passed++
 		for !c.done() && c.Rows.Key(c.next) <= key {

@@ -27,7 +27,7 @@ func blockOf(keys []base.Key, absent bool, since base.Timestamp) rpc.Footprint {
 // withDeletions scans as a real store does, and also shows the keys that have no row.
 type withDeletions struct{ *versions }
 
-func (s withDeletions) Scan(span base.Span, only row.Member, at base.Timestamp, reverse bool, fn Visitor) {
+func (s withDeletions) Scan(span base.Span, only row.TableFilter, at base.Timestamp, reverse bool, fn Visitor) {
 	var all versions
 	for _, v := range *s.versions {
 		if span.Contains(v.key) {

@@ -12,13 +12,13 @@ import (
 // Three tables are interleaved in the span. Each has one key there, with the first column 7.
 var (
 	groupSpan = base.Prefix("g")
-	members   = []row.Member{{Prefix: 1}, {Prefix: 1, Tag: "\xffx"}, {Prefix: 1, Tag: "\xffy"}}
+	members   = []row.TableFilter{{Prefix: 1}, {Prefix: 1, Tag: "\xffx"}, {Prefix: 1, Tag: "\xffy"}}
 )
 
-func keyOf(member row.Member) base.Key { return base.Key("g\x7f" + member.Tag) }
+func keyOf(member row.TableFilter) base.Key { return base.Key("g\x7f" + member.Tag) }
 
 // scansOf returns a part that has read one half of the span for each of two members. The second half has the keys.
-func scansOf(first, second row.Member) rpc.Footprint {
+func scansOf(first, second row.TableFilter) rpc.Footprint {
 	return rpc.Footprint{SpanItems: []rpc.SpanItem{
 		{Span: base.Span{Start: groupSpan.Start, End: "g\x79"}, Only: first, ReadAt: 1},
 		{Span: base.Span{Start: "g\x79", End: groupSpan.End}, Only: second, ReadAt: 1},

@@ -42,7 +42,7 @@ func (vs *versions) Before(key base.Key, bound base.Version) []byte {
 	return row
 }
 
-func (vs *versions) Scan(span base.Span, _ row.Member, at base.Timestamp, reverse bool, fn Visitor) {
+func (vs *versions) Scan(span base.Span, _ row.TableFilter, at base.Timestamp, reverse bool, fn Visitor) {
 	var keys []base.Key
 	for _, v := range *vs {
 		keys = append(keys, v.key)
@@ -59,7 +59,7 @@ func (vs *versions) Scan(span base.Span, _ row.Member, at base.Timestamp, revers
 	}
 }
 
-func (vs *versions) ChangedAfter(spans []base.Span, only row.Member, t base.Timestamp) bool {
+func (vs *versions) ChangedAfter(spans []base.Span, only row.TableFilter, t base.Timestamp) bool {
 	return slices.ContainsFunc(*vs, func(v version) bool {
 		return v.Time > t && only.Holds(v.key) &&
 			slices.ContainsFunc(spans, func(span base.Span) bool { return span.Contains(v.key) })
@@ -181,7 +181,7 @@ func (m *model) read() {
 		return
 	}
 	scanned := map[base.Key][]byte{}
-	m.table.Scan(base.Everything, row.Member{}, at, at%2 == 0, func(key base.Key, row []byte, _ base.Timestamp) bool {
+	m.table.Scan(base.Everything, row.TableFilter{}, at, at%2 == 0, func(key base.Key, row []byte, _ base.Timestamp) bool {
 		scanned[key] = row
 		return true
 	})

@@ -188,7 +188,7 @@ type tableRow struct {
 // a bounded amount of work, fn is also called with a nil row for the keys that it passes which have no row.
 // Keys that are not the member's may be left out, and the caller must pass over those that are not.
 func (t *Table) Scan(
-	span base.Span, only row.Member, at base.Timestamp, reverse bool,
+	span base.Span, only row.TableFilter, at base.Timestamp, reverse bool,
 	fn func(key base.Key, row []byte, written base.Timestamp) bool,
 ) {
 	t.ScanAfter(new(Progress), span, only, at, reverse, fn)
@@ -196,7 +196,7 @@ func (t *Table) Scan(
 
 // ScanAfter is Scan for what is left of a read that ReadableFrom has let pass, in this table and at this timestamp.
 func (t *Table) ScanAfter(
-	progress *Progress, span base.Span, only row.Member, at base.Timestamp, reverse bool,
+	progress *Progress, span base.Span, only row.TableFilter, at base.Timestamp, reverse bool,
 	fn func(key base.Key, row []byte, written base.Timestamp) bool,
 ) {
 	more := true

@@ -71,7 +71,7 @@ func TestAScanAmongManyPendingWrites(t *testing.T) {
 		}
 
 		list := func(table *Table, progress *Progress, reverse bool, limit int) (rows []string) {
-			table.ScanAfter(progress, span, row.Member{}, at, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
+			table.ScanAfter(progress, span, row.TableFilter{}, at, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
 				if row != nil {
 					rows = append(rows, fmt.Sprint(key, row, written))
 				}
@@ -109,7 +109,7 @@ func TestAScanPassesOverTheKeysThatCameWhileItWaited(t *testing.T) {
 		t.Fatal("it still waits")
 	}
 	var shown []base.Key
-	table.ScanAfter(&progress, base.Everything, row.Member{}, at, true, func(key base.Key, _ []byte, _ base.Timestamp) bool {
+	table.ScanAfter(&progress, base.Everything, row.TableFilter{}, at, true, func(key base.Key, _ []byte, _ base.Timestamp) bool {
 		shown = append(shown, key)
 		return true
 	})

@@ -33,9 +33,9 @@ type Stored interface {
 	Before(key base.Key, v base.Version) []byte
 	// Scan also calls fn with a nil row for a key that has versions, but no row at that time. It may leave out keys
 	// that are not the member's, or give them nil rows. Below base.MaxTimestamp, it may also leave out deleted keys.
-	Scan(span base.Span, only row.Member, at base.Timestamp, reverse bool, fn Visitor)
+	Scan(span base.Span, only row.TableFilter, at base.Timestamp, reverse bool, fn Visitor)
 	// ChangedAfter takes spans that are in order.
-	ChangedAfter(spans []base.Span, only row.Member, t base.Timestamp) bool
+	ChangedAfter(spans []base.Span, only row.TableFilter, t base.Timestamp) bool
 }
 
 // Visitor takes a key, its row and that row's version, and reports whether to go on.
@@ -146,8 +146,8 @@ type claim struct {
 type Prepared struct {
 	*state.PreparedTxn
 	claims          []claim
-	spans           []base.Span  // of the spans: in order, and joined where they overlap
-	members         []row.Member // of the spans, each once
+	spans           []base.Span       // of the spans: in order, and joined where they overlap
+	members         []row.TableFilter // of the spans, each once
 	version         base.Version
 	decided, folded bool
 	// AwaitedSince is when something first had to wait for it, if it is a reservation.

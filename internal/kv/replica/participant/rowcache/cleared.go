@@ -25,7 +25,7 @@ const (
 // cleared is a span in which a table has no row at any timestamp from one on.
 type cleared struct {
 	base.Span
-	only  row.Member
+	only  row.TableFilter
 	since base.Timestamp
 	keys  int // about how many it has
 }
@@ -43,7 +43,7 @@ type walk struct {
 }
 
 // Scan leaves out keys that it knows to be deleted, unless it is asked for the newest versions.
-func (r *Range) Scan(span base.Span, only row.Member, at base.Timestamp, reverse bool, fn locks.Visitor) {
+func (r *Range) Scan(span base.Span, only row.TableFilter, at base.Timestamp, reverse bool, fn locks.Visitor) {
 	if at == base.MaxTimestamp || r.cache.Bytes == 0 {
 		r.cache.store.Scan(span, only, at, reverse, fn)
 		return
@@ -63,7 +63,9 @@ func (r *Range) Scan(span base.Span, only row.Member, at base.Timestamp, reverse
 }
 
 // divideAtCleared returns the parts of a span before, in and after the first run that a scan of it may leap over.
-func (r *Range) divideAtCleared(span base.Span, only row.Member, at base.Timestamp, reverse bool) (before, in, after base.Span) {
+func (r *Range) divideAtCleared(
+	span base.Span, only row.TableFilter, at base.Timestamp, reverse bool,
+) (before, in, after base.Span) {
 	for _, c := range r.cleared {
 		if c.only != only || c.since > at || !c.Overlaps(span) {
 			continue
@@ -83,7 +85,9 @@ func (r *Range) divideAtCleared(span base.Span, only row.Member, at base.Timesta
 }
 
 // scanAndLearn reports whether fn wants more.
-func (r *Range) scanAndLearn(piece base.Span, only row.Member, at base.Timestamp, reverse bool, fn locks.Visitor) bool {
+func (r *Range) scanAndLearn(
+	piece base.Span, only row.TableFilter, at base.Timestamp, reverse bool, fn locks.Visitor,
+) bool {
 	c := r.cache
 	w := &c.walk
 	assert.That(w.fn == nil, "a scan has begun amid another")
@@ -185,7 +189,7 @@ func (r *Range) divideCleared(key base.Key) {
 	}
 }
 
-func (c *Cache) checkCleared(span base.Span, only row.Member, at base.Timestamp) {
+func (c *Cache) checkCleared(span base.Span, only row.TableFilter, at base.Timestamp) {
 	if c.Checked {
 		c.store.Scan(span, only, at, false, func(key base.Key, stored []byte, _ base.Version) bool {
 			assert.That(stored == nil || !only.Holds(key), "the cache takes %q for deleted at %v", key, at)

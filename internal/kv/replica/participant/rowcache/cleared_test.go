@@ -13,7 +13,7 @@ import (
 	"regionfast/internal/kv/row"
 )
 
-func (s *store) ChangedAfter(spans []base.Span, only row.Member, t base.Timestamp) bool {
+func (s *store) ChangedAfter(spans []base.Span, only row.TableFilter, t base.Timestamp) bool {
 	s.commit()
 	changed, err := s.reader.ChangedAfter(spans, only.Holds, t)
 	assert.NoError(err, "looking for changes")
@@ -26,7 +26,7 @@ func numbered(n int) base.Key { return base.Key(fmt.Sprintf("k%06d", n)) }
 func firstRows(from locks.Stored, span base.Span, at base.Timestamp, reverse bool, rows, slice int) (found []string) {
 	for len(found) < rows && !span.Empty() {
 		rest, left := base.Span{}, slice
-		from.Scan(span, row.Member{}, at, reverse, func(key base.Key, stored []byte, v base.Version) bool {
+		from.Scan(span, row.TableFilter{}, at, reverse, func(key base.Key, stored []byte, v base.Version) bool {
 			if stored != nil {
 				found = append(found, fmt.Sprint(key, v.Time))
 			}

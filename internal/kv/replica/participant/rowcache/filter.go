@@ -206,7 +206,7 @@ func (c *Cache) build(gap base.Span, key base.Key, reach int) (f filter, cost in
 			stopped = cost >= limit
 			return !stopped
 		}
-		c.store.Scan(span, row.Member{}, base.MaxTimestamp, reverse, take)
+		c.store.Scan(span, row.TableFilter{}, base.MaxTimestamp, reverse, take)
 		return last, stopped
 	}
 	f.span = gap

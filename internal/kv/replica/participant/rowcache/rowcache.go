@@ -174,6 +174,6 @@ func (r *Range) Put(key base.Key, v base.Version, written []byte) {
 // Before asks the store, as ChangedAfter does.
 func (r *Range) Before(key base.Key, v base.Version) []byte { return r.cache.store.Before(key, v) }
 
-func (r *Range) ChangedAfter(spans []base.Span, only row.Member, t base.Timestamp) bool {
+func (r *Range) ChangedAfter(spans []base.Span, only row.TableFilter, t base.Timestamp) bool {
 	return r.cache.store.ChangedAfter(spans, only, t)
 }

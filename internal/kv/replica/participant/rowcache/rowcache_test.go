@@ -61,7 +61,7 @@ func (s *store) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
 	return stored, v
 }
 
-func (s *store) Scan(span base.Span, _ row.Member, at base.Timestamp, reverse bool, fn locks.Visitor) {
+func (s *store) Scan(span base.Span, _ row.TableFilter, at base.Timestamp, reverse bool, fn locks.Visitor) {
 	s.commit()
 	err := s.reader.Walk(span, at, reverse, func(key base.Key, stored []byte, v base.Version) bool {
 		s.scanned++

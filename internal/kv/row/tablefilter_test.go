@@ -30,7 +30,7 @@ func TestAMemberSkipsOnlyWhatIsNotItsOwn(t *testing.T) {
 		slices.Sort(keys)
 		for _, reverse := range []bool{false, true} {
 			for _, tag := range tags {
-				member := Member{Prefix: 2, Shape: shape, Tag: tag}
+				member := TableFilter{Prefix: 2, Shape: shape, Tag: tag}
 				span := base.Prefix("ab")
 				for _, key := range keys {
 					own := owner[key] == tag
