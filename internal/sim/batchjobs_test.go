@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
@@ -104,6 +105,7 @@ func oneOfTwo[T any](seed uint64, even, odd T) T { return [...]T{even, odd}[seed
 
 // TestBatchJobsAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
 func TestBatchJobsAmongOtherTransactions(t *testing.T) {
+	slowtest.Skip(t)
 	eachSeed(*first, (*seeds+3)/4, runWithBatchJobs, func(seed uint64, r Result) bool {
 		if r.Err != nil {
 			headline, _, _ := strings.Cut(r.Err.Error(), "\n\n")

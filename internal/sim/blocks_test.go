@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sim/history"
@@ -67,6 +68,7 @@ func runWithBlocks(seed uint64) Result {
 
 // TestBlocksAmongOtherTransactions takes -seeds and -first, and runs a quarter as many as TestSeeds.
 func TestBlocksAmongOtherTransactions(t *testing.T) {
+	slowtest.Skip(t)
 	eachSeed(*first, (*seeds+3)/4, runWithBlocks, func(seed uint64, r Result) bool {
 		if r.Err != nil {
 			headline, _, _ := strings.Cut(r.Err.Error(), "\n\n")

@@ -8,11 +8,13 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sim/world"
 )
 
 // Shards that are 400 times slower stand for that many times the ranges, and the bound is made smaller too.
 func TestMoreElectionsThanFitInTheirTimeoutsAllSucceed(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	crowded := func(p *plan) { manyRanges(p); p.cores, p.limits.Elections = 1, 8 }
 	runScenarioUnder(t, *first, 1, withItsOwnRanges(crowded), func(c *cluster) {
@@ -65,6 +67,7 @@ func leasedRanges(by *node) (count int64) {
 
 // One election at a time would take over ten seconds to reach every range.
 func TestElectionsGoFirstWhereRequestsWait(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, func(p *plan) { manyRanges(p); p.limits.Elections = 1 }, func(c *cluster) {
 		lost := c.pin(world.USEast)
 		keys := c.splitInto("m", 1200)

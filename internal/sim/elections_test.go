@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/server/core"
 	"regionfast/internal/sim/world"
@@ -80,6 +81,7 @@ func elections(s core.Stats) int64 { return s.Elections }
 // Regions are lost in turn, and come back. One that came back used to leave old requests for votes behind, which
 // split the next failover's votes. A cut also drops the last entries on their way to the first in line.
 func TestEveryRangeHasALeaderSoonAfterALoss(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, func(p *plan) { manyRanges(p); p.cores = *electionCores }, func(c *cluster) {
 		stop := c.keepWriting(c.spreadRanges())
 		var times []time.Duration
@@ -109,6 +111,7 @@ func TestEveryRangeHasALeaderSoonAfterALoss(t *testing.T) {
 
 // us-east comes back behind, and may catch up only slowly. Then another region is lost, which has every lease.
 func TestASecondRegionIsLostWhileTheFirstCatchesUp(t *testing.T) {
+	slowtest.Skip(t)
 	for _, region := range []world.Region{world.USCentral, world.USWest, world.EUWest, world.EUCentral} {
 		for _, delay := range []time.Duration{250 * ms, 500 * ms} {
 			t.Run(fmt.Sprint(region, ",", delay), func(t *testing.T) {

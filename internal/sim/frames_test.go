@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/sim/world"
 )
@@ -110,6 +111,7 @@ func framesOfALedger(t *testing.T, nodesPerRegion int, ratePerNode float64, layo
 
 // The bounds are a tenth above what was counted when they were set.
 func TestFramesForATransfer(t *testing.T) {
+	slowtest.Skip(t)
 	const mostFrames, mostOnControl = 14.0, 0.5
 	f := framesOfALedger(t, 3, 300, ledgerLayout{rangesPerRegion: 12, together: true})
 	if all, control := f.each(f.all), f.each(f.frames["control"]); all > mostFrames || control > mostOnControl {

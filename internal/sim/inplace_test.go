@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/row"
@@ -76,6 +77,7 @@ func (c *cluster) mustKeepRows(keys []base.Key) {
 
 // The ranges begin on different nodes, and the waits are a server's.
 func TestMergesInPlaceLeaveFewRangesFiveMinutesAfterALoad(t *testing.T) {
+	slowtest.Skip(t)
 	const ranges, rows, rangeBytes = 100, 2, 1 << 20
 	runScenarioUnder(t, *first, 1, func(p *plan) {
 		idle(p)

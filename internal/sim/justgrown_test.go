@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -32,6 +33,7 @@ func (c *cluster) restartAllButTheFirstTwo() []*node {
 
 // The nodes are killed as soon as all have applied the end of a joint configuration, and their syncs are slow.
 func TestFiveVotersOutliveTwoNodesAndARestartAtOnce(t *testing.T) {
+	slowtest.Skip(t)
 	alone := func(p *plan) { idle(p); p.nodes, p.syncTime = p.nodes[:1], 400*ms }
 	runScenarioUnder(t, *first, max(64, *scenarioSeeds), alone, func(c *cluster) {
 		c.growToFiveVoters()
@@ -45,6 +47,7 @@ func TestFiveVotersOutliveTwoNodesAndARestartAtOnce(t *testing.T) {
 
 // An operator goes by regionfast.ranges, which the leaseholder's node is the first to change.
 func TestFiveListedCopiesOutliveTwoNodesAndARestartAtOnce(t *testing.T) {
+	slowtest.Skip(t)
 	short := func(r kv.RangeStatus) bool { return len(r.Copies) < placement.Copies }
 	listsFive := func(n *node) bool { return !slices.ContainsFunc(n.Cluster().Ranges(), short) }
 	for _, founders := range []int{1, 3} {

@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sim/world"
 )
 
 // The large commit needs each link for 8 s. The small ones are in another range, and need almost none of it.
 func TestALargeCommitOnASlowLinkHoldsUpNoOtherRange(t *testing.T) {
+	slowtest.Skip(t)
 	for _, gateway := range []world.Region{world.USEast, world.USCentral} {
 		runScenario(t, func(p *plan) {
 			threeIdle(p)

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sim/world"
 )
 
@@ -18,6 +19,7 @@ func (c *cluster) replaceWithLargeValues(bytes int) {
 }
 
 func TestLargeValuesDoNotStallARebuild(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, func(p *plan) { idle(p); p.limits.Audits, p.lossy = 0, true }, func(c *cluster) {
 		c.replaceWithLargeValues(8 << 20)
 		c.within(15*second, "24 MiB are rebuilt", c.looksHealthy)
@@ -37,6 +39,7 @@ func TestALargeValueUnderALowCapDoesNotRestartItsSnapshot(t *testing.T) {
 }
 
 func TestALinkThatBreaksBehindALargeMessageIsFoundAsSoon(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, func(p *plan) { idle(p); p.limits.Audits, p.lossy = 0, true }, func(c *cluster) {
 		patient := c.pin(world.USEast)
 		c.sever(live, patient)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -44,6 +45,7 @@ var heldLocks = []struct {
 
 // The rival takes the lock and leaves no trace of that, so only the lock's absence can tell the holder.
 func TestAHolderCommitsOnlyIfItHasKeptItsLock(t *testing.T) {
+	slowtest.Skip(t)
 	for _, held := range heldLocks {
 		for _, end := range []struct {
 			name string

@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -172,6 +173,7 @@ func upkeepOf(t *testing.T, nodes int) (phases []upkeep) {
 }
 
 func TestUpkeepDoesNotGrowWithTheCluster(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	nodes := *manyNodes
 	small, large := upkeepOf(t, 25), upkeepOf(t, nodes)

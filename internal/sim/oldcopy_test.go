@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/server/core"
 	"regionfast/internal/sim/world"
 )
@@ -40,6 +41,7 @@ func longAbsences(c *cluster) {
 // The log is never kept. Each replica must end with the rows that the history gives, as it would after a whole snapshot,
 // and no consistency check may find a difference on the way. It takes -seeds and -first.
 func TestReplicasThatAreSentOnlyChangesEndWithTheSameRows(t *testing.T) {
+	slowtest.Skip(t)
 	eachSeed(*first, (*seeds+3)/4, func(seed uint64) Result {
 		p := newPlan(seed)
 		p.nodes = []world.Region{world.USEast, world.USCentral, world.USWest, world.EUWest, world.EUCentral}

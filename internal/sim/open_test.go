@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionfast/internal/check/knownbug"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sim/world"
 )
 
@@ -18,6 +19,7 @@ func symptomOf(t *testing.T, change func(*plan), script func(*cluster) error) er
 }
 
 func symptomUnder(t *testing.T, from, count uint64, change func(*plan), script func(*cluster) error) (symptom error) {
+	slowtest.Skip(t)
 	var mu sync.Mutex
 	runScenarioUnder(t, from, count, change, func(c *cluster) {
 		if seen := script(c); seen != nil {

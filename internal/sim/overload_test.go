@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -64,6 +65,7 @@ func underLoadWithPeak(
 	t *testing.T, seeds uint64, nodesPerRegion int, peak float64, layout ledgerLayout, script func(*loadTest, uint64),
 ) {
 	t.Helper()
+	slowtest.Skip(t)
 	// Not eachSeed, which lets the heap grow ninefold: the history of a collapse takes a gigabyte.
 	for seed := *first; seed < *first+seeds; seed++ {
 		l := &loadTest{counted: map[*world.Process]sample{}}

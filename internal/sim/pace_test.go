@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/server/core"
 	"regionfast/internal/sim/world"
 )
@@ -15,6 +16,7 @@ var everyRegion = []world.Region{world.USEast, world.USCentral, world.USWest, wo
 // manyRangesInUse gives us-east the leases of some hundreds of ranges, and has clients use a few others.
 // There are enough clients to keep a node well above the rate from which it counts as serving.
 func manyRangesInUse(t *testing.T, script func(c *cluster, home *node)) {
+	slowtest.Skip(t)
 	const ranges = 400
 	runScenario(t, func(p *plan) {
 		p.programs, p.clients, p.think, p.limits.Audits, p.limits.Checkpoints = []program{read}, 30, 20*ms, 0, 10*second

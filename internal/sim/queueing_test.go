@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 )
@@ -34,6 +35,7 @@ func (c *cluster) sendMany(count int, makeUp func() *order) (calls []*call) {
 
 // The interactive ones hold each row for a further second, as a distant client does that sends ten statements.
 func TestNobodyWaits45sInACrowdOnSeveralHotRows(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, idle, func(c *cluster) {
 		if c.crowdWaits(45*second, second, limited) {
 			c.fail("a transaction has had no answer, and no refusal, for 45 s")

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -12,6 +13,7 @@ import (
 // A new node in bucket 1 takes no rows, and the moves to it fill every place that the leaseholder's shards have.
 // Then a node of bucket 0 is lost.
 func TestARepairWaitsForNoStalledMove(t *testing.T) {
+	slowtest.Skip(t)
 	change := func(p *plan) {
 		idle(p)
 		p.nodes = append(p.nodes, world.EUWest)

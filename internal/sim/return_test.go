@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/server/core"
 	"regionfast/internal/sim/world"
@@ -178,6 +179,7 @@ func TestAFollowerThatIsBehindIsNotTakenForAQueue(t *testing.T) {
 // Each replica of a rebooted node costs its range an entry and several messages, and none can count for a quorum
 // before it has its log.
 func TestRecoveryAfterARebootMakesWayForAFailover(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, manyRanges, func(c *cluster) {
 		lost := c.pin(world.EUWest)
 		keys := c.splitInto("m", 400) // far more than the trickle of a failover clears

@@ -3,7 +3,9 @@ package sim
 import (
 	"context"
 	"flag"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +21,23 @@ var scenarioSeeds = flag.Uint64("stories", 4, "how many seeds each story runs un
 // alter the plan.
 func runScenario(t *testing.T, change func(*plan), script episode) {
 	t.Helper()
-	runScenarioUnder(t, *first, *scenarioSeeds, change, script)
+	count := *scenarioSeeds
+	if testing.Short() {
+		count = 1
+		runBesideOtherStories(t)
+	}
+	runScenarioUnder(t, *first, count, change, script)
+}
+
+// parallelStories has the tests that runBesideOtherStories has made parallel.
+var parallelStories sync.Map
+
+// runBesideOtherStories is t.Parallel for a test that may call it several times. One seed keeps only one core busy.
+func runBesideOtherStories(t *testing.T) {
+	if _, already := parallelStories.LoadOrStore(t, true); !already {
+		debug.SetGCPercent(gcPercent) // for good, or the first story to end would put it back for all
+		t.Parallel()
+	}
 }
 
 // runScenarioUnder is runScenario for so many seeds, from a first one.

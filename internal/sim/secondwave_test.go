@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
@@ -80,6 +81,7 @@ func TestHealthIsTrueOfANodeThatIsBackAndBehind(t *testing.T) {
 }
 
 func TestALargeClusterLeavesAReturnedNodeToTheGossipForLonger(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, withItsOwnRanges(func(p *plan) {
 		manyRanges(p)
 		p.nodes = append(p.nodes, slices.Repeat([]world.Region{world.USWest}, 35)...)

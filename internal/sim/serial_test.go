@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -80,6 +81,7 @@ func (l *serialLedger) watch(event string, cold time.Duration) {
 }
 
 func TestTransfersWithSerialIdsOutliveALossAndAReturn(t *testing.T) {
+	slowtest.Skip(t)
 	runScenario(t, idle, func(c *cluster) {
 		east := c.pin(world.USEast)
 		var fill []statement

@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sim/world"
 )
 
 // One node of four in us-west loses a part of its CPU, and later has it back.
 func TestANodeThatIsALittleShortOfCPUShedsClientsAndKeepsItsLeases(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes half a minute")
-	}
+	slowtest.Skip(t)
 	t.Parallel()
 	const slower, nodesPerRegion = 6, 4
 	const peak = groupedPeak * nodesPerRegion / slower

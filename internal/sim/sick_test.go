@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
@@ -154,6 +155,7 @@ func TestASickNodeFindsThatItsIdleDiskIsQuickAgain(t *testing.T) {
 }
 
 func TestASickNodeThatCannotReplicateHasItsLeasesTaken(t *testing.T) {
+	slowtest.Skip(t)
 	data := func(m world.Message) bool { return m.Class != host.Control }
 	large := func(m world.Message) bool { return len(m.Data) > 1400 }
 	for _, lost := range []struct {

@@ -23,9 +23,20 @@ var (
 // hang is far longer than any seed takes. A loop that never waits stops made-up time, so only a real timer sees it.
 const hang = 5 * time.Minute
 
+// gcPercent can be so high because a run's heap is a few megabytes.
+const gcPercent = 800
+
+// seedCount is -seeds, or a few under -short.
+func seedCount() uint64 {
+	if testing.Short() {
+		return min(*seeds, 16)
+	}
+	return *seeds
+}
+
 // eachSeed runs seeds on every core, and calls done for one result at a time, until that returns false.
 func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Result) bool) {
-	defer debug.SetGCPercent(debug.SetGCPercent(800)) // a run's heap is a few megabytes
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	var next atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
@@ -92,7 +103,7 @@ func TestSeeds(t *testing.T) {
 	var failed []uint64
 	withGroups := 0
 	ran, slowest, slowestSeed := 0, time.Duration(0), uint64(0)
-	eachSeed(*first, *seeds, runAimed, func(seed uint64, r Result) bool {
+	eachSeed(*first, seedCount(), runAimed, func(seed uint64, r Result) bool {
 		if *seeds == 1 {
 			t.Logf("\n%s\n%v", r.Events, r.Err)
 		}
@@ -136,7 +147,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	eachSeed(*first, max(*seeds/12, 1), func(seed uint64) Result {
+	eachSeed(*first, max(seedCount()/12, 1), func(seed uint64) Result {
 		if a, b := Run(seed), Run(seed); a.Hash != b.Hash {
 			return Result{Err: fmt.Errorf("one run took %d steps, and another %d different ones", a.Steps, b.Steps)}
 		}

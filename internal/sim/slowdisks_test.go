@@ -3,13 +3,13 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"regionfast/internal/check/slowtest"
 )
 
 // A sync takes as long for many commits as for few, so holding transactions back cannot shorten it.
 func TestSlowDisksDelayCommitsAndDoNotRationThem(t *testing.T) {
-	if testing.Short() {
-		t.Skip("simulates 15 s of load")
-	}
+	slowtest.Skip(t)
 	t.Parallel()
 	const rate = 800
 	underLoad(t, 1, func(l *loadTest, _ uint64) {

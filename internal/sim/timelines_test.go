@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
@@ -75,6 +76,7 @@ func (c *cluster) growUnderFaults() (early image) {
 
 // eachGrowth takes -seeds and -first, and runs a tenth as many as TestSeeds, from a cluster of some size.
 func eachGrowth(t *testing.T, size int, change func(*plan), script episode) {
+	slowtest.Skip(t)
 	runScenarioUnder(t, *first, (*seeds+9)/10, func(p *plan) {
 		p.handshakes, p.nodes, p.limits.MergeAfter = true, p.nodes[:size], 200*ms
 		change(p)

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/probe"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -168,6 +169,7 @@ func TestAnOverrideAmidMerges(t *testing.T) {
 
 // The gateway survives, and goes on announcing a commit whose record was only on the nodes that are lost.
 func TestAnOverrideLetsAGatewayFinishACommitWhoseRecordIsLost(t *testing.T) {
+	slowtest.Skip(t)
 	const mark = "a commit has lost its record with the majority"
 	before := probe.Hits(mark)
 	runScenario(t, func(p *plan) { idle(p); p.lossy = true }, func(c *cluster) {

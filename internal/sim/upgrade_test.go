@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/version"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/cluster/upgrade"
 	"regionfast/internal/sim/world"
@@ -117,6 +118,7 @@ func (r *rollout) finish(*cluster) {
 }
 
 func TestTheVersionRisesInTheMiddleOfRandomRuns(t *testing.T) {
+	slowtest.Skip(t)
 	var midway atomic.Int64 // runs in which it had risen before the last fault ended
 	eachSeed(*first, 3**scenarioSeeds, func(seed uint64) Result {
 		p := randomPlan(seed)

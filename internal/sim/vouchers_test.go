@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/history"
@@ -111,6 +112,7 @@ func runWithReports(seed uint64) Result {
 func TestReportsAmongOtherTransactions(t *testing.T) { runSomeSeeds(t, runWithReports) }
 
 func runSomeSeeds(t *testing.T, runSeed func(uint64) Result) {
+	slowtest.Skip(t)
 	eachSeed(*first, (*seeds+3)/4, runSeed, func(seed uint64, r Result) bool {
 		if r.Err != nil {
 			headline, _, _ := strings.Cut(r.Err.Error(), "\n\n")

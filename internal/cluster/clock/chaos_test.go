@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sim/world"
 )
 
@@ -22,6 +23,7 @@ type chaos struct {
 }
 
 func TestChaos(t *testing.T) {
+	slowtest.Skip(t)
 	for seed := range uint64(*chaosSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/sim/world"
 )
 
 func TestARegionsLossCostsANodeFewMessages(t *testing.T) {
+	slowtest.Skip(t)
 	c := newCrowd(t, 150, true)
 	if sent := c.sentDuring(c.loseARegion); sent > 1200 {
 		t.Errorf("a node sent %d messages in ten seconds", sent)
@@ -31,12 +33,14 @@ func TestNewsGoesRoundARelayThatReachesNobody(t *testing.T) {
 }
 
 func TestEveryNodeHearsWhatIsFinished(t *testing.T) {
+	slowtest.Skip(t)
 	c := newCrowd(t, 150, true) // whose slow round takes 7.5 s
 	c.sentDuring(c.commit)
 	c.mustAgree(t, func(_ base.NodeID, peer liveness.Peer) bool { return peer.Gossip.Finished.Below >= 5 })
 }
 
 func TestARegionThatWasCutOffForLongIsSoonLiveAgain(t *testing.T) {
+	slowtest.Skip(t)
 	for _, partners := range []bool{true, false} {
 		c := newCrowd(t, 100, partners)
 		isCut := true
@@ -53,6 +57,7 @@ func TestARegionThatWasCutOffForLongIsSoonLiveAgain(t *testing.T) {
 
 // Messages are lost, late and out of order, while nodes, relays among them, die and come back.
 func TestBulletinsTellOnlyWhatTheSameRunHasSaid(t *testing.T) {
+	slowtest.Skip(t)
 	rng := rand.New(rand.NewPCG(1, 0))
 	c := newCrowd(t, 70, true)
 	c.Intercept = func(world.Message) world.Fate {
@@ -87,6 +92,7 @@ func TestBulletinsTellOnlyWhatTheSameRunHasSaid(t *testing.T) {
 }
 
 func TestANodeThatIsHeardOfButDoesNotAnswerIsCalledEverLessOften(t *testing.T) {
+	slowtest.Skip(t)
 	const slow, nodes, seconds = base.NodeID(100), 100, 20
 	c := newCrowd(t, nodes, false)
 	calls := 0

@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/sim/world"
 )
@@ -92,6 +93,7 @@ func (c *crowd) isLiveIfRunning(id base.NodeID, peer liveness.Peer) bool {
 }
 
 func TestAnIdleNodeSendsNoMoreInALargerCluster(t *testing.T) {
+	slowtest.Skip(t)
 	sent := func(nodes int) int {
 		c, messages := newCrowd(t, nodes, true), 0
 		c.Intercept = func(world.Message) world.Fate { messages++; return world.Fate{} }
@@ -105,6 +107,7 @@ func TestAnIdleNodeSendsNoMoreInALargerCluster(t *testing.T) {
 }
 
 func TestStrangersLearnOfADeathWithinTwoSecondsOrSo(t *testing.T) {
+	slowtest.Skip(t)
 	for _, partners := range []bool{true, false} {
 		c := newCrowd(t, 100, partners)
 		c.kill(70)
@@ -181,6 +184,7 @@ func BenchmarkIdleSecond(b *testing.B) {
 }
 
 func TestPassivePeersThatComeTogetherShareAView(t *testing.T) {
+	slowtest.Skip(t)
 	const nodes = 300
 	c := newCrowd(t, nodes, true)
 	if views := c.trackers[1].View().Changes; views > nodes/5 {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 )
 
 // Builds up to 85308f66 wrote blocks of columns.
@@ -58,6 +59,7 @@ func countFilled(s *Store, time base.Timestamp) (n int, err error) {
 
 // The footer of a file of rows has no checksum of its own. It names the format, and points at blocks that have one.
 func TestADamagedFooterIsAnErrorAndNeverAnAnswer(t *testing.T) {
+	slowtest.Skip(t)
 	const rows = 150
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)

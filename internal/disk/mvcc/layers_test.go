@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 )
 
 // storedKeys is the plain twin of arenas and files: stored keys and their values.
@@ -147,6 +148,7 @@ func openTiny(t *testing.T, opts Options) *Store {
 // Iterators and snapshots are kept across writes, flushes and compactions. The disk is often full, so that several
 // arenas wait, and power is lost at any step of a flush.
 func TestLayersAgainstAPlainMap(t *testing.T) {
+	slowtest.Skip(t)
 	eachSeed(t, func(t *testing.T, h *history) {
 		rng, fs := h.rng, vfs.NewCrashableMem()
 		var failures, stepsToCrash atomic.Int32

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 )
 
 func openRepeatable(t *testing.T, fs vfs.FS) *Store {
@@ -30,6 +31,7 @@ func compactByPebble(t *testing.T, s *Store) {
 
 // Merges take many steps here, beside flushes, collection, clears and Pebble's own compactions.
 func TestMergesThatDropVersionsAgainstAPlainMap(t *testing.T) {
+	slowtest.Skip(t)
 	eachSeed(t, func(t *testing.T, h *history) {
 		opts := Options{FS: vfs.NewMem(), Dir: "rows", Repeatable: h.rng.IntN(2) == 0, Compactions: 2}
 		s := openTiny(t, opts)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 )
 
 // flakyFS has one fault, at a chosen use of a table.
@@ -65,6 +66,7 @@ func mergeUntilStopped(s *Store) (running bool) {
 
 // Pebble reads a table to cut keys out of it, so a fault may come when a step has cut them out of only some of its runs.
 func TestNoFaultOfATableDuringAMergeLosesRows(t *testing.T) {
+	slowtest.Skip(t)
 	const runs, rows = mergeWidth - 1, 70
 	for _, fault := range []string{"open", "read", "bit"} {
 		for use, struck := int32(1), true; struck; use++ {

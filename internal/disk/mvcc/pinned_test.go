@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 )
 
 // advisedBytes is the size of a store that has some memory as docs/sizing.md advises: 32 GiB for a terabyte.
@@ -27,9 +28,7 @@ func ledgerOfAdvisedSize(t *testing.T) *growingLedger {
 }
 
 func TestALookUpInALargeStoreReadsOnlyTheBlockOfItsRow(t *testing.T) {
-	if testing.Short() {
-		t.Skip("writes 130 MB")
-	}
+	slowtest.Skip(t)
 	g := ledgerOfAdvisedSize(t)
 	if runs := len(g.view.Load().files.spaces); runs < 3 {
 		t.Fatalf("the store has only %d runs", runs)
@@ -54,9 +53,7 @@ func TestALookUpInALargeStoreReadsOnlyTheBlockOfItsRow(t *testing.T) {
 }
 
 func TestFiltersArePinnedInTheBackgroundAfterOpen(t *testing.T) {
-	if testing.Short() {
-		t.Skip("writes 250 MB")
-	}
+	slowtest.Skip(t)
 	g := openGrowingLedger(t, vfs.NewMem(), Options{Memory: 256 << 20})
 	g.fillTo(250 << 20)
 	must(t, g.Close())

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 )
 
 const layeredRows = 3000
@@ -71,6 +72,7 @@ func addLayer(t *testing.T, rng *rand.Rand, s *Store, now int) {
 }
 
 func TestAnExportOfBlocksGivesWhatAnIteratorReads(t *testing.T) {
+	slowtest.Skip(t)
 	var intact, mixed atomic.Int64
 	t.Cleanup(func() {
 		if intact.Load() == 0 || mixed.Load() == 0 {
@@ -174,6 +176,7 @@ func TestARebuildCopiesTheBlocksThatNoLaterRowFallsInto(t *testing.T) {
 }
 
 func TestAChunkWithADamagedBlockIsRefused(t *testing.T) {
+	slowtest.Skip(t)
 	from := open(t, vfs.NewMem())
 	defer from.Close()
 	fill(t, from, 0, 200, 1)

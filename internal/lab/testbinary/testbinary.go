@@ -5,13 +5,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 // Build builds regionfast with any extra flags for `go build`, and returns its path. With -short it skips the test.
 func Build(t testing.TB, flags ...string) string {
-	if testing.Short() {
-		t.Skip("-short leaves out the tests that start processes")
-	}
+	slowtest.Skip(t)
 	binary := filepath.Join(t.TempDir(), "regionfast")
 	args := append([]string{"build", "-o", binary}, flags...)
 	if out, err := exec.Command("go", append(args, "regionfast/cmd/regionfast")...).CombinedOutput(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/lab/localcluster"
 	"regionfast/internal/lab/testbinary"
 	"regionfast/internal/lab/verify/faults"
@@ -13,6 +14,7 @@ import (
 // The short form of `regionfast verify`: five real processes and three rounds of faults. Recovery
 // must happen, but is not held to the promised times, which a busy machine could miss.
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	slowtest.Keep(t)
 	binary := testbinary.Build(t)
 	dir, err := os.MkdirTemp("", "regionfast-verify-") // not t.TempDir: a failure must leave its evidence
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/version"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
@@ -133,6 +134,7 @@ func TestABinaryWithOtherTimeZonesIsRefused(t *testing.T) {
 }
 
 func TestStrangersCannotLockANodeOut(t *testing.T) {
+	slowtest.Skip(t)
 	a, b := startNode(t, 1, options{}), startNode(t, 2, options{})
 	var strangers []net.Conn
 	for i := range preauth.Size + 10 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/server/backup"
 )
 
@@ -24,6 +25,7 @@ func auditQuery(columns, where string) string {
 }
 
 func TestTheAuditLogShowsWhoDidWhat(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	ctx := t.Context()
 	n := newTestNode(t, "east").start().awaitReady()

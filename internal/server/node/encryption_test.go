@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/encryption"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/server/backup"
 )
 
@@ -40,6 +41,7 @@ func readFolder(t *testing.T, folder string) map[string][]byte {
 }
 
 func TestAnEncryptedFolderOpensOnlyWithItsKey(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	keys := newKeyFile(t)
 	n := newTestNode(t, "east")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/lab/client"
 )
 
@@ -46,6 +47,7 @@ func (n *testNode) readFeed(user, slot string, from pglogrepl.LSN) (lines []stri
 
 // The consumer starts only after all the changes, so it must read each by the schema of its own time.
 func TestTheFeedFollowsTheSchema(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()
 	n.run("CREATE TABLE a (id int PRIMARY KEY, v int UNIQUE); CREATE TABLE hidden (id int PRIMARY KEY REFERENCES a, x int)",

@@ -3,9 +3,12 @@ package node
 import (
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func TestTheFeedKeepsTheOrderOfStatements(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()
 	n.run(`CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); CREATE TABLE a (id int PRIMARY KEY, n int);

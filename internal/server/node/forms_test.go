@@ -9,10 +9,13 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"regionfast/internal/check/slowtest"
 )
 
 // Package sql counts the trips of many more forms, over a store in memory. Here the ranges are real.
 func TestOtherFormsOfATransferCommute(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n := newTestNode(t, "").start().awaitReady()
 	const a, b = "'00000000-0000-0000-0000-00000000000a'", "'00000000-0000-0000-0000-00000000000b'"

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"regionfast/internal/check/slowtest"
 )
 
 const (
@@ -136,6 +138,7 @@ func TestLockTableHoldsUpNoSchemaChange(t *testing.T) {
 }
 
 func TestADeadlockThroughLockTableIsFound(t *testing.T) {
+	slowtest.Keep(t)
 	n := nodeWithRows(t)
 	const lockRow = "SELECT FROM rows WHERE id = 1 FOR UPDATE"
 	locker := n.openSession(createEvents, "BEGIN", lockEvents)

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/server/admin"
 )
@@ -89,6 +90,7 @@ func freshAddress() string {
 }
 
 func newTestNode(t *testing.T, region string) *testNode {
+	slowtest.Skip(t)
 	dir, ip := t.TempDir(), freshAddress()
 	n := &testNode{t: t, ip: ip, logged: &logBuffer{}}
 	n.Config = Config{

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func TestSharersAndAdditionsTakeTurns(t *testing.T) {
@@ -83,6 +85,7 @@ func TestLocksKeepOutWhomTheyKeepOutInPostgreSQL(t *testing.T) {
 }
 
 func TestLockTableWaitsForTheWritersUnderWay(t *testing.T) {
+	slowtest.Keep(t)
 	n := nodeWithRows(t)
 	writer := n.openSession("BEGIN", "INSERT INTO rows VALUES (-1, 0)")
 	locker := n.openSession("BEGIN")

@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func TestAKeySharerThatHasWaitedSeesTheNewRow(t *testing.T) {
@@ -37,6 +39,7 @@ func TestOneStatementSharesTheKeysOfManyBusyRows(t *testing.T) {
 }
 
 func TestSkipLockedLeavesARowWithASharedKeyUnlocked(t *testing.T) {
+	slowtest.Keep(t)
 	const probe = "SELECT FROM rows WHERE id = 1 FOR NO KEY UPDATE"
 	n := nodeWithRows(t)
 	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR KEY SHARE")

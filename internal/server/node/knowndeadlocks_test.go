@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionfast/internal/check/knownbug"
+	"regionfast/internal/check/slowtest"
 )
 
 // deadlockAmong returns an error if one of some sessions gets 40P01. All others must commit.
@@ -54,9 +55,7 @@ func TestALockerInsertsTheKeyOfAnUndoneInsert(t *testing.T) {
 
 // Soon after another LOCK TABLE the locker takes no turnstile, so the payer can get in when the locker makes way.
 func TestAQueuedPaymentDoesNotFailAWritersLockTableSoonAfterAnother(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it plays a race until that shows")
-	}
+	slowtest.Skip(t)
 	n := nodeWithRows(t)
 	var symptom error
 	for round := 0; symptom == nil && round < 40; round++ {

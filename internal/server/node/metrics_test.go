@@ -4,9 +4,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func TestMetricsAreInBaseUnits(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()
 	_, page := get(plainClient, "http://"+n.HTTP+"/metrics")

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"regionfast/internal/check/slowtest"
 )
 
 // ask returns the first value of the answer to the last of some statements, or else the error's text.
@@ -23,6 +25,7 @@ func ask(t *testing.T, conn *pgx.Conn, statements ...string) (value string) {
 }
 
 func TestASnapshotThatIsSharedOrPastStaysWhereItIs(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()
 	n.run("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (2, 0)")
@@ -51,6 +54,7 @@ func TestASnapshotThatIsSharedOrPastStaysWhereItIs(t *testing.T) {
 }
 
 func TestTheNotificationsOfAGroupComeInItsSerialOrder(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	const clients, flips = 40, 50
 	n := newTestNode(t, "east").start().awaitReady()

@@ -9,11 +9,13 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/server/admin"
 )
 
 func TestLoneNodeFoundsItselfAndKeepsItsRows(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n := newTestNode(t, "").start().awaitReady()
 	n.expect("CREATE TABLE t (id int PRIMARY KEY)", "")
@@ -34,6 +36,7 @@ func TestLoneNodeFoundsItselfAndKeepsItsRows(t *testing.T) {
 }
 
 func TestBadStartIsOneSentence(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	running := newTestNode(t, "east").start().awaitReady()
 	stopped := newTestNode(t, "east").start().awaitReady()
@@ -108,6 +111,7 @@ func TestAtMostOneOfManyInitsSucceeds(t *testing.T) {
 }
 
 func TestInitAtANodeThatIsNobodysSeed(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	seed, other := waitingNodes(t, "a")[0], newTestNode(t, "b")
 	other.Join = seed.Join

@@ -5,11 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 // Each folder is that of a lone node of the build that it is named for, which was given testdata/earlier.sql and then killed.
 // Their rows are all still in the log. That of cb830dda also has prepared records without their outcomes.
 func TestTheFoldersOfEarlierBuildsOpenWhole(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	for _, build := range []string{"a1363c0", "85308f66", "5e2a1ea6", "cb830dda"} {
 		t.Run(build, func(t *testing.T) {

@@ -4,12 +4,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/server/backup"
 )
 
 // Each place was written by the build that it is named for. It has a full and an incremental backup, and an archive if
 // that build could keep one.
 func TestThePlacesOfEarlierBuildsAreRestored(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	for build, archived := range map[string]bool{
 		"eb4638d": false, "a1363c0": true, "85308f66": true, "5e2a1ea6": true, "cb830dda": true,

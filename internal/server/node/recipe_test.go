@@ -6,10 +6,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 // The recipe is read from the page, so that the two cannot part. Its entries have an id of their own, as most do.
 func TestTheRecipeThatRepairsBalancesDoes(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	page, err := os.ReadFile("../../../docs/recovery.md")
 	ok(t, err)

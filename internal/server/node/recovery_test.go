@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/server/backup"
 	"regionfast/internal/sql/feed"
 )
@@ -121,6 +122,7 @@ func checkDamagedSegmentsAreNoticed(t *testing.T, a *backup.Archive, folder stri
 
 // If it compared with its parent's rows, it would miss them.
 func TestAnIncrementalBackupReadsOnlyWhatChanged(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	folder := t.TempDir()
 	source, a := ledgerNode(t), openArchive(t, folder)
@@ -139,6 +141,7 @@ func TestAnIncrementalBackupReadsOnlyWhatChanged(t *testing.T) {
 }
 
 func TestAPartitionedTableComesBackWithItsPartitionsRows(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()
 	n.run(`CREATE TABLE entries (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);

@@ -1,6 +1,10 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"regionfast/internal/check/slowtest"
+)
 
 // The rewrite locks its table and then queues for the turn, which another session keeps from it.
 func TestARewriteThatHasNoTurnKeepsItsWritersOut(t *testing.T) {
@@ -24,9 +28,7 @@ func TestARewriteThatHasNoTurnKeepsItsWritersOut(t *testing.T) {
 
 // The client sends one statement at a time, and pauses for longer than a gate stays closed by itself.
 func TestARewriteThatBeginsABlockKeepsItsWritersOutUntilTheCommit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it pauses for 5 s")
-	}
+	slowtest.Skip(t)
 	n := nodeWithRows(t)
 	n.run("INSERT INTO rows SELECT g, g FROM generate_series(101, 12000) g")
 	migration := n.openSession("BEGIN", "ALTER TABLE rows ALTER v TYPE text")

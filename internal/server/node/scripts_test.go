@@ -5,11 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sql/sqltest"
 )
 
 // Package sqltest plays its scripts over a store in memory. These rest on how the real store keeps its writes.
 func TestScriptsOfOwnWritesOnANode(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	for _, name := range []string{"own_writes.sql", "trigger_writes_own_table.sql", "volatile_function_in_cursor.sql"} {
 		t.Run(name, func(t *testing.T) { playOnANode(t, name) })

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/transport"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestSecureNodeRefusesEachWrongWayIn(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	n, ours, theirs := newTestNode(t, "east"), t.TempDir(), t.TempDir()
 	for _, dir := range []string{ours, theirs} {

@@ -10,10 +10,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/server/admin"
 )
 
 func TestASessionIsSeenAndStoppedFromAnotherNode(t *testing.T) {
+	slowtest.Keep(t)
 	t.Parallel()
 	nodes := threeRegions(t)
 	nodes[0].run("CREATE USER teller")

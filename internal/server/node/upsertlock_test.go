@@ -4,11 +4,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"regionfast/internal/check/slowtest"
 )
 
 const conditionalDebit = "INSERT INTO rows VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET v = rows.v - 5 WHERE rows.v >= 5"
 
 func TestAnUpsertLocksTheRowThatItsWhereLeavesAlone(t *testing.T) {
+	slowtest.Keep(t)
 	n := nodeWithRows(t)
 	holder := n.openSession("BEGIN", conditionalDebit)
 	other := n.openSession("SET lock_timeout = '300ms'")

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
 func TestSmallQuestionsCannotTakeMuchMemory(t *testing.T) {
+	slowtest.Skip(t)
 	const megabyte = "repeat('a', 1000000)"
 	for _, question := range []string{
 		"repeat('abc', 2000000000)",

@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base/exprversion"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sql/types"
 )
 
@@ -95,9 +96,7 @@ func TestResultsChangeOnlyWithTheRevision(t *testing.T) {
 
 // On arm64 Go rounds x*y + z once, and on amd64 twice, unless the product is converted.
 func TestNoProductIsFusedWithASum(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it compiles for another processor")
-	}
+	slowtest.Skip(t)
 	const withoutC = "package builtin\nvar libm map[string]func(float64) float64\n" +
 		"var libmPow, libmAtan2 func(x, y float64) float64\n"
 	dir := t.TempDir()

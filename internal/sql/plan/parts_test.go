@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
@@ -98,6 +99,7 @@ func playAll(t *testing.T, statements []string) {
 }
 
 func TestEveryNodeListsAllItsExpressions(t *testing.T) {
+	slowtest.Skip(t)
 	k := partsCheck{seen: map[string]bool{}, unlisted: map[string]bool{}}
 	plan.Inspect(func(p *exec.Plan) {
 		k.mu.Lock()

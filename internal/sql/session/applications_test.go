@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func TestPostingsToDifferentAccountsOfANewTableDoNotConflict(t *testing.T) {
@@ -20,6 +22,7 @@ func TestPostingsToDifferentAccountsOfANewTableDoNotConflict(t *testing.T) {
 }
 
 func TestPreparedPlansGiveWayWhenMemoryIsShort(t *testing.T) {
+	slowtest.Skip(t)
 	c, _ := open(t, `CREATE TABLE postings (id bigint PRIMARY KEY, tenant text);
 		CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`)
 	for i := range 50 {

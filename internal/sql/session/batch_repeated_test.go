@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
@@ -197,6 +198,7 @@ func requestsFor(random *rand.Rand, statements []int, describes bool) (batch []R
 }
 
 func TestARepeatedBatchIsAnsweredAsItsFirstRunWouldBe(t *testing.T) {
+	slowtest.Skip(t)
 	first := rand.Uint64()
 	remembered := 0
 	for seed := first; seed < first+40; seed++ {

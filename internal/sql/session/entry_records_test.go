@@ -11,6 +11,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/exprversion"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/catalog"
@@ -185,6 +186,7 @@ func (m *saltedModel) follow(c conn, by saltedWriter) {
 }
 
 func TestAnIndexHasTheEntriesThatItsRowsWritersComputed(t *testing.T) {
+	slowtest.Skip(t)
 	for seed, key := range []string{", PRIMARY KEY (id)", ", PRIMARY KEY (p, id)", ""} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(uint64(seed), 0))
@@ -261,6 +263,7 @@ func (m *saltedModel) disturb(t *testing.T, c conn, r *rand.Rand) conn {
 }
 
 func TestABuildBesideWritersOfOtherSettingsLeavesNoWrongEntry(t *testing.T) {
+	slowtest.Skip(t)
 	db := memkv.New()
 	c, _ := loader(t, db)
 	createSaltedTable(c, ", PRIMARY KEY (id)")

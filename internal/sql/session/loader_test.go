@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/kv/sorted"
@@ -132,6 +133,7 @@ var loadedStatements = []string{
 }
 
 func TestBulkWorkGivesTheSameAnswersAsRowByRow(t *testing.T) {
+	slowtest.Skip(t)
 	var chunks atomic.Int64
 	folder := &spill.Folder{Path: t.TempDir(), Room: func() int64 { return 1 << 30 }}
 	for seed := range uint64(320) {

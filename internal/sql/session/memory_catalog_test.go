@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func TestTheCatalogCannotOutgrowTheNodesMemory(t *testing.T) {
@@ -34,6 +36,7 @@ func keptAfter(work func()) int64 {
 }
 
 func TestWhatANodeKeepsOfPlansIsBounded(t *testing.T) {
+	slowtest.Skip(t)
 	body := "BEGIN " + listOf(20, "PERFORM greatest(x, "+listOf(150, "x", ", ")+");", " ") + " RETURN 1; END"
 	for _, attack := range []struct {
 		name  string
@@ -59,6 +62,7 @@ func TestWhatANodeKeepsOfPlansIsBounded(t *testing.T) {
 }
 
 func TestSessionsThatKeepOldCatalogsShareWhatHasNotChanged(t *testing.T) {
+	slowtest.Skip(t)
 	admin, _ := open(t, "CREATE USER app", listOf(1500, "CREATE VIEW v# AS SELECT 1", "; "),
 		"GRANT SELECT ON ALL TABLES IN SCHEMA public TO app")
 	const sessions = 100

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/types"
 )
@@ -28,6 +29,7 @@ func nested(n int, selected string) string {
 }
 
 func TestHostileStatementsAreRefused(t *testing.T) {
+	slowtest.Skip(t)
 	const large = " FROM (SELECT repeat('x', 4000000 + g) a FROM generate_series(1, 1) g OFFSET 0) t"
 	c, _ := open(t, "CREATE TABLE wide ("+listOf(20, "c# text", ", ")+")", "CREATE VIEW v0 AS SELECT",
 		"CREATE TABLE docs (id int PRIMARY KEY, n int NOT NULL, body text)", "CREATE TABLE parts (j jsonb)")

@@ -4,11 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 )
 
 // The client of a stalled node goes to another, finds the slot there, and makes it anew or begins to consume it.
 func TestAStalledCreationMovesNoSlotThatAnotherSessionUses(t *testing.T) {
+	slowtest.Skip(t)
 	const create = "SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')"
 	for _, use := range []string{
 		"SELECT pg_drop_replication_slot('s'); " + create,

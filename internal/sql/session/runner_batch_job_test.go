@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/catalog"
@@ -58,6 +59,7 @@ func (t busyTxn) Commit(ctx context.Context) error {
 }
 
 func TestABatchJobFinishesBesidePayments(t *testing.T) {
+	slowtest.Skip(t)
 	for _, c := range []struct{ name, accounts, job, want string }{
 		{"a copy", "2000", "INSERT INTO saved SELECT * FROM accounts", "INSERT 0 2000"},
 		{"a sum", "2000", "INSERT INTO saved SELECT 0, sum(v) FROM accounts", "INSERT 0 1"},

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 )
@@ -119,6 +120,7 @@ func TestASessionThatWaitsOutsideLetsGoOfWhatItHasReadAhead(t *testing.T) {
 }
 
 func TestSheddingChangesNoAnswer(t *testing.T) {
+	slowtest.Skip(t)
 	queries := []string{
 		"SELECT * FROM t",
 		"SELECT * FROM t ORDER BY id DESC",

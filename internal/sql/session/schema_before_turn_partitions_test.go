@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/check/slowtest"
 )
 
 func TestWorkAheadOnPartitionsIsRightWhateverHappensAtAnyStep(t *testing.T) {
+	slowtest.Skip(t)
 	const attach = "ALTER TABLE t ATTACH PARTITION loose FOR VALUES IN (0)"
 	const fillEmpty = "BEGIN; INSERT INTO t VALUES (0, -1), (0, -1)"
 	for _, test := range []struct {

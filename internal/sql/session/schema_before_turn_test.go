@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 )
@@ -37,6 +38,7 @@ var changesAhead = map[string]string{
 }
 
 func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
+	slowtest.Skip(t)
 	meddles := []string{
 		"INSERT INTO t VALUES (0, 2)", "UPDATE t SET v = -1 WHERE id = 2", "DELETE FROM p WHERE id = 2",
 		"ALTER TABLE t ALTER v TYPE bigint USING v / 2", "CREATE INDEX ON t (id)", "CREATE TYPE pair AS (a int, b int)", "COMMIT",

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/backfill"
 	"regionfast/internal/sql/ddl"
@@ -21,6 +22,7 @@ var builds = []string{
 
 // One writer always has the newest catalog, and the other the oldest that the ranges let it use.
 func TestAnIndexBuiltWhileRowsChangeMatchesItsTable(t *testing.T) {
+	slowtest.Skip(t)
 	const reindex = "REINDEX TABLE t"
 	for i, build := range slices.Concat(builds, []string{reindex}) {
 		for _, form := range []string{"%s", "BEGIN; ALTER TABLE t RENAME n TO m; %s; ALTER TABLE t RENAME m TO n; COMMIT"} {
@@ -63,6 +65,7 @@ func TestAnIndexBuiltWhileRowsChangeMatchesItsTable(t *testing.T) {
 }
 
 func TestATruncationAtAnyStepOfABuildLeavesNoEntryBehind(t *testing.T) {
+	slowtest.Skip(t)
 	for _, build := range builds {
 		for step, reached := 1, true; reached; step++ {
 			other, db := open(t, threeRows, "SET lock_timeout = 20") // the build cannot let go of its turn meanwhile
@@ -138,6 +141,7 @@ func dieAt(c conn, hook *meddling, step int, sql string) (died bool) {
 }
 
 func TestAnotherNodeFinishesOrRemovesWhatADeadOneBegan(t *testing.T) {
+	slowtest.Skip(t)
 	for change, want := range onlineChanges {
 		adopted := 0
 		for step, died := 1, true; died; step++ {
@@ -202,6 +206,7 @@ func TestAJobIsNotTakenFromALiveNode(t *testing.T) {
 
 // At each step in turn the statement is cancelled, perhaps after another node has finished its job.
 func TestAnOnlineChangeReportsAnErrorExactlyIfItLeavesNothing(t *testing.T) {
+	slowtest.Skip(t)
 	for change, made := range onlineChanges {
 		for _, overtaken := range []bool{false, true} {
 			for step, reached := 1, true; reached; step++ {

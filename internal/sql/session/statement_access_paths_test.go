@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func TestConditionsReadOnlyTheirPartOfAnIndex(t *testing.T) {
@@ -30,6 +32,7 @@ func TestConditionsReadOnlyTheirPartOfAnIndex(t *testing.T) {
 }
 
 func TestIndexesFindWhatAFullScanFinds(t *testing.T) {
+	slowtest.Skip(t)
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }

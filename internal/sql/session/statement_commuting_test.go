@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 type dice struct{ *rand.Rand }
@@ -16,6 +18,7 @@ func (d dice) pick(choices ...string) string { return choices[d.IntN(len(choices
 // An update that commutes must do just what one that locks its row does. A trailing "OR false" is enough
 // to keep the planner from seeing the key, and so gives the plain way.
 func TestCommutingUpdatesAgreeWithPlainOnes(t *testing.T) {
+	slowtest.Skip(t)
 	const schema = `CREATE TABLE t (id int PRIMARY KEY, s smallint CHECK (s > -30000), b bigint CHECK (b >= 0 AND b <= 9223372036854775800),
 			m numeric(5,2) CHECK (m BETWEEN -5 AND 2000), n numeric, tag text CHECK (tag <> 'bad'), flag bool NOT NULL DEFAULT true);
 		INSERT INTO t VALUES (1, 0, 0, 0, 0, 'a'), (2, 32000, 9223372036854775000, 990, 'NaN', 'b'), (3, NULL, NULL, NULL, NULL, NULL), (4, -29000, 10, 1.5, 0.125, 'a');

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/spill"
 )
@@ -64,6 +65,7 @@ func TestReportsThatRunAtOnceSpill(t *testing.T) {
 }
 
 func TestOperatorsSpillWhoeverHasTakenTheMemory(t *testing.T) {
+	slowtest.Skip(t)
 	db := memkv.New()
 	c := wideEntries(t, newEngine(t, db, db))
 	pool := &c.engine.budget

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionfast/internal/check/faketime"
+	"regionfast/internal/check/slowtest"
 )
 
 // After a region's loss, the queue for the turn stands still for over 4 s, so nobody may be slow in it.
@@ -74,6 +75,7 @@ const (
 )
 
 func TestARebuildIsRightWhateverHappensAtAnyStep(t *testing.T) {
+	slowtest.Skip(t)
 	for _, meddle := range []string{
 		"INSERT INTO t VALUES (0, 0, 0)", "INSERT INTO t VALUES (0, 2, 0)", "UPDATE t SET v = -v, w = 4 - w", "DELETE FROM t WHERE id = 2",
 		"REINDEX TABLE t", "BEGIN; REINDEX TABLE t; COMMIT", "TRUNCATE t", "ALTER TABLE t ALTER v TYPE bigint USING v * 2",

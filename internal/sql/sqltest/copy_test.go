@@ -7,11 +7,13 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/memkv"
 )
 
 // The first row refers to the last, which is in a later batch.
 func TestACopyMayReferToItsLaterRowsThroughPartitions(t *testing.T) {
+	slowtest.Skip(t)
 	const rows = 17_000
 	var data strings.Builder
 	for id := 1; id <= rows; id++ {

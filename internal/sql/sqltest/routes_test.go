@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/kv/retention"
@@ -68,6 +69,7 @@ var (
 
 // Each script is played as it is. It is then played with its INSERTs sent in one of the other ways.
 func TestScriptsAtTheLeastThresholds(t *testing.T) {
+	slowtest.Skip(t)
 	var blocks, played atomic.Int64
 	t.Cleanup(func() {
 		if played.Load() > 100 && blocks.Load() < played.Load() {

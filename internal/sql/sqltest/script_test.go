@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/memkv"
 )
 
@@ -71,6 +72,7 @@ func replay(t *testing.T, client *Client, path string, steps []Step, after func(
 
 // The scripts get PostgreSQL's answers too when each table is interleaved with all the others that it can be.
 func TestScriptsWithTablesPlacedTogether(t *testing.T) {
+	slowtest.Skip(t)
 	const unplaced = `SELECT indrelid::regclass::text FROM pg_index WHERE indisprimary AND indrelid >= 16384
 		AND indrelid::regclass::text NOT IN (SELECT table_name FROM regionfast.table_groups) ORDER BY indrelid`
 	placed := 0

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/memkv"
 )
 
@@ -31,6 +32,7 @@ var finalOrder = regexp.MustCompile(` ORDER BY 1(, \d)*$`)
 // One engine runs each statement on one core and in memory. The other cuts its tables into pieces of a few rows, and in
 // every other seed spills all but a few rows. If it does not spill, even the order of unsorted rows must be the same.
 func TestSweepsAndSpillsChangeNoAnswer(t *testing.T) {
+	slowtest.Skip(t)
 	for seed := *firstSweep; seed < *firstSweep+*sweepSeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

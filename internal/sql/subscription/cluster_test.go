@@ -16,6 +16,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/lab/localcluster"
 	"regionfast/internal/lab/testbinary"
 )
@@ -103,9 +104,8 @@ const sourcePassword = "opensesame"
 func startSource(t *testing.T) *pair { return startSourceOf(t, postgresBin) }
 
 func startSourceOf(t *testing.T, programs string) *pair {
-	if testing.Short() {
-		t.Skip("-short leaves out the tests that start processes")
-	} else if _, err := os.Stat(filepath.Join(postgresBin, "initdb")); err != nil {
+	slowtest.Skip(t)
+	if _, err := os.Stat(filepath.Join(postgresBin, "initdb")); err != nil {
 		t.Skip("PostgreSQL 15 is not installed: set PG_BIN to the folder of its programs")
 	}
 	p := &pair{T: t}

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/slowtest"
 )
 
 func anyAmount(int) error { return nil }
@@ -39,6 +41,7 @@ func live() int64 {
 
 // Any role can fill the cache, and no session's memory counts it.
 func TestTheCacheKeepsFewLargePatterns(t *testing.T) {
+	slowtest.Skip(t)
 	before := live()
 	for i := range 8 {
 		if _, err := cached(`^`+strings.Repeat(`\w`, 200)+strings.Repeat("x", i), "", false, anyAmount); err != nil {

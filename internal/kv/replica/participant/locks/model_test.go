@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
@@ -234,6 +235,7 @@ func (m *model) check() {
 }
 
 func TestResultIsThatOfTimestampOrder(t *testing.T) {
+	slowtest.Skip(t)
 	admitted := 0
 	for seed := range uint64(3000) {
 		m := &model{T: t, rng: rand.New(rand.NewPCG(seed, 0)), maxServed: 10, pending: map[base.TxnID]*Prepared{}, outcomes: map[base.TxnID]base.Timestamp{}}
