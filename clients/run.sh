@@ -2,6 +2,7 @@
 # Tests real PostgreSQL clients against a node, and compares generated queries with PostgreSQL's answers.
 #
 #   clients/run.sh [CHECK...]      the named checks, or all but debezium, which installs a great deal
+#   clients/run.sh --install       installs what they need, and runs none
 #
 # It builds and starts a node of its own, unless REGIONFAST_SQL and REGIONFAST_HTTP name one. It needs Python, Node.js,
 # a JDK and Maven, and installs the clients into clients/.installed. It needs PostgreSQL 15 (PG_BIN), Chromium and
@@ -278,6 +279,7 @@ check_generated_rights() {
 }
 
 install
+[ "${1:-}" != --install ] || exit 0
 [ -n "${REGIONFAST_SQL:-}" ] || start_node
 start_postgres >/dev/null
 export PGHOST=${REGIONFAST_SQL%:*} PGPORT=${REGIONFAST_SQL##*:}
