@@ -46,4 +46,7 @@ A connection's first payment holds the catalog's turn until it commits, and one 
 Hyperswitch backfills with `WHERE b.ctid = batch.ctid`. Subscriptions already named a row's key so. We did not offer it to every statement, because copying tools read tables in ranges such as `ctid < '(1000,0)'`, and
 would get wrong rows in silence. Only an UPDATE or a DELETE may name it, and only to match rows. Such a match reads the whole table.
 
+At first a check of the statement's text enforced that. An outside test got past it twice, the second time with aliases, scalar subqueries and arrays, where a comparison with `'(0,5)'` chose the wrong rows.
+So `ctid` now has a type of its own, which the planner neither converts nor returns, and the check of the text is gone.
+
 Our first rule listed the uses that are refused, and an outside test found four more that gave wrong rows in silence, such as a comparison of rows and an alias. The rule now lists the uses that are allowed.

@@ -34,6 +34,7 @@ func relabel(e *expr, t *types.Type) *expr {
 // convert returns e as another type, or nil if there is no such cast. This is where literals and
 // parameters get their types.
 func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, location int32) *expr {
+	b.refuse(holdsRowKey(e.Type) != holdsRowKey(to), rowKeyMisuse)
 	if e.Op == exec.Param && e.Type == types.Unknown {
 		e = b.latest(e)
 		if e.Type == types.Unknown {

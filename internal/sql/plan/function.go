@@ -90,6 +90,7 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	}
 	s.refuse(name == "timezone" && len(args) == 2 && args[1].Type.Is(types.Time), "time with time zone")
 	f, err := resolve(name, typesOf(args))
+	s.refuse(err != nil && slices.ContainsFunc(typesOf(args), holdsRowKey), rowKeyMisuse)
 	s.check(n.Location, err)
 	s.spellBuiltInCall(n, args)
 	if f.Result.Elem != nil {

@@ -20,6 +20,7 @@ func (b *builder) operator(name string, left, right *expr, location int32) *expr
 	var leftType *types.Type
 	if left != nil {
 		args = []*expr{b.latest(left), args[0]}
+		b.compareRowKeys(name, args)
 		leftType = args[0].Type
 	}
 	f, err := builtin.Operator(name, leftType, args[len(args)-1].Type)
@@ -75,6 +76,9 @@ var diagnosticFunctions = []string{"pg_blocking_pids", "pg_cancel_backend", "pg_
 func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*expr {
 	converted := make([]*expr, len(args))
 	for i, arg := range args {
+		if holdsRowKey(arg.Type) {
+			b.refuse(!onlyMatches(f), rowKeyMisuse)
+		}
 		converted[i] = b.convert(arg, f.Args[i], types.Implicit, location)
 		if converted[i] == nil {
 			converted[i] = b.implicit(arg, f.Args[i], f.Name)
@@ -330,6 +334,7 @@ func (s site) in(n *pg.A_Expr) *expr {
 func (b *builder) anyElement(name string, left, array *expr, all bool, location int32) *expr {
 	array = b.latest(array)
 	if array.Type == types.Unknown {
+		b.refuse(left.Type == types.RowKey, rowKeyMisuse)
 		f, err := builtin.Operator(name, left.Type, types.Unknown)
 		b.check(location, err)
 		array = b.implicit(array, b.arrayOf(f.Args[1]), "ANY")

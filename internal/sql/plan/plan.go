@@ -61,8 +61,7 @@ type builder struct {
 	plan *exec.Plan
 	env  *types.Env // for constants; it has no session's settings, since plans are shared
 
-	root         *pg.Node // the statement, if it is a whole one
-	namesRowKeys bool     // and has been permitted to
+	root *pg.Node // the statement, if it is a whole one
 
 	effects       int   // counts what must not be repeated or skipped: volatile calls, locks and writes
 	callsRoutine  bool  // one that may read tables
@@ -228,6 +227,7 @@ func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
 	return buildTypingRows(o, func(b *builder) *exec.Plan {
 		b.root = statement
 		q := b.statement(statement, b.outermost())
+		b.refuse(slices.ContainsFunc(q.outputs, func(c *column) bool { return holdsRowKey(c.typ) }), rowKeyMisuse)
 		if o.MaxRows > 0 && q.command == "SELECT" {
 			q.root = firstRows(q.root, o.MaxRows)
 		}

@@ -118,7 +118,7 @@ func counting(a *exec.Aggregate) *row.Pushdown {
 func grouping(a *exec.Aggregate, scan *exec.Scan) (g row.Grouping, _ bool) {
 	table := scan.Table
 	grouped := reads(a.Keys...)
-	if grouped.has(scan.OID) { // a range sends no such thing with a group
+	if grouped.has(scan.OID) || grouped.has(scan.Key) { // a range sends no such thing with a group
 		return g, false
 	}
 	if a.Keys == nil {

@@ -2,28 +2,31 @@ package plan
 
 // PostgreSQL's ctid is where a row lies, and migrations use it to update or delete rows in batches. Here it stands for
 // the row's key. That serves them, but it has neither pages nor PostgreSQL's text. So only a statement that updates or
-// deletes may name it, and may neither return it, store it nor compare it with a value.
+// deletes may name it. It has a type of its own, which follows it through aliases, subqueries and arrays. That type is
+// not converted to or from any other, is not returned, and is given only to functions that cannot show it.
 
 import (
-	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/types"
 )
 
-const rowKeyName = "ctid"
+const (
+	rowKeyName   = "ctid"
+	rowKeyMisuse = "the system column ctid, other than to match rows in an UPDATE or a DELETE,"
+)
 
-// permitRowKey is called when the statement names a row's key.
-func (b *builder) permitRowKey() {
-	if b.Scope.Replicates || b.namesRowKeys {
-		return
+// rowKeyRef binds a mention of ctid.
+func (b *builder) rowKeyRef(c *column) *expr {
+	if b.Scope.Replicates {
+		return relabel(c.ref(), types.Bytea)
 	}
-	b.refuse(b.root == nil || !changesRows(b.root) || !onlyMatchesRowKeys(b.root),
-		"the system column ctid, other than to match rows in an UPDATE or a DELETE,")
-	b.namesRowKeys = true
+	b.refuse(b.root == nil || !changesRows(b.root), rowKeyMisuse)
+	return c.ref()
 }
 
 func changesRows(root *pg.Node) (changes bool) {
@@ -32,49 +35,22 @@ func changesRows(root *pg.Node) (changes bool) {
 	return changes
 }
 
-// onlyMatchesRowKeys reports whether each mention of ctid is in one of the places where its value cannot show.
-func onlyMatchesRowKeys(root *pg.Node) bool {
-	left := map[*pg.ColumnRef]bool{}
-	parse.Each(root, func(ref *pg.ColumnRef) {
-		if isRowKey(ref) {
-			left[ref] = true
-		}
-	})
-	allow := func(nodes ...*pg.Node) {
-		for _, n := range nodes {
-			delete(left, n.GetColumnRef())
-		}
+func holdsRowKey(t *types.Type) bool {
+	if t.Elem != nil {
+		t = t.Elem
 	}
-	parse.Each(root, func(s *pg.SelectStmt) {
-		allow(s.GroupClause...)
-		for _, node := range s.TargetList {
-			isShown := s == root.GetSelectStmt() || s == root.GetInsertStmt().GetSelectStmt().GetSelectStmt()
-			if target := node.GetResTarget(); !isShown && cmp.Or(target.Name, rowKeyName) == rowKeyName {
-				allow(target.Val)
-			}
-		}
-	})
-	parse.Each(root, func(e *pg.A_Expr) {
-		if mentionsRowKey(e.Lexpr) && mentionsRowKey(e.Rexpr) && !slices.Contains(Strings(e.Name), "||") {
-			allow(e.Lexpr, e.Rexpr)
-		}
-	})
-	parse.Each(root, func(call *pg.FuncCall) {
-		if name := Strings(call.Funcname); slices.Contains([]string{"count", "array_agg"}, name[len(name)-1]) {
-			allow(call.Args...)
-		}
-	})
-	parse.Each(root, func(link *pg.SubLink) { allow(link.Testexpr) })
-	parse.Each(root, func(by *pg.SortBy) { allow(by.Node) })
-	parse.Each(root, func(test *pg.NullTest) { allow(test.Arg) })
-	return len(left) == 0
+	return t == types.RowKey || slices.ContainsFunc(t.Fields, func(f types.Field) bool { return holdsRowKey(f.Type) })
 }
 
-func isRowKey(ref *pg.ColumnRef) bool {
-	return ref != nil && ref.Fields[len(ref.Fields)-1].GetString_().GetSval() == rowKeyName
+// compareRowKeys has an operator between two row keys compare their bytes.
+func (b *builder) compareRowKeys(operator string, args []*expr) {
+	if left, right := args[0].Type, args[1].Type; left == types.RowKey || right == types.RowKey {
+		b.refuse(left != right || flipped[operator] == "", rowKeyMisuse)
+		args[0], args[1] = relabel(args[0], types.Bytea), relabel(args[1], types.Bytea)
+	}
 }
 
-func mentionsRowKey(tree proto.Message) (found bool) {
-	parse.Each(tree, func(ref *pg.ColumnRef) { found = found || isRowKey(ref) })
-	return found
+// onlyMatches reports whether a function at most compares, counts or gathers its arguments.
+func onlyMatches(f *builtin.Func) bool {
+	return flipped[f.Name] != "" || slices.Contains([]string{"count", "array_agg", "unnest"}, f.Name)
 }

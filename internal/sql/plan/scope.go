@@ -289,7 +289,7 @@ func (r *relation) systemColumn(name string) *column {
 		return r.xmax
 	}
 	if name == rowKeyName && r.rowKey != 0 {
-		return &column{name: name, typ: types.Bytea, slot: r.rowKey, used: r.used, isRowKey: true}
+		return &column{name: name, typ: types.RowKey, slot: r.rowKey, used: r.used, isRowKey: true}
 	}
 	if name == "tableoid" && r.tableOID != nil {
 		return &column{name: name, typ: types.Oid, slot: r.tableOID(), used: r.used}
@@ -328,10 +328,10 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		s.fail(ref.Location, sqlerr.FeatureNotSupported, "cannot use column reference in %s", s.clause)
 	}
 	if c := s.findColumn(ref); c != nil {
-		if c.isRowKey {
-			s.permitRowKey()
-		}
 		s.noteColumns(c)
+		if c.isRowKey {
+			return s.rowKeyRef(c)
+		}
 		return c.ref()
 	}
 	if isStar(ref) && len(ref.Fields) > 1 {

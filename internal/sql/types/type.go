@@ -135,6 +135,9 @@ var (
 	OidVector  = vector(define(30, 1013, "oidvector", "oidvector", -1, CategoryArray, KindList), Oid)
 )
 
+// RowKey is the type of ctid. It exists only inside a statement, so it is in no list of types and has no text.
+var RowKey = newType(27, 1010, "tid", "tid", -1, CategoryOther, KindString)
+
 // The types that only the signature of a function has.
 var (
 	Any                = define(2276, 0, "any", `"any"`, 4, CategoryPseudo, KindNull)

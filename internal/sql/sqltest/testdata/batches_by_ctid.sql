@@ -99,3 +99,28 @@ differs: DELETE FROM k WHERE ctid NOT IN (SELECT min(ctid) FROM k GROUP BY v)
 	ERROR 0A000
 differs: DELETE FROM k WHERE ctid IN (SELECT ctid FROM pg_class)
 	ERROR 0A000
+differs: WITH b (c) AS (SELECT ctid FROM k) DELETE FROM k WHERE ctid IN (SELECT c FROM b WHERE c < '(0,5)')
+	ERROR 0A000
+differs: DELETE FROM k WHERE (SELECT k.ctid) > '(0,5)'
+	ERROR 0A000
+differs: DELETE FROM k WHERE ctid IN (SELECT ctid FROM k WHERE id = 1 UNION SELECT '(0,5)')
+	ERROR 0A000
+differs: DELETE FROM k WHERE ctid = ANY ('{"(0,5)"}')
+	ERROR 0A000
+differs: UPDATE k SET w = (SELECT array_agg(ctid) FROM k)
+	ERROR 0A000
+differs: UPDATE k SET w = to_json(s) FROM (SELECT ctid FROM k WHERE id = 1) s
+	ERROR 0A000
+differs: UPDATE k SET v = 0 FROM (SELECT ctid FROM k) s WHERE k.ctid = s.ctid RETURNING s.*
+	ERROR 0A000
+# The ranges, which can do most groupings themselves, would send no key with a group.
+UPDATE k SET w = 'd' WHERE ctid IN (SELECT ctid FROM k WHERE w = 'a' GROUP BY ctid)
+	UPDATE 3
+WITH b (c) AS (SELECT unnest((array_agg(ctid ORDER BY id))[2:]) FROM k GROUP BY w) DELETE FROM k USING b WHERE (ctid, 1) = (c, 1)
+	DELETE 14
+SELECT id FROM k
+	id:int4
+	1
+	2
+	8
+	SELECT 3
