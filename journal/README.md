@@ -226,6 +226,7 @@ These twenty entries explain most of the design, in this order.
 - [Five regions on one machine](the-relay-between-regions.md)
 
 ## The rest
+- [Following the manual on a fresh clone](following-the-manual.md)
 - [A log that holds nobody up](log-queue.md)
 - [The changelog of the builds up to cb830dda](changes-up-to-cb830dda.md)
 - [Backups from a store that forgets after five minutes](backups.md)

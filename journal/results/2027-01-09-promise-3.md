@@ -54,4 +54,4 @@ But the backlog drains slowly, at 500 to 2,500 a second. Two things go with that
 | Six crowded cores | **16.0, which breaks promise 3;** 5.3 |
 | Six cores of the quiet one | 9.8; 3.9 |
 
-[A rewrite holds the turn](../bugs/new-schema-change-slow-after-a-loss.md#a-rewrite-still-holds-the-turn).
+[A rewrite holds the turn](../bugs/new-schema-change-slow-after-a-loss.md#a-rewrite-held-the-turn-too).
