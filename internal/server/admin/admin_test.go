@@ -158,6 +158,17 @@ func TestReducedSafetyIsShown(t *testing.T) {
 	}
 }
 
+func TestSafetySaysWhatIsNotSurvived(t *testing.T) {
+	for safety, want := range map[Safety]string{
+		{Copies: 1, Regions: 1}:               "1 copy in 1 region, too few to survive the loss of a disk or a region",
+		{Copies: 3, Regions: 1, LostDisks: 1}: "3 copies in 1 region, which survive the loss of 1 disk, but not of a region",
+	} {
+		if got := safety.String(); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestAnOutageNamesRegionsAndTables(t *testing.T) {
 	p := scene{ranges: spread, down: ids{1, 4, 5}}.picture()
 	for i := range p.ranges {

@@ -25,16 +25,20 @@ var fullSafety = Safety{Copies: placement.Copies, Regions: placement.Copies, Los
 func (s Safety) below(other Safety) bool { return s.Copies < other.Copies || s.Regions < other.Regions }
 
 func (s Safety) String() string {
-	return fmt.Sprintf("%s in %s, which survive the loss of %s or %s", counted(s.Copies, "copy", "copies"),
-		counted(s.Regions, "region", "regions"), counted(s.LostDisks, "disk", "disks"),
+	copies := counted(s.Copies, "copy", "copies") + " in " + counted(s.Regions, "region", "regions")
+	disks := counted(s.LostDisks, "disk", "disks")
+	switch {
+	case s.LostDisks == 0:
+		return copies + ", too few to survive the loss of a disk or a region"
+	case s.LostRegions == 0:
+		return fmt.Sprintf("%s, which survive the loss of %s, but not of a region", copies, disks)
+	}
+	return fmt.Sprintf("%s, which survive the loss of %s or %s", copies, disks,
 		counted(s.LostRegions, "region", "regions"))
 }
 
 func counted(n int, one, many string) string {
-	switch n {
-	case 0:
-		return "no " + one
-	case 1:
+	if n == 1 {
 		return "1 " + one
 	}
 	return fmt.Sprintf("%d %s", n, many)
