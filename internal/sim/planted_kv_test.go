@@ -27,7 +27,7 @@ var _ = plant([]plantedBug{
 		"return ok && now-at.(time.Duration) <= CallTimeout", "return ok && at == nil"},
 	{"a large reply gets no more time", "ARowThatTakesLonger", "kv/rpc/extratime.go",
 		"bytes < LargeReply || r.Status != OK", "true"},
-	{"a large request is live traffic", "ALargeCommitOnASlowLinkHolds", "kv/route/route.go", "class = host.Bulk", ""},
+	{"a large request is live traffic", "ALargeCommitOnASlowLinkHolds", "kv/route/send.go", "class = host.Bulk", ""},
 	{"a large commit gets no more time", "ALargeCommitOnASlow", "kv/rpc/extratime.go",
 		"time.Duration(bytes)*timePerByte", "0"},
 	{"a request of any size is sent", "ARequestThatCannot", "kv/route/route.go", "if !r.fits(c) {", "if false {"},

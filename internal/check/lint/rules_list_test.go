@@ -751,7 +751,7 @@ var rules = []rule{
 	},
 	{
 		"A prepare that is sent again says so", "sim.ASecondCopyOfAPrepareSaysSo",
-		"kv/route/route.go", "q.Flags |= rpc.Resent", "",
+		"kv/route/send.go", "q.Flags |= rpc.Resent", "",
 	},
 	{
 		"An unanswered prepare may have been acted on", "sim.ASecondCopyOfAPrepareSaysSo",

@@ -18,7 +18,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/latency"
 	"regionfast/internal/cluster/directory"
@@ -496,78 +495,6 @@ func (l *subRequest) silence() time.Duration {
 	return d
 }
 
-// encoder is the memory in which a request is put together. Both parts would escape from a stack.
-type encoder struct {
-	coder   codec.Coder
-	request rpc.Request
-}
-
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
-
-func (e *encoder) free() {
-	e.coder.Reset()
-	e.request = rpc.Request{}
-	encoders.Put(e)
-}
-
-func (r *Router) send(l *subRequest, to base.NodeID, now time.Duration) {
-	c := l.call
-	t := c.table
-	t.mu.Lock()
-	l.id = t.add(l, c.nextWatch(now))
-	c.inFlight++
-	t.mu.Unlock()
-	r.transmit(l, to)
-}
-
-func (r *Router) transmit(l *subRequest, to base.NodeID) {
-	c := l.call
-	e := encoders.Get().(*encoder)
-	defer e.free()
-	q, coder := &e.request, &e.coder
-	*q = c.Request
-	q.ID, q.Range, q.Footprint = l.id, l.entry.ID, l.footprint
-	q.Via = l.via
-	if l.nearby && c.Vouchers != nil {
-		q.Flags |= rpc.Vouched
-		q.Voucher = l.voucher()
-	}
-	if q.Kind == rpc.Lock {
-		q.Term = l.entry.Term
-		q.Generation = l.entry.Generation
-	}
-	if c.paged() {
-		q.Items = q.Items[:min(len(q.Items), rpc.MaxPageItems)]
-	}
-	if c.ticket != nil {
-		q.CreditsInUse = c.ticket.InUse(to)
-	}
-	if q.Kind == rpc.Prepare && l.maybe {
-		q.Flags |= rpc.Resent
-		c.resent = true
-	}
-	l.nameAttester(q)
-	if !l.entry.Span.Contains(q.Anchor) {
-		q.AllKeys = nil
-	}
-	tag := uint8(rpc.RequestTag)
-	codec.Uint(coder, &tag)
-	q.Code(coder)
-	class := host.Live
-	if c.Unhurried {
-		class = host.Unhurried
-	}
-	if c.Kind == rpc.Prepare && len(coder.Written()) > r.cfg.Sizes.Live() {
-		class = host.Bulk
-		c.wentAsBulk = true
-	}
-	if l.via != 0 {
-		r.cfg.SendVia(l.via, to, class, rpc.Port(q.Range), coder.Written())
-	} else {
-		r.cfg.Network.Send(to, class, rpc.Port(q.Range), coder.Written())
-	}
-}
-
 func (r *Router) forget(l *subRequest) {
 	if l.id != 0 {
 		t := l.call.table
@@ -627,39 +554,4 @@ func unavailable(entry *directory.Entry) error {
 	reason := fmt.Sprintf("range %d has not answered for %v; it may have no majority, or this node may be cut off",
 		entry.ID, CallTimeout)
 	return &kv.UnservedError{Span: entry.Span, Reason: reason}
-}
-
-// RangeOf returns the range that the directory has for a key, or nil.
-func (r *Router) RangeOf(key base.Key) *directory.Entry {
-	entry, _ := r.cfg.Directory.Find(key)
-	return entry
-}
-
-// SpanAround returns the keys of the range that has one, or all keys if that is not known.
-func (r *Router) SpanAround(key base.Key) base.Span {
-	if entry := r.RangeOf(key); entry != nil {
-		return entry.Span
-	}
-	return base.Everything
-}
-
-// IsFar reports whether a range's lease is in another region.
-func (r *Router) IsFar(entry *directory.Entry) bool { return r.cfg.IsFar(entry.Publisher.Node) }
-
-// HasNearerReplica reports whether it is, and this region has a replica.
-func (r *Router) HasNearerReplica(entry *directory.Entry) bool {
-	return r.IsFar(entry) && r.cfg.Nearby(entry.Descriptor) != 0
-}
-
-// RoundTripTo returns that to a key's leaseholder, or zero if that is not known.
-func (r *Router) RoundTripTo(key base.Key) time.Duration {
-	if entry := r.RangeOf(key); entry != nil {
-		return r.cfg.RoundTrip(entry.Publisher.Node)
-	}
-	return 0
-}
-
-// LimitSpan returns as much of one end of a span as about n ranges hold.
-func (r *Router) LimitSpan(span base.Span, n int, fromEnd bool) base.Span {
-	return r.cfg.Directory.LimitSpan(span, n, fromEnd)
 }
