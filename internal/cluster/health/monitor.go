@@ -153,7 +153,9 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 	}
 	m.judge.lookAtPeers(m.cfg.Host.Now(), peers)
 	sessions := m.sessions()
-	region := m.canvassRegion(len(m.shedder.steps) > 0 || len(sessions) > 0 && isQueueing(readings))
+	m.shedder.overloaded = m.Report().Has(Overloaded)
+	mayShed := len(sessions) > 0 && (isQueueing(readings) || m.shedder.overloaded)
+	region := m.canvassRegion(len(m.shedder.steps) > 0 || mayShed)
 	m.judge.mayShedClients = m.shedder.mayRelieve(readings, sessions, region)
 	m.judge.compare(m.cfg.Host.Now(), reference, m.tryCPU)
 	m.steerClients(readings, sessions, region)

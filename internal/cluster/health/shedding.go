@@ -89,6 +89,8 @@ type shedder struct {
 	steps    [][]ClientID // the oldest first
 	strained [strainWindow]bool
 	settling int // rounds until the last step has shown
+	// overloaded says that the node has the condition Overloaded, and so holds back the transactions of every gateway.
+	overloaded bool
 
 	roomyFor, hold time.Duration
 	returnedAt     time.Duration // when a step was last taken back, or zero
@@ -132,7 +134,8 @@ func (s *shedder) decide(now time.Duration, own Measures, wants want, sessions m
 	}
 	queue, spare, supply := r.typical()
 	ownSpare := own.Supply - own.CPU
-	s.strained[0] = s.strained[0] && own.Queueing > 2*queue && ownSpare < spare*2/3 && ownSpare < own.Supply/2
+	isBusiest := ownSpare < spare*2/3 && ownSpare < own.Supply/2
+	s.strained[0] = s.strained[0] && own.Queueing > 2*queue && isBusiest
 	theyHaveRoom := spare >= supply*roomyTenths/10
 	if wants == wantsNothing && (ownSpare >= spare || ownSpare >= own.Supply/2) {
 		s.roomyFor += round
@@ -150,7 +153,9 @@ func (s *shedder) decide(now time.Duration, own Measures, wants want, sessions m
 	case s.settling > 0:
 	case wants == wantsSome && r.hasEnoughTakers() && (theyHaveRoom || ownSpare < spare/2):
 		s.shed(now, s.movable(sessions, r), sessions, min(2, stepsLeft))
-	case s.isStrained() && theyHaveRoom && r.hasPlentyOfTakers():
+	// One hot range may be all that queues, and its backlog fills the pools of every node. So that takes less room.
+	case s.overloaded && isBusiest && !betterHere && r.hasEnoughTakers(),
+		s.isStrained() && theyHaveRoom && r.hasPlentyOfTakers():
 		s.shed(now, s.movable(sessions, r), sessions, 1)
 	case len(s.steps) > 0 && (s.roomyFor >= s.hold || betterHere || !r.hasEnoughTakers()):
 		s.takeBack(now)

@@ -84,6 +84,36 @@ func TestClientsStayUnlessTheyAreBetterOffElsewhere(t *testing.T) {
 	}
 }
 
+// The figures are those of a merchant's leaseholder among 50 machines, where one shard was all that queued.
+func TestAnOverloadedNodeShedsClientsOnlyToIdlerNeighbours(t *testing.T) {
+	merchant := supplied(2*ms, 2200*ms, 2650*ms)
+	for name, c := range map[string]struct {
+		own, neighbours Measures
+		overloaded      bool
+		takers, away    int
+	}{
+		"three neighbours take no clients": {merchant, supplied(ms, 1600*ms, 2900*ms), true, 6, 4},
+		"they have a quarter to spare":     {merchant, supplied(ms, 2100*ms, 2900*ms), true, 9, 4},
+		"it is not overloaded":             {merchant, supplied(ms, 1600*ms, 2900*ms), false, 9, 0},
+		"they are nearly as busy":          {merchant, supplied(ms, 2250*ms, 2900*ms), true, 9, 0},
+		"their work waits":                 {merchant, supplied(11*ms, 1600*ms, 2900*ms), true, 9, 0},
+		"most of them take no clients":     {merchant, supplied(ms, 1600*ms, 2900*ms), true, 4, 0},
+		"it has idle cores":                {supplied(ms, 2200*ms, 8000*ms), supplied(ms, 1000*ms, 16000*ms), true, 9, 0},
+	} {
+		s := shedder{overloaded: c.overloaded}
+		sessions := map[ClientID]int{1: 40, 2: 41, 3: 39, 4: 40}
+		n := c.neighbours
+		neighbour := offer{Queueing: n.Queueing, CPU: n.CPU, Supply: n.Supply, Clients: []ClientID{1, 2, 3, 4}}
+		r := region{asked: 9, takers: slices.Repeat([]offer{neighbour}, c.takers)}
+		for now := round; now <= 5*time.Second; now += round {
+			s.decide(now, c.own, wantsNothing, sessions, r)
+		}
+		if len(s.away()) != c.away {
+			t.Errorf("%s, and %v are away", name, s.away())
+		}
+	}
+}
+
 func TestClientsComeBackOnceTheyAreWorseOffElsewhere(t *testing.T) {
 	for name, change := range map[string]func(*gatewayModel){
 		"their other nodes have lost them":  func(g *gatewayModel) { g.elsewhere = nil },
