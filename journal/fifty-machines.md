@@ -213,3 +213,30 @@ An overload does not hold the peak, because late answers still bring new connect
 
 **Questions.** Does sending clients away gain anything, when it is turned on and off in turns on the same machines? Where do the survivors of a cut spend their CPU, and why does their backlog stay?
 The build is 0.1.0, on machines of the same sizes.
+
+**Sending clients away does no harm, and may gain.** Six steps of 25 s ran at 70,000 transfers a second, with `balance_load` on and off in turns. All were achieved, and the ledger passed its check.
+
+| `balance_load` | p99 of each step, ms | Median, ms |
+| --- | --- | --- |
+| on | 215, 328, 325 | 116, 127, 117 |
+| off | 430, 463, 236 | 123, 121, 116 |
+
+**The long waits come from the merchant's shard, and need no loss.** The next run was at 60,000 a second. It collapsed a minute before we cut us-east off, and its longest transfer waited 59 s. No transfer failed, and the check passed.
+
+| The merchant's leaseholder | Its prepares a second | Idle cores | Stolen cores | Its queues, ms | Its clients sent away | Refusals a second, on all nodes |
+| --- | --- | --- | --- | --- | --- | --- |
+| At first | 9,800 | 1.0 | 0.1 | 3 | none | none, once the pools were warm |
+| From a merge on, for a minute | 5,000 to 13,000 | 0.3 | 0.4 to 1.1 | 11 to 49 | none | rising to 69,000 |
+| Its successor, after the cut | 7,000 to 18,000 | 0.5 | 0.3 | 10 to 50 | half | 32,000 to 65,000 |
+| In the next run, at 80,000 a second | not sampled | 0.7 | 0.6 | 9 | all | about 500 |
+
+A merchant's transfer that is refused has waited 0.3 to 0.7 s for a credit, and it comes back at once. So a backlog of those took every connection of the pools: 2,650 of a gateway's 2,800 were active, and most of their time
+went in waits for admission. All other transfers then waited for a connection. The other survivors had about one idle core each, and the cluster committed 62,000 a second, which is hardly more than it was offered.
+The merchant's transfers had the longest waits in the third cluster's cut too.
+
+That node had kept its clients for two reasons. Two of its neighbours were sick and a third had sent clients away, so fewer than two thirds took any. And its successor's wait for a core was short, since only one shard queued.
+**An overloaded node now sends clients away if it is the busiest,** half of its region takes clients, and they have a fifth to spare.
+
+**The shard itself has no single cost to cut.** At 80,000 a second the leaseholder's shards took 1.09 cores. We estimate 0.6 of that for the merchant's, or 75 µs for each of its transfers. No function had over a seventh of the shards' time.
+We had guessed at a cost that grows with the square of the backlog. `BenchmarkMerchant` grows only from 0.41 to 0.63 cores as outcomes come 30 times later, and a profile of a saturated merchant on one machine was as flat.
+So one account's limit on these machines is near 8,000 transfers a second, which the benchmark reaches at 80,000. It has little left for working off a backlog from about 60,000 on.
