@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,12 +38,15 @@ var changesAhead = map[string]string{
 	"BEGIN; ALTER TABLE t ADD twice int GENERATED ALWAYS AS (v * 2) STORED; COMMIT": "SELECT FROM t WHERE twice <> v * 2",
 }
 
+// writesOfT are the meddles that write rows of the table. The COMMIT is that of an earlier INSERT.
+var writesOfT = []string{"INSERT INTO t VALUES (0, 2)", "UPDATE t SET v = -1 WHERE id = 2", "COMMIT"}
+
 func TestWorkAheadIsRightWhateverHappensAtAnyStep(t *testing.T) {
 	slowtest.Skip(t)
-	meddles := []string{
-		"INSERT INTO t VALUES (0, 2)", "UPDATE t SET v = -1 WHERE id = 2", "DELETE FROM p WHERE id = 2",
-		"ALTER TABLE t ALTER v TYPE bigint USING v / 2", "CREATE INDEX ON t (id)", "CREATE TYPE pair AS (a int, b int)", "COMMIT",
-	}
+	meddles := slices.Concat(writesOfT, []string{
+		"DELETE FROM p WHERE id = 2", "ALTER TABLE t ALTER v TYPE bigint USING v / 2", "CREATE INDEX ON t (id)",
+		"CREATE TYPE pair AS (a int, b int)",
+	})
 	for change, broken := range changesAhead {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
@@ -94,10 +98,11 @@ func meddleAhead(t *testing.T, rows int, rested time.Duration, change, broken, m
 		plain.must(meddle)
 	}
 	plain.must("ROLLBACK")
+	wroteMeanwhile := reached && slices.Contains(writesOfT, meddle) && !strings.Contains(meddled, "ERROR")
 	switch {
 	case !strings.Contains(got, "ERROR"):
 		other.expect(broken, "SELECT 0")
-	case got == "BEGIN; ALTER TABLE; ERROR 40001" && !strings.Contains(meddled, "ERROR"):
+	case got == "BEGIN; ALTER TABLE; ERROR 40001" && wroteMeanwhile:
 		// The other engine hears nothing of the table's lock, so the block has as good as lost that.
 	default:
 		if want := plain.ask("%s", change); got != want {
