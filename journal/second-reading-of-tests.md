@@ -274,10 +274,19 @@ The allowance leaves that out, and so errs on the strict side. Seed 940009307 mi
 | Tables of beats, ticks and collections have the new formulas' values (587152f5, 57c6180b). | Yes. They state those formulas, and bound nothing. |
 | A new test of a member behind a sharer is gone (2573a85e). | By its author's word it repeated an older one, to which its planted bug now points. We did not run that. |
 | Other tests and planted bugs follow renamed code, or have more cases. | Yes |
-| The test of work ahead has two transaction blocks, which may get `40001` at their commit if a writer has passed their lock (53bace89). The expected failure of KB46 has another statement before its rewrite. | The older cases are as strict. The reader made this change, and nobody else has read it. |
+| The test of work ahead has two transaction blocks, which may get `40001` at their commit if a writer has passed their lock (53bace89). The expected failure of KB46 has another statement before its rewrite. | The older cases are as strict. The reader made this change, so another read it, below. |
 
 We also read the rule that lets two near leaseholders attest a commit (5762122f), and found no fault. Each is named by its run, and the two must be on two other machines.
 A range that has moved or merged refuses the prepare, and a copy that is sent again without the mark carries a witnessed time.
 
-One change came after that reading, and has had no second reader. `TestAnAttemptOutlivesALeaseholderThatWasToAttestIt` now waits until the checker knows the commit's version before it compares it.
-A trace showed that the same attempt had committed. The test still fails if a late call keeps its attesters.
+## From 86ef11f6 to ca711953
+
+| Change | As strict as before? |
+| --- | --- |
+| The two blocks in the test of work ahead may get `40001` (53bace89). | The older cases are, and KB46's old steps are now part of an ordinary test. But the blocks were excused after any meddle that succeeded, even one on another table or after their commit. All 60 excused runs had a write of their own table under way, and the test now demands that. |
+| `TestAnAttemptOutlivesALeaseholderThatWasToAttestIt` waits for the commit's version (1fb18b14). | Yes. The wait has the same bound, and the comparison is the same. We planted a late call that keeps its attesters, and the first seed failed. |
+| The check of old builds has types, and one action to a line (0f94c683). | Yes. It has the same steps, pauses and comparisons, and still kills the archiver and the nodes amid payments. |
+| The checker of histories holds a read that is made under a hidden lock, and is kept back, only to some state after its transaction began (a548c9fc). | Looser, and rightly, since such a lock can be lost. If the client is shown that read, it must fit all that the client is shown, which now includes an unused key. So seed 1271002417 passes only because its client was not shown the row: it was a whole transaction, which failed at its commit. Reads at the snapshot have the old rule. |
+| TV4's expected failure is skipped when its race does not show (43266bb0). | Looser. It can no longer tell that the bug is mended. Each round still fails on any other error. |
+| Under `-short`, slow tests are skipped, a scenario has one seed, and the random runs have 16 (f66991c3). `.ci/run` overlaps its steps (ca711953). | Yes. Only a new step of `.ci/run` uses `-short`, and each old step still runs in full. |
+| Tests follow renamed types and pages (f9afe264, cdd635ff). | Yes |
