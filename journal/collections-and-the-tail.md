@@ -75,3 +75,10 @@ It costs 4% of the CPU, gains 3 ms at the median, and the slow seconds came unde
 - On a node of one core, Go's sweeper is always ready to run, and Go looks at the network only when nothing is. So for the half second of a sweep, sockets are read every
   10 to 20 ms, by the monitor. Only stopping the world makes Go look sooner.
 - A node's marking grew from 76 to 157 ms as its pools grew, so up to half of it is for connections. Most of the garbage is of replication, and a third is copies of messages.
+
+No test is expected to fail, since the simulator's nodes have no collector. This command shows the tail on a quiet machine of 32 cores:
+
+```sh
+regionfast bench ledger --secure --nodes-per-region 3 --cores-per-region 3 --memory 3GiB --accounts 500000 --ranges 12000 \
+  --rate 16000 --duration 54s --svg tail.svg
+```

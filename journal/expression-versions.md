@@ -41,6 +41,8 @@ nodes were killed three times.
 | a unique index on `regexp_replace` | 17.8 s |
 | a unique generated column, all of whose values changed | 28.0 s, which includes the line above |
 
+The last wait is still a known issue, and `TestAWriteDoesNotWaitForTheRenewalOfAUniqueGeneratedColumn` is expected to fail.
+
 ## Generated columns
 
 PostgreSQL never computes a stored value again. But here the old value came from our bug, and a unique constraint on it takes a

@@ -126,6 +126,9 @@ At half the rate, side by side, the longest waits were 3.9 and 7.8 s without the
   On each of the others some 1,100 of 1,750 active sessions were in slow reads and prepares, above all of three starved nodes. The clients' pools were at their limits.
 - After a cut heals, a node whose neighbours answer pings but cannot serve yet is not taken for shorthanded.
 
+No test is expected to fail for the requests that time out in their pools again and again, since those pools are the clients'.
+[The model's cut](results/2027-01-10-first-speed-work.md#losing-us-east) at `--rate 12000` shows them.
+
 ## A node that stopped at an assertion
 
 One of 10,000 seeds (1270557027) met a fault of the early pre-votes. A candidate that had its pre-votes and also held a rival's request for a vote acted on both in the tick after the lapse.

@@ -107,6 +107,7 @@ The node was sick within about a second in every run, and well again 2.8 to 4.2 
 
 We do not know where the remaining time goes. Transfers that were due in the first second still waited over 3 s, whether the leases lapsed, were released or were transferred. A profile of the starved
 node's first three seconds, on a busy machine, is flat: stepping down took 7% of its CPU, and TLS handshakes with clients that it then refused took another 7%. So a message that ends all support at once may yet gain something.
+`TestPaymentsDoNotWaitASecondForAStarvedNode` in `sim` is expected to fail. Its first second had a p99 of 2.4 to 3.3 s in eight seeds.
 
 ## Why nodes stayed sick
 

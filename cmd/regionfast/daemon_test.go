@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/lab/testbinary"
 )
 
@@ -113,5 +114,20 @@ func TestNeitherTheLogNorAStraySignalStopsANode(t *testing.T) {
 		}
 		m.awaitAnswer("SELECT 1", "1")
 		m.stop()
+	})
+
+	// The kernel dooms a process as it sends it a fatal signal, so the SIGTERM cannot overtake that.
+	t.Run("the first real-time signal", func(t *testing.T) {
+		const firstRealTime = syscall.Signal(34)
+		m := newMachine(t, "")
+		m.startLoggingTo(binary, io.Discard)
+		m.awaitAnswer("SELECT 1", "1")
+		must(t, m.process.Process.Signal(firstRealTime))
+		must(t, m.process.Process.Signal(syscall.SIGTERM))
+		symptom := m.process.Wait()
+		if symptom != nil && m.process.ProcessState.Sys().(syscall.WaitStatus).Signal() != firstRealTime {
+			t.Fatal(symptom)
+		}
+		knownbug.Expect(t, "signal-34", symptom)
 	})
 }

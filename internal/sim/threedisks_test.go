@@ -28,6 +28,23 @@ func TestABlackoutWithOneEmptyDiskNeedsNoOperator(t *testing.T) {
 	}))
 }
 
+func TestABlackoutWithOneDeadNodeNeedsNoOperator(t *testing.T) {
+	knownbug.Expect(t, "KB30", symptomOf(t, idle, func(c *cluster) (symptom error) {
+		for _, n := range c.nodes {
+			c.cutPower(n)
+		}
+		for _, n := range c.nodes[:4] {
+			c.start(n)
+		}
+		if !c.RunUntil(30*second, c.nodes[0].Ready) {
+			symptom = errors.New("four sound disks wait for the fifth")
+		}
+		c.startAll()
+		c.settle()
+		return symptom
+	}))
+}
+
 func TestADeadRegionAndTwoRebootsNeedNoOperator(t *testing.T) {
 	knownbug.Expect(t, "KB31", symptomOf(t, idle, func(c *cluster) (symptom error) {
 		gateway, rebooted, dead := c.nodes[0], c.nodes[2:4], c.nodes[4]

@@ -6,7 +6,8 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 ## Open
 
-These are all the known issues, worst first. [The manual](../../docs/known-issues.md) gives their symptoms and remedies.
+These are the known issues that have a page here, worst first. [The manual](../../docs/known-issues.md) gives the symptoms and remedies of all,
+and [one table](../results/2027-01-10-outside-check-of-0.1.0.md#the-open-bugs-and-their-tests) has the test or the command that shows each.
 
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
@@ -29,16 +30,16 @@ These are all the known issues, worst first. [The manual](../../docs/known-issue
   It still does if the rewrite follows other statements in a transaction block. After a region's loss that has taken 16 s.
 - [On 25 machines, p99 does not settle after a region's loss](new-slow-tail-at-full-size.md) (open)
 - [A thousand nodes choke while ranges are made](new-a-thousand-nodes-choke.md) (open)
-- [K33, K35, KB31. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
+- [K33, K35, KB30, KB31. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open).
   If three of a range's replicas are each gone or just rebooted, and one stays gone, the range waits for `regionfast
   recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all. A node's
   folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
   can run into that, and then calls promise 1 broken because it cannot read the rows.
-- [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (the cost of a fix, so no test fails)
+- [A lone survivor that is restarted after `recover` waits again](5e2a1ea6/restart-after-recover-waits.md) (the cost of a fix)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed).
   A node whose links lose messages for part of every second can keep its leases for too long. Schema
   changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
-- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (nothing fails any more, so no test does).
+- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed).
   A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
   Load large amounts in transactions of a few megabytes.
 - [With one node in a region, the witnesses make a transfer miss its time](5e2a1ea6/witnesses-slow-a-region-of-one.md) (the cost of a fix)
@@ -77,6 +78,7 @@ These are stated in [the guarantees](../../docs/guarantees.md) or in the manual,
 - [KB18. `recover` loses the commits that no survivor has](5e2a1ea6/kb18-what-recover-loses.md)
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md)
 - [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md)
+- [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md)
 - [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md)
 - [SL18. Three rare statements answer otherwise than PostgreSQL](5e2a1ea6/sl18-three-answers-differ.md)
 

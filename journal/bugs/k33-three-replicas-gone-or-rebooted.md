@@ -16,7 +16,8 @@ may have given out the latest time are silent. The others cannot know how far it
 [An attempt to let a node tell that its disk is current](../telling-a-current-disk.md) ended the waits, and lost a commit.
 
 **Test.** `TestABlackoutWithOneEmptyDiskNeedsNoOperator` in `sim` is expected to fail. So is
-`TestADeadRegionAndTwoRebootsNeedNoOperator`, in which a region dies and two other machines then reboot (KB31).
+`TestADeadRegionAndTwoRebootsNeedNoOperator`, in which a region dies and two other machines then reboot (KB31),
+and `TestABlackoutWithOneDeadNodeNeedsNoOperator` (KB30).
 
 **Cost.** None.
 

@@ -9,3 +9,5 @@ were made, control messages rose from 160,000 to 1.5 million a second, and staye
 [to one bucket at a time](../pacing-moves.md#one-bucket-at-a-time).
 
 **Test.** `TestUpkeepDoesNotGrowWithTheCluster` in `sim` bounds the active peers among 100 nodes, or 200 in the long checks.
+No test is expected to fail, since the collapse has shown only with 1,000 real nodes. [The benchmark on separate machines](../../docs/benchmarking.md#from-several-machines) shows it with ten nodes on each of 100 machines,
+at `--rate 2000 --ranges 60000 --await-loss us-east`, when that region is cut off for 38 s.

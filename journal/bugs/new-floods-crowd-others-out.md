@@ -19,3 +19,4 @@ on real processes, and has none.
 **Cost.** `/metrics` is always in Prometheus's text format, even for a scraper that prefers protocol buffers.
 
 **Known issue.** Commits of over 256 KiB share their memory first come, first served, whatever their roles.
+`TestOneRolesLargeCommitsLeaveRoomForAnothers` in `sim` is expected to fail.

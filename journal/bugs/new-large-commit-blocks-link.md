@@ -33,4 +33,4 @@ A large entry is no longer compressed on a full link, and its connection may hav
 Such a commit is still sent twice. The second time, the rows of its first records stay held until its last prepare has arrived.
 
 **Known issue.** A transaction whose rows take long to cross a link between regions delays the other commits in its own ranges.
-Load large amounts in transactions of a few megabytes.
+Load large amounts in transactions of a few megabytes. `TestALargeCommitOnASlowLinkHoldsUpNoOtherInItsRange` in `sim` is expected to fail.

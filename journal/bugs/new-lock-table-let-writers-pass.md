@@ -53,3 +53,6 @@ that draw, it now costs all of a table's writers:
   the schema, in any way, has then written the table's rows. That one waits for about 3 s, and takes the lock away.
 - `SELECT ... FOR UPDATE` passes no gate. If such a transaction then writes, and the locker wants its row, one of them gets `40P01`. In
   PostgreSQL that happens under SHARE mode, but not under EXCLUSIVE.
+
+No test is expected to fail for the pause of a hot row, since it lasts for 4 s of real time, which a busy machine may let pass.
+`go test ./internal/server/node -v -run TestAHotRowsWritersOutlastLockTable` shows it: the test ends only when groups commit again.

@@ -73,6 +73,7 @@ also adds an index or a constraint or has to check a large table's foreign key. 
 
 **Test.** `TestASchemaChangeDoesNotWaitForARewriteOfAnotherTable` and `TestARewriteOfABusyTableHoldsUpNoOtherSchemaChange` in `sql/session`, and
 `TestARewriteThatHasNoTurnKeepsItsWritersOut` in `server/node`. `TestASchemaChangeDoesNotWaitForARewriteLateInABlock` is expected to fail.
+So is `TestASchemaChangeDoesNotWaitForARewriteThatDoesMore`, whose rewrites draw from a sequence, or add an index or a constraint.
 
 ## A rewrite that begins a block
 

@@ -59,3 +59,12 @@ func TestAnotherRolesTemporaryTableHoldsUpNoRevoke(t *testing.T) {
 	admin.must("SET lock_timeout = 50")
 	admin.expectKnownAnswer("KB28", "REVOKE CREATE ON SCHEMA public FROM app", "REVOKE", "ERROR 55P03")
 }
+
+func TestTwoOpenTransactionsEachMakeATemporaryTable(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		first, _ := open(t, "BEGIN", "CREATE TEMP TABLE scratch ()")
+		second := connect(t, first.engine)
+		second.must("SET lock_timeout = 50", "BEGIN")
+		second.expectKnownAnswer("temporary-tables-take-turns", "CREATE TEMP TABLE scratch ()", "CREATE TABLE", "ERROR 55P03")
+	})
+}

@@ -58,6 +58,16 @@ func TestASchemaChangeDoesNotWaitForARewriteLateInABlock(t *testing.T) {
 	knownbug.Expect(t, "KB46", waitBehindRewrite(t, "BEGIN; CREATE TABLE first (); "+retype+"; COMMIT"))
 }
 
+func TestASchemaChangeDoesNotWaitForARewriteThatDoesMore(t *testing.T) {
+	for name, rewrite := range map[string]string{
+		"a draw":       "ALTER TABLE t ADD id bigserial",
+		"an index":     retype + ", ADD UNIQUE (v)",
+		"a constraint": retype + ", ADD CHECK (v <> '')",
+	} {
+		t.Run(name, func(t *testing.T) { knownbug.Expect(t, "KB46", waitBehindRewrite(t, rewrite)) })
+	}
+}
+
 func TestARewriteOfABusyTableHoldsUpNoOtherSchemaChange(t *testing.T) {
 	for _, change := range []string{
 		"ALTER TABLE t ALTER v TYPE numeric USING v + 0", "ALTER TABLE t ADD PRIMARY KEY (v)",

@@ -322,6 +322,16 @@ func TestOtherStoredResultsFollowNewTimeZones(t *testing.T) {
 	u.expectRebuilds(`a check of the rows of table "p1": ` + string(catalog.RebuildRowsAtFault))
 }
 
+// No row has either day of the new one, so it could be no duplicate.
+func TestAWriteDoesNotWaitForTheRenewalOfAUniqueGeneratedColumn(t *testing.T) {
+	u := beginUpgrade(t, "CREATE TABLE g (at timestamptz, day date UNIQUE GENERATED ALWAYS AS ("+dayInTokyo+") STORED)",
+		"INSERT INTO g VALUES ('2030-01-10 20:00Z')")
+	u.finalized.Store(true)
+	u.step() // the switch
+	u.must("SET lock_timeout = 50")
+	u.expectKnownAnswer("unique-generated-column-waits", "INSERT INTO g VALUES ('2030-01-20 20:00Z')", "INSERT 0 1", "ERROR 55P03")
+}
+
 // Writers on two nodes go on through the rebuild and the switch. The indexes must then have what a scan finds.
 func TestWritersGoOnThroughAChangeOfTimeZones(t *testing.T) {
 	seed := rand.Uint64()

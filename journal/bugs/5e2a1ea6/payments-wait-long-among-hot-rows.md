@@ -17,4 +17,5 @@ Payments that us-east had held for 3 to 14 s by then get no answer in 45 s, and 
 **Cause.** It is not traced. We first blamed the crowded machine, and the last run, which had it alone, shows that to be wrong.
 It may be [the hot rows' pauses](../new-hot-rows-pause.md), made longer by [the trips to witnesses](witnesses-slow-a-region-of-one.md) that are made under locks.
 
-**Test.** That check fails, and its limit is unchanged. CI does not run it, as it is timed and takes nine minutes.
+**Test.** That check failed, and its limit is unchanged. CI does not run it, as it is timed and takes nine minutes.
+What is left hits one payment in thousands, so no quick test is expected to fail. `CHECK_FLAGS='--faults none --duration 45s' checks/run ledger groups` prints the longest waits.

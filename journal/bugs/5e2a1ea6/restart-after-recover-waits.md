@@ -10,4 +10,5 @@ since it looks just like [a founder's old copy](kb69-a-founders-copy-serves-alon
 
 **What changed.** The log speaks of a restart, and the manual says to remove the missing nodes first.
 
-**Test.** None is expected to fail, since the wait is what keeps such a copy from serving.
+**Test.** `TestALoneSurvivorOfAnOverrideRestartsWithNoOperator` in `sim` is expected to fail. A fix must still keep such a copy from serving,
+which `TestTheFoundersFormerMachineIsNotItsOwnQuorum` demands.

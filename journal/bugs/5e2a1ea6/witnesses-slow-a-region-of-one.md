@@ -9,3 +9,4 @@ lock and at each `nextval`, and so holds its rows for longer. Its p99 was 5.9 s,
 the designs that we tried, and their figures. With three nodes in a region a transfer takes as long as before.
 
 **Test.** `TestD19ATransferTakesOneRound` in `checks/clauses` fails from us-east. It is timed, so it needs `-slow`, and CI does not run it. Its limit is unchanged.
+`TestACommitFromARegionOfOneNodeTakesOneRound` in `sim` is expected to fail: that commit takes 98 ms, where the trip to its majority takes 65.
