@@ -53,6 +53,7 @@ func (g *Group) continuesLog(a *Append) bool {
 
 // extendLog takes an append that continues the log, and returns the index that it shows to be committed.
 func (g *Group) extendLog(leader directory.ReplicaID, a *Append) (commit uint64) {
+	assert.That(g.leader == 0 || g.leader == leader, "two leaders of one term append to a log")
 	g.leader = leader
 	commit = min(a.Commit, a.After.Index+uint64(len(a.Entries)))
 	g.store(a.Entries, commit)

@@ -222,6 +222,7 @@ func (g *Group) OnAck(p *Progress, index uint64) {
 	if index < p.match || index == p.match && !p.probing {
 		return
 	}
+	assert.That(index <= g.lead.last, "a follower acknowledges an entry that its leader lacks")
 	if p.match <= g.commit && index > g.commit {
 		g.lead.ahead++
 	}

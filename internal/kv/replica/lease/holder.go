@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/cluster/directory"
 )
 
@@ -59,7 +60,10 @@ func (h *Holder) MaxServed() base.Timestamp { return max(h.maxServed, h.sublet) 
 func (h *Holder) MaxUsed() base.Timestamp { return h.maxServed }
 
 // Sublet notes a read lease, whose end this lease must cover.
-func (h *Holder) Sublet(until base.Timestamp) { h.sublet = max(h.sublet, until) }
+func (h *Holder) Sublet(until base.Timestamp) {
+	assert.That(until <= h.end, "a read lease outlasts the range's own lease")
+	h.sublet = max(h.sublet, until)
+}
 
 // SubletUntil returns the end of the last read lease, or zero. Every later write must go above it.
 func (h *Holder) SubletUntil() base.Timestamp { return h.sublet }

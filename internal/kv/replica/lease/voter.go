@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/cluster/directory"
 )
 
@@ -87,6 +88,7 @@ func (v *Voter) Follow(now time.Duration, p Promise) (tickAt time.Duration) {
 		return 0
 	}
 	newLeader := v.promise.Term != p.Term
+	assert.That(newLeader || v.promise.Leader == p.Leader, "a replica is promised to two leaders of one term")
 	v.promise = p
 	if p.Epoch != 0 {
 		v.election = nil

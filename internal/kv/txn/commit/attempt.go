@@ -182,6 +182,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		return result, fmt.Errorf("%w: %v", kv.ErrAmbiguous, err)
 	}
 	assert.That(terms.Exact == 0 || heard.at == terms.Exact, "an exact commit has another timestamp")
+	assert.That(terms.Exact != 0 || heard.at > terms.After, "a transaction commits at or below what it has seen")
 	result.Version = base.Version{Time: heard.at, Txn: a.id}
 	c.announceCommit(a, heard.at, outcome, call, terms.Plain)
 	return result, nil

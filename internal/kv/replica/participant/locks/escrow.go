@@ -1,6 +1,8 @@
 package locks
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/apd/v3"
 
 	"regionfast/internal/kv/row"
@@ -47,6 +49,10 @@ func (e *escrow) column(id row.Column) *column {
 	}
 	*e = append(*e, column{id: id})
 	return &(*e)[len(*e)-1]
+}
+
+func (e escrow) isEmpty() bool {
+	return !slices.ContainsFunc(e, func(col column) bool { return col.adds != 0 || col.sets != 0 || col.tests != 0 })
 }
 
 // accumulate adds a field's value to a sum, or takes it off. With no precision set, apd is exact.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -229,6 +230,7 @@ func (t *Table) countSharer(s *keyState, more int) {
 	if _, isKeyLock := base.RowOfKeyLock(s.key); isKeyLock {
 		t.keySharers += more
 	}
+	assert.That(s.sharers >= 0 && t.keySharers >= 0, "more shared locks are dropped than were held")
 }
 
 // drop takes a held claim off its key state. Its owner's list keeps it until Release.

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/row"
@@ -194,6 +195,9 @@ func (t *Table) keyState(key base.Key) *keyState {
 // tidy drops a key state that has no claims. It may then become another key's, so no pointer to it may be kept.
 func (t *Table) tidy(s *keyState) {
 	if len(s.held)+len(s.undecided)+len(s.decided)+s.pins == 0 && s.turn == nil && s.indexed {
+		assert.That(s.prepared == [4]int{} && s.ordered == 0 && s.folded == 0, "a key with no claims still counts records")
+		assert.That(s.sharers == 0, "a key with no claims still counts sharers")
+		assert.That(s.escrow.isEmpty(), "a key with no claims still has changes in escrow")
 		t.keyStates.remove(s)
 		*s = keyState{escrow: s.escrow[:0]}
 		t.free().keyStates.give(s)
@@ -300,6 +304,7 @@ func (s *keyState) undecidedBelow(at base.Timestamp) int {
 // which they must enter the log. The rows are valid until Remove, which the caller calls once an outcome is applied.
 func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, at base.Timestamp, rows [][]byte)) {
 	p.warm()
+	assert.That(!p.decided, "a record is given a second outcome")
 	p.decided = true
 	p.version = base.Version{Time: at, Txn: p.Txn}
 	if p.Reserves() {
@@ -310,6 +315,7 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 	if p.HasBarrier() {
 		t.barriers--
 	}
+	assert.That(t.pending >= 0 && t.barriers >= 0, "more records are decided than were pending")
 	t.spanning = without(t.spanning, p)
 	if at == 0 {
 		t.ingesting = without(t.ingesting, p)
@@ -318,7 +324,9 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 		c := &p.claims[i]
 		s := p.claims[i].keyState
 		first := s.undecidedBelow(p.Time)
-		s.undecided = withoutAt(s.undecided, first+slices.Index(s.undecided[first:], c))
+		after := slices.Index(s.undecided[first:], c)
+		assert.That(after >= 0, "a record's claim is not among its key's, or those are out of order")
+		s.undecided = withoutAt(s.undecided, first+after)
 		s.prepared[c.Mode]--
 		if isOrdered(c.Item) {
 			s.ordered--
@@ -407,6 +415,7 @@ func (t *Table) materialize(p *Prepared) (changed [][]byte) {
 // Remove forgets a decided record, whose rows storage now has. The caller must not use it again.
 func (t *Table) Remove(p *Prepared) {
 	p.warm()
+	assert.That(p.decided, "a record is removed while reads must still wait for it")
 	t.preparedBytes -= p.Size()
 	if len(t.ingesting)+len(t.preloads) > 0 && p.version.Time != 0 {
 		t.ingesting = without(t.ingesting, p)
