@@ -36,6 +36,20 @@ func deafPort(t *testing.T) int {
 	return port
 }
 
+// countAttempts counts the sockets of /proc/net/tcp that are connecting to a port. The kernel writes that file a page at
+// a time, and may list a socket several times while others come and go.
+func countAttempts(sockets string, port int) int {
+	const synSent = "02"
+	remote := fmt.Sprintf("0100007F:%04X", port)
+	locals := map[string]bool{}
+	for line := range strings.Lines(sockets) {
+		if fields := strings.Fields(line); len(fields) > 3 && fields[2] == remote && fields[3] == synSent {
+			locals[fields[1]] = true
+		}
+	}
+	return len(locals)
+}
+
 func TestALinkRepeatsItsSynOnlyForNewMessages(t *testing.T) {
 	for _, isBusy := range []bool{false, true} {
 		port := deafPort(t)
@@ -52,8 +66,7 @@ func TestALinkRepeatsItsSynOnlyForNewMessages(t *testing.T) {
 		}
 		sockets, err := os.ReadFile("/proc/net/tcp")
 		cancel()
-		const synSent = "02"
-		if attempts := strings.Count(string(sockets), fmt.Sprintf("0100007F:%04X %s", port, synSent)); err != nil || isBusy != (attempts > 1) {
+		if attempts := countAttempts(string(sockets), port); err != nil || isBusy != (attempts > 1) {
 			t.Errorf("a link that is busy (%v) has %d attempts under way: %v", isBusy, attempts, err)
 		}
 	}
