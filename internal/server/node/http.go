@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"regionfast/internal/cluster/health"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
 	"regionfast/internal/server/console"
@@ -81,12 +82,17 @@ func (n *node) answerReadiness(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, why, http.StatusServiceUnavailable)
 		return
 	}
-	switch report := n.member.Load().core.Health().Report(); {
+	n.answerHealth(w, r, n.member.Load().core.Health().Report())
+}
+
+// answerHealth is the rest of answerReadiness, for a node that serves.
+func (n *node) answerHealth(w http.ResponseWriter, r *http.Request, report health.Report) {
+	switch {
 	case report.Sick:
 		http.Error(w, n.whyNotReady(), http.StatusServiceUnavailable)
 	case report.ClientsAway > 0:
 		const why = "the node has less CPU to spare than the others of its region, and sends some clients to them"
-		http.Error(w, why, http.StatusServiceUnavailable)
+		http.Error(w, why, noNewSessions(r))
 	case len(report.Conditions) > 0:
 		fmt.Fprintf(w, "%s, but in trouble: %s\n", Ready, report.Reasons())
 	default:

@@ -22,9 +22,17 @@ type proxies struct {
 	warned  atomic.Bool
 }
 
+// noNewSessions returns the status that asks a check's proxy to send no more clients, and if it can to keep the present ones.
+func noNewSessions(check *http.Request) int {
+	if check.URL.Query().Get("draining") == "404" {
+		return http.StatusNotFound
+	}
+	return http.StatusServiceUnavailable
+}
+
 // answer answers such a proxy's check if the node is about to drain, or has begun to, and reports whether it has.
 func (p *proxies) answer(w http.ResponseWriter, r *http.Request) bool {
-	if r.URL.Query().Get("draining") != "404" {
+	if noNewSessions(r) != http.StatusNotFound {
 		return false
 	}
 	p.askedAt.Store(new(time.Now()))

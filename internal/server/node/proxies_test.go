@@ -3,8 +3,10 @@ package node
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
+	"regionfast/internal/cluster/health"
 	"regionfast/internal/server/admin"
 )
 
@@ -29,4 +31,17 @@ func TestAProxyHearsOfADrainBeforeAnyClientIsTurnedAway(t *testing.T) {
 	ok(t, <-drained)
 	ok(t, answers(check, http.StatusNotFound))
 	ok(t, answers("/health/ready", http.StatusServiceUnavailable))
+}
+
+// After a 503 the example's HAProxy cuts all of a node's sessions, even those that are in a transaction or hold a lock.
+func TestANodeThatSendsClientsAwayLetsAProxyKeepItsOtherSessions(t *testing.T) {
+	for check, want := range map[string]int{
+		"/health/ready?draining=404": http.StatusNotFound, "/health/ready": http.StatusServiceUnavailable,
+	} {
+		answer := httptest.NewRecorder()
+		new(node).answerHealth(answer, httptest.NewRequest(http.MethodGet, check, nil), health.Report{ClientsAway: 1})
+		if answer.Code != want {
+			t.Errorf("%s gives %d, and not %d", check, answer.Code, want)
+		}
+	}
 }
