@@ -47,6 +47,9 @@ Joint locks commit 1,850 to 1,881, with one.
 - **Some were never shipped.** `SELECT debit(...), credit(...)` does not show that it writes. If it met a hot row in a plain read, it stopped speculating before its first write, and so was never found out.
   Our trace left out the transactions that seemed only to read, and we found these by sorting the slow payments by their form.
 - **A recall has a head start in the row's queue, and passes its own executor's locks.** By reading, it would then have kept a client waiting for 5 s. So a recall that has missed a row first lets the executor's own locks on it go.
+- **A waiting addition did not stop new joint locks, and 0.1.0 has that bug.** Only a waiter for the exclusive lock marked its row as queued. That had been enough while every lock ended in a handover.
+  In an [outside check](results/2027-01-10-recorded-check-of-0.1.0.md), 300 payments to a merchant waited behind the executor for minutes. They counted as one turn, so they did not leave the queue, and they held their payers' rows, so the executor stayed cautious.
+  An addition that waits for a joint lock now marks the row too. In the simulator its longest wait fell from 8.3 s, which was all of the load's time, to 0.5 s.
 
 ## What it costs
 

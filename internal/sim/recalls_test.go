@@ -104,3 +104,20 @@ func TestASlowMemberGetsLongerTurns(t *testing.T) {
 		c.pass(4 * second)
 	})
 }
+
+// The same holds for a waiter that only adds, and so would share the lock.
+func TestRecallsThatOverlapDoNotStarveAdditions(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		end := c.Now() + 8*second
+		c.keepBusy(40, end, c.payingHotRow)
+		c.keepBusy(3, end, func() *order { return teller(50*ms, c.anyColdAccount()) }) // so that newcomers go on getting locks
+		longest := c.keepBusy(3, end, func() *order {
+			addition := &row.Delta{Adds: []row.Add{integer(balance, 1)}}
+			return &order{whole: true, statements: []statement{changing(false, "a0", addition)}}
+		})
+		c.pass(12 * second)
+		if *longest > 1500*ms {
+			c.fail("an addition has waited for %v", *longest)
+		}
+	})
+}

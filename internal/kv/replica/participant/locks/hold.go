@@ -113,6 +113,9 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		}
 		committing := s.beingReplaced() || it.OnlyShares() && s.hasCommittingLocker()
 		if s.lockedAgainst(owner, rpc.Delta) || committing || behindOthers {
+			if queue && s.hasJointLocks() { // those overlap, so the row is never handed on unless further ones must wait
+				t.enqueue(s.key, lockQueued)
+			}
 			return Blocked, nil, 0
 		}
 		// Sharers and changes take turns, in order of age.

@@ -15,6 +15,9 @@ func (c *claim) isJointWith(owner base.TxnID, it *rpc.Item) bool {
 	return it.Joint && c.Joint && c.owner.Gateway == owner.Gateway
 }
 
+// hasJointLocks reports whether an executor has locked the key.
+func (s *keyState) hasJointLocks() bool { return len(s.held) > 0 && s.held[0].Joint }
+
 // isHeldJointly reports whether the key is locked, and only by claims that are joint with an item.
 func (s *keyState) isHeldJointly(owner base.TxnID, it *rpc.Item) bool {
 	return it.Joint && len(s.held) > 0 && s.held[0].isJointWith(owner, it) // no other is held beside such a claim
