@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
@@ -70,4 +71,35 @@ type countedRanges struct {
 func (c *countedRanges) Ranges() []kv.RangeStatus {
 	c.lists++
 	return c.Cluster.Ranges()
+}
+
+// Row by row it would take several times the memory, and a stall fails all of a node's COPYs at once.
+func TestACopyGoesRowByRowOnlyIfBlocksDoNotSuitIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		failures          []error
+		commitsWithBlocks int64
+	}{
+		"a stall":          {[]error{kv.ErrWrongAssumption}, 2},
+		"a conflict":       {[]error{kv.ErrConflict}, 2},
+		"a locked key":     {[]error{&kv.OccupiedError{InUse: []base.Key{"k"}}}, 1},
+		"a taken key":      {[]error{&kv.OccupiedError{Taken: []base.Key{"k"}}}, 1},
+		"a rival for good": {[]error{kv.ErrWrongAssumption, kv.ErrConflict, kv.ErrConflict}, 2},
+	} {
+		_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, v int)", "INSERT INTO t VALUES (-1, 0, 0)")
+		c, hook := loader(t, db)
+		hook.failures = test.failures
+		got := c.copyIn("COPY t FROM STDIN", lines(1, 20))
+		if commits := hook.commitsWithBlocks.Load(); got != "COPY 20" || commits != test.commitsWithBlocks {
+			t.Errorf("after %s, it gave %q with %d commits of blocks", name, got, commits)
+		}
+		c.expect("SELECT count(*) FROM t", "21; SELECT 1")
+	}
+}
+
+func TestACopyInBlocksNamesATakenKeyBeforeALaterFault(t *testing.T) {
+	_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, v int)", "INSERT INTO t VALUES (3, 0, 0)")
+	c, _ := loader(t, db)
+	if got := c.copyIn("COPY t FROM STDIN", lines(1, 20)+"x\n"); !strings.HasPrefix(got, "ERROR 23505") {
+		t.Error(got)
+	}
 }

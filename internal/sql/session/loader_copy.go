@@ -90,7 +90,9 @@ func (ld *bulkLoader) copyFrom(n *pg.CopyStmt, options copyio.Options, source st
 	case err != nil:
 		return 0, err
 	case route == inBlocks:
-		return in.ingestAll(p)
+		rows, err = in.ingestAll(p)
+		in.data.blocksFailed = err != nil
+		return rows, err
 	case route == intoNewSpace:
 		return in.loadAll(p, func(scope catalog.Scope) (*exec.Plan, error) {
 			p, _, err := plan.CopyFrom(plan.Options{Scope: scope, Text: source}, n)

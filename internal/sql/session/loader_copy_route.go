@@ -71,10 +71,11 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 
 	suitsBlocks := alone && !takes(min(2*sizes.oneStatement, sizes.oneCommit), perBlockRow)
 	// After a commit has found some keys in use, the next run should wait for their locks, or find the first at fault.
-	// The same route suits rows that have turned out to be scattered.
+	// The same route suits rows that have turned out to be scattered. It takes several times the memory, so it does not
+	// follow a commit that has merely been refused once: a stall refuses all of the node's COPYs together.
+	prefersInserts := data.blocksFailed || s.runner.foundKeysOccupied() || s.runner.keepsLosing()
 	switch suitsInserts := !takes(sizes.oneCommit, perInsert); {
-	case suitsBlocks && !(data.triedBlocks && suitsInserts):
-		data.triedBlocks = true
+	case suitsBlocks && !(prefersInserts && suitsInserts):
 		in.hasOtherRoute = suitsInserts
 		return inBlocks, nil
 	case suitsInserts:
@@ -352,9 +353,7 @@ func (ld *bulkLoader) ingest(sink *bulk.Sink, since kv.Savepoint, described func
 	}
 	optimistic := s.Optimistic()
 	s.txn.explainOccupied = func(occupied *kv.OccupiedError) error {
-		if occupied.Taken == nil {
-			s.runner.noteKeysInUse()
-		}
+		s.runner.noteOccupied(occupied)
 		switch {
 		case optimistic:
 			return occupied

@@ -32,6 +32,7 @@ type ingesting struct {
 	*memkv.DB
 	commit    func(really func() error) error
 	hadBlocks atomic.Bool // a client's own transaction has ingested some
+	failures  []error     // of the next commits of such transactions
 
 	commitsWithBlocks atomic.Int64
 }
@@ -57,6 +58,12 @@ func (t *ingestingTxn) Ingest(rows sorted.Block, vacancy kv.Vacancy) error {
 func (t *ingestingTxn) Commit(ctx context.Context) error {
 	if t.ingests {
 		t.db.commitsWithBlocks.Add(1)
+	}
+	if t.ingests && t.ofClient && len(t.db.failures) > 0 {
+		err := t.db.failures[0]
+		t.db.failures = t.db.failures[1:]
+		t.Rollback()
+		return err
 	}
 	if !t.ingests || t.ofClient || t.db.commit == nil {
 		return t.FullTxn.Commit(ctx)

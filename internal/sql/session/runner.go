@@ -53,6 +53,7 @@ type attempt struct {
 	lockingSince time.Time // when its latest run began, if it has misguessed
 	deadline     time.Time // of a lone statement, whose timeout covers all attempts
 	keysInUse    bool      // a run has found some keys of its blocks locked, so the next had better wait for them
+	keysOccupied bool      // it has found some locked or taken
 	// lockTimeout is that of the statement which has found a table closed. The transaction itself may have set it.
 	lockTimeout time.Duration
 	// retry is the last transaction, if the next is to take its place: see kv.Options.Retry.
@@ -144,8 +145,14 @@ func (r *runner) mayPresume() bool {
 // noteClosed follows a statement that must wait for a table to open.
 func (r *runner) noteClosed(lockTimeout time.Duration) { r.attempt.lockTimeout = lockTimeout }
 
-func (r *runner) noteKeysInUse()       { r.attempt.keysInUse = true }
-func (r *runner) foundKeysInUse() bool { return r.attempt.keysInUse }
+// noteOccupied follows a commit that has found some keys of its blocks not vacant.
+func (r *runner) noteOccupied(occupied *kv.OccupiedError) {
+	r.attempt.keysOccupied = true
+	r.attempt.keysInUse = r.attempt.keysInUse || occupied.Taken == nil
+}
+
+func (r *runner) foundKeysOccupied() bool { return r.attempt.keysOccupied }
+func (r *runner) foundKeysInUse() bool    { return r.attempt.keysInUse }
 
 // noteKey follows the setting of an idempotency key.
 func (r *runner) noteKey() { r.attempt.keyed = true }
