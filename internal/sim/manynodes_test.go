@@ -191,3 +191,28 @@ func TestUpkeepDoesNotGrowWithTheCluster(t *testing.T) {
 		}
 	}
 }
+
+// Messages take so long that some nodes miss each other, while others still reach both.
+func TestAFullNetworkIsNotFilledFurther(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	const nodes, seconds = 70, 10
+	c := formCrowd(t, nodes)
+	c.countUpkeep(1, c.makeRanges(nodes))
+	sent := map[host.Port]int{}
+	c.Intercept = func(m world.Message) world.Fate {
+		if m.To == m.From.Node {
+			return world.Fate{}
+		}
+		sent[m.Port]++
+		return world.Fate{Delay: 200*ms + time.Duration(m.From.Node%10+m.To%10)*30*ms}
+	}
+	c.Run(seconds * second)
+	for port, most := range map[host.Port]int{host.LivenessPort: 220, host.DetourPort: 25} {
+		if each := sent[port] / nodes / seconds; each > most {
+			t.Errorf("a node sends %d messages a second to port %d", each, port)
+		}
+	}
+	c.Intercept = nil
+	c.within(30*second, "all ranges are healthy", func() bool { return c.hasHealthyRanges(1) })
+}

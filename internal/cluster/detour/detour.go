@@ -47,6 +47,8 @@ type Config struct {
 	Gossip  func() liveness.Gossip              // this node's
 	Heard   func(base.Process, liveness.Gossip) // called on each greeting
 	Deliver host.Receiver
+
+	Congested func() bool // if not nil, no passive peer is greeted while it holds
 }
 
 // Network is a host.Network that takes a detour where it has to. It is safe for concurrent use.
@@ -196,12 +198,13 @@ func (n *Network) greet() {
 	n.rounds++
 	peers := n.cfg.View().Peers
 	turns := 1 + (len(peers)-1)/greetingsPerRound
+	congested := n.cfg.Congested != nil && n.cfg.Congested()
 	g := greeting{Gossip: n.cfg.Gossip()}
 	for _, to := range slices.Sorted(maps.Keys(vias)) {
 		switch {
 		case peers[to].Active:
 			g.Rounds = 0
-		case (int(to+n.cfg.Self.Node)+n.rounds)%turns == 0:
+		case !congested && (int(to+n.cfg.Self.Node)+n.rounds)%turns == 0:
 			g.Rounds = turns - 1
 		default:
 			continue

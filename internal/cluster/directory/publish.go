@@ -23,6 +23,11 @@ const (
 	// When a relay is late, each of its nodes misses every publisher. So after its first questionsAtOnce about gaps, a node
 	// sends only one in each questionEvery. A gap that it passes over shows again with the publisher's next ping.
 	questionsAtOnce, questionEvery = 100, 40 * time.Millisecond
+	// A congested node spaces its batches and bundles, and its questions, by these.
+	congestedBatchEvery, congestedQuestionEvery = 500 * time.Millisecond, time.Second
+	// Among more than manyNodes, a gap is most often a late relay's. Probing a link takes two dozen large messages, so
+	// there a publisher counts as unanswered only once it has not answered a sounding.
+	manyNodes = 64
 )
 
 // Config is what a Directory needs.
@@ -37,6 +42,7 @@ type Config struct {
 	Neighbours func() []base.NodeID // the other nodes of this one's region
 
 	Unanswered func(base.NodeID) // if not nil, called while a node has sent changes that do not arrive
+	Congested  func() bool       // if not nil, see liveness.Tracker.Congested
 }
 
 // Directory is a Map that keeps itself up to date.
@@ -74,6 +80,8 @@ type source struct {
 	had    uint64 // have, at that time
 	asks   uint64 // so far
 	asking bool   // the answer to the last may be on its way
+
+	sounded bool // nothing has come since the last sounding
 
 	unreported        unreported
 	unreportedEarlier []base.NodeID // by its last run
@@ -130,9 +138,19 @@ func (d *Directory) Start(ctx context.Context) {
 				continue
 			}
 			d.flush()
-			host.Sleep(ctx, d.cfg.Host, batchEvery)
+			host.Sleep(ctx, d.cfg.Host, d.batchPause())
 		}
 	})
+}
+
+func (d *Directory) isCongested() bool { return d.cfg.Congested != nil && d.cfg.Congested() }
+
+// batchPause returns the least time from one batch, or one bundle, to the next.
+func (d *Directory) batchPause() time.Duration {
+	if d.isCongested() {
+		return congestedBatchEvery
+	}
+	return batchEvery
 }
 
 // Publish tells every node about a range that this one leads, or has just stopped leading.
@@ -243,9 +261,10 @@ func (d *Directory) Heard(from base.Process, published uint64, unreported ...bas
 		d.ask(from.Node, s)
 	case stuck && d.mayQuestion():
 		d.send(&batch{Sound: true, Asks: s.asks + 1}, from.Node)
-		if d.cfg.Unanswered != nil {
+		if d.cfg.Unanswered != nil && (s.sounded || len(d.cfg.Nodes()) <= manyNodes) {
 			d.cfg.Unanswered(from.Node)
 		}
+		s.sounded = true
 	}
 	s.known = published
 	s.had = s.have
@@ -254,10 +273,14 @@ func (d *Directory) Heard(from base.Process, published uint64, unreported ...bas
 // mayQuestion takes a turn to ask about a gap, if there is one. It needs d.sourcesMu.
 func (d *Directory) mayQuestion() bool {
 	now := d.cfg.Host.Now()
-	if d.questionsUntil >= now+questionsAtOnce*questionEvery {
+	ahead, every := questionsAtOnce*questionEvery, questionEvery
+	if d.isCongested() {
+		ahead, every = questionEvery, congestedQuestionEvery
+	}
+	if d.questionsUntil >= now+ahead {
 		return false
 	}
-	d.questionsUntil = max(d.questionsUntil, now) + questionEvery
+	d.questionsUntil = max(d.questionsUntil, now) + every
 	return true
 }
 
@@ -345,6 +368,7 @@ func (d *Directory) count(from base.Process, b *batch) {
 	defer d.sourcesMu.Unlock()
 	s := d.source(from)
 	s.noteCurrent(b)
+	s.sounded = false
 	if b.After > s.have {
 		if b.Asks > s.asks || !s.asking && d.mayQuestion() { // a sounding has had its turn
 			d.ask(from.Node, s)

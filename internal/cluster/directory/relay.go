@@ -77,7 +77,7 @@ func (d *Directory) recentAskers() []base.NodeID {
 func (d *Directory) relay(ctx context.Context) {
 	for ctx.Err() == nil {
 		if sentTo := d.sendBundle(); sentTo > 0 {
-			host.Sleep(ctx, d.cfg.Host, max(batchEvery, time.Duration(sentTo)*bundlePerNeighbour))
+			host.Sleep(ctx, d.cfg.Host, max(d.batchPause(), time.Duration(sentTo)*bundlePerNeighbour))
 		} else {
 			d.unrelayed.filled.Wait(ctx, time.Hour)
 		}

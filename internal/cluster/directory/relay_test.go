@@ -115,3 +115,44 @@ func TestALateRelayMakesNoPublisherSendToAllNodes(t *testing.T) {
 		t.Errorf("a batch took %d messages", len(out.messages))
 	}
 }
+
+func TestALateRelayHasNoLinkProbedInALargeCluster(t *testing.T) {
+	for nodes, want := range map[int][2]int{manyNodes: {1, 2}, manyNodes + 1: {0, 1}} {
+		p, probes := newPair(), 0
+		p.gateway.cfg.Nodes = func() []base.NodeID { return make([]base.NodeID, nodes) }
+		p.gateway.cfg.Unanswered = func(base.NodeID) { probes++ }
+		for term := range uint64(3) {
+			p.publish(1 + 2*term)
+			p.out.deliver(p.publisher, p.gateway)
+			p.publish(2 + 2*term)
+			p.ping()
+			probes = 0
+			for i := range want { // the second finds the first sounding unanswered
+				p.ping()
+				if probes != want[i] {
+					t.Errorf("among %d nodes, %d soundings have led to %d probes", nodes, i+1, probes)
+				}
+			}
+			p.out.deliver(p.publisher, p.gateway)
+		}
+	}
+}
+
+func TestACongestedNodeAsksOneQuestionASecond(t *testing.T) {
+	var back queue
+	gateway := relayed(base.Process{Node: 3, Incarnation: 1}, &back)
+	gateway.cfg.Congested = func() bool { return true }
+	ping := func() {
+		for i := range 200 {
+			gateway.Heard(base.Process{Node: base.NodeID(10 + i), Incarnation: 1}, 1)
+		}
+	}
+	ping()
+	back.messages = nil
+	began := gateway.cfg.Host.Now()
+	ping()
+	most := 1 + int((gateway.cfg.Host.Now()-began+questionEvery)/congestedQuestionEvery)
+	if sent := len(back.messages); sent == 0 || sent > most {
+		t.Errorf("it sent %d questions", sent)
+	}
+}

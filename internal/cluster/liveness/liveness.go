@@ -94,8 +94,9 @@ type Config struct {
 
 // Tracker gives and asks for support. It is safe for concurrent use.
 type Tracker struct {
-	cfg  Config
-	view atomic.Pointer[View]
+	cfg       Config
+	view      atomic.Pointer[View]
+	congested atomic.Bool
 
 	mu        sync.Mutex
 	peers     map[base.NodeID]*peer
@@ -110,6 +111,7 @@ type Tracker struct {
 	passiveChanged      bool
 	passiveChangeAt     time.Duration
 	tickedAt, stalledAt time.Duration // see noteStall
+	congestedUntil      time.Duration
 	schedule
 	posting
 }

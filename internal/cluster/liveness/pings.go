@@ -48,6 +48,7 @@ type schedule struct {
 	alarmAt    time.Duration // the earliest for the next
 	alarm      []base.NodeID // who was missing at the last
 	strangers  int           // the recent pings that count against fewStrangers
+	nextInLine int           // the first of the members that a congested node may ping in the next tick
 }
 
 // pinging is the same for one peer.
@@ -105,26 +106,32 @@ func (t *Tracker) meet(nodes []base.NodeID) {
 // pingAll sends the pings that are due.
 func (t *Tracker) pingAll(gossip Gossip, now time.Duration) {
 	t.watch()
+	t.judgeCongestion(now)
 	t.tellNews(gossip, now)
 	t.raiseAlarm(now)
 	if t.usesRelays() {
 		t.postIfDue(now)
 	}
 	t.strangers = max(t.strangers-strangersPerTick, 0)
-	passive := 0
-	for _, p := range t.members {
+	passive, mostPassive, first := 0, passivePeersPerTick, 0
+	if t.Congested() { // they take turns, since the first few may always be due
+		mostPassive, first = 1, t.nextInLine
+	}
+	t.nextInLine = 0
+	for i, p := range t.members {
 		switch {
 		case p.relays:
 		case !p.isDue(now, t.interval(p, now), t.hurriedRound()):
 			continue
 		case p.Watched:
-		case passive == passivePeersPerTick || !p.Live && t.strangers == fewStrangers:
+		case i < first || passive == mostPassive || !p.Live && t.strangers == fewStrangers:
 			continue
-		case !p.Live && t.usesRelays():
-			t.strangers++
-			passive++
 		default:
 			passive++
+			t.nextInLine = i + 1
+			if !p.Live && t.usesRelays() {
+				t.strangers++
+			}
 		}
 		t.ping(p, gossip, now)
 	}

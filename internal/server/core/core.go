@@ -206,7 +206,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.detours = detour.New(detour.Config{
 		Self: cfg.Self, Host: cfg.Host, Direct: monitoredNetwork{c},
-		View: c.liveness.View, Gossip: c.gossip, Deliver: c.Receive,
+		View: c.liveness.View, Gossip: c.gossip, Deliver: c.Receive, Congested: c.liveness.Congested,
 		Broken: func() []base.NodeID { return c.health.Report().BrokenLinks },
 		Heard: func(from base.Process, g liveness.Gossip) {
 			c.liveness.Suspect(from.Node) // it has found their link cut, which this end may not have
@@ -215,9 +215,9 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.directory = directory.New(directory.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Nodes: c.members,
-		Routes: c.directoryRoutes, Neighbours: c.neighbours,
+		Routes: c.directoryRoutes, Neighbours: c.neighbours, Congested: c.liveness.Congested,
 		Learned:    func(e *directory.Entry) { c.replicas.Learned(e) },
-		Unanswered: func(node base.NodeID) { c.health.Suspect(node) },
+		Unanswered: c.probe,
 	})
 	c.limiter = admission.NewLimiter(cfg.Self.Node, cfg.Host)
 	c.router = route.New(route.Config{

@@ -144,7 +144,14 @@ func (c *Core) answersPings(node base.NodeID) bool { return c.liveness.View().Pe
 // suspect has both the pings and the probes try the link to a node that has left something unanswered.
 func (c *Core) suspect(node base.NodeID) {
 	c.liveness.Suspect(node)
-	c.health.Suspect(node)
+	c.probe(node)
+}
+
+// probe has the link to a node probed, unless this node's own queues would lose the probes.
+func (c *Core) probe(node base.NodeID) {
+	if !c.liveness.Congested() {
+		c.health.Suspect(node)
+	}
 }
 
 // activePeers returns the nodes that share ranges with this one.
