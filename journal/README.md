@@ -52,6 +52,7 @@ These twenty entries explain most of the design, in this order.
 - [Less work that grows with the square of the nodes](relays.md)
 - [What still grows with the number of nodes](many-nodes.md)
 - [A thousand nodes, again](a-thousand-nodes.md)
+- [Backing off when the network is full](congestion.md)
 - [Testing our part of Raft against the library](consensus.md)
 - [A commit in one round, and forgetting it afterwards](commit.md)
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)

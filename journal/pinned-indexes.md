@@ -96,8 +96,23 @@ payments' p99 at 284, 202 and 150 ms, and then at 159, 130 and 222.
 In one to 23 GB, a shard once stood still for 1.7 s. The live heap then grew by 60 MB a second to 970 MB, and the node to 1,770 MiB, before it fell back.
 
 To repeat that, stop such a node for two seconds amid seven COPYs of 80,000 scattered rows each: it reached 1,958 MiB. **Wrong guess:** prepares that were sent again. A profile showed the COPYs going row by row, with a lock for each.
-A COPY whose commit in blocks has failed runs again as INSERTs (`sql/session/loader_copy_route.go`), at about 1 KB a key, and a stall fails them all at once. That is right if its keys are in use, and needless after
-a stall. It is not mended: the second run would have to know why the first had failed.
+A COPY whose commit in blocks had failed ran again as INSERTs (`sql/session/loader_copy_route.go`), at about 1 KB a key, and a stall failed them all at once.
+
+### COPYs after a stall
+
+Those commits fail as busy, with no key named, which is how a leaseholder refuses a prepare that is sent again. A COPY now stays in blocks after one such refusal, and its second run repeats a refused commit by itself. It goes row by row
+if its rows have a fault or are scattered, if a leaseholder has named occupied keys, or if it has lost twice. Our first try left out the faults. A COPY would then have named a malformed line in place of an earlier duplicate.
+
+Each run stopped a node of 800 MiB five times for two seconds, amid seven COPYs. All rows were there afterwards. A stop refuses commits only if it catches them under way, so the runs that count are those that logged refusals.
+
+| | Refused commits | Most resident, MiB | Seconds for the load |
+| --- | --- | --- | --- |
+| The old rule | 14 | 2,319 | 155 |
+| The first try | 7 | 777 | 43 |
+| 0.1.0 | not logged | 769 | 38 |
+| The new rule, two runs | not logged | 760; 761 | 47; 53 |
+
+Seven COPYs that all do meet occupied keys would still take that memory. A node lets its transactions have a gigabyte however small it is, and counts 400 bytes for such a key.
 
 ## A sweep that doubled the store
 
