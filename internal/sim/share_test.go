@@ -144,6 +144,20 @@ func TestAShippedSharerThatDrawsStaysInItsGroupAndWaitsForNoOtherSharer(t *testi
 	})
 }
 
+// At its gateway it would wait for that writer just as long.
+func TestAShippedSharerWaitsForAWriterInItsGroup(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		c.send(n, &order{prompt: true, statements: []statement{rewriting("a0"), pausing(4 * second)}})
+		c.pass(second)
+		c.within(5*second, "it commits after the writer", allCommitted(c.send(n, shipped(sharing, events.posting(ms)))))
+		if members := c.committedMembers(); members != 1 {
+			c.fail("%d members have committed", members)
+		}
+	})
+}
+
 func (c *cluster) committedMembers() (all int64) {
 	for _, n := range c.nodes {
 		all += n.Stats().GroupMembers

@@ -33,8 +33,8 @@ type Config struct {
 	Clock     base.WitnessedClock
 	Committer *commit.Committer
 	Sizes     rpc.SizeLimits
-	// NewLocker begins a recall's transaction, under an id unless that is zero. That calls moved whenever one of its
-	// requests for locks comes nearer to its turn.
+	// NewLocker begins a recall's transaction, under an id unless that is zero. That calls moved, if it is not nil,
+	// whenever one of its requests for locks comes nearer to its turn.
 	NewLocker func(id base.TxnID, moved func()) Locker
 	// Announce tells all nodes which keys this executor finds hot.
 	Announce func([]base.Key)
@@ -47,6 +47,8 @@ type Locker interface {
 	// Do and Rollback are as in kv.Txn. Its locks are joint: see rpc.Item.
 	Do(ctx context.Context, ops []kv.Op) error
 	Rollback()
+	// Share is as in kv.RowLocks.
+	Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) (skipped map[base.Key]bool, err error)
 	// Buffer returns the rows that its locks have shown.
 	Buffer() *buffer.Set
 	// Insist says whether it is to leave the failing to the youngest in a deadlock.

@@ -196,15 +196,14 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 	awaited.waiters = append(awaited.waiters, m)
 	var err error
 	m.moves -= awaited.moves
-	began := x.cfg.Host.Now()
+	probedAt := x.cfg.Host.Now()
 	for !awaited.happened && err == nil {
 		if m.hasQueuedTooLong(m.moves + awaited.moves) {
 			err = kv.ErrCrowded
 			break
-		} else if x.cfg.Host.Now()-began >= maxSharersWait && m.awaitsSharedRow() {
-			m.lockedOut = true
-			m.leaveRecall()
-			break
+		} else if now := x.cfg.Host.Now(); now-probedAt >= maxSharersWait {
+			probedAt = now
+			x.sendBackIfBehindSharer(m)
 		}
 		x.mu.Unlock()
 		m.signal.Wait(ctx, time.Second)

@@ -31,7 +31,8 @@ const (
 	maxRefusals = 32
 	// maxFetchedAge is how long a member trusts the rows that it has fetched.
 	maxFetchedAge = time.Second
-	// maxSharersWait is how long a member waits for a row that it has only read FOR SHARE: a whole transaction's locks.
+	// maxSharersWait is how long a member waits for a row that it has only read FOR SHARE, before it asks whether the
+	// holder is a sharer too: a whole transaction's locks.
 	maxSharersWait = time.Second
 	// idsPerMember is how many recalls can have one member's age. Each takes a nanosecond of its gateway's ids.
 	idsPerMember = 256
@@ -70,7 +71,7 @@ type Member struct {
 	metOthers  bool   // on any row
 	misguesses bool   // it inserts a key that has a row, so its gateway would run it with locks
 	crowdedOut bool   // one of its rows has too long a queue
-	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys, or keeps one of its sharedKeys
+	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys, or shares one of its sharedKeys
 	awaited    *event // what must happen before its next run, or nil
 
 	// Executor.mu guards the rest.

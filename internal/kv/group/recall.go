@@ -195,9 +195,37 @@ func (m *Member) leaveRecall() {
 	}
 }
 
-// awaitsSharedRow reports whether a member's recall is queued for one of its sharedKeys.
-func (m *Member) awaitsSharedRow() bool {
-	return m.recall != nil && slices.ContainsFunc(m.recall.awaited, func(key base.Key) bool { return m.sharedKeys[key] })
+// sendBackIfBehindSharer ends a member's wait, a trip from now, if its recall is queued for one of its sharedKeys and
+// that row can be shared. Any other holder would keep it waiting at its gateway too, and it would hold hot rows there.
+func (x *Executor) sendBackIfBehindSharer(m *Member) {
+	if m.recall == nil {
+		return
+	}
+	keys := slices.DeleteFunc(slices.Clone(m.recall.awaited), func(key base.Key) bool { return !m.sharedKeys[key] })
+	if len(keys) == 0 {
+		return
+	}
+	wait := m.recalled
+	x.cfg.Host.Go(func() {
+		if !x.canShareAny(keys) {
+			return
+		}
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		if !wait.happened && slices.Contains(wait.waiters, m) {
+			m.lockedOut = true
+			m.leaveRecall()
+			wait.happen()
+		}
+	})
+}
+
+// canShareAny tries the shared locks of some rows, and gives them up at once.
+func (x *Executor) canShareAny(keys []base.Key) bool {
+	locker := x.cfg.NewLocker(base.TxnID{}, nil)
+	defer locker.Rollback()
+	skipped, err := locker.Share(x.life, keys, kv.SkipLocked)
+	return err == nil && len(skipped) < len(keys)
 }
 
 func (r *recall) eldest() *Member {

@@ -230,7 +230,7 @@ func (t *Txn) holdShares(ctx context.Context) error {
 
 // claimShares has a member claim the rows that it has shared, which gives all the order of a shared lock and more. Members
 // run one after another in any case. One that took real locks instead would keep the groups from its hot rows while it
-// waited for the rest. It must not wait long for other sharers, so it is sent back if anyone outside keeps such a row.
+// waited for the rest. It must not wait long for other sharers, so it is sent back if one outside keeps such a row.
 func (t *Txn) claimShares(ctx context.Context) error {
 	ops := make([]kv.Op, len(t.shares.sinceDraw))
 	for i, e := range t.shares.sinceDraw {
