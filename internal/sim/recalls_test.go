@@ -3,6 +3,7 @@ package sim
 // After one refusal the executor locks its members' rows, so that they commit in the next round.
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -118,6 +119,48 @@ func TestRecallsThatOverlapDoNotStarveAdditions(t *testing.T) {
 		c.pass(12 * second)
 		if *longest > 1500*ms {
 			c.fail("an addition has waited for %v", *longest)
+		}
+	})
+}
+
+// readingEntries looks up more rows than a member may write, as a sum does that finds them through an index.
+func readingEntries() (statement, []base.Key) {
+	var ops []kv.Op
+	var keys []base.Key
+	for i := range 1000 {
+		keys = append(keys, base.Key(fmt.Sprintf("a0/%06d", i)))
+		ops = append(ops, kv.Op{Key: keys[i]})
+	}
+	return doing(ops...), keys
+}
+
+func TestAMemberMayReadMoreRowsThanItMayWrite(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		reading, _ := readingEntries()
+		c.commitNow(c.pin(world.USEast), shipped(reading, rewriting("a0")))
+		if members := c.committedMembers(); members != 1 {
+			c.fail("%d members have committed", members)
+		}
+	})
+}
+
+// Another of its rows has changed in each round, so the locks on those that have refused it do not help.
+func TestAWideReaderThatKeepsLosingLeavesTheGroups(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		reading, keys := readingEntries()
+		for i, key := range keys[:100] {
+			c.After(time.Duration(i)*50*ms, func() { c.send(n, writing(1, key)) })
+		}
+		reader := c.send(n, shipped(reading, pausing(100*ms), rewriting("a0")))
+		c.pass(6 * second)
+		c.within(recovery, "the reader ends", reader.ended)
+		var refused int64
+		for _, n := range c.nodes {
+			refused += n.Stats().RefusedGroups
+		}
+		if refused == 0 || refused > 4 {
+			c.fail("%d groups were refused", refused)
 		}
 	})
 }

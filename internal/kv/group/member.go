@@ -22,10 +22,10 @@ import (
 // memory, so the part that is serial waits for nothing.
 
 const (
-	// A transaction with more keys or bytes than this is not a member, so that many always fit in a group.
+	// A transaction that writes or locks more keys, or has more bytes, is not a member, so that many always fit in a group.
 	MaxMemberKeys, maxMemberBytes = 512, 128 << 10
-	// maxOverruns is how often in a row a member may lose the turn by being slow, and maxBlames how often a span that
-	// it has read may get its group refused. After that it is sent back to its gateway, to take locks.
+	// maxOverruns is how often in a row a member may lose the turn by being slow, and maxBlames how often its wide
+	// reads may get its group refused. After that it is sent back to its gateway, to take locks.
 	maxOverruns, maxBlames = 12, 3
 	// maxRefusals is how many of a member's groups may be refused before its client gets 40001.
 	maxRefusals = 32
@@ -244,7 +244,7 @@ func (m *Member) afterFailure(ctx context.Context, g *group) error {
 	case errors.Is(g.err, kv.ErrAmbiguous):
 		return g.err
 	case len(g.conflicts) > 0:
-		if slices.ContainsFunc(g.conflicts, run.buf.HasScanned) {
+		if slices.ContainsFunc(g.conflicts, run.hasReadWidely) {
 			m.blames++
 		}
 	case !isFenced && !errors.Is(g.err, kv.ErrConflict):

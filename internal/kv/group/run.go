@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
 )
 
@@ -130,7 +131,27 @@ func (r *Run) MayJoin() bool {
 	if m.rehearsing || r.buf.HasBarriers() {
 		return false
 	}
-	return r.buf.Len() <= MaxMemberKeys && r.buf.Bytes <= min(maxMemberBytes, m.x.maxBatchBytes()/2)
+	hasFewKeys := r.buf.Len() <= MaxMemberKeys || r.countClaims() <= MaxMemberKeys
+	return hasFewKeys && r.buf.Bytes <= min(maxMemberBytes, m.x.maxBatchBytes()/2)
+}
+
+// countClaims leaves out the rows that the run has only read. Like those of its spans, they are bounded by
+// buffer.MaxPeekedRows.
+func (r *Run) countClaims() (claims int) {
+	r.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
+		if e.ClaimsWrite() {
+			claims++
+		}
+		return true
+	})
+	return claims
+}
+
+// hasReadWidely reports whether a conflict is on a span that the run has read, or on one of many rows. A recall would
+// not keep the next such conflict away.
+func (r *Run) hasReadWidely(conflict rpc.Conflict) bool {
+	e, used := r.buf.Get(conflict.Key)
+	return r.buf.HasScanned(conflict) || used && !e.ClaimsWrite() && r.buf.Len() > MaxMemberKeys
 }
 
 // Join joins a group with what the run has read and written, and waits for that group's outcome. The group commits
