@@ -4,6 +4,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sim/world"
 )
 
 func limited(o *order) *order {
@@ -161,6 +163,32 @@ func TestWholeTransactionsLeaveALongQueueForTheGroups(t *testing.T) {
 }
 
 // Their waits have no limit, like those of the standbys for a session's advisory lock, which may last for days.
+// It has locked the row before anybody else wanted it, and has many trips still to make.
+func TestAWholeTransactionIsShippedIfARowThatItHoldsBecomesHot(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USEast)
+		misguessing := func(s *session) error {
+			if s.offer != nil && s.offer.Member == nil {
+				return kv.ErrWrongAssumption
+			}
+			return rewriting("a0")(s)
+		}
+		o := limited(shipped(misguessing))
+		o.shipsFirst = false
+		for i := range 40 {
+			o.statements = append(o.statements, inserting(base.Key(fmt.Sprintf("a0/%06d", i))))
+		}
+		slow := c.send(c.in(world.EUCentral)[0], o)
+		c.pass(300 * ms)
+		longest := c.keepBusy(10, c.Now()+2*second, func() *order { return shipped(rewriting("a0")) })
+		c.pass(5 * second)
+		c.within(patience, "it commits", allCommitted(slow))
+		if *longest > 2*second {
+			c.fail("a member has waited for %v", *longest)
+		}
+	})
+}
+
 // A run that has guessed wrong takes real locks. It would keep the groups from a hot row while it waited for its others.
 func TestAWholeTransactionIsShippedBeforeItLocksARowOfTheGroups(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {

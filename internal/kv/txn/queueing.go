@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/run"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/waits"
 )
 
@@ -31,6 +32,8 @@ const (
 	// A request that has waited for hurryAfter turns to the holders of its locks, and again after each
 	// waits.HurryEvery.
 	hurryAfter = 2 * time.Second
+	// A run that is younger than cheapToRedo gives up its locks for the groups. It hears of those in under a second.
+	cheapToRedo = 2 * time.Second
 )
 
 // queueWatch follows one request for locks through the answers that say that it waits.
@@ -143,7 +146,8 @@ func (t *Txn) canShip() bool {
 }
 
 // avoidLongQueues fails if the transaction can be shipped, and is about to use a row whose lock has a long queue. So it does
-// before it really locks a row that groups are using, since those would stand still while it waited for its other rows.
+// before it really locks a row that groups are using, since those would stand still while it waited for its other rows,
+// and if they have come to a row that it holds.
 func (t *Txn) avoidLongQueues(ops []kv.Op) error {
 	reallyLocks := t.predicted.offer == nil && !t.hasPeeked && t.options.Queueing != nil && t.options.Queueing.OneShot
 	if !t.c.heat.LongQueues.Any() && !reallyLocks {
@@ -156,8 +160,22 @@ func (t *Txn) avoidLongQueues(ops []kv.Op) error {
 		meetsGroups := reallyLocks && !isAssumed && t.c.heat.Contention.Has(op.Key, now)
 		return needsLock && op.Wait == kv.Wait && (meetsGroups || t.c.heat.LongQueues.Has(op.Key, now))
 	}
-	if slices.ContainsFunc(ops, wouldQueue) && t.canShip() {
+	if (slices.ContainsFunc(ops, wouldQueue) || reallyLocks && t.keepsGroupsOut(now)) && t.canShip() {
 		return kv.ErrLongQueue
 	}
 	return nil
+}
+
+// keepsGroupsOut reports whether the transaction is young, and a row that it has locked has since become contended.
+func (t *Txn) keepsGroupsOut(now time.Duration) (found bool) {
+	if t.owner.Time == 0 || t.options.Queueing.Unbounded {
+		return false
+	} else if clock, ok := t.c.cfg.Clock.Now(); !ok || clock.Latest.Sub(t.owner.Time) > cheapToRedo {
+		return false
+	}
+	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		found = (e.LockedAt != 0 || e.Shared) && t.c.heat.Contention.Has(key, now)
+		return !found
+	})
+	return found
 }
