@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
@@ -72,6 +73,20 @@ func TestRecallsThatOverlapDoNotStarveOthers(t *testing.T) {
 		if *longest > 1500*ms {
 			c.fail("a client has waited for %v", *longest)
 		}
+	})
+}
+
+// Tellers keep the executor locking its members' rows. A lock FOR SHARE has to get in between too.
+func TestRecallsDoNotStarveSharers(t *testing.T) {
+	slowtest.Skip(t)
+	runScenario(t, idle, func(c *cluster) {
+		end := c.Now() + 6*second
+		c.keepBusy(3, end, func() *order { return teller(50*ms, c.anyColdAccount()) })
+		c.keepBusy(40, end, c.payingHotRow)
+		c.pass(2 * second)
+		k := c.send(c.in(world.EUWest)[0], &order{prompt: true, statements: []statement{sharing}})
+		c.within(2*second, "it commits", allCommitted(k))
+		c.pass(6 * second)
 	})
 }
 
