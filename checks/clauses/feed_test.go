@@ -152,12 +152,15 @@ func TestD43ASlotThatFallsBehindIsLost(t *testing.T) {
 	c, dsn := publishedLedger(t)
 	ask(t, dsn, "ALTER SYSTEM SET regionfast.change_retention = '10s'")
 	const edges = 12
-	createSlot(t, dsn, "idle")
-	createSlot(t, dsn, "unconfirmed")
-	createSlot(t, dsn, "current")
+	slots := []string{"idle", "unconfirmed", "current"}
 	for i := range edges {
-		createSlot(t, dsn, fmt.Sprint("edge", i))
+		slots = append(slots, fmt.Sprint("edge", i))
 	}
+	var creators sync.WaitGroup // one after the other, they would take longer than the retention
+	for _, slot := range slots {
+		creators.Go(func() { createSlot(t, dsn, slot) })
+	}
+	creators.Wait()
 	past := ask(t, dsn, "SELECT pg_current_wal_lsn()")
 	began := time.Now()
 	l := startLoad(t, c.Nodes[:4], payment)
@@ -194,6 +197,9 @@ func TestD43ASlotThatFallsBehindIsLost(t *testing.T) {
 		} else if count := missed(l, began, until, each); count > 0 {
 			t.Errorf("consumer %d silently missed %d payments", i, count)
 		}
+	}
+	if len(late[0].arrived) == 0 || len(late[edges-1].arrived) > 0 {
+		t.Error("the consumers did not begin on both sides of the moment at which their slots were lost")
 	}
 
 	// Neither a longer retention nor a restart brings the slot back.
