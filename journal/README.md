@@ -225,6 +225,7 @@ These twenty entries explain most of the design, in this order.
 - [Go's garbage collector needs a spare core](collector-stalls.md)
 - [What the slowest 1% of transfers wait for](tail.md)
 - [The model's p99 is missed only around Go's collections](collections-and-the-tail.md)
+- [Why waits are not normal soon after a loss: Go's collections](collections-after-a-loss.md)
 - [A link's reader must not wait for the clients' locks](lock-convoys.md)
 - [Five regions on one machine](the-relay-between-regions.md)
 

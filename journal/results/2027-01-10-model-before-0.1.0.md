@@ -29,4 +29,4 @@ Each cut had a fresh cluster, and added `--rate 12000 --warm-up 10s --duration 4
 | b611df48 | met | 7.9 | 17,759 | 8.3 | 11 | 841 | 1 |
 | fd111f1a | missed | 5.2 | 6,216 | 4.5 | **24** | 804 | as in run 3 |
 
-The longest wait fell, and the time until waits stay normal rose.
+The longest wait fell, and the time until waits stay normal rose. [Collections of garbage are the cause](../collections-after-a-loss.md).
