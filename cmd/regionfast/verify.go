@@ -35,6 +35,7 @@ Further workloads, for --with:
   regionfast verify --duration 1h --nodes-per-region 2
   regionfast verify --scenario kill-three,restart-all --restart reboot --duration 0
   regionfast verify --scenario rare,mixed --with all --duration 15m
+  regionfast verify --scenario rolling-upgrade --new ./regionfast-new --duration 0
   regionfast verify --cluster cluster.json --duration 10m
   regionfast verify --check FOLDER`,
 		Args: cobra.NoArgs,
@@ -72,6 +73,7 @@ Further workloads, for --with:
 	flags.BoolVar(&o.Cluster.OwnMachines, "own-machines", true,
 		"give each node its own boot id, so that it counts as a machine, where namespaces are allowed")
 	flags.StringVar(&o.Cluster.Binary, "bin", "", "run the nodes of this other build")
+	flags.StringVar(&o.Faults.NewBinary, "new", "", "the `binary` that rolling-upgrade gives the nodes (default: the one that they have)")
 	flags.StringVar(&o.Dir, "dir", "", "leave the results in this empty `folder` (default: a new temporary one)")
 	flags.StringVar(&clusterFile, "cluster", "", "start nothing and break nothing, but record the running cluster that this JSON `file` describes, for --duration")
 	flags.StringVar(&again, "check", "", "start nothing, but check the record in this `folder` again")
@@ -98,6 +100,11 @@ func completeVerify(cmd *cobra.Command, o *verify.Options, clusterFile string) (
 	}
 	if err := errors.Join(o.Faults.Validate(), load.ValidateExtras(o.Extras)); err != nil {
 		return err
+	}
+	if o.Faults.NewBinary != "" {
+		if _, err := describeBinary(cmd.Context(), o.Faults.NewBinary); err != nil {
+			return err
+		}
 	}
 	if o.Faults.Seed == 0 {
 		o.Faults.Seed = 1 + rand.Uint64N(1e9)

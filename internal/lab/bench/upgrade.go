@@ -73,7 +73,7 @@ func (e *experiment) roll(ctx context.Context, binary string) error {
 	for i, n := range e.cluster.Nodes {
 		e.Progress("restarting "+n.Name, int64(i), int64(len(e.cluster.Nodes)))
 		from := e.bank.Now()
-		if _, err := n.Operate(ctx, "node", "drain"); err != nil {
+		if err := n.Drain(ctx); err != nil {
 			return err
 		}
 		n.SetBinary(binary)

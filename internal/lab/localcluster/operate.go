@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -50,6 +51,17 @@ func (c *Cluster) Operate(ctx context.Context, args ...string) (string, error) {
 // Operate runs an operator's command on the node's machine: with its binary, and against it.
 func (n *Node) Operate(ctx context.Context, args ...string) (string, error) {
 	return n.cluster.runBinary(ctx, n.Binary(), append(args, "--host", n.Listen.String(), n.cluster.security())...)
+}
+
+// Drain runs 'node drain', and repeats it as the manual says. A node refuses that just after a range has split.
+func (n *Node) Drain(ctx context.Context) error {
+	const tries = 5 // a second apart
+	for try := 1; ; try++ {
+		if _, err := n.Operate(ctx, "node", "drain"); err == nil || try == tries || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(time.Second)
+	}
 }
 
 // IsAdvisedToUnmount reports whether the node's status says that ranges wait for folders under mounted disks.

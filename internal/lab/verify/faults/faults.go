@@ -43,6 +43,7 @@ type Config struct {
 	Scenarios []string      // each is played at least once, unless it comes from Mixed
 	Duration  time.Duration // no other round begins after this
 	Restart   string        // "process", "reboot", or "both": each scenario alternates
+	NewBinary string        // for rolling-upgrade; if it is empty, the nodes keep theirs
 	Seed      uint64
 	Patience  time.Duration // for whatever has to happen, but not by a promised time
 	Note      func(string)  // is told of each step

@@ -11,8 +11,8 @@ import (
 	"regionfast/internal/lab/wan"
 )
 
-// RareScenarios are faults that once lost data or stopped ranges. They take longer than the others, and leave a larger
-// cluster behind, so Mixed leaves them out.
+// RareScenarios are mostly faults that once lost data or stopped ranges. They take longer than the others, and leave a
+// larger cluster behind, so Mixed leaves them out.
 var RareScenarios = []Scenario{
 	{"former-machine", "a region moves to other machines, and comes back to the old ones and their old disks", formerMachine},
 	{"unmounted-disks", "three nodes in turn start before their disks are mounted, and then with them", unmountedDisks},
@@ -22,6 +22,7 @@ var RareScenarios = []Scenario{
 	{"large-values", "two regions miss three values of 20 MiB, and a third is killed once they have caught up", largeValues},
 	{"long-absence", "a region is away until its log has lapsed, and two others are killed once it has caught up", longAbsence},
 	{"slow-machine", "a node runs only a quarter of the time, and then a region is killed beside it", slowMachine},
+	{"rolling-upgrade", "the nodes get the binary --new, go back, get it again amid a region's loss, and finalize", rollingUpgrade},
 }
 
 // formerMachine sets the trap of amnesia, for disks that their machines' stamp pages vouch for.
