@@ -109,10 +109,10 @@ func (b *batch) keepAnswers() {
 
 func (b *batch) run(ctx context.Context, requests []frontend.Request) error {
 	s := b.s
+	s.env.StatementTime = s.engine.config.WallClock()
 	s.presence.setRunning(ctx, true)
 	defer s.presence.setRunning(ctx, false)
 	arrived := time.Now()
-	s.env.StatementTime = s.engine.config.WallClock()
 	s.env.Work.Begin()
 	s.out.lastComplete = -1
 	s.locks.BeginBatch()

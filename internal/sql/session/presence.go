@@ -102,6 +102,7 @@ type activity struct {
 	status                 byte
 	application, client    string
 	opened, began, queried time.Time // the session, the transaction (if any), and the statement's batch
+	arrived                time.Time // the running batch, which has not reached a statement while this is after queried
 	terminate              func()
 	loan                   loan
 	claim                  heldClaim
@@ -229,6 +230,9 @@ func (e *Engine) activityOf(s *Session) monitor.Activity {
 	}
 }
 
+// notBegunText stands for a batch that has yet to reach its first statement, as while it waits to be admitted.
+const notBegunText = "<a statement that has not yet begun>"
+
 // Running yields the statements that this node is running, and for how long it has. A COMMIT comes with the
 // statement before it, to tell it from others.
 func (e *Engine) Running() iter.Seq2[string, time.Duration] {
@@ -236,14 +240,19 @@ func (e *Engine) Running() iter.Seq2[string, time.Duration] {
 		now := e.config.WallClock()
 		for _, s := range e.sessionList.all() {
 			a, running := s.presence.look()
-			if !running || a.statement == nil || a.statement.command != nil { // a change feed runs for ever
+			if !running {
 				continue
 			}
-			text := a.statement.shown()
-			if a.statement.class == classCommit && a.before != nil && a.before.source != a.statement.source {
+			text, since := a.statement.shown(), a.queried
+			switch {
+			case a.arrived.After(a.queried):
+				text, since = notBegunText, a.arrived
+			case a.statement == nil || a.statement.command != nil: // a change feed runs for ever
+				continue
+			case a.statement.class == classCommit && a.before != nil && a.before.source != a.statement.source:
 				text = "COMMIT, after " + a.before.shown()
 			}
-			if !yield(text, max(now.Sub(a.queried), 0)) {
+			if !yield(text, max(now.Sub(since), 0)) {
 				return
 			}
 		}
@@ -365,6 +374,7 @@ func (pr *presence) setRunning(parent context.Context, running bool) {
 	pr.mu.Lock()
 	defer pr.mu.Unlock()
 	pr.running = running
+	pr.activity.arrived = pr.s.env.StatementTime
 	if running && (parent != pr.parent || pr.ctx.Err() != nil) {
 		if pr.cancel != nil {
 			pr.cancel()
