@@ -212,6 +212,7 @@ These twenty entries explain most of the design, in this order.
 - [A second reading of changed tests](second-reading-of-tests.md)
 - [The leads on loads, locks, queries and clients](leads-of-statements.md)
 - [An audit of the tests](audit-of-the-tests.md)
+- [Tests that pass in four minutes, and CI in half an hour](time-of-the-tests.md)
 - [Attacks on read marks, the beat, relays, row blocks and upgrades](attacks-on-read-marks-and-the-beat.md)
 - [A load generator that can be believed](load-generator.md)
 - [Measuring a transfer's cost, and other ledgers](measuring-cost-and-other-ledgers.md)
