@@ -47,7 +47,33 @@ The first such run, with a million accounts, had a p99 of 305 ms before and 387 
 The price is a return that takes twice as long. At that pace an hour's absence would take a node of one core nearly nine minutes. The longest wait has little margin.
 
 In the last row the 15 nodes, the relay and the load had filled their eight cores before the return, on a machine with a load average of 200 to 400. The load generator fell a minute behind, 93,588 transfers never finished, and every
-answer was right. So that case **has not been shown,** and nor has the hour been run again. An earlier try of the first row, on cores that other programs shared, collapsed during the outage and was stopped.
+answer was right. So that case **has not been shown.** An earlier try of the first row, on cores that other programs shared, collapsed during the outage and was stopped.
+
+### After an hour
+
+0.1.0 ran this once. The five nodes, the relay and the load shared eight cores, ahead of other programs that used those cores too. The machine's load average was 250 to 310 during the return, and all shared one disk.
+
+```sh
+regionfast bench return --secure --trace --ranges 2000 --rate 1700 --outage 1h --headroom 6 --ballast-gb 0 --cores-per-region 0 --memory 3GiB
+```
+
+| Target | Result |
+| --- | --- |
+| All ranges healthy within ten minutes | Met: 116 s. It was sent 1,054 MB by links of 5.3 MB/s, in place of about 8,700 MB that it had missed. |
+| p99 within 20% | **Missed:** 361 ms against 239, which is 51% more. |
+| No wait over 1 s | **Missed:** 1,236 ms. Two of the 116 seconds had such a wait. |
+| 60% of the spare bandwidth used, as the benchmark asks | Missed: 52% |
+
+None of the 6,358,218 transfers failed, and every answer was checked. The run took 7 GB of disk, and no node had more than 2,902 MiB of its 3 GiB.
+[The timeline](results/2027-01-10-an-hour-away.csv) has each second. us-east is lost in second 10, and is started again at about second 3,612.
+
+**The machine's noise is as large as what we wanted to measure.** Thirty stretches of the outage, each as long as the return, had p99s of 204 to 4,849 ms, with a median of 278. Seven were above the return's.
+Three times all four survivors logged slow syncs together, and one transfer then waited 8.3 s. In two of the return's three worst spells, too, all five nodes queued at once. In the one with the longest wait, only the returning node did.
+
+**It is not only noise.** The median second's p99 went from 213 to 258 ms, and was about 180 once the catching up had ended. The returning node used 1.1 to 1.5 cores, and its work waited 4 to 14 ms where the others' waited 3 to 5.
+So a quiet machine might just meet the aim, or just miss it. That has not been tried.
+
+As the cluster formed, the founder twice warned that it and a new node "do not have one history". The warning was false, and the nodes met within seconds.
 
 ## The returning node is everybody's nearest witness
 
