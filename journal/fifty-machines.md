@@ -240,3 +240,8 @@ That node had kept its clients for two reasons. Two of its neighbours were sick 
 **The shard itself has no single cost to cut.** At 80,000 a second the leaseholder's shards took 1.09 cores. We estimate 0.6 of that for the merchant's, or 75 µs for each of its transfers. No function had over a seventh of the shards' time.
 We had guessed at a cost that grows with the square of the backlog. `BenchmarkMerchant` grows only from 0.41 to 0.63 cores as outcomes come 30 times later, and a profile of a saturated merchant on one machine was as flat.
 So one account's limit on these machines is near 8,000 transfers a second, which the benchmark reaches at 80,000. It has little left for working off a backlog from about 60,000 on.
+
+## The seventh cluster
+
+**Questions.** Now that an overloaded node sends its clients away, does 100,000 a second last? If not, does a lower rate hold for 15 minutes, with a server that loses half of its CPU, and which rate comes through a cut?
+The build is 71bf4678, on machines of the same sizes.
