@@ -40,6 +40,10 @@ const (
 	// Each connection that moves costs a neighbour a login. So neighbours with less than this many tenths of their supply
 	// to spare are given clients only by a node that is far worse off.
 	roomyTenths = 3
+	// The backlog of an overloaded node fills the pools of every node, so its neighbours need only so many tenths.
+	roomyTenthsInOverload = 2
+	// Among nodes that share a few full cores, any share of their supply is next to nothing, and differences are noise.
+	leastSpare = 150 * time.Millisecond
 )
 
 // region is what the node's neighbours have just said.
@@ -106,7 +110,7 @@ func (s *shedder) movable(sessions map[ClientID]int, r region) []ClientID {
 	if !r.hasEnoughTakers() {
 		return nil
 	}
-	if queue, spare, supply := r.typical(); queue >= 2*toleratedQueueing || spare < supply/spareOneIn {
+	if queue, spare, supply := r.typical(); queue >= 2*toleratedQueueing || spare < max(supply/spareOneIn, leastSpare) {
 		return nil
 	}
 	away := s.away()
@@ -153,8 +157,8 @@ func (s *shedder) decide(now time.Duration, own Measures, wants want, sessions m
 	case s.settling > 0:
 	case wants == wantsSome && r.hasEnoughTakers() && (theyHaveRoom || ownSpare < spare/2):
 		s.shed(now, s.movable(sessions, r), sessions, min(2, stepsLeft))
-	// One hot range may be all that queues, and its backlog fills the pools of every node. So that takes less room.
-	case s.overloaded && isBusiest && !betterHere && r.hasEnoughTakers(),
+	// An overloaded node need not be strained, since one hot range may be all that queues.
+	case s.overloaded && isBusiest && spare >= supply*roomyTenthsInOverload/10 && !betterHere && r.hasEnoughTakers(),
 		s.isStrained() && theyHaveRoom && r.hasPlentyOfTakers():
 		s.shed(now, s.movable(sessions, r), sessions, 1)
 	case len(s.steps) > 0 && (s.roomyFor >= s.hold || betterHere || !r.hasEnoughTakers()):

@@ -74,6 +74,10 @@ func TestClientsStayUnlessTheyAreBetterOffElsewhere(t *testing.T) {
 		},
 		"the neighbours' work waits":   func(g *gatewayModel) { g.neighbours.Queueing = 11 * ms },
 		"the neighbours have no cores": func(g *gatewayModel) { g.neighbours.Supply = 1600 * ms },
+		"all share a few full cores": func(g *gatewayModel) {
+			g.supply = 250 * ms
+			g.neighbours = supplied(3*ms, 170*ms, 256*ms)
+		},
 	} {
 		g := newGatewayModel()
 		g.leases = 1550 * ms
@@ -96,6 +100,7 @@ func TestAnOverloadedNodeShedsClientsOnlyToIdlerNeighbours(t *testing.T) {
 		"they have a quarter to spare":     {merchant, supplied(ms, 2100*ms, 2900*ms), true, 9, 4},
 		"it is not overloaded":             {merchant, supplied(ms, 1600*ms, 2900*ms), false, 9, 0},
 		"they are nearly as busy":          {merchant, supplied(ms, 2250*ms, 2900*ms), true, 9, 0},
+		"they have a seventh to spare":     {supplied(2*ms, 2500*ms, 2650*ms), supplied(ms, 2480*ms, 2900*ms), true, 9, 0},
 		"their work waits":                 {merchant, supplied(11*ms, 1600*ms, 2900*ms), true, 9, 0},
 		"most of them take no clients":     {merchant, supplied(ms, 1600*ms, 2900*ms), true, 4, 0},
 		"it has idle cores":                {supplied(ms, 2200*ms, 8000*ms), supplied(ms, 1000*ms, 16000*ms), true, 9, 0},
