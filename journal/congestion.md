@@ -51,6 +51,9 @@ The rows with a probe for no first question had that for every size of cluster, 
 
 CI has `TestAFullNetworkIsNotFilledFurther`, which only delays the messages of 70 nodes. Pings fall from 307 to 151 a second there, and detours from 50 to 8.
 
+With a network that has room, 100 nodes made their ranges in 21, 25 and 20 s, against 24, 22 and 21 s without the back-off. One run of 200 nodes took 55 s against 38, and we did not repeat it.
+Random seeds have too few nodes to back off, so we ran 300 of them with the limit of 64 taken out. They passed.
+
 ## The price, and what stands in the way
 
 - A congested node learns of a new leaseholder up to half a second later, and so do those for which it publishes or relays. It loses its detours to passive peers, and checks 40 of them a second.
