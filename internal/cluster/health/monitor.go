@@ -49,6 +49,7 @@ type Config struct {
 	Peers    func() []Peer                // in order of id
 	Region   func() []base.NodeID         // the live nodes of its region, in order of id
 	Live     func(base.NodeID) bool       // whether any node answers pings
+	Cores    func() float64               // how many the node runs on, or zero if that is not known
 	Leases   func() int64                 // how many the node holds
 	Queueing func() time.Duration         // how long work is now waiting in the node's own queues
 	SyncTime func() (time.Duration, bool) // how long syncs have taken since the last call, if there were any
@@ -154,6 +155,7 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 	m.judge.lookAtPeers(m.cfg.Host.Now(), peers)
 	sessions := m.sessions()
 	m.shedder.overloaded = m.Report().Has(Overloaded)
+	m.shedder.cores = m.cfg.Cores()
 	mayShed := len(sessions) > 0 && (isQueueing(readings) || m.shedder.overloaded)
 	region := m.canvassRegion(len(m.shedder.steps) > 0 || mayShed)
 	m.judge.mayShedClients = m.shedder.mayRelieve(readings, sessions, region)

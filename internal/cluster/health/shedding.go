@@ -42,8 +42,9 @@ const (
 	roomyTenths = 3
 	// The backlog of an overloaded node fills the pools of every node, so its neighbours need only so many tenths.
 	roomyTenthsInOverload = 2
-	// Among nodes that share a few full cores, any share of their supply is next to nothing, and differences are noise.
-	leastSpare = 150 * time.Millisecond
+	// Nodes that share full cores each get a small part of them, and differences in what they have to spare are noise.
+	// So neighbours must also have one part in so many of the cores that this node runs on.
+	leastSpareOneIn = 20
 )
 
 // region is what the node's neighbours have just said.
@@ -95,6 +96,7 @@ type shedder struct {
 	settling int // rounds until the last step has shown
 	// overloaded says that the node has the condition Overloaded, and so holds back the transactions of every gateway.
 	overloaded bool
+	cores      float64 // that the node runs on, or zero if that is not known
 
 	roomyFor, hold time.Duration
 	returnedAt     time.Duration // when a step was last taken back, or zero
@@ -110,7 +112,8 @@ func (s *shedder) movable(sessions map[ClientID]int, r region) []ClientID {
 	if !r.hasEnoughTakers() {
 		return nil
 	}
-	if queue, spare, supply := r.typical(); queue >= 2*toleratedQueueing || spare < max(supply/spareOneIn, leastSpare) {
+	least := time.Duration(s.cores * float64(time.Second) / leastSpareOneIn)
+	if queue, spare, supply := r.typical(); queue >= 2*toleratedQueueing || spare < max(supply/spareOneIn, least) {
 		return nil
 	}
 	away := s.away()

@@ -75,7 +75,7 @@ func TestClientsStayUnlessTheyAreBetterOffElsewhere(t *testing.T) {
 		"the neighbours' work waits":   func(g *gatewayModel) { g.neighbours.Queueing = 11 * ms },
 		"the neighbours have no cores": func(g *gatewayModel) { g.neighbours.Supply = 1600 * ms },
 		"all share a few full cores": func(g *gatewayModel) {
-			g.supply = 250 * ms
+			g.cores, g.supply = 4, 250*ms
 			g.neighbours = supplied(3*ms, 170*ms, 256*ms)
 		},
 	} {

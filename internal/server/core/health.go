@@ -18,7 +18,7 @@ func (c *Core) newMonitor() *health.Monitor {
 	return health.New(health.Config{
 		Self: c.cfg.Self, Host: c.cfg.Host, Network: c.cfg.Network, Log: c.cfg.Logger, CPU: c.cfg.CPU,
 		Peers: c.activePeers, Queueing: c.replicas.ShardWait, SyncTime: c.replicas.TakeSyncTime,
-		Leases: c.replicas.Leases, Live: c.answersPings, Region: c.liveNeighbours,
+		Leases: c.replicas.Leases, Live: c.answersPings, Region: c.liveNeighbours, Cores: c.cfg.Scheduler.Cores,
 		TrySync: func() {
 			c.cfg.Log.SetNote(syncTrialNote, nil)
 			c.replicas.SyncSoon()
