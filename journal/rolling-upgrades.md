@@ -89,8 +89,57 @@ Each cell has the p99 in ms, and the longest wait in s. The targets are 250 and 
 | A quiet one of 32 cores, 2,000 | **276**, 0.57 | 176, 0.67 | not run | not run | **449**, 0.68 |
 
 A roll takes about 10 s for each node, of which the drain and the restart are under 3. The rest passes until `status` shows no degraded range.
-The ten seconds before the roll follow the CREATE INDEX at once. We did not find out why they miss the target, nor the cause of the one wait of 1.59 s in a roll.
+The ten seconds before the roll follow the CREATE INDEX at once. [The next section](#from-the-real-010) says why they miss the target. We did not find the cause of the one wait of 1.59 s in a roll.
 
 **What stands in the way.** Finalizing takes 13 to 16 s here, and misses the p99 in every run. It is four schema changes of the busiest table and a build. Writers of a table
 wait for a few trips between regions at the last of those, as at the end of any `REINDEX`. We did not measure the share of each step, nor this stage on 15 nodes with nothing to rebuild.
 With one node in a region, a restart sends that region's clients abroad, and the p99 of a roll was 320 to 670 ms on the busy machine.
+
+## From the real 0.1.0
+
+**The rolls meet the targets.** Three runs went from 0.1.0 to the tests' next release at 1,000 transfers a second, side by side on ten cores each of a quiet
+machine. [The nine rolls](../docs/benchmarks.md#upgrading) had a p99 of 173 to 178 ms, and no wait over 0.66 s. The three clusters used 23 cores on average, and the machine's
+cores waited 322 s in all for their host's.
+
+**Finalizing misses them if it rebuilds an index that every transfer writes:** 590 to 910 ms, and waits of up to 2.3 s. Some nodes then refused work with `53000`. We followed
+two shorter runs on eight cores of a busy machine, in steps of half a second, and polled `regionfast.ranges` in the second of them.
+
+| Seconds after `finalize` | What happened | p50, ms | Worst p99, ms |
+| --- | --- | --- | --- |
+| 0 to 6 | Writers begin to keep the copy, which has no ranges of its own yet. | 107 to 200, from 85 | 608 |
+| 6 to 9 | The copy is cut into about nine ranges. | 118 to 213 | 679 |
+| 9 to 11 | The switch. It is a schema change for which the table's writers wait. | up to 636 | 977 |
+| 11 to 20 | The copy splits three times more, and settles. | about 105 | 602 |
+
+The same splits, and the moves of their leases to the regions that write them, explain the ten seconds *before* the roll, which follow CREATE INDEX. Their
+p99 was 288 to 343 ms, with no upgrade under way. In the shorter runs it was 168 to 180 ms once the ranges had settled.
+
+We mended neither. In a stage of 20 s, a p99 of 250 ms allows all writers to be held up for 0.2 s in all, and either cause uses more than that alone.
+
+| What would help | What it needs |
+| --- | --- |
+| The copy begins with the splits and leaseholders of its index | A way to place leases ahead of traffic, without giving the ranges a home. REINDEX would gain too. |
+| A switch for which nobody waits | The old entries must be kept up until no node has the old catalog, and be dropped in a later step. That is a new state of an index, which another node must be able to take over. |
+
+**The manual, as it is written.** [A script](results/upgrade-by-the-manual.py) takes its commands from `docs/upgrading.md`. It runs them on seven nodes with TLS, behind the example's HAProxy,
+with an archiver and eight clients. The nodes had no delays between them, and a script stood for systemd.
+
+| Step | Payments | Sent again | Longest wait, s | Acknowledged and missing |
+| --- | --- | --- | --- | --- |
+| 0.1.0 to the present code | 5,346 | 12 | 0.24 | 0 |
+| Back | 5,391 | 16 | 0.11 | 0 |
+| Forward again | 5,126 | 16 | 0.20 | 0 |
+| `finalize`, which had nothing to do | 2,323 | 0 | 0.18 | 0 |
+| To the tests' next release | 5,177 | 16 | 0.20 | 0 |
+| `finalize` | 2,270 | 0 | 0.14 | 0 |
+| cb830dda to the present code, with all nodes stopped; two runs | 1,656; 1,735 | 24; 24 | 22; 26 | 0; 0 |
+| Back to cb830dda by a restore | | | | 1,676; 1,835, as the manual warns |
+
+The page did not say that its commands need the certificates, which the script had in its environment.
+
+**`verify --scenario rolling-upgrade`** ran three times on five nodes, once from 0.1.0 to the next release. The five promises were kept each time. But the second run stopped at
+its 15th drain, which was refused because the node had a gap in its list of ranges. In the simulator a drain just after a split is refused too. The refusal
+is safe, and a repair in the node would not help the step from 0.1.0. So the manual now says to repeat the drain, and the scenario and `bench upgrade` try five times.
+
+**The console** showed a whole hour 0.5 s after Chromium had opened it. But it listed commits of 12 s in a calm cluster. A session counted as running from its batch's arrival,
+and kept its previous statement and that one's time until the next had begun. That has been mended. The dashboard's queries are tested on Prometheus, but nobody has seen it in Grafana.
