@@ -51,23 +51,49 @@ Joint locks commit 1,850 to 1,881, with one.
   In an [outside check](results/2027-01-10-recorded-check-of-0.1.0.md), 300 payments to a merchant waited behind the executor for minutes. They counted as one turn, so they did not leave the queue, and they held their payers' rows, so the executor stayed cautious.
   An addition that waits for a joint lock now marks the row too. In the simulator its longest wait fell from 8.3 s, which was all of the load's time, to 0.5 s.
 
+## Four more rules, after 0.1.0
+
+We traced every run of each transaction that took over 2.5 s, and each of its calls. In each of four runs that had waits over 5 s, the cause was a whole transaction with real locks, and most of the slow payments had only waited behind it.
+
+| What the trace showed | Rule |
+| --- | --- |
+| Five payments summed a hot account's entries through an index, and so had 515 to 605 keys. They were sent back. | The limit of 512 counts only writes and locks. Reads by key have the bound of those by span, 2,048 rows. |
+| Two sharers waited 1 s behind those, were sent back too, and took 5.7 and 8.1 s. | After each second the executor tries the shared lock. It sends the member back only if that is granted. This needs no new message. |
+| In the load's first second, a payment from Europe locked the hot row before anybody knew it to be hot, and held it for 3.5 s. | A run that is under 2 s old, and can be shipped, gives its locks up if one of those rows becomes hot. |
+| A `FOR SHARE` waited 10 s behind joint locks, and held another row meanwhile. | The rule for waiting additions, above. We also tried marking the row behind a joint record. Sixty seeds showed no need for that, so it is not in use. |
+
+The first rule by itself let a reader of 1,000 changing rows get 33 groups refused in the simulator. So such a member is sent back after four refusals, as one that scans is.
+
+These are all the runs of the command, at a load average of 180 to 340. Each made 10,300 to 11,800 payments. The first three rows had eight cores ahead of other work, and the others four.
+
+| Build | Seeds | Longest wait, s | Over 5 s |
+| --- | --- | --- | --- |
+| 0.1.0 | 1 | 5.3 | 1 |
+| 0.1.0, traced | 2 | 8.1 | 2 |
+| The first two rules, traced | 3; 4; 5; 6; 7 | 2.6; 5.6; 11.2; 14.9; 3.1 | 0; 33; 9; 27; 0 |
+| All four, with the mark behind records, traced | 4; 5; 6 | 3.1; 4.5; 4.6 | 0; 0; 0 |
+| All four, as in 12b0eda0 | 1; 2; 3 | 3.3; 2.7; 4.8 | 0; 0; 0 |
+
+After one run with the first two rules we thought that the aim was met. The next three were worse than 0.1.0's two, and showed the other two causes.
+
+`checks/run ledger groups` passed with seeds 1, 2 and 3 on the build of the fourth row, on four cores each. An earlier run with only the first two rules failed: three payments got no answer in 45 s, across faults.
+That run had no cores of its own, and 26% of the relay's writes were late, against 4 to 6% in the three that passed. We do not know how much of that failure was the machine's.
+
 ## What it costs
 
 - While other transactions are using its rows, each member makes one more trip, and each of its rows is locked and released.
 - A client that wants a hot row's lock waits for the recalls that have it, which is up to three rounds. It was one or two.
-- A sharer that draws may wait for 1 s behind another sharer, which in PostgreSQL it would not.
+- A sharer that draws may wait for 1 s behind another sharer, which in PostgreSQL it would not. While it waits behind anybody, it costs one request a second.
+- A run that gives its locks up does up to 2 s of work again.
 
 `bench ledger --function --rate 700`, on eight shared cores, had a p50 of 294 ms before and 310 after, in one run each. We have not measured the groups' peak since.
 
 ## What stands in the way
 
-**The aim, that no payment waits over 5 s, is missed by one payment in 2,000 to 4,000.** Those that we could explain had been sent back to their gateways, or had waited behind one that was.
-Such a transaction is never shipped again, so nothing bounds its rounds but its sixteen tries.
+**No payment waited over 5 s in the last six runs, but three of them came within half a second of that, and nothing bounds it.** The one of those that we examined had guessed wrong, lost two runs with real locks from Europe, and was then shipped.
 
-- In the last run three members were sent back because they were rehearsals or too large for a group. We did not find out which, or why. One also scanned a hot row that it never locked. It lost seven runs of 1 to 3 s, we think to the groups on that row,
-  and took 19 s in all. A rerun locks only the rows that it goes on to write. For spans it would need a fence or a reservation, as a batch job has.
-- In the run before, two of the five had read a hot row FOR SHARE and then drawn an id. Such a member is sent back after 1 s, whoever holds the row. It should be sent back only if the holder is a sharer,
-  which the leaseholder does not yet say.
+A transaction that is sent back to its gateway is never shipped again, so only its sixteen tries bound its rounds. That still happens to one that reads over 2,048 rows. Before 0.1.0, one that was sent back also scanned a hot row that it never locked.
+It lost seven runs of 1 to 3 s, we think to the groups on that row, and took 19 s in all. A rerun locks only the rows that it goes on to write. For spans it would need a fence or a reservation, as a batch job has.
 
 Two pauses on hot rows are unchanged:
 

@@ -96,6 +96,37 @@ At 5 a second the fee's table has too few readers for read leases, so Europe pay
 Four clients in us-central then commit in 75 ms, and they make most of the total. With homes in us-central they committed in 52 ms, and the total was 128. The study's 142 had 46 ms.
 One after the other on crowded cores, cb830dda made 61 a second and b611df48 made 56. We did not run that pair on quiet ones.
 
+### Three runs of 0.1.0 beside PostgreSQL
+
+[The benchmarks](../docs/benchmarks.md#a-ledger-as-an-orm-writes-it) have the table. Arrivals were Poisson, at 20 a second unless a row says otherwise, and a wait counts from when its transfer was due.
+A run lasted 40 s. Its figures are of the last 15 s, or of the last 35 with serials from five regions. The hot row was offered 40 a second on 15 connections for 25 s, on the cluster of the first row.
+TPC-B had a scale of 10, and four clients in each region for 25 s. Nodes had `--memory 512MiB`. The machine's load average was 83 to 448, and its one disk was shared. PostgreSQL's runs came between our first and second rounds.
+One more run of TPC-B is left out, since we deleted its cluster's folder by mistake while it ran.
+
+| First five seconds, p50 / p99, ms | At 5 a second | At 50 a second |
+| --- | --- | --- |
+| `bigserial` | 634 / 1,658; 473 / 1,520; 485 / 1,197 | 409 / 1,383; 401 / 1,181; 418 / 1,172 |
+| With `order_open_draws` off | 500 / 1,185; 298 / 1,237; 283 / 1,095 | 218 / 1,174; 214 / 1,249; 191 / 963 |
+
+**The last milliseconds are hops inside the region.** These are the medians of the first row, in ms, from one run of 16 s each.
+
+| | BEGIN | Fee | Lock | Two UPDATEs | Three INSERTs | COMMIT | Transfer | Hot row, a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| PostgreSQL | 0.6 | 0.8 | 0.8 | 1.2 | 2.0 | 43.3 | 50 | 20.6 |
+| 0.1.0 with `--clocks-never-stop` | 0.6 | 1.4 | 1.1 | 0.8 | 3.9 | 44.4 | 55 | 18.6 |
+| 0.1.0 | 0.6 | 2.0 | 1.5 | 1.3 | 5.5 | 43.9 | 57 | 17.0 |
+
+A round to the witnesses adds about 0.5 ms to each statement that reads, locks or draws, and a statement's call to its range about as much. The hot row's target allows 50 ms for each holder, and PostgreSQL itself took 48.5 to 51 here.
+Even without witnesses we took 54. We found nothing small to take out, and changed nothing. A statement could ask its range and its witnesses at once, which might save 2 ms of the 7.
+With serials from five regions, the median is the lock's trip of 67 ms, three waits for the clock of 71 each, and the commit's 73. That is 353 ms before any statement has run, against a target of 355.
+
+**The tails have two causes that we could see.**
+
+- At 5 a second each of the 15 nodes commits once in 3 s. It asks for the fee's [read lease](read-leases.md) after three commits, and drops it after ten idle seconds. Without it, a transfer from eu-central takes 300 ms and not 205.
+  In one traced run that explained all 12 waits over 225 ms after the twelfth second. A longer memory would not mend a run of 40 s, whose nodes are still making their first three commits.
+  It would also make more writers of quiet ranges wait for a lease, so we left it.
+- In some seconds every commit was slow, from all regions, while the other statements were not. The worst run of the first row had a median COMMIT of 178 ms. PostgreSQL had such tails too, so we take it to be the shared disk. We did not prove that.
+
 ## Place keys
 
 A transaction that draws under a row's lock deletes that row's place key. All those keys are in ranges of their own, so an ORM's transfer had two more prepares, and its commit was as far as

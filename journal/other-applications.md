@@ -41,6 +41,17 @@ A new leaseholder's first poll still steps over all of them, as does a read from
 Eight clients in us-central and eu-central made two or three payments a second on 15 nodes, where PostgreSQL had made 13. Formance hashes its log under one lock, so each payment's trips add up.
 A connection's first payment holds the catalog's turn until it commits, and one waited 27 s behind the others. **Temporary tables that live in the session's memory** would end that wait and two trips for each payment. They are not built.
 
+## Three runs beside PostgreSQL
+
+[The benchmarks](../docs/benchmarks.md#other-peoples-applications) have the figures, which are of 12b0eda0. Each had four cores, ahead of other work on a machine whose load average was 200 to 300.
+
+**Lago** was loaded by `psql -f`, first into a new node with `--memory 4GiB` and then into a new PostgreSQL. We took 5.1, 3.9 and 3.7 times as long, against an aim of five at most. The second pair shared its cores with two of Formance's runs.
+The first 1,800 statements take 0.5 ms each or less, and the indexes and keys after them 12 to 20. The profile is flat. Reading the catalog back, comparing it and finding garbage take under a tenth of the CPU each, so we changed nothing.
+
+**Formance** had one server in us-central and one in eu-central, on a new cluster of 15 nodes. Eight clients each funded an account, and then paid among twelve accounts for 30 s, so they also waited for each other's locks.
+Its 59, 51 and 53 payments all succeeded, and each had its transaction and its log entry. PostgreSQL made 185. Two clusters shared the cores in each run. The last four of the first payments each waited about 3 to 4 s longer than the one before,
+and on PostgreSQL 1.2 s longer, since all of them lock the funding account. So the catalog's turn is not the only queue, and temporary tables in memory would not end all of that wait.
+
 ## ctid
 
 Hyperswitch backfills with `WHERE b.ctid = batch.ctid`. Subscriptions already named a row's key so. We did not offer it to every statement, because copying tools read tables in ranges such as `ctid < '(1000,0)'`, and
