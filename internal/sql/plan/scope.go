@@ -259,8 +259,11 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 		}
 		var system []*column
 		for _, r := range in.relations {
-			// PostgreSQL's catalog has a ctid of its own, so the name must not be taken for an outer table's.
-			s.refuse(name == rowKeyName && r.table != nil && r.table.Parent == catalog.PgCatalog, "ctid beside a table of pg_catalog")
+			// In PostgreSQL these have a ctid of their own, so the name must not be taken for an outer table's.
+			if name == rowKeyName && r.table != nil {
+				s.refuse(r.table.Parent == catalog.PgCatalog || r.table.Kind == catalog.Sequence,
+					"ctid beside a sequence or a table of pg_catalog")
+			}
 			if c := r.systemColumn(name); c != nil && !r.inJoin {
 				system = append(system, c)
 			}
