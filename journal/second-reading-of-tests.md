@@ -290,3 +290,13 @@ A range that has moved or merged refuses the prepare, and a copy that is sent ag
 | TV4's expected failure is skipped when its race does not show (43266bb0). | Looser. It can no longer tell that the bug is mended. Each round still fails on any other error. |
 | Under `-short`, slow tests are skipped, a scenario has one seed, and the random runs have 16 (f66991c3). `.ci/run` overlaps its steps (ca711953). | Yes. Only a new step of `.ci/run` uses `-short`, and each old step still runs in full. |
 | Tests follow renamed types and pages (f9afe264, cdd635ff). | Yes |
+
+## From ca711953 to e24d2dde
+
+| Change | As strict as before? |
+| --- | --- |
+| D43's test makes its slots side by side (cfec8123). | Stricter. Its limits are the same, and it now demands consumers on both sides of the loss. The reader made this change, so another read it. |
+| The test of repeated SYNs counts each socket once (42eb9901). | Yes. It can only count fewer, so a busy link must really have two attempts, and an idle one that has two still fails. |
+| A case of shedding tells the model how many cores its node has (743f6bba). | Yes. It has the same figures and verdict, and is newer than 0.1.0. |
+| `.ci/race` skips no test (20a161fe), `verify` has one more rare scenario (53629536), and the check of old builds has 0.1.0 (4a417469). | Stricter. |
+| A planted bug and a lint follow a moved function (8ae8ca37). | Yes |
