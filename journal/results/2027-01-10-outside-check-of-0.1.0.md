@@ -1,6 +1,60 @@
 # An outside check of 0.1.0
 
-Somebody who had written none of the code ran the checks from outside on 0.1.0 (e1194d8c).
+Somebody who had written none of the code ran the cases of the earlier reviews, and every command of [the checks](../../checks/README.md), on 0.1.0 (e1194d8c).
+Every run is listed, the failed ones too. **No run lost or doubled a commit, or gave a stale or wrong answer.** All failures were waits, errors, or faults of a test.
+
+The machine had 32 cores, and other work kept its load average at 180 to 380. A run that is called *crowded* had to share all of them, and all such runs together got three to seven.
+The others shared eight cores three at a time, ahead of that work, and those were often full too. So no time here is a benchmark.
+
+## The cases of earlier reviews
+
+These were crowded, and ran with the project's own rig, which gives each node a boot id.
+
+| Suite | Passed | The others |
+| --- | --- | --- |
+| Faults | 59 of 59 | |
+| Bugs | 169 of 170 | The case of lost power could not mount a disk again, here and in a second run. The project's rig gives each node a mount namespace, which keeps the others' disks mounted. With the review's own rig it passed. |
+| Hunt | 157 of 161 | KB30, KB31 and KB40 fail as before, and Z1 is below. KB44 was not run in this check. |
+| Reports | 12 of 12 | |
+| Rights and SQL | 3 of 3 | |
+
+A first start of all of these at once, beside three of the commands below, was stopped after three minutes, since it starved itself. Of its 54 verdicts only Z1 had failed.
+
+**Z1 failed three of its four runs.** It cuts regions off in turn under 600 transfers a second with serial ids, and allows a wait of 10 s.
+
+| Run | Longest wait, s | The cut or return at which it came | The generator's own worst lag there, s | Cores that a node got |
+| --- | --- | --- | --- | --- |
+| In that first start | 26.8 | the 1st | 1.5 | 0.19 |
+| Crowded | 40.2 | the 13th | 4.2 | 0.21 |
+| Beside 25 other nodes on the eight cores | 30.4 | the 3rd | 2.7 | 0.14 |
+| Beside 15 other nodes on them | 9.1, and it passed | the 16th of 20 | 0.6 | 0.25 |
+
+Where the waits were under 5 s, the generator lagged by half a second at most, and a node used about 0.3 cores. In the second run the nodes logged that they were short of CPU, and in the third that their cores were 1 to 3% idle.
+So these are [the known collapse of serial ids](../bugs/5e2a1ea6/z1-serial-ids-collapse.md) on nodes that do not get their cores.
+
+## The project's own checks
+
+| Command | Result |
+| --- | --- |
+| `checks/run promises` | Each of the 16 scenarios passed, the first six crowded. Two had first failed when crowded, with `GOMAXPROCS=2`, and a third was stopped. See below. |
+| `checks/run ledger`, crowded | `all`, `moving`, `adds` and `calm` passed. **`groups` failed:** three payments got no answer in 45 s. |
+| `checks/run ledger operated overlap` | `operated` passed. **`overlap` failed:** six requests got `57P01` with no fault near. |
+| `checks/run power-loss` | Passed, with 32,312 acknowledged transfers in seven rounds |
+| `checks/run old-builds`, crowded | All rows agreed for eb4638d, a1363c0, 85308f66, 5e2a1ea6, cb830dda and 0.1.0, and with encryption for the last five. |
+| `go test ./checks/clauses -slow`, crowded | 36 passed, and **D19, D43 and D77 failed.** D74 was skipped, since it needs `-older`. |
+| `checks/failed-seeds` | The simulator's 47 seeds passed, as did both of `verify`, two of the promises and nine of the ledger. **`ledger 7103 groups` and `ledger 7401 all` failed,** with three and two payments that got no answer in 45 s. The two lines with seed 1 are the runs of `checks/run ledger` above. There was no time for three lines. |
+| `checks/run selftest` | Passed |
+| `regionfast verify` | All promises were kept. Every range took a write within 5.5 s of a loss. |
+
+- **The crowded scenarios.** `kill-nodes` never came to a fault, as some ranges of the calm cluster took no write in 40 s. In `kill-region` the last range took a write after 18.0 s, and the cluster needed 198 s to settle.
+  `kill-two-replicas` had not settled after 156 s when we stopped it. Even with no fault, the crowded clusters had a p99 of 2 to 15 s. On the eight cores, every range took a write within 1.9 s of each loss.
+- **The payments with no answer** are [a known issue](../bugs/5e2a1ea6/payments-wait-long-among-hot-rows.md), but longer than the manual had said. Seven of the eight had waited 10 to 24 s when their own node was paused or cut off.
+  The eighth waited 43 s between two faults. We did not trace them.
+- **The `57P01`s** came three seconds after the load began, on full cores. A node with 0.02 cores to spare sent clients for a second to one with 0.09. Nodes that share full cores have stopped doing so since 743f6bba. The checker is unchanged.
+- **D19** fails from us-east, at 103 to 131 ms where it allows 100. That is [the known cost of witnesses](../bugs/5e2a1ea6/witnesses-slow-a-region-of-one.md).
+- **D43 was wrong,** and failed in a second run too. It made 15 slots in a row under a retention of 10 s. A slot takes 0.8 s here, as at cb830dda, where it took 0.33 s at 5e2a1ea6.
+  So the slot that is to stay current was lost before its consumer began. The test now makes them side by side (cfec8123), and then passed on 0.1.0.
+- **D77** saw a payment take 3.6 s beside a large INSERT, where it allows 2. Two nodes logged syncs of 1.0 and 2.1 s in that test.
 
 ## The open bugs and their tests
 
@@ -43,3 +97,5 @@ Those with a star were added in this check. The last section of that page, on sp
 | Signal 34 | The case "the first real-time signal"\* of `TestNeitherTheLogNorAStraySignalStopsANode` |
 | A panic beside an unread log | Nothing, since we know of no way to make a node panic. |
 | A unique generated column after an upgrade | `TestAWriteDoesNotWaitForTheRenewalOfAUniqueGeneratedColumn`\* |
+| Writers are slow while an upgrade rebuilds an index | No test. [A benchmark](../../docs/benchmarks.md#upgrading) |
+| `node drain` is refused after a split | No test, since it lasts only until the node hears of the split. `checks/run ledger overlap` met the same refusal in a decommission. |
