@@ -190,6 +190,7 @@ These twenty entries explain most of the design, in this order.
 - [A recorded check of the changes after a2d16f61](results/2027-01-10-recorded-check-after-a2d16f61.md)
 - [An outside check before 0.1.0](results/2027-01-10-outside-check-before-0.1.0.md)
 - [The model just before 0.1.0](results/2027-01-10-model-before-0.1.0.md)
+- [The model after 0.1.0](results/2027-01-10-model-after-0.1.0.md)
 - [An outside check of 0.1.0](results/2027-01-10-outside-check-of-0.1.0.md)
 - [A recorded check of 0.1.0, and of the builds after it](results/2027-01-10-recorded-check-of-0.1.0.md)
 - [A recorded check of 5e2a1ea6](results/2027-01-09-recorded-check-of-5e2a1ea6.md)

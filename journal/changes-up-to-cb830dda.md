@@ -384,7 +384,7 @@ This is the changelog as it stood before the first numbered release. [The manual
 - A cluster of more than 64 nodes sends far fewer pings, and a region's return costs it far less. Rebuilding a node from large ranges takes half the CPU, and writes each row once.
 - A transaction that is sent one statement at a time [makes fewer trips](../docs/fast-transactions.md#transactions-that-are-sent-one-statement-at-a-time).
   Tables that are seldom written are read in the client's own region. **A write to such a table may wait for a second.**
-- [A transfer takes less CPU](../docs/benchmarks.md#the-cost-of-a-transfer). A busy node of a cluster that spans regions
+- [A transfer takes less CPU](results/2027-01-09-targets.md#the-cost-of-a-transfer). A busy node of a cluster that spans regions
   [replicates in batches](../docs/architecture/replication.md#the-beat), which adds a few milliseconds to a commit.
 - A commit from a distant region to a busy range, as in a table with no homes or on a fee account, is about 20 ms quicker.
 - Leaseholders keep busy rows, and filters for new keys, in a thirty-second of `--memory`, up to 512 MiB.
