@@ -71,3 +71,8 @@ The collapse is ours. Traffic that takes a detour is sent twice, and has no boun
 A node that cannot be reached also needs a budget for all that is sent to it.
 
 This cluster cost 185 core-hours.
+
+## The fourth cluster
+
+**Question.** [The back-off](congestion.md) has run only in the simulator. Do real nodes that use it come through a region's loss and return? The smallest cluster that says much more than the 150 nodes which have
+is one of 300, with ten on each of 30 machines. It has 18,000 ranges, so that each node has as many as in the clusters above.
