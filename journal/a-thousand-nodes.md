@@ -76,3 +76,18 @@ This cluster cost 185 core-hours.
 
 **Question.** [The back-off](congestion.md) has run only in the simulator. Do real nodes that use it come through a region's loss and return? The smallest cluster that says much more than the 150 nodes which have
 is one of 300, with ten on each of 30 machines. It has 18,000 ranges, so that each node has as many as in the clusters above.
+
+**They came through, with little to spare.** The build was e239c5e6, with TLS and 5 million accounts, on machines of six cores. All 300 had joined when `init` returned. Making the ranges took 84 s. Every run passed the ledger's check, and no transfer failed.
+
+| | Median, ms | p99, ms | Longest, s |
+| --- | --- | --- | --- |
+| 2,000/s for 25 s | 103 | 272 | 0.9 |
+| 10,000/s for 25 s | 160 | 846 | 3.6 |
+| 2,000/s: a cut of us-east, and 10 s more | 168 | 7,823 | 9.4 |
+| The next 28 s of the cut | 145 | 246 | 0.7 |
+| 91 s after the return | 112 | 473 | 4.1 |
+
+Every range had been written after 9.8 s, so promise 3 held, in this one run. The verdict was missed, as waits were normal only after 31 s. About 1,100 ranges were degraded both before the cut and after the return.
+When we looked, all ten nodes of one machine were sick for want of CPU, and had given up their leases.
+
+We did not count whether any node backed off, and ran no build without the back-off. So this shows that it does no harm here, and not that it saves 1,000 nodes. We do not know why a cut at so low a rate takes twice as long as among 15 nodes.

@@ -245,3 +245,51 @@ So one account's limit on these machines is near 8,000 transfers a second, which
 
 **Questions.** Now that an overloaded node sends its clients away, does 100,000 a second last? If not, does a lower rate hold for 15 minutes, with a server that loses half of its CPU, and which rate comes through a cut?
 The build is 71bf4678, on machines of the same sizes.
+
+These machines were slower than the sixth cluster's, and some had older processors. A transfer took 1,310 µs at 60,000 a second, where it had taken about 1,000 at 70,000. Their hosts took less: at most one server lost over 1.2 cores
+during the rising steps. Every run below passed the ledger's check, and no transfer failed.
+
+**They peak at about 85,000.** This time every server was full, and not only the merchant's.
+
+| Offered | For, s | Achieved | Median, ms | p99, ms | CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 60,000 | 15 | all | 128 | 448 | 1,310 |
+| 85,000 | 15 | all | 429 | 4,416 | 1,150 |
+| 100,000 | 60 | 83,500 | 1,520 | 35,062 | 1,200 |
+| 100,000 | 60 | 85,500 | 2,150 | 36,700 | 1,110 |
+| **50,000** | **900** | all | 104 | **225** | 1,340 |
+
+In the first of those overloads, commits fell from 94,000 to 67,000 a second within a minute. The merchant's leaseholder had a profile as flat when it was saturated as before.
+
+**50,000 a second lasted for 15 minutes,** with 45 million transfers. p99.9 was 589 ms, and the longest wait 2.6 s. 630 of the 900 seconds had a p99 of at most 200 ms, and 86 had one of over 300. The typical second did not slow
+as the cluster aged: it had a p99 of 172 to 184 ms in 12 of the 15 minutes, the last among them.
+
+**The new rule acted.** In the first minute the merchant's leaseholder became overloaded while its work waited only 2 ms for a core. It sent the rest of its clients away, and was well 15 s later. That is one case, with no run to compare it to.
+
+**A server lost two of its four cores** for 90 s of that run, to two busy loops with real-time priority. It sent all of its clients away within 2.5 s, and took them back within 18 s of the end. p99 was 573 and 836 ms in the first two seconds.
+It was under 500 from then on. We looked at the last 68 of those seconds one by one: most had 176 ms, and three had over 300, as one in ten did without that fault.
+
+**Promise 3 held in a cut at 40,000, which is just under half of the peak, and not at 50,000.** Each cut lasted 39 s, and had the sweep. All three missed the verdict.
+
+| Rate, and pools | Every range written, s | Longest wait, s | Waits over 2 s | Backlog gone, s | p99 afterwards, ms | p99 in the return, ms | Connections opened | Healthy after the return |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 40,000, growing | 6.7 | 9.1 | 24,720 | 7.7 | 311 | 526 | 178,000 | within 45 s |
+| 50,000, growing | 11.7 | 20.0 | 124,201 | 32.2 | 1,403 | 2,384 | 334,000 | not in 40 s |
+| 50,000, fixed at 150 for each node and load machine | 7.2 | 14.4 | 81,403 | 15.4 | 1,206 | 1,122 | 124,000 | not in 70 s |
+
+In both cuts with growing pools, the longest wait was the merchant's.
+
+### Where the time goes
+
+| | The limit | 100,000 offered, while it fell behind |
+| --- | --- | --- |
+| Commits a second | all | about 74,000 |
+| Cores in the node's process | 0.2 | 2.1 |
+| Cores in the tunnel and the rest of the kernel, by subtraction | | 1.1 |
+| Cores taken by the host | 0 | 0.35 |
+| Idle cores | | 0.45 |
+| A gateway's slow statements waited for: admission; reads; prepares | | about 45%; 28%; 27% |
+
+Those are typical servers, read from the samples of 20 s. In the profile of one, the clients' connections took 6.5 s of CPU in 8 s, and the shards 3.7.
+
+**What stands in the way.** A transfer must cost half as much, and the profile is flat. The merchant's shard is the next limit, near 80,000. A loss needs over twice the cores of the steady load, because us-central takes all of us-east's clients.
