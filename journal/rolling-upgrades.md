@@ -97,9 +97,13 @@ With one node in a region, a restart sends that region's clients abroad, and the
 
 ## From the real 0.1.0
 
-**The rolls meet the targets.** Three runs went from 0.1.0 to the tests' next release at 1,000 transfers a second, side by side on ten cores each of a quiet
+**The rolls meet the targets, but for one wait.** Three runs with the index above went from 0.1.0 to the tests' next release at 1,000 transfers a second, side by side on ten cores each of a quiet
 machine. [The nine rolls](../docs/benchmarks.md#upgrading) had a p99 of 173 to 178 ms, and no wait over 0.66 s. The three clusters used 23 cores on average, and the machine's
 cores waited 322 s in all for their host's.
+
+Three more runs had the plain ledger, in which nothing is rebuilt, and their cores waited 17 s. Every stage had a p99 of 162 to 169 ms, finalizing too. But in one of their nine rolls a transfer
+waited 1.31 s, where the other eight had none over 0.68 s. Each of these runs had one or two attempts that got no answer for a second, and the example that each report gave was at a node in us-west.
+We did not keep the nodes' logs, and do not know the cause.
 
 **Finalizing misses them if it rebuilds an index that every transfer writes:** 590 to 910 ms, and waits of up to 2.3 s. Some nodes then refused work with `53000`. We followed
 two shorter runs on eight cores of a busy machine, in steps of half a second, and polled `regionfast.ranges` in the second of them.
