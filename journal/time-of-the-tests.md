@@ -29,6 +29,19 @@ Most of the time was spent waiting for serial work. The simulator's tests ran on
 cores. They use no real clock, so they are now dealt out to 48 processes beside the static checks and the installations.
 Three steps that need few cores run together.
 
+We expected 25 minutes. The first run passed in 2,071 s, with a warm build cache and with other work on the machine, most of it at low priority.
+
+| Steps | Seconds | What set their length | The change that followed |
+| --- | --- | --- | --- |
+| The static checks and the simulator | 210 | The simulator | None |
+| The quick tests | 108 | `verify` | None |
+| All other tests | 384 | The subscription's tests | None |
+| The race detector | 853 | `disk/mvcc` took 475 s. The session's tests then took 366 s, most of it for one test that the detector confines to one core. | Both start first, and nothing waits for them until the end. |
+| The three light steps | 229 | The nodes with the race detector | Their two parts run side by side, and took 136 s on eight cores. |
+| Three scenarios | 287 | They ran in turn. | They run side by side, and took 147 s on eight cores. |
+
+By those figures a run should now take about 27 minutes. We had not timed a whole run when we wrote this.
+
 The quick tests run twice in CI, once as the README's command and once among all tests. To run only the tests that had been
 skipped would not have shortened the run, since the subscription's tests set its length. It would also have dropped, without a
 sign, any test that does less under `-short`.
