@@ -17,7 +17,7 @@ No run lost an acknowledged commit, paid twice, or read a stale row.
 
 ## The recorded runs
 
-**The ledger** is [`ledgercheck`](../../checks/ledgercheck/README.md) with `--secure --nodes-per-region 3`. It has 24 forms of payment on a few hot rows, and so commits only about 40 payments a second, though it fills its cores.
+**The ledger** is [`ledgercheck`](../../checks/ledgercheck/README.md) with `--secure --nodes-per-region 3`. It has 24 forms of payment on a few hot rows, and so commits only about 35 payments a second, though it fills its cores.
 
 **The crossed runs** have two loads at once. The first has 1,200 connections. It finds the cluster's peak of whole transfers, and then offers half of that. A tenth of its transfers pay one merchant, and a fiftieth lock two of eight rows.
 It checks each attempt against the rows, the keys and the balances, and reads some acknowledged transfers at once through another node. The second load has transfers, fresh and stale reports, COPYs, index builds, splits, merges and changes of home.
@@ -27,7 +27,7 @@ Its reports must fit one order that agrees with real time. It also probes six st
 | --- | --- | --- | --- | --- |
 | 1. Ledger, seed 701, `--backups --payers 150 --duration 9m` | 0.1.0 | 15, one at a time | 100,833 transactions, 12 restores | **D16 failed.** Two payments got no answer in 45 s. Their node was stopped by a fault after 12 and 24 s of that. 53 other promises passed. |
 | 2. Crossed, seed 711, 3,115 of 6,231 a second | 0.1.0 | Nine: the six below, and three of them again | 1,040,667 transfers, 30,314 reads | **Failed** by the merchant's stall, with waits of up to 107 s. The first load's record was right. The second has **no verdict**, as its script audited the COPYs with a role that could not read them. |
-| 3. Crossed, seed 711, 2,963 of 5,925 | 0.1.0 with the fix of that stall | The six below | 834,005 transfers, 23,261 reads, 340 reports | Passed |
+| 3. Crossed, seed 711, 2,963 of 5,925 | Just before 2de4869a, with the fix of that stall | The six below | 834,005 transfers, 23,261 reads, 340 reports | Passed |
 | 4. Ledger, seed 703, `--overlap --payers 60 --duration 7m` | 71bf4678 | 11, most beside a second: emptied and old disks, a drain, a decommission, a replacement and an overload among them | 69,560 transactions | Passed |
 | 5. Crossed, seed 712, 3,196 of 6,393 | 0.1.0 and 71bf4678 together | Three losses amid a roll, in which ten nodes went forward and five back; two regions that could not hear; two pauses | 756,442 transfers, 20,800 reads, 303 reports | Passed. Every stretch took a write within 2.7 s. |
 
@@ -42,7 +42,7 @@ These were the faults of run 3. The wait is that of the first load's slowest tra
 | A region comes back while those ranges merge | 1.6 s | 2.8 s |
 | A region is lost while two witnesses elsewhere run a fifth of the time | 1.6 s | 2.9 s |
 
-**Starving all nodes did not repeat the stop of 110 s** that an earlier check had seen after a cut. In runs 2 and 3, some 10 to 50 transfers a second went on committing after the cut had healed, and about 2,000 within 5 s of the cores' return.
+**Starving all nodes did not repeat the stop of 110 s** that an earlier check had seen after a cut. In runs 2 and 3, some 10 to 50 transfers a second went on committing after the cut had healed, and about 1,900 a second within 6 s of the cores' return.
 In run 3 the slowest transfer of each second then stayed near 2.3 s for about 40 s, where it had been 0.6 s, and the rate was about a sixth short. We did not find out why.
 
 ## The changes just before 0.1.0
