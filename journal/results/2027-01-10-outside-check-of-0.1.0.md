@@ -55,10 +55,37 @@ So these are [the known collapse of serial ids](../bugs/5e2a1ea6/z1-serial-ids-c
 - **D43 was wrong,** and failed in a second run too. It made 15 slots in a row under a retention of 10 s. A slot takes 0.8 s here, as at cb830dda, where it took 0.33 s at 5e2a1ea6.
   So the slot that is to stay current was lost before its consumer began. The test now makes them side by side (cfec8123), and then passed on 0.1.0.
 - **D77** saw a payment take 3.6 s beside a large INSERT, where it allows 2. Two nodes logged syncs of 1.0 and 2.1 s in that test.
+  [Earlier builds](../test-runs.md) failed alike on a busy machine, and passed on a quiet one. We had no quiet machine for it.
+
+## The repeats on e239c5e6
+
+That build has the later fixes of hot rows, groups, shedding, liveness, COPY and `ctid`. Only six minutes were left for it, and all runs were crowded, at a load of 70 to 325.
+
+| Run | Result |
+| --- | --- |
+| Faults; reports; rights and SQL | 59 of 59; 12 of 12; 3 of 3 |
+| `checks/run old-builds e1194d8c`, plain and encrypted | All rows that 0.1.0 had written agreed. |
+| The failed seed `promises 9203` | Passed |
+| `checks/run ledger groups`, for 3 of its 8 minutes | Passed. The payments of 0.1.0 had hung later in that seed, so this does not show them to be mended. |
+| `checks/run ledger overlap`, for 2 of its 8 minutes | Passed. That covers the moment at which 0.1.0 had sent clients away. |
+| D77 | **Failed** again, with 3.4 s beside the same INSERT. The gateway logged waits of 0.9 s for a sync and 1.3 s for a shard, with its cores 9% idle. |
+| The failed seed `ledger 291000302 overlap` | Stopped as it began, since it could not have ended in time |
+
+The bugs, the hunt, the other commands and the seeds 7103 and 7401 were **not repeated** on it. `ledger 7402 groups` and `ledger 291000302 overlap` ran on neither build.
+
+## The verdicts
+
+| What was asked | Verdict |
+| --- | --- |
+| Every command of the checks has run, and nothing is lost, doubled or stale. | Met on 0.1.0, but for the two seeds above. Not all commands pass: `groups`, `overlap`, two failed seeds, D19 and D77 failed by a wait or an error. [The recorded check](2027-01-10-recorded-check-of-0.1.0.md) and the fresh seeds are not part of this page. |
+| After a later fix, the commands that it touches are repeated. | **Met only in part.** The full runs of the ledger, which the fixes of hot rows touch most, are missing. |
+| The faults, the bugs and the hunt pass, but for KB30, KB31 and KB40. | Met on 0.1.0 only with repeats: Z1 passed in one run of four, and the case of lost power in one of three. KB44 was not run. On the later build only the faults were. |
+| The folders, backups and archives of every release open whole. | Met on 0.1.0 for all six. The later build was tried only on those of 0.1.0. |
+| Each open bug has a line in the known issues, and a test that is expected to fail. | Each has its line. **Not each has such a test.** The table below names the others, and a command where we know of one. We did not run those benchmarks. |
 
 ## The open bugs and their tests
 
-These are the rows of [the known issues](../../docs/known-issues.md), in their order. A test that is named here is expected to fail, unless the row says otherwise.
+These are the rows of [the known issues](../../docs/known-issues.md). A test that is named here is expected to fail, unless the row says otherwise.
 Those with a star were added in this check. The last section of that page, on speed and size, is judged by the benchmarks.
 
 | Known issue | Its test, or else what shows it |
@@ -66,6 +93,7 @@ Those with a star were added in this check. The last section of that page, on sp
 | A loss with no CPU to spare | `TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare` |
 | A loss under TLS | `TestALossUnderTLSStopsNoRangeOfSmallNodesFor10s` |
 | Requests time out in their pools | No test. [A benchmark](../seconds-of-a-loss.md#what-stands-in-the-way) |
+| A busy account is slow to work off a backlog | No test. [A benchmark on 50 machines](../fifty-machines.md#the-sixth-cluster) |
 | A loss among 1,000 nodes | No test. [A benchmark on 100 machines](../bugs/new-a-thousand-nodes-choke.md) |
 | Lossy links | `TestASchemaChangesWithin10sBesideLinksThatBreakInStepWithTheProbes` |
 | A schema change waits for a rewrite | `TestASchemaChangeDoesNotWaitForARewriteLateInABlock`, and `TestASchemaChangeDoesNotWaitForARewriteThatDoesMore`\* |
@@ -99,3 +127,5 @@ Those with a star were added in this check. The last section of that page, on sp
 | A unique generated column after an upgrade | `TestAWriteDoesNotWaitForTheRenewalOfAUniqueGeneratedColumn`\* |
 | Writers are slow while an upgrade rebuilds an index | No test. [A benchmark](../../docs/benchmarks.md#upgrading) |
 | `node drain` is refused after a split | No test, since it lasts only until the node hears of the split. `checks/run ledger overlap` met the same refusal in a decommission. |
+| A false warning while a cluster forms | No test, since it is a race on a busy machine |
+| A payment waits over a second amid restarts | No test, as it was seen once. [A benchmark](../../docs/benchmarks.md#upgrading) |
