@@ -300,3 +300,6 @@ A range that has moved or merged refuses the prepare, and a copy that is sent ag
 | A case of shedding tells the model how many cores its node has (743f6bba). | Yes. It has the same figures and verdict, and is newer than 0.1.0. |
 | `.ci/race` skips no test (20a161fe), `verify` has one more rare scenario (53629536), and the check of old builds has 0.1.0 (4a417469). | Stricter. |
 | A planted bug and a lint follow a moved function (8ae8ca37). | Yes |
+
+One change of 53629536 was read later, by another reader. `bench upgrade` now tries a refused `node drain` five times, a second apart, where it had failed at once. That is looser. The manual tells operators to
+repeat it, and the known issues list the refusal. The limits on payments are the same.
