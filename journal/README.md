@@ -193,6 +193,7 @@ These twenty entries explain most of the design, in this order.
 - [The model after 0.1.0](results/2027-01-10-model-after-0.1.0.md)
 - [An outside check of 0.1.0](results/2027-01-10-outside-check-of-0.1.0.md)
 - [A recorded check of 0.1.0, and of the builds after it](results/2027-01-10-recorded-check-of-0.1.0.md)
+- [Fresh seeds from 0.1.0 on](results/2027-01-10-seeds-after-0.1.0.md)
 - [A recorded check of 5e2a1ea6](results/2027-01-09-recorded-check-of-5e2a1ea6.md)
 - [A recorded check of the fixes of 5e2a1ea6](results/2027-01-09-recorded-check-of-the-fixes.md)
 - [A recorded check of fc9ab64e](results/2027-01-09-recorded-check-of-fc9ab64e.md)
