@@ -1,13 +1,27 @@
 # The model after 0.1.0
 
-These runs are of 71bf4678, which is release 0.1.0 with its first fixes. They had TLS, default settings and an ordinary role, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else.
+These runs are of 71bf4678 and the later e239c5e6, which are release 0.1.0 with its first fixes. They had TLS, default settings and an ordinary role, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else.
 Every run passed the ledger's check, and no transfer failed or was left unanswered. A cell has the runs in their order. "Host wait" is how long that machine's cores waited for its host's, in seconds, summed over the cores.
 
     M="regionfast bench ledger --secure --nodes-per-region 3 --cores-per-region 3 --accounts 2000000 --ranges 36000 --memory 3GiB"
 
+## A steady load
+
+`$M --steps FILE --drain 10s` ran e239c5e6. The host waits were 18, 12 and 66 s, in runs of about 517 s. Every step achieved what was offered, and held a p99 of 200 ms. No node used over 1,920 MiB.
+
+| Step | Cluster's age at its start, s | Median, ms | p99, ms | p99.9, ms | Longest, ms | CPU, µs | Cores busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 12,500/s for 310 s | 61; 60; 56 | 92; 88; 91 | 177; 169; 171 | 340; 230; 242 | 616; 523; 510 | 836; 801; 837 | 70; 67; 70 |
+| 12,500/s for 60 s | 376; 374; 370 | 87; 89; 89 | 168; 169; 169 | 200; 215; 205 | 388; 347; 365 | 775; 802; 810 | 65; 67; 67 |
+| 15,000/s for 60 s | 440; 438; 434 | 92; 92; 92 | 175; 173; 173 | 342; 268; 266 | 543; 488; 565 | 728; 750; 737 | 73; 75; 74 |
+
+At 15,000 a second, five, four and six of the 60 seconds had a p99 over 200 ms, and the worst had 434. We tried no higher rate.
+
+**We do not claim a gain over [fd111f1a](2027-01-10-model-before-0.1.0.md),** whose p99 at that rate was 215 to 265 ms. It ran on another host, and had been aged at 15,000 a second. The two builds were not run in turns.
+
 ## us-east is cut off
 
-Each run had a fresh cluster, and took about 130 s.
+Each run of 71bf4678 had a fresh cluster, and took about 130 s.
 
     $M --rate R --warm-up 10s --duration 45s --drain 10s --lose us-east --lose-how cut --lose-at 10s --settle-for 10s
 
