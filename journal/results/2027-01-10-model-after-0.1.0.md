@@ -73,3 +73,46 @@ We had [suspected `--function`](../cold-gateway.md#five-nodes-beside-cb830dda) o
 So three runs show no difference, and do not rule out one of a few percent.
 
 **With one node in a region, the standard transfer's median rises from about 105 ms at 6,000 a second to about 148 ms at 9,000,** in both builds, with the cores only 60% busy. We did not look for the cause.
+
+## Other losses
+
+These runs are of 97ea92f8, whose program is that of e239c5e6. The first test adds `--no-sweep --fixed-pools` to the cut at 12,000/s, with the default of 17,500 connections.
+The second is [the loss on 25 small nodes](2027-01-10-mended-client.md#the-loss-on-25-small-nodes).
+
+| Test | Host wait, s | Verdict | Longest wait, s | Waits over 2 s | Every range written, s | Normal after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Fixed pools; the target is 3 s | 2 | missed | **6.1** | 6,626 | not tried | **32** |
+| | 6 | missed | **4.9** | 1,786 | not tried | **16** |
+| | 3 | missed | **3.6** | 1,904 | not tried | **27** |
+| 25 small nodes; the target is 10 s | 1 | met | 6.2 | 3,012 | 7.1 | 7 |
+| | 1 | met | 5.1 | 1,916 | 5.2 | 5 |
+| | 2 | missed | **10.7** | 5,940 | **11.0** | **22** |
+
+## A starved node
+
+There was time for only one run of 97ea92f8, whose host wait was 2 s. The target is a p99 of 400 ms from the fourth second on. The verdict on the loss of eu-central, which covers all three phases, was missed.
+
+    tools/slow_node.py --loops 5,0,1 --at 7 --seconds 8 --away eu-central -- bin/regionfast --rate 7500 --ranges 12000 --accounts 200000 --settle-for 3s --drain 5s
+
+| Phase | p99 of each second, ms |
+| --- | --- |
+| Five sixths of the core lost | 3,473, 2,687, 1,704, **950**, **410**, 258, 209, 193 |
+| The core is back | 188, 188, 201, 193, 188, 418, 225, 270 |
+| Half of it lost | 279, 193, 270, 242, 188, 197, 188, 188 |
+
+## Other schemas on five nodes, in turns with cb830dda
+
+These ran like the two ledgers above, but with steps of 7 s after 2 s of warming up. `serial` had 400 ranges. Each first step includes a cold start.
+The host waits were 3, 2 and 2 s for cb830dda, and 3, 4 and 18 s for 97ea92f8.
+
+| Ledger | Offered | CPU of cb830dda, µs | Of 97ea92f8 | p99 of cb830dda, ms | Of 97ea92f8 |
+| --- | --- | --- | --- | --- | --- |
+| `serial` | 2,000 | 1,865; 1,805; 1,727 | 1,821; 1,818; 1,816 | 724; 911; 739 | 1,346; 517; 845 |
+| | 4,000 | 1,398; 1,341; 1,324 | 1,306; 1,326; 1,378 | 179; 162; 163 | 183; 183; 183 |
+| | 6,000 | 1,289; 1,065; 1,078 | 1,088; 1,064; 1,072 | 1,575; 173; 174 | 376; 179; 186 |
+| `mixed` | 2,500 | 1,574; 1,468; 1,364 | 1,476; 1,442; 1,523 | 359; 336; 338 | 382; 372; 380 |
+| | 5,000 | 1,692; 1,367; 1,343 | 1,225; 1,288; 1,280 | 3,011; 1,454; 864 | 630; 833; 1,329 |
+| | 7,500 | 1,200; 1,036; 1,060 | 974; 964; 1,030 | 2,499; 1,194; 1,368 | 421; 277; 504 |
+
+**`serial` waits longer at 4,000 a second,** by 20 ms at p99 and 12 ms at the median, with the same CPU. We did not look for the cause.
+`mixed` has a p99 about 40 ms higher in its cold first step, and does better at the higher rates. At 7,500 it achieved 7,441 to 7,508, where cb830dda achieved 6,660 to 7,153.
