@@ -29,7 +29,7 @@ type Version int
 // The versions that this binary reads and writes. They are at most one apart.
 const (
 	Oldest Version = 25
-	Newest Version = 25
+	Newest Version = 26
 )
 
 // Config is what a Gate needs.
