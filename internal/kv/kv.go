@@ -100,8 +100,9 @@ type Options struct {
 	Ticket Ticket
 	// MayWrite says that writes may follow the transaction's reads, so that a Get may wait for its turn: see Habit.
 	MayWrite bool
-	// MayPresume, if not nil, reports whether the running statement may put its errors off: see Op.MayPresume.
-	MayPresume func() bool
+	// MayPresume, if not nil, reports whether the running statement may put off the errors of some keys: see Op.MayPresume.
+	// areRandom says that they all have Op.IsRandom.
+	MayPresume func(areRandom bool) bool
 	// Catalog is nil for a transaction that relies on no cached catalog.
 	Catalog Catalog
 	// Guard, if not nil, sets conditions on the commit.
@@ -289,6 +290,8 @@ type Op struct {
 	// agrees. If it is taken after all, a later statement or Commit fails with Duplicate, or with ErrConflict if the
 	// transaction has read that it is free.
 	MayPresume bool
+	// IsRandom says that part of an Absent's key has just been drawn at random, so that nobody else can have that key.
+	IsRandom bool
 	// Selects, if not nil, says that a Lock or a Delta is of no use unless the key has a row that passes these clauses.
 	// If it has none, the transaction may read that at its snapshot, and not wait for another's lock. Row is then nil,
 	// and Done false.

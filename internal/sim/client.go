@@ -50,6 +50,8 @@ type order struct {
 	inCrowd     bool          // it may be refused for such a queue before it has waited long
 	large       bool          // it may be refused for its size
 
+	checksKeysLate bool // its client has accepted that a new key may be presumed to be free
+
 	usesView, replacesView base.Key // see catalog.go
 	fingerprint            uint64   // by which a gateway knows it when it is sent again, or zero until that is needed
 }
@@ -249,6 +251,8 @@ type session struct {
 	pin         *viewPin
 	habitual    bool
 	uses        []byte // the catalog that it was planned with
+
+	checksKeysLate bool // as in order
 }
 
 var (
@@ -279,7 +283,8 @@ func (s *session) run(o *order, guess bool) error {
 	options.Queueing = s.queueing
 	s.speculated = false
 	options.MayWrite = o.habitual
-	options.MayPresume = func() bool { return !o.whole }
+	options.MayPresume = func(bool) bool { return o.checksKeysLate && !o.whole }
+	s.checksKeysLate = o.checksKeysLate
 	s.presumed = nil
 	s.habitual = o.habitual
 	if o.planned {
@@ -417,7 +422,7 @@ func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 		case op.Kind == kv.Get:
 			locks := s.queueing != nil && slices.Contains(s.queueing.LostRows, op.Key)
 			s.note(history.Step{Kind: history.Get, Key: op.Key, Row: op.Row, Locks: locks})
-		case op.Duplicate != nil:
+		case op.Duplicate != nil && s.checksKeysLate: // anybody else has been told that it holds a free key
 			op.Duplicate.Err = errDuplicate
 			s.presumed = append(s.presumed, history.Step{Kind: history.Lock, Key: op.Key})
 			s.note(history.Step{Kind: history.Presume, Key: op.Key})

@@ -31,6 +31,11 @@ func insertingNew(key base.Key) statement {
 }
 
 func lockAndInsert(c *cluster, o *order) {
+	lockAndClaim(c, o)
+	o.checksKeysLate = true
+}
+
+func lockAndClaim(c *cluster, o *order) {
 	o.whole, o.speculative, o.ships, o.shipsFirst = false, false, false, false
 	key := referenceOf(c.Now())
 	o.statements = []statement{updating(c.anyAccount(), kv.Lock, kv.Wait), insertingNew(key)}
@@ -53,6 +58,12 @@ func TestInsertsOfNewKeysAmidFaults(t *testing.T) {
 		striking(split, moveHome, killSome, pauseSome, cutTraffic))
 }
 
+// Without the setting, even a transaction that fails must have found its key free in a state that is not stale.
+func TestClaimsOfNewKeysAmidFaults(t *testing.T) {
+	runScenario(t, busy(lockAndClaim, lockAndClaim, lockAndClaim, lockAndInsert, read, writeAhead),
+		striking(split, moveHome, killSome, pauseSome, cutTraffic))
+}
+
 // timing measures a statement.
 func timing(took *time.Duration, run statement) statement {
 	return func(s *session) error {
@@ -67,7 +78,7 @@ func TestAnInsertOfANewKeyTakesNoTrip(t *testing.T) {
 		c.pin(world.USEast)
 		c.pass(2 * second)
 		var took time.Duration
-		pay := c.send(c.in(world.EUWest)[0], &order{prompt: true, statements: []statement{
+		pay := c.send(c.in(world.EUWest)[0], &order{prompt: true, checksKeysLate: true, statements: []statement{
 			updating("a0", kv.Lock, kv.Wait), timing(&took, insertingNew("h1")),
 		}})
 		c.within(patience, "it commits", allCommitted(pay))
@@ -98,7 +109,7 @@ func TestAWrongPresumptionGivesNoOtherAnswer(t *testing.T) {
 				c.pin(world.USEast)
 				c.pass(2 * second)
 				twinCommits := func(s *session) error {
-					twin := c.send(c.in(world.USEast)[0], &order{prompt: true, statements: []statement{
+					twin := c.send(c.in(world.USEast)[0], &order{prompt: true, checksKeysLate: true, statements: []statement{
 						insertingNew("h1"), updating("a0", kv.Lock, kv.Wait),
 					}})
 					for !twin.ended() {
@@ -112,7 +123,7 @@ func TestAWrongPresumptionGivesNoOtherAnswer(t *testing.T) {
 					return nil
 				}
 				statements := slices.Concat(test.before, []statement{insertingNew("h1"), twinCommits}, test.after, []statement{goOn})
-				repeat := c.send(c.in(world.EUWest)[0], &order{prompt: true, statements: statements})
+				repeat := c.send(c.in(world.EUWest)[0], &order{prompt: true, checksKeysLate: true, statements: statements})
 				c.within(patience, "it ends", repeat.ended)
 				if !errors.Is(repeat.err, test.want) || wentOn != (test.after == nil) {
 					c.fail("it has ended with %v, and has come to its commit: %v", repeat.err, wentOn)

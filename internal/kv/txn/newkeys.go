@@ -13,9 +13,13 @@ import (
 	"regionfast/internal/kv/txn/buffer"
 )
 
-// An INSERT must know that its unique keys are free. An ORM sends one for each row, and holds its accounts' locks
-// meanwhile. But nearly every such key is new, and the replica in this region has nearly every old one. So if that
-// replica has never seen the keys, the transaction presumes that they are free, takes no lock, and has its commit check:
+// An INSERT must know that its unique keys are free, so it locks them at their leaseholders. That is a trip for each
+// statement of an ORM, which holds its accounts' locks meanwhile. Nothing cheaper can be right for every key, since only a
+// leaseholder knows of the latest commits and of open transactions.
+//
+// But nobody else can have a key that was just drawn at random, and an application may accept a late error for any key:
+// see kv.Options.MayPresume. If the replica in this region has never seen such keys, the transaction presumes that they
+// are free, takes no lock, and has its commit check:
 //
 //	--peek--> a replica near by          no version, and no prepare: the INSERT is answered
 //	--prepare, if absent--> leaseholder  refused, if a twin has got there first
@@ -98,7 +102,7 @@ func (t *Txn) mayPresume(ops []*kv.Op) bool {
 	if !t.isLocking() || t.job != nil || !t.inStatement || t.buf.Reads() > t.buf.KeptReads() {
 		return false
 	}
-	sparesTrip := false
+	sparesTrip, areRandom := false, true
 	for _, op := range ops {
 		e := t.buf.Entry(op.Key)
 		entry := t.c.cfg.Router.RangeOf(op.Key)
@@ -110,8 +114,9 @@ func (t *Txn) mayPresume(ops []*kv.Op) bool {
 		} else if t.c.cfg.Router.IsFar(entry) {
 			return false
 		}
+		areRandom = areRandom && op.IsRandom
 	}
-	return sparesTrip && t.options.MayPresume != nil && t.options.MayPresume()
+	return sparesTrip && t.options.MayPresume != nil && t.options.MayPresume(areRandom)
 }
 
 // keepFirst forgets the keys of a statement that starts again.

@@ -36,12 +36,13 @@ func ormLedger(t *testing.T, nodesPerRegion int) *localcluster.Cluster {
 		CREATE UNIQUE INDEX one_reference ON transfers (lower(reference));
 		CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts);
 		CREATE TABLE outbox (id serial PRIMARY KEY, payload text);
+		CREATE TABLE receipts (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
 		CREATE TABLE fees (id int PRIMARY KEY, amount numeric);
 		CREATE ROLE app LOGIN;
 		GRANT ALL ON ALL TABLES IN SCHEMA public TO app;
 		GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO app`, "")
 	admin.expect("INSERT INTO accounts SELECT g, 1000 FROM generate_series(1, 1000) g; INSERT INTO fees VALUES (1, 0)", "")
-	const tables = "'accounts', 'transfers', 'entries', 'outbox', 'fees'"
+	const tables = "'accounts', 'transfers', 'entries', 'outbox', 'receipts', 'fees'"
 	const setHomes = "SELECT count(regionfast.set_home(t, NULL::text, NULL, '%s')::text) >= 0 FROM unnest(ARRAY[%s]) t"
 	admin.expect(fmt.Sprintf(setHomes, leasesRegion, tables), "t")
 	const elsewhere = "SELECT count(*) FROM regionfast.ranges WHERE home_region <> leaseholder_region"
@@ -59,8 +60,11 @@ func TestAnORMsLedger(t *testing.T) {
 	for _, nodesPerRegion := range []int{3, 1} {
 		t.Run(fmt.Sprint(nodesPerRegion, " in each region"), func(t *testing.T) {
 			c := ormLedger(t, nodesPerRegion)
+			t.Run("claims", func(t *testing.T) { keysAreHeld(t, c) })
+			t.Run("trips", func(t *testing.T) { countTrips(t, c, nodesPerRegion, "off") })
+			talkTo(t, c.In(clientsRegion)[0], "admin").expect("ALTER ROLE app SET regionfast.late_unique_checks = on", "")
 			t.Run("duplicates", func(t *testing.T) { duplicatesFail(t, c) })
-			t.Run("trips", func(t *testing.T) { countTrips(t, c, nodesPerRegion) })
+			t.Run("trips with late checks", func(t *testing.T) { countTrips(t, c, nodesPerRegion, "on") })
 		})
 	}
 }
@@ -127,11 +131,14 @@ func tripsOf(t *testing.T, clients []talker, statements []string, want []int) []
 	return trips
 }
 
-func countTrips(t *testing.T, c *localcluster.Cluster, nodesPerRegion int) {
+func countTrips(t *testing.T, c *localcluster.Cluster, nodesPerRegion int, lateChecks string) {
 	var clients []talker
 	for _, n := range c.In(clientsRegion) {
-		clients = append(clients, talkTo(t, n, "app"))
+		client := talkTo(t, n, "app")
+		client.expect("SET regionfast.late_unique_checks = "+lateChecks, "")
+		clients = append(clients, client)
 	}
+	check := map[string]int{"off": 1, "on": 0}[lateChecks]
 	var statements []string
 	var want []int
 	for _, step := range []struct {
@@ -142,9 +149,10 @@ func countTrips(t *testing.T, c *localcluster.Cluster, nodesPerRegion int) {
 		{"SELECT amount FROM fees WHERE id = 1", 0, 1},
 		{"SELECT balance FROM accounts WHERE id IN (@, 500 + @) ORDER BY id FOR UPDATE", 1, 1},
 		{"UPDATE accounts SET balance = 999 WHERE id = @", 0, 0},
-		{"INSERT INTO transfers (reference, payer) VALUES (gen_random_uuid(), @) RETURNING id", 0, 0},
-		{"INSERT INTO entries (account) VALUES (@), (500 + @) RETURNING id", 0, 1}, // a draw needs its witnesses
-		{"INSERT INTO outbox (payload) VALUES ('paid') RETURNING id", 0, 1},
+		{"INSERT INTO transfers (reference, payer) VALUES (gen_random_uuid(), @) RETURNING id", check, check},
+		{"INSERT INTO receipts DEFAULT VALUES RETURNING id", 0, 0},                             // nobody else can have a random key
+		{"INSERT INTO entries (account) VALUES (@), (500 + @) RETURNING id", check, 1 + check}, // a draw needs its witnesses
+		{"INSERT INTO outbox (payload) VALUES ('paid') RETURNING id", check, 1 + check},
 		{"SELECT balance FROM accounts WHERE id = 800 + @", 1, 1},
 		{"UPDATE accounts SET balance = 1001 WHERE id = 500 + @", 0, 0},
 		{"COMMIT", 1, 1},

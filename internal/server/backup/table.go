@@ -103,7 +103,9 @@ func resetSettings(ctx context.Context, conn *pgconn.PgConn) error {
 		batch.ExecParams("SELECT pg_catalog.set_config($1, $2, false)", [][]byte{[]byte(name), []byte(value)}, nil, nil, nil)
 	}
 	for name, value := range settings.BuiltIn {
-		set(name, value)
+		if name != settings.LateUniqueChecks { // which changes no row, and which a node of 0.1.0 would refuse
+			set(name, value)
+		}
 	}
 	set("search_path", "pg_catalog")
 	return conn.ExecBatch(ctx, batch).Close()

@@ -13,8 +13,8 @@ import (
 
 func init() {
 	// The last of these names is that of the extension uuid-ossp.
-	define("gen_random_uuid uuidv4 uuid_generate_v4", nil, types.UUID, func(*env, []value) (value, error) {
-		return stampUUID(randomUUID(), 4), nil
+	define("gen_random_uuid uuidv4 uuid_generate_v4", nil, types.UUID, func(env *env, _ []value) (value, error) {
+		return stampUUID(env, randomUUID(), 4), nil
 	}).volatile()
 	define("uuidv7", nil, types.UUID, uuidv7).volatile()
 	define("uuidv7", of(types.Interval), types.UUID, func(*env, []value) (value, error) {
@@ -36,11 +36,13 @@ func randomUUID() (id [16]byte) {
 	return id
 }
 
-// stampUUID sets the version and the variant.
-func stampUUID(id [16]byte, version byte) value {
+// stampUUID sets the version and the variant of a new UUID, and notes it among the statement's.
+func stampUUID(env *env, id [16]byte, version byte) value {
 	id[6] = id[6]&0x0f | version<<4
 	id[8] = id[8]&0x3f | 0x80
-	return types.NewString(string(id[:]))
+	text := string(id[:])
+	env.RandomUUIDs = [2]string{text, env.RandomUUIDs[0]}
+	return types.NewString(text)
 }
 
 // uuidv7 begins with the milliseconds since 1970, and 12 bits of their fraction. It rises within a session.
@@ -55,7 +57,7 @@ func uuidv7(env *env, _ []value) (value, error) {
 	env.LastUUIDTick = tick
 	id := randomUUID()
 	binary.BigEndian.PutUint64(id[:], uint64(tick>>fractionBits<<16|tick%(1<<fractionBits)))
-	return stampUUID(id, 7), nil
+	return stampUUID(env, id, 7), nil
 }
 
 func uuidVersion(id string) (_ byte, ok bool) { return id[6] >> 4, id[8]&0xc0 == 0x80 }

@@ -275,6 +275,9 @@ func (d *change) routineSetting(r *catalog.Routine, s *pg.VariableSetStmt) {
 	} else if s.Kind != pg.VariableSetKind_VAR_SET_CURRENT {
 		return
 	}
+	if name == settings.LateUniqueChecks { // a node of 0.1.0 could not call the routine
+		check(sqlerr.Unsupported("setting %s for a routine", name).WithHint("Set it for a database, a role or a session."))
+	}
 	trial := settings.Defaults()
 	check(trial.Set(name, value))
 	r.Settings = append(r.Settings, [2]string{name, value})

@@ -303,6 +303,9 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		return err
 	}
 	c.prepare(p.Slots, p.Caches)
+	if c.outer == nil {
+		c.Env.RandomUUIDs = [2]string{}
+	}
 	if !c.Env.Pinned {
 		c.Env.Rules = p.Rules
 	}

@@ -330,6 +330,7 @@ func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, row
 	}
 	if earlier := c.writes.pending(key); earlier == nil {
 		op := kv.Op{Kind: kv.Absent, Key: key, MayPresume: !index.Def.Building && c.Sink == nil}
+		op.IsRandom = t.hasRandomKey(c, index)
 		c.ask(op, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
 	} else if earlier.exists() {
 		return t.duplicate(c, index, rowKey, stored)
@@ -337,6 +338,18 @@ func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, row
 		earlier.reinserts = !catalog.ViewerOf(c.Env).Scope().Replicates // a subscription makes some updates in this way
 	}
 	return c.stage(key, value, put)
+}
+
+// hasRandomKey reports whether the key of the row in t.Row has a column whose value the statement has drawn at random.
+func (t *Target) hasRandomKey(c *Context, index *Index) bool {
+	drawn := c.Env.RandomUUIDs[:]
+	if drawn[0] == "" || index.Records { // whose entries are claimed when t.Row has moved on
+		return false
+	}
+	return slices.ContainsFunc(index.Keys, func(key *Expr) bool {
+		isUUID := key.Op == Column && key.Type == types.UUID && !c.slots[key.Slot].IsNull()
+		return isUUID && slices.Contains(drawn, c.slots[key.Slot].Str())
+	})
 }
 
 // oldRow is a row that is being updated or deleted. The zero oldRow stands for none.

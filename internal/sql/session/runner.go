@@ -130,11 +130,15 @@ func (r *runner) beginKV(options kv.Options, writable bool) kv.FullTxn {
 	return r.s.engine.config.DB.Begin(options)
 }
 
-// mayPresume reports whether the error for a duplicate key may come after its statement. It may not if anyone could catch
-// it and go on, or if the client has said SET CONSTRAINTS ALL IMMEDIATE. A whole transaction takes locks only once a guess
-// has failed.
-func (r *runner) mayPresume() bool {
+// mayPresume reports whether the error for a duplicate key may come after its statement. That takes a key which cannot be
+// a duplicate, or else settings.LateUniqueChecks. Even then it may not if anyone could catch the error and go on, or if the
+// client has said SET CONSTRAINTS ALL IMMEDIATE. A whole transaction takes locks only once a guess has failed.
+func (r *runner) mayPresume(areRandom bool) bool {
 	s := r.s
+	current := &s.settings.current
+	if !areRandom && (!current.ChecksKeysLate || current.LockTimeout != 0) { // the timeout would not bound a later wait
+		return false
+	}
 	t := &s.txn
 	isImmediate := len(t.timing) > 0 && t.timing[0].names == nil && !t.timing[0].deferred
 	mayCatch := t.savepoints != nil || s.routines.enclosures > 0

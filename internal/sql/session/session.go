@@ -70,7 +70,7 @@ type Session struct {
 type boundMethods struct {
 	runOnce, emit func() error
 	warm          func()
-	mayPresume    func() bool
+	mayPresume    func(areRandom bool) bool
 }
 
 // NewSession opens a session with the parameters of a client's startup message ("user", "database",

@@ -41,6 +41,17 @@ func orderOpenDraws(v *Values, name, text string) (string, error) {
 	return OnOff(on), err
 }
 
+// LateUniqueChecks lets a statement of a transaction block leave the check of a new unique key to the commit. That spares
+// an ORM a trip for each INSERT whose keys are far away. It is off because the statement may then succeed on a key that is
+// taken. Turn it on for an application that does nothing outside the database before its COMMIT, and that expects 23505 at
+// any statement: see journal/unique-keys-at-once.md.
+const LateUniqueChecks = "regionfast.late_unique_checks"
+
+func lateUniqueChecks(v *Values, name, text string) (_ string, err error) {
+	v.ChecksKeysLate, err = Bool(name, text)
+	return OnOff(v.ChecksKeysLate), err
+}
+
 // AsOf makes a session read the past. The session turns a time into an LSN before it sets this.
 const AsOf = "regionfast.as_of"
 
@@ -110,6 +121,7 @@ var parameters = []parameter{
 	{MaxStaleness, "0", false, duration(func(v *Values) *time.Duration { return &v.MaxStaleness })},
 	{IdempotencyKey, "", false, nil},
 	{OrderOpenDraws, "on", false, orderOpenDraws},
+	{LateUniqueChecks, "off", false, lateUniqueChecks},
 	{ReadOnly, "off", false, nil},
 	{"statement_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
 	{"lock_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.LockTimeout })},

@@ -44,6 +44,8 @@ type edition struct {
 	DefaultReadOnly bool
 	// UnorderedOpenDraws says that OrderOpenDraws is off.
 	UnorderedOpenDraws bool
+	// ChecksKeysLate says that LateUniqueChecks is on.
+	ChecksKeysLate bool
 	// DefaultIsolation is what the client has asked for, if anything. It gets SERIALIZABLE, and is shown that.
 	DefaultIsolation          Level
 	HideNotices, HideWarnings bool

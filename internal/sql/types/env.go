@@ -32,6 +32,7 @@ type Env struct {
 	Names            Names           // may be nil
 	Session          any             // for the functions that other packages give to builtin.Register
 	LastUUIDTick     int64           // the time in the session's last uuidv7()
+	RandomUUIDs      [2]string       // the latest that the running statement has drawn, so that no client knows them yet
 	OnlyASCIILetters bool            // the function that is being called has the collation "C"
 
 	// Clock is clock_timestamp(), and may be nil. It may wait for locks, so its error must end the statement.
