@@ -84,6 +84,30 @@ func TestALeftoverKeepsTheRowsAndTheRecordsOfItsLog(t *testing.T) {
 	}
 }
 
+// The range may have carried on without the log's last outcome, and may send a snapshot that still has its record.
+func TestNoSnapshotAndNoMergeBuildsOnRowsThatALogOnlyGuesses(t *testing.T) {
+	commit := &state.Command{Kind: state.Resolve, Txn: txnAt(5), Time: 7}
+	for name, c := range map[string]struct {
+		log   []*state.Command
+		sound bool
+	}{
+		"a record":               {[]*state.Command{preparing(writingNew("x"))}, true},
+		"a commit of other keys": {[]*state.Command{preparing(writingNew("a")), commit}, true},
+		"a commit":               {[]*state.Command{preparing(writingNew("x")), commit}, false},
+	} {
+		w := newStill(t)
+		r := w.follower(c.log...)
+		r.state.CompleteThrough = 3
+		r.state.Into = &directory.Descriptor{ID: 7, Generation: 1}
+		w.loseTheOthers()
+		r.shard.repair.LeaveRows(r.outside(), "m")
+		left := w.store.storage.Spans.LeftWithin(base.Point("m"))
+		if isCopy := w.copyOf(9, "m").Through != 0; isCopy != c.sound || left[0].Frozen() != c.sound {
+			t.Errorf("with %s in its log, it is a copy: %t; a merge may take it: %t", name, isCopy, left[0].Frozen())
+		}
+	}
+}
+
 func addingToX() []rpc.Item {
 	add := row.Add{Column: 1, Kind: row.Integer, Int: 1}
 	return []rpc.Item{{Key: "x", Mode: rpc.Delta, Delta: &row.Delta{Adds: []row.Add{add}}}}

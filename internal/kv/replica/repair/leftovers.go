@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
@@ -31,14 +32,20 @@ func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 		return false
 	}
 	var left []storage.Leftover
-	for _, st := range s.playLog(r, span) {
+	states, guessed := s.playLog(r, span)
+	for _, st := range states {
 		if part := st.Descriptor.Span.Intersect(span); !part.Empty() {
 			l := storage.Leftover{Span: part, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
 			// A snapshot builds only on what has split off a replica that carries on, and never on a fork's rows.
 			if from > d.Span.Start && !isBehind(r.Log()) {
 				l.CompleteThrough = r.State().CompleteThrough
 			}
-			left = append(left, l.Keeping(st))
+			l = l.Keeping(st)
+			if guessed {
+				probe.Hit("a leftover has rows that its log only guesses")
+				l = l.OnlyForRecovery()
+			}
+			left = append(left, l)
 		}
 	}
 	s.Storage.Spans.Leave(d.ID, s.Rows, left...)

@@ -12,16 +12,20 @@ import (
 // A replica's last commits are not rows yet: they are prepare records, or entries that it has not applied. An unsafe
 // recovery treats them alike whether it finds them in a replica or in a leftover. The whole log counts as committed, and
 // the records that remain are recovered as after any failover. So a leftover keeps its records and outcomes.
+//
+// That is a guess, which only an unsafe recovery may make. The range may have carried on without those entries, and may
+// still have their records. A replica that had both a record and its rows would make the record's additions twice.
 
 // playLog puts in the batch the rows that the rest of a replica's log adds to some keys. It returns the states that the
-// log leads to, which are several if it has splits. The replica's own state stays as it is.
-func (s *Shard) playLog(r Replica, span base.Span) (states []*state.State) {
+// log leads to, which are several if it has splits, and whether there were any such rows. The replica's own state stays
+// as it is.
+func (s *Shard) playLog(r Replica, span base.Span) (states []*state.State, guessed bool) {
 	st := r.State().Clone()
 	held := s.Storage.Spans.Within(span)
 	if len(held) != 1 || held[0].By != rangeOf(r) || !held[0].Covers(span) || !logContinuesState(r) {
-		return append(states, st)
+		return append(states, st), false
 	}
-	rows := rowsWithin{span, s.Rows.Batch}
+	rows := &rowsWithin{span: span, rows: s.Rows.Batch}
 	for next := st.Applied + 1; next <= r.Log().LastIndex(); {
 		entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
 		if err != nil {
@@ -39,11 +43,11 @@ func (s *Shard) playLog(r Replica, span base.Span) (states []*state.State) {
 			case state.Merge:
 				st.Merge(&command)
 			case state.Discard:
-				return append(states, st) // later entries would put new rows among those that were dropped
+				return append(states, st), rows.written // later entries would put new rows among those that were dropped
 			}
 		}
 	}
-	return append(states, st)
+	return append(states, st), rows.written
 }
 
 // logContinuesState is false for a replica that a restart drops because its log is of another age.
@@ -72,17 +76,19 @@ func (s *Shard) dropOvertakenWrites(st *state.State) {
 
 // rowsWithin drops the versions of keys outside a span.
 type rowsWithin struct {
-	span base.Span
-	rows state.Rows
+	span    base.Span
+	rows    state.Rows
+	written bool // some version was inside
 }
 
-func (w rowsWithin) Put(key base.Key, v base.Version, row []byte) {
+func (w *rowsWithin) Put(key base.Key, v base.Version, row []byte) {
 	if w.span.Contains(key) {
 		w.rows.Put(key, v, row)
+		w.written = true
 	}
 }
 
-func (w rowsWithin) PutTrail(key base.Key, v base.Version, trail string) {
+func (w *rowsWithin) PutTrail(key base.Key, v base.Version, trail string) {
 	if w.span.Contains(key) {
 		w.rows.PutTrail(key, v, trail)
 	}

@@ -73,6 +73,16 @@ func (l Leftover) thawed() Leftover {
 	return l.Keeping(st)
 }
 
+// OnlyForRecovery returns the leftover as one that nothing but an unsafe recovery builds on. There are two other ways in
+// which its rows could enter a replica, a partial snapshot and a merge in place. Both then replace them instead.
+func (l Leftover) OnlyForRecovery() Leftover {
+	l.CompleteThrough = 0
+	if l.Frozen() {
+		return l.thawed()
+	}
+	return l
+}
+
 // Keeping returns the leftover with its share of a state's records and outcomes.
 func (l Leftover) Keeping(st *state.State) Leftover {
 	if st.Records.Len()+st.Outcomes.Len() > 0 || st.Into != nil {

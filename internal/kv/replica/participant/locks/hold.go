@@ -103,7 +103,7 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		}
 		t.hold(s, own, owner, it)
 		t.load(s)
-		row, written = s.row, s.written
+		row, written = s.row, s.written.Time
 		t.unloadIfLarge(s, owner)
 		return Granted, row, written
 	case rpc.Delta:
@@ -138,7 +138,7 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 			return Blocked, nil, 0
 		}
 		if s.row == nil {
-			return Declined, nil, s.written
+			return Declined, nil, s.written.Time
 		}
 		return Granted, nil, t.newest(s)
 	}

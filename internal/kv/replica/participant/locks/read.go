@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 )
@@ -149,8 +150,8 @@ func (t *Table) rowAt(s *keyState, at base.Timestamp) (row []byte, written base.
 	case seen > 0:
 		t.workOut(s, seen)
 		return s.decided[seen-1].result, s.decided[seen-1].prepared.version.Time
-	case s.loaded && s.written <= at:
-		return s.row, s.written
+	case s.loaded && s.written.Time <= at:
+		return s.row, s.written.Time
 	}
 	row, v := t.stored.Get(s.key, at)
 	return row, v.Time
@@ -167,6 +168,7 @@ func (t *Table) workOut(s *keyState, count int) {
 			c.result = c.Delta.Apply(s.decided[s.workedOut-1].result)
 		default:
 			t.load(s)
+			assert.That(s.written.Compare(c.prepared.version) < 0, "an addition is made to a row that is not older than it")
 			c.result = c.Delta.Apply(s.row)
 		}
 	}
@@ -266,7 +268,7 @@ func (t *Table) newest(s *keyState) base.Timestamp {
 		return s.decided[n-1].prepared.version.Time
 	}
 	t.load(s)
-	return s.written
+	return s.written.Time
 }
 
 // Unchanged reports whether nothing in the part has been written since its ReadAt.

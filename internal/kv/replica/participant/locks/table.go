@@ -115,7 +115,7 @@ type keyState struct {
 	loaded  bool
 	present bool // a row is stored, but was too large to keep. This says nothing once loaded is set
 	row     []byte
-	written base.Timestamp
+	written base.Version
 
 	turn      *claim // see turn.go
 	held      []*claim
@@ -209,7 +209,7 @@ func (t *Table) load(s *keyState) {
 		row, v := t.stored.Get(s.key, base.MaxTimestamp)
 		s.loaded = true
 		s.row = row
-		s.written = v.Time
+		s.written = v
 	}
 }
 
@@ -406,7 +406,7 @@ func (t *Table) materialize(p *Prepared) (changed [][]byte) {
 		}
 		s.loaded = true
 		s.row = c.result
-		s.written = p.version.Time
+		s.written = p.version
 		s.folded++
 	}
 	return changed
