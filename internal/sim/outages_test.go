@@ -1,46 +1,32 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
-	"regionfast/internal/base"
-	"regionfast/internal/kv"
-	"regionfast/internal/kv/rpc"
-	"regionfast/internal/sim/world"
+	"regionfast/internal/check/slowtest"
 )
 
-// afterOutages returns a transaction whose first reads each go unanswered for some seconds, until so much time has
-// passed. It then joins a queue that takes about 15 s.
-func (c *cluster) afterOutages(length time.Duration) *call {
-	n := c.pin(world.USEast)
-	end := c.Now() + length
-	reading := func(s *session) error {
-		for i := 0; c.Now() < end; i++ {
-			key := base.Key([]byte{'m', byte('a' + i)})
-			c.After(3*second, c.dropRequests(func(q *rpc.Request) bool { return q.Kind == rpc.Get && q.First() == key }))
-			if err := doing(kv.Op{Key: key})(s); err != nil {
-				return err
-			}
+// TestSeeds plays this episode too, but too seldom for CI's seeds to be sure of its rare paths. Here every run has a
+// reader of changes, and no log outlasts the outage. The runs take turns at short and long retentions, at rebuilding the
+// absent nodes' replicas, and at merging. It takes -seeds and -first.
+func TestRecordsStayOpenThroughAPartialOutage(t *testing.T) {
+	slowtest.Skip(t)
+	eachSeed(*first, (*seeds+5)/6, func(seed uint64) Result {
+		p := newPlan(seed)
+		p.followsChanges = true
+		p.limits.LogBytes = 0
+		p.limits.Retention = oneOfTwo(seed, 3*second, 3600*second)
+		p.limits.MergeAfter = oneOfTwo(seed/2, 0, 800*ms)
+		p.deadAfter = []time.Duration{3600 * second, 3600 * second, 2 * second}[seed%3]
+		p.episodes = []episode{partialOutage}
+		return run(seed, p)
+	}, func(seed uint64, r Result) bool {
+		if r.Err != nil {
+			headline, _, _ := strings.Cut(r.Err.Error(), "\n\n")
+			t.Errorf("seed %d: %.2000s", seed, headline)
 		}
-		for range 14 { // it has no age before it asks for a lock, so these are ahead of it
-			c.send(n, teller(second, "a0"))
-		}
-		return pausing(300 * ms)(s)
-	}
-	return c.send(c.in(world.USCentral)[0], limited(&order{prompt: true, statements: []statement{reading, rewriting("a0")}}))
-}
-
-func TestSeveralOutagesLeaveLessTimeForAQueue(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
-		k := c.afterOutages(31 * second)
-		c.within(45*second, "it has an answer", k.ended)
-		c.pass(20 * second)
-	})
-}
-
-func TestOneOutageLeavesAllTheTimeForAQueue(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
-		c.mustEndWith(c.afterOutages(6*second), nil)
+		return r.Err == nil
 	})
 }

@@ -87,6 +87,8 @@ func randomPlan(seed uint64) *plan {
 		*last = laggards
 	case 9:
 		*last = standIns
+	case 12, 24, 30:
+		*last = partialOutage
 	case 3, 17, 27:
 		*last = migrations
 		p.clocksNeverStop = false

@@ -13,6 +13,7 @@ var _ = plant([]plantedBug{
 		" && later.Discarded <= old.Generation", ""},
 	{"rows are complete above a record", "ReplicasThatAreSentOnly", "kv/replica/copy.go", "through = min(through, record.Time()-1)", "_ = record"},
 	{"a leftover is no copy", "AnOldCopyIsSent/splits", "kv/replica/repair/leftovers.go", "l.CompleteThrough = r.State().CompleteThrough", ""},
+	{"a snapshot builds on a log's guesses", "RecordsStayOpen", "kv/replica/repair/leftovers.go", "l = l.OnlyForRecovery()", ""},
 	{"the log is kept at any age", "AnOldCopyIsSent/nothing", "kv/replica/trim.go", "if !known {", "if !known || true {"},
 	{"no range keeps an old log", "ALargeRangeWithDeletions", "kv/replica/trim.go", "r == nil || !r.prefersLog()", "r == nil || true"},
 	{"a rebuild goes through the arenas", "ALargeRangeIsRebuiltPast", "kv/replica/transfer/receive.go", " && m.Chunk.Large", " && false"},

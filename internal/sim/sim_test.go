@@ -59,7 +59,7 @@ func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Res
 
 var episodesByName = map[string]episode{
 	"storm": storm, "old-disks": oldDisks, "wipes": wipes, "unmounted": unmountedDisks, "region-loss": regionLoss,
-	"laggards": laggards, "stand-ins": standIns, "duels": duels, "migrations": migrations,
+	"laggards": laggards, "stand-ins": standIns, "duels": duels, "migrations": migrations, "partial-outage": partialOutage,
 }
 
 // runAimed runs a seed, with the episodes that -episode asks for.
