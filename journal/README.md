@@ -64,6 +64,7 @@ These twenty entries explain most of the design, in this order.
 - [A trip only for a lock or the commit](fewer-trips.md)
 - [An ORM's transfer in one trip and one round](orm-trips.md)
 - [A unique key is checked when it is written](unique-keys-at-once.md)
+- [Where a ruined transaction gets its error](housekeeping-never-fails.md)
 - [Why payments on hot rows waited over 10 s](hot-rows-and-lockers.md)
 - [Joint locks: a member is refused once](joint-locks.md)
 - [A sequence has one holder, and the holder decides](sequences-by-region.md)

@@ -264,20 +264,23 @@ func Run(s Session, n *pg.Node, o plan.Options) (tag string, err error) {
 	if run == nil {
 		run = func(d *change) { tag = d.createTableAs(tableAs(n), o) }
 	}
+	refusals := s.Env().Memory.Refusals()
 	err = do(s, func(d *change) {
 		before := d.Scope()
-		refusals := d.Env().Memory.Refusals()
 		run(d)
 		if n.GetAlterTableStmt() == nil { // which replaces definitions on purpose
 			d.keepAtomicBodies(before, n)
 			d.keepMeanings(before, n)
 		}
-		// Some checks take a failure to plan for an answer. One for these reasons says nothing.
-		check(d.Env().Interrupted())
-		if d.Env().Memory.Refusals() != refusals {
-			check(budget.Exhausted())
-		}
 	})
+	// Some checks take a failure to plan for an answer, either way. One for these reasons says nothing.
+	if verdict, ok := err.(*sqlerr.Error); err == nil || ok && verdict.Unwrap() == nil {
+		if interrupted := s.Env().Interrupted(); interrupted != nil {
+			return tag, interrupted
+		} else if err == nil && s.Env().Memory.Refusals() != refusals {
+			return tag, budget.Exhausted()
+		}
+	}
 	return tag, err
 }
 

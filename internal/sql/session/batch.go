@@ -59,6 +59,7 @@ type step struct {
 	triesAhead uint8           // see workAhead
 	refusals   uint8           // see changeSchema
 	hasLed     bool            // it has been through changeTogether
+	keepsHouse bool            // set when it runs: see txn_housekeeping.go
 }
 
 type stepKind uint8
@@ -270,6 +271,9 @@ func (b *batch) fail(err error, at *step) {
 	if at.request.Kind == frontend.Query {
 		b.skip = skipQuery
 	}
+	if at.keepsHouse && !isOwnError(err) {
+		s.txn.failUnseen(err)
+	}
 	s.spoil()
 	if e.Code == sqlerr.SerializationFailure || e.Code == sqlerr.DeadlockDetected || errors.Is(err, kv.ErrCrowded) {
 		s.runner.noteLoser()
@@ -299,7 +303,8 @@ func (b *batch) runStep(st *step) error {
 	} else if st.kind == stepFinish {
 		return s.finishImplicit()
 	}
-	if err := s.presence.ctx.Err(); err != nil { // a batch may be long, and its steps short
+	st.keepsHouse = s.portals.keepsHouse(st)
+	if err := s.presence.ctx.Err(); err != nil && !st.keepsHouse { // a batch may be long, and its steps short
 		return err
 	}
 	if s.client.Buffered() > holdBytes { // of answers that are not rows, and so are not streamed
@@ -318,7 +323,7 @@ func (b *batch) runStep(st *step) error {
 	s.env.Rules = s.engine.catalog.Current().Rules() // for what is read or shown outside a plan
 	s.env.Zone = s.settings.current.Zone
 	s.env.Styles = s.settings.current.Styles
-	if timeout := s.settings.current.StatementTimeout; timeout > 0 {
+	if timeout := s.settings.current.StatementTimeout; timeout > 0 && !st.keepsHouse {
 		b.beginTimedStep(st, timeout)
 		defer b.endTimedStep(st)
 	}

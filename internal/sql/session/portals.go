@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -101,6 +102,18 @@ func (ps *portals) closePortal(name string) {
 		p.close()
 		delete(ps.s.txn.portals, name)
 		delete(ps.heldCursors, name)
+	}
+}
+
+// closeForClient is closePortal for CLOSE, which must not fail. A cursor that may not be closed yet only loses its name.
+// So the commit is refused, unless the transaction first returns to a savepoint from before the cursor.
+func (ps *portals) closeForClient(name string) {
+	open := ps.s.txn.portals
+	if p := open[name]; p != nil && p.mayClose() != nil {
+		delete(open, name)
+		open[fmt.Sprint("\x00", p.number)] = p
+	} else {
+		ps.closePortal(name)
 	}
 }
 
@@ -422,7 +435,7 @@ func (ps *portals) mayOvertake(p *portal) bool {
 		plan, err := ps.planFor(&p.prepared)
 		return err != nil || plan.Writes != "" || plan.Calls
 	}
-	return node.GetTransactionStmt() == nil && node.GetVariableShowStmt() == nil
+	return !p.statement.housekeeping && node.GetTransactionStmt() == nil && node.GetVariableShowStmt() == nil
 }
 
 func (ps *portals) startBound(p, before *portal) error {

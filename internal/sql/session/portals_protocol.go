@@ -95,7 +95,7 @@ func (ps *portals) extended(st *step) error {
 		ps.forget(r.Statement)
 		s.client.CloseComplete()
 	case frontend.ClosePortal:
-		ps.closePortal(r.Portal)
+		ps.closeForClient(r.Portal)
 		s.client.CloseComplete()
 	}
 	return nil

@@ -132,11 +132,13 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 
 	var err error
 	began := time.Now()
+	lostSavepoints := false
 	for runs := 1; ; runs++ {
 		got, err = r.runMemberOnce(steps)
 		if got.fate == ended {
 			break
 		}
+		lostSavepoints = s.txn.savepoints != nil
 		r.takeBackAnswers()
 		start.restore(s)
 		// The next run draws new values, so that the ids of entries rise with a row's running balance.
@@ -163,7 +165,8 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	case errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrAmbiguous) && time.Since(began) < maxRefusalTime:
 		return receipt{fate: sentBack}
 	case run.Settled(err) && !run.MayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):
-		got = receipt{fate: ended} // the error stands for the whole transaction, in place of its first answer
+		// The error stands for the whole transaction, in place of its first answer.
+		got = receipt{fate: ended, inBlock: lostSavepoints}
 	default:
 		return receipt{fate: sentBack}
 	}

@@ -69,7 +69,11 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 	if s.txn.open {
 		catalogReads = s.pin.StatementStart()
 	}
+	lostSavepoints := false // the latest run has been taken back from under one
 	defer func() {
+		if err != nil && lostSavepoints {
+			r.failWithoutSavepoints(err)
+		}
 		r.stopSpeculating()
 		r.ticket.End(err) // which may ask for the attempt's fingerprint
 		r.endAttempt()
@@ -81,6 +85,7 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 		}
 	}
 	for {
+		lostSavepoints = false
 		if r.shouldShip() {
 			if done, err := r.ship(steps); done {
 				return err
@@ -119,6 +124,7 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 
 		// Answers that rest on assumptions, or are not validated, are never sent, even before an error that ends the
 		// matter. That error then stands for the whole transaction, in place of its first answer.
+		lostSavepoints = s.txn.savepoints != nil
 		r.takeBackAnswers()
 		start.restore(s)
 		if !s.pin.StartOver(catalogReads) && next.Again {

@@ -341,7 +341,9 @@ func (r *runner) unpack(got *receipt, steps []step, parsed map[int]prepared) err
 	}
 	s.batch.endStatement()
 	s.batch.noteFailure(&steps[min(got.steps, len(steps)-1)])
-	if got.inBlock { // the error then leaves it open, and failed
+	if got.inBlock && got.steps == 0 { // not even its BEGIN has been answered
+		r.failWithoutSavepoints(got.err)
+	} else if got.inBlock { // the error then leaves it open, and failed
 		s.open()
 		s.txn.explicit = true
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
@@ -18,7 +19,41 @@ func (c changer) Committed() *catalog.Snapshot { return c.pin.Committed() }
 
 func (c changer) KeepsSnapshot() bool { return c.txn.exported }
 
+// graceOfAnnouncement is how long an announcement may outlast its statement's timeout or cancellation. It takes about
+// five trips, which is a second between the farthest regions.
+const graceOfAnnouncement = 3 * time.Second
+
+// announcing runs work that commits apart from the transaction, and has the transaction follow. If that is cut short,
+// the transaction cannot tell what others have been told, and must not commit. So if it could go on after an error,
+// the work is given some time to end first.
+func (sc *schemaChanges) announcing(work func() error) error {
+	s := sc.s
+	statement := s.env.Context
+	if s.txn.savepoints == nil && s.routines.enclosures == 0 {
+		return work()
+	}
+	graced, cancel := context.WithCancel(context.WithoutCancel(statement))
+	defer cancel()
+	stop := context.AfterFunc(statement, func() {
+		_ = sleep.For(graced, graceOfAnnouncement)
+		cancel()
+	})
+	defer stop()
+	s.env.Context = graced
+	defer func() { s.env.Context = statement }()
+	err := work()
+	if err != nil && graced.Err() != nil {
+		err = statement.Err()
+		s.txn.doomed = err
+	}
+	return cmp.Or(err, statement.Err())
+}
+
 func (c changer) Announce(next *catalog.Snapshot) error {
+	return c.schema.announcing(func() error { return c.announce(next) })
+}
+
+func (c changer) announce(next *catalog.Snapshot) error {
 	var tables []catalog.ID
 	for _, t := range next.Tried() {
 		if !c.pin.Committed().Has(t) && t.Kind != catalog.Sequence {
@@ -48,11 +83,13 @@ func changesOnlySequences(before, after *catalog.Snapshot) bool {
 }
 
 func (c changer) AnnounceView(view *catalog.Table) error {
-	c.txn.tried = true
-	if err := c.pin.Announce(c.env.Context, c.pin.Committed().WithForthcoming(view)); err != nil {
-		return err
-	}
-	return c.schema.catchUp()
+	return c.schema.announcing(func() error {
+		c.txn.tried = true
+		if err := c.pin.Announce(c.env.Context, c.pin.Committed().WithForthcoming(view)); err != nil {
+			return err
+		}
+		return c.schema.catchUp()
+	})
 }
 
 // catchUp has the transaction see what has been committed apart from it.

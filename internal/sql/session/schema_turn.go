@@ -94,11 +94,13 @@ func (sc *schemaChanges) takeTurn() error {
 	if err := sc.queueForTurn(func() error { return s.pin.Lock(s.env.Context, s.Txn(), kv.Wait) }); err != nil {
 		return err
 	}
-	lifted, err := s.pin.Reopen(s.env.Context)
-	if lifted { // writers may be waiting
-		go s.engine.notifyPeers(s.engine.background, CatalogNews{Version: s.pin.Committed().Version()})
-	}
-	return err
+	return sc.announcing(func() error {
+		lifted, err := s.pin.Reopen(s.env.Context)
+		if lifted { // writers may be waiting
+			go s.engine.notifyPeers(s.engine.background, CatalogNews{Version: s.pin.Committed().Version()})
+		}
+		return err
+	})
 }
 
 // turnAside is a catalog.TurnAside, for a transaction that has not asked for the turn itself.

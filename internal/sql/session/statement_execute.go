@@ -22,8 +22,8 @@ func (s *Session) execute(p *portal, at *step) error {
 // runPortal is execute within a statement that has begun.
 func (s *Session) runPortal(p *portal, at *step) error {
 	s.presence.publish(p.statement)
-	// A rollback does not wait for the check, so that it works while the cluster is unavailable.
-	if p.statement.class != classRollback {
+	// These do not wait for the check, so that they work while the cluster is unavailable.
+	if p.statement.class != classRollback && !p.statement.housekeeping {
 		if err := s.locks.CheckTokens(); err != nil {
 			return err
 		}

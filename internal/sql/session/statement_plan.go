@@ -51,6 +51,8 @@ type statement struct {
 	normal     atomic.Pointer[string] // see normalised
 	contention contentionShare
 
+	housekeeping bool // see txn_housekeeping.go
+
 	textBytes int          // of memory, for its source and its tree
 	planBytes atomic.Int64 // and for its plans; statementCache.mu guards changes
 	pins      int          // how many named statements and portals hold it; statementCache.mu guards it
@@ -75,6 +77,7 @@ type planned struct {
 
 func newStatement(source string, parsed parse.Statement) *statement {
 	st := &statement{source: source, text: parsed.Text, node: parsed.Node, class: classUtility}
+	st.housekeeping = isHousekeeping(parsed.Node)
 	lower := strings.ToLower(parsed.Text)
 	switch n := parsed.Node.Node.(type) {
 	case *pg.Node_SelectStmt:

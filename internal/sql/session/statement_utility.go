@@ -237,18 +237,13 @@ func (s *Session) deallocate(n *pg.DeallocateStmt) (string, error) {
 
 func (s *Session) closeCursor(name string) (string, error) {
 	if name != "" {
-		p, err := s.portals.portalNamed(name)
-		if err == nil {
-			err = p.mayClose()
-		}
-		s.portals.closePortal(name)
+		_, err := s.portals.portalNamed(name)
+		s.portals.closeForClient(name)
 		return "CLOSE CURSOR", err
 	}
-	for name, p := range s.txn.portals {
-		if err := p.mayClose(); err != nil {
-			return "", err
-		} else if p.cursor != nil {
-			s.portals.closePortal(name)
+	for name, p := range maps.Clone(s.txn.portals) {
+		if p.cursor != nil {
+			s.portals.closeForClient(name)
 		}
 	}
 	s.portals.closeHeldCursors()

@@ -53,11 +53,13 @@ func (s *Session) confirmStep(st *step) error {
 	} else {
 		err = s.portals.extended(st)
 	}
-	if confirmed := s.confirmed(err); confirmed != err {
-		err = confirmed
-		s.takeBackStep()
-	} else if err != nil {
-		s.withholdUnchecked(err)
+	if !st.keepsHouse {
+		if confirmed := s.confirmed(err); confirmed != err {
+			err = confirmed
+			s.takeBackStep()
+		} else if err != nil {
+			s.withholdUnchecked(err)
+		}
 	}
 	if st.kind == stepSimple || st.request.Kind == frontend.Execute {
 		s.pin.EndStatement()

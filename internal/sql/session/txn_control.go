@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -41,7 +42,10 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 		s.refuseLoneKey()
 	}
 	tag = "ROLLBACK"
-	if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
+	if t.unseen != nil && n.Kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT {
+		err = refusalOfCommit(t.unseen)
+		s.rollback()
+	} else if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
 		err = s.batch.keepMarks()
 		if err == nil && s.runner.member != nil {
 			err = s.runner.confirmAnswers()
@@ -95,11 +99,13 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 		}
 	}
 	t.savepoints = t.savepoints[:i+1]
-	t.failed = false
-	if err := s.rollBackTo(t.savepoints[i]); err != nil {
-		return "", err
+	t.failed, t.unseen = false, nil
+	err := s.rollBackTo(t.savepoints[i])
+	if err == nil {
+		err = s.draws.reopenSequences(s.draws.mayYetMove)
 	}
-	return "ROLLBACK", s.draws.reopenSequences(s.draws.mayYetMove)
+	t.doomed = cmp.Or(t.doomed, err) // for the COMMIT, since the client may never see an error of this statement
+	return "ROLLBACK", nil
 }
 
 func (s *Session) savepoint(name string) (point savepoint) {

@@ -57,6 +57,7 @@ type transaction struct {
 	traced kv.FullTxn   // stands in for kv during EXPLAIN ANALYZE
 	keyAt  kv.Savepoint // just before the key was written
 	doomed error        // why it must never commit, whatever savepoint it returns to
+	unseen error        // why it has failed, if its client may not know: see txn_housekeeping.go
 	// explainOccupied, if not nil, gives the error for keys that it has ingested, and that were not vacant.
 	explainOccupied func(*kv.OccupiedError) error
 	unplaced        []base.Key // has a key of each of those blocks whose rows lack their places: see catalog.LoadPlace
@@ -353,7 +354,7 @@ func (s *Session) finishImplicit() error {
 // commit ends the transaction, one way or the other.
 func (s *Session) commit() error {
 	t := &s.txn
-	err := t.doomed
+	err := refusalOfCommit(t.doomed)
 	if err == nil {
 		err = s.settle(true)
 	}

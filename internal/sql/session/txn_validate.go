@@ -9,7 +9,7 @@ import (
 // A client gets a result, or an error that it will not retry, only if some serial order gives it. A commit sees to
 // that for a transaction that commits. Everything else is validated (see kv.Validation.Validate) before it can leave:
 //
-//   - the answers of an interactive transaction, after each statement;
+//   - the answers of an interactive transaction, after each statement that is not housekeeping;
 //   - those of a whole transaction, only if it fails, rolls back or has to stream them;
 //   - an error, before the client or an EXCEPTION block gets it.
 //
@@ -42,7 +42,6 @@ func (s *Session) validateError(err error) error {
 
 // executeAndValidate is execute for a statement that the client has sent.
 func (s *Session) executeAndValidate(p *portal, at *step) error {
-	class := p.statement.class
 	s.batch.beginStatement(p, at)
 	s.auditor.forgetStatement()
 	s.presence.viewer.ForgetLocks()
@@ -54,7 +53,7 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 		s.batch.endStatement()
 	}
 	txn := s.txn.kv
-	if txn == nil || s.Optimistic() || class == classRollbackTo || class == classEmpty {
+	if txn == nil || s.Optimistic() || at.keepsHouse {
 		return err
 	}
 	heldBack := s.runner.holdsBack()
