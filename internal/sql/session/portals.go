@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"strings"
 
@@ -14,7 +13,6 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	planner "regionfast/internal/sql/plan"
-	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -30,6 +28,7 @@ type portals struct {
 	portal   portal // the unnamed one
 
 	heldCursors    map[string]*portal // WITH HOLD, whose transactions have committed
+	fetching       []*cursor          // that the running step reads from
 	made           int                // numbers the named portals
 	unnamedCursors int                // that routines have opened
 	warmClient     func()             // or nil
@@ -123,34 +122,6 @@ func (ps *portals) closeHeldCursors() {
 	}
 }
 
-// cursor is a position in a result. A query that only reads is run as far as it has been asked for, as a
-// coroutine; before the transaction writes, it is run to its end, so that it does not see those writes.
-type cursor struct {
-	command string
-	next    func() ([]types.Value, error, bool) // nil once the query has ended
-	stop    func()
-	err     error
-
-	keptRows
-	position int64       // of the current row, from 1
-	scroll   bool        // no row is dropped
-	forward  bool        // NO SCROLL
-	staged   bool        // it has read all its tables, and next only computes what has an effect
-	running  bool        // a routine that it calls may neither fetch from it nor close it
-	overran  bool        // see exec.ErrOverran; false once its last row has been fetched
-	locked   *lockedRows // if its query has FOR UPDATE or FOR SHARE
-
-	readAhead *exec.ReadAhead // until PostgreSQL would have called the routines that it has
-	fetcher   *exec.Context   // of the routine that is fetching from it, or nil
-	claiming  *exec.Context   // of its query, if that locks rows as they are fetched
-
-	// The session as it was when the client last read from the query, or a routine opened it: see asReader.
-	reader      catalog.ID
-	definer     catalog.ID
-	settings    settings.Values
-	keptSetting budget.Share // covers settings
-}
-
 // noteReader is called when a cursor is opened, and when the client itself reads from it.
 func (ps *portals) noteReader(c *cursor) error {
 	if c.next == nil {
@@ -185,80 +156,6 @@ func (ps *portals) asReader(c *cursor, run func() error) error {
 func (ps *portals) newCursor(p *portal, command string) *cursor {
 	rows := keptRows{account: &ps.s.account, share: budget.Share{Small: p.hold}}
 	return &cursor{command: command, keptRows: rows, keptSetting: budget.Share{Small: true}}
-}
-
-func (c *cursor) close() {
-	if c.stop != nil {
-		c.stop()
-	}
-	c.dropAll()
-	c.keptSetting.Release(c.account)
-}
-
-// expect says how many rows are about to be fetched, or 0 for all.
-func (c *cursor) expect(rows int) {
-	if c.claiming != nil {
-		c.claiming.Fetching = int64(cmp.Or(rows, math.MaxInt32))
-	}
-}
-
-// reach runs the query until it has given row n or has ended, and returns how many rows it has given.
-func (c *cursor) reach(n int64) (int64, error) {
-	for c.err == nil && c.next != nil && c.count() < n {
-		next := c.next
-		c.next = nil // so that a function which the query calls cannot drain it
-		if row, err, ok := next(); ok {
-			c.next = next
-			c.err = err
-			if err == nil {
-				c.err = c.keep(row)
-			}
-		}
-	}
-	count := c.count()
-	if count >= n && isDataError(c.err) { // it lies further on
-		return count, nil
-	}
-	return count, c.err
-}
-
-// isDataError reports whether an error comes of the values in a row, and so matters only to whoever fetches that row.
-func isDataError(err error) bool {
-	e, ok := err.(*sqlerr.Error)
-	return ok && e.Unwrap() == nil && (strings.HasPrefix(string(e.Code), "22") || e.Code == sqlerr.CardinalityViolation)
-}
-
-// checkReadAhead fails if a move to row n would give what routines computed from tables that have changed since.
-func (c *cursor) checkReadAhead(n int64) error {
-	ahead := c.readAhead
-	if ahead != nil && (!ahead.EachRow || !c.staged && n >= c.count()) { // this is the last that counts
-		c.readAhead = nil
-	}
-	return ahead.Err()
-}
-
-// moveTo makes row n the current one and returns it. If there is none, it stops just outside the rows.
-func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
-	if n <= c.position && c.forward || n <= c.dropped && c.dropped > 0 {
-		return nil, false, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "cursor can only scan forward").
-			WithHint("Declare it with SCROLL option to enable backward scan.")
-	}
-	if err := c.checkReadAhead(n); err != nil {
-		return nil, false, err
-	}
-	const remembered = 256 << 10
-	if !c.scroll && !c.staged && c.bytes+c.spilledBytes > remembered && c.next != nil && c.position == c.count() && n > c.position {
-		c.dropAll()
-	}
-	c.skipChanged(n)
-	count, err := c.reach(n)
-	c.position = min(max(n, 0), count+1)
-	c.overran = c.overran && c.position < count
-	if err != nil || c.position == 0 || c.position > count {
-		return nil, false, err
-	}
-	row, err := c.row(n)
-	return row, err == nil, err
 }
 
 // openCursor starts a portal's query, of which so many rows are sure to be fetched.
@@ -309,11 +206,10 @@ func (ps *portals) openCursor(p *portal, asked int) error {
 			c.close()
 			return err
 		}
-		// A stale catalog shows at the first row. Any other error belongs to the first fetch.
-		_, err = c.reach(1)
-		if confirmed := s.confirmed(err); confirmed != err || errors.Is(err, catalog.ErrReplan) {
+		// A stale catalog shows at the first row.
+		if err := s.confirmed(c.readAheadTo(1)); err != nil {
 			c.close()
-			return confirmed
+			return err
 		}
 		p.cursor = c
 		return nil
@@ -454,7 +350,7 @@ func (ps *portals) startBound(p, before *portal) error {
 	}
 	p.done = true
 	err = ps.openCursor(p, 0)
-	if e, ok := err.(*sqlerr.Error); ok && e.Unwrap() == nil && p.cursor == nil { // it belongs to the first fetch
+	if isOwnError(err) && p.cursor == nil { // it belongs to the first fetch
 		p.cursor = ps.newCursor(p, plan.Command)
 		p.cursor.err = err
 		return nil
@@ -514,32 +410,13 @@ func (ps *portals) lazily(run *exec.Context, plan *exec.Plan, params []types.Val
 	}
 }
 
-// drain has a portal read all that it needs of the tables.
-func (p *portal) drain() error {
-	if p.cursor == nil || p.cursor.staged {
-		return nil
-	}
-	if err := p.runToEnd(); !isDataError(err) {
-		return err
-	}
-	return nil
-}
-
-func (p *portal) runToEnd() (err error) {
-	if p.cursor != nil && p.cursor.next != nil {
-		p.cursor.expect(0)
-		_, err = p.cursor.reach(math.MaxInt64)
-	}
-	return err
-}
-
 func (ps *portals) drainPortals() error {
 	for _, p := range ps.s.txn.portals {
-		if err := ps.asReader(p.cursor, p.drain); err != nil {
+		if err := ps.asReader(p.cursor, p.cursor.drain); err != nil {
 			return err
 		}
 	}
-	return ps.asReader(ps.portal.cursor, ps.portal.drain)
+	return ps.asReader(ps.portal.cursor, ps.portal.cursor.drain)
 }
 
 func (ps *portals) drainHeldPortals() error {
@@ -547,8 +424,9 @@ func (ps *portals) drainHeldPortals() error {
 		if err := p.mayClose(); err != nil {
 			return err
 		}
+		p.hold = p.hold && !p.cursor.failed
 		if p.hold {
-			if err := ps.asReader(p.cursor, p.runToEnd); err != nil {
+			if err := ps.asReader(p.cursor, p.cursor.runToEnd); err != nil {
 				return err
 			}
 		}
@@ -568,10 +446,28 @@ func (ps *portals) keepHeldPortals() {
 	}
 }
 
-// resume sends a portal's next rows: at most limit, unless that is 0.
-func (ps *portals) resume(p *portal, limit int) error {
-	c := p.cursor
-	if err := ps.noteReader(c); err != nil {
+// beginFetch comes before the client's own read from a cursor.
+func (ps *portals) beginFetch(c *cursor, name string) error {
+	if c.failed {
+		return errCannotRun(name)
+	}
+	ps.fetching = append(ps.fetching, c)
+	return ps.noteReader(c)
+}
+
+// endStep takes the error that a step has ended with, or nil. The cursor of one that has failed may have passed rows
+// which its client never gets.
+func (ps *portals) endStep(err error) {
+	for _, c := range ps.fetching {
+		c.failed = err != nil
+	}
+	ps.fetching = slices.Delete(ps.fetching, 0, len(ps.fetching))
+}
+
+// resume sends a portal's next rows, as many as an Execute asks for.
+func (ps *portals) resume(p *portal, at *step) error {
+	c, limit := p.cursor, at.request.MaxRows
+	if err := ps.beginFetch(c, at.request.Portal); err != nil {
 		return err
 	}
 	c.expect(limit)
@@ -624,5 +520,5 @@ func (ps *portals) sendRows(p *portal, at *step, command string, rows [][]types.
 	if p.simple {
 		ps.sendColumns(p.columns, p.formats)
 	}
-	return ps.resume(p, at.request.MaxRows)
+	return ps.resume(p, at)
 }

@@ -40,6 +40,7 @@ func (ps *portals) declare(n *pg.DeclareCursorStmt, from *portal, at *step) erro
 		ps.closePortal(n.Portalname)
 		return err
 	}
+	p.cursor.declared = true
 	p.cursor.scroll = n.Options&cursorScroll != 0
 	p.cursor.forward = n.Options&cursorNoScroll != 0
 	if p.cursor.locked != nil {
@@ -57,12 +58,12 @@ func (ps *portals) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 	from, err := ps.portalNamed(n.Portalname)
 	if err == nil && from.cursor == nil {
 		if from.statement.class != classQuery || from.done {
-			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", n.Portalname)
+			return errCannotRun(n.Portalname)
 		}
 		err = ps.openCursor(from, 0)
 	}
 	if err == nil {
-		err = ps.noteReader(from.cursor)
+		err = ps.beginFetch(from.cursor, n.Portalname)
 	}
 	if err != nil {
 		return err
@@ -111,7 +112,10 @@ func (c *cursor) move(direction pg.FetchDirection, count int64, visit func([]typ
 	case count == 0 && c.position == 0: // it stays before the first row, which is no move backwards
 		return 0, nil
 	case direction == pg.FetchDirection_FETCH_ABSOLUTE && count < 0:
-		rows, _ := c.reach(math.MaxInt64) // moveTo returns the error
+		rows, err := c.reach(math.MaxInt64)
+		if err != nil {
+			return 0, err
+		}
 		first = rows + 1 + count
 		count = 1
 	case direction == pg.FetchDirection_FETCH_ABSOLUTE:

@@ -45,12 +45,20 @@ func (k *keptRows) keep(row []types.Value) error {
 
 func (k *keptRows) cover() error { return k.share.Cover(k.account, k.bytes+k.spilled.Memory()) }
 
-func (k *keptRows) mustSpill() bool {
+func (k *keptRows) mustSpill() bool { return k.isFull() && k.spilled.CanGrow(k.spilling.Folder) }
+
+// lacksSpareRoom reports whether the next row would take more memory, or more than half of the room on the disk.
+func (k *keptRows) lacksSpareRoom() bool {
+	folder := k.spilling.Folder
+	return k.isFull() && (!k.spilled.CanGrow(folder) || folder.Used() > folder.Room()/2)
+}
+
+func (k *keptRows) isFull() bool {
 	most := spillFrom
 	if k.spilled.Len() > 0 {
 		most = spillBlock
 	}
-	return k.bytes > cmp.Or(k.spilling.WorkMemory, most) && k.spilled.CanGrow(k.spilling.Folder)
+	return k.bytes > cmp.Or(k.spilling.WorkMemory, most)
 }
 
 // spill moves the rows from memory to the disk.

@@ -51,8 +51,8 @@ func (h host) MoveCursor(
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	if p.cursor == nil || p.cursor.running {
-		return 0, nil, nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
+	if p.cursor == nil || p.cursor.running || p.cursor.failed {
+		return 0, nil, nil, errCannotRun(name)
 	}
 	cursor := p.cursor
 	cursor.fetcher = c
@@ -64,6 +64,7 @@ func (h host) MoveCursor(
 		})
 		return err
 	})
+	cursor.failed = err != nil
 	return moved, last, p.columns, err
 }
 

@@ -36,12 +36,12 @@ func (s *Session) runPortal(p *portal, at *step) error {
 	case p.statement.command != nil:
 		return s.replication.runReplicationCommand(p.statement.command)
 	case p.cursor != nil:
-		return s.portals.resume(p, limit)
+		return s.portals.resume(p, at)
 	case p.done && p.returnsRows:
 		s.portals.complete(countedTag("SELECT", 0))
 		return nil
 	case p.done:
-		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", at.request.Portal)
+		return errCannotRun(at.request.Portal)
 	}
 	p.done = true
 	s.txn.statements++
@@ -63,7 +63,7 @@ func (s *Session) runPortal(p *portal, at *step) error {
 		if err := s.portals.openCursor(p, limit); err != nil {
 			return err
 		}
-		return s.portals.resume(p, limit)
+		return s.portals.resume(p, at)
 	}
 	return s.query(p, at)
 }

@@ -61,6 +61,7 @@ func (s *Session) confirmStep(st *step) error {
 			s.withholdUnchecked(err)
 		}
 	}
+	s.portals.endStep(err)
 	if st.kind == stepSimple || st.request.Kind == frontend.Execute {
 		s.pin.EndStatement()
 	}
