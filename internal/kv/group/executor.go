@@ -240,6 +240,7 @@ func (x *Executor) lookUp(m *Member, key base.Key) (_ []byte, known bool, _ erro
 	x.mu.RLock()
 	straggler := x.stragglerThatWrote(key)
 	stored, known := x.row(key)
+	m.newest = max(m.newest, x.drawAbove(key))
 	x.mu.RUnlock()
 	return stored, known, x.waitBehind(m, straggler)
 }
@@ -347,6 +348,8 @@ func (x *Executor) join(m *Member) error {
 	}
 	x.outside.note(m.newest, 0)
 	m.run.joins = x.joins.Add(1)
+	now, _ := x.cfg.Clock.Now()
+	m.run.joinedAt = max(now.Earliest, m.newest, m.firstID.Time)
 	x.open.add(m.run)
 	m.group = nil
 	m.hasJoined = true

@@ -32,6 +32,8 @@ type group struct {
 
 	sealedAt time.Duration // when its commit began
 	written  *rowSet       // its writes, among the executor's recent rows
+	// ownBefore is what those rows' versions were, for the case that it is refused.
+	ownBefore map[base.Key]ownVersions
 
 	decided     event
 	err         error          // once it is decided
@@ -80,6 +82,7 @@ func (g *group) add(run *Run) {
 		if e.Peeked && !joint.Peeked && !joint.Put {
 			joint.Peeked = true
 			joint.Stored = e.Stored
+			joint.Written = run.joinedAt
 		}
 		joint.ForUpdate = joint.ForUpdate || e.ForUpdate
 		joint.PlaceOf = e.PlaceOf

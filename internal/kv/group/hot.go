@@ -124,8 +124,8 @@ type recentRow struct {
 	set *rowSet
 
 	// These are for a row that a group has left, and are otherwise zero: see txn/drew.go.
-	joins   uint64         // at least its writer's
-	written base.Timestamp // its commit, if that is not its set's
+	joins uint64      // at least its writer's
+	own   ownVersions // whose latest is zero if that is its set's commit
 }
 
 // rowSet is recent rows that are forgotten together.
@@ -221,5 +221,5 @@ func (r *recentRows) writtenAt(key base.Key) base.Timestamp {
 	if !ok {
 		return 0
 	}
-	return max(recent.written, recent.set.committedAt)
+	return max(recent.own.latest, recent.set.committedAt)
 }

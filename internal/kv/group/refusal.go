@@ -37,7 +37,7 @@ func (x *Executor) noteFailure(g *group, now time.Duration) {
 	before := x.recent.newSet(now + keepUnapplied) // the replicas may show the group's writes for a while yet
 	g.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if e.Put && e.Peeked {
-			x.recent.putOwn(before, key, recentRow{row: e.Stored, joins: x.joins.Load(), written: e.Written})
+			x.recent.putOwn(before, key, recentRow{row: e.Stored, joins: x.joins.Load(), own: g.ownBefore[key]})
 		}
 		return true
 	})

@@ -30,6 +30,7 @@ type Run struct {
 	window      kv.Window      // that its guard has given it
 	after       base.Timestamp // see Join
 	joins       uint64         // how many members had joined groups once it had
+	joinedAt    base.Timestamp // about when that was, and no earlier than the versions that replicas have shown it
 	committedAt base.Timestamp // of its group
 }
 

@@ -110,12 +110,18 @@ func (x *Executor) startCommit(g *group, now time.Duration) {
 	g.sealedAt = now
 	g.written = x.recent.newSet(never)
 	g.written.group = g
+	g.ownBefore = map[base.Key]ownVersions{}
 	g.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		var own ownVersions // a key that is written unread is new, or is an index's entry, and orders nobody
 		if e.Peeked {
-			e.Written = x.recent.writtenAt(key)
+			before := x.recent.ownVersions(key)
+			own = before.relyOnVersion(e)
+			if e.Put && before.latest != 0 {
+				g.ownBefore[key] = before
+			}
 		}
 		if e.Put {
-			x.recent.putOwn(g.written, key, recentRow{row: e.Row, joins: e.Joins})
+			x.recent.putOwn(g.written, key, recentRow{row: e.Row, joins: e.Joins, own: own})
 		}
 		return true
 	})

@@ -15,7 +15,8 @@ import (
 //
 // A run that has drawn therefore relies on the versions of the rows that it had seen, too. Its leaseholders refuse a
 // version from after the reservation of its value. A member's row may rightly have a later one, by the executor's
-// previous group. So the executor itself makes sure that the member has seen the last member that wrote the row.
+// previous group. So the executor itself makes sure that the member has seen the last member that wrote the row,
+// and that no other version lies under that group's: see group/versions.go.
 
 // Drew is as in kv.DrawOrder. A transaction that does not speculate relies on the versions of what it has seen anyway.
 func (t *Txn) Drew(sequence base.Key, behind base.Timestamp) {

@@ -42,8 +42,8 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 		if e.Peeked {
 			it.Digest = rpc.DigestRow(e.Stored)
 		}
-		if (e.OrdersDraws() || e.Delta != nil) && e.DrewBehind != 0 {
-			it.ReadAt = s.newestAllowed(e)
+		if (e.OrdersDraws() || e.Delta != nil || s.Joint && e.Peeked) && e.DrewBehind != 0 {
+			it.ReadAt = e.DrewBehind
 		} else if e.LockedAt != 0 {
 			it.ReadAt = Earliest(it.ReadAt, e.DrewBehind)
 		}
@@ -68,14 +68,6 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 		return true
 	})
 	return part
-}
-
-// newestAllowed returns the timestamp after which a row that a run has seen before it drew may have no version.
-func (s *Set) newestAllowed(e *Entry) base.Timestamp {
-	if !s.Joint {
-		return e.DrewBehind
-	}
-	return max(e.DrewBehind, e.Written) // by the executor's previous group
 }
 
 // Items sorts the entries, and returns an item for each distinct one.
