@@ -99,11 +99,13 @@ func (b *Backfill) record(c *Context, rowKey base.Key, stored []byte) (*catalog.
 	return old, nil
 }
 
-// Mender is what a Backfill that has a Mended index needs of its session.
+// Mender is what the making of entry records needs of its session.
 type Mender interface {
 	// IsImpartial reports whether a computation gives one result to every role and under all settings, as far as running
 	// it can show. The computation reports whether it has got that result.
 	IsImpartial(givesResult func() (bool, error)) (bool, error)
+	// HasCommitted reports whether a domain's check is in the committed catalog, and not only in the transaction's own.
+	HasCommitted(Check) bool
 }
 
 // renewed returns the record that takes the place of one which another version of expressions has computed. A new result

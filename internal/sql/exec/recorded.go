@@ -23,6 +23,7 @@ type entryChange struct {
 	from, to base.Key             // the row's keys; an insert has no from, and a deletion no to
 	row      []byte               // as it is to be stored
 	record   *catalog.EntryRecord // the new one, if there is any
+	computed *catalog.EntryRecord // the old one, for a row that may have none yet
 	carries  bool                 // only the row's key changes, so the old record is the new one
 	input    int                  // as in Context.InputRow
 }
@@ -31,11 +32,15 @@ type entryChange struct {
 func (t *Target) changeRecorded(c *Context, index *Index, old oldRow, key base.Key, stored []byte) (err error) {
 	change := entryChange{target: t, index: index, from: old.key, to: key, row: stored, input: c.InputRow}
 	keepsInputs := key != "" && t.keepsValues(c, old, index.Def.Uses...)
-	switch {
-	case keepsInputs && key == old.key:
+	if keepsInputs && key == old.key {
 		return nil
-	case old.key != "" && !index.Def.Recorded && !index.Def.Building:
-		return catalog.ErrClosed
+	}
+	if old.key != "" && !index.Def.Recorded && !index.Def.Building {
+		if change.computed, err = t.missingRecord(c, index, old); err != nil {
+			return err
+		}
+	}
+	switch {
 	case key == "" || index.Def.Clearing:
 	case keepsInputs && !index.Def.Building: // a build may not have come to the old key, and may have passed the new one
 		change.carries = true
@@ -48,7 +53,25 @@ func (t *Target) changeRecorded(c *Context, index *Index, old oldRow, key base.K
 		return change.stage(c, nil)
 	}
 	c.writes.entryChanges = append(c.writes.entryChanges, change)
-	return c.Grow(change.record.Size())
+	return c.Grow(change.record.Size() + change.computed.Size())
+}
+
+// missingRecord is for an old row of an index whose records the nodes have yet to make. A write waits for those, unless
+// only its own transaction has made the index call routines, by adding checks to a domain. The nodes will not begin
+// before that has committed, and the record can be computed without a call.
+func (t *Target) missingRecord(c *Context, index *Index, old oldRow) (*catalog.EntryRecord, error) {
+	if index.Unchecked == nil || index.Unchecked.Records {
+		return nil, catalog.ErrClosed
+	}
+	outermost := c
+	for outermost.outer != nil {
+		outermost = outermost.outer
+	}
+	if outermost.Mender == nil || slices.ContainsFunc(index.CallingChecks, outermost.Mender.HasCommitted) {
+		return nil, catalog.ErrClosed
+	}
+	defer t.restoreRow(c, t.replaceRow(c, old))
+	return t.computeRecord(c, index.Unchecked, old.key)
 }
 
 // keepsValues reports whether the row in t.Row has an old row's very values in some columns.
@@ -170,7 +193,7 @@ func (c *Context) stageEntryChanges() error {
 			ops = ops[1:]
 		}
 		c.InputRow = change.input
-		if err := change.stage(c, catalog.ParseEntryRecord(old)); err != nil {
+		if err := change.stage(c, cmp.Or(catalog.ParseEntryRecord(old), change.computed)); err != nil {
 			return err
 		}
 	}

@@ -77,6 +77,10 @@ type Index struct {
 	Rules *exprversion.Rules
 	// Records says that the index keeps a catalog.EntryRecord for each row: see recorded.go.
 	Records bool
+	// Unchecked, if not nil, is the index without the checks of the domains that it casts to. It finds an old row's entry,
+	// since a check changes no value, and may have been added after the row. CallingChecks are those that call routines.
+	Unchecked     *Index
+	CallingChecks []Check
 	// IsInferred, if not nil, reports whether one of the Arbiters is that in a session. A plan is shared between time
 	// zones, so it cannot tell whether '2030-01-01' is the very instant that the index has.
 	IsInferred func(*types.Env) bool
@@ -436,20 +440,13 @@ func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, er
 	if old.key == "" || len(t.Indexes) == 0 {
 		return nil, nil
 	}
-	values := t.values(c)
-	start := len(c.stack)
-	c.stack = append(c.stack, values...)
-	copy(values, old.values)
-	defer func() {
-		copy(values, c.stack[start:])
-		c.stack = c.stack[:start]
-	}()
+	defer t.restoreRow(c, t.replaceRow(c, old))
 	for _, index := range t.Indexes {
 		if index.Records {
 			entries = append(entries, entry{})
 			continue
 		}
-		e, err := t.entry(c, index, old.key)
+		e, err := t.entry(c, cmp.Or(index.Unchecked, index), old.key)
 		if index.Def.Stale && ownFault(err) { // the row may keep the index from being rebuilt, so it must be able to go
 			e, err = entry{}, c.Env.Interrupted()
 		}
@@ -459,6 +456,19 @@ func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, er
 		entries = append(entries, e)
 	}
 	return entries, nil
+}
+
+// replaceRow puts an old row in t.Row, and returns where on the stack it has kept what was there.
+func (t *Target) replaceRow(c *Context, old oldRow) (keptAt int) {
+	keptAt = len(c.stack)
+	c.stack = append(c.stack, t.values(c)...)
+	copy(t.values(c), old.values)
+	return keptAt
+}
+
+func (t *Target) restoreRow(c *Context, keptAt int) {
+	copy(t.values(c), c.stack[keptAt:])
+	c.stack = c.stack[:keptAt]
 }
 
 func (t *Target) moveEntry(c *Context, index *Index, was entry, rowKey base.Key, stored []byte) error {

@@ -63,6 +63,9 @@ type builder struct {
 
 	root *pg.Node // the statement, if it is a whole one
 
+	castChecks      []exec.Check // of the domains that values have been cast to so far
+	omitsCastChecks bool         // see exec.Index.Unchecked
+
 	effects       int   // counts what must not be repeated or skipped: volatile calls, locks and writes
 	callsRoutine  bool  // one that may read tables
 	routines      int   // counts the calls of any routine

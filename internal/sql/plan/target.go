@@ -58,6 +58,24 @@ func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
 
 // index compiles an index over a row in the given slots.
 func (b *builder) index(table *catalog.Table, slots []slot, def *catalog.Index) *exec.Index {
+	before := len(b.castChecks)
+	index := b.compileIndex(table, slots, def)
+	checks := b.castChecks[before:]
+	if def.Recorded || len(checks) == 0 {
+		return index
+	}
+	for _, check := range checks {
+		if callsRoutine(check.Expr) {
+			index.CallingChecks = append(index.CallingChecks, check)
+		}
+	}
+	b.omitsCastChecks = true
+	defer func() { b.omitsCastChecks = false }()
+	index.Unchecked = b.compileIndex(table, slots, def)
+	return index
+}
+
+func (b *builder) compileIndex(table *catalog.Table, slots []slot, def *catalog.Index) *exec.Index {
 	defer b.withoutNeeds()() // to read an index needs no privilege on its functions; for writes, see needToStore
 	index := &exec.Index{Def: def}
 	if exprversion.HasChanged() && def.HasExpression() {

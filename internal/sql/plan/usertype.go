@@ -76,7 +76,7 @@ func (b *builder) constrained(e *expr, oid types.OID) *expr {
 		return e
 	}
 	value := standIn(b.newSlot(), e)
-	return checkedAs(e, value, b.domainChecks(oid, value.Slot))
+	return b.checkedAs(e, value, b.domainChecks(oid, value.Slot))
 }
 
 // newRowOf is constrained for a value that a cast or a function has just made. It may be a row of any kind, and the
@@ -86,7 +86,7 @@ func (b *builder) newRowOf(e *expr, oid types.OID) *expr {
 		return b.constrained(e, oid)
 	}
 	value := slotExpr(b.newSlot(), e.Type)
-	return checkedAs(e, value, b.partChecks(value))
+	return b.checkedAs(e, value, b.partChecks(value))
 }
 
 // HasDomain reports whether a type has a field that is of a domain, at any depth.
@@ -96,7 +96,11 @@ func HasDomain(in catalog.Scope, t *types.Type) bool {
 }
 
 // checkedAs returns e, or fails unless some checks hold. Those find e in the slot of value.
-func checkedAs(e, value *expr, checks []exec.Check) *expr {
+func (b *builder) checkedAs(e, value *expr, checks []exec.Check) *expr {
+	if b.omitsCastChecks {
+		return e
+	}
+	b.castChecks = append(b.castChecks, checks...)
 	choice := &expr{Op: exec.Case, Type: e.Type}
 	for _, check := range checks {
 		f := &builtin.Func{Name: check.Domain.Name, Result: e.Type}

@@ -83,6 +83,12 @@ func (lg *login) IsImpartial(givesResult func() (bool, error)) (bool, error) {
 	return lg.confinement.impartial, nil
 }
 
+// HasCommitted implements exec.Mender.
+func (lg *login) HasCommitted(check exec.Check) bool {
+	domain := catalog.Get[*catalog.Table](lg.s.pin.Committed(), check.Domain.ID)
+	return domain != nil && slices.ContainsFunc(domain.Checks, func(c *catalog.Check) bool { return c.ID == check.Def.ID })
+}
+
 // notePartial is for a function that asks about the session, such as current_user or current_setting.
 func (lg *login) notePartial() {
 	if lg.confinement.impartial {
