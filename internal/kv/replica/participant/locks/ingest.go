@@ -2,6 +2,7 @@ package locks
 
 import (
 	"math"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/probe"
@@ -116,7 +117,7 @@ func (t *Table) Occupied(id base.TxnID, part rpc.Footprint) []rpc.Conflict {
 	var all blockCheck
 	for block := range part.Blocks {
 		for _, found := range t.checkOf(id, block).occupied {
-			all.refuse(found.Key, found.Outdated)
+			all.refuse(found.Key, found.Outdated && t.isSurelyTaken(found.Key))
 		}
 		t.eachKey(block.Span, func(s *keyState) bool {
 			if len(s.held)+len(s.undecided)+len(s.decided) > 0 && block.Rows.Has(s.key) {
@@ -136,6 +137,22 @@ func (t *Table) Occupied(id base.TxnID, part rpc.Footprint) []rpc.Conflict {
 		}
 	}
 	return all.occupied
+}
+
+// isSurelyTaken reports whether a key that storage had a row for still has one after every commit that may have been
+// acknowledged. That includes the records which storage lacks, and those whose outcome this range has yet to hear.
+func (t *Table) isSurelyTaken(key base.Key) bool {
+	if t.Ingesting(rpc.Footprint{Items: []rpc.Item{{Key: key}}}, base.MaxTimestamp) {
+		return false
+	}
+	deletes := func(c *claim) bool { return c.Mode == rpc.Write && c.Row == nil }
+	mayBeDeleted := false
+	t.eachKey(base.Span{Start: key, End: key.Next()}, func(s *keyState) bool {
+		mayBeDeleted = slices.ContainsFunc(s.undecided, deletes)
+		return false
+	})
+	row, _ := t.Get(key, base.MaxTimestamp)
+	return row != nil && !mayBeDeleted
 }
 
 func (c *blockCheck) refuseShared(block *rpc.SpanItem, other *Prepared) {

@@ -127,3 +127,39 @@ func TestABlockDoesNotWriteIntoAPreparedScan(t *testing.T) {
 		t.Errorf("a block with keys on both sides of the span got the status %d", status)
 	}
 }
+
+// A commit is acknowledged before its ranges hear the outcome, and long before storage has its rows.
+func TestAKeyIsNotCalledTakenOnceItsDeletionMayHaveBeenAcknowledged(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		row       []byte // that a record writes
+		stage     string // to which that record has come
+		wantTaken bool
+	}{
+		{"a prepared deletion", nil, "prepared", false},
+		{"a decided deletion", nil, "decided", false},
+		{"a deletion that is stored after the key was compared", nil, "stored", false},
+		{"a prepared update", []byte("new"), "prepared", true},
+		{"a decided update", []byte("new"), "decided", true},
+	} {
+		stored := new(versions)
+		stored.Put("k", base.Version{Time: 1}, []byte("old"))
+		table := NewTable(stored)
+		load := preparedOf(20, blockOf([]base.Key{"j", "k"}, true, 0))
+		table.CheckBlocks(load.Txn, load.Footprint, 100)
+		write := preparedOf(10, rpc.Footprint{Items: []rpc.Item{{Key: "k", Mode: rpc.Write, Row: test.row}}})
+		switch test.stage {
+		case "prepared":
+			table.Add(write)
+		case "decided":
+			table.Decide(table.Add(write), write.Time, func(*Prepared, base.Timestamp, [][]byte) {})
+		case "stored":
+			store(table, stored, write)
+		}
+		conflicts := table.Occupied(load.Txn, load.Footprint)
+		isTaken := slices.ContainsFunc(conflicts, func(c rpc.Conflict) bool { return c.Outdated })
+		if isTaken != test.wantTaken || len(conflicts) == 0 {
+			t.Errorf("%s: the refusal names %v", test.name, conflicts)
+		}
+	}
+}
