@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/history"
@@ -93,12 +94,33 @@ func TestAnOverrideKeepsACommitThatAnotherRangesRowsShow(t *testing.T) {
 	for name, story := range map[string]func(c *cluster) error{
 		"in the anchor":           func(c *cluster) error { return c.salvageACopy(0, overwriting("a", "x")) },
 		"after an addition there": func(c *cluster) error { return c.salvageACopy(0, adding("a"), adding("x")) },
+		"after a read of a lower key": func(c *cluster) error {
+			return c.salvageACopyBelow([]base.Key{"z"}, 0, getting("a"), overwriting("x", "z"))
+		},
 		"beside a range that was only read": func(c *cluster) error {
 			return c.salvageACopyBelow([]base.Key{"y", "z"}, 0, getting("y"), overwriting("x", "z"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) { mustNotShow(t, symptomOf(t, loneAndLossy, story)) })
 	}
+}
+
+// Both other ranges have dropped the outcome. The anchor's row has been overwritten, and its version collected, but a
+// third range still has one. Nothing names that range to the record, and every range would have to be read through.
+func TestAnOverrideKeepsACommitThatOnlyAThirdRangesRowShows(t *testing.T) {
+	shortRetention := func(p *plan) {
+		loneAndLossy(p)
+		p.limits.Retention = 3 * second
+	}
+	story := func(c *cluster) error {
+		c.After(9*second, func() {
+			for range 20 {
+				c.send(c.nodes[0], &order{statements: []statement{overwriting("a")}})
+			}
+		})
+		return c.salvageACopyBelow([]base.Key{"z"}, 0, overwriting("a", "x", "z"))
+	}
+	knownbug.Expect(t, "DA5", symptomOf(t, shortRetention, story))
 }
 
 // The left half has long dropped the outcome, and was only read. So its disks are just as if it had refused the

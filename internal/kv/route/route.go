@@ -314,7 +314,7 @@ func (r *Router) fits(c *Call) bool {
 		q := c.Request
 		_, end := r.cfg.Directory.Find(rest.First())
 		q.Footprint, rest = rest.Cut(end)
-		if q.Anchor < q.First() {
+		if q.Anchor < q.First() || q.Anchor >= end {
 			q.AllKeys = nil
 		}
 		if q.Size() > limit {

@@ -103,7 +103,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	outcome := route.NewCall(rpc.Resolve)
 	outcome.Footprint = call.OutlineIn(outcome.Room(len(call.Items)))
 	whole := outcome.Footprint
-	call.Anchor = call.Footprint.First()
+	call.Anchor = anchorOf(call.Footprint)
 	call.SetAllKeys(&outcome.Footprint)
 	call.Owner = *terms.Owner
 	call.Txn = a.id
