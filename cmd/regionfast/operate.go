@@ -281,7 +281,8 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(out, `The live nodes have stopped waiting. Follow them with 'regionfast status', and do not repeat this on another
-node while that says that there is no time. Then remove the missing nodes, and check the ledger against your own records.`)
+node while that says that there is no time. Then remove the missing nodes, and check the ledger against your own records.
+The nodes' logs name each range that may have lost commits, and since when: search them for may_lack_commits_after_lsn.`)
 		return nil
 	})
 	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")

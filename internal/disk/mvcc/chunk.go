@@ -294,13 +294,14 @@ func (c *cutter) varint() int64 {
 	return int64(v>>1) ^ -int64(v&1)
 }
 
-// CutChunk returns the part of a span's only chunk that comes before a key.
-func CutChunk(data []byte, within base.Span, end base.Key) ([]byte, error) {
+// CutChunk returns a part of a span's only chunk.
+func CutChunk(data []byte, within, part base.Span) ([]byte, error) {
 	k, err := decodeChunk(data, within)
 	if err != nil {
 		return nil, err
 	}
-	_, k.to = bounds(base.Span{Start: within.Start, End: end})
-	k.versions = slices.DeleteFunc(k.versions, func(v storedVersion) bool { return compare(v.key, k.to) >= 0 })
+	k.from, k.to = bounds(part)
+	isOutside := func(v storedVersion) bool { return compare(v.key, k.from) < 0 || compare(v.key, k.to) >= 0 }
+	k.versions = slices.DeleteFunc(k.versions, isOutside)
 	return k.encode(), nil
 }

@@ -201,7 +201,7 @@ func (r *replica) applyMerge(command *state.Command) {
 		probe.Hit("a merge leaves the rows in place")
 		s.rows.Commit()
 	} else {
-		s.rows.ImportMerged(right, right.Rows)
+		s.rows.ImportMerged(right, right.Descriptor.Span)
 	}
 	r.state.Merge(command)
 	// Saved at once, or a restart might find the ranges that later split off, and this one yet to merge.

@@ -367,7 +367,7 @@ func TestACrashWithinAMergeKeepsTheLeftoverOfTheMergedRange(t *testing.T) {
 			t.Fatal("it cannot hold the merged keys")
 		}
 		if imported {
-			w.rows.ImportMerged(payload, payload.Rows)
+			w.rows.ImportMerged(payload, right.Span)
 		}
 		if left := w.leftAfterRestart(t); !slices.Equal(left, []base.Span{right.Span}) || !w.hasRow("x") {
 			t.Errorf("imported: %t; it has left %v, with the rows %q", imported, left, w.allRows())

@@ -29,7 +29,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"AnOverrideFillsAGap", "../../cluster/directory/publish.go", " && !s.repeated[e.Change]", ""},
 	{"ARowThatIsAppliedAmid", "transfer/receive.go", "r.State().Applied != in.applied", "false"},
 	{"LargeMessagesOfOneTurn", "loop/outbox.go", "earlier > 0 && len(messages)", "false && len(messages)"},
-	{"AnOverrideStopsBefore", "repair/unsaferecovery.go", "return entries[i].Index - 1", "continue"},
+	{"AnOverrideStopsBefore", "repair/unsaferecovery.go", "harmless = min(harmless, e.Index-1)", "continue"},
 	{"ALostCommit", "participant/commit.go", "a == nil && p.leader.Recovered()", "false"},
 	{"ANewLeaderIsMorePatient", "lease/holder.go", "unleasedTimeout + 2*l.Slowness", "unleasedTimeout"},
 	{"AFenceThatIsOnlyDecided", "participant/commit.go", "p.committedBarrier = max(p.committedBarrier, at)", "p.state.SchemaBarrier = max(p.state.SchemaBarrier, at)"},

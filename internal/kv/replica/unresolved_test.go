@@ -58,7 +58,7 @@ func writtenBy(st *state.State) (shown string) {
 // A follower of the keys below "y" gives up those from "m" on. It has applied nothing of its log.
 func TestALeftoverKeepsTheRowsAndTheRecordsOfItsLog(t *testing.T) {
 	commit, abort := &state.Command{Kind: state.Resolve, Txn: txnAt(5), Time: 7}, &state.Command{Kind: state.Resolve, Txn: txnAt(5)}
-	discard := &state.Command{Kind: state.Discard, Descriptors: []*directory.Descriptor{{ID: 1}}}
+	discard := &state.Command{Kind: state.Discard, Descriptors: []*directory.Descriptor{{ID: 1, Span: base.Span{End: "y"}}}}
 	split := &state.Command{Kind: state.Split, Descriptors: []*directory.Descriptor{
 		{ID: 1, Span: base.Span{End: "p"}}, {ID: 2, Span: base.Span{Start: "p", End: "y"}},
 	}}
@@ -71,7 +71,8 @@ func TestALeftoverKeepsTheRowsAndTheRecordsOfItsLog(t *testing.T) {
 		"unresolved":    {[]*state.Command{preparing(writingNew("a", "n", "x"), "z")}, "n? x? "},
 		"an addition":   {[]*state.Command{preparing(addingToX())}, "x? "},
 		"over a split":  {[]*state.Command{preparing(writingNew("n", "x")), split, commit}, "n=new x? "},
-		"after discard": {[]*state.Command{discard, preparing(writingNew("x")), commit}, ""},
+		"after discard": {[]*state.Command{discard, preparing(writingNew("x")), commit}, "x=new "},
+		"discarded":     {[]*state.Command{preparing(writingNew("x")), commit, discard}, ""},
 	} {
 		w := newStill(t)
 		w.descriptor.Span.End = "y"

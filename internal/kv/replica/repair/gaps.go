@@ -228,7 +228,7 @@ func (s *Shard) startEmpty(d *directory.Descriptor) {
 	}
 	s.Rows.ClearUnowned(d.Span)
 	s.Config.Logger.Warn("no survivor has a replica of some keys; their rows are lost, and they start again empty",
-		"range", d.ID, "keys", d.Span)
+		"range", d.ID, "keys", d.Span, lostAfter(0))
 	s.startAlone(state.New(d), now.Earliest)
 }
 

@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/assert"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
@@ -31,53 +29,76 @@ func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	if span.Empty() || r.Wiped() || !awaitsMerge && !s.mayNeed(span) {
 		return false
 	}
-	var left []storage.Leftover
-	states, guessed := s.playLog(r, span)
-	for _, st := range states {
-		if part := st.Descriptor.Span.Intersect(span); !part.Empty() {
-			l := storage.Leftover{Span: part, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
-			// A snapshot builds only on what has split off a replica that carries on, and never on a fork's rows.
-			if from > d.Span.Start && !isBehind(r.Log()) {
-				l.CompleteThrough = r.State().CompleteThrough
-			}
-			l = l.Keeping(st)
-			if guessed {
-				probe.Hit("a leftover has rows that its log only guesses")
-				l = l.OnlyForRecovery()
-			}
-			left = append(left, l)
-		}
+	l := storage.Leftover{Span: span, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
+	// A snapshot builds only on what has split off a replica that carries on, and never on a fork's rows.
+	if from > d.Span.Start && !isBehind(r.Log()) {
+		l.CompleteThrough = r.State().CompleteThrough
 	}
-	s.Storage.Spans.Leave(d.ID, s.Rows, left...)
+	held := s.Storage.Spans.Within(span)
+	if len(held) == 1 && held[0].By == d.ID && held[0].Covers(span) && logContinuesState(r) {
+		s.playAndLeave(r, d.ID, l)
+	} else {
+		s.Storage.Spans.Leave(d.ID, s.Rows, l.Keeping(r.State()))
+	}
 	return true
 }
 
-// leaveMergedRows makes leftovers of the rows in the merges that an unsafe recovery drops from the log, where this
-// node has nothing newer of their keys. It may have dropped the merged range, or never have had it.
-func (s *Shard) leaveMergedRows(r Replica) {
-	for next := r.State().Applied + 1; next <= r.Log().LastIndex(); {
-		entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
-		assert.NoError(err, "reading the log")
-		next += uint64(len(entries))
-		for i := range entries {
-			if !storage.IsKind(&entries[i], state.Merge) {
-				continue
-			}
-			right := storage.CommandOf(&entries[i]).MergePayload
-			if right.InPlace() {
-				continue
-			}
-			d := &directory.Descriptor{ID: state.NewRangeID(s.Config.Host), Span: right.Descriptor.Span}
-			merged := storage.Leftover{
-				Span: d.Span, Node: s.Config.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied,
-			}
-			newer := func(l storage.Leftover) bool { return storage.CompareAge(l, merged) > 0 }
-			if !slices.ContainsFunc(s.Storage.Spans.LeftWithin(d.Span), newer) && s.Storage.Spans.Take(d) {
-				s.Rows.ImportMerged(right, right.Rows)
-				s.Storage.Spans.Leave(d.ID, s.Rows, merged.Keeping(right.State))
-				s.Rows.ClearFrom(d.ID, d.Span.Start)
-			}
+// playAndLeave plays a replica's log on the keys of a leftover, which a range holds, and leaves them.
+func (s *Shard) playAndLeave(r Replica, holder base.RangeID, whole storage.Leftover) {
+	states, guessed := s.playLog(r, whole.Span)
+	var left []storage.Leftover
+	for _, st := range states {
+		l := whole
+		l.Span = st.Descriptor.Span.Intersect(whole.Span)
+		if l.Empty() {
+			continue
 		}
+		l = l.Keeping(st)
+		if guessed {
+			probe.Hit("a leftover has rows that its log only guesses")
+			l = l.OnlyForRecovery()
+		}
+		left = append(left, l)
+	}
+	s.Storage.Spans.Leave(holder, s.Rows, left...)
+}
+
+// leaveMergedRows makes leftovers of the rows in the merges that an unsafe recovery does not apply, and of the log's
+// later writes to them, wherever this node has nothing newer of their keys. It may have dropped the merged range, or
+// never have had it. The log is committed up to an index.
+func (s *Shard) leaveMergedRows(r Replica, committed uint64) {
+	for e := range unappliedEntries(r) {
+		if !storage.IsKind(e, state.Merge) {
+			continue
+		}
+		command := storage.CommandOf(e)
+		right := command.MergePayload
+		merged := storage.Leftover{Node: s.Config.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied}
+		switch {
+		case right.InPlace() && e.Index > committed:
+			continue // the log has nothing of those keys
+		case right.InPlace() && !s.Storage.Spans.HasRowsFor(right):
+			merged.Generation, merged.Applied = 0, 1 // it has only the later writes, so any other leftover is better
+		case e.Index <= committed: // it is newer than whatever is left of the right range
+			merged.Generation, merged.Applied = command.Descriptors[0].Generation, r.Log().LastIndex()
+		}
+		for _, free := range storage.Holdings(s.Storage.Spans.Within(right.Descriptor.Span)).Gaps() {
+			merged.Span = free.Intersect(right.Descriptor.Span)
+			s.leaveUnlessOlder(r, merged)
+		}
+	}
+}
+
+// leaveUnlessOlder makes a leftover from a replica's log, of keys that no range holds.
+func (s *Shard) leaveUnlessOlder(r Replica, l storage.Leftover) {
+	newer := func(other storage.Leftover) bool { return storage.CompareAge(other, l) > 0 }
+	if l.Empty() || slices.ContainsFunc(s.Storage.Spans.LeftWithin(l.Span), newer) {
+		return
+	}
+	holder := &directory.Descriptor{ID: state.NewRangeID(s.Config.Host), Span: l.Span}
+	if s.Storage.Spans.Take(holder) {
+		s.playAndLeave(r, holder.ID, l)
+		s.Rows.ClearFrom(holder.ID, l.Start)
 	}
 }
 
@@ -158,7 +179,7 @@ func (s *Shard) OnSalvage(m *wire.Message) {
 	}
 	s.salvaged = append(s.salvaged, d.ID)
 	s.Config.Logger.Warn("no survivor has a current replica of some keys; they carry on with the rows of an older one",
-		"range", d.ID, "keys", d.Span)
+		"range", d.ID, "keys", d.Span, lostAfter(s.Storage.Spans.LeftWithin(d.Span).Copy().Through))
 	st := s.Storage.Spans.LeftWithin(d.Span).StateFor(d)
 	s.dropOvertakenWrites(st)
 	s.startAlone(st, now.Earliest)

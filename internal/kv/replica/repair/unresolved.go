@@ -1,6 +1,10 @@
 package repair
 
 import (
+	"iter"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/kv/replica/consensus"
@@ -16,38 +20,60 @@ import (
 // That is a guess, which only an unsafe recovery may make. The range may have carried on without those entries, and may
 // still have their records. A replica that had both a record and its rows would make the record's additions twice.
 
-// playLog puts in the batch the rows that the rest of a replica's log adds to some keys. It returns the states that the
-// log leads to, which are several if it has splits, and whether there were any such rows. The replica's own state stays
-// as it is.
+// playLog writes what the rest of a replica's log does to the rows of some keys, which the caller holds. It returns the
+// states that the log leads to, and whether it has changed any row. The replica's own state stays as it is.
+//
+// The last state is that of the replica's range. The others have split off. Where two overlap, the later one has merged
+// the earlier.
 func (s *Shard) playLog(r Replica, span base.Span) (states []*state.State, guessed bool) {
 	st := r.State().Clone()
-	held := s.Storage.Spans.Within(span)
-	if len(held) != 1 || held[0].By != rangeOf(r) || !held[0].Covers(span) || !logContinuesState(r) {
-		return append(states, st), false
-	}
 	rows := &rowsWithin{span: span, rows: s.Rows.Batch}
-	for next := st.Applied + 1; next <= r.Log().LastIndex(); {
-		entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
-		if err != nil {
-			break // the log has reported it
-		}
-		next += uint64(len(entries))
-		for i := range entries {
-			switch command := storage.CommandOf(&entries[i]); command.Kind {
-			case state.Prepare:
-				st.AddRecord(state.RecordIn(entries[i].Data))
-			case state.Resolve:
-				st.Resolve(&command, rows)
-			case state.Split:
-				states = append(states, st.Split(&command)...)
-			case state.Merge:
-				st.Merge(&command)
-			case state.Discard:
-				return append(states, st), rows.written // later entries would put new rows among those that were dropped
+	for e := range unappliedEntries(r) {
+		switch command := storage.CommandOf(e); command.Kind {
+		case state.Prepare:
+			st.AddRecord(state.RecordIn(e.Data))
+		case state.Resolve:
+			st.Resolve(&command, rows)
+		case state.RaiseBarrier:
+			st.SchemaBarrier = max(st.SchemaBarrier, command.Time)
+		case state.Split:
+			states = append(states, st.Split(&command)...)
+		case state.Merge:
+			right := command.MergePayload
+			if part := right.Descriptor.Span.Intersect(span); !part.Empty() && !right.InPlace() {
+				s.Rows.ImportMerged(right, part)
+				rows.written = true
+			}
+			st.Merge(&command)
+		case state.Discard:
+			if part := st.Descriptor.Span.Intersect(span); !part.Empty() {
+				s.Rows.Commit()
+				s.Rows.Batch.Clear(part)
+				s.Rows.Commit()
+				rows.written = true
 			}
 		}
 	}
 	return append(states, st), rows.written
+}
+
+// unappliedEntries yields the rest of a replica's log. It ends at an entry that cannot be read, which the log
+// has then reported.
+func unappliedEntries(r Replica) iter.Seq[*raftpb.Entry] {
+	return func(yield func(*raftpb.Entry) bool) {
+		for next := r.State().Applied + 1; next <= r.Log().LastIndex(); {
+			entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
+			if err != nil {
+				return
+			}
+			next += uint64(len(entries))
+			for i := range entries {
+				if !yield(&entries[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // logContinuesState is false for a replica that a restart drops because its log is of another age.

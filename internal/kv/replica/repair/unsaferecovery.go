@@ -3,6 +3,8 @@ package repair
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -13,7 +15,6 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
@@ -341,11 +342,14 @@ func (s *Shard) BecomeSoleVoter(r Replica, newer storage.HeldSpan) {
 		return
 	}
 	seized := r.State().Clone() // LeaveRows reads the replica's own
-	if r.State().Applied < commit && !s.passMerge(r, seized, newer) {
+	if r.State().Applied < commit {
+		seized = s.passMerge(r, newer)
+	}
+	if seized == nil {
 		return
 	}
 
-	s.leaveMergedRows(r)
+	s.leaveMergedRows(r, commit)
 	seized.CallOffMerge()
 
 	old, next := seized.Descriptor, seized.Descriptor.Next()
@@ -362,7 +366,8 @@ func (s *Shard) BecomeSoleVoter(r Replica, newer storage.HeldSpan) {
 		halves = append(halves, &directory.Descriptor{Span: base.Span{Start: newer.Start, End: old.Span.End}})
 	}
 	s.Config.Logger.Warn("a range carries on from this replica alone; commits that only the others had are lost",
-		"range", old.ID, "index", r.State().Applied, "prepared", r.State().Records.Len())
+		"range", old.ID, "keys", next.Span, lostAfter(seized.CompleteThrough),
+		"index", r.State().Applied, "prepared", seized.Records.Len())
 	s.Count.Overrides.Add(1)
 	delete(s.claims, old.ID)
 
@@ -388,44 +393,54 @@ func (s *Shard) overdueMerge(r Replica) *state.Command {
 	return new(storage.CommandOf(&entries[0]))
 }
 
-// passMerge does as much of the bid's merge as lies before a newer range, since nobody else may have those rows. It
-// gives up the entries after it, which would write old rows over that range. It returns false if this is not the time.
+// passMerge returns the state at the end of a log that is stalled at the bid's merge, or nil if this is not the time. It
+// keeps as much of the merge as lies before a newer range, since nobody else may have those rows. Of the later entries it
+// keeps all that they do to those keys and to its own.
 //
-// Of a merge in place it does nothing. Whoever has any of those rows has them in a replica or in a leftover.
-func (s *Shard) passMerge(r Replica, seized *state.State, newer storage.HeldSpan) bool {
-	bid := s.claims[rangeOf(r)]
+// Of a merge in place it keeps no key. Whoever has any of those rows has them in a replica or in a leftover.
+func (s *Shard) passMerge(r Replica, newer storage.HeldSpan) *state.State {
+	own := r.State().Descriptor
+	bid := s.claims[own.ID]
 	if bid == nil || bid.merge == nil || newer.By == 0 && !bid.merge.MergePayload.InPlace() ||
-		bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
-		return false
+		bid.merge.Descriptors[0].Generation <= own.Generation {
+		return nil
 	}
-	if right := bid.merge.MergePayload; !right.InPlace() && newer.Start > right.Descriptor.Span.Start {
-		kept := *bid.merge.Descriptors[0]
-		kept.Span.End = newer.Start
+	kept := *own
+	if !bid.merge.MergePayload.InPlace() && newer.Start > own.Span.End {
+		kept = *bid.merge.Descriptors[0]
+		kept.Span.End, kept.Neighbour = newer.Start, newer.By
 		if !s.owner.Hold(&kept) {
-			return false
+			return nil
 		}
-		rows, err := mvcc.CutChunk(right.Rows, right.Descriptor.Span, newer.Start)
-		assert.NoError(err, "cutting a merge's rows")
-		s.Rows.ImportMerged(right, rows)
-		seized.Merge(bid.merge)
 	}
-	s.Config.Logger.Warn("a range cannot apply a merge without the lost nodes; its commits since that merge are lost",
-		"range", rangeOf(r))
-	return true
+	states, _ := s.playLog(r, kept.Span)
+	last := states[len(states)-1]
+	if end := last.Descriptor.Span.End; end > kept.Span.End {
+		cut := *last.Descriptor
+		cut.Span.End, cut.Neighbour = kept.Span.End, kept.Neighbour
+		last.Split(&state.Command{Descriptors: []*directory.Descriptor{&cut, {Span: base.Span{Start: cut.Span.End, End: end}}}})
+	}
+	last.Young = slices.Clone(r.State().Young) // this node has started none of the log's halves
+	// The merged keys that it does not keep are left to leaveMergedRows.
+	s.Rows.ClearFrom(own.ID, max(last.Descriptor.Span.End, own.Span.End))
+	return last
 }
 
-// lastHarmless returns the end of the log, unless a merge that is not known to be committed comes first: the
-// other half may be seized without its freeze. A leader proposes nothing after a merge until that has committed.
+// lastHarmless returns the end of the log, unless that has a merge which is not known to be committed: the other half
+// may be seized without its freeze. A leader proposes no prepare after a merge until that has committed.
 func lastHarmless(r Replica, committed uint64) uint64 {
-	for next := max(committed, r.State().Applied) + 1; next <= r.Log().LastIndex(); {
-		entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
-		assert.NoError(err, "reading the log")
-		for i := range entries {
-			if storage.CommandOf(&entries[i]).Kind == state.Merge {
-				return entries[i].Index - 1
-			}
+	harmless := r.Log().LastIndex()
+	for e := range unappliedEntries(r) {
+		if e.Index > committed && storage.IsKind(e, state.Merge) {
+			harmless = min(harmless, e.Index-1)
+		} else if storage.IsKind(e, state.Prepare) {
+			harmless = r.Log().LastIndex()
 		}
-		next += uint64(len(entries))
 	}
-	return r.Log().LastIndex()
+	return harmless
+}
+
+// lostAfter tells an operator which commits some keys may lack: those after an LSN, which is 0/0 if that is not known.
+func lostAfter(completeThrough base.Timestamp) slog.Attr {
+	return slog.String("may_lack_commits_after_lsn", fmt.Sprintf("%X/%X", completeThrough>>32, uint32(completeThrough)))
 }

@@ -121,11 +121,17 @@ func (r *Rows) ClearUnowned(span base.Span) {
 	r.Commit()
 }
 
-// ImportMerged writes some or all of a merge's rows, in place of any that are there. The range holds their keys.
-func (r *Rows) ImportMerged(b *state.MergePayload, rows []byte) {
+// ImportMerged writes a merge's rows in some or all of its span, in place of any that are there. The caller holds those
+// keys.
+func (r *Rows) ImportMerged(b *state.MergePayload, span base.Span) {
+	rows := b.Rows
+	if span != b.Descriptor.Span {
+		var err error
+		rows, err = mvcc.CutChunk(rows, b.Descriptor.Span, span)
+		assert.NoError(err, "cutting a merge's rows")
+	}
 	r.Commit()
 	r.store.GC.RaiseThreshold(b.GCThreshold)
-	span := b.Descriptor.Span
 	r.store.Spans.Thaw(span, r)
 	assert.NoError(r.store.cfg.Rows.ImportReplacing(rows, span, b.GCThreshold, span.Start), "merging rows")
 	r.Reader.Refresh()
