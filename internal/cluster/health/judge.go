@@ -205,7 +205,7 @@ func (j *judge) compareCPU(now time.Duration, peers Measures, canGet func(cpu ti
 		j.reviewRecovery(now, peers, canGet)
 	case f.present():
 		f.normalFor = 0
-	case j.mayShedClients && !(byItsSupply && j.supply.isBelow(&j.cpu, deepTenths)):
+	case j.mayShedClients && !(byItsSupply && j.supply.isBeyondClients(&j.cpu)):
 	case byItsSupply:
 		j.noteStarved(now, j.supply.own.latest(), true)
 		f.begin(now, "its work waits %v for a core, and its peers' %v; it can get %.2f cores, and they %.2f",
@@ -256,7 +256,7 @@ func (j *judge) wantsCPU() want {
 	switch {
 	case j.findings[ShortOfCPU].present():
 		return wantsMuch
-	case j.shortage:
+	case j.shortage || j.supply.isUsedUp(&j.cpu):
 		return wantsSome
 	}
 	return wantsNothing

@@ -156,7 +156,7 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 	sessions := m.sessions()
 	m.shedder.overloaded = m.Report().Has(Overloaded)
 	m.shedder.cores = m.cfg.Cores()
-	mayShed := len(sessions) > 0 && (isQueueing(readings) || m.shedder.overloaded)
+	mayShed := len(sessions) > 0 && (isQueueing(readings) || m.shedder.overloaded || m.judge.supply.hasFallen())
 	region := m.canvassRegion(len(m.shedder.steps) > 0 || mayShed)
 	m.judge.mayShedClients = m.shedder.mayRelieve(readings, sessions, region)
 	m.judge.compare(m.cfg.Host.Now(), reference, m.tryCPU)

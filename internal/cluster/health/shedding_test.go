@@ -166,6 +166,21 @@ func TestANodeIsSickOnlyIfSheddingClientsIsNotEnough(t *testing.T) {
 	}
 }
 
+func TestANodeThatUsesUpAShortSupplyShedsClientsBeforeItsWorkWaits(t *testing.T) {
+	usual := supplied(ms, 1500*ms, 2700*ms)
+	for own, wanted := range map[Measures]want{
+		supplied(2*ms, 1200*ms, 1350*ms): wantsSome,
+		supplied(2*ms, 900*ms, 1350*ms):  wantsNothing,
+		supplied(2*ms, 2500*ms, 2700*ms): wantsNothing,
+	} {
+		w := &ward{judge: newJudge()}
+		w.pass(10*time.Second, usual, usual, ShortOfCPU)
+		if had := w.pass(2*round, own, usual, ShortOfCPU); had > 0 || w.wantsCPU() != wanted {
+			t.Errorf("%+v: it was sick for %v, and wants %d and not %d", own, had, w.wantsCPU(), wanted)
+		}
+	}
+}
+
 // Most clients are other regions' servers, which have one session each.
 func TestAStarvedNodeShedsHalfOfItsSessionsAtFirst(t *testing.T) {
 	sessions := map[ClientID]int{}

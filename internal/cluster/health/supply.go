@@ -23,9 +23,13 @@ const (
 	moreWorkPercent = 115
 	// A starved node is tried again once it has this many percent of its usual supply, or of its peers'.
 	backPercent = 85
-	// SQL clients take a quarter to a half of a node's CPU. So one that gets less than this many tenths of what it was
-	// using gives up its leases without waiting to see whether their leaving is enough.
+	// A node that gets less than this many tenths of what it was using needs only two rounds to be found starved.
 	deepTenths = 7
+	// SQL clients take a quarter to a half of a node's CPU, and larger batches save some more. So one that gets less than
+	// this many percent gives up its leases without waiting to see whether their leaving is enough.
+	beyondClientsPercent = 63
+	// A node that uses this many tenths of a short supply has nothing left for a surge.
+	usedUpTenths = 8
 )
 
 // supply is the history of a node's supply of CPU, and of its peers'.
@@ -71,6 +75,15 @@ func (s *supply) ranOut(ago int, used time.Duration) bool {
 		own < s.peers.latest()*backPercent/100
 }
 
+// hasFallen reports whether the node has just had far less than usual, whatever its peers have.
+func (s *supply) hasFallen() bool { return s.own.latest() < s.usual*shortTenths/10 }
+
+// isUsedUp reports whether the supply has been short for two rounds, and the node needs nearly all of it. Its queues
+// say little then. It batches more as it fills, so they hover at a few milliseconds until the next surge.
+func (s *supply) isUsedUp(cpu *gauge) bool {
+	return s.wasShort(0) && s.wasShort(1) && cpu.latest() >= s.own.latest()*usedUpTenths/10
+}
+
 // starves reports whether the node has just had too little CPU, and that has made work wait.
 func (s *supply) starves(queueing, cpu *gauge) bool {
 	waited := func(ago int) bool {
@@ -93,8 +106,15 @@ func (s *supply) starves(queueing, cpu *gauge) bool {
 
 // isBelow reports whether the supply is below so many tenths of the CPU that the node has lately been using.
 func (s *supply) isBelow(cpu *gauge, tenths time.Duration) bool {
-	return s.own.latest() < cpu.sorted()[window-2]*tenths/10
+	return s.own.latest() < lateUse(cpu)*tenths/10
 }
+
+// isBeyondClients reports whether the supply would be too little even with no SQL client.
+func (s *supply) isBeyondClients(cpu *gauge) bool {
+	return s.own.latest() < lateUse(cpu)*beyondClientsPercent/100
+}
+
+func lateUse(cpu *gauge) time.Duration { return cpu.sorted()[window-2] }
 
 // isBack reports whether the node has had about its usual supply, or its peers', for most of a window.
 func (s *supply) isBack() bool {
