@@ -74,6 +74,7 @@ func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
 			underLoadWithPeak(t, 1, nodesPerRegion, peak, layout, func(l *loadTest, _ uint64) {
 				for _, n := range l.nodes {
 					n.process.SlowDown(slower)
+					n.Health().KeepClients(false)
 				}
 				for _, n := range l.in(world.EUCentral) {
 					l.kill(n)

@@ -61,7 +61,7 @@ type Config struct {
 type Monitor struct {
 	cfg          Config
 	report       atomic.Pointer[Report]
-	keepsClients atomic.Bool
+	shedsClients atomic.Bool
 
 	mu        sync.Mutex
 	links     map[base.NodeID]*link

@@ -48,8 +48,8 @@ func (m *Monitor) SetClients(clients Clients) {
 	m.clients = clients
 }
 
-// KeepClients has the node send no client away, and take back those that are, or ends that.
-func (m *Monitor) KeepClients(keep bool) { m.keepsClients.Store(keep) }
+// KeepClients has the node send no client away, as at first, and take back those that are. With false it may send some.
+func (m *Monitor) KeepClients(keep bool) { m.shedsClients.Store(!keep) }
 
 // ReceiveOffer takes a message for host.NeighbourPort.
 func (m *Monitor) ReceiveOffer(from base.Process, message []byte) {
@@ -101,7 +101,7 @@ func (m *Monitor) canvassRegion(askAgain bool) (r region) {
 	maps.DeleteFunc(m.offers, func(_ base.NodeID, o offer) bool { return m.cfg.Host.Now()-o.heardAt > offerLasts })
 	offers := maps.Clone(m.offers)
 	m.mu.Unlock()
-	if m.keepsClients.Load() || !askAgain && len(offers) == 0 {
+	if !m.shedsClients.Load() || !askAgain && len(offers) == 0 {
 		return r
 	}
 	for _, node := range m.neighbours() {

@@ -43,7 +43,7 @@ var (
 
 // ClusterSettings lists them in order of name.
 var ClusterSettings = []ClusterSetting{
-	{"regionfast.balance_load", "on", "Whether a node that is short of CPU sends SQL clients to the others of its region.",
+	{"regionfast.balance_load", "off", "Whether a node that is short of CPU sends SQL clients to the others of its region.",
 		nil, "off", "on", func(c *Cluster) *int64 { return &c.BalanceLoad }},
 	{"regionfast.catch_up_rate", "0", "The most bytes a second that one node takes in to catch up; 0 is no cap.",
 		sizeUnits, "1MB", "100GB", func(c *Cluster) *int64 { return &c.CatchUpRate }},
