@@ -23,11 +23,10 @@ const (
 	moreWorkPercent = 115
 	// A starved node is tried again once it has this many percent of its usual supply, or of its peers'.
 	backPercent = 85
-	// A node that gets less than this many tenths of what it was using needs only two rounds to be found starved.
-	deepTenths = 7
-	// SQL clients take a quarter to a half of a node's CPU, and larger batches save some more. So one that gets less than
-	// this many percent gives up its leases without waiting to see whether their leaving is enough.
-	beyondClientsPercent = 63
+	// SQL clients take a quarter to a half of a node's CPU. So one that gets less than deepTenths of what it was using
+	// gives up its leases without waiting to see whether their leaving is enough. But use varies by a fifth from one
+	// moment to another, so a node that can shed clients must also be left with under beyondClientsTenths of its supply.
+	deepTenths, beyondClientsTenths = 7, 4
 	// A node that uses this many tenths of a short supply has nothing left for a surge.
 	usedUpTenths = 8
 )
@@ -106,15 +105,13 @@ func (s *supply) starves(queueing, cpu *gauge) bool {
 
 // isBelow reports whether the supply is below so many tenths of the CPU that the node has lately been using.
 func (s *supply) isBelow(cpu *gauge, tenths time.Duration) bool {
-	return s.own.latest() < lateUse(cpu)*tenths/10
+	return s.own.latest() < cpu.sorted()[window-2]*tenths/10
 }
 
 // isBeyondClients reports whether the supply would be too little even with no SQL client.
 func (s *supply) isBeyondClients(cpu *gauge) bool {
-	return s.own.latest() < lateUse(cpu)*beyondClientsPercent/100
+	return s.isBelow(cpu, deepTenths) && s.own.latest() < min(s.usual, s.peers.latest())*beyondClientsTenths/10
 }
-
-func lateUse(cpu *gauge) time.Duration { return cpu.sorted()[window-2] }
 
 // isBack reports whether the node has had about its usual supply, or its peers', for most of a window.
 func (s *supply) isBack() bool {

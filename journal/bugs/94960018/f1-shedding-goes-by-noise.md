@@ -11,12 +11,13 @@ After the fix of XA1, six of the first eight failed, and seed 1 was among them.
 - **It was called sick.** A node went straight to that verdict if it got under 70% of what it had used. At seed 2 that was 83 of 119 ms, which is 69.7%.
 
 **Fix.** The supply and the use of CPU are far steadier than the queue. A node whose supply has been short for two rounds, and that uses four fifths of it, now sheds half of its clients whatever its queue.
-It goes straight to being sick only below 63%. We first tried 60%, which failed the unit test of a node that gets exactly that much.
+It goes straight to being sick only if it is also left with under 40% of its supply. We first moved the threshold on its use. At 60% that failed the unit test of a node that gets exactly that much.
+At 63% a node that had lost two thirds of its CPU kept its leases in one seed of five, since its use overlaps that of a node which has lost half.
 
 That rule applies only with `balance_load` on. The default is now off, because its six trials overlapped, and because with it a healthy node ended connections. Some drivers report that as a lost connection,
 even after a commit.
 
-**Tests.** The test is unchanged, but that it now turns the setting on, as does `TestAStarvedNodeIsFoundWhileARegionIsAway`. It passed seeds 1 to 10 in two runs, one with each threshold.
+**Tests.** The test is unchanged, but that it now turns the setting on, as does `TestAStarvedNodeIsFoundWhileARegionIsAway`. It passed seeds 1 to 10 with each of those three rules.
 `TestPaymentsStayQuickBesideAHalvedNodeThatKeepsItsClients` plays the same fault with the default, and passed those seeds too, with a p99 of at most 300 ms.
 `TestANodeThatUsesUpAShortSupplyShedsClientsBeforeItsWorkWaits` has the rule. `.ci/long` plays all ten seeds.
 
