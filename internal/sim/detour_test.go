@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
 )
@@ -87,5 +88,30 @@ func TestGatewaysGoRoundLinksThatPassOnlyPings(t *testing.T) {
 		if leader.Stats().Leases == 0 {
 			c.fail("it has lost its leases")
 		}
+	})
+}
+
+// The link breaks once the right range has proposed its freeze. Both leaseholders keep their majorities, so no election
+// ends that.
+func TestAMergeTakesADetourBetweenItsLeaseholders(t *testing.T) {
+	runScenario(t, func(p *plan) { merging(p); p.clients, p.nodes = 0, append(p.nodes, p.nodes...) }, func(c *cluster) {
+		var left, right *node
+		for left == right {
+			c.must(c.nodes[0].Cluster().Unpin, "d")
+			c.mustStartAt("")
+			c.must(c.nodes[0].Cluster().Split, "d")
+			c.settle()
+			left, right = c.leaseholder("a"), c.leaseholder("d")
+		}
+		c.must(c.nodes[0].Cluster().Unpin, "d")
+		isFreezing := func(r replica.Report) bool { return r.Span.Start == "d" && r.Leads && (r.Frozen || r.Last > r.Applied) }
+		for end := c.Now() + patience; !slices.ContainsFunc(c.inspect(), isFreezing); c.pass(5 * ms) {
+			if c.Now() > end {
+				c.fail("no range froze")
+			}
+		}
+		c.Partition(ids([]*node{left}), ids([]*node{right}), world.Drop)
+		c.pass(2 * second)
+		c.mustAllCommit(c.nodes, overwriting("d0"))
 	})
 }

@@ -134,7 +134,7 @@ func (n *Network) sendVia(via base.NodeID, e *Envelope) {
 	n.cfg.Direct.Send(via, e.Class, host.DetourPort, codec.Append(make([]byte, 0, len(e.Body)+32), e))
 }
 
-// ToGateways returns the network for replicas, in which what they send each other goes straight or not at all.
+// ToGateways returns the network for replicas, in which what those of one range say goes straight or not at all.
 func (n *Network) ToGateways() host.Network { return toGateways{n} }
 
 type toGateways struct{ *Network }

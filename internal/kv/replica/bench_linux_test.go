@@ -194,7 +194,8 @@ func (c *benchCluster) open(b *testing.B, node base.NodeID) *Store {
 	assert.NoError(err, "opening the rows")
 	self, link := base.Process{Node: node}, benchLink{c, node}
 	st, err := Open(Config{
-		Self: self, Limits: DefaultLimits, Host: c, Network: link, Clock: benchClock{cluster: c}, Log: log, Rows: rows,
+		Self: self, Limits: DefaultLimits, Host: c, Network: link, Detours: link,
+		Clock: benchClock{cluster: c}, Log: log, Rows: rows,
 		Logger:    slog.New(slog.DiscardHandler),
 		Liveness:  liveness.New(liveness.Config{Self: self, Host: c}),
 		Directory: directory.New(directory.Config{Self: self, Host: c}),

@@ -78,7 +78,8 @@ func newStill(t *testing.T) *still {
 	assert.NoError(err, "opening the rows")
 	self, cluster := base.Process{Node: 2, Incarnation: 1}, placement.NewCluster(nodes)
 	st, err := Open(Config{
-		Self: self, Limits: DefaultLimits, Host: w, Network: w, Clock: stillClock{}, Log: log, Rows: rows, Logger: slog.New(slog.DiscardHandler),
+		Self: self, Limits: DefaultLimits, Host: w, Network: w, Detours: w, Clock: stillClock{},
+		Log: log, Rows: rows, Logger: slog.New(slog.DiscardHandler),
 		Liveness:  liveness.New(liveness.Config{Self: self, Host: w}),
 		Directory: directory.New(directory.Config{Self: self, Host: w}),
 		Cluster:   func() *placement.Cluster { return cluster },

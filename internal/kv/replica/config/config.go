@@ -37,6 +37,7 @@ type Config struct {
 
 	Host      host.Host
 	Network   host.Network
+	Detours   host.Network // goes round a broken link, for what one range says to another
 	Clock     base.SharedClock
 	Log       *raftlog.Log
 	Rows      *mvcc.Store

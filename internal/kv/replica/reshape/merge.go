@@ -167,9 +167,10 @@ func (l *Range) messageToRange(kind wire.Kind, id base.RangeID, node base.NodeID
 	return m
 }
 
-// sendAcross sends a message for another range, which may be on another shard.
+// sendAcross sends a message for another range, which may be on another shard. A frozen range waits for the answer, and
+// neither range would elect another leader for a link that only they share. So the message takes a detour if it must.
 func (l *Range) sendAcross(m *wire.Message) {
-	l.shard.Config.Network.Send(m.Receiver().Node(), host.Live, rpc.Port(m.Range), codec.AppendSized(nil, m))
+	l.shard.Config.Detours.Send(m.Receiver().Node(), host.Live, rpc.Port(m.Range), codec.AppendSized(nil, m))
 }
 
 // TickMerge does the right range's part, and asks for the ticks that it needs.
