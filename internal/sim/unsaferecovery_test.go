@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
@@ -195,4 +196,34 @@ func TestAnOverrideLetsAGatewayFinishACommitWhoseRecordIsLost(t *testing.T) {
 	if probe.Hits(mark) == before {
 		t.Errorf("no seed has reached %q", mark)
 	}
+}
+
+// The order still stands when the survivor is cut off from the nodes that have replaced the lost ones.
+func TestAnOverrideWritesOffNoNodeThatJoinsLater(t *testing.T) {
+	runScenario(t, idleAndLossy, func(c *cluster) {
+		survivor := c.pin(world.USEast)
+		lost := without(c.nodes, survivor)
+		for _, n := range lost {
+			c.remove(n)
+		}
+		c.pass(8 * second)
+		c.force(survivor)
+		lapsesAt := c.Now() + repair.OrderTTL
+		c.mustServeAfterOverride(c.nodes)
+		for _, n := range lost {
+			c.join([]world.Region{n.region}, n.Address)
+		}
+		c.settle()
+		others := without(c.nodes, survivor)
+		c.Partition(ids([]*node{survivor}), ids(others), world.Drop)
+		overrides := survivor.Stats().Overrides
+		c.mustRecover(others)
+		c.mustAllCommit(others[:1], overwriting("x"))
+		c.pass(8 * second)
+		if c.Now() > lapsesAt {
+			c.fail("the order lapsed too soon for this test")
+		} else if survivor.Stats().Overrides > overrides {
+			c.fail("the survivor has taken ranges from a sound majority")
+		}
+	})
 }

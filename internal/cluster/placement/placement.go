@@ -78,6 +78,9 @@ func (c *Cluster) Node(id base.NodeID) Node {
 	return Node{ID: id, Unwanted: true}
 }
 
+// Has reports whether a node is a member.
+func (c *Cluster) Has(id base.NodeID) bool { return c.nodes[id] != nil }
+
 // IDs returns every node, in order.
 func (c *Cluster) IDs() []base.NodeID { return slices.Sorted(maps.Keys(c.nodes)) }
 

@@ -22,6 +22,7 @@ import (
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/loop"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
@@ -232,4 +233,10 @@ func (w *still) exported(span base.Span) []byte {
 	defer export.Close()
 	rows, _, _ := export.Next(1 << 10)
 	return rows
+}
+
+// writeOffAllBut gives the node an operator's order. As in a real one, every other member is missing.
+func (w *still) writeOffAllBut(id uint64, survivors ...base.NodeID) {
+	missing := slices.DeleteFunc(w.peers.Cluster.IDs(), func(node base.NodeID) bool { return slices.Contains(survivors, node) })
+	w.store.repair.Obey(&repair.Order{ID: id, Survivors: survivors, Missing: missing, Until: w.loop.Now + repair.OrderTTL})
 }

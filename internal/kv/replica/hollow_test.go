@@ -3,8 +3,6 @@ package replica
 import (
 	"testing"
 
-	"regionfast/internal/base"
-	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
@@ -21,7 +19,7 @@ func TestAnOverrideFreesKeysThatWaitForALostNodesSnapshot(t *testing.T) {
 		wait(w)
 		clear(w.peers.View.Peers)
 		w.loop.Now += 2 * transfer.SnapshotSilence
-		w.store.repair.Obey(&repair.Order{Survivors: []base.NodeID{2}, Until: w.loop.Now + repair.OrderTTL})
+		w.writeOffAllBut(0, 2)
 		if w.store.storage.Spans.Owner("a") == 0 {
 			t.Fatalf("%s holds no keys", name)
 		}

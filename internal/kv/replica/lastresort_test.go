@@ -2,7 +2,6 @@ package replica
 
 import (
 	"testing"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,7 +20,7 @@ func TestASurvivorAnswersThePollOfARangeThatItThinksHasEnded(t *testing.T) {
 	tombstone := raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: repair.RangeEnded}
 	w.cfg.Log.Group(1).SetState(tombstone)
 	ask := func(survivors ...base.NodeID) bool {
-		w.store.repair.Obey(&repair.Order{Survivors: survivors, Until: w.loop.Now + time.Minute})
+		w.writeOffAllBut(0, survivors...)
 		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &wire.Message{
 			Kind: wire.Poll, Range: 1, Descriptor: w.descriptor,
 			Message: raftpb.Message{From: uint64(w.member(1)), To: uint64(w.member(2))},

@@ -22,7 +22,7 @@ func TestASurvivorAnswersThePollOfARangeWhoseSuccessorIsLost(t *testing.T) {
 		if hasSuccessor {
 			w.store.storage.Spans.Set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Everything})
 		}
-		w.store.repair.Obey(&repair.Order{ID: 7, Survivors: []base.NodeID{1, 2, 3}, Until: w.loop.Now + repair.OrderTTL})
+		w.writeOffAllBut(7, 1, 2, 3)
 		w.loop.Now += repair.InventoryAfter
 		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &wire.Message{
 			Kind: wire.Poll, Range: 1, Descriptor: w.descriptor,
@@ -39,7 +39,7 @@ func TestAPollWithoutLostVotersAsksTheOtherSurvivors(t *testing.T) {
 	w := newStill(t)
 	w.peers.Cluster = placement.NewCluster([]placement.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}})
 	delete(w.peers.View.Peers, 3)
-	w.store.repair.Obey(&repair.Order{Survivors: []base.NodeID{1, 2, 4}, Until: w.loop.Now + repair.OrderTTL})
+	w.writeOffAllBut(0, 1, 2, 4)
 	w.doubter()
 	if waiting := w.polled(); !slices.Contains(waiting, wire.AnyReplica(4)) {
 		t.Errorf("it has asked only %v", waiting)
@@ -50,7 +50,7 @@ func TestAPollWithoutLostVotersAsksTheOtherSurvivors(t *testing.T) {
 func TestASurvivorHearsOfAWaiverBeforeItAnswersThePoll(t *testing.T) {
 	poller := newStill(t)
 	delete(poller.peers.View.Peers, 3)
-	poller.store.repair.Obey(&repair.Order{ID: 7, Survivors: []base.NodeID{1, 2}, Until: poller.loop.Now + repair.OrderTTL})
+	poller.writeOffAllBut(7, 1, 2)
 	poller.doubter()
 	poller.flush()
 	polls := poller.polls

@@ -75,7 +75,7 @@ func (l *madeUpLog) mergeAll() {
 // overrideAlone has the replica bid, as the only survivor, for long enough to give up on a snapshot.
 func (w *still) overrideAlone(r *replica) {
 	clear(w.peers.View.Peers)
-	w.store.repair.Obey(&repair.Order{Survivors: []base.NodeID{2}, Until: w.loop.Now + repair.OrderTTL})
+	w.writeOffAllBut(0, 2)
 	w.loop.Now += repair.SnapshotOverdue
 	r.shard.repair.TickRecoveryBid(r.outside())
 	w.loop.Now += repair.BidInterval

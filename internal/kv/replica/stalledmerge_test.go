@@ -32,7 +32,7 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	committed := r.log.LastIndex()
 	r.raft.ForceCommit(committed)
 	clear(w.peers.View.Peers)
-	w.store.repair.Obey(&repair.Order{Survivors: []base.NodeID{2}, Until: w.loop.Now + repair.OrderTTL})
+	w.writeOffAllBut(0, 2)
 	bid := func() *transfer.Incoming {
 		r.shard.repair.TickRecoveryBid(r.outside())
 		w.loop.Now += repair.BidInterval

@@ -197,10 +197,14 @@ func (s *Shard) OnOverridden(m *wire.Message) {
 // Obey makes an order the node's last.
 func (n *Node) Obey(o *Order) { n.order.Store(o) }
 
-// writtenOff reports whether an operator has just said that a node is gone, and it still is.
+// writtenOff reports whether an operator has just said that a node is gone, and it still is. That word does not cover
+// a member that has joined since, which may be in a sound majority by now.
 func (s *Shard) writtenOff(node base.NodeID) bool {
 	o := s.node.order.Load()
-	return o != nil && s.Loop.Now < o.Until && !slices.Contains(o.Survivors, node) && !s.Peers.Live(node)
+	if o == nil || s.Loop.Now >= o.Until || s.Peers.Live(node) {
+		return false
+	}
+	return !slices.Contains(o.Survivors, node) && !(o.predates(node) && s.Peers.Cluster.Has(node))
 }
 
 // lost reports whether a range's majority has been written off.
@@ -244,10 +248,10 @@ func (s *Shard) TickRecoveryBid(r Replica) {
 		}
 		s.claims[id] = c
 	} else if s.Loop.Now >= c.askAt {
-		// Not only the members are asked: this replica's idea of them may be old.
+		// Not only the range's members are asked: this replica's idea of them may be old.
 		*c = recoveryBid{
 			askAt: s.Loop.Now + BidInterval, nonce: s.Config.Host.Random(),
-			waiting: slices.Clone(s.node.order.Load().Survivors),
+			waiting: s.presentMembers(o),
 		}
 		c.merge = s.overdueMerge(r)
 		for _, node := range c.waiting {
