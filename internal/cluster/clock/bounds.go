@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ func (b bounds) advance(now time.Duration) bounds {
 	d := now - b.at
 	return bounds{now, b.low.Add(d - driftOver(d)), b.high.Add(d + driftOver(d))}
 }
+
+// middle is the best guess at the counter.
+func (b bounds) middle() base.Timestamp { return b.low + (b.high-b.low)/2 }
 
 // isTooWide reports whether the bounds span more than slow replies can explain. Some counters have then stood still and
 // others have not. Latest never falls, so a node that went by those for a moment would be ahead for as long as the stop.
@@ -131,8 +135,7 @@ func (vs *views) median(now time.Duration) (base.Timestamp, bool) {
 	n := 0
 	for i := range vs {
 		if vs[i].speaks(now) {
-			b := vs[i].bounds.advance(now)
-			middles[n] = b.low + (b.high-b.low)/2
+			middles[n] = vs[i].bounds.advance(now).middle()
 			n++
 		}
 	}
@@ -141,6 +144,23 @@ func (vs *views) median(now time.Duration) (base.Timestamp, bool) {
 	}
 	slices.Sort(middles[:n])
 	return middles[(n-1)/2] + (middles[n/2]-middles[(n-1)/2])/2, true
+}
+
+// firstValue is where a new counter starts. That is the median, unless the third-lowest counter is provably above it. Two
+// counters may have stood still, and a third that started from them would set the cluster's time back.
+func (vs *views) firstValue(now time.Duration) (base.Timestamp, bool) {
+	median, ok := vs.median(now)
+	all := make([]bounds, 0, Seats)
+	for i := range vs {
+		if vs[i].speaks(now) {
+			all = append(all, vs[i].bounds.advance(now))
+		}
+	}
+	slices.SortFunc(all, func(a, b bounds) int { return cmp.Compare(a.middle(), b.middle()) })
+	if len(all) >= majority && all[majority-1].low > median {
+		return all[majority-1].middle(), true
+	}
+	return median, ok
 }
 
 // A reading answers Now until the next reply, with no lock and no sorting: all lower bounds rise at

@@ -76,8 +76,8 @@ func (m *machine) takeSeat(now time.Duration, i int) {
 		if latest, ok := m.latestAskedSince(now, s.quietUntil); ok && s.lowerBound.Sub(latest) > uselessLimit {
 			s.lowerBound = latest
 		}
-		if median, ok := m.views.median(now); ok && !m.counter.running() && median >= s.lowerBound {
-			m.counter = counter{since: now, value: median}
+		if start, ok := m.views.firstValue(now); ok && !m.counter.running() && start >= s.lowerBound {
+			m.counter = counter{since: now, value: start}
 		}
 		s.speaking = m.counter.running() && m.counter.at(now) >= s.lowerBound
 	}
