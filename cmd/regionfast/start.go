@@ -9,14 +9,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regionfast/internal/cluster/clock"
 	"regionfast/internal/server/node"
 )
+
+const witnessAbroadFlag = "witness-in-another-region"
 
 func startCommand() *cobra.Command {
 	var (
 		cfg                 node.Config
 		memory, catchUpRate string
 		logLevel, logFormat string
+		witnessAbroad       bool
 	)
 	cmd := &cobra.Command{
 		Use:   "start",
@@ -47,6 +51,11 @@ SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
 					return fmt.Errorf("--catch-up-rate %w", err)
 				}
 			}
+			if !witnessAbroad {
+				cfg.WitnessAbroad = clock.AbroadNever
+			} else if cmd.Flags().Changed(witnessAbroadFlag) {
+				cfg.WitnessAbroad = clock.AbroadAlways
+			}
 			log, err := becomeDaemon(logLevel, logFormat)
 			if err != nil {
 				return err
@@ -71,8 +80,9 @@ SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
 	f.StringSliceVar(&cfg.Join, "join", nil, "the advertised `addresses` of some nodes; this one's may be among them")
 	f.StringVar(&memory, "memory", "", "the `size` to aim for, such as 512MiB (default: a quarter of the machine's)")
 	f.BoolVar(&cfg.ClocksNeverStop, "clocks-never-stop", false, "ask no other node for the time before a transaction; unsafe if a machine can be paused or migrated")
-	f.BoolVar(&cfg.WitnessAbroad, "witness-in-another-region", false,
-		"ask a node of another region for the time too, in case all of this region's machines are paused at once; costs each read a trip there")
+	f.BoolVar(&witnessAbroad, witnessAbroadFlag, true,
+		"ask a node of another region for the time too, which costs each transaction a trip there; "+
+			"=false is safe only if no three of this region's machines can be paused at once")
 	f.StringVar(&catchUpRate, "catch-up-rate", "", "the most that this node is sent each second to catch up, a `size` (default: what live traffic leaves)")
 	f.StringVar(&cfg.Certs, "certs", "", "a `folder` with ca.crt, node.crt and node.key: require TLS and logins")
 	f.StringVar(&cfg.EncryptionKey, "encryption-key", "", "a `file` from 'regionfast key new': encrypt the data folder")

@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/clock"
 	"regionfast/internal/server/admin"
 	"regionfast/internal/sql/catalog"
 )
@@ -70,10 +72,35 @@ func printStatus(w io.Writer, r admin.Report) {
 		fmt.Fprintf(w, "\nCatching up: %d replicas behind, by about %.1f MiB; %s.\n", c.Replicas, float64(c.BytesLeft)/(1<<20), when)
 	}
 	printRebuilds(w, r.Rebuilds)
+	printUnprotected(w, r)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(w, "\n%s\n", warning)
 	}
 	fmt.Fprintf(w, "\nWould we survive losing a region right now? %s\n", r.Verdict)
+}
+
+// printUnprotected names the nodes that could answer wrongly after their whole region has stopped with its clocks.
+func printUnprotected(w io.Writer, r admin.Report) {
+	reasons := []struct {
+		witnesses clock.Witnesses
+		why       string
+		applies   bool // with one region, no node has a witness in another
+	}{
+		{clock.NoWitnesses, "--clocks-never-stop is set", true},
+		{clock.NearWitnesses, "--witness-in-another-region is false", len(r.Regions) > 1},
+		{clock.NearUntilRise, "a witness in another region is the default only after 'regionfast upgrade finalize'", len(r.Regions) > 1},
+	}
+	for _, reason := range reasons {
+		var ids []base.NodeID
+		for _, n := range r.Nodes {
+			if n.Vitals != nil && n.Vitals.Witnesses == reason.witnesses {
+				ids = append(ids, n.ID)
+			}
+		}
+		if len(ids) > 0 && reason.applies {
+			fmt.Fprintf(w, "\nNot protected if a region's machines are paused together: %s, as %s.\n", listOfNodes(ids), reason.why)
+		}
+	}
 }
 
 // printRebuilds shows the first few, beginning with those that are not merely due or done.

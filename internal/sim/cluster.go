@@ -173,8 +173,8 @@ func (c *cluster) start(n *node) {
 		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler,
 		AlwaysUsesProxies: c.alwaysUsesProxies, AlwaysRelays: c.alwaysRelays, Observer: n.witness,
 		Machine: c.machineOf(n), ClocksNeverStop: c.clocksNeverStop, ScriptedRanges: c.scriptedRanges,
-		WitnessAbroad: c.witnessAbroad,
-		Tempo:         c.tempoOf(p),
+		WitnessAbroad: c.abroadPolicyOf(n), Gate: c.gate,
+		Tempo: c.tempoOf(p),
 	})
 	assert.NoError(err, "starting a node")
 	n.timelessAt = c.Now()

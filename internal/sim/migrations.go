@@ -91,6 +91,13 @@ func (c *cluster) machineOf(n *node) uint64 {
 	return uint64(n.ID)
 }
 
+func (c *cluster) abroadPolicyOf(n *node) clock.AbroadPolicy {
+	if n.ID == c.nearNode {
+		return clock.AbroadNever
+	}
+	return c.witnessAbroad
+}
+
 // freeze stops a node and its clock, as a live migration does. It returns at once.
 func (c *cluster) freeze(n *node, d time.Duration) { c.freezeAll([]*node{n}, d) }
 
@@ -143,8 +150,10 @@ func (n *node) seats() (held int) {
 // With witnesses in other regions, it may return a whole region instead.
 func (c *cluster) machinesToFreeze() (nodes []*node) {
 	cannot := func(n *node) bool { return !n.up() || n.process.Paused() }
-	if c.witnessAbroad && !c.oneIn(3) {
-		return slices.DeleteFunc(c.in(c.victim().region), cannot)
+	if c.witnessAbroad != clock.AbroadNever && c.oneIn(2) {
+		if region := c.in(c.victim().region); len(region) < len(c.nodes) {
+			return slices.DeleteFunc(region, cannot)
+		}
 	}
 	for range oneOf(c.rand, 1, 1, 2) {
 		machine := c.machineOf(c.victim())

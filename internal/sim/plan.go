@@ -2,9 +2,11 @@ package sim
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"regionfast/internal/base"
+	"regionfast/internal/base/version"
+	"regionfast/internal/cluster/clock"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/sim/world"
 )
@@ -45,9 +47,12 @@ type plan struct {
 	alwaysUsesProxies bool // see route.Config
 	alwaysRelays      bool // see core.Config
 	clocksNeverStop   bool // see core.Config
-	witnessAbroad     bool // see core.Config
 	scriptedRanges    bool // see core.Config
 	machinePerRegion  bool // the nodes of a region stop together; otherwise each has a machine of its own
+
+	witnessAbroad clock.AbroadPolicy // see core.Config
+	nearNode      base.NodeID        // has clock.AbroadNever all the same
+	gate          *version.Gate      // of every node; nil: the newest version
 
 	// beat is the period of the nodes' beats, which start and stop now and then. Zero means none.
 	beat time.Duration
@@ -103,9 +108,10 @@ func randomPlan(seed uint64) *plan {
 	p.limits.GeneralEvery = []int{0, 0, 0, 0, 1, 3, 10}[seed%7]
 	p.alwaysRelays = seed/3%2 == 0
 	p.machinePerRegion = seed/32%4 == 0
-	// A cluster of two regions would stop with either.
-	p.witnessAbroad = seed%16 == 11 && !p.clocksNeverStop && len(slices.Compact(slices.Sorted(slices.Values(p.nodes)))) > 2
-	if p.witnessAbroad && len(p.nodes) < 8 { // so that some region's nodes would be each other's witnesses
+	if seed%7 == 3 {
+		p.witnessAbroad = clock.AbroadNever
+	}
+	if seed%16 == 11 && len(p.nodes) < 8 { // so that some region's nodes would be each other's witnesses
 		p.nodes = append(p.nodes, p.nodes[0], p.nodes[0])
 	}
 	p.echoes = seed%3 != 1

@@ -99,13 +99,15 @@ func TestAStaleReadKeepsItsBoundOnAMachineThatGoesOnAlone(t *testing.T) {
 		idleOn(world.USWest, world.USEast, world.USWest, world.USEast, world.USWest)(p)
 		p.machinePerRegion = true
 	}
-	runScenario(t, stoppable(change), func(c *cluster) {
-		gateway := c.pin(world.USWest)
-		c.pass(6 * second)
-		c.commitNow(gateway, writing(1000, "a0"))
-		c.freezeCutOff(14*second, 5*second, c.in(world.USWest)...)
-		c.wakeTo(gateway, readingStale(5*second))
-	})
+	for _, witnesses := range []func(func(*plan)) func(*plan){stoppable, nearWitnesses} {
+		runScenario(t, witnesses(change), func(c *cluster) {
+			gateway := c.pin(world.USWest)
+			c.pass(6 * second)
+			c.commitNow(gateway, writing(1000, "a0"))
+			c.freezeCutOff(14*second, 5*second, c.in(world.USWest)...)
+			c.wakeTo(gateway, readingStale(5*second))
+		})
+	}
 }
 
 // The stop is shorter than the margin within which a node takes a late reply for jitter.
@@ -130,7 +132,7 @@ func TestALeaseholderThatStopsWithItsNeighboursReadsWhatWasCommittedMeanwhile(t 
 			threeInTheEast(p)
 			p.machinePerRegion = oneMachine
 		}
-		runScenario(t, stoppable(change), func(c *cluster) {
+		runScenario(t, nearWitnesses(change), func(c *cluster) {
 			c.pin(world.USEast)
 			c.pass(4 * second)
 			old := c.leaseholder("a0")
@@ -160,16 +162,15 @@ func TestAWokenExecutorCommitsAfterWhatWasCommittedMeanwhile(t *testing.T) {
 	})
 }
 
-// abroad has each node take a witness from another region.
-func abroad(change func(*plan)) func(*plan) {
+// nearWitnesses is stoppable, with --witness-in-another-region=false.
+func nearWitnesses(change func(*plan)) func(*plan) {
 	return func(p *plan) {
 		stoppable(change)(p)
-		p.witnessAbroad = true
+		p.witnessAbroad = clock.AbroadNever
 	}
 }
 
-// Without that option, the stops of three machines are beyond what docs/guarantees.md assumes.
-func TestARegionThatStandsStillReadsWhatWasCommittedMeanwhileOnlyWithAWitnessAbroad(t *testing.T) {
+func TestARegionThatStandsStillReadsWhatWasCommittedMeanwhileWithAWitnessAbroad(t *testing.T) {
 	story := func(c *cluster) error {
 		c.pin(world.USEast)
 		c.pass(4 * second)
@@ -178,14 +179,11 @@ func TestARegionThatStandsStillReadsWhatWasCommittedMeanwhileOnlyWithAWitnessAbr
 		c.pass(3 * second)
 		return c.readOnWaking(c.in(world.USCentral)[0], old)
 	}
-	mustNotShow(t, symptomOf(t, abroad(threeInTheEast), story))
-	if symptomOf(t, stoppable(threeInTheEast), story) == nil {
-		t.Error("the story gives no stale read by default, so it proves nothing of the option")
-	}
+	mustNotShow(t, symptomOf(t, stoppable(threeInTheEast), story))
 }
 
 func TestAStaleReadKeepsItsBoundAfterItsRegionHasStoodStillWithAWitnessAbroad(t *testing.T) {
-	runScenario(t, abroad(threeInTheEast), func(c *cluster) {
+	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
 		west := c.pin(world.USWest)
 		c.pass(6 * second)
 		c.freezeCutOff(8*second, second, c.in(world.USEast)...)
@@ -195,7 +193,7 @@ func TestAStaleReadKeepsItsBoundAfterItsRegionHasStoodStillWithAWitnessAbroad(t 
 }
 
 func TestReadsGoOnWhenTheRegionOfTheWitnessAbroadIsLost(t *testing.T) {
-	runScenario(t, abroad(threeInTheEast), func(c *cluster) {
+	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
 		east := c.pin(world.USEast)
 		c.pass(4 * second)
 		c.mustEnd(100*ms, "it reads after a trip to the nearest region", east, readingKey("a0"))
@@ -370,7 +368,7 @@ func TestASweptCommitOfAWokenGatewayIsNotReportedAsRefused(t *testing.T) {
 }
 
 func TestWitnessesInTheRegionCostALocalTrip(t *testing.T) {
-	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+	runScenario(t, nearWitnesses(threeInTheEast), func(c *cluster) {
 		c.pin(world.USEast)
 		gateway := c.leaseholder("a0")
 		for range 20 {

@@ -32,6 +32,9 @@ const (
 	Newest Version = 26
 )
 
+// LoansAbroad has time servers say what they have lent to other regions, and nodes take a witness there by default.
+const LoansAbroad Version = 26
+
 // Config is what a Gate needs.
 type Config struct {
 	Stored Version // the highest that Store has been given

@@ -1,16 +1,34 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 
 	"regionfast/internal/base"
 )
 
 // All the machines of a region may stop together, as when they are guests of one host. Its nodes are then no witnesses
-// for each other. Under Config.WitnessAbroad a round therefore also needs an answer from another region, and nothing
-// stands in for that: a region that hears no other cannot tell a cut from a stop.
+// for each other, so a round also needs an answer from another region.
+//
+// Silence cannot stand in for that answer, since a region that hears no other cannot tell a cut from a stop. But a
+// region with three seats can: every node that has time has borrowed it from one of those, and loans run out (loans.go).
+// Any other region loses its time with the rest. journal/witness-in-another-region.md has the argument.
 
-// abroad is the members of the other regions. It is empty if no witness need be there.
+// AbroadPolicy says whether a node takes a witness from another region.
+type AbroadPolicy uint8
+
+const (
+	// AbroadByDefault takes one as soon as the cluster's version has version.LoansAbroad. Before that, a region with three
+	// seats could not go on without the others.
+	AbroadByDefault AbroadPolicy = iota
+	// AbroadAlways takes one whatever the version.
+	AbroadAlways
+	// AbroadNever saves each transaction a trip to the nearest other region. It is safe only if no three machines of the
+	// node's region ever stop at once.
+	AbroadNever
+)
+
+// abroad is the members of the other regions.
 type abroad struct {
 	members []base.NodeID // in order
 	asked   []base.NodeID // a live one of each region, which spreads the rounds over more nodes than the time servers
@@ -45,7 +63,91 @@ func (a *abroad) has(node base.NodeID) bool {
 	return found
 }
 
-// admits reports whether a pair of witnesses is enough for the regions' sake.
-func (a *abroad) admits(pair [witnessesNeeded]Attester) bool {
-	return len(a.members) == 0 || a.has(pair[0].Process.Node) || a.has(pair[1].Process.Node)
+// needsAbroad reports whether a witness must be in another region.
+func (p *panel) needsAbroad() bool { return p.guarded && len(p.abroad.members) > 0 }
+
+// admits reports whether a pair of attesters is enough for the regions' sake.
+func (p *panel) admits(pair [witnessesNeeded]Attester) bool {
+	return !p.needsAbroad() || p.abroad.has(pair[0].Process.Node) || p.abroad.has(pair[1].Process.Node)
+}
+
+// isFarWitness reports whether an answer is right even if all of this node's region has stopped. A node on this machine
+// stands in for another only where the other regions seem to have no other.
+func (p *panel) isFarWitness(t testimony) bool {
+	return t.hasTime && !t.unproven && p.abroad.has(t.from) && (t.machine != p.machine || !p.hearsFarMachine)
+}
+
+// othersHaveNoTime reports whether three seats of this region say that all they have lent to other regions ends below
+// this node's Latest. Whoever has time goes by one of any three seats, so nobody there has seen more as past.
+func (p *panel) othersHaveNoTime(own testimony, answers []testimony) bool {
+	vouching := 0
+	for _, server := range p.homeServers {
+		vouches := func(t testimony) bool {
+			isServer := t.from == server.Node && t.process == server.Incarnation
+			return isServer && t.knowsRegions && t.lentAbroad < own.latest
+		}
+		if vouches(own) || slices.ContainsFunc(answers, vouches) {
+			vouching++
+		}
+	}
+	return vouching >= majority
+}
+
+// regionOf returns a member's region, or false if gossip has not told it.
+func (m *machine) regionOf(node base.NodeID) (string, bool) {
+	i, found := slices.BinarySearchFunc(m.members, node, func(n Node, id base.NodeID) int { return cmp.Compare(n.ID, id) })
+	if !found {
+		return "", false
+	}
+	return m.members[i].Region, true
+}
+
+// shareRegion reports whether two nodes are known to be in one region.
+func (m *machine) shareRegion(a, b base.NodeID) bool {
+	one, knowsOne := m.regionOf(a)
+	other, knowsOther := m.regionOf(b)
+	return a == b || knowsOne && knowsOther && one == other
+}
+
+// otherRegionKeepsTime reports whether a region other than this node's has three seats. If that one stops, the cluster's
+// time falls back.
+func (m *machine) otherRegionKeepsTime() bool {
+	for _, t := range m.holders {
+		seats := 0
+		for _, other := range m.holders {
+			if m.shareRegion(t.node, other.node) {
+				seats++
+			}
+		}
+		if seats >= majority {
+			return !m.shareRegion(t.node, m.self.Node)
+		}
+	}
+	return false
+}
+
+// isUnproven reports whether this node may have taken its first time from a region that had just woken. It has seen no
+// setback then, while others go by their old replies. That ends with the loans that were open when it came.
+func (m *machine) isUnproven(latest base.Timestamp) bool {
+	return latest < m.setbacks.earlierLoansEnd() && m.otherRegionKeepsTime()
+}
+
+// GuardNextRound has the next moment witnessed from another region too, whatever this node's own policy. That is for a
+// transaction which it runs on behalf of a guarded node.
+func (s *Service) GuardNextRound() {
+	if s.isGuarded() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rounds.guardedThrough = s.Moment()
+}
+
+// GuardsShipments reports whether this node is to ask that of the executor of hot rows.
+func (s *Service) GuardsShipments() bool { return s.isGuarded() && s.tellsLoansAbroad() }
+
+// isGuarded reports whether this node takes a witness from another region for its own clients.
+func (s *Service) isGuarded() bool {
+	policy := s.cfg.WitnessAbroad
+	return !s.cfg.NeverStops && (policy == AbroadAlways || policy == AbroadByDefault && s.tellsLoansAbroad())
 }

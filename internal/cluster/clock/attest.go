@@ -45,7 +45,7 @@ func (s *Service) Attesters(passedOver [Seats]bool) (pair [witnessesNeeded]Attes
 		nodes = append(nodes, pair[i].Process.Node)
 		machines = append(machines, nearest.reply.machine)
 	}
-	return pair, s.rounds.panel.abroad.admits(pair)
+	return pair, s.rounds.panel.admits(pair) && !s.m.isUnproven(own.Latest)
 }
 
 // machineOf says which machine a run of a node is on.
@@ -75,7 +75,7 @@ func (s *Service) CanAttest(a, b base.Process) (sharesMachine, enough bool) {
 	switch {
 	case !knowsOne || !knowsOther || one.run != a.Incarnation || other.run != b.Incarnation:
 		return false, false
-	case !s.rounds.panel.abroad.admits([witnessesNeeded]Attester{{Process: a}, {Process: b}}):
+	case !s.rounds.panel.admits([witnessesNeeded]Attester{{Process: a}, {Process: b}}):
 		return false, false
 	case one.machine != other.machine && one.machine != s.cfg.Machine && other.machine != s.cfg.Machine:
 		return false, true
@@ -95,6 +95,9 @@ func (s *Service) Attest(sharesMachine bool) (base.Timestamp, bool) {
 	defer s.mu.Unlock()
 	now, ok := s.Now()
 	if !ok || now.Latest.Sub(now.Earliest) > widestAttested || sharesMachine && !s.knowsNoOtherMachine(now.Latest) {
+		return 0, false
+	}
+	if s.m.isUnproven(now.Latest) {
 		return 0, false
 	}
 	return s.m.abovePast(s.cfg.Monotonic(), now.Latest), true

@@ -28,6 +28,7 @@ func (s *Service) takeFarewell(from base.Process, farewell timeAnswer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.m.loans.end(from.Node)
+	s.m.loansAbroad.end(from)
 	s.rounds.panel.gone = from
 	s.tendBy(s.cfg.Monotonic())
 }

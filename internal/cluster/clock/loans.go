@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"maps"
+
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 )
@@ -8,6 +10,8 @@ import (
 // In a small cluster two machines hold three seats. If they stop and are cut off, they find no third as a witness, and
 // must go on all the same, as they would if it had died. But that one may have gone by their replies for two seconds
 // more. So a time server remembers whom it has lent its time, and a node with too few witnesses waits those loans out.
+//
+// A poll says whether its sender borrows, which it does once it hears three seats. It takes no time from earlier polls.
 
 // A loan says that a node's Earliest may reach a timestamp, by a reply that it has had.
 type loan struct {
@@ -41,6 +45,43 @@ func (l *loans) end(node base.NodeID) {
 		if each.node == node {
 			each.until = 0
 		}
+	}
+}
+
+// loansAbroad are a time server's loans to the nodes of other regions. A region with three seats waits those out before
+// it does without a far witness: see abroad.go.
+type loansAbroad struct {
+	until     base.Timestamp // the end of the last
+	byProcess map[base.Process]base.Timestamp
+}
+
+// note takes a loan that begins at some reading of the counter.
+func (l *loansAbroad) note(to base.Process, counter base.Timestamp) {
+	if _, known := l.byProcess[to]; !known {
+		maps.DeleteFunc(l.byProcess, func(_ base.Process, until base.Timestamp) bool { return until < counter })
+	}
+	// A counter that starts again is silent for longer than a loan lasts, so this one ends last.
+	l.until = counter.Add(outlastExpiry)
+	l.byProcess[to] = l.until
+}
+
+// end takes back what a process has borrowed.
+func (l *loansAbroad) end(of base.Process) {
+	delete(l.byProcess, of)
+	l.until = 0
+	for _, until := range l.byProcess {
+		l.until = max(l.until, until)
+	}
+}
+
+// lend notes that a poller may go by a reply.
+func (m *machine) lend(to base.Process, poll, reply *message) {
+	if reply.speaking == 0 || !poll.fit && !poll.borrows { // one that hears no reply would go on asking for ever
+		return
+	}
+	m.loans.note(loan{to.Node, poll.machine, reply.counter.Add(outlastExpiry)}, m.host)
+	if !m.shareRegion(to.Node, m.self.Node) {
+		m.loansAbroad.note(to, reply.counter)
 	}
 }
 

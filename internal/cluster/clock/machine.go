@@ -33,8 +33,15 @@ type machine struct {
 	scouted  int
 	checks   checks // see pauses.go
 	setbacks setbacks
-	loans    loans
 	naming   naming // see hub.go
+	members  []Node // as of the last tick
+
+	loans       loans
+	loansAbroad loansAbroad
+	// knowsRegions says that the cluster's version has version.LoansAbroad.
+	knowsRegions bool
+	// borrowsFrom is just after the last poll that did not say that this node borrows.
+	borrowsFrom time.Duration
 
 	confirmed bool     // see boots.go
 	bid       boot     // see outbid
@@ -70,7 +77,9 @@ type envelope struct {
 }
 
 func newMachine(self base.Process, stored durable) *machine {
-	return &machine{self: self, durable: stored, stored: stored, contacts: map[base.NodeID]contact{}}
+	m := &machine{self: self, durable: stored, stored: stored, contacts: map[base.NodeID]contact{}}
+	m.loansAbroad.byProcess = map[base.Process]base.Timestamp{}
+	return m
 }
 
 func (m *machine) note(format string, args ...any) {
@@ -82,6 +91,7 @@ func (m *machine) running(now time.Duration) bool { return m.views.speaking(now)
 
 // tick does the regular work, and returns how long to wait before the next.
 func (m *machine) tick(now time.Duration, members []Node) time.Duration {
+	m.members = members
 	m.advance(now)
 	running := m.running(now)
 	if running {
@@ -125,6 +135,10 @@ func (m *machine) newPoll(now time.Duration) message {
 	poll := message{run: m.self.Incarnation, asked: now, servers: m.stored.serverTable, fit: m.fit(now),
 		boot: m.stored.boot, bootsDigest: m.stored.boots.digest(), machine: m.host}
 	m.checks.polledAt = now
+	poll.borrows = m.knowsRegions && m.running(now)
+	if m.knowsRegions && !poll.borrows {
+		m.borrowsFrom = now + 1
+	}
 	if m.bid.after(poll.boot) {
 		poll.boot = m.bid
 	}
@@ -175,14 +189,15 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 	case !msg.isReply:
 		c.noteFit(now, msg.fit)
 		reply := m.answer(now, from, msg.run, msg.asked)
-		if msg.fit && reply.speaking != 0 { // one that hears no reply would go on asking for ever
-			m.loans.note(loan{from.Node, msg.machine, reply.counter.Add(outlastExpiry)}, m.host)
-		}
+		m.lend(from, msg, &reply)
 		if msg.bootsDigest != m.stored.boots.digest() {
 			reply.boots = m.stored.boots
 		}
 		m.out.sends = append(m.out.sends, envelope{from.Node, reply})
 	case msg.run == m.self.Incarnation && msg.asked <= now && now < msg.asked+expiry:
+		if c.reply == nil || m.setbacks.epoch != m.epoch {
+			m.setbacks.lentBefore = max(m.setbacks.lentBefore, msg.lentAbroad)
+		}
 		if c.reply == nil || now-msg.asked < c.quickest {
 			c.quickest = now - msg.asked
 		}
@@ -252,6 +267,9 @@ func (m *machine) answer(now time.Duration, poller base.Process, run uint32, ask
 	if reply.speaking != 0 {
 		reply.counter, reply.invited = m.counter.at(now), m.invitations(poller)
 		reply.named, reply.pledged = m.nameWitnesses(now)
+		if m.knowsRegions {
+			reply.lentAbroad = m.loansAbroad.until
+		}
 		if m.stored.holders == m.holders {
 			reply.wish = m.wish
 		}
@@ -326,6 +344,9 @@ func (m *machine) combine(now time.Duration, v, next *view, from base.NodeID) {
 // advance does whatever the latest input has made possible, and renews the reading.
 func (m *machine) advance(now time.Duration) {
 	m.confirmed = m.confirmed || m.running(now)
+	if m.borrowsFrom > m.checks.polledAt && m.running(now) {
+		m.out.pollNow = true
+	}
 	if own := m.heldBy(m.self.Node); own != 0 {
 		m.observeSelf(now)
 		m.grantWish(now)

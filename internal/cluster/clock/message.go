@@ -15,6 +15,10 @@ const (
 	questionTag tag = 1
 	answerTag   tag = 2
 	farewellTag tag = 3 // a timeAnswer to no question
+
+	// These have a field or two more, and are sent only under version.LoansAbroad.
+	loanMessageTag tag = 4
+	loanAnswerTag  tag = 5
 )
 
 // A timeQuestion asks a witness for its time.
@@ -38,6 +42,17 @@ type timeAnswer struct {
 
 	past, latest, steadySince base.Timestamp
 	loans                     loans
+
+	knowsRegions bool           // it has the next two
+	lentAbroad   base.Timestamp // see loansAbroad.until
+	unproven     bool           // see machine.isUnproven
+}
+
+func (a *timeAnswer) tag() tag {
+	if a.knowsRegions {
+		return loanAnswerTag
+	}
+	return answerTag
 }
 
 func (a *timeAnswer) Code(c *codec.Coder) {
@@ -48,6 +63,10 @@ func (a *timeAnswer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.latest)
 	codec.Uint(c, &a.steadySince)
 	a.loans.Code(c)
+	if a.knowsRegions {
+		codec.Uint(c, &a.lentAbroad)
+		c.Bool(&a.unproven)
+	}
 }
 
 // A message is a poll or its reply. Every node answers polls, if only to say who the holders are.
@@ -80,7 +99,23 @@ type message struct {
 	boots       *bootTable
 	confirmed   bool // the sender has been shown current
 	waiting     bool // the sender may be from before the cluster grew: see Config.Unreached
+
+	// These two are in a loanMessage only.
+	borrows    bool           // in a poll: the sender will go by the reply, even if it is not fit
+	lentAbroad base.Timestamp // in a reply: see loansAbroad.until
 }
+
+// A loanMessage is a message that says more about loans than the older form has room for.
+type loanMessage message
+
+func (m *loanMessage) Code(c *codec.Coder) {
+	(*message)(m).Code(c)
+	c.Bool(&m.borrows)
+	codec.Uint(c, &m.lentAbroad)
+}
+
+// fitsOlderForm reports whether a message loses nothing under messageTag.
+func (m *message) fitsOlderForm() bool { return m.lentAbroad == 0 && (m.fit || !m.borrows) }
 
 func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.run)

@@ -104,9 +104,10 @@ func (v *view) confirms(b bounds, quickestTrip time.Duration) bool {
 	return b.high.Add(-wayOut) <= v.bounds.advance(b.at).high.Add(shiftMargin)
 }
 
-// usable returns the seats whose bounds have not been overtaken by a noticed pause.
+// usable returns the seats whose bounds have not been overtaken by a noticed pause, and which know of their loan.
 func (m *machine) usable(now time.Duration) seatSet {
-	return m.views.where(now, func(v *view) bool { return v.speaking && v.reply.asked >= m.checks.noticedAt })
+	since := max(m.checks.noticedAt, m.borrowsFrom)
+	return m.views.where(now, func(v *view) bool { return v.speaking && v.reply.asked >= since })
 }
 
 // NotePast implements base.SharedClock.

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -29,6 +30,9 @@ const (
 	searchGap, searchGapPerNode = 50 * time.Millisecond, 500 * time.Microsecond
 	// witnessTimeout is the same as for a range that does not answer.
 	witnessTimeout = 10 * time.Second
+	// A node lacks witnesses once no round has ended for stuckAfter. A borrower that has stopped hearing has its time for
+	// one expiry, and its last loan lasts another.
+	stuckAfter = 2*outlastExpiry + time.Second
 	// keptWaiters bounds the waiters whose memory is used again. It is 10,000 a second over a trip of 100 ms.
 	keptWaiters = 1024
 )
@@ -45,9 +49,11 @@ type rounds struct {
 
 	askedAt, searchedAt time.Duration
 	searches            int
+	stuckSince          time.Duration // when the first round left that no round has ended after, or zero
 
 	waiters, unused []*waiter
 	wanted          base.Moment   // the latest that any has waited for
+	guardedThrough  base.Moment   // see GuardNextRound
 	tendAt          time.Duration // when the task next looks, or zero if it waits to be told
 	stopped         bool
 }
@@ -199,6 +205,7 @@ func (s *Service) ask(now time.Duration) {
 	searches := isStuck || now >= r.searchedAt+searchEvery
 	number := base.Moment(s.nextRound.Add(1) - 1)
 	r.askedAt = now
+	r.stuckSince = cmp.Or(r.stuckSince, now)
 	r.sharing.frameDue = 0
 	shared := !searches && r.panel.areNeighbours(r.witnesses) && r.sharing.begin(now)
 	r.open = append(r.open, round{number: number, askedAt: now, slack: s.slackOf(shared), searches: searches, shared: shared})
@@ -223,10 +230,17 @@ func (s *Service) ask(now time.Duration) {
 	}
 }
 
+// seatPanel brings up to date who must answer.
+func (s *Service) seatPanel(now time.Duration) {
+	r := &s.rounds
+	r.panel.seat(now, s.m)
+	r.panel.guarded = s.isGuarded() || !s.Witnessed(r.guardedThrough)
+}
+
 // tryToEnd ends an open round, and all before it, if its answers are enough.
 func (s *Service) tryToEnd(now time.Duration, i int) bool {
 	r := &s.rounds
-	r.panel.seat(now, s.m)
+	s.seatPanel(now)
 	own, hasTime := s.Now()
 	if !hasTime {
 		return false
@@ -240,9 +254,9 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 			counting = append(counting, t)
 		}
 	}
-	needed, enough := r.panel.choose(counting)
-	self := timeAnswer{machine: s.cfg.Machine, latest: own.Latest, loans: s.m.loans}
-	if !enough || r.panel.awaitsLoan(testimony{timeAnswer: self, from: s.cfg.Self.Node}, counting[:needed]) {
+	self := testimony{timeAnswer: s.ownAnswer(own.Latest), from: s.cfg.Self.Node, process: s.cfg.Self.Incarnation}
+	needed, enough := r.panel.choose(self, counting)
+	if !enough || r.panel.awaitsLoan(self, counting[:needed]) {
 		return false
 	}
 	ended := r.open[i]
@@ -256,8 +270,9 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 	}
 	raise(&s.steadySince, r.panel.steadySince(counting[:needed], own.Latest))
 	if r.panel.others > 0 { // this node may be the only one that has not stopped
-		raise(&s.steadySince, s.m.setbacks.watchedFrom)
+		raise(&s.steadySince, self.steadySince)
 	}
+	r.stuckSince = 0
 	s.witnessed.Store(uint64(ended.number))
 	r.trip = now - ended.askedAt
 	r.sharing.end(&ended, r.trip)
@@ -266,17 +281,31 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 	return true
 }
 
+// ownAnswer returns what this node knows as a witness with some Latest.
+func (s *Service) ownAnswer(latest base.Timestamp) timeAnswer {
+	m := s.m
+	answer := timeAnswer{
+		machine: s.cfg.Machine, latest: latest, steadySince: max(m.setbacks.steadySince, m.setbacks.watchedFrom),
+		loans: m.loans, knowsRegions: true, lentAbroad: m.loansAbroad.until, unproven: m.isUnproven(latest),
+	}
+	if end := m.setbacks.earlierLoansEnd(); end > answer.steadySince && m.otherRegionKeepsTime() {
+		answer.steadySince = min(end, latest)
+	}
+	return answer
+}
+
 // testify answers another node's question.
 func (s *Service) testify(to base.NodeID, question timeQuestion) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	answer := timeAnswer{timeQuestion: question, machine: s.cfg.Machine}
-	_, answer.hasTime = s.Now()
-	answer.past = s.Past()
-	answer.latest = max(base.Timestamp(s.latest.Load()), answer.past)
-	answer.steadySince = max(s.m.setbacks.steadySince, s.m.setbacks.watchedFrom)
-	answer.loans = s.m.loans
-	answer.Code(s.beginMessage(answerTag))
+	_, hasTime := s.Now()
+	past := s.Past()
+	answer := s.ownAnswer(max(base.Timestamp(s.latest.Load()), past))
+	answer.timeQuestion = question
+	answer.hasTime = hasTime
+	answer.past = past
+	answer.knowsRegions = s.m.knowsRegions
+	answer.Code(s.beginMessage(answer.tag()))
 	s.sendMessage(s.cfg.AnyWay, to, question.class())
 }
 
@@ -300,10 +329,26 @@ func (s *Service) takeTestimony(sender base.Process, answer timeAnswer) {
 		return
 	}
 	now := s.cfg.Monotonic()
-	r.open[i].answers = append(r.open[i].answers, testimony{answer, from, now})
+	r.open[i].answers = append(r.open[i].answers, testimony{answer, from, sender.Incarnation, now})
 	if s.tryToEnd(now, i) {
 		s.askIfDue(now)
 	}
+}
+
+// LacksWitnesses reports whether this node's rounds have long gone without enough answers, so that it can serve nothing.
+func (s *Service) LacksWitnesses() bool { return s.lacksWitnesses.Load() }
+
+// watchRounds notes whether rounds are stuck. It then goes on asking, since no client may come to a node that says so.
+func (s *Service) watchRounds(now time.Duration) {
+	r := &s.rounds
+	if _, hasTime := s.Now(); !hasTime {
+		r.stuckSince = 0 // the node has another reason, and its witnesses get their time to answer once that is gone
+	}
+	if r.stuckSince != 0 && len(r.waiters) == 0 && now >= r.askedAt+searchEvery {
+		s.tend(now)
+		s.ask(now)
+	}
+	s.lacksWitnesses.Store(r.stuckSince != 0 && now >= r.stuckSince+stuckAfter)
 }
 
 // tendBy has the task look at the rounds no later than at some time.

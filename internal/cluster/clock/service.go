@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 )
 
 // Node is a member of the cluster, as gossip describes it.
@@ -37,11 +38,11 @@ type Config struct {
 	// witnesses. That saves each transaction a trip to the second-nearest other machine. It is off by default, since a
 	// stop then gives stale reads. See journal/stopped-clocks.md.
 	NeverStops bool
-	// WitnessAbroad has this node take a witness from another region too, so that it reads nothing stale after all the
-	// machines of its region have stood still with their clocks. Turn it on if those share a host. It is off by default,
-	// since every read then waits for a trip across the WAN, and a region that is cut off loses its stale reads too.
-	// See journal/witness-in-another-region.md.
-	WitnessAbroad bool
+	// WitnessAbroad says whether this node takes a witness from another region too, so that it reads nothing stale after
+	// all the machines of its region have stood still with their clocks. See journal/witness-in-another-region.md.
+	WitnessAbroad AbroadPolicy
+	// Gate is the cluster's version. If it is nil, that is the newest.
+	Gate *version.Gate
 	// Members lists the nodes by id. It must be cheap, and may be stale. It must not need time, and is
 	// called with no lock held.
 	Members func() []Node
@@ -78,6 +79,7 @@ type Service struct {
 	earliest, latest     atomic.Int64 // the highest that Now has returned
 	steadySince          atomic.Int64
 	nextRound, witnessed atomic.Uint64 // moments: see rounds.go
+	lacksWitnesses       atomic.Bool
 	pollNow, saveNow     host.Signal
 	tendNow              host.Signal
 	beforeFrame          func() // askBeforeFrame, allocated once
@@ -141,12 +143,12 @@ func (s *Service) Start(ctx context.Context) {
 			unreached := s.unreached()
 			s.step(func(now time.Duration) {
 				s.rounds.panel.circle = circleOf(s.cfg.Self.Node, members)
-				if s.cfg.WitnessAbroad {
-					s.rounds.panel.abroad = abroadOf(s.cfg.Self.Node, members)
-				}
-				s.rounds.panel.seat(now, s.m)
+				s.rounds.panel.abroad = abroadOf(s.cfg.Self.Node, members)
+				s.m.knowsRegions = s.tellsLoansAbroad()
+				s.seatPanel(now)
 				s.m.noteUnreached(now, members, unreached)
 				period = s.m.tick(now, members)
+				s.watchRounds(now)
 			})
 			s.pollNow.Wait(ctx, period)
 		}
@@ -161,6 +163,10 @@ func (s *Service) Start(ctx context.Context) {
 			}
 		}
 	})
+}
+
+func (s *Service) tellsLoansAbroad() bool {
+	return s.cfg.Gate == nil || s.cfg.Gate.Allows(version.LoansAbroad)
 }
 
 func (s *Service) unreached() []string {
@@ -209,7 +215,11 @@ func (s *Service) step(input func(now time.Duration)) {
 		s.reading.Store(&r)
 	}
 	for i := range out.sends {
-		out.sends[i].message.Code(s.beginMessage(messageTag))
+		if msg := &out.sends[i].message; msg.fitsOlderForm() {
+			msg.Code(s.beginMessage(messageTag))
+		} else {
+			(*loanMessage)(msg).Code(s.beginMessage(loanMessageTag))
+		}
 		s.sendMessage(s.cfg.Network, out.sends[i].to, host.Control)
 	}
 	s.m.out = effects{sends: out.sends[:0]}
@@ -273,10 +283,15 @@ func (s *Service) receive(from base.Process, data []byte) (err error) {
 	if len(data) == 0 {
 		return errUnknownTag
 	}
-	switch tag(data[0]) {
-	case messageTag:
+	switch kind := tag(data[0]); kind {
+	case messageTag, loanMessageTag:
 		var msg message
-		if err = codec.Decode(data[1:], &msg); err == nil {
+		if kind == messageTag {
+			err = codec.Decode(data[1:], &msg)
+		} else {
+			err = codec.Decode(data[1:], (*loanMessage)(&msg))
+		}
+		if err == nil {
 			s.step(func(now time.Duration) {
 				s.rounds.panel.hearFrom(from)
 				s.m.receive(now, from, &msg)
@@ -289,9 +304,10 @@ func (s *Service) receive(from base.Process, data []byte) (err error) {
 		if err = d.coder.Finish(); err == nil {
 			s.testify(from.Node, d.answer.timeQuestion)
 		}
-	case answerTag:
+	case answerTag, loanAnswerTag:
 		d := newRoundDecoder(data[1:])
 		defer d.free()
+		d.answer.knowsRegions = kind == loanAnswerTag
 		d.answer.Code(&d.coder)
 		if err = d.coder.Finish(); err == nil {
 			s.takeTestimony(from, d.answer)
@@ -340,7 +356,9 @@ func (s *Service) Status() Status {
 	members := s.cfg.Members()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.m.status(s.cfg.Monotonic(), members)
+	status := s.m.status(s.cfg.Monotonic(), members)
+	s.describeWitnesses(&status)
+	return status
 }
 
 // WaitSaved returns once the note of recovery that the service started with, if any, is stored. A node calls it

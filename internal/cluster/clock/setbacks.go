@@ -21,6 +21,14 @@ type setbacks struct {
 	former      formerCourse
 	steadySince base.Timestamp // above all that was committed before the last
 	watchedFrom base.Timestamp // this process's first Latest; it knows of no setback before that
+
+	firstLatest base.Timestamp // in that epoch
+	lentBefore  base.Timestamp // the end of what the seats had lent to other regions when this node first heard them
+}
+
+// earlierLoansEnd returns how far a node may have come that had the epoch's time before this one.
+func (s *setbacks) earlierLoansEnd() base.Timestamp {
+	return min(s.lentBefore, s.firstLatest.Add(outlastExpiry))
 }
 
 // A formerCourse is where Latest would be without a setback. The zero value is below every time.
@@ -43,6 +51,7 @@ func (m *machine) watchForSetback(now time.Duration) {
 	if s.epoch != m.epoch || s.course == (bounds{}) {
 		s.epoch = m.epoch
 		s.course = present.bounds
+		s.firstLatest = present.high
 		s.watchedFrom = cmp.Or(s.watchedFrom, present.high)
 	}
 	expected := s.course.advance(now)

@@ -15,12 +15,50 @@ type Status struct {
 	// HandingOver lists the nodes that have given up a seat which is still on its way. To remove one is to lose a time
 	// server's disk.
 	HandingOver []base.NodeID
-	// HasTime is whether Now answers. If not, Problem says why, in a sentence for an operator.
+	// HasTime is whether Now answers. If not, or if the node lacks witnesses, Problem says why to an operator.
 	HasTime bool
 	Problem string
 	// Ready is whether the node has time and speaks for every seat that it holds. Restarting the next
 	// node before this one is ready can stop time for some seconds.
 	Ready bool
+
+	Witnesses Witnesses
+	// NeedsOtherRegion says that the node serves nothing unless it reaches another region, even if its own has the time.
+	NeedsOtherRegion bool
+}
+
+// Witnesses says whom a node asks, and so which stops of machines with their clocks it is protected from.
+type Witnesses string
+
+// Only FarWitness protects from the stop of a whole region.
+const (
+	FarWitness    Witnesses = "another region"
+	NearWitnesses Witnesses = "nearest"
+	NearUntilRise Witnesses = "nearest until finalized"
+	NoWitnesses   Witnesses = "none"
+)
+
+// describeWitnesses fills in what a status says of those. The caller holds s.mu.
+func (s *Service) describeWitnesses(status *Status) {
+	switch {
+	case s.cfg.NeverStops:
+		status.Witnesses = NoWitnesses
+	case s.isGuarded():
+		status.Witnesses = FarWitness
+	case s.cfg.WitnessAbroad == AbroadByDefault:
+		status.Witnesses = NearUntilRise
+	default:
+		status.Witnesses = NearWitnesses
+	}
+	status.NeedsOtherRegion = s.isGuarded() && !s.tellsLoansAbroad()
+	if !status.HasTime || !s.LacksWitnesses() {
+		return
+	}
+	status.Problem = "Too few other nodes answer for this one to be sure that its clock has not been stopped."
+	if status.NeedsOtherRegion {
+		status.Problem += " Until the upgrade is finalized, --witness-in-another-region needs a node of another region. " +
+			"If none will be back, restart this node without that flag."
+	}
 }
 
 // SeatStatus describes one seat.
@@ -56,6 +94,8 @@ func (m *machine) problem(now time.Duration, members []Node) string {
 	switch {
 	case m.epoch.round == 0:
 		return "This node has not yet heard of " + servers + "."
+	case m.running(now) && m.usable(now).size() < majority && m.borrowsFrom > m.checks.noticedAt:
+		return "This node has just reached " + servers + ", and is asking them for the time."
 	case m.running(now) && m.usable(now).size() < majority:
 		return "This machine's clock has lost time, and the node is asking " + servers + " anew."
 	case m.running(now):

@@ -27,6 +27,7 @@ const (
 type testimony struct {
 	timeAnswer
 	from      base.NodeID
+	process   uint32 // which run of that node
 	arrivedAt time.Duration
 }
 
@@ -39,7 +40,12 @@ type panel struct {
 	gone     base.Process  // the last to say farewell, until its node is back
 	borrower base.NodeID   // the last whose loan has held the node up, or zero
 	circle
-	abroad abroad
+
+	// See abroad.go.
+	abroad          abroad
+	guarded         bool           // a witness must be there, if it has members
+	homeServers     []base.Process // for each seat that it hears in its own region
+	hearsFarMachine bool           // it hears a time server that is in another region, and on another machine
 }
 
 // A circle is what a node knows of the other members.
@@ -73,9 +79,20 @@ func circleOf(self base.NodeID, members []Node) (c circle) {
 func (p *panel) seat(now time.Duration, m *machine) {
 	p.holders = p.holders[:0]
 	p.machines = p.machines[:0]
+	p.homeServers = p.homeServers[:0]
+	p.hearsFarMachine = false
 	for i, t := range m.holders {
-		if v := &m.views[i]; t.node != m.self.Node && t.node != p.gone.Node && v.speaks(now) {
+		v := &m.views[i]
+		if t.node == p.gone.Node || !v.speaks(now) {
+			continue
+		}
+		if t.node != m.self.Node {
 			p.addHolder(t.node, v.reply.machine)
+		}
+		if m.shareRegion(t.node, m.self.Node) {
+			p.homeServers = append(p.homeServers, base.Process{Node: t.node, Incarnation: v.run})
+		} else if v.reply.machine != p.machine {
+			p.hearsFarMachine = true
 		}
 	}
 }
@@ -104,17 +121,20 @@ func appendNew[T comparable](list []T, item T) []T {
 }
 
 // choose reports whether some answers are enough, and moves the n that are needed to the front.
-func (p *panel) choose(answers []testimony) (n int, enough bool) {
+func (p *panel) choose(own testimony, answers []testimony) (n int, enough bool) {
 	n, enough = p.chooseMachines(answers)
-	if !enough || len(p.abroad.members) == 0 {
+	if !enough || !p.needsAbroad() {
 		return n, enough
 	}
-	hearsOtherMachine := len(p.machines) > 0
-	i := slices.IndexFunc(answers, func(t testimony) bool {
-		return t.hasTime && p.abroad.has(t.from) && (t.machine != p.machine || !hearsOtherMachine)
-	})
+	if own.unproven {
+		return 0, false
+	}
+	i := slices.IndexFunc(answers, p.isFarWitness)
+	if i < 0 {
+		return len(answers), p.othersHaveNoTime(own, answers)
+	}
 	if i < n {
-		return n, i >= 0
+		return n, true
 	}
 	answers[n], answers[i] = answers[i], answers[n]
 	return n + 1, true
@@ -184,7 +204,7 @@ func (p *panel) awaitsLoan(own testimony, chosen []testimony) bool {
 }
 
 // steadySince returns from when the cluster's time has lost nothing, by the word of some witnesses that are enough. If
-// they have too few nodes or machines with time, all may have stopped, and nobody vouches for what is before the present.
+// too few nodes, machines or regions have time, all may have stopped, and nobody vouches for what is before the present.
 func (p *panel) steadySince(chosen []testimony, present base.Timestamp) (since base.Timestamp) {
 	var room [Seats]uint64
 	nodes, machines := 0, room[:0]
@@ -197,7 +217,8 @@ func (p *panel) steadySince(chosen []testimony, present base.Timestamp) (since b
 			machines = appendNew(machines, t.machine)
 		}
 	}
-	if nodes < min(p.others, witnessesNeeded) || len(machines) < min(p.others, len(p.met)) {
+	lacksFarWitness := p.needsAbroad() && !slices.ContainsFunc(chosen, p.isFarWitness)
+	if lacksFarWitness || nodes < min(p.others, witnessesNeeded) || len(machines) < min(p.others, len(p.met)) {
 		return present
 	}
 	return since
@@ -208,8 +229,10 @@ func (p *panel) candidates(list []base.NodeID, turn int) []base.NodeID {
 	for _, holder := range p.holders {
 		list = appendNew(list, holder)
 	}
-	for _, node := range p.abroad.asked {
-		list = appendNew(list, node)
+	if p.needsAbroad() {
+		for _, node := range p.abroad.asked {
+			list = appendNew(list, node)
+		}
 	}
 	if p.borrower != 0 {
 		list = appendNew(list, p.borrower)

@@ -74,7 +74,7 @@ func (w smallWorld) answers(nodes uint, room []testimony) []testimony {
 func (w smallWorld) check(heard uint) error {
 	p := w.panel(heard)
 	var room [6]testimony
-	if _, enough := p.choose(w.answers(heard, room[:0])); !enough {
+	if _, enough := p.choose(testimony{}, w.answers(heard, room[:0])); !enough {
 		return fmt.Errorf("all of %b answer, and are not enough", heard)
 	}
 	if len(p.machines) < witnessesNeeded {
@@ -82,7 +82,7 @@ func (w smallWorld) check(heard uint) error {
 	}
 	for answering := heard; answering != 0; answering = (answering - 1) & heard {
 		answers := w.answers(answering, room[:0])
-		n, enough := p.choose(answers)
+		n, enough := p.choose(testimony{}, answers)
 		relied := uint(1)
 		for _, t := range answers[:n] {
 			relied |= 1 << t.from
@@ -115,7 +115,7 @@ func TestAWitnessWithoutTimeIsNotOneOfTheTwo(t *testing.T) {
 	w := smallWorld{[]int{0, 1, 2, 3, 4}, []int{1, 1, 1, 1, 1}}
 	answers := w.answers(0b110, nil)
 	answers[0].hasTime = false
-	if _, enough := w.panel(0b11110).choose(answers); enough {
+	if _, enough := w.panel(0b11110).choose(testimony{}, answers); enough {
 		t.Error("it counts")
 	}
 }
@@ -123,7 +123,7 @@ func TestAWitnessWithoutTimeIsNotOneOfTheTwo(t *testing.T) {
 func TestATimeKeeperAsksEveryLiveNodeOfASmallCluster(t *testing.T) {
 	w := smallWorld{[]int{0, 1, 2}, []int{5, 0, 0}}
 	for _, answering := range []uint{0, 0b010, 0b100} {
-		if _, enough := w.panel(0b110).choose(w.answers(answering, nil)); enough {
+		if _, enough := w.panel(0b110).choose(testimony{}, w.answers(answering, nil)); enough {
 			t.Errorf("%b are enough", answering)
 		}
 	}

@@ -52,6 +52,10 @@ type Config struct {
 	Working func(base.Process) bool
 	// Hear takes the keys that an executor has announced as hot.
 	Hear func([]base.Key)
+	// Guarded, if it is set, reports whether this gateway's transactions are to have a witness in another region. Their
+	// executor then calls its Guard before it runs each.
+	Guarded func() bool
+	Guard   func()
 }
 
 // Handler runs a shipped transaction. If it returns an error, the transaction has not run.
@@ -185,7 +189,11 @@ func (s *Service) shipTo(ctx context.Context, executor base.Process, body []byte
 	s.stats.Shipped++
 	s.mu.Unlock()
 
-	s.send(executor, &message{Kind: request, ID: id, Body: body})
+	asking := &message{Kind: request, ID: id, Body: body}
+	if s.cfg.Guarded != nil && s.cfg.Guarded() {
+		asking.Kind = guardedRequest
+	}
+	s.send(executor, asking)
 	answer := s.await(ctx, id, sent)
 
 	s.mu.Lock()
@@ -260,11 +268,13 @@ func (s *Service) Receive(from base.Process, encoded []byte) {
 		return
 	} else if m.Incarnation != s.cfg.Self.Incarnation {
 		return // ids begin afresh in each run
+	} else if m.Kind == guardedRequest {
+		s.cfg.Guard()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch m.Kind {
-	case request:
+	case request, guardedRequest:
 		s.start(origin{from, m.ID}, m.Body)
 	case poll, cancel:
 		s.answerPoll(origin{from, m.ID}, m.Kind == cancel)
@@ -360,6 +370,8 @@ const (
 	request kind = 0
 	poll    kind = 1
 	cancel  kind = 2
+	// guardedRequest is a request, under version.LoansAbroad: see Config.Guarded.
+	guardedRequest kind = 9
 	// From an executor.
 	running    kind = 3
 	reply      kind = 4

@@ -94,6 +94,19 @@ func TestCheckStop(t *testing.T) {
 	}
 }
 
+func TestADrainKeepsTheLastFarWitnessUntilTheUpgradeIsFinalized(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		p := scene{ranges: []ids{{1}}, removed: ids{3, 4, 5}, timeServers: ids{1, 1, 1, 1, 1}}.picture()
+		p.clock.NeedsOtherRegion = needed
+		if err := p.CheckStop(2); (err != nil) != needed {
+			t.Errorf("another region is needed: %t, and the drain of its last node gets %v", needed, err)
+		}
+		if err := p.CheckStop(6); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestRetirement(t *testing.T) {
 	node := func(id ...base.NodeID) DecommissionRequest { return DecommissionRequest{Nodes: id} }
 	moved := []ids{{6, 2, 3, 4, 5}}

@@ -37,7 +37,22 @@ func (p Picture) CheckStop(id base.NodeID) error {
 	if !p.timeHasMajority(test(stays).except(id)) {
 		return fmt.Errorf("without node %d, %s; wait for others to start, or use --force", id, tooFewTimeServers)
 	}
+	if p.clock.NeedsOtherRegion && p.isLastFarWitness(id) {
+		return fmt.Errorf("without node %d only one region would run, and until the upgrade is finalized a node with "+
+			"--witness-in-another-region serves nothing then; finalize it, or use --force", id)
+	}
 	return nil
+}
+
+// isLastFarWitness reports whether the nodes that stay without one are all in one other region.
+func (p Picture) isLastFarWitness(id base.NodeID) bool {
+	regions := map[string]bool{}
+	for _, n := range p.nodes {
+		if n.ID != id && stays(n) {
+			regions[n.Region] = true
+		}
+	}
+	return len(regions) == 1 && !regions[p.nodes[id].Region]
 }
 
 // CheckReplacement returns why an empty node must not take a member's place now, or nil. after is the table as it would

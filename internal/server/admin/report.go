@@ -86,6 +86,7 @@ type Vitals struct {
 	HotRows    int64              `json:"hot_rows"`          // on which this node commits transactions in groups
 	Grouped    int64              `json:"commits_in_groups"`
 	LacksJoin  bool               `json:"lacks_join,omitempty"` // its --join names no other node
+	Witnesses  clock.Witnesses    `json:"witnesses,omitempty"`  // empty at an older release
 	History    *History           `json:"history,omitempty"`    // only on its way into a Report
 	Hotspots   *Hotspots          `json:"hotspots,omitempty"`
 }
@@ -334,6 +335,8 @@ func (p Picture) verdict(r Report) (survives bool, sentence string) {
 	switch {
 	case !p.clock.HasTime:
 		return false, p.outage(r.Ranges)
+	case p.clock.Problem != "":
+		return false, "No. This node serves nothing. " + p.clock.Problem
 	case r.Ranges.Total == 0:
 		return false, "Not known: this node has not heard of any range yet."
 	case r.Ranges.Unavailable > 0:

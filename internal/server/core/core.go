@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/latency"
 	"regionfast/internal/base/priority"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/detour"
 	"regionfast/internal/cluster/directory"
@@ -51,6 +52,7 @@ type Config struct {
 	Behind     bool                // it is known to be one
 	Seeds      []string            // addresses at which other members may be; see SeedAnswered
 	Timelines  fork.Timelines      // see fork.Config.Inherited
+	Gate       *version.Gate       // the cluster's version; if it is nil, that is the newest
 
 	Host      host.Host
 	Network   host.Network
@@ -78,19 +80,19 @@ type Config struct {
 	// Scheduler, if not nil, is told of the node's load, and needs CPU for that.
 	Scheduler *priority.Scheduler
 
-	TxnMemory         int64            // for all the open transactions of this gateway; zero: txn.UsualMemory
-	Room              *diskroom.Ledger // see replica.Config
-	CatchUpRate       int64            // see replica.Config
-	Limits            replica.Limits   // zero: replica.DefaultLimits
-	ExactCheckpoints  bool             // otherwise each node adds up to a quarter to Limits.Checkpoints
-	DeadAfter         time.Duration    // before a dead node's replicas are rebuilt; zero: five minutes
-	SupportPeriod     time.Duration    // zero: liveness.Period
-	OrphanedAfter     time.Duration    // see txn.Config; zero: a minute
-	AlwaysUsesProxies bool             // see route.Config
-	AlwaysRelays      bool             // the directory and gossip go through a relay even in a small region
-	ScriptedRanges    bool             // a test counts on its ranges, so the node adds none for attestations
-	ClocksNeverStop   bool             // see clock.Config.NeverStops
-	WitnessAbroad     bool             // see clock.Config
+	TxnMemory         int64              // for all the open transactions of this gateway; zero: txn.UsualMemory
+	Room              *diskroom.Ledger   // see replica.Config
+	CatchUpRate       int64              // see replica.Config
+	Limits            replica.Limits     // zero: replica.DefaultLimits
+	ExactCheckpoints  bool               // otherwise each node adds up to a quarter to Limits.Checkpoints
+	DeadAfter         time.Duration      // before a dead node's replicas are rebuilt; zero: five minutes
+	SupportPeriod     time.Duration      // zero: liveness.Period
+	OrphanedAfter     time.Duration      // see txn.Config; zero: a minute
+	AlwaysUsesProxies bool               // see route.Config
+	AlwaysRelays      bool               // the directory and gossip go through a relay even in a small region
+	ScriptedRanges    bool               // a test counts on its ranges, so the node adds none for attestations
+	ClocksNeverStop   bool               // see clock.Config.NeverStops
+	WitnessAbroad     clock.AbroadPolicy // see clock.Config
 
 	Spend  func(replica.Work)                        // see replica.Config
 	Sealed func(group base.TxnID, runs []kv.FullTxn) // see txn.Config
@@ -192,6 +194,7 @@ func New(cfg Config) (*Core, error) {
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Monotonic: cfg.Monotonic, Members: c.timeServers, Log: cfg.Logger,
 		Unreached: c.unreachedSeeds, Outdated: c.outdated, Confirmed: func() { c.forks.Serve() },
 		Machine: cfg.Machine, NeverStops: cfg.ClocksNeverStop, WitnessAbroad: cfg.WitnessAbroad, AnyWay: anyWay{c},
+		Gate:       cfg.Gate,
 		Saved:      clock.Record{Servers: cfg.Log.Note(clockNote), Boots: cfg.Log.Note(bootsNote)},
 		Recovering: len(cfg.Log.Note(clockRecoveryNote)) > 0, Founder: cfg.Founder && cfg.Log.Note(clockNote) == nil,
 		Save: func(saved clock.Record) error {
@@ -237,6 +240,7 @@ func New(cfg Config) (*Core, error) {
 	c.shipping = ship.New(c.life, ship.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours,
 		Executor: c.chooseExecutor, Running: c.running, Working: c.working, Hear: c.txns.HearOfHotKeys,
+		Guarded: c.clock.GuardsShipments, Guard: c.clock.GuardNextRound,
 	})
 	c.catalogLease = cataloglease.New(c.life, cataloglease.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, DB: c.txns,
@@ -396,7 +400,7 @@ func (c *Core) Membership() *membership.Table { return c.membership }
 // Clock returns the cluster's time.
 func (c *Core) Clock() *clock.Service { return c.clock }
 
-// Ready reports whether the node can serve transactions: it has time, and has heard from a leaseholder.
+// Ready reports whether the node can serve transactions: it has time and witnesses, and has heard from a leaseholder.
 func (c *Core) Ready() bool {
 	if !c.ready.Load() {
 		e, _ := c.directory.Find("")
@@ -405,7 +409,7 @@ func (c *Core) Ready() bool {
 		}
 	}
 	_, ok := c.clock.Now()
-	return ok && c.ready.Load()
+	return ok && !c.clock.LacksWitnesses() && c.ready.Load()
 }
 
 // Drain takes the node out of service. Other nodes' transactions go first, as they need its lease on the catalog.

@@ -202,6 +202,7 @@ func (n *node) vitals(m *member, request admin.StatusRequest) *admin.Vitals {
 		DiskFree: m.space.Load().Free, DiskFull: m.diskFull.Load(), RoundTrips: map[string]float64{},
 		Commits: m.db.waits(), Failures: m.db.failures(), BulkBytes: m.network.Traffic(host.Bulk).ReceivedBytes,
 		Waiting: m.core.Waiting(), Hotspots: m.db.sampler.shown.Load(), LacksJoin: len(n.otherSeeds()) == 0,
+		Witnesses: m.core.Clock().Status().Witnesses,
 	}
 	if request.History {
 		v.History = m.db.history.read()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionfast/internal/cluster/clock"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/server/admin"
 )
@@ -39,7 +40,7 @@ type Config struct {
 	Memory          int64
 	CatchUpRate     int64 // the most bytes a second that this node takes to catch up, or zero
 	ClocksNeverStop bool  // see clock.Config.NeverStops
-	WitnessAbroad   bool  // see clock.Config
+	WitnessAbroad   clock.AbroadPolicy
 	Certs           string
 	Insecure        bool
 	// EncryptionKey names the key file of an encrypted data folder.
@@ -76,7 +77,7 @@ func (c Config) check() error {
 	switch {
 	case c.Certs != "" && c.Insecure:
 		return errors.New("--certs and --insecure contradict each other; give one")
-	case c.ClocksNeverStop && c.WitnessAbroad:
+	case c.ClocksNeverStop && c.WitnessAbroad == clock.AbroadAlways:
 		return errors.New("--clocks-never-stop and --witness-in-another-region contradict each other; give one")
 	case c.Data == "":
 		return errors.New("--data must name a folder")

@@ -282,7 +282,7 @@ func (n *node) whyNotReady() string {
 		return "the node is sick: " + n.member.Load().core.Health().Report().Reasons()
 	}
 	if m := n.member.Load(); m != nil && state != Draining {
-		if status := m.core.Clock().Status(); !status.HasTime {
+		if status := m.core.Clock().Status(); status.Problem != "" {
 			return fmt.Sprintf("the node is %s: %s", state, status.Problem)
 		} else if why := m.unformed.Load(); state == Starting && why != nil {
 			return fmt.Sprintf("the node is starting: %v", *why)
