@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -85,6 +86,16 @@ func addLocalClusterFlags(flags *pflag.FlagSet, c *localcluster.Config) {
 	flags.StringVar(&c.Dir, "dir", "", "keep the nodes' data and logs in this empty `folder` (default: a temporary one)")
 	flags.BoolVar(&c.Secure, "secure", c.Secure, "use TLS, between nodes and for clients")
 	flags.StringArrayVar(&c.Env, "node-env", nil, "add `NAME=value` to each node's environment")
+	addWitnessFlag(flags, c)
+}
+
+// addWitnessFlag passes the nodes' flag on if it is false. Otherwise they have their default.
+func addWitnessFlag(flags *pflag.FlagSet, c *localcluster.Config) {
+	flags.BoolFunc(witnessAbroadFlag, "=false starts each node so; otherwise it has its default", func(value string) error {
+		abroad, err := strconv.ParseBool(value)
+		c.NearWitnesses = !abroad
+		return err
+	})
 }
 
 func addPostgresFlag(flags *pflag.FlagSet, binDir *string) {

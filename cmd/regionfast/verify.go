@@ -72,6 +72,7 @@ Further workloads, for --with:
 	flags.StringVar(&o.Cluster.Memory, "memory", "512MiB", "each node's --memory")
 	flags.BoolVar(&o.Cluster.OwnMachines, "own-machines", true,
 		"give each node its own boot id, so that it counts as a machine, where namespaces are allowed")
+	addWitnessFlag(flags, &o.Cluster)
 	flags.StringVar(&o.Cluster.Binary, "bin", "", "run the nodes of this other build")
 	flags.StringVar(&o.Faults.NewBinary, "new", "", "the `binary` that rolling-upgrade gives the nodes (default: the one that they have)")
 	flags.StringVar(&o.Dir, "dir", "", "leave the results in this empty `folder` (default: a new temporary one)")

@@ -41,6 +41,7 @@ type Config struct {
 	CoresPerRegion int      // that it is pinned to; this process and the relay get the rest; zero: no pinning
 	Secure         bool     // TLS on every connection
 	OwnMachines    bool     // each node has its own boot id, as on a machine of its own, if proc.CheckBootIDs allows
+	NearWitnesses  bool     // each node has --witness-in-another-region=false
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.

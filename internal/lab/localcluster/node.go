@@ -133,6 +133,9 @@ func (n *Node) start(witnessed bool) error {
 	if c.config.Memory != "" {
 		cmd.Args = append(cmd.Args, "--memory", c.config.Memory)
 	}
+	if c.config.NearWitnesses {
+		cmd.Args = append(cmd.Args, "--witness-in-another-region=false")
+	}
 	cmd.Args = append(cmd.Args, n.flags...)
 	cmd.Env = append(os.Environ(), "REGIONFAST_WITNESS_DIR="+witness, "REGIONFAST_WALL_CLOCK_OFFSET_FILE="+c.path(n, ".clock"))
 	cmd.Env = append(cmd.Env, c.config.Env...)
