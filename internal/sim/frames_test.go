@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/check/slowtest"
+	"regionfast/internal/cluster/clock"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/sim/world"
 )
@@ -71,11 +72,11 @@ func (f *frameCounter) note(now time.Duration, m world.Message) {
 }
 
 // framesOfALedger offers transfers to a cluster, and counts their frames.
-func framesOfALedger(t *testing.T, nodesPerRegion int, ratePerNode float64, layout ledgerLayout) *frameCounter {
+func framesOfALedger(t *testing.T, nodesPerRegion int, ratePerNode float64, layout ledgerLayout, abroad clock.AbroadPolicy) *frameCounter {
 	const warmUp, measured = 1500 * ms, 800 * ms // outcomes are acknowledged up to 1.4 s after the commit
 	p := &plan{
 		limits: replica.DefaultLimits, deadAfter: time.Hour, orphanedAfter: time.Minute,
-		syncTime: 2 * ms, hotRows: 1, holdsUnhurried: true,
+		syncTime: 2 * ms, hotRows: 1, holdsUnhurried: true, witnessAbroad: abroad,
 	}
 	for i := range nodesPerRegion * world.Regions {
 		p.nodes = append(p.nodes, world.Region(i%world.Regions))
@@ -112,11 +113,14 @@ func framesOfALedger(t *testing.T, nodesPerRegion int, ratePerNode float64, layo
 // The bounds are a tenth above what was counted when they were set.
 func TestFramesForATransfer(t *testing.T) {
 	slowtest.Skip(t)
-	const mostFrames, mostOnControl = 14.0, 0.5
-	f := framesOfALedger(t, 3, 300, ledgerLayout{rangesPerRegion: 12, together: true})
-	if all, control := f.each(f.all), f.each(f.frames["control"]); all > mostFrames || control > mostOnControl {
-		t.Errorf("a transfer takes %.1f frames, %.1f of them on Control; the bounds are %.1f and %.1f",
-			all, control, mostFrames, mostOnControl)
+	for _, most := range []struct {
+		abroad            clock.AbroadPolicy
+		frames, onControl float64
+	}{{clock.AbroadNever, 14.0, 0.5}, {clock.AbroadByDefault, 18.2, 7.0}} { // rounds with a far witness share no frames
+		f := framesOfALedger(t, 3, 300, ledgerLayout{rangesPerRegion: 12, together: true}, most.abroad)
+		if all, control := f.each(f.all), f.each(f.frames["control"]); all > most.frames || control > most.onControl {
+			t.Errorf("a transfer takes %.1f frames, %.1f of them on Control; the bounds are %+v", all, control, most)
+		}
 	}
 }
 
@@ -128,7 +132,7 @@ func TestFramesInALargeCluster(t *testing.T) {
 		"apart":    {rangesPerRegion: 200},
 		"together": {rangesPerRegion: 400, together: true},
 	} {
-		t.Run(name, func(t *testing.T) { framesOfALedger(t, *framesNodes, *framesRate, layout) })
+		t.Run(name, func(t *testing.T) { framesOfALedger(t, *framesNodes, *framesRate, layout, clock.AbroadByDefault) })
 	}
 }
 

@@ -55,7 +55,7 @@ func (p *attestedPayment) order() *order {
 }
 
 func TestACommitWithTwoNearLeaseholdersNeedsNoRoundOfWitnesses(t *testing.T) {
-	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+	runScenario(t, nearWitnesses(threeInTheEast), func(c *cluster) {
 		p := c.newAttestedPayment()
 		const questionTag = 1
 		lift := c.drop(func(m world.Message) bool {
@@ -88,7 +88,7 @@ func (c *cluster) commitOnWaking(p *attestedPayment, stopping ...*node) {
 
 func TestLeaseholdersOrderTheCommitOfAWokenGateway(t *testing.T) {
 	for stopped := range 2 {
-		runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+		runScenario(t, nearWitnesses(threeInTheEast), func(c *cluster) {
 			p := c.newAttestedPayment()
 			c.commitOnWaking(p, p.gateway, p.holders[stopped])
 			if p.attested < 2 {
@@ -103,7 +103,7 @@ func TestLeaseholdersOnTheGatewaysMachineDoNotAttest(t *testing.T) {
 		threeInTheEast(p)
 		p.machinePerRegion = true
 	}
-	runScenario(t, stoppable(change), func(c *cluster) {
+	runScenario(t, nearWitnesses(change), func(c *cluster) {
 		p := c.newAttestedPayment()
 		c.commitOnWaking(p, c.in(world.USEast)...)
 		if p.attested > 0 {
@@ -113,7 +113,7 @@ func TestLeaseholdersOnTheGatewaysMachineDoNotAttest(t *testing.T) {
 }
 
 func TestAnAttemptOutlivesALeaseholderThatWasToAttestIt(t *testing.T) {
-	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+	runScenario(t, nearWitnesses(threeInTheEast), func(c *cluster) {
 		p := c.newAttestedPayment()
 		c.kill(oneOf(c.rand, p.holders...))
 		k := c.send(p.gateway, p.order())

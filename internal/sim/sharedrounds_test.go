@@ -47,7 +47,7 @@ func TestWitnessesAvoidLiveConnectionsOnlyWhileThoseAreFullOrBroken(t *testing.T
 	} {
 		for _, way := range []string{"questions", "answers"} {
 			t.Run(name+"/"+way, func(t *testing.T) {
-				runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+				runScenario(t, nearWitnesses(threeInTheEast), func(c *cluster) {
 					c.pin(world.USEast)
 					c.pass(4 * second)
 					gateway := c.leaseholder("a0")
@@ -89,7 +89,7 @@ func TestANodeOfALargeRegionAsksTimeServersOnlyWhenItsWitnessesFail(t *testing.T
 		idle(p)
 		p.nodes = append(p.nodes, slices.Repeat([]world.Region{world.USEast}, 5)...)
 	}
-	runScenario(t, stoppable(change), func(c *cluster) {
+	runScenario(t, nearWitnesses(change), func(c *cluster) {
 		c.pin(world.USEast)
 		c.pass(4 * second)
 		gateway := c.leaseholder("a0")

@@ -25,6 +25,7 @@ func ormLedger(t *testing.T, nodesPerRegion int) *localcluster.Cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	config := localcluster.Config{Binary: testbinary.Build(t), NodesPerRegion: nodesPerRegion, OwnMachines: true, Memory: "256MiB"}
+	config.NearWitnesses = true // a trip to a far one would hide those that are counted
 	c, err := localcluster.Start(ctx, config)
 	if err != nil {
 		t.Fatal(err)
