@@ -15,4 +15,4 @@ and [no number covers a whole region](../../stopped-clocks.md#what-cannot-be-don
 **What was closed.** Any number of nodes on one machine count as one stop. Nodes that have not stopped stay right when three time servers
 have, and the cluster then commits again within 10 s: see [KB9](kb9-small-cluster-lost-time.md).
 
-**Test.** `sim.TestARegionThatStandsStillReadsWhatWasCommittedMeanwhileOnlyWithAWitnessAbroad` shows the stale read by default, and none with the option.
+**Test.** `sim.TestARegionThatStandsStillReadsWhatWasCommittedMeanwhileWithAWitnessAbroad` has the story. The option [is now the default](../94960018/v4-a-region-that-stops-read-stale-rows.md).
