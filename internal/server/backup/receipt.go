@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
+	"strings"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
@@ -24,14 +26,15 @@ import (
 // the receipt has all that was read. A place takes nothing from one that lacks the receipt of its last backup or its
 // last segment; by induction that covers the earlier ones.
 //
-// Each process of a node counts in a row of its own. No folder is put back under a running process, so no count can
-// fall and rise again; and no node waits for another's lock. That leaves some 60 bytes for each start of a node that
-// serves backups. The rows are among the cluster's own keys, so backups do not have them.
+// Each process of a node counts in rows of its own, so no node waits for another's lock. A machine that is resumed with
+// its memory is the same process in another history. So a count goes on only for a request that brings a receipt of it,
+// which keeps it to one place, and it rises by random steps. That leaves up to 200 bytes for each backup, and for each
+// node that an archiver turns to. The rows are among the cluster's own keys, so backups do not have them.
 const receiptPrefix base.Key = "\x02receipt"
 
 // Receipt is the cluster's record of a read. It is zero in the backups and segments of older versions.
 type Receipt struct {
-	Issuer string // random, for one process of a node
+	Issuer string // random, for one count of one process
 	Serial int64
 }
 
@@ -44,8 +47,47 @@ var errPutBack = fmt.Errorf("this cluster lacks commits that have been copied to
 	"have been put back to earlier copies, or a clone of it has written there; it then counts as a new one, so keep "+
 	"that place, end its archive with --stop, and %w", errTaken)
 
-// lastSerials returns how far some issuers have counted.
-func lastSerials(ctx context.Context, txn kv.Txn, receipts []Receipt) ([]int64, error) {
+// A count is an issuer's latest serials, in order.
+type count []int64
+
+const (
+	// keptSerials is how far a copy can count past the fork, and still tell the other history's receipts from its own. It
+	// counts on only while it passes a place's checks, so those are receipts whose files were never stored.
+	keptSerials = 16
+	// maxSerialStep leaves room for eight billion receipts.
+	maxSerialStep = 1 << 30
+)
+
+func countOf(stored []byte) (c count) {
+	for f := range row.Fields(stored) {
+		c = append(c, f.Int)
+	}
+	return c
+}
+
+// row has the latest serial last, which is the one that 0.1.0 reads.
+func (c count) row() (stored []byte) {
+	for i, serial := range c {
+		stored = row.Append(stored, row.Field{Column: row.Column(i), Kind: row.Integer, Int: serial})
+	}
+	return stored
+}
+
+// has reports whether a serial was issued in this history. A receipt of an older version is zero.
+func (c count) has(serial int64) bool {
+	return serial == 0 || len(c) > 0 && serial < c[0] || slices.Contains(c, serial)
+}
+
+func (c count) next() count {
+	serial := 1 + mathrand.Int64N(maxSerialStep)
+	if len(c) > 0 {
+		serial += c[len(c)-1]
+	}
+	return append(c[max(len(c)-keptSerials+1, 0):], serial)
+}
+
+// checkReceipts fails with errPutBack unless the cluster has some receipts. It returns the counts of their issuers.
+func checkReceipts(ctx context.Context, txn kv.Txn, receipts []Receipt) ([]count, error) {
 	ops := make([]kv.Op, len(receipts))
 	for i, r := range receipts {
 		ops[i] = kv.Op{Kind: kv.Get, Key: receiptPrefix + base.Key(r.Issuer)}
@@ -53,47 +95,41 @@ func lastSerials(ctx context.Context, txn kv.Txn, receipts []Receipt) ([]int64, 
 	if err := txn.Do(ctx, ops); err != nil {
 		return nil, err
 	}
-	serials := make([]int64, len(ops))
+	counts := make([]count, len(ops))
 	for i, op := range ops {
-		for f := range row.Fields(op.Row) {
-			serials[i] = f.Int
+		counts[i] = countOf(op.Row)
+		if !counts[i].has(receipts[i].Serial) {
+			return nil, errPutBack
 		}
 	}
-	return serials, nil
+	return counts, nil
 }
 
-// checkReceipts fails with errPutBack unless the cluster has some receipts. It returns this process's last one.
-func (s *Server) checkReceipts(ctx context.Context, txn kv.Txn, receipts []Receipt) (Receipt, error) {
-	s.issuerOnce.Do(func() { s.issuer = rand.Text() })
-	serials, err := lastSerials(ctx, txn, append(slices.Clip(receipts), Receipt{Issuer: s.issuer}))
-	if err != nil {
-		return Receipt{}, err
-	}
-	for i, r := range receipts {
-		if serials[i] < r.Serial {
-			return Receipt{}, errPutBack
-		}
-	}
-	return Receipt{s.issuer, serials[len(receipts)]}, nil
-}
-
-// issueReceipt commits a receipt for what has just been read, provided that the cluster has those of the request.
+// issueReceipt commits a receipt for what has just been read, provided that the cluster has those of the request. It
+// goes on from the last of them that this process has issued, or else begins a new count.
 func (s *Server) issueReceipt(ctx context.Context, q, reply *message) error {
+	s.issuerOnce.Do(func() { s.issuer = rand.Text() })
 	return kv.Update(ctx, s.DB, func(txn kv.Txn) error {
-		next, err := s.checkReceipts(ctx, txn, q.receipts)
+		counts, err := checkReceipts(ctx, txn, q.receipts)
 		if err != nil {
 			return err
 		}
-		next.Serial++
-		txn.Put(receiptPrefix+base.Key(next.Issuer), row.Append(nil, row.Field{Kind: row.Integer, Int: next.Serial}))
-		reply.receipts = []Receipt{next}
+		issuer, serials := s.issuer+rand.Text(), count(nil)
+		for i, r := range q.receipts {
+			if strings.HasPrefix(r.Issuer, s.issuer) {
+				issuer, serials = r.Issuer, counts[i]
+			}
+		}
+		serials = serials.next()
+		txn.Put(receiptPrefix+base.Key(issuer), serials.row())
+		reply.receipts = []Receipt{{issuer, serials[len(serials)-1]}}
 		return nil
 	})
 }
 
 // mustHave is checkReceipts in a transaction apart, which no later receipt can conflict with.
 func (s *Server) mustHave(ctx context.Context, receipts []Receipt) error {
-	_, err := kv.View(s.DB, func(txn kv.Txn) (Receipt, error) { return s.checkReceipts(ctx, txn, receipts) })
+	_, err := kv.View(s.DB, func(txn kv.Txn) ([]count, error) { return checkReceipts(ctx, txn, receipts) })
 	return err
 }
 

@@ -47,13 +47,14 @@ func turnName(cluster string, number int64) string {
 func (a *Archive) takeTurn(ctx context.Context, ask asker, cluster string, file Receipt, last turn) (turn, error) {
 	for range maxTurnTries {
 		var err error
-		if last.number == 0 {
+		isOwn := last.number != 0
+		if !isOwn {
 			if last, err = a.lastTurn(ctx, cluster); err != nil {
 				return turn{}, err
 			}
 		}
 		next := turn{number: last.number + 1}
-		if next.receipt, err = a.receiptForBoth(ctx, ask, last.receipt, file); err != nil {
+		if next.receipt, err = a.receiptForBoth(ctx, ask, last.receipt, file, isOwn); err != nil {
 			return turn{}, err
 		}
 		if won, err := a.putTurn(ctx, cluster, last, next); err != nil {
@@ -69,12 +70,13 @@ func (a *Archive) takeTurn(ctx context.Context, ask asker, cluster string, file 
 	return turn{}, errors.New("too many other commands are writing to that place")
 }
 
-// receiptForBoth returns a receipt that no cluster has without having those of the last turn and of a new file.
-func (a *Archive) receiptForBoth(ctx context.Context, ask asker, last, file Receipt) (Receipt, error) {
+// receiptForBoth returns a receipt that no cluster has without having those of the last turn and of a new file. Only
+// the cluster can judge a turn that is not the caller's own, since a clone of a machine's memory has the same issuers.
+func (a *Archive) receiptForBoth(ctx context.Context, ask asker, last, file Receipt, isOwn bool) (Receipt, error) {
 	if last == (Receipt{}) { // only the place's files can tell
 		return file, a.checkContinues(ctx, ask)
 	}
-	if last.Issuer == file.Issuer {
+	if isOwn && last.Issuer == file.Issuer {
 		return Receipt{file.Issuer, max(last.Serial, file.Serial)}, nil
 	}
 	reply, err := ask(ctx, message{op: opReceipt, receipts: []Receipt{last, file}})
