@@ -335,6 +335,22 @@ func (s *Service) takeTestimony(sender base.Process, answer timeAnswer) {
 	}
 }
 
+// DismissWaiters fails the calls of Witness that have waited for some time, if there are any and dismiss agrees. That is
+// told how many wait, and is called with no lock held.
+func (s *Service) DismissWaiters(after time.Duration, dismiss func(waiting int) bool) {
+	s.mu.Lock()
+	due := s.cfg.Monotonic() + witnessTimeout - after
+	waiters := s.rounds.waiters
+	waiting, anyIsDue := len(waiters), len(waiters) > 0 && waiters[0].giveUpAt <= due
+	s.mu.Unlock()
+	if !anyIsDue || !dismiss(waiting) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rounds.release(func(w *waiter) bool { return w.giveUpAt <= due })
+}
+
 // LacksWitnesses reports whether this node's rounds have long gone without enough answers, so that it can serve nothing.
 func (s *Service) LacksWitnesses() bool { return s.lacksWitnesses.Load() }
 

@@ -19,12 +19,15 @@ var errCutOff = fmt.Errorf("%w: this node hears from few of the others, so it ma
 
 // turnsClientsAway reports whether this node is cut off with many clients. It then answers none of them, not even from
 // its own leases, since pools leave a node only once it has stopped answering. That lasts for as long as they ask.
-func (r *Router) turnsClientsAway() bool {
+func (r *Router) turnsClientsAway() bool { return r.TurnsClientsAwayWith(0) }
+
+// TurnsClientsAwayWith is turnsClientsAway, given that so many more wait for the clock's witnesses.
+func (r *Router) TurnsClientsAwayWith(waiting int) bool {
 	if !r.cfg.CutOff() {
 		return false
 	}
 	now := r.cfg.Host.Now()
-	if now >= time.Duration(r.turnsAwayUntil.Load()) && r.awaiting.Load()+int64(r.cfg.Limiter.Clients()) < busyClients {
+	if now >= time.Duration(r.turnsAwayUntil.Load()) && r.awaiting.Load()+int64(r.cfg.Limiter.Clients()+waiting) < busyClients {
 		return false
 	}
 	r.turnsAwayUntil.Store(int64(now + crowdLasts))

@@ -90,6 +90,9 @@ func (c *Core) watchQueues(ctx context.Context) {
 			silentFor = 0
 		}
 		c.cutOff.Store(silentFor >= cutOffAfter)
+		if silentFor >= cutOffAfter { // those who wait for a far witness have yet to reach the router
+			c.clock.DismissWaiters(cutOffAfter, c.router.TurnsClientsAwayWith)
+		}
 	}
 }
 
