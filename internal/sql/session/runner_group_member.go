@@ -35,6 +35,8 @@ type membership struct {
 	// The timeouts under which its runs have asked for rows. A member waits between its runs, when what the transaction
 	// itself has set is undone.
 	lockTimeout, statementTimeout time.Duration
+
+	lastingParses map[int]prepared // by their steps: see runner_ship_parses.go
 }
 
 func (m *membership) noteTimeouts(current *settings.Values) {
@@ -113,7 +115,9 @@ func (r *runner) resumeFrom(packed *shipment) (_ []step, ok bool) {
 	steps := s.batch.divide(packed.requests)
 	found := r.survey(steps)
 	r.beginAsMember(found, packed.mayReturn)
-	return steps[:found.steps], found.oneShot && (found.repeatable || found.rollsBack) && found.steps == packed.steps
+	steps = steps[:found.steps]
+	return steps, found.oneShot && (found.repeatable || found.rollsBack) && found.steps == packed.steps &&
+		r.prepareAsGateway(steps)
 }
 
 func (r *runner) beginAsMember(found shape, mayReturn bool) {
@@ -132,13 +136,13 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 
 	var err error
 	began := time.Now()
-	lostSavepoints := false
+	hadSavepoint := false
 	for runs := 1; ; runs++ {
 		got, err = r.runMemberOnce(steps)
 		if got.fate == ended {
 			break
 		}
-		lostSavepoints = s.txn.savepoints != nil
+		hadSavepoint = s.txn.savepoints != nil
 		r.takeBackAnswers()
 		start.restore(s)
 		// The next run draws new values, so that the ids of entries rise with a row's running balance.
@@ -164,9 +168,11 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 		return receipt{fate: sentBack} // its gateway waits for the migration, without taking up room here
 	case errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrAmbiguous) && time.Since(began) < maxRefusalTime:
 		return receipt{fate: sentBack}
+	case errors.Is(err, errMemberLockTimeout) && a.nests:
+		return receipt{fate: sentBack} // only a run with locks can tell which statement has waited, and keep its savepoint
 	case run.Settled(err) && !run.MayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):
 		// The error stands for the whole transaction, in place of its first answer.
-		got = receipt{fate: ended, inBlock: lostSavepoints}
+		got = receipt{fate: ended, inBlock: r.mayBeUnderSavepoint(err, hadSavepoint)}
 	default:
 		return receipt{fate: sentBack}
 	}
@@ -194,6 +200,8 @@ func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
 		}
 		if err = s.batch.runStep(&steps[got.steps]); err != nil {
 			break
+		} else if !r.gatewayPreparesAlike(got.steps, &steps[got.steps]) {
+			return receipt{}, &kv.LostSpeculation{}
 		}
 	}
 	if err != nil {

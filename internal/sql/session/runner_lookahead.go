@@ -22,6 +22,7 @@ type shape struct {
 	statements int // that are executed, BEGIN and COMMIT included
 	work       int // those of them that are not SET or SHOW
 	implicit   bool
+	nests      bool // it has a SAVEPOINT
 	lingers    bool // a message that may take long to answer follows an executed statement
 }
 
@@ -83,6 +84,7 @@ func (r *runner) survey(steps []step) shape {
 		case classOnlyOnce:
 			found.onlyOnce = true
 		case classUtility:
+			found.nests = found.nests || st.node.GetTransactionStmt() != nil
 			canAssume = canAssume && st.node.GetTransactionStmt() != nil // SAVEPOINT and RELEASE do no harm
 		case classRollbackTo:
 			canAssume = false

@@ -69,9 +69,9 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 	if s.txn.open {
 		catalogReads = s.pin.StatementStart()
 	}
-	lostSavepoints := false // the latest run has been taken back from under one
+	var isTakenBack, hadSavepoint bool // of the latest run
 	defer func() {
-		if err != nil && lostSavepoints {
+		if err != nil && isTakenBack && r.mayBeUnderSavepoint(err, hadSavepoint) {
 			r.failWithoutSavepoints(err)
 		}
 		r.stopSpeculating()
@@ -85,7 +85,7 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 		}
 	}
 	for {
-		lostSavepoints = false
+		isTakenBack = false
 		if r.shouldShip() {
 			if done, err := r.ship(steps); done {
 				return err
@@ -103,6 +103,9 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 			if a.speculation.running() {
 				a.lastQuery.slowness.noteTimely()
 			}
+		}
+		if err != nil && a.unvalidated && r.holdsBack() && s.txn.open {
+			err = s.validateError(err) // so that an error of any message, such as a Bind, can follow the answers before it
 		}
 		if err == nil || s.batch.lost != nil || a.final && (a.answersStand || !a.mayWrite || !standsForAll(err)) {
 			return err
@@ -124,7 +127,7 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 
 		// Answers that rest on assumptions, or are not validated, are never sent, even before an error that ends the
 		// matter. That error then stands for the whole transaction, in place of its first answer.
-		lostSavepoints = s.txn.savepoints != nil
+		isTakenBack, hadSavepoint = true, s.txn.savepoints != nil
 		r.takeBackAnswers()
 		start.restore(s)
 		if !s.pin.StartOver(catalogReads) && next.Again {

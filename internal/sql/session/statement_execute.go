@@ -101,6 +101,7 @@ func (s *Session) query(p *portal, at *step) error {
 func (s *Session) replanning(run func() error) error {
 	var from statementStart
 	from.save(s)
+	earlier := from.mark - s.out.unsentFrom // the step's answers so far, such as the description that EXECUTE has sent
 	for tries := 1; ; tries++ {
 		err := run()
 		isClosed := errors.Is(err, catalog.ErrClosed)
@@ -118,7 +119,11 @@ func (s *Session) replanning(run func() error) error {
 		if !replans || !s.canStartOver(&from) || s.runner.isOneShot() {
 			return err
 		}
-		s.takeBackStep()
+		s.out.takeBack(s.client, s.out.unsentFrom+earlier)
+		if s.txn.key != from.state.key { // the next run may make up another
+			s.txn.kv.RollbackTo(s.txn.keyAt)
+		}
+		s.txn.statementState = from.state
 		from.lasting.restore(s)
 		s.pin.Restart()
 	}

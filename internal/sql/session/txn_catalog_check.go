@@ -99,10 +99,13 @@ func (s *Session) holdsWithoutWaiting() bool {
 }
 
 // takeBackStep drops those of the running step's answers that have not been sent.
-func (s *Session) takeBackStep() {
-	s.client.Truncate(s.out.unsentFrom)
-	if s.out.lastComplete >= s.out.unsentFrom {
-		s.out.lastComplete = -1
+func (s *Session) takeBackStep() { s.out.takeBack(s.client, s.out.unsentFrom) }
+
+// takeBack drops the answers from a place in the client's buffer on.
+func (o *output) takeBack(client frontend.Client, from int) {
+	client.Truncate(from)
+	if o.lastComplete >= from {
+		o.lastComplete = -1
 	}
 }
 

@@ -41,6 +41,12 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 		s.warn(sqlerr.NoActiveSQLTransaction, "there is no transaction in progress")
 		s.refuseLoneKey()
 	}
+	if len(t.savepoints) > 0 { // READ ONLY ends with its savepoint, though PostgreSQL's COMMIT AND CHAIN passes it on
+		t.readOnly = t.savepoints[0].readOnly
+		if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
+			readOnly = t.readOnly
+		}
+	}
 	tag = "ROLLBACK"
 	if t.unseen != nil && n.Kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT {
 		err = refusalOfCommit(t.unseen)

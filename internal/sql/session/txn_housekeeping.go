@@ -95,6 +95,17 @@ func (t *transaction) failUnseen(err error) {
 	}
 }
 
+// mayBeUnderSavepoint reports whether the client could have caught an error of a whole transaction by a savepoint. A run
+// on assumptions waits for its locks only at its commit, so there a timeout may be that of any statement.
+func (r *runner) mayBeUnderSavepoint(err error, endedUnderOne bool) bool {
+	return endedUnderOne || r.shape().nests && isTimeout(err)
+}
+
+func isTimeout(err error) bool {
+	code := sqlerr.From(err).Code
+	return code == sqlerr.QueryCanceled || code == sqlerr.LockNotAvailable
+}
+
 // failWithoutSavepoints follows an error that has come under a savepoint of a whole transaction, and has taken the place
 // of all its answers. The client may try to return to that savepoint and go on, which must not seem to work.
 func (r *runner) failWithoutSavepoints(err error) {
@@ -106,10 +117,8 @@ func (r *runner) failWithoutSavepoints(err error) {
 // refusalOfCommit returns the error for the COMMIT of a transaction that an earlier error has ruined. A timeout belongs
 // to the statement that met it. What is left of it is that the transaction must run again.
 func refusalOfCommit(earlier error) error {
-	if earlier == nil {
-		return nil
-	} else if e := sqlerr.From(earlier); e.Code == sqlerr.QueryCanceled || e.Code == sqlerr.LockNotAvailable {
-		return fmt.Errorf("%w: the transaction cannot commit after an earlier error: %s", kv.ErrConflict, e.Message)
+	if earlier == nil || !isTimeout(earlier) {
+		return earlier
 	}
-	return earlier
+	return fmt.Errorf("%w: it cannot commit after an earlier error: %s", kv.ErrConflict, sqlerr.From(earlier).Message)
 }

@@ -75,8 +75,7 @@ func TestATimeoutComesInPlaceOfAWholeTransactionsFirstAnswer(t *testing.T) {
 		UPDATE t SET v = v * 2 WHERE id = 2; COMMIT`, "ERROR 57014")
 	c.expect("SELECT 1", "ERROR 25P02") // as in PostgreSQL, since the client may count on its savepoint
 	c.expect("ROLLBACK", "ROLLBACK")
-	c.expect(`BEGIN; SAVEPOINT s; UPDATE t SET v = 0 WHERE id = 1; ROLLBACK TO s; RELEASE s;
-		UPDATE t SET v = v * 2 WHERE id = 2; COMMIT`, "ERROR 57014")
+	c.expect("BEGIN; UPDATE t SET v = 0 WHERE id = 1; UPDATE t SET v = v * 2 WHERE id = 2; COMMIT", "ERROR 57014")
 	c.expect("SELECT 1", "1; SELECT 1")
 }
 

@@ -118,6 +118,7 @@ func (s *Session) open() {
 		s.txn = transaction{open: true, settings: s.settings}
 		s.txn.readOnly = s.settings.current.DefaultReadOnly
 		s.runner.noteTxnBegin()
+		s.out.lastComplete = -1 // no error of this transaction takes the place of an earlier one's tag
 		s.env.TxnTime = s.env.StatementTime
 		s.pin.Reset(s.engine.catalog)
 	}
