@@ -211,6 +211,23 @@ check_liquibase() {
 }
 check_rails() { ruby ruby/check_rails.rb; }
 
+# Each driver and ORM makes the payments of psql/nested.sql, whose nested blocks fail, and notes those that it takes for made.
+nested() {
+  sql -f psql/nested.sql
+  "$@"
+  sql -At -c 'TABLE misled' | diff /dev/null -
+}
+check_nested_psycopg() { nested python python/nested.py psycopg; }
+check_nested_asyncpg() { nested python python/nested.py asyncpg; }
+check_nested_django() { nested python python/nested.py django; }
+check_nested_sqlalchemy() { nested python python/nested.py sqlalchemy; }
+check_nested_node() { nested node node/nested.js; }
+check_nested_jdbc() { nested java java/Nested.java "$(jdbc_url)" savepoints; }
+check_nested_autosave() { nested java java/Nested.java "$(jdbc_url)&autosave=always" autosave; }
+check_nested_autosave_cleanup() { nested java java/Nested.java "$(jdbc_url)&autosave=always&cleanupSavepoints=true" autosave; }
+check_nested_hibernate() { nested java java/Nested.java "$(jdbc_url)" hibernate; }
+check_nested_rails() { nested ruby ruby/nested.rb; }
+
 # A ledger in each of three ORMs takes transfers for a second, and then checks its books.
 ledger_url() { echo "postgresql://$PGUSER@$PGHOST:$PGPORT/$PGDATABASE"; }
 check_django_ledger() { python python/ledger_django.py 1 "$(ledger_url)"; }
