@@ -84,3 +84,21 @@ func TestReadOnlyEndsWithItsSavepointAtTheEndOfTheTransaction(t *testing.T) {
 		"INSERT INTO payments VALUES (1)", "SAVEPOINT s", "SET TRANSACTION READ ONLY", "COMMIT")
 	c.expect("TABLE receipts", "1; SELECT 1")
 }
+
+func TestAPreparedFetchOrExecuteIsDescribedByWhatHasItsNameNow(t *testing.T) {
+	for prepared, define := range map[string]string{
+		"FETCH ALL report": "CLOSE ALL; DECLARE report CURSOR WITH HOLD FOR SELECT 1 AS ",
+		"EXECUTE report":   "DEALLOCATE report; PREPARE report AS SELECT 1 AS ",
+	} {
+		c, _ := open(t, "PREPARE report AS SELECT 1 AS first")
+		c.client = describing{c.out}
+		c.send(Request{Kind: Parse, Statement: "s", SQL: prepared}, Request{Kind: Sync})
+		for _, column := range []string{"payer", "payee"} {
+			c.must(define + column)
+			got := c.send(Request{Kind: Bind, Statement: "s"}, Request{Kind: DescribePortal}, Request{Kind: Execute}, Request{Kind: Sync})
+			if !strings.HasPrefix(got, "columns: "+column+"; 1; ") {
+				t.Errorf("%s of the column %s gave %s", prepared, column, got)
+			}
+		}
+	}
+}
