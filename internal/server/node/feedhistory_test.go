@@ -137,3 +137,24 @@ func TestASecondReaderDoesNotHideALostHistory(t *testing.T) {
 	}
 	n.expectFeedFrom("s", ends[1], "")
 }
+
+// The slot notes the last commit that it has sent. Each position has a cluster of its own, as a refusal bars its tick.
+func TestTheLastCommitThatWasSentVouchesForNoOtherPositionInItsTick(t *testing.T) {
+	t.Parallel()
+	const tick = pglogrepl.LSN(kv.ChangeTick)
+	for name, lost := range map[string]func(own pglogrepl.LSN) pglogrepl.LSN{
+		"with no tag":      func(own pglogrepl.LSN) pglogrepl.LSN { return own - own%tick },
+		"with another tag": func(own pglogrepl.LSN) pglogrepl.LSN { return own - own%tick + own%tick%510 + 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, goBack := copiedWithASlot(t)
+			goBack()
+			n.run("INSERT INTO t VALUES ('skipped')")
+			own := n.expectFeedFrom("s", 0, "I t[skipped]")[0]
+			if n.feedOrRefusal(lost(own)) != "refused" {
+				t.Errorf("%v was accepted, since a commit ends at %v", lost(own), own)
+			}
+		})
+	}
+}

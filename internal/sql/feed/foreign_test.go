@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/catalog"
@@ -37,5 +38,24 @@ func TestAPositionThatWasOnceAheadOfThePresentStaysRefused(t *testing.T) {
 	request.From = 0
 	if err := source.Stream(ctx, request, hangsUp{}); !errors.Is(err, errBegun) {
 		t.Errorf("a consumer with no position of its own got: %v", err)
+	}
+}
+
+func TestAKnownTickVouchesOnlyForThePositionsThatWereGivenOut(t *testing.T) {
+	const tick, tag = kv.ChangeTick, 2
+	const sent, confirmed, issued, change = 300 * tick, 200 * tick, 400 * tick, 500*tick - 3
+	slot := Slot{Confirmed: confirmed, Forks: forks{{After: 100 * tick, Met: 101 * tick, Tag: tag}}}
+	slot.noteProven(sent)
+	slot.noteStart(issued)
+	slot.noteStart(change)
+	for lsn, doubted := range map[base.Timestamp]bool{
+		sent + tag: false, sent + tag + 1: false, sent - 1: false, sent: true, sent + 1: true, sent + tag + 2: true,
+		confirmed: false, confirmed + tag: false, confirmed + tag + 2: true,
+		issued: false, issued + tag: true, issued - 1: true,
+		change: false, kv.FloorTick(change): true, kv.FloorTick(change) + tag: true,
+	} {
+		if slot.doubts(lsn) != doubted {
+			t.Errorf("tick %d plus %d should be doubted: %t", lsn/tick, lsn%tick, doubted)
+		}
 	}
 }

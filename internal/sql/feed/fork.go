@@ -111,18 +111,30 @@ func (s *Slot) sayable(position base.Timestamp) base.Timestamp {
 func (s *Slot) doubts(lsn base.Timestamp) bool {
 	from := kv.FloorTick(lsn)
 	switch {
-	case s.Forks.at(from) == nil || from == s.Confirmed || lsn == s.RestartLSN():
+	case s.Forks.at(from) == nil || lsn&^1 == s.Confirmed || lsn == s.RestartLSN():
 		return false
 	case s.Forks.isTagged(lsn):
-		return s.sayable(from) != from && !slices.Contains(s.Proven, from)
+		return from != s.Confirmed && s.sayable(from) != from && !slices.Contains(s.Proven, from)
+	case slices.Contains(s.Proven, lsn|1):
+		return false
 	}
-	// A position that was given as the current LSN has no tag, and a change's lies just below its commit.
-	return isSpare(lsn) || !slices.Contains(s.Proven, kv.CeilTick(lsn))
+	// Only a change's LSN lies just below the end of its commit. The end itself is sent with its tag.
+	return lsn == from || isSpare(lsn) || !slices.Contains(s.Proven, kv.CeilTick(lsn))
 }
 
-// noteProven spares a position the look-up, which fails once its history has been collected.
+// noteStart is noteProven for a starting point that has been accepted. One without the tag, such as a change's LSN or an
+// answer for the current LSN, shows nothing about the rest of its tick. So it is kept whole, and odd, unlike a tick.
+func (s *Slot) noteStart(lsn base.Timestamp) {
+	if !s.Forks.isTagged(lsn) {
+		s.noteProven(lsn | 1)
+	} else if from := kv.FloorTick(lsn); s.sayable(from) != from {
+		s.noteProven(from)
+	}
+}
+
+// noteProven spares the end of a commit the look-up, which fails once its history has been collected.
 func (s *Slot) noteProven(position base.Timestamp) {
-	if s.Forks.at(position) != nil && !slices.Contains(s.Proven, position) {
+	if s.Forks.at(kv.FloorTick(position)) != nil && !slices.Contains(s.Proven, position) {
 		s.Proven = appendLatest(s.Proven, position, maxProven)
 	}
 }

@@ -300,6 +300,9 @@ func (s Source) AdvanceSlot(ctx context.Context, name string, session uint32, to
 			slot.Confirmed = position
 			slot.Restart = position - kv.ChangeTick
 		}
+		if kv.FloorTick(to) == slot.Confirmed {
+			slot.noteStart(to) // the operator vouches for it
+		}
 		if to >= slot.Foreign && slot.Confirmed >= slot.Foreign {
 			slot.Foreign = 0
 		}

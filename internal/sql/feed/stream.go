@@ -190,7 +190,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 			return nil
 		}
 		st.vouch(slot, max(at, from))
-		slot.noteProven(from)
+		slot.noteStart(request.From)
 		err = slot.follow(ctx, txn, request.publications)
 		slot.Reader = request.Session
 		slot.put(txn)
