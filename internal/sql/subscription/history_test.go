@@ -186,3 +186,21 @@ func TestASubscriptionGoesOnIfItsSourceHasLostOnlyMessages(t *testing.T) {
 		p.compare("t")
 	}
 }
+
+// A standby cannot be given a marker, so nothing would show that it has lost the rows of a copy.
+func TestASubscriptionCopiesNothingFromAStandby(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.both("CREATE TABLE t (id int PRIMARY KEY)")
+	p.from.must("INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t")
+	p.to.must("CREATE SUBSCRIPTION s" + p.connection + "PUBLICATION p WITH (enabled = false, disable_on_error)")
+	p.whileStopped(`touch "$1/standby.signal"`)
+	p.to.refuses("CREATE SUBSCRIPTION other"+p.connection+"PUBLICATION p WITH (create_slot = false)", "55000")
+	p.to.refuses("ALTER SUBSCRIPTION s REFRESH PUBLICATION", "55000")
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.to.await("SELECT NOT subenabled FROM pg_subscription")
+	p.to.expect("SELECT count(*) FROM t", "0")
+	p.from.expect("SELECT pg_promote()", "t")
+	p.to.must("ALTER SUBSCRIPTION s ENABLE")
+	p.compare("t")
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pglogrepl"
+
+	"regionfast/internal/sql/sqlerr"
 )
 
 // This file writes markers to the source's log, and waits for them in the stream. A marker is a transaction that has only
@@ -15,7 +17,7 @@ import (
 // PostgreSQL 13 cannot send a message, but sends its transaction as an empty one. So a marker is known by what the start
 // of every transaction carries, and not by its text.
 
-// marker describes such a transaction. It is zero if the source is a standby, which cannot write one.
+// marker describes such a transaction.
 type marker struct {
 	Xid              uint32
 	From, Before     lsn   // bounds for the place of its commit
@@ -24,14 +26,32 @@ type marker struct {
 
 const sourceClock = "(extract(epoch FROM clock_timestamp())::numeric * 1000000)::int8"
 
+// errStandby is for a source that cannot write a marker.
+func errStandby() error {
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "the publisher is a standby").
+		WithDetail("A subscription writes to its publisher's log, to notice if that loses commits which it has copied.").
+		WithHint("Subscribe to the primary.")
+}
+
+// checkPrimary refuses such a source before anything has been made there.
+func (s source) checkPrimary(ctx context.Context) error {
+	standby, err := ask[struct{ One int }](ctx, s, "SELECT 1 AS one WHERE pg_is_in_recovery()")
+	if err == nil && len(standby) > 0 {
+		return errStandby()
+	}
+	return err
+}
+
 // writeMarker returns once the marker is on the source's disk.
 func (s source) writeMarker(ctx context.Context) (marker, error) {
 	written, err := ask[marker](ctx, s, `
 		SELECT pg_logical_emit_message(true, 'regionfast', 'a marker for a subscription') - '0/0' AS "from",
 			txid_current() % 4294967296 AS xid, `+sourceClock+` - 1000 AS earliest
 		WHERE NOT pg_is_in_recovery()`)
-	if err != nil || len(written) == 0 {
+	if err != nil {
 		return marker{}, err
+	} else if len(written) == 0 {
+		return marker{}, errStandby()
 	}
 	after, err := ask[marker](ctx, s, "SELECT pg_current_wal_flush_lsn() - '0/0' AS before, "+sourceClock+" + 1000 AS latest")
 	if err != nil {

@@ -58,9 +58,8 @@ func (w *worker) follow(ctx context.Context, at position) error {
 	if publications != at.Publications || len(markers) == 0 && at.Last.End < w.def.copiedUpTo() {
 		if own, err = from.writeMarker(ctx); err != nil {
 			return err
-		} else if own != (marker{}) {
-			markers = append(markers, own)
 		}
+		markers = append(markers, own)
 	}
 	if err := from.startStream(ctx, w.def.Slot, publications, again.start); err != nil {
 		return err

@@ -217,6 +217,9 @@ func (c command) add(name string, d *definition, start position) error {
 
 // members returns the local tables for what some publications send.
 func (c command) members(from source, publications []string, o options) (map[catalog.ID]member, error) {
+	if err := from.checkPrimary(c.ctx); err != nil {
+		return nil, err
+	}
 	missing, err := from.missingPublications(c.ctx, publications)
 	if err != nil {
 		return nil, err
