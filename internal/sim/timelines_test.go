@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/fork"
@@ -109,7 +110,9 @@ func (c *cluster) forkAlone(founder *node, early image, splits ...base.Key) (for
 	c.Partition(ids(c.nodes[:1]), ids(c.nodes[1:]), world.Drop)
 	c.putBack(founder, early)
 	c.pass(second) // until what the others have sent is lost
+	c.handshakes = false // so that it waits for no step to be stored, as in 0.1.0, or beside a node that has missed the growth
 	c.start(founder)
+	c.handshakes = true
 	all := c.nodes
 	c.nodes, c.forking = all[1:], founder.ID // nor do those of time
 	defer func() { c.nodes, c.forking = all, 0 }()
@@ -180,14 +183,21 @@ func TestNoRowOfAResumedFounderReachesARangeThatHasSpread(t *testing.T) {
 	}
 }
 
-func (c *cluster) forkAmidGrowth(joiners []world.Region, splits, forkSplits []base.Key) {
+// splitOffAPort gives a lone founder's last keys a range whose port is not the first range's, so that it can be kept from
+// spreading.
+func (c *cluster) splitOffAPort() (right host.Port) {
 	founder := c.nodes[0]
-	right := rpc.Port(1) // in the end the port of the last range, which is kept from spreading
+	right = rpc.Port(1)
 	for key := base.Key("p"); right == rpc.Port(1); key += "p" {
 		c.must(founder.Cluster().Split, key)
 		ranges := rangesOfRows(founder)
 		right = rpc.Port(ranges[len(ranges)-1].ID)
 	}
+	return right
+}
+
+func (c *cluster) forkAmidGrowth(joiners []world.Region, splits, forkSplits []base.Key) {
+	founder, right := c.nodes[0], c.splitOffAPort()
 	c.mustAllCommit([]*node{founder}, overwriting("x"))
 	lift := c.sever(bulk, founder)
 	c.grow(joiners...)
