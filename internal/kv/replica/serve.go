@@ -135,12 +135,12 @@ func (o *participantRange) ProposeSoon(command state.Command) { (*leader)(o).pro
 func (o *participantRange) ProposeDeferred() { (*leader)(o).proposeDeferred() }
 
 // AcksDirectly is true for a gateway in another region, which saves a trip by it. The gateway counts a quorum of one
-// list of voters, so that list must not be changing.
+// list of voters, so that list must not be changing, and a quorum of it must be enough.
 func (o *participantRange) AcksDirectly(gateway base.NodeID) bool {
 	l := (*leader)(o)
 	cluster := l.shard.peers.Cluster
 	distant := cluster.Node(gateway).Region != cluster.Node(l.r.id.Node()).Region
-	return l.shape.Changing() == 0 && !l.state.Descriptor.Joint() && distant
+	return l.shape.Changing() == 0 && !l.state.Descriptor.Joint() && distant && !l.r.raft.NeedsNotary()
 }
 
 func (o *participantRange) Replicated(proposedAt time.Duration) {

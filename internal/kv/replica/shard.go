@@ -94,6 +94,7 @@ func newShard(st *Store, index int) *shard {
 	s.batch.entries = make([]raftpb.Entry, 0, batchEntries)
 	s.raft = consensus.NewScheduler(st.cfg.Log)
 	s.raft.Observer = st.cfg.Observer
+	s.raft.Notary = st.cfg.Notary
 	s.raft.AppendBytes = st.cfg.Limits.AppendBytes
 	s.server = participant.NewServer((*participantNode)(s), &s.rows)
 	s.server.Observer = st.cfg.Observer

@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/disk/room"
 	"regionfast/internal/kv/admission"
+	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -67,6 +68,8 @@ type Config struct {
 	Tempo host.Tempo
 	// Synced is called after each sync of the log, before anything relies on it.
 	Synced func()
+	// Notary, if set, is asked before each commit of a sole voter. The caller calls Wake when it has noted a step.
+	Notary consensus.Notary
 	// Finished reports whether nobody needs an attempt's outcome any more.
 	Finished func(id base.TxnID, outcome base.Timestamp) bool
 	// Running reports whether a gateway is still there, and able to finish what it began.

@@ -37,6 +37,7 @@ type leadership struct {
 	first     uint64 // the index of this term's first entry
 	followers []*Progress
 	proposals []raftpb.Entry // not yet in the log
+	awaited   awaitedStep    // see NeedsNotary
 
 	short struct { // room for the usual lists, which saves a cache miss each
 		followers [4]*Progress
@@ -157,6 +158,12 @@ func (g *Group) replicate() bool {
 	// Only an entry of this term commits by being counted (figure 8 of the Raft paper).
 	if commit < lead.first || commit <= g.commit {
 		return false
+	}
+	if g.NeedsNotary() {
+		commit = g.notarized(commit)
+		if commit == g.commit {
+			return false
+		}
 	}
 	if observer := g.scheduler.Observer; observer != nil {
 		term, _ := g.log.Term(commit) // an entry that is not applied is still in the log

@@ -15,10 +15,13 @@ type Scheduler struct {
 	Observer    observe.Observer
 	AppendBytes int // replaces MaxAppendBytes
 
+	Notary Notary // or nil; it must be set before any group starts too
+
 	log      *raftlog.Log
 	ready    []*Group
 	unsynced []unsynced // in order of written
-	outgoing Append     // the one that is being sent
+	parked   []parked
+	outgoing Append // the one that is being sent
 }
 
 // NewScheduler returns a scheduler for groups of a log.
@@ -83,6 +86,9 @@ func (g *Group) acknowledgeWhenDurable(leader directory.ReplicaID) {
 
 // Synced says what was waiting for the log to be durable up to a point.
 func (s *Scheduler) Synced(synced uint64) {
+	if len(s.parked) > 0 {
+		s.unpark()
+	}
 	done := 0
 	for ; done < len(s.unsynced) && s.unsynced[done].written <= synced; done++ {
 		s.unsynced[done].owner.Warm()
