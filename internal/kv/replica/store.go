@@ -56,6 +56,7 @@ type Store struct {
 
 	unreported          unreportedCounts
 	fewestVotersAtStart int
+	narrowAtStart       bool
 
 	support supportPeriod
 	// mayVote is set once any promise that an earlier run gave has lapsed.
@@ -105,6 +106,7 @@ func Open(cfg Config) (*Store, error) {
 	st.fewestVotersAtStart = noReplicas
 	for _, s := range states {
 		st.fewestVotersAtStart = min(st.fewestVotersAtStart, s.Descriptor.FewestVoters())
+		st.narrowAtStart = st.narrowAtStart || isNarrow(s, cfg.Log.Group(s.Descriptor.ID))
 		shard := st.shard(s.Descriptor.ID)
 		shard.loop.Post(func() { shard.open(s, lease.Voter{}) })
 	}

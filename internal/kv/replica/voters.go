@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"regionfast/internal/base/prefetch"
+	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/repair"
+	"regionfast/internal/kv/replica/state"
 )
 
 // noReplicas is the fewest voters of no replicas.
@@ -16,6 +19,15 @@ const noReplicas = math.MaxInt
 
 // FewestVotersAtStart is FewestVoters for the replicas that Open found, before any replays its log.
 func (st *Store) FewestVotersAtStart() int { return st.fewestVotersAtStart }
+
+// NarrowAtStart reports whether one of those replicas had so few voters that two were a majority, even by its log.
+func (st *Store) NarrowAtStart() bool { return st.narrowAtStart }
+
+// isNarrow reads the log, since the saved state may be from ten seconds before the range gained its last voters.
+func isNarrow(s *state.State, log *raftlog.Group) bool {
+	const most = 3
+	return s.Descriptor.FewestVoters() <= most && repair.CommittedMembers(log, s).FewestVoters() <= most
+}
 
 // FewestVoters returns the fewest voters that any replica of this node has. It looks at each, in the shards' loops.
 func (st *Store) FewestVoters(ctx context.Context) (int, error) {
@@ -65,3 +77,6 @@ func (s *shard) fewestVoters() int {
 	}
 	return fewest
 }
+
+// IsOverridden reports whether an operator has just said that the nodes which are down are gone.
+func (st *Store) IsOverridden() bool { return st.repair.HasOrder() }

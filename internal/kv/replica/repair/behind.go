@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/state"
 )
 
 // Most disks in recovery have only been through a reboot, so a range with one or two voters carries on from their logs.
@@ -41,17 +42,27 @@ func isSoleVoter(d *directory.Descriptor, id directory.ReplicaID) bool {
 	})
 }
 
-// mayHaveForked reports whether a replica that is behind could have committed alone since its disk was copied. A
-// machine's snapshot that is resumed does so, and after a reboot nothing tells it from a plain copy. Its entries then
-// have the terms and the indexes of other entries, so no rule of Raft would notice them.
+// mayHaveForked reports whether a replica that is behind could have committed without a current disk since its own was
+// copied: alone, or with one more copy. A machine's snapshot that is resumed does so, and after a reboot nothing tells
+// it from a plain copy. Its entries then have the terms and the indexes of other entries, so no rule of Raft would
+// notice them.
 func (s *Shard) mayHaveForked(r Replica) bool {
-	return isBehind(r.Log()) && !hasHadVoterBeside(s.newestMembers(r), r.ID().Node())
+	if !isBehind(r.Log()) {
+		return false
+	}
+	// The snapshot that replaces its rows leaves it behind, and may have two voters too.
+	voters := settledVoters(s.newestMembers(r))
+	return slices.Equal(voters, []base.NodeID{r.ID().Node()}) || len(voters) <= maxOldDisks && !s.startedOver[rangeOf(r)]
 }
 
-func hasHadVoterBeside(d *directory.Descriptor, node base.NodeID) bool {
-	return slices.ContainsFunc(d.Replicas, func(other directory.Replica) bool {
-		return other.ID.Node() != node && other.Role != directory.Learner && other.Role != directory.Incoming
-	})
+// settledVoters returns the nodes that have had a vote since before the last change of members began.
+func settledVoters(d *directory.Descriptor) (nodes []base.NodeID) {
+	for _, member := range d.Replicas {
+		if member.Role != directory.Learner && member.Role != directory.Incoming {
+			nodes = append(nodes, member.ID.Node())
+		}
+	}
+	return nodes
 }
 
 // isHalfOfAFork reports whether another range has such a replica's first key, and has other voters. A half of that range
@@ -62,19 +73,30 @@ func (s *Shard) isHalfOfAFork(r Replica) bool {
 	}
 	own := r.State().Descriptor
 	e, _ := s.Config.Directory.Find(own.Span.Start)
+	forkers := append(settledVoters(s.newestMembers(r)), r.ID().Node())
 	return e != nil && e.ID != own.ID && e.Generation <= own.Generation && own.Generation < Leap &&
-		hasHadVoterBeside(e.Descriptor, r.ID().Node())
+		slices.ContainsFunc(settledVoters(e.Descriptor), func(node base.NodeID) bool { return !slices.Contains(forkers, node) })
 }
 
 // startOver is for such a replica, once its range is known to have another voter with a log. That voter has every
 // commit from before it got its vote. The replica becomes one of an empty disk, and a snapshot replaces its rows.
+// The node has kept a copy of its folder.
 func (s *Shard) startOver(r Replica) {
+	if s.startedOver == nil {
+		s.startedOver = map[base.RangeID]bool{}
+	}
+	s.startedOver[rangeOf(r)] = true
 	log := r.Log()
 	r.Forget()
 	hard := log.State()
 	hard.Commit = 0
 	log.Reset(0, 0)
 	log.SetState(hard)
+}
+
+// CommittedMembers returns the last descriptor that a replica's saved state and its log show to be committed.
+func CommittedMembers(log *raftlog.Group, saved *state.State) *directory.Descriptor {
+	return newestMembers(log, saved.Descriptor, saved.Applied, min(log.State().Commit, log.LastIndex()))
 }
 
 // lastCommitted returns the last entry that a replica knows to be committed.
@@ -142,4 +164,10 @@ func (s *Shard) hasLostItsPlace(d *directory.Descriptor, r Replica) bool {
 	}
 	// No leader can send a sole voter its replica, so the range is from after the copy of its disk.
 	return s.node.WasDoubted() && isSoleVoter(d, member.ID)
+}
+
+// HasOrder reports whether an operator's order is in force.
+func (n *Node) HasOrder() bool {
+	o := n.order.Load()
+	return o != nil && n.cfg.Host.Now() < o.Until
 }

@@ -144,8 +144,9 @@ type Shard struct {
 	owner    Owner
 	receiver *transfer.Receiver
 
-	recoveries map[base.RangeID]*recovery
-	anyBehind  bool // some replica has failed to stand for that reason
+	recoveries  map[base.RangeID]*recovery
+	anyBehind   bool                  // some replica has failed to stand for that reason
+	startedOver map[base.RangeID]bool // see mayHaveForked
 
 	auditor auditor
 	audited map[base.RangeID]uint64 // the nonce of the last consistency check that each replica answered
