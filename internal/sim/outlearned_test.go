@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -85,35 +84,68 @@ func TestASoleVoterThatLacksASplitWaitsForAnOverride(t *testing.T) {
 
 func TestASoleVoterThatLacksOnlyRowsWaitsForAnOverride(t *testing.T) {
 	runScenario(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) {
-		founder := c.putBackAmidGrowth(func() { c.pass(second) })
+		founder := c.putBackAmidGrowth(func() {})
 		c.mustSay(founder, "this disk is an old copy")
 		c.force(founder)
 		c.mustServeAfterOverride(c.nodes)
 	})
 }
 
-// The founder has taken no step of its timeline since the copy. docs/guarantees.md states this limit.
-func TestASoleVoterServesFromACopyOfItsLastStep(t *testing.T) {
-	loss := symptomOf(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) (symptom error) {
-		founder := c.putBackAmidGrowth(func() {})
-		c.forced = true // or the rules of Raft would end the run first
-		c.pass(10 * second)
-		if len(founder.verdicts) > 0 {
-			c.force(founder)
-			c.mustServeAfterOverride(c.nodes)
-			return nil
-		}
-		c.mustAllCommit([]*node{founder}, func(s *session) error {
-			ops, err := s.do(kv.Op{Key: "new"})
-			if err == nil && ops[0].Row == nil {
-				symptom = errors.New("it serves without an acknowledged row")
-			}
-			return err
+// The last transaction before the stop uses a range that has spread, and one that has not. Nothing but its commit gives
+// the founder cause or time to take a step. The gateway of a distant node counts the acknowledgements by itself.
+func TestASoleVotersCopyNeverServesHalfOfItsLastTransaction(t *testing.T) {
+	for name, gateway := range map[string]int{"through the founder": 0, "through another region": 2} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) {
+				founder, right := c.nodes[0], c.splitOffAPort()
+				c.sever(func(m world.Message) bool { return replication(m) && m.Port == right }, founder)
+				c.grow(world.USCentral, world.USWest)
+				c.within(patience, "the left half has spread", func() bool { return votersOfFirstRange(founder) == 3 })
+				c.pass(5 * second)
+				c.backUp(founder)
+				k := c.send(c.nodes[gateway], &order{statements: []statement{overwriting("new"), overwriting("x")}})
+				for !k.done {
+					c.pass(ms / 10)
+				}
+				if k.err != nil {
+					c.fail("the transaction has failed: %v", k.err)
+				}
+				c.restore(founder)
+				c.pass(second) // until what the founder has sent is lost
+				c.filters = nil
+				c.start(founder)
+				c.mustSay(founder, "this disk is an old copy")
+				c.force(founder)
+				c.mustServeAfterOverride(c.nodes)
+			})
 		})
-		return symptom
-	})
-	if loss == nil {
-		t.Error("the copy was noticed, so the manual can promise more")
+	}
+}
+
+func TestASoleVoterCommitsNothingWhileNoOtherMemberHearsOfIt(t *testing.T) {
+	for name, end := range map[string]func(*cluster){
+		"until one is back":   func(c *cluster) { c.start(c.nodes[1]) },
+		"or all are given up": func(c *cluster) { c.force(c.nodes[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) {
+				founder := c.nodes[0]
+				c.sever(bulk, founder)
+				c.grow(world.USCentral, world.USWest)
+				c.pass(5 * second)
+				c.kill(c.nodes[1])
+				c.kill(c.nodes[2])
+				k := c.send(founder, &order{statements: []statement{overwriting("new")}})
+				c.pass(10 * second)
+				if k.done && k.err == nil {
+					c.fail("a commit was acknowledged, and no other node could tell if it were lost")
+				}
+				end(c)
+				c.mustAllCommit([]*node{founder}, overwriting("later"))
+				c.filters = nil
+				c.startAll()
+			})
+		})
 	}
 }
 

@@ -31,6 +31,8 @@ var _ = plant([]plantedBug{
 	{"seeds are not waited for", "ACopyOfTheLoneFounder", "server/core/seeds.go", "len(c.cfg.Seeds) == 0 ||", "true ||"},
 	{"an outgrown folder keeps its data", "NoRowOfAResumed", "cluster/fork/fork.go", "\treturn Outgrown", "\treturn Sound"},
 	{"a sole voter takes no steps", "ASoleVoterThatLacksOnlyRows", "cluster/fork/guard.go", "own.Length++", ""},
+	{"a sole voter commits unheard", "ASoleVoterCommitsNothing", "kv/replica/consensus/leader.go", "if g.NeedsNotary() {", "if false {"},
+	{"a gateway counts a sole voter", "ASoleVotersCopyNeverServesHalf", "kv/replica/serve.go", " && !l.r.raft.NeedsNotary()", ""},
 	{"timelines are not stored", "AGrownClusterTakesBack", "server/core/history.go", "c.cfg.Log.SetNote(timelinesNote, saved)", ""},
 	{"no detours", "ABridgeHolds", "server/core/core.go", "c.detours.Start(ctx)", ""},
 	{"no sweeps", "", "server/core/core.go", "c.txns.Committer().StartSweeps(ctx, c.LeadsFirstRange)", ""},

@@ -92,8 +92,16 @@ func (c *cluster) timelineTeller(n *node, p *world.Process) func(context.Context
 		if peer == nil || !c.answers(peer, n) || !c.compareTimelines(n, peer, (*fork.Guard).Hear) {
 			return errors.New("no answer")
 		}
-		run := peer.Core
-		peer.process.Go(func() { _ = run.Sync(context.Background()) })
+		run, process, stored := peer.Core, peer.process, p.NewSignal()
+		isStored := false
+		process.Go(func() {
+			isStored = run.Sync(context.Background()) == nil
+			stored.Notify()
+		})
+		stored.Wait(ctx, 3*second)
+		if !isStored {
+			return errors.New("no answer")
+		}
 		return nil
 	}
 }

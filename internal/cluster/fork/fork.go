@@ -13,8 +13,8 @@
 //	         a copy, put back, serves alone                                     it has parted from that
 //
 // A folder that lacks only the end of its timeline gives up its data, unless that may be the only copy of some rows.
-// One that has parted stops. Once every range has Enough voters, the last step has been taken, and the recovery of
-// each replica allows for any later copy.
+// One that has parted stops. A node takes a step when every range has Enough voters, and its last when they have more.
+// The recovery of each replica allows for any later copy, unless its stamp page is put back with it: see runs.go.
 package fork
 
 import (
@@ -23,7 +23,8 @@ import (
 	"regionfast/internal/base"
 )
 
-// Enough is the fewest voters of which a folder, once it has been put back, cannot commit without a current one.
+// Enough is the fewest voters of which one folder, once it has been put back, cannot commit without a current one.
+// Two folders can, unless there are more.
 const Enough = 3
 
 // Account is what a node tells another before they exchange messages.
@@ -35,6 +36,9 @@ type Account struct {
 	Partner   base.NodeID // the other of the two oldest members, if it is one of those
 	Serving   bool        // its replicas have been at work in this run
 	Vouched   bool        // its machine says that the folder is the one that last served there
+	Narrow    bool        `json:",omitempty"` // some replica in the folder has no more than Enough voters
+	Runs      Runs        `json:",omitempty"`
+	Present   Run         `json:",omitzero"` // its own, which may not have beaten yet
 }
 
 // A Verdict is what becomes of a node that meets another.
@@ -42,14 +46,16 @@ type Verdict uint8
 
 // The verdicts. After any but the first, the two nodes must exchange no message.
 const (
-	Sound    Verdict = iota
-	Apart            // the peer is at fault, or nobody can tell which is
-	Behind           // the node's folder is an old copy, but may have rows that no other has
-	Outgrown         // it is an old copy, and its ranges have since gained voters
-	Forked           // it is an old copy, and has served, or may have and must keep its data
+	Sound     Verdict = iota
+	Apart             // the peer is at fault, or nobody can tell which is
+	Behind            // the node's folder is an old copy, but may have rows that no other has
+	Outgrown          // it is an old copy, and its ranges have since gained voters
+	Forked            // it is an old copy, and has served, or may have and must keep its data
+	PutBack           // its machine has been put back to a snapshot, and has not been seen to serve since
+	Overruled         // it has served in a second history, and the peer's is the one that goes on
 )
 
-// judge returns the verdict on a node.
+// judge returns the verdict on a node by its timeline.
 func (a Account) judge(peer Account) Verdict {
 	own := a.Timelines.of(a.Of)
 	known := peer.Timelines.of(a.Of)
@@ -68,6 +74,8 @@ func (a Account) judge(peer Account) Verdict {
 		return Apart
 	case own.Length >= known.Length:
 		return Sound
+	case own.Voters == Enough && known.Voters == Enough && own.Length > 0 && a.Narrow:
+		return Outgrown // with one more such copy it is a majority, and nothing need show that they have served
 	case own.Voters == Enough && known.Voters > 1:
 		return Sound
 	case own.Voters == 2 && known.Voters == 2 && peer.Of == a.Partner: // it can have committed nothing without that peer

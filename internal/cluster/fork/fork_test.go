@@ -2,6 +2,7 @@ package fork
 
 import (
 	"encoding/json"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,6 +20,12 @@ type machine struct {
 	inherited       Timelines
 	written, synced []byte
 	voters          int
+
+	// For runs_test.go. beat is on the stamp page.
+	incarnation   uint32
+	beat          uint64
+	runs          []byte
+	inheritedRuns Runs
 }
 
 func found(seed uint64) *machine {
@@ -28,10 +35,18 @@ func found(seed uint64) *machine {
 
 func (m *machine) start(recovering bool) *machine {
 	m.synced = m.written
+	m.incarnation = m.rand.Uint32()
+	if recovering {
+		m.beat = 0
+	}
 	m.Guard = New(Config{
-		Self: m.id, Members: func() []membership.Member { return *m.members }, Random: m.rand.Uint64, Voters: m.voters,
+		Self: m.id, Members: func() []membership.Member { return *m.members }, Random: m.rand.Uint64,
+		Voters: min(m.voters, Enough), Narrow: m.voters <= Enough,
 		Recovering: recovering, Inherited: m.inherited, Saved: m.written, Save: func(saved []byte) { m.written = saved },
+		InheritedRuns: m.inheritedRuns, SavedRuns: m.runs, SaveRuns: func(saved []byte) { m.runs = saved },
+		Beat: func() uint64 { return m.beat },
 	})
+	m.HearBeat(m.process(), m.beat)
 	return m
 }
 
@@ -61,7 +76,7 @@ func (m *machine) admit() *machine {
 	*m.members = append(*m.members, membership.Member{ID: id, Token: m.rand.Uint64()})
 	m.Admit()
 	m.store()
-	return (&machine{id: id, rand: m.rand, members: m.members, inherited: m.Account().Timelines, voters: Enough}).start(false)
+	return (&machine{id: id, rand: m.rand, members: m.members, inherited: m.Account().Timelines, voters: Enough + 1}).start(false)
 }
 
 // snapshot returns a copy of the machine with its memory.
@@ -71,6 +86,7 @@ func (m *machine) snapshot() *machine {
 	c.members = &members
 	c.start(false)
 	c.serving, c.durable = m.serving, m.durable
+	c.incarnation, c.Guard.runs, c.present = m.incarnation, slices.Clone(m.Guard.runs), maps.Clone(m.present)
 	return &c
 }
 
@@ -287,11 +303,16 @@ func TestAnAccountFitsAHandshake(t *testing.T) {
 		}
 		told.Timelines = told.Timelines.with(line.withLast(toldBranches))
 	}
+	for i := range uint64(maxRuns) {
+		after := 1<<56 + i<<32
+		told.Runs = append(told.Runs, Run{base.NodeID(1000 + i/4), 1<<32 - 1, after, after + 1<<30})
+	}
 	text, err := json.Marshal(told)
-	if err != nil || len(text) > 3<<10 || json.Unmarshal(text, &heard) != nil {
+	if err != nil || len(text) > 13<<9 || json.Unmarshal(text, &heard) != nil {
 		t.Fatalf("it takes %d bytes (%v)", len(text), err)
 	}
-	if !slices.Equal(heard.Timelines.of(maxTimelines).Branches, told.Timelines.of(maxTimelines).Branches) {
+	if !slices.Equal(heard.Timelines.of(maxTimelines).Branches, told.Timelines.of(maxTimelines).Branches) ||
+		!slices.Equal(heard.Runs, told.Runs) {
 		t.Errorf("%v is read as %v", told, heard)
 	}
 }

@@ -19,11 +19,18 @@ type Config struct {
 	Members    func() []membership.Member // in order, with the removed ones; it must not call the Guard
 	Random     func() uint64
 	Voters     int       // see Account
+	Narrow     bool      // the same
 	Recovering bool      // the folder may be an older copy
 	Inherited  Timelines // from the node that admitted this one, or that found its folder to be old
 	Saved      []byte    // what an earlier run last gave to Save, or nil; it must be durable
 	// Save stores the guard's state, no later than anything that the node writes afterwards. It must not wait.
 	Save func([]byte)
+
+	// These are the same for Runs.
+	InheritedRuns Runs
+	SavedRuns     []byte
+	SaveRuns      func([]byte)
+	Beat          func() uint64 // returns the node's last beat, or zero
 }
 
 // record is what a Guard stores.
@@ -45,13 +52,25 @@ type Guard struct {
 	record
 	durable Timeline               // as much of its own as it may tell
 	held    map[base.NodeID]uint64 // how much of that each peer is known to have
+	stored  map[base.NodeID]uint64 // and to have on its disk
+	asked   uint64                 // see AskForStep
+	runs    Runs
+	present map[base.NodeID]Run // the last that has been heard of each node
+	narrow  bool                // see Account
 	serving bool
 	hasMet  bool // it has met a peer since its last branch
 }
 
 // New returns the guard of a node that is starting.
 func New(cfg Config) *Guard {
-	g := &Guard{cfg: cfg, held: map[base.NodeID]uint64{}}
+	g := &Guard{
+		cfg: cfg, held: map[base.NodeID]uint64{}, stored: map[base.NodeID]uint64{}, present: map[base.NodeID]Run{},
+		narrow: cfg.Narrow,
+	}
+	if cfg.SavedRuns != nil {
+		assert.NoError(codec.Decode(cfg.SavedRuns, &g.runs), "reading the runs")
+	}
+	g.learnRuns(Account{Runs: cfg.InheritedRuns})
 	if cfg.Saved != nil {
 		assert.NoError(codec.Decode(cfg.Saved, &g.record), "reading the timelines")
 	}
@@ -98,8 +117,19 @@ func (g *Guard) oldest(most int) (nodes []base.NodeID) {
 	return nodes
 }
 
+func (g *Guard) isAmongOldest(node base.NodeID, most int) bool {
+	for _, m := range g.cfg.Members() {
+		if m.ID == node || most == 0 {
+			return most > 0 && m.Status != membership.Removed
+		} else if m.Status != membership.Removed {
+			most--
+		}
+	}
+	return false
+}
+
 // KeepsTimeline reports whether the node is one of those that do.
-func (g *Guard) KeepsTimeline() bool { return slices.Contains(g.oldest(maxTimelines), g.cfg.Self) }
+func (g *Guard) KeepsTimeline() bool { return g.isAmongOldest(g.cfg.Self, maxTimelines) }
 
 // voters is the Voters of the node's timeline.
 func (g *Guard) voters() int {
@@ -141,7 +171,8 @@ func (g *Guard) Account() Account {
 func (g *Guard) account() Account {
 	a := Account{
 		Of: g.cfg.Self, Timelines: g.timelines, Voters: g.cfg.Voters, Lone: len(g.cfg.Members()) == 1,
-		Serving: g.serving, Vouched: !g.doubted,
+		Serving: g.serving, Vouched: !g.doubted, Narrow: g.narrow,
+		Runs: slices.Clone(g.runs), Present: g.present[g.cfg.Self],
 	}
 	if pair := g.oldest(2); len(pair) == 2 && slices.Contains(pair, a.Of) {
 		a.Partner = pair[1-slices.Index(pair, a.Of)]
@@ -174,7 +205,7 @@ func (g *Guard) Hear(peer Account) Verdict {
 
 func (g *Guard) hear(peer Account) Verdict {
 	own := g.account()
-	verdict := own.judge(peer)
+	verdict := g.judge(own, peer)
 	known := peer.Timelines.of(g.cfg.Self)
 	switch {
 	case verdict == Forked && !haveParted(g.own(), known):
@@ -185,6 +216,7 @@ func (g *Guard) hear(peer Account) Verdict {
 	case peer.judge(own) != Sound:
 		return Apart
 	}
+	g.learnRuns(peer)
 	g.held[peer.Of] = max(g.held[peer.Of], known.Length)
 	if g.learn(peer.Timelines) {
 		g.save()
@@ -193,6 +225,23 @@ func (g *Guard) hear(peer Account) Verdict {
 		g.durable = known // an earlier copy of the folder has stored it
 	}
 	return Sound
+}
+
+// judge returns the verdict on this node.
+func (g *Guard) judge(own, peer Account) Verdict {
+	verdict := own.judge(peer)
+	switch byRuns := own.judgeRuns(peer, g.cfg.InheritedRuns); {
+	case byRuns == Sound && verdict == Sound && g.isOverheard(peer):
+		return PutBack
+	case byRuns == Sound:
+		return verdict
+	case verdict == Forked || verdict == Behind && byRuns == Overruled: // it may have the only copy of some rows
+		return Forked
+	case verdict > Apart && byRuns == Apart && (g.voters() < Enough || !own.hasMajority(peer)):
+		return verdict
+	default:
+		return byRuns
+	}
 }
 
 // Serve is called before the node's replicas first do anything in this run.
@@ -230,21 +279,29 @@ func (g *Guard) Admit() {
 func (g *Guard) Observe(voters int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	hasWidened := g.narrow && voters > Enough
+	g.narrow = voters <= Enough
 	voters = min(voters, Enough)
 	own := g.own()
 	g.noteServing()
 	switch {
-	case voters != own.Voters:
+	case voters != own.Voters || hasWidened:
 		g.branch(voters)
 	case voters < Enough && g.hasMet: // if this machine has been put back, that peer may now be following a fork
 		g.branch(voters)
 	case voters < Enough && g.isWitnessed(own):
 		// Its commits may be on no disk but those of the oldest members, so only these steps show that their copies lack
 		// some. Each waits for the last to be known, so that a copy which is cut off cannot overtake them.
-		own.Length++
-		g.timelines = g.timelines.with(own)
-		g.save()
+		g.step()
 	}
+}
+
+// step takes a step on the present branch.
+func (g *Guard) step() {
+	own := g.own()
+	own.Length++
+	g.timelines = g.timelines.with(own)
+	g.save()
 }
 
 // isWitnessed reports whether the node is one of the first voters, and a later member holds all of its timeline.
@@ -279,12 +336,15 @@ func (g *Guard) Store(sync func() error) error {
 func (g *Guard) Untold() (peers []base.NodeID, voters int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	audience := len(g.cfg.Members())
+	audience, held := len(g.cfg.Members()), g.held
 	if g.durable.Voters < Enough {
 		audience = maxTimelines
 	}
+	if g.asked > g.noted() {
+		held = g.stored
+	}
 	return slices.DeleteFunc(g.oldest(audience), func(peer base.NodeID) bool {
-		return peer == g.cfg.Self || g.held[peer] >= g.durable.Length
+		return peer == g.cfg.Self || held[peer] >= g.durable.Length
 	}), g.durable.Voters
 }
 

@@ -2,7 +2,6 @@ package fork
 
 import (
 	"cmp"
-	"encoding/base64"
 	"slices"
 
 	"regionfast/internal/base"
@@ -89,18 +88,10 @@ type Timelines []Timeline
 func (ts *Timelines) Code(c *codec.Coder) { codec.Slice(c, (*[]Timeline)(ts), (*Timeline).code) }
 
 // MarshalText keeps a handshake short.
-func (ts Timelines) MarshalText() ([]byte, error) {
-	return base64.StdEncoding.AppendEncode(nil, codec.Append(nil, &ts)), nil
-}
+func (ts Timelines) MarshalText() ([]byte, error) { return marshalText(&ts), nil }
 
 // UnmarshalText is the inverse of MarshalText.
-func (ts *Timelines) UnmarshalText(text []byte) error {
-	coded, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(coded, ts)
-}
+func (ts *Timelines) UnmarshalText(text []byte) error { return unmarshalText(text, ts) }
 
 // of returns a node's timeline, which is empty if none is known.
 func (ts Timelines) of(node base.NodeID) Timeline {

@@ -53,6 +53,16 @@ func (b *Beats) Hear(node base.NodeID, beat uint64) {
 // Heard returns the last beat of another node, for its Check.
 func (b *Beats) Heard(node base.NodeID) uint64 { return b.placeOf(node).Load() }
 
+// Forget drops what has been heard of other nodes. The node must be in recovery.
+func (b *Beats) Forget() {
+	for i := range b.heard {
+		b.heard[i].Store(0)
+	}
+}
+
+// NotePutBack is Check for a node that has been shown in another way to have been put back.
+func (b *Beats) NotePutBack() { b.putBack.Store(1) }
+
 func (b *Beats) placeOf(node base.NodeID) *atomic.Uint64 { return &b.heard[int(node)%len(b.heard)] }
 
 // Check takes the last beat that a peer has heard from this node, and reports whether the node may go on. Once it may

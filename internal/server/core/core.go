@@ -52,6 +52,7 @@ type Config struct {
 	Behind     bool                // it is known to be one
 	Seeds      []string            // addresses at which other members may be; see SeedAnswered
 	Timelines  fork.Timelines      // see fork.Config.Inherited
+	Runs       fork.Runs           // the same
 	Gate       *version.Gate       // the cluster's version; if it is nil, that is the newest
 
 	Host      host.Host
@@ -107,6 +108,7 @@ const (
 	clockRecoveryNote = "clock doubt"
 	bootsNote         = "boots"
 	timelinesNote     = "timelines"
+	runsNote          = "runs"
 )
 
 // Core is a node's protocol. It is safe for concurrent use.
@@ -119,6 +121,7 @@ type Core struct {
 
 	membership    *membership.Table
 	forks         *fork.Guard
+	notary        notary
 	sequencePeers SequencePeers
 	clock         *clock.Service
 	liveness      *liveness.Tracker
@@ -143,6 +146,8 @@ type Core struct {
 	seeds        seeds
 	offerAt      atomic.Int64 // see offerMembership
 	heardBeat    atomic.Bool  // since the last of its own
+	isOutdated   atomic.Bool  // see outdated
+	beating      sync.Mutex   // orders the node's beats
 
 	draining atomic.Bool
 	stopping atomic.Int32 // how many commands are finding out whether the node may stop, or have said that it may
@@ -192,7 +197,7 @@ func New(cfg Config) (*Core, error) {
 	}
 	c.clock = clock.New(clock.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Monotonic: cfg.Monotonic, Members: c.timeServers, Log: cfg.Logger,
-		Unreached: c.unreachedSeeds, Outdated: c.outdated, Confirmed: func() { c.forks.Serve() },
+		Unreached: c.unreachedSeeds, Outdated: c.outdated, Confirmed: c.beginToServe,
 		Machine: cfg.Machine, NeverStops: cfg.ClocksNeverStop, WitnessAbroad: cfg.WitnessAbroad, AnyWay: anyWay{c},
 		Gate:       cfg.Gate,
 		Saved:      clock.Record{Servers: cfg.Log.Note(clockNote), Boots: cfg.Log.Note(bootsNote)},
@@ -251,7 +256,7 @@ func New(cfg Config) (*Core, error) {
 	c.replicas, err = replica.Open(replica.Config{
 		SupportPeriod: cmp.Or(cfg.SupportPeriod, liveness.Period),
 		Self:          cfg.Self, Founder: cfg.Founder, Recovering: cfg.Recovering, Limits: cfg.Limits, CatchUpRate: cfg.CatchUpRate,
-		Behind: cfg.Behind, Room: cfg.Room,
+		Behind: cfg.Behind, Room: cfg.Room, Notary: c.newNotary(),
 		Host: cfg.Host, Network: c.detours.ToGateways(), Detours: c.detours,
 		Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
@@ -282,6 +287,7 @@ func New(cfg Config) (*Core, error) {
 	c.health = c.newMonitor()
 	c.membership.Merge(cfg.Members...)
 	c.forks = c.newForkGuard()
+	c.forks.HearBeat(cfg.Self, c.ownBeat())
 	c.survey()
 	return c, nil
 }
@@ -309,6 +315,7 @@ func (c *Core) saveClock(saved clock.Record) {
 func (c *Core) outdated() {
 	c.cfg.Logger.Warn("this node has run from another copy of its data folder since this one was written; " +
 		"its replicas will not vote until their peers have shown them current")
+	c.isOutdated.Store(true)
 	c.replicas.Doubt()
 }
 

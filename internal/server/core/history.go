@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
+	"regionfast/internal/kv/replica/consensus"
 )
 
 // This file keeps what nodes tell each other before they exchange messages: see package fork, and syncstamp.Beats.
@@ -21,14 +23,14 @@ const (
 	// maxTelling is how many peers are told at once. So 1,000 across the world have heard within ten seconds.
 	maxTelling = 64
 	// retellAfter is the pause after a peer could not be told.
-	retellAfter = time.Second
+	retellAfter = 500 * time.Millisecond
 )
 
 // newForkGuard needs the replicas as they are at the start.
 func (c *Core) newForkGuard() *fork.Guard {
 	return fork.New(fork.Config{
 		Self: c.cfg.Self.Node, Inherited: c.cfg.Timelines, Recovering: c.cfg.Recovering,
-		Voters:  min(c.replicas.FewestVotersAtStart(), fork.Enough),
+		Voters: min(c.replicas.FewestVotersAtStart(), fork.Enough), Narrow: c.replicas.NarrowAtStart(),
 		Members: func() []membership.Member { return c.membership.View().Members },
 		Random:  c.branchID,
 		Saved:   c.cfg.Log.Note(timelinesNote),
@@ -38,6 +40,8 @@ func (c *Core) newForkGuard() *fork.Guard {
 				c.replicas.SyncSoon()
 			}
 		},
+		InheritedRuns: c.cfg.Runs, Beat: c.ownBeat, SavedRuns: c.cfg.Log.Note(runsNote),
+		SaveRuns: func(saved []byte) { c.cfg.Log.SetNote(runsNote, saved) },
 	})
 }
 
@@ -67,19 +71,25 @@ func (c *Core) keepTimeline(ctx context.Context) {
 		defer mu.Unlock()
 		delete(telling, peer)
 	}
-	var lookAt time.Duration
+	var lookAt, smallLookAt time.Duration
 	known := min(c.replicas.FewestVotersAtStart(), fork.Enough) // to all members, for the log
-	for host.Sleep(ctx, h, timelineEvery) == nil {
+	for c.notary.work.Wait(ctx, timelineEvery); ctx.Err() == nil; c.notary.work.Wait(ctx, timelineEvery) {
+		isAwaited := c.forks.IsAwaited()
+		if isAwaited && c.notary.Noted() == consensus.NoNeed {
+			c.replicas.Wake()
+		}
 		if !c.forks.KeepsTimeline() {
 			continue
 		}
-		if c.Ready() && !c.replicas.InDoubt() && (c.forks.IsSmall(c.live) || h.Now() >= lookAt) {
+		c.forks.StepIfAsked()
+		isDue := h.Now() >= lookAt || h.Now() >= smallLookAt && c.forks.IsSmall(c.live)
+		if c.Ready() && !c.replicas.InDoubt() && isDue {
 			voters, err := c.replicas.FewestVoters(ctx)
 			if err != nil {
 				return
 			}
 			c.forks.Observe(voters)
-			lookAt = h.Now() + grownLookEvery
+			lookAt, smallLookAt = h.Now()+grownLookEvery, h.Now()+timelineEvery
 		}
 		if c.forks.Store(func() error { return c.Sync(ctx) }) != nil {
 			continue
@@ -93,17 +103,62 @@ func (c *Core) keepTimeline(ctx context.Context) {
 		}
 		for _, id := range untold {
 			peer, _ := c.membership.View().Member(id)
-			if !c.live(id) || !begin(id) {
+			if !c.live(id) && !isAwaited || !begin(id) {
 				continue
 			}
 			h.Go(func() {
-				defer end(id)
-				if c.cfg.TellTimelines(ctx, peer) != nil {
-					_ = host.Sleep(ctx, h, retellAfter)
+				c.tellTimeline(ctx, peer)
+				end(id)
+				if c.forks.IsAwaited() {
+					c.notary.work.Notify()
 				}
 			})
 		}
 	}
+}
+
+// tellTimeline tells one peer, and pauses if it could not.
+func (c *Core) tellTimeline(ctx context.Context, peer membership.Member) {
+	steps := c.forks.Durable()
+	if c.cfg.TellTimelines(ctx, peer) != nil {
+		_ = host.Sleep(ctx, c.cfg.Host, retellAfter)
+		return
+	}
+	isAwaited := c.forks.IsAwaited()
+	c.forks.Told(peer.ID, steps)
+	if isAwaited || c.forks.IsAwaited() {
+		c.replicas.Wake()
+	}
+}
+
+// notary has a sole voter's commits wait for the node's timeline.
+type notary struct {
+	c    *Core
+	work host.Signal // for keepTimeline
+}
+
+func (c *Core) newNotary() consensus.Notary {
+	if c.cfg.TellTimelines == nil {
+		return nil
+	}
+	c.notary = notary{c, c.cfg.Host.NewSignal()}
+	return &c.notary
+}
+
+func (n *notary) AskForStep() uint64 {
+	defer n.work.Notify()
+	return n.c.forks.AskForStep()
+}
+
+// Noted does without the other members while all are down and an operator has written them off, so that they can be
+// replaced or decommissioned.
+func (n *notary) Noted() uint64 {
+	c := n.c
+	isOtherAndLive := func(node base.NodeID) bool { return node != c.cfg.Self.Node && c.live(node) }
+	if c.replicas.IsOverridden() && !slices.ContainsFunc(c.members(), isOtherAndLive) {
+		return consensus.NoNeed
+	}
+	return c.forks.Noted()
 }
 
 // Inheritance returns the timelines for a node that this one has admitted. It first stores that admission, as this
@@ -126,7 +181,23 @@ func (c *Core) beat() {
 		return
 	}
 	if _, hasTime := c.clock.Now(); hasTime {
-		c.cfg.Beats.Beat(c.clock.Boot())
+		c.countBeat(c.clock.Boot())
+	}
+}
+
+func (c *Core) countBeat(boot uint32) {
+	c.beating.Lock()
+	defer c.beating.Unlock()
+	c.cfg.Beats.Beat(boot)
+	c.forks.HearBeat(c.cfg.Self, c.ownBeat())
+}
+
+// beginToServe is called before the node's replicas first do anything in this run. A run that goes on from its stamp
+// page counts a beat first, so that the log has that run before any entry that it may commit in a second history.
+func (c *Core) beginToServe() {
+	c.forks.Serve()
+	if c.ownBeat() != 0 && !c.isOutdated.Load() && len(c.membership.View().Members) > 1 {
+		c.countBeat(0) // in the same boot. The clock is locked
 	}
 }
 
@@ -137,9 +208,10 @@ func (c *Core) ownBeat() uint64 {
 	return c.cfg.Beats.Own()
 }
 
-func (c *Core) hearBeat(from base.NodeID, beat uint64) {
+func (c *Core) hearBeat(from base.Process, beat uint64) {
 	if c.cfg.Beats != nil {
-		c.cfg.Beats.Hear(from, beat)
+		c.cfg.Beats.Hear(from.Node, beat)
+		c.forks.HearBeat(from, beat)
 		c.heardBeat.Store(true)
 	}
 }

@@ -297,7 +297,7 @@ func (c *Core) offerMembership(to base.NodeID) {
 func (c *Core) learnFrom(from base.Process, g liveness.Gossip) {
 	c.directory.Heard(from, g.Published, g.Unreported...)
 	c.noteFinished(from, g.Finished)
-	c.hearBeat(from.Node, g.Beat)
+	c.hearBeat(from, g.Beat)
 	c.txns.Committer().HearOf(commit.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
 }
 
