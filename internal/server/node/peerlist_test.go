@@ -48,6 +48,14 @@ func TestAFoundersCopyWaitsForThePeersThatItsMachineHasListed(t *testing.T) {
 	founder.awaitReady().expect(allIDs, "{1,2}")
 	stopTogether(t, nodes...)
 
+	// The copy is started at another path of the same machine.
+	putBack()
+	elsewhere := newTestNode(t, "a")
+	elsewhere.PeersDir = founder.PeersDir
+	ok(t, os.CopyFS(elsewhere.Data, os.DirFS(founder.Data)))
+	elsewhere.start().awaitWaitingFor(nodes[1])
+	elsewhere.stop()
+
 	// An operator who means to go back to one node removes the list.
 	putBack()
 	ok(t, os.RemoveAll(founder.PeersDir))
