@@ -6,7 +6,7 @@
 //	keys.age         the data keys, if the log and the rows are encrypted
 //	ballast          space to give back when the disk is full
 //	n7/log  n7/rows  node 7's Raft log and rows
-//	outgrown-123     data from before the cluster grew, which the node has given up
+//	outgrown-123     data from before the cluster grew, or of a second history, which the node has given up
 //
 // A folder without identity.json is empty, and its node must join as a new one. Data sits under the
 // node's id so that a single rename can retire a folder whose node has been replaced, deleting nothing.
@@ -61,6 +61,8 @@ type Identity struct {
 	Region         string
 	// Regions is in how many the founder knew nodes to be waiting. The other nodes have none.
 	Regions int `json:",omitempty"`
+	// Unasked says that the node founded its cluster without 'regionfast init', only because its folder was empty.
+	Unasked bool `json:",omitempty"`
 	// Encrypted tells a folder that has lost its keys from one that never had any.
 	Encrypted bool `json:",omitempty"`
 	// DataKey names the newest key that the folder's files may need. Older releases did not record it.
@@ -72,6 +74,8 @@ type Identity struct {
 	Members []membership.Member
 	// Timelines are those of the node that admitted this one, or that found its folder to be an old copy.
 	Timelines fork.Timelines `json:",omitempty"`
+	// Runs are those of the node that found its folder to be an old copy, or of a second history.
+	Runs fork.Runs `json:",omitempty"`
 	// Behind says that the data is known to be an older copy. It lasts until the node is ready, when the log knows.
 	Behind bool `json:",omitempty"`
 	// MovingTo is the folder to which StartOver has yet to move the data.

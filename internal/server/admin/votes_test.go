@@ -53,3 +53,15 @@ func TestADrainCountsTheVotersThatWillRemain(t *testing.T) {
 		t.Error("node 4 may be stopped, though nodes 1 and 5 are no majority once node 2 has left")
 	}
 }
+
+func TestThreeCopiesThatOutliveARegionAreNotAllCopies(t *testing.T) {
+	p := scene{ranges: spread[:1]}.picture()
+	p.ranges[0].Copies = ids{1, 2, 3, 4, 5}
+	if !p.HasAllCopies() {
+		t.Error("five copies are not enough")
+	}
+	p.ranges[0].Copies, p.ranges[0].Voters = ids{1, 2, 3}, []ids{{1, 2, 3}}
+	if !p.Report().Survives || p.HasAllCopies() {
+		t.Errorf("with three copies it has all: %t. Status says: %s", p.HasAllCopies(), p.Report().Verdict)
+	}
+}

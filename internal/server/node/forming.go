@@ -22,7 +22,7 @@ const formingKey base.Key = "\x01forming"
 const (
 	fewestRegions = 3
 	// Up to so many nodes, the first ranges also reach their places before the cluster serves. Among more that takes
-	// minutes, and at any moment some node may be slow.
+	// minutes, and at any moment some node may be slow, so they need only have all their copies.
 	settledUpTo = 50
 	formingLook = 100 * time.Millisecond
 	formingRead = 500 * time.Millisecond // for a distant node to read formingKey
@@ -87,10 +87,11 @@ func (m *member) checkFormed(ctx context.Context) error {
 		return err
 	}
 	const still = "the cluster is new, and serves once it could lose a region"
-	switch report := m.picture().Report(); {
+	picture := m.picture()
+	switch report := picture.Report(); {
 	case len(report.Regions) < f.regions:
 		return fmt.Errorf("%s; nodes have joined in %d of the %d regions that init found", still, len(report.Regions), f.regions)
-	case !report.Survives || report.Ranges.Healthy < report.Ranges.Total && len(report.Nodes) <= settledUpTo:
+	case !report.Survives, !picture.HasAllCopies(), report.Ranges.Healthy < report.Ranges.Total && len(report.Nodes) <= settledUpTo:
 		return fmt.Errorf("%s; that takes about ten seconds with all its nodes up, see 'regionfast status'", still)
 	}
 	return m.setForming(ctx, nil)

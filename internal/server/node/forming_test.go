@@ -21,3 +21,27 @@ func TestStatusSaysYesStraightAfterInit(t *testing.T) {
 		}
 	})
 }
+
+// No node has the founder in its --join, and its own names only nodes of two regions.
+func TestInitWaitsForRegionsThatOnlyOtherNodesHaveHeardOf(t *testing.T) {
+	t.Parallel()
+	for name, through := range map[string]int{"the founder's seed": 0, "a node that waits for that seed": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := waitingNodes(t, "a", "b")
+			for i, region := range []string{"b", "a", "c"} {
+				n := newTestNode(t, region)
+				n.Join = []string{nodes[[]int{0, 0, through}[i]].Listen}
+				nodes = append(nodes, n.start().awaitHTTP("/health/live"))
+			}
+			founder := nodes[2]
+			_, err := founder.admin().Init(t.Context(), admin.InitRequest{})
+			ok(t, err)
+			copies, err := founder.query("SELECT min(cardinality(replica_nodes)) FROM regionfast.ranges")
+			if err != nil || copies < "3" {
+				t.Errorf("init has returned, and some range has %s replicas (%v)", copies, err)
+			}
+			stopTogether(t, nodes...)
+		})
+	}
+}

@@ -67,7 +67,7 @@ func (n *node) foundByItself(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return n.found()
+	return n.found(n.countRegions(ctx))
 }
 
 // formerMember says what shows that this node stands where a member of a larger cluster did, or returns "". It is for
@@ -148,11 +148,10 @@ func (n *node) claimSeeds(ctx context.Context) (seedPoll, error) {
 	}
 	replies, failures := n.probeSeeds(ctx, request)
 	delete(failures, n.self.Address) // behind NAT, a node may be unable to reach its own address
-	n.candidate.noteRegion(n.self.Region)
-	tokens := map[uint64]bool{} // one node may have two names
+	tokens := map[uint64]bool{}      // one node may have two names
 	for _, seed := range slices.Sorted(maps.Keys(replies)) {
 		reply := replies[seed]
-		n.candidate.noteRegion(reply.Region)
+		n.candidate.noteWaiter(waiter{reply.Region, seed})
 		if reply.Cluster != "" {
 			return seedPoll{}, fmt.Errorf("the cluster is already initialised (%s is in cluster %s), and this node will "+
 				"join it; nothing was changed", seed, reply.Cluster)
@@ -170,9 +169,10 @@ func (n *node) claimSeeds(ctx context.Context) (seedPoll, error) {
 	return seedPoll{others: len(tokens), hasSelf: hasSelf, failures: failures}, ctx.Err()
 }
 
-func (n *node) found() error {
+// found makes the node the first of a cluster, whose nodes wait in so many regions.
+func (n *node) found(regions int) error {
 	a := admission{Cluster: fmt.Sprintf("%016x", rand.Uint64()), Self: membership.Founder(n.self)}
 	a.Members = []membership.Member{a.Self}
 	n.log.Info("founding a cluster", "cluster", a.Cluster)
-	return n.adopt(a, n.candidate.countRegions())
+	return n.adopt(a, regions)
 }

@@ -36,8 +36,10 @@ type probeRequest struct {
 	Hold bool
 	// Claim says that the caller is about to found a cluster.
 	Claim *claim
-	// Region is the caller's, if it waits to join.
-	Region string
+	// Region and Waits are the caller's region and address, if it waits to join.
+	Region, Waits string
+	// Census asks for the nodes that wait to join through this one.
+	Census bool
 	// Cluster is the caller's, if it wants to know the members, and Digest that of those it knows.
 	Cluster string
 	Digest  uint64
@@ -55,6 +57,8 @@ type probeReply struct {
 	KnowsAddress bool
 	// Opening says that it has yet to read its folder, and so knows no address.
 	Opening bool
+	// Waiters answers Census.
+	Waiters []waiter `json:",omitempty"`
 
 	// HasMembers says that the caller was told the members. They are left out if it knows the same.
 	HasMembers bool
@@ -83,31 +87,11 @@ type candidate struct {
 	mu        sync.Mutex
 	claim     claim
 	claimedAt time.Time
-	regions   map[string]time.Time // of other waiting nodes, and when one was last heard
+	waiters   map[waiter]time.Time // and when each was last heard
 }
 
 func newCandidate() *candidate {
-	return &candidate{inits: make(chan initCall), founders: make(chan string, 8), decided: make(chan struct{}), regions: map[string]time.Time{}}
-}
-
-func (c *candidate) noteRegion(region string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if region != "" {
-		c.regions[region] = time.Now()
-	}
-}
-
-// countRegions returns in how many regions nodes are known to wait.
-func (c *candidate) countRegions() (count int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, heard := range c.regions {
-		if time.Since(heard) < probeHold+probeTimeout {
-			count++
-		}
-	}
-	return count
+	return &candidate{inits: make(chan initCall), founders: make(chan string, 8), decided: make(chan struct{}), waiters: map[waiter]time.Time{}}
 }
 
 // grant lets one node at a time found a cluster, so that of two inits that share a seed at most one succeeds.
@@ -128,7 +112,12 @@ func (c *candidate) grant(to claim) (rival string) {
 
 func (n *node) probed(ctx context.Context, r probeRequest) (probeReply, error) {
 	reply := probeReply{Token: n.token, Region: n.self.Region}
-	n.candidate.noteRegion(r.Region)
+	if n.cluster.Load() == nil {
+		n.candidate.noteWaiter(waiter{r.Region, r.Waits})
+	}
+	if r.Census {
+		reply.Waiters = n.candidate.stillWaiting()
+	}
 	if r.Claim != nil {
 		reply.Rival = n.candidate.grant(*r.Claim)
 	}
@@ -222,7 +211,7 @@ func (n *node) becomeMember(ctx context.Context) error {
 				call.outcome <- initOutcome{err: err}
 				continue
 			}
-			if err := n.found(); err != nil {
+			if err := n.found(n.countRegions(ctx)); err != nil {
 				call.outcome <- initOutcome{err: err}
 				return err
 			}
@@ -249,7 +238,8 @@ func (n *node) watchSeed(ctx context.Context, seed string, open chan<- string) {
 	complaint := complaint{last: time.Now()} // nodes that are started together need a moment
 	for delay := minRetry; ctx.Err() == nil; delay = min(2*delay, maxRetry) {
 		began := time.Now()
-		reply, err := n.probe(ctx, seed, probeRequest{Hold: seed != n.self.Address, Region: n.self.Region})
+		request := probeRequest{Hold: seed != n.self.Address, Region: n.self.Region, Waits: n.self.Address}
+		reply, err := n.probe(ctx, seed, request)
 		switch {
 		case err == nil && reply.Token == n.token:
 			return
@@ -297,10 +287,11 @@ func (c *complaint) due() bool {
 	return true
 }
 
+// adopt gives the folder its identity. regions is zero but for a founder.
 func (n *node) adopt(a admission, regions int) error {
 	id := datadir.Identity{
 		Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members,
-		Timelines: a.Timelines,
+		Timelines: a.Timelines, Unasked: n.cfg.foundsByItself(),
 	}
 	if err := n.dir.Save(id); err != nil {
 		return fmt.Errorf("cannot write to the data folder: %w", err)
