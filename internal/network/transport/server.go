@@ -61,13 +61,17 @@ type PeerCall struct {
 	At      time.Time
 }
 
-// LastUnansweredPeer returns the last peer that dialled while there was no Network to take it.
+// LastUnansweredPeer returns the last peer that dialled while there was no Network of its cluster to take it.
 func (s *Server) LastUnansweredPeer() (PeerCall, bool) {
 	call := s.unanswered.Load()
 	if call == nil {
 		return PeerCall{}, false
 	}
 	return *call, true
+}
+
+func (s *Server) noteUnanswered(h *peerHello) {
+	s.unanswered.Store(&PeerCall{Cluster: h.Cluster, From: h.From.Address, To: h.To, At: time.Now()})
 }
 
 // Serve starts to accept connections. security is nil, or requires a client's certificate.
@@ -137,9 +141,12 @@ func (s *Server) serve(raw net.Conn, established func()) {
 	case !caller.Node:
 		refusal = Refuse(Denied, "a client's certificate cannot act as a node's")
 	case network == nil:
-		s.unanswered.Store(&PeerCall{Cluster: h.Peer.Cluster, From: h.Peer.From.Address, To: h.Peer.To, At: time.Now()})
+		s.noteUnanswered(h.Peer)
 		refusal = Refuse(NotYet, "the node at that address is starting, or waiting to join")
 	default:
+		if h.Peer.Cluster != network.cfg.Cluster {
+			s.noteUnanswered(h.Peer)
+		}
 		network.serve(conn, h.Peer, agreed, established)
 		return
 	}

@@ -17,14 +17,20 @@ import (
 // errPutBack ends a run on a machine that has been put back to a snapshot. The next run is in recovery.
 var errPutBack = errors.New("this machine has been put back to a snapshot")
 
-// An oldCopyError ends a run whose folder is from before the cluster grew: see rejoin.
+// An oldCopyError ends a run whose folder is from before the cluster grew, or of a second history: see rejoin.
 type oldCopyError struct {
-	members   []membership.Member
-	timelines fork.Timelines
-	outgrown  bool
+	members []membership.Member
+	peer    fork.Account
+	verdict fork.Verdict
 }
 
-func (*oldCopyError) Error() string { return "the data folder is a copy from before the cluster grew" }
+func (e *oldCopyError) Error() string {
+	if e.verdict == fork.Overruled {
+		return fmt.Sprintf("a machine has been put back to a snapshot and has served, so the cluster has had two "+
+			"histories, and it goes on with that of node %d, and not with that of this data folder", e.peer.Of)
+	}
+	return "the data folder is a copy from before the cluster grew"
+}
 
 // introduce is transport.Config.Introduce.
 func (m *member) introduce(to base.NodeID) transport.Introduction {
@@ -56,17 +62,20 @@ func (n *node) meet(m *member, peer membership.Member, told transport.Introducti
 func (n *node) obeyVerdict(m *member, verdict fork.Verdict, address string, peer fork.Account, named ...membership.Member) error {
 	switch verdict {
 	case fork.Apart:
-		return fmt.Errorf("nodes %d and %d do not have one history, as a folder has been put back to a copy from before "+
-			"the cluster grew; if that lasts, see 'A disk is an old copy' in the manual", m.self.Node, peer.Of)
+		return fmt.Errorf("nodes %d and %d do not have one history, as a machine has been put back to an earlier "+
+			"state; if that lasts, see 'A disk is an old copy' in the manual", m.self.Node, peer.Of)
 	case fork.Forked:
 		_ = m.syncWithin(stopTimeout) // so that its next start knows too. It must stop in any case
 		return n.withdraw(m, fmt.Errorf("the folder %s of node %d is a copy from before the cluster grew, as node %d at %s "+
 			"shows, and has since served by itself, or may have, so it cannot be part of that cluster again; move it aside, "+
 			"as it alone has what it committed meanwhile, and start the node with the others in --join",
 			n.cfg.Data, m.self.Node, peer.Of, address))
-	case fork.Behind, fork.Outgrown:
+	case fork.PutBack:
+		m.syncStamp.Beats.NotePutBack()
+		return n.withdraw(m, errPutBack)
+	case fork.Behind, fork.Outgrown, fork.Overruled:
 		members := membership.NewView(slices.Concat(m.core.Membership().View().Members, named)...).Members
-		return n.withdraw(m, &oldCopyError{members, peer.Timelines, verdict == fork.Outgrown})
+		return n.withdraw(m, &oldCopyError{members, peer, verdict})
 	}
 	return nil
 }
@@ -117,29 +126,35 @@ func (n *node) withdraw(m *member, why error) error {
 }
 
 // rejoin prepares the next run. An outgrown folder gives way to the oldest copy that there can be, which no history
-// contradicts. Any other may have the only copy of some rows, and keeps them.
+// contradicts. So does one of a second history. Any other may have the only copy of some rows, and keeps them.
 func (n *node) rejoin(old *oldCopyError) error {
 	id := *n.dir.Identity
 	id.Members = old.members
-	id.Timelines = old.timelines
-	if !old.outgrown {
+	id.Timelines = old.peer.Timelines
+	if old.verdict == fork.Behind {
+		// Nothing tells it from a resumed snapshot that has served, and its replicas will give such commits up.
+		aside, err := n.dir.KeepCopy()
+		if err != nil {
+			return fmt.Errorf("%v, and may have commits of its own, of which no copy can be kept: %w", old, err)
+		}
 		id.Behind = true
 		if err := n.dir.Save(id); err != nil {
 			return fmt.Errorf("cannot write to the data folder: %w", err)
 		}
-		n.log.Error(old.Error() + ", and the others may not have been given every range yet; the node keeps its data, " +
-			"and ranges that have no other voter wait: see 'A disk is an old copy' in the manual")
+		n.log.Error(old.Error()+", and the others may not have been given every range yet; the node keeps its data, "+
+			"and ranges that have no other voter wait: see 'A disk is an old copy' in the manual. If it has served "+
+			"clients since it was put back, a copy of that data keeps their commits", "old_data", aside)
 		return nil
 	}
 	aside, err := n.dir.StartOver(datadir.Identity{
 		Cluster: id.Cluster, Node: id.Node, Region: id.Region, Members: id.Members,
-		Timelines: id.Timelines,
+		Timelines: id.Timelines, Runs: old.peer.Runs,
 	})
 	if err != nil {
 		return fmt.Errorf("%v, and cannot be set aside: %w", old, err)
 	}
 	n.log.Error(old.Error()+"; the node has set its data aside, and catches up from the others. Keep that data until "+
-		"'regionfast status' shows every range healthy. If it has served clients since it was put back, only that data "+
+		"'regionfast status' shows every range healthy. If it has served clients that the others have not, only that data "+
 		"has their commits", "old_data", aside)
 	return nil
 }

@@ -118,6 +118,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	defer end()
 	m.drain = untilSuccess(func() error { return m.handOver(life) })
 	m.network.Start(m.core.Membership(), m.core.Receive)
+	isUnasked := n.dir.Identity.Unasked
 	m.core.Start(life)
 	n.member.Store(m)
 	n.server.Attach(m.network)
@@ -129,7 +130,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	if !fresh {
 		m.tasks.Go(func() { n.checkSeeds(life, m) })
 	}
-	m.tasks.Go(func() { n.watchForFirstCluster(life, m) })
+	m.tasks.Go(func() { n.watchForFirstCluster(life, m, isUnasked) })
 	m.tasks.Go(func() { m.admitInBatches(life) })
 	m.tasks.Go(func() { m.keepPeerList(life) })
 	m.tasks.Go(func() { m.queues.keep(life, m.log, m.serving.Load) })
@@ -219,6 +220,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	founder := id.Node == membership.FounderID && !id.Served && len(id.Members) == 1 // and not starting over
 	run, syncs := m.raftLog.Stamp()
 	inDoubt := !m.syncStamp.Vouches(run, syncs) && !fresh && !(founder && syncs == 0) || id.Behind
+	if inDoubt && syncs == 0 {
+		m.syncStamp.Beats.Forget() // the node has started over, and may have heard them in another history
+	}
 	m.raftLog.SetRun(m.syncStamp.Incarnation())
 	if inDoubt {
 		m.log.Warn("nothing proves that the data folder is current, as after a reboot; its replicas will not vote until their peers have shown it")
@@ -253,7 +257,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	supply := &cpuSupply{cores: m.background.scheduler.Cores}
 	m.core, err = core.New(core.Config{
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Behind: id.Behind, Seeds: m.seeds,
-		Timelines: id.Timelines, Beats: m.syncStamp.Beats, Gate: m.gate,
+		Timelines: id.Timelines, Runs: id.Runs, Beats: m.syncStamp.Beats, Gate: m.gate,
 		TellTimelines: func(ctx context.Context, to membership.Member) error { return n.tellTimelines(ctx, m, to) },
 		Host:          &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{supply},
 		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop, WitnessAbroad: n.cfg.WitnessAbroad,

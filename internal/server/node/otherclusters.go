@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"regionfast/internal/cluster/membership"
+	"regionfast/internal/network/transport"
 )
 
 // Nodes of two clusters never talk, but for probes. This file stops a node that these show to be in the wrong cluster.
@@ -49,7 +50,7 @@ func (n *node) checkSeeds(ctx context.Context, m *member) {
 
 // watchForFirstCluster stops a node of a second cluster. The first must answer at as many addresses as this one has
 // members, so that one forgotten folder does not stop a cluster that was founded anew on purpose.
-func (n *node) watchForFirstCluster(ctx context.Context, m *member) {
+func (n *node) watchForFirstCluster(ctx context.Context, m *member, isUnasked bool) {
 	cluster := *n.cluster.Load()
 	for sleep(ctx, maxSeedRetry) {
 		members := 0
@@ -57,6 +58,10 @@ func (n *node) watchForFirstCluster(ctx context.Context, m *member) {
 			if other.Status != membership.Removed {
 				members++
 			}
+		}
+		if call, ok := n.server.LastUnansweredPeer(); ok && call.Cluster != cluster && members == 1 && isUnasked {
+			n.fail(n.unaskedClusterError(call))
+			return
 		}
 		if strangers := slices.DeleteFunc(n.otherSeeds(), m.knows); len(strangers) < members {
 			continue
@@ -75,6 +80,14 @@ func (n *node) watchForFirstCluster(ctx context.Context, m *member) {
 			}
 		}
 	}
+}
+
+// unaskedClusterError is for a node that took its empty folder for a new database, as its peers were silent then.
+func (n *node) unaskedClusterError(call transport.PeerCall) error {
+	return fmt.Errorf("%s dials this address as that of node %d of cluster %s, but the data folder %s was empty when this "+
+		"node started without --join, and so holds a new database. Nothing was deleted, and that cluster has none of its "+
+		"commits. To keep using it, start this node with another --listen. To rejoin that cluster, start it with an empty "+
+		"folder, and give --join", call.From, call.To, call.Cluster, n.cfg.Data)
 }
 
 func (n *node) secondClusterError(seed, first string) error {

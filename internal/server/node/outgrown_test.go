@@ -193,6 +193,12 @@ func TestAnOldCopyKeepsTheRangesThatNoOtherNodeHasBeenGiven(t *testing.T) {
 			startAll(nodes)
 			nodes[0].awaitLog("no other node had become a voter") // for it would answer with the deleted row
 			nodes[size].awaitAllLive(len(nodes))
+			if size == 1 { // nothing shows that it has not served, so a copy keeps all that it had
+				reader := newTestNode(t, "a")
+				reader.Data = nodes[0].outgrownFolder()
+				reader.start().awaitReady().expect("SELECT count(*) FROM t", "30000")
+				reader.stop()
+			}
 			ok(t, nodes[size].admin().Recover(t.Context()))
 			for _, n := range nodes {
 				n.awaitReady()

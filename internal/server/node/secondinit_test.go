@@ -191,6 +191,22 @@ func TestARebootedMemberWithoutJoinHearsItsPeers(t *testing.T) {
 	first.start().awaitReady().expect("SELECT v FROM t", "first")
 }
 
+// Nothing can tell the node of its cluster at first, so it founds a database as it would on a new machine.
+func TestADatabaseThatAnEmptiedMemberHasFoundedStopsOnceItsPeersAreBack(t *testing.T) {
+	t.Parallel()
+	first, others := clusterWithoutJoin(t)
+	stopTogether(t, others...)
+	first.SyncStampDir = t.TempDir()
+	first.start().awaitReady().expect("CREATE TABLE t AS SELECT 'second' AS v", "")
+	startAll(others)
+	fails(t, first.exit(), "holds a new database")
+
+	reader := newTestNode(t, first.Region)
+	reader.Data = first.Data
+	reader.start().awaitReady().expect("SELECT v FROM t", "second")
+	stopTogether(t, append(others, reader)...)
+}
+
 func TestAnEmptiedLoneNodeStartsAnew(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t, "a").start().awaitReady()
