@@ -76,6 +76,7 @@ These twenty entries explain most of the design, in this order.
 - [Any two disks, with no operator](two-lost-disks.md)
 - [Can a rebooted node tell that its disk is current?](telling-a-current-disk.md)
 - [One rule for copies from before a cluster grew](timelines.md)
+- [Two histories of a grown cluster](second-histories.md)
 - [Who may take the last of a disk](full-disks.md)
 - [Shrinking a cluster, and regions that nobody asked for](shrinking.md)
 - [A sick node loses its leases](sick-nodes.md)

@@ -41,10 +41,10 @@ admits a node or meets one. While later members wait for their votes, the first 
 **What is left.** These are in [the guarantees](../docs/guarantees.md#disks-that-go-back).
 
 - An old image of a lone database serves until it meets another node. [No rule can prevent that](bugs/5e2a1ea6/kb69-a-founders-copy-serves-alone.md).
-- Until a range has gained a voter, the first one or two disks are its only copies, and nothing makes up for their going back. Two cases then go unnoticed. One is a copy from
-  within the last step before the founder stopped. To notice that, each commit would have to wait for a joiner, and so stop whenever the joiners are silent, and its rows would be lost all the same.
-  The other is a running snapshot that serves, and whose machine is then rebooted before it meets anybody. It passes for a plain copy, but [brings nothing into a range that has other voters](bugs/5e2a1ea6/tl3-resumed-founder-rejoins.md).
-- Two running snapshots from when a range had three voters are a majority of those. By reading, timelines do not see that, as they end at three voters.
+- Until a range has gained a voter, the first one or two disks are its only copies, and nothing makes up for their going back. We first let a copy from within the last step go unnoticed,
+  since its rows would be lost all the same. That was wrong, and [each such commit now waits for a step](bugs/94960018/da3-founders-copy-loses-commits-in-silence.md).
+  What still goes unnoticed is a running snapshot that serves, and whose machine is then rebooted before it meets anybody. It passes for a plain copy, but [brings nothing into a range that has other voters](bugs/5e2a1ea6/tl3-resumed-founder-rejoins.md).
+- Two running snapshots from when a range had three voters are a majority of those. Nothing can keep them from serving, but [they bring nothing into the cluster](second-histories.md).
 
 **What we had hoped to delete, and could not.** The wait for the addresses in `--join` stays, as it is all that keeps a lone copy from serving while its peers are out of reach.
 `repair/behind.go` stays for the fourth row of the table, and `recover` uses it for learners that are ahead. The outgrown folders stay, as the only record of a fork's commits.

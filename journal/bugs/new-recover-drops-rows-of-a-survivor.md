@@ -39,6 +39,7 @@ In four more such runs, two with a restart, b3e511a5 twice lost over half of the
 Somebody else then attacked the second fix, and found nothing: with 4,000 seeds, with eleven real clusters that crashed some 760
 times between batches, three of them on folders of older builds, and with 30 damaged stores. Reading showed one race, which is
 older and was not reproduced: a snapshot for a removed replica might be dropped between a split's saving a half and opening it.
+[It has since been closed](94960018/k8-snapshot-dropped-beside-a-split.md).
 
 **Cost.** Protocol 20: one more message, and a longer answer in the search for gaps. Disk format 13: the notes. Older folders
 open as they are, but an older build cannot open one that has a note. A node gets back the room of what it drops some seconds

@@ -20,7 +20,7 @@ more to ask, so to lose it is no worse than never to have had one.
 | Give new nodes no vote until the founder's `--join` names them | A founder with no `--join` could not grow. |
 
 **What is left, and why it must be.** The list may be lost with the folder: the whole machine is put back, or the copy starts on
-another machine, in a new container, or at another path. Take any design in which a one-node database restarts by itself after a
+another machine or in a new container. (A copy at another path [now finds the list](../94960018/k4-copy-at-another-path.md).) Take any design in which a one-node database restarts by itself after a
 reboot, and can grow without new flags. Compare two runs, which begin with a lone founder that is switched off.
 
 1. It is switched on again. The design must let it serve.

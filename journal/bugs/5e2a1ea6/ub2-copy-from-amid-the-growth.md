@@ -34,5 +34,4 @@ On real processes the steps above then left five ranges waiting, and after `reco
 **What that left.** A range that no other node has been given, and that has not changed its descriptor since the copy, still carries on from the copy without a word.
 Its later commits were on that disk alone, and no other replica can differ from it. With only the first half of the fix, one of eight ranges did that in a real run.
 To find it out, the others would have to remember how far the founder's disk had got. They now do, and `TestASoleVoterThatLacksOnlyRowsWaitsForAnOverride` passes.
-A copy from within the founder's last step, which takes about 200 ms, still goes unnoticed. [The guarantees](../../../docs/guarantees.md#disks-that-go-back) state that limit, and
-`TestASoleVoterServesFromACopyOfItsLastStep` shows it.
+A copy from within the founder's last step still went unnoticed, until [DA3](../94960018/da3-founders-copy-loses-commits-in-silence.md) was fixed.
