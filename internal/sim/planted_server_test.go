@@ -29,7 +29,7 @@ var _ = plant([]plantedBug{
 	{"stalled nodes count as votes", "NodesThatCannotTakePart", "server/admin/votes.go", " && !n.Unfit", ""},
 	{"a former machine vouches for its folder", "AFolderOnItsFormerMachineElects", "server/core/core.go", "c.replicas.Doubt()", ""},
 	{"seeds are not waited for", "ACopyOfTheLoneFounder", "server/core/seeds.go", "len(c.cfg.Seeds) == 0 ||", "true ||"},
-	{"an outgrown folder keeps its data", "NoRowOfAResumed", "cluster/fork/fork.go", "\treturn Outgrown", "\treturn Sound"},
+	{"an outgrown folder keeps its data", "NoRowOfAResumed", "cluster/fork/fork.go", "\treturn Outgrown\n", "\treturn Sound\n"},
 	{"a sole voter takes no steps", "ASoleVoterThatLacksOnlyRows", "cluster/fork/guard.go", "own.Length++", ""},
 	{"a sole voter commits unheard", "ASoleVoterCommitsNothing", "kv/replica/consensus/leader.go", "if g.NeedsNotary() {", "if false {"},
 	{"a gateway counts a sole voter", "ASoleVotersCopyNeverServesHalf", "kv/replica/serve.go", " && !l.r.raft.NeedsNotary()", ""},
