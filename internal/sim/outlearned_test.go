@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
@@ -124,17 +126,16 @@ func TestASoleVotersCopyNeverServesHalfOfItsLastTransaction(t *testing.T) {
 
 func TestASoleVoterCommitsNothingWhileNoOtherMemberHearsOfIt(t *testing.T) {
 	for name, end := range map[string]func(*cluster){
-		"until one is back":   func(c *cluster) { c.start(c.nodes[1]) },
-		"or all are given up": func(c *cluster) { c.force(c.nodes[0]) },
+		"until that is back": func(c *cluster) { c.start(c.nodes[1]) },
+		"or is given up":     func(c *cluster) { c.force(c.nodes[0]) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) {
-				founder := c.nodes[0]
+			runScenario(t, func(p *plan) { loneAndLossy(p); p.handshakes, p.clocksNeverStop = true, true }, func(c *cluster) {
+				founder := c.nodes[0] // it keeps most time servers, and needs no witness
 				c.sever(bulk, founder)
-				c.grow(world.USCentral, world.USWest)
+				c.grow(world.USCentral)
 				c.pass(5 * second)
 				c.kill(c.nodes[1])
-				c.kill(c.nodes[2])
 				k := c.send(founder, &order{statements: []statement{overwriting("new")}})
 				c.pass(10 * second)
 				if k.done && k.err == nil {
@@ -197,4 +198,31 @@ func TestAnOverrideCarriesOnFromALearnerThatIsAheadOfTheVoters(t *testing.T) {
 		c.mustHaveTheNewRow(learner)
 		c.removeForGood([]*node{missing})
 	})
+}
+
+// Both nodes stop while the second gains its vote, and the founder goes back to when it was alone. The snapshot that
+// then replaces its replica may still have it as the only voter of the old members.
+func TestAFoundersCopyServesAgainWhereverItsPartnersVoteHadGot(t *testing.T) {
+	slowtest.Skip(t)
+	for step := range 12 {
+		runScenarioUnder(t, *first+uint64(step), 1, func(p *plan) { loneAndLossy(p); p.handshakes = true }, func(c *cluster) {
+			founder := c.nodes[0]
+			c.splitOffAPort()
+			early := c.imageOf(founder)
+			c.join([]world.Region{world.USCentral}, "")
+			c.watch("the second node is gaining its vote", func() bool {
+				return slices.ContainsFunc(founder.Inspector().Reports(nil), func(r replica.Report) bool { return r.Joint() })
+			})
+			c.pass(time.Duration(step) * 10 * ms)
+			c.kill(c.nodes[1])
+			c.putBack(founder, early)
+			c.cutPower(founder)
+			c.forced = true // the founder's disk was the only one with some entries
+			c.pass(second)
+			c.startAll()
+			c.pass(15 * second)
+			c.force(founder)
+			c.mustServeAfterOverride(c.nodes)
+		})
+	}
 }

@@ -47,12 +47,8 @@ func isSoleVoter(d *directory.Descriptor, id directory.ReplicaID) bool {
 // it from a plain copy. Its entries then have the terms and the indexes of other entries, so no rule of Raft would
 // notice them.
 func (s *Shard) mayHaveForked(r Replica) bool {
-	if !isBehind(r.Log()) {
-		return false
-	}
-	// The snapshot that replaces its rows leaves it behind, and may have two voters too.
-	voters := settledVoters(s.newestMembers(r))
-	return slices.Equal(voters, []base.NodeID{r.ID().Node()}) || len(voters) <= maxOldDisks && !s.startedOver[rangeOf(r)]
+	// The snapshot that replaces its rows leaves it behind, and may have as few voters.
+	return isBehind(r.Log()) && !s.startedOver[rangeOf(r)] && len(settledVoters(s.newestMembers(r))) <= maxOldDisks
 }
 
 // settledVoters returns the nodes that have had a vote since before the last change of members began.
