@@ -109,7 +109,7 @@ func (c *cluster) forkAlone(founder *node, early image, splits ...base.Key) (for
 	c.forced = true // the rules of Raft do not hold across two histories
 	c.Partition(ids(c.nodes[:1]), ids(c.nodes[1:]), world.Drop)
 	c.putBack(founder, early)
-	c.pass(second) // until what the others have sent is lost
+	c.pass(second)       // until what the others have sent is lost
 	c.handshakes = false // so that it waits for no step to be stored, as in 0.1.0, or beside a node that has missed the growth
 	c.start(founder)
 	c.handshakes = true
