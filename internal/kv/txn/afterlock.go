@@ -2,61 +2,141 @@ package txn
 
 import (
 	"context"
-	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
 )
 
-// In PostgreSQL a lock puts its holders in order, even those that write nothing. A poller relies on that: it takes the
-// writers' lock, and then expects every id up to its mark to be visible or gone for good. A transaction that writes is
-// in order here too, since its commit checks its reads and writes its place keys. This file is for one that does not.
+// A statement that follows a lock sees all that the lock's earlier holders have committed, or it fails with ErrConflict.
+// Those holders may have left no version of the locked row, so nothing else would move the snapshot.
 //
-// It must see all that earlier holders have committed, though they may have left no version of the locked row. So a
-// snapshot from before a lock moves up when a later statement reads.
+// Every answer from the snapshot or from the buffer passes noteRowUsed or noteSpansUsed. If it is from before such a lock
+// it is in doubt, and the transaction is not Validated until a leaseholder has said that it still holds. That is the rule.
+// The rest only spares errors:
 //
-// And no speculative run that has drawn below its mark may commit after it. So if it has drawn under its locks, or read
-// the clock or a sequence's position, a transaction apart writes the rows' place keys before those locks are released.
-// A busy sequence's value lies ahead, and others draw below it until its time is past, so that is waited for first.
+//   - Before a read, the snapshot moves past the locks, so that nothing is in doubt.
+//   - A move checks all the reads so far, so a transaction with many locks and many reads stays where it is. So does a
+//     sharer whose row has been added to. A statement whose answers turn out not to hold then starts again.
 
-// maxRenewals bounds the moves of a snapshot for the sake of locks, as each checks all the reads so far. The commit
-// makes up for any others.
-const maxRenewals = 16
+const (
+	// The snapshot moves for the sake of locks maxRenewals times, and beyond that only while there are fewReads to check.
+	maxRenewals, fewReads = 16, 256
+	// maxDoubts bounds the answers in doubt that are listed. With more, all the transaction's reads are checked.
+	maxDoubts = 4096
+)
 
-// renewal says whether a snapshot is older than some of its transaction's locks.
+// renewal is how a transaction's reads stand to its locks. A lock is first taken, then due, and then below the floor.
 type renewal struct {
-	locked    bool // it is
-	exclusive bool // and not all of those are shared
-	due       bool // and a statement has begun since
-	skipped   bool // and has read at it
+	taken     bool           // the running statement has taken a lock, which does not bind that statement
+	due       bool           // an earlier one has, and floor has yet to be raised for it
+	exclusive bool           // not all the locks since the snapshot last moved are shared
+	floor     base.Timestamp // above the commits of the earlier holders of all other locks
+	triedAt   base.Timestamp // a floor to which the snapshot is not going to move
+	moves     int
+	doubts    doubts
+}
+
+// doubts is the answers that are from before a lock, and have been used after it.
+type doubts struct {
+	rows    []*buffer.Entry
+	spans   []rpc.SpanItem
+	tooMany bool
+}
+
+func (d *doubts) any() bool { return len(d.rows)+len(d.spans) > 0 || d.tooMany }
+
+func (d *doubts) hasRoomFor(count int) bool {
+	d.tooMany = d.tooMany || len(d.rows)+len(d.spans)+count > maxDoubts
+	return !d.tooMany
 }
 
 // NoteLock is as in kv.RowLocks.
-func (t *Txn) NoteLock() { t.noteLock(true) }
+func (t *Txn) NoteLock() {
+	t.noteGrant()
+	t.noteLock(true)
+}
 
+// noteGrant follows every answer to a request for locks.
+func (t *Txn) noteGrant() { t.view.lockedAt = t.c.cfg.Clock.Moment() }
+
+// noteLock follows a lock that PostgreSQL would have taken too. A client that has chosen its snapshot keeps it.
 func (t *Txn) noteLock(exclusive bool) {
-	t.view.lockedAt = t.c.cfg.Clock.Moment()
-	if v := &t.view; v.snapshot != 0 && t.options.At == 0 && !v.stale {
-		v.renewal.locked = true
-		v.renewal.exclusive = v.renewal.exclusive || exclusive
+	r := &t.view.renewal
+	if t.options.At != 0 || t.options.MaxStaleness != 0 {
+		return
+	}
+	r.taken = true
+	r.exclusive = r.exclusive || exclusive
+	if !t.inStatement {
+		r.divideStatements()
 	}
 }
 
-// renewSnapshot comes before a read at the snapshot, and moves that up if it is due.
+// divideStatements has the locks so far bind all that follows.
+func (r *renewal) divideStatements() {
+	r.due = r.due || r.taken
+	r.taken = false
+}
+
+// followsLocks reports whether the rule applies. A speculative run has its commit check its locks and its rows together, and
+// a batch job's reservation keeps others' writes above its snapshot.
+func (t *Txn) followsLocks() bool { return !t.view.fixed && !t.hasPeeked && !t.isReserved() }
+
+// precedesLock reports whether an answer that holds up to a timestamp may lack what a lock's last holder has committed.
+func (t *Txn) precedesLock(until base.Timestamp) bool {
+	r := &t.view.renewal
+	return (r.due || until < r.floor) && t.followsLocks()
+}
+
+// noteRowUsed follows an operation that the buffer has answered. A row that the transaction has locked or put is current.
+func (t *Txn) noteRowUsed(e *buffer.Entry) {
+	if e.LockedAt != 0 || e.Shared || e.Put {
+		return
+	}
+	until := e.ReportedAt
+	if e.Read {
+		until = t.view.snapshot
+	}
+	if d := &t.view.renewal.doubts; until != 0 && t.precedesLock(until) && d.hasRoomFor(1) {
+		d.rows = append(d.rows, e)
+	}
+}
+
+// noteSpansUsed follows a scan.
+func (t *Txn) noteSpansUsed(spans []base.Span, only row.TableFilter) {
+	d := &t.view.renewal.doubts
+	if !t.precedesLock(t.view.snapshot) || !d.hasRoomFor(len(spans)) {
+		return
+	}
+	for _, span := range spans {
+		d.spans = append(d.spans, rpc.SpanItem{Span: span, Only: only})
+	}
+}
+
+// leavesDoubtsToCommit reports whether the transaction's commit will check all its reads, and nobody is likely to be shown
+// one before then.
+func (t *Txn) leavesDoubtsToCommit() bool {
+	q := t.options.Queueing
+	return (q == nil || q.OneShot) && t.buf.HasWrites()
+}
+
+// renewSnapshot comes before a read at the snapshot, and moves that past the locks if it is worth while.
 func (t *Txn) renewSnapshot(ctx context.Context) error {
-	v := &t.view
-	if !v.renewal.due || v.fixed || t.hasPeeked {
-		return nil
-	} else if t.buf.HasWrites() || v.renewals == maxRenewals {
-		v.renewal.skipped = v.renewal.exclusive
+	r := &t.view.renewal
+	if !t.precedesLock(t.view.snapshot) || !r.due && r.triedAt == r.floor {
 		return nil
 	}
-	v.renewals++
+	isCostly := r.moves >= maxRenewals && t.buf.Reads() > fewReads
+	if isCostly || t.options.Queueing == nil && t.leavesDoubtsToCommit() {
+		return nil
+	}
+	r.moves++
 	err := t.advancePastLocks(ctx)
-	if err == kv.ErrConflict && !v.renewal.exclusive { // a sharer must not fail for what came before its lock
-		v.renewals = maxRenewals
+	if err == kv.ErrConflict && !r.exclusive && !t.buf.HasWrites() { // additions pass a sharer
+		r.triedAt = r.floor
 		return nil
 	}
 	return err
@@ -68,105 +148,93 @@ func (t *Txn) witnessLocks(ctx context.Context) error {
 	return kv.Witness(ctx, t.c.cfg.Clock, max(t.view.lockedAt, base.LongAgo))
 }
 
+// raiseFloor takes in the locks that are due.
+func (t *Txn) raiseFloor(ctx context.Context) error {
+	r := &t.view.renewal
+	if !r.due {
+		return nil
+	} else if err := t.witnessLocks(ctx); err != nil {
+		return err
+	}
+	now, err := t.now(ctx)
+	if err == nil {
+		r.floor, r.due = max(r.floor, now.Latest), false
+	}
+	return err
+}
+
 func (t *Txn) advancePastLocks(ctx context.Context) error {
-	if err := t.witnessLocks(ctx); err != nil {
+	if err := t.raiseFloor(ctx); err != nil {
 		return err
 	}
 	return t.advance(ctx)
 }
 
-// commitWithoutWrites ends a transaction that needs no prepare.
-func (t *Txn) commitWithoutWrites(ctx context.Context) error {
-	if err := t.outwaitDraws(ctx); err != nil {
-		return err
+// notePassed follows the choice of a snapshot, after witnesses had vouched for the time of every lock.
+func (r *renewal) notePassed(snapshot base.Timestamp) {
+	if r.taken || r.due {
+		r.floor = max(r.floor, snapshot)
 	}
-	if t.view.renewal.skipped && !t.view.fixed {
-		if err := t.advancePastLocks(ctx); err != nil {
-			return err
-		}
-	}
-	if err := t.Validate(ctx); err != nil {
-		return err
-	}
-	if err := t.confirmLocks(ctx); err != nil {
-		return err
-	}
-	return t.c.leavePlaces(ctx, t.placesToLeave())
+	r.taken, r.due, r.exclusive = false, false, false
 }
 
-// placesToLeave returns the place keys of the rows under whose real locks the transaction has drawn.
-func (t *Txn) placesToLeave() (keys []base.Key) {
-	for _, row := range t.lockedRowsDrawnUnder() {
-		keys = append(keys, placeKey(row.Key))
-	}
-	return keys
-}
-
-func (t *Txn) lockedRowsDrawnUnder() (rows []*buffer.Entry) {
-	for _, row := range slices.Concat(t.claims.rows[:t.claims.drawnUnder()], t.shares.drawnUnder) {
-		if row != nil && (row.LockedAt != 0 || row.Shared) {
-			rows = append(rows, row)
-		}
-	}
-	return rows
-}
-
-// LeavePlaces is as in kv.DrawOrder.
-func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key) error {
-	if !t.hasPeeked { // one that does has no real lock
-		if err := t.outwaitDraws(ctx); err != nil {
-			return err
-		}
-	}
-	var locked []*buffer.Entry
-	var places []base.Key
-	for _, key := range keys {
-		if e := t.buf.Entry(key); e.LockedAt != 0 {
-			locked, places = append(locked, e), append(places, placeKey(key))
-		}
-	}
-	if locked == nil {
+// settleDoubts asks the leaseholders whether the answers that are in doubt still hold.
+func (t *Txn) settleDoubts(ctx context.Context) error {
+	r := &t.view.renewal
+	if !r.doubts.any() {
 		return nil
-	} else if err := t.c.leavePlaces(ctx, places); err != nil {
+	} else if err := t.raiseFloor(ctx); err != nil {
 		return err
 	}
-	now, err := t.c.committer.WitnessedNow(ctx, t.c.cfg.Clock.Moment())
-	if err != nil {
-		return err
-	} else if err := t.recheck(ctx, now.Latest, rpc.Footprint{}, locked); err != nil {
+	reads, reported := t.doubtedAnswers()
+	if err := t.recheck(ctx, r.floor, reads, reported); err != nil {
 		return err
 	}
-	// If it takes one of the locks again, what it draws then must not be refused for these places.
-	t.claims.above = max(t.claims.above, now.Latest)
-	return t.c.committer.WaitPast(ctx, t.taskSignal(), now.Latest)
-}
-
-// leavePlaces returns once some place keys have been written, after it was called.
-func (c *Coordinator) leavePlaces(ctx context.Context, keys []base.Key) error {
-	calledAt := c.cfg.Clock.Moment()
-	for some := range slices.Chunk(keys, maxMarks) {
-		now, err := c.committer.WitnessedNow(ctx, calledAt)
-		if err == nil {
-			err = c.markPlaces(ctx, some, now.Latest)
-		}
-		if err != nil {
-			return err
-		}
+	for _, e := range reported {
+		e.ReportedAt = r.floor
 	}
+	r.doubts = doubts{}
 	return nil
 }
 
-// mayBePoller reports whether a client that rolls back may still act on what it has read. Many drivers end a
-// transaction that way if it has written nothing.
-func (t *Txn) mayBePoller() bool {
-	queueing := t.options.Queueing
-	return queueing != nil && (queueing.Polled || !t.isOver && !queueing.OneShot && !t.buf.HasWrites())
+// doubtedAnswers returns the answers in doubt that are from below the floor. The snapshot may have moved since they were used.
+func (t *Txn) doubtedAnswers() (reads rpc.Footprint, reported []*buffer.Entry) {
+	r := &t.view.renewal
+	var read []*buffer.Entry
+	seen := map[*buffer.Entry]bool{}
+	sort := func(_ base.Key, e *buffer.Entry) bool {
+		if e.Read {
+			read = append(read, e)
+		} else if e.Reported() && e.ReportedAt != 0 && e.ReportedAt < r.floor && !seen[e] {
+			reported, seen[e] = append(reported, e), true
+		}
+		return true
+	}
+	if r.doubts.tooMany {
+		t.buf.Scan(sort)
+	}
+	for _, e := range r.doubts.rows {
+		sort(e.Key, e)
+	}
+	snapshot := t.view.snapshot
+	if snapshot >= r.floor {
+		return reads, reported
+	} else if r.doubts.tooMany {
+		return t.readsToRecheck(), reported
+	}
+	reads = buffer.Items(read, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key, ReadAt: snapshot} })
+	reads.SpanItems = buffer.Joined(r.doubts.spans, snapshot)
+	return reads, reported
 }
 
-// releaseAfterLeaving is leavePlaces and then a Release, for a caller that must not wait.
-func (c *Coordinator) releaseAfterLeaving(places []base.Key, release rpc.Request) {
-	c.cfg.Host.Go(func() {
-		_ = c.leavePlaces(c.life, places) // only a commit promises anything
-		c.cfg.Router.Post(release)
-	})
+// runAndSettle makes one run of a statement. If one of its answers is outdated, it has the statement start again.
+func (t *Txn) runAndSettle(ctx context.Context, run func() error) error {
+	if err := run(); err != nil || t.leavesDoubtsToCommit() {
+		return err
+	}
+	err := t.settleDoubts(ctx)
+	if err == kv.ErrConflict && t.view.snapshot < t.view.renewal.floor && t.view.snapshot != 0 {
+		return errRestart
+	}
+	return err
 }

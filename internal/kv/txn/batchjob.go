@@ -210,7 +210,7 @@ func (t *Txn) ReadsHoldIn(ctx context.Context, sets []kv.KeySet) bool {
 
 // ForgetReads is as in kv.BatchJobs.
 func (t *Txn) ForgetReads(ctx context.Context) error {
-	if t.hasPeeked || t.isMember() || t.view.renewal.skipped { // only its commit can tell whether they hold
+	if t.hasPeeked || t.isMember() { // only its commit can tell whether they hold
 		return nil
 	} else if err := t.Validate(ctx); err != nil {
 		return err

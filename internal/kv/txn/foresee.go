@@ -45,7 +45,7 @@ func (t *Txn) Foresee(ctx context.Context, rows kv.IndexedRows) error {
 		return nil
 	}
 	t.dropForesight(ctx)
-	snapshot, err := t.Snapshot(ctx, 0)
+	snapshot, err := t.snapshotForRead(ctx)
 	if err != nil || t.view.stale || t.vouchers() != nil { // such reads stay in this region in any case
 		return err
 	}

@@ -154,7 +154,7 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*buffer.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	snapshot, err := t.Snapshot(ctx, 0)
+	snapshot, err := t.snapshotForRead(ctx)
 	if err != nil {
 		return err
 	}

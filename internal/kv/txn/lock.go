@@ -117,6 +117,16 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 // local runs an operation if that takes no trip.
 func (t *Txn) local(op *kv.Op) bool {
 	e := t.buf.Entry(op.Key)
+	isAnswered := t.answerFrom(e, op)
+	findsParent := op.Kind == kv.Delta && op.Done && onlyExists(op.Delta) // which the commit checks, as a lock would
+	if isAnswered && !findsParent {
+		t.noteRowUsed(e)
+	}
+	return isAnswered
+}
+
+// answerFrom runs an operation if its key's entry is enough for that.
+func (t *Txn) answerFrom(e *buffer.Entry, op *kv.Op) bool {
 	if t.readsColumns(op, e) {
 		op.Row = e.ReportedColumns(op.Columns)
 		op.Done = op.Row != nil
@@ -427,8 +437,13 @@ func (t *Txn) hold(
 	} else if err != nil {
 		return nil, err
 	}
+	t.noteGrant()
 	for i, got := range answers {
 		e := t.buf.Entry(request.Items[i].Key)
+		// An earlier holder that has committed a key which is now inserted, or a parent's deletion, has left a version.
+		if p := changes[e]; showsRow(e) || p == nil && got.Row != nil {
+			t.noteLock(p == nil)
+		}
 		holds := validity{from: got.Written, until: max(askedAt, got.Written)}
 		switch p := changes[e]; {
 		case !got.Granted && skipped != nil && (p == nil || !p.shares || got.Written == 0 || request.Limit > 0):
@@ -450,7 +465,6 @@ func (t *Txn) hold(
 			}
 		}
 	}
-	t.noteLock(len(changes) < len(request.Items))
 	// Statements must not see a mixed state, so what is newer than the snapshot pulls it up.
 	switch {
 	case !t.behind():

@@ -27,7 +27,6 @@ type view struct {
 
 	foresight *foresight // of the running statement, or nil
 	renewal   renewal    // see afterlock.go
-	renewals  int
 
 	guessed bool // the snapshot was taken without witnesses, and nothing has been read at it: see speculates
 	stale   bool // the snapshot is old enough for a follower to answer
@@ -45,15 +44,36 @@ func (t *Txn) now(ctx context.Context) (base.Interval, error) {
 
 // Snapshot returns the timestamp of reads.
 func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	if t.view.snapshot == 0 && !t.buf.HasWrites() && !t.mode.Assumes() { // a commit checks the reads of the others
+	if err := t.takeSnapshot(ctx, atLeast); err != nil {
+		return 0, err
+	} else if !t.inStatement { // the caller may not be about to read
+		return t.view.snapshot, nil
+	}
+	return t.snapshotForRead(ctx)
+}
+
+// snapshotForRead returns the timestamp of a read that is about to be made.
+func (t *Txn) snapshotForRead(ctx context.Context) (base.Timestamp, error) {
+	if err := t.takeSnapshot(ctx, 0); err != nil {
+		return 0, err
+	} else if err := t.renewSnapshot(ctx); err != nil {
+		return 0, err
+	}
+	return t.view.snapshot, nil
+}
+
+// takeSnapshot takes the snapshot if there is none, and moves it up to a timestamp and to the rows that locks have shown.
+func (t *Txn) takeSnapshot(ctx context.Context, atLeast base.Timestamp) error {
+	if t.view.snapshot == 0 && !t.leavesDoubtsToCommit() && !t.mode.Assumes() {
 		if err := t.witnessLocks(ctx); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	if t.view.snapshot == 0 || t.view.guessed {
+		passesLocks := t.c.cfg.Clock.Witnessed(t.view.lockedAt)
 		now, err := t.now(ctx)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		// The cluster's time may run a little slow, and Latest is ahead of it.
 		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest)
@@ -62,16 +82,15 @@ func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timest
 		t.view.snapshot = max(t.view.snapshot, t.options.NotBefore)
 		t.view.stale = age > 0
 		t.view.guessed = false
+		if passesLocks {
+			t.view.renewal.notePassed(t.view.snapshot)
+		}
 	}
 	t.view.seen.from = max(t.view.seen.from, atLeast) // so Validate checks again what was locked before then
 	if t.view.snapshot < max(atLeast, t.view.newest) {
-		if err := t.advance(ctx); err != nil {
-			return 0, err
-		}
-	} else if err := t.renewSnapshot(ctx); err != nil {
-		return 0, err
+		return t.advance(ctx)
 	}
-	return t.view.snapshot, nil
+	return nil
 }
 
 // Observed returns the snapshot, and how far the transaction has seen.
@@ -97,14 +116,14 @@ func (t *Txn) advanceWith(ctx context.Context, reported []*buffer.Entry) error {
 	if err != nil {
 		return err
 	}
-	at := max(now.Latest, t.view.seen.from)
+	at := max(now.Latest, t.view.seen.from, t.view.renewal.floor)
 	if err := t.recheck(ctx, at, t.readsToRecheck(), reported); err != nil {
 		return err
 	}
 	t.view.snapshot = max(t.view.snapshot, at)
 	t.view.stale = false
 	if passesLocks {
-		t.view.renewal = renewal{}
+		t.view.renewal.notePassed(t.view.snapshot)
 	}
 	return nil
 }
@@ -114,7 +133,7 @@ func (t *Txn) readCall(ctx context.Context, kind rpc.Kind) (*route.Call, error) 
 	if t.hasPeeked {
 		return t.peekCall(kind), nil
 	}
-	at, err := t.Snapshot(ctx, 0)
+	at, err := t.snapshotForRead(ctx)
 	call := route.NewCall(kind)
 	call.Time = at
 	if t.view.stale {

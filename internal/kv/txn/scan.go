@@ -106,6 +106,7 @@ func (t *Txn) noteRead(spans []base.Span, only row.TableFilter) {
 	// A scan does not say when the rows that it lacks were deleted.
 	t.noteShownFrom(t.view.snapshot)
 	t.buf.NoteSpans(spans, only)
+	t.noteSpansUsed(spans, only)
 }
 
 // reach returns the span of keys, at one end of the spans, that one call is to cover.
@@ -169,7 +170,7 @@ func appendPairs(pairs []kv.Pair, rows []rpc.Row) []kv.Pair {
 // readRows returns the stored rows, in ascending order, of a span at one end of the spans.
 func (t *Txn) readRows(ctx context.Context, q kv.Query) (rows []kv.Pair, covered base.Span, err error) {
 	if t.vouchers() != nil {
-		if _, err := t.Snapshot(ctx, 0); err != nil { // which may move up, and leave the vouchers behind
+		if _, err := t.snapshotForRead(ctx); err != nil { // which may move up, and leave the vouchers behind
 			return nil, covered, err
 		}
 		if rows, covered, ok := t.readDirectly(ctx, q); ok {

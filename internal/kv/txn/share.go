@@ -65,7 +65,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	t.locks.refusedBy = nil
 	t.locks.endedHolders = 0
 	skipped = map[base.Key]bool{}
-	var written base.Timestamp
+	var written, gateWritten base.Timestamp
 	var kept []*buffer.Entry
 	for len(entries) > 0 {
 		refused, err := t.hold(ctx, entries, changes, policy)
@@ -77,7 +77,11 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		}
 		var again []*buffer.Entry
 		for _, e := range entries {
-			written = max(written, changes[e].holds.from)
+			if from := changes[e].holds.from; e.Key < kv.FirstTableKey {
+				gateWritten = max(gateWritten, from)
+			} else {
+				written = max(written, from)
+			}
 			rowKey, isKeyLock := base.RowOfKeyLock(e.Key)
 			switch {
 			case changes[e].granted && isKeyLock: // which orders no draw
@@ -100,11 +104,26 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	if err != nil {
 		return nil, err
 	}
-	written = max(written, changed)
-	if t.view.snapshot != 0 && written > t.view.snapshot && t.inStatement && !t.view.fixed {
-		return skipped, t.restartIfEarlierReadsHold(ctx, written)
+	return skipped, t.catchUpWithShares(ctx, max(written, changed), gateWritten)
+}
+
+// catchUpWithShares takes the times at which the rows and the gates that have just been shared were last written. The
+// statement has read those rows at the snapshot, and must not return them as they were before. It returns no gate.
+func (t *Txn) catchUpWithShares(ctx context.Context, rows, gates base.Timestamp) error {
+	v := &t.view
+	if v.snapshot == 0 || max(rows, gates) <= v.snapshot {
+		return nil
 	}
-	return skipped, nil
+	isOutdated := rows > v.snapshot
+	if t.inStatement && !v.fixed {
+		err := t.restartIfEarlierReadsHold(ctx, max(rows, gates))
+		if err != kv.ErrConflict || isOutdated {
+			return err
+		}
+	} else if isOutdated {
+		return t.advance(ctx)
+	}
+	return nil
 }
 
 // outwaitChanges follows a request that has not waited. That is granted although a change may be committing, since a hot row
@@ -158,13 +177,10 @@ func (t *Txn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.
 	return t.locks.refusedBy, err
 }
 
-// restartIfEarlierReadsHold has the statement read the newest rows. If that cannot be, the snapshot stays, which is
-// right if the transaction turns out not to write.
+// restartIfEarlierReadsHold has the statement read the newest rows, or else returns kv.ErrConflict.
 func (t *Txn) restartIfEarlierReadsHold(ctx context.Context, at base.Timestamp) error {
 	earlier := t.buf.ReadsAt(t.view.snapshot, t.buf.KeptReads())
-	if err := t.recheck(ctx, at, earlier, nil); err == kv.ErrConflict {
-		return nil
-	} else if err != nil {
+	if err := t.recheck(ctx, at, earlier, nil); err != nil {
 		return err
 	}
 	return &restartAt{at, t.buf.KeptReads()}

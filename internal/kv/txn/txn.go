@@ -61,7 +61,8 @@ var errRestart = fmt.Errorf("%w: the statement must start again", kv.ErrConflict
 
 // Statement runs a statement, again if need be.
 func (t *Txn) Statement(ctx context.Context, run func() error) error {
-	t.view.renewal.due = t.view.renewal.locked
+	t.view.renewal.divideStatements()
+	defer t.view.renewal.divideStatements()
 	t.buf.DivideStatements()
 	defer t.buf.DivideStatements()
 	if t.inStatement {
@@ -73,8 +74,9 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	start := t.Savepoint()
 	claimed := len(t.claims.rows)
 	presumed := len(t.presumed.keys)
+	hadDoubts := t.view.renewal.doubts.any()
 	t.restarts = 0
-	err := run()
+	err := t.runAndSettle(ctx, run)
 	for errors.Is(err, errRestart) && t.restarts < maxRestarts {
 		t.restarts++
 		t.RollbackTo(start)
@@ -82,7 +84,7 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 		t.presumed.keepFirst(presumed)
 		t.buf.UndoReads()
 		if err = t.advanceAfter(ctx, err); err == nil {
-			err = run()
+			err = t.runAndSettle(ctx, run)
 		}
 	}
 	t.dropForesight(ctx)
@@ -92,6 +94,9 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 		err = t.account()
 	}
 	t.isOver = err != nil
+	if errors.Is(err, kv.ErrConflict) && !hadDoubts { // it has failed as the rule says, and shows nothing
+		t.view.renewal.doubts = doubts{}
+	}
 	if err != nil {
 		t.RollbackTo(start)
 		if errors.Is(err, kv.ErrReplan) {
@@ -235,6 +240,7 @@ func (t *Txn) returnBuffer() {
 	t.claims = claims{}
 	t.shares = shares{}
 	t.locks.habits = nil
+	t.view.renewal.doubts = doubts{}
 	t.presumed = presumptions{failure: t.presumed.failure}
 	t.predicted.deferredRows = nil
 }

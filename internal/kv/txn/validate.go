@@ -84,14 +84,17 @@ func (t *Txn) validUntil() base.Timestamp {
 
 // consistentAt returns a timestamp at which all answers so far hold, or zero if none is known.
 func (t *Txn) consistentAt() base.Timestamp {
-	if !t.Validated() {
+	if !t.isConsistent() {
 		return 0
 	}
 	return t.validUntil()
 }
 
-// Validated reports whether all answers so far are known to hold at one timestamp.
-func (t *Txn) Validated() bool {
+// Validated is as in kv.Validation.
+func (t *Txn) Validated() bool { return t.isConsistent() && !t.view.renewal.doubts.any() }
+
+// isConsistent reports whether all answers so far are known to hold at one timestamp.
+func (t *Txn) isConsistent() bool {
 	if t.hasPeeked {
 		return false
 	} else if t.presumed.isDue || t.presumed.failure != nil {
@@ -101,10 +104,22 @@ func (t *Txn) Validated() bool {
 	return until == 0 || t.view.seen.from <= until
 }
 
-// Validate makes sure that all answers so far hold at one timestamp.
+// Validate is as in kv.Validation.
 func (t *Txn) Validate(ctx context.Context) error {
 	t.countPresumptions(ctx)
-	if t.Validated() {
+	if err := t.makeConsistent(ctx); err != nil {
+		return err
+	}
+	err := t.settleDoubts(ctx)
+	if errors.Is(err, kv.ErrConflict) {
+		return t.explain(ctx, err)
+	}
+	return err
+}
+
+// makeConsistent makes sure that all answers so far hold at one timestamp.
+func (t *Txn) makeConsistent(ctx context.Context) error {
+	if t.isConsistent() {
 		return nil
 	} else if t.presumed.failure != nil {
 		return t.presumed.failure

@@ -116,7 +116,7 @@ func (t *Txn) openVouchers(ctx context.Context) (*vouchers, error) {
 	if speculative, err := t.speculates(ctx); speculative || err != nil {
 		return nil, err
 	}
-	at, err := t.Snapshot(ctx, 0)
+	at, err := t.snapshotForRead(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -40,13 +40,48 @@ func TestForShareWaitsForAWriterAndShowsItsRow(t *testing.T) {
 	n.expect("SELECT note FROM events", "77")
 }
 
-// A sharer that only reads must not fail for the changes that came before its lock.
-func TestForShareKeepsItsSnapshotIfItCannotMoveUp(t *testing.T) {
+// A sharer must not be given the row as it was before its lock. It starts again if it can, and otherwise fails.
+func TestASharerIsNeverGivenAnOutdatedRow(t *testing.T) {
 	n := nodeWithRows(t)
-	sharer := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 1")
-	n.openSession("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
-	sharer.ends("SELECT FROM rows WHERE id = 2 FOR SHARE", "")
-	sharer.ends("COMMIT", "")
+	sharer := n.openSession("ALTER TABLE rows ADD note text")
+	for _, clause := range []string{"FOR SHARE", "FOR SHARE NOWAIT", "FOR KEY SHARE"} {
+		for earlier, want := range map[string]string{
+			"SELECT * FROM rows WHERE id = 2":     "40001",
+			"SELECT v FROM rows WHERE id = 2":     "40001",
+			"SELECT sum(v) FROM rows":             "40001",
+			"SELECT * FROM rows WHERE id = 1":     "40001",
+			"SELECT pg_export_snapshot()":         "40001",
+			"SELECT * FROM rows WHERE id = 3":     "",
+			"UPDATE rows SET v = 0 WHERE id = 50": "",
+		} {
+			sharer.endsInTurn("", "BEGIN", earlier)
+			n.run("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
+			now := n.openSession().integer("SELECT v FROM rows WHERE id = 2")
+			locking := "SELECT v FROM rows WHERE id = 2 " + clause
+			if want != "" {
+				sharer.ends(locking, want)
+			} else if got := sharer.integer(locking); got != now {
+				t.Errorf("after %s, %s gave %d, and not %d", earlier, clause, got, now)
+			}
+			sharer.ends("ROLLBACK", "")
+		}
+	}
+}
+
+// What a sharer has read before its lock may have changed. That fails it only if it goes on to read something that has.
+func TestASharerThatCannotMoveUpReadsOnlyWhatIsUnchanged(t *testing.T) {
+	n := nodeWithRows(t)
+	for read, want := range map[string]string{
+		"SELECT * FROM rows WHERE id = 4":                  "",
+		"SELECT v FROM rows WHERE id BETWEEN 4 AND 9":      "",
+		"SELECT * FROM rows WHERE id = 1":                  "40001",
+		"SELECT * FROM rows WHERE id = 2":                  "40001",
+		"SELECT sum(v) FROM rows WHERE id BETWEEN 2 AND 9": "40001",
+	} {
+		sharer := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 1")
+		n.run("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
+		sharer.endsInTurn(want, "SELECT FROM rows WHERE id = 3 FOR SHARE", read, "COMMIT")
+	}
 }
 
 // The writers share a row and then insert an event. A reader that locks the row asks only for higher ids.

@@ -89,6 +89,15 @@ func scanned(reads []read, snapshot base.Timestamp) (stretches []rpc.SpanItem) {
 	return stretches
 }
 
+// Joined returns some spans, joined where they touch, as conditions that nothing has changed since the snapshot.
+func Joined(spans []rpc.SpanItem, snapshot base.Timestamp) []rpc.SpanItem {
+	reads := make([]read, len(spans))
+	for i, it := range spans {
+		reads[i] = read{span: it.Span, only: it.Only}
+	}
+	return scanned(reads, snapshot)
+}
+
 // compareScans puts the scans of each member together, in order of key.
 func compareScans(a, b read) int {
 	return cmp.Or(a.only.Compare(b.only), cmp.Compare(a.span.Start, b.span.Start))
