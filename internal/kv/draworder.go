@@ -39,5 +39,8 @@ type DrawOrder interface {
 	// them by now can then commit. It fails with ErrConflict if one has been lost, and its key written. It skips the keys that a
 	// speculative run has not really locked, since that run's commit does the same. Even with no keys, it waits until the values that it has
 	// drawn no longer lie ahead.
-	LeavePlaces(ctx context.Context, keys []base.Key) error
+	//
+	// If the transaction goes on with its locks, all those that it has drawn under take the place of the keys, and it fails
+	// if it has lost one. So a mark that it has just taken holds, however the transaction ends.
+	LeavePlaces(ctx context.Context, keys []base.Key, goesOn bool) error
 }

@@ -23,7 +23,7 @@ func TestAPollersLockLastsUntilItsMarkIsPast(t *testing.T) {
 			mark = now.Add(second)
 			s.txn.Drew("sequence", mark)
 			defer s.txn.Unlock("a0")
-			return s.txn.LeavePlaces(s.ctx, []base.Key{"a0"})
+			return s.txn.LeavePlaces(s.ctx, []base.Key{"a0"}, false)
 		}
 		readTime := func(s *session) (err error) {
 			next, err = s.txn.Snapshot(s.ctx, 0)

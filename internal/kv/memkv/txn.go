@@ -546,7 +546,7 @@ func (t *txn) Retain(base.Key) {}
 
 func (t *txn) Unshare(base.Key) {}
 
-func (t *txn) LeavePlaces(context.Context, []base.Key) error { return nil }
+func (t *txn) LeavePlaces(context.Context, []base.Key, bool) error { return nil }
 
 func (t *txn) SetCourtesy(kv.Courtesy) {}
 

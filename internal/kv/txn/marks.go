@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
 )
@@ -25,7 +26,7 @@ func (t *Txn) commitWithoutWrites(ctx context.Context) error {
 	if err := t.Validate(ctx); err != nil {
 		return err
 	}
-	if err := t.confirmLocks(ctx); err != nil {
+	if err := t.confirmLocks(ctx, true); err != nil {
 		return err
 	}
 	return t.c.leavePlaces(ctx, t.placesToLeave())
@@ -49,11 +50,14 @@ func (t *Txn) lockedRowsDrawnUnder() (rows []*buffer.Entry) {
 }
 
 // LeavePlaces is as in kv.DrawOrder.
-func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key) error {
+func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key, goesOn bool) error {
 	if !t.hasPeeked { // one that does has no real lock
 		if err := t.outwaitDraws(ctx); err != nil {
 			return err
 		}
+	}
+	if goesOn {
+		return t.confirmMark(ctx)
 	}
 	var locked []*buffer.Entry
 	var places []base.Key
@@ -67,6 +71,39 @@ func (t *Txn) LeavePlaces(ctx context.Context, keys []base.Key) error {
 	} else if err := t.c.leavePlaces(ctx, places); err != nil {
 		return err
 	}
+	return t.passPlaces(ctx, locked)
+}
+
+// confirmMark does at once what commitWithoutWrites would, since a ROLLBACK cannot say that a lock has been lost. Whoever
+// gets one of the locks from now on, even through a failover, draws above the mark.
+func (t *Txn) confirmMark(ctx context.Context) error {
+	rows := t.lockedRowsDrawnUnder()
+	if rows == nil {
+		return nil
+	}
+	// The places would refuse a value that it has drawn itself. Such a transaction is no poller, nor is a very large one.
+	_, hasReadClock := t.claims.latest[wallClock]
+	hasDrawn := len(t.claims.latest) > 1 || len(t.claims.latest) == 1 && !hasReadClock
+	if hasDrawn || len(rows) > manyClaims {
+		return t.confirmLocks(ctx, false)
+	}
+	if err := t.c.leavePlaces(ctx, t.placesToLeave()); err != nil {
+		return err
+	}
+	advisory := slices.DeleteFunc(rows, func(e *buffer.Entry) bool { return e.Key >= kv.FirstTableKey || e.LockedAt == 0 })
+	if err := t.passPlaces(ctx, advisory); err != nil {
+		return err
+	} else if err := t.confirmLocks(ctx, false); err != nil {
+		return err
+	}
+	for i := range t.claims.draws { // nobody has had the locks in between, so the clock might as well have been read now
+		t.claims.draws[i].behind = max(t.claims.draws[i].behind, t.claims.above)
+	}
+	return nil
+}
+
+// passPlaces follows leavePlaces. It fails if the key of one of some locks has been written since that lock was granted.
+func (t *Txn) passPlaces(ctx context.Context, locked []*buffer.Entry) error {
 	now, err := t.c.committer.WitnessedNow(ctx, t.c.cfg.Clock.Moment())
 	if err != nil {
 		return err

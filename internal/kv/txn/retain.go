@@ -29,10 +29,10 @@ func (t *Txn) Retain(key base.Key) {
 }
 
 // confirmLocks does for a commit that writes nothing what its prepares would. It reads no row, and so needs no old
-// version, however long the locks have been held.
-func (t *Txn) confirmLocks(ctx context.Context) error {
+// version, however long the locks have been held. Before the commit, it confirms only the locks that it has drawn under.
+func (t *Txn) confirmLocks(ctx context.Context, commits bool) error {
 	queueing := t.options.Queueing
-	countsOnLocks := queueing != nil && queueing.CountsOnLocks
+	countsOnLocks := commits && queueing != nil && queueing.CountsOnLocks
 	drawnUnder := t.lockedRowsDrawnUnder()
 	if !countsOnLocks && drawnUnder == nil {
 		return nil

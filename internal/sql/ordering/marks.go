@@ -28,6 +28,10 @@ type marks struct {
 // NoteMark goes with a draw, and with a reading of the clock or of a sequence's position.
 func (l *Locks) NoteMark() { l.marks.under = len(l.forTxn) }
 
+// ConfirmMark follows the reading of a sequence's position under locks. It fails unless no value up to that position can
+// commit later under any of them, whatever becomes of the transaction.
+func (l *Locks) ConfirmMark() error { return l.leavePlaces(l.env.Context(), l.forTxn, true) }
+
 // KeepMarks comes before a poller's ROLLBACK. The transaction sees to the locks that it has taken itself.
 func (l *Locks) KeepMarks() {
 	isOwn := func(key base.Key) bool { return l.advisory[key].holder == nil }
@@ -41,12 +45,12 @@ func (l *Locks) keepMarksUnder(keys []base.Key) {
 	}
 	ctx, cancel := context.WithTimeout(l.node.life(), marksTimeout)
 	defer cancel()
-	if err := l.leavePlaces(ctx, keys); err != nil {
+	if err := l.leavePlaces(ctx, keys, false); err != nil {
 		l.marks.broken = fmt.Errorf("%w: a lock that this transaction has undone may have been lost (%v)", kv.ErrConflict, err)
 	}
 }
 
-func (l *Locks) leavePlaces(ctx context.Context, keys []base.Key) (err error) {
+func (l *Locks) leavePlaces(ctx context.Context, keys []base.Key, goesOn bool) (err error) {
 	var own, apart []base.Key
 	for _, key := range keys {
 		switch {
@@ -58,10 +62,10 @@ func (l *Locks) leavePlaces(ctx context.Context, keys []base.Key) (err error) {
 		}
 	}
 	if txn := l.env.Begun(); txn != nil { // first, and even with no keys, as it outwaits the values that it has drawn
-		err = txn.LeavePlaces(ctx, own)
+		err = txn.LeavePlaces(ctx, own, goesOn)
 	}
 	for _, key := range apart {
-		err = cmp.Or(err, l.advisory[key].holder.LeavePlaces(ctx, []base.Key{key}))
+		err = cmp.Or(err, l.advisory[key].holder.LeavePlaces(ctx, []base.Key{key}, false))
 	}
 	if err == nil && slices.ContainsFunc(keys, catalog.Gates.Contains) {
 		err = l.probeGateLocks(ctx)

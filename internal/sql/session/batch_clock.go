@@ -66,6 +66,17 @@ func (b *batch) noteMark() {
 	s.locks.NoteMark()
 }
 
+// confirmMark follows the reading of a sequence's position. A poller may take that as its mark and then roll back, so this
+// statement is the last that can tell it of a lost lock. A speculative run is left to its commit, or to keepMarks.
+func (b *batch) confirmMark() error {
+	s := b.s
+	if !s.txn.tookMark || s.runner.speculates() || s.runner.member != nil {
+		return nil
+	}
+	s.draws.settleDraws()
+	return s.locks.ConfirmMark()
+}
+
 // keepMarks comes before a client's ROLLBACK, with which many pollers end. No writer may then commit behind a mark that
 // the poller has taken under its lock. Only a commit would see to that for a speculative run, so the lock must be real.
 func (b *batch) keepMarks() error {

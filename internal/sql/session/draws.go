@@ -364,6 +364,9 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 	s.txn.readPosition = true
 	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table, &s.draws.drawing)
 	s.draws.drawing.End() // the rest of its block may lie behind that
+	if err == nil {
+		err = s.batch.confirmMark()
+	}
 	return at.Last, at.Called, err
 }
 
