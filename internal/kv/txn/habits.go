@@ -81,8 +81,19 @@ func (t *Txn) lockLostRows(ctx context.Context, ops []kv.Op) error {
 			lost = append(lost, t.buf.Entry(op.Key))
 		}
 	}
-	_, err := t.lock(ctx, slices.DeleteFunc(lost, (*buffer.Entry).Known), kv.Wait)
+	lost = slices.DeleteFunc(lost, (*buffer.Entry).Known)
+	t.locks.hasHidden = t.locks.hasHidden || len(lost) > 0
+	_, err := t.lock(ctx, lost, kv.Wait)
 	return err
+}
+
+// confirmHiddenLocks follows a plain read. Its caller counts on all those being of one state, but lockLostRows may have
+// taken some rows from under locks, which can be lost. It makes a trip only if a later row may be newer than those locks.
+func (t *Txn) confirmHiddenLocks(ctx context.Context) error {
+	if !t.locks.hasHidden {
+		return nil
+	}
+	return t.makeConsistent(ctx)
 }
 
 // learnHabits is called when the transaction ends.

@@ -35,6 +35,7 @@ type lockState struct {
 
 	courtesy     kv.Courtesy
 	hasExclusive bool          // it has been granted an exclusive lock
+	hasHidden    bool          // it has locked a row that its caller has only asked to read
 	insists      bool          // it is a recall whose members starve, and so leaves a deadlock to the youngest in it
 	quietUntil   time.Duration // before which it takes no part in the search for deadlocks
 	onQueueMoved func()        // if not nil, is told whenever a request for locks comes nearer to its turn
@@ -110,6 +111,8 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	t.noteClaims(ops)
 	if drewEarly && t.locks.justWaited { // the lock's last holder may have drawn since
 		return errRestart
+	} else if t.locks.hasHidden && slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Kind == kv.Get }) {
+		return t.confirmHiddenLocks(ctx)
 	}
 	return nil
 }

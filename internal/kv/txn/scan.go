@@ -50,7 +50,10 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	t.scans.examined = 0
 	defer func() { page.Examined = t.scans.examined }()
 	if q.Pushdown.Counts() {
-		return t.readTotals(ctx, q)
+		if page, err = t.readTotals(ctx, q); err != nil {
+			return page, err
+		}
+		return page, t.confirmHiddenLocks(ctx)
 	}
 	stored, covered, err := t.readRows(ctx, q)
 	if err != nil {
@@ -58,7 +61,7 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	}
 	page, covered = t.makePage(q, stored, covered)
 	t.noteRead(covered.Clip(q.Spans), q.Only)
-	return page, nil
+	return page, t.confirmHiddenLocks(ctx)
 }
 
 // noteEntriesRead marks the buffer's entries that a query covers, and returns those that have deltas. If any has been

@@ -33,6 +33,7 @@ type runningRoutines struct {
 	loops            []func() error // see host.BeforeEnd
 	triggerDepth     int
 	schemaChanges    int // that any routine has begun so far
+	validations      validationPace
 }
 
 func (r *runningRoutines) enterTrigger() { r.triggerDepth++ }
@@ -158,7 +159,10 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 		h.draws.endDrawing()
 	}
 	t.wrote = t.wrote || err == nil && p.Writes != "" && p.Writes != exec.ForUpdate
-	return err
+	if err != nil {
+		return err
+	}
+	return h.validateForRoutine()
 }
 
 func (h host) Writes() kv.Savepoint { return h.savepoint("").writes }
