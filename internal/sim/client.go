@@ -420,8 +420,7 @@ func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 		case op.Kind == kv.Delta:
 			s.note(history.Step{Kind: history.Change, Key: op.Key, Change: op.Delta, Done: op.Done, Row: op.Row, After: op.After})
 		case op.Kind == kv.Get:
-			locks := s.queueing != nil && slices.Contains(s.queueing.LostRows, op.Key)
-			s.note(history.Step{Kind: history.Get, Key: op.Key, Row: op.Row, Locks: locks})
+			s.note(history.Step{Kind: history.Get, Key: op.Key, Row: op.Row})
 		case op.Duplicate != nil && s.checksKeysLate: // anybody else has been told that it holds a free key
 			op.Duplicate.Err = errDuplicate
 			s.presumed = append(s.presumed, history.Step{Kind: history.Lock, Key: op.Key})

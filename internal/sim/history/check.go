@@ -111,8 +111,7 @@ func (o *Order) fit(t *Txn, steps []Step, from int) (place int, err error) {
 
 // claims returns the lists of steps that must each hold at some one place, for a transaction that is not in the
 // order. Even if it failed, all the results that its client was given must be of one state, in which its key was
-// still unused. So must its first reads at the snapshot, whether or not the client was given them. A row that it has read
-// under a lock among those, and has kept back, need only be of some state, since the lock may have been lost.
+// still unused. So must its first plain reads, whether or not the client was given them.
 func (t *Txn) claims() (claims [][]Step) {
 	if t.Outcome == Committed {
 		return [][]Step{withoutUncheckedPlan(t.Steps)}
@@ -123,19 +122,10 @@ func (t *Txn) claims() (claims [][]Step) {
 	if reads < 0 {
 		reads = len(t.Steps)
 	}
-	var atSnapshot []Step
-	for _, s := range t.Steps[:reads] {
-		if s.Locks {
-			claims = append(claims, []Step{s})
-		} else {
-			atSnapshot = append(atSnapshot, s)
-		}
+	if reads > 0 {
+		claims = append(claims, t.Steps[:reads])
 	}
-	if atSnapshot != nil {
-		claims = append(claims, atSnapshot)
-	}
-	shown := withoutUncheckedPlan(t.Steps[:len(t.Steps)-t.Withheld])
-	if len(shown) > reads || slices.ContainsFunc(shown, func(s Step) bool { return s.Locks }) {
+	if shown := withoutUncheckedPlan(t.Steps[:len(t.Steps)-t.Withheld]); len(shown) > reads {
 		if t.Key != "" {
 			shown = append([]Step{{Kind: Get, Key: t.Key}}, shown...)
 		}

@@ -36,11 +36,6 @@ func (t *Txn) ending(outcome Outcome, err error) *Txn {
 	return t
 }
 
-// lockingGet is a read of a row that an earlier run has lost.
-func lockingGet(key base.Key, n int64) Step {
-	return Step{Kind: Get, Key: key, Row: value(n), Locks: true}
-}
-
 // keptBack makes it fail before its client is shown anything.
 func (t *Txn) keptBack() *Txn {
 	t.Outcome, t.Withheld = Failed, len(t.Steps)
@@ -83,10 +78,6 @@ func TestCheck(t *testing.T) {
 		"a twin's row beside a presumed key": {[]*Txn{twin(), txn(4, 5, 0, presume, get("a", 20)).ending(Failed, nil)}, false},
 		"a twin's row before a presumed key": {[]*Txn{twin(), txn(4, 5, 0, get("a", 20), presume).ending(Failed, nil)}, true},
 		"half is read and kept back":         {[]*Txn{write(), txn(2, 5, 0, get("a", 10), get("b", 20)).keptBack()}, false},
-		"a lost lock's row is kept back":     {[]*Txn{write(), txn(2, 5, 0, lockingGet("a", 10), get("b", 20)).keptBack()}, true},
-		"a lost lock's row is shown":         {[]*Txn{write(), txn(2, 5, 0, lockingGet("a", 10), get("b", 20)).ending(Failed, nil)}, false},
-		"a lock misses a commit":             {[]*Txn{write(), txn(4, 5, 0, lockingGet("a", 10)).keptBack()}, false},
-		"half is read after a lock":          {[]*Txn{write(), txn(2, 5, 0, lockingGet("a", 10), get("a", 10), get("b", 20)).keptBack()}, false},
 		"a wrong decline":                    {[]*Txn{txn(2, 5, 0, debit("a", 6, false)).ending(Failed, nil)}, false},
 		"a decline for the key's own use":    {[]*Txn{txn(2, 5, 2, put("key", 1), debit("a", 6, true)), txn(2, 5, 0, debit("a", 6, false)).ending(Failed, nil)}, false},
 		"a decline that belies a read":       {[]*Txn{txn(2, 5, 2, debit("a", 1, true)), txn(2, 5, 0, get("a", 10), debit("a", 10, false)).ending(Failed, nil)}, false},

@@ -78,7 +78,6 @@ type Step struct {
 	Row    []byte
 	Change *row.Delta
 	Done   bool
-	Locks  bool    // of a Get: the row is among kv.Queueing.LostRows, so it is read under a lock, and not at the snapshot
 	After  *[]byte // of a Change, if the client asked: the row as it left it, or nil if the commit was not acknowledged
 	Span   base.Span
 	Rows   []kv.Pair
