@@ -27,6 +27,8 @@ type KeyRange struct {
 type KeyTerm struct {
 	Value *Expr // nil for IS NULL
 	Many  bool  // Value is an array, of which any element will do
+	// IsRowKey says that Value is a ctid, which stands for all the columns of the primary key.
+	IsRowKey bool
 	// Lower and Inclusive describe a bound, in the order of values.
 	Lower, Inclusive bool
 	Type             *types.Type
@@ -120,7 +122,9 @@ func (s *Scan) expand(
 				return spans, err
 			}
 		}
-		if !term.Many {
+		if term.IsRowKey {
+			return s.appendRowKeys(c, building, term, v, spans)
+		} else if !term.Many {
 			prefix = s.Index.AppendColumn(prefix, done, term.Type, v)
 			continue
 		}
@@ -174,6 +178,29 @@ func (s *Scan) expand(
 		return spans, nil
 	}
 	return append(spans, span), building.charge(c, spanBytes(span))
+}
+
+// appendRowKeys appends the points that the value of a term on ctid names. A key of another table matches no row here.
+func (s *Scan) appendRowKeys(
+	c *Context, building *buffer, term *KeyTerm, v types.Value, spans []base.Span,
+) ([]base.Span, error) {
+	keys := []types.Value{v}
+	if term.Many {
+		keys = v.List()
+	}
+	for _, key := range keys {
+		if key.IsNull() {
+			continue
+		}
+		point := base.Span{Start: base.Key(key.Str())}
+		if !s.Index.EntrySpan().Contains(point.Start) || !s.Index.TableFilter().Holds(point.Start) {
+			continue
+		} else if err := building.charge(c, spanBytes(point)); err != nil {
+			return nil, err
+		}
+		spans = append(spans, point)
+	}
+	return spans, nil
 }
 
 // AtStart reports whether a bound is at the start of its span.

@@ -151,6 +151,9 @@ func (b *builder) paths(scan *exec.Scan, d demand) (paths []path) {
 			paths = append(paths, p)
 		}
 	}
+	if p, ok := matchRowKey(scan, indexes[0], own, d.filters); ok {
+		paths = append(paths, p)
+	}
 	if maySearch && !slices.ContainsFunc(paths, func(p path) bool { return p.point }) {
 		paths = append(paths, matchUnions(indexes, own, d.filters)...)
 	}

@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/types"
 )
@@ -27,6 +28,27 @@ func (b *builder) rowKeyRef(c *column) *expr {
 	}
 	b.refuse(b.root == nil || !changesRows(b.root), rowKeyMisuse)
 	return c.ref()
+}
+
+// matchRowKey returns the look-up of the rows that a condition on ctid names. A scan would read, and might fence, the
+// whole table.
+func matchRowKey(scan *exec.Scan, primary *exec.Index, own slotSet, conditions []*expr) (_ path, found bool) {
+	if scan.Key == 0 {
+		return path{}, false
+	}
+	for _, e := range conditions {
+		term, isBound, ok := keyTerm(slotExpr(scan.Key, types.Bytea), own, e)
+		if !ok || isBound || term.Value == nil {
+			continue
+		}
+		term.Type, term.IsRowKey = types.Bytea, true
+		p := path{index: primary, ranges: []exec.KeyRange{{Equal: []exec.KeyTerm{term}}}, used: []*expr{e}, point: true, rows: 1}
+		if term.Many {
+			p.rows = listRows
+		}
+		return p, true
+	}
+	return path{}, false
 }
 
 func changesRows(root *pg.Node) (changes bool) {
