@@ -216,7 +216,8 @@ func (l *leader) tickLease() bool {
 
 // transferLease begins to transfer the lease. The transferee may be this replica itself, in a new term.
 func (l *leader) transferLease(to directory.ReplicaID) {
-	if l.lease.Transfer(l.shard.loop.Now, to) {
+	_, lockBytes := l.txns.HeldSize() // which travel ahead of it, so its time runs from their arrival
+	if l.lease.Transfer(l.shard.loop.Now+reshape.TimeToSendLocks(lockBytes), to) {
 		l.proposeDeferred()
 		l.sendLocks(to)
 		l.queueUpdate()

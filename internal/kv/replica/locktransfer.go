@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/participant/locks"
@@ -20,13 +21,8 @@ import (
 // there throughout. So each copy is for one occasion, before which no other lock table can have served its keys.
 // Package participant sees to it that no late copy of a request brings one back.
 
-const (
-	// keepTransferredLocks outlasts a lease transfer that succeeds.
-	keepTransferredLocks = 5 * time.Second
-	// maxTransferredBytes bounds the locks that go with a lease, as they travel with live traffic: about 200,000.
-	// A transaction whose locks do not fit loses them.
-	maxTransferredBytes = 8 << 20
-)
+// keepTransferredLocks outlasts a lease transfer that succeeds.
+const keepTransferredLocks = 5 * time.Second
 
 // transferredLocks are kept by a shard until it builds a lock table for their range.
 type transferredLocks struct {
@@ -60,17 +56,11 @@ func (t *transferredLocks) Code(c *codec.Coder) {
 	})
 }
 
-// transferableLocks returns the locks that fit in one message.
+// transferableLocks returns all the locks. Package reshape begins no change for which they are too many.
 func (l *leader) transferableLocks() *transferredLocks {
-	var fitting transferredLocks
-	room := min(maxTransferredBytes, l.shard.cfg.Limits.Sizes.Page())
-	for _, held := range l.txns.HeldLocks() {
-		if size := (rpc.Footprint{Items: held.Items, SpanItems: held.Fenced}).Size(); size <= room {
-			fitting.held = append(fitting.held, held)
-			room -= size
-		}
-	}
-	return &fitting
+	_, bytes := l.txns.HeldSize()
+	assert.That(bytes <= l.shard.cfg.Limits.Sizes.Request(), "range %d's locks do not fit in a message", l.r.of)
+	return &transferredLocks{held: l.txns.HeldLocks()}
 }
 
 // sendLocks is called when a lease transfer begins. From then on this leader grants no lock.

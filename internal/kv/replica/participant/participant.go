@@ -213,6 +213,14 @@ func (p *Participant) HeldLocks() []locks.Held {
 // HoldsLocks reports whether HeldLocks would return any.
 func (p *Participant) HoldsLocks() bool { return p.Started() && p.table.AnyHeld() }
 
+// HeldSize is as in locks.Table.
+func (p *Participant) HeldSize() (count, bytes int) {
+	if !p.HoldsLocks() {
+		return 0, 0
+	}
+	return p.table.HeldSize()
+}
+
 // Attempts returns how many attempts have a record here, or a log entry on its way.
 func (p *Participant) Attempts() int { return p.attempts.Len() }
 

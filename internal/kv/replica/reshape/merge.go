@@ -105,7 +105,7 @@ func (l *Range) atRest() bool {
 // MayEnd reports whether the range may offer itself to the one on its left.
 func (l *Range) MayEnd() bool {
 	return !l.state.Descriptor.Pinned && l.atRest() && l.shard.Loop.Now >= l.merging.hostUntil &&
-		len(l.state.Young) == 0
+		len(l.state.Young) == 0 && l.hasFewLocks()
 }
 
 func mergeable(left, right *directory.Descriptor) bool {
@@ -283,7 +283,7 @@ func (l *Range) OnNeighbour(m *wire.Message) {
 		default:
 			l.joinOrFollow(other)
 		}
-	case l.atRest() && mergeable(d, other) && l.hasRoomFor(int64(m.Index)):
+	case l.atRest() && mergeable(d, other) && l.hasRoomFor(int64(m.Index)) && l.hasFewLocks():
 		l.merging.hostUntil = s.Loop.Now + 2*mergeAgreementTTL
 		l.sendToRange(wire.MergeAccept, other.ID, m.Sender().Node(), nil)
 	}

@@ -128,6 +128,8 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	switch {
 	case handOver && !l.moving && s.moving >= maxLeaseTransfers && !d.Joint():
 		return true
+	case handOver && !l.takeTurnToSendLocks():
+		return true
 	case handOver:
 		l.StartMoving()
 	case next != nil:

@@ -70,6 +70,7 @@ type Leader interface {
 type Node struct {
 	moves, transfers loop.Throttle
 	destinations     destinations
+	locks            lockPace
 	leasesWon        atomic.Uint64 // numbers them, so that their successors can be dealt out evenly
 	mergeAfter       atomic.Int64
 	overloaded       atomic.Bool
