@@ -85,6 +85,7 @@ func (g *group) add(run *Run) {
 			joint.Written = run.joinedAt
 		}
 		joint.ForUpdate = joint.ForUpdate || e.ForUpdate
+		joint.Shared = joint.Shared || e.SkipsSharedLock()
 		joint.PlaceOf = e.PlaceOf
 		joint.Viewed = joint.Viewed || e.Viewed
 		joint.DrewBehind = buffer.Earliest(joint.DrewBehind, e.DrewBehind)

@@ -29,9 +29,13 @@ type Item struct {
 	Delta  *row.Delta     // for Delta; for Write, if not nil, the row that is replaced must fit it
 	Trail  string         // a kv.Trail, to be stored with the version that the item writes
 	// A speculative transaction has these, for Read and Write. The row must be as Digest says, unless that is empty.
-	// ForUpdate says that the transaction has skipped taking the row's lock, so nobody else may have it.
+	// ForUpdate says that the transaction has skipped taking the row's lock, so nobody else may have it. In a
+	// Recheck, only a lock outside the groups counts.
 	Digest    Digest
 	ForUpdate bool
+	// ForShare says that it has skipped a lock that others share, so nobody outside the groups may have the exclusive one.
+	// It is not stored, and a leaseholder of an earlier release passes over it.
+	ForShare bool
 	// Retains says that the transaction must still have the key's exclusive lock, or the one that it took with an empty
 	// Delta. Otherwise a Prepare or a Lock is refused as Changed. A Lock in mode Exists asks for nothing else.
 	Retains bool

@@ -28,6 +28,7 @@ const (
 	itemRetains   itemFlags = 1 << 8
 	itemHasTrail  itemFlags = 1 << 9
 	itemJoint     itemFlags = 1 << 10
+	itemForShare  itemFlags = 1 << 11
 )
 
 func flagIf[F itemFlags | spanFlags](set bool, flag F) F {
@@ -42,6 +43,7 @@ func (it *Item) flags() itemFlags {
 	flags := itemFlags(it.Mode) | flagIf(it.ReadAt != 0, itemHasReadAt) | flagIf(it.Retains, itemRetains) |
 		flagIf(it.Trail != "", itemHasTrail) | flagIf(it.Mode == Write && it.Row != nil, itemHasRow) |
 		flagIf(it.Mode == Delta || it.Mode == Write && it.Delta != nil, itemHasDelta)
+	flags |= flagIf(it.ForShare, itemForShare)
 	if it.hasConditions() {
 		flags |= flagIf(it.Digest != "", itemHasDigest) | flagIf(it.Absent, itemAbsent) | flagIf(it.ForUpdate, itemForUpdate)
 		flags |= flagIf(it.Joint, itemJoint)
@@ -60,6 +62,7 @@ func (it *Item) codeSent(c *codec.Coder) {
 		it.Mode = Mode(flags & itemMode)
 		it.Absent = flags&itemAbsent != 0
 		it.ForUpdate = flags&itemForUpdate != 0
+		it.ForShare = flags&itemForShare != 0
 		it.Retains = flags&itemRetains != 0
 		it.Joint = flags&itemJoint != 0
 	}

@@ -117,9 +117,10 @@ func (it *Item) codeUpToDelta(c *codec.Coder) bool {
 // hasConditions reports whether the item's form has the byte of codeConditions.
 func (it *Item) hasConditions() bool { return it.Mode == Read || it.Mode == Write }
 
-// DropAdmittedConditions takes Retains off the items whose stored form has no room for it. It follows a prepare's admission.
+// DropAdmittedConditions takes off the conditions for which the stored form has no room. It follows a prepare's admission.
 func (p Footprint) DropAdmittedConditions() {
 	for i := range p.Items {
+		p.Items[i].ForShare = false
 		if it := &p.Items[i]; it.Retains && !it.hasConditions() {
 			it.Retains = false
 		}

@@ -134,7 +134,7 @@ func hasFewReads(part rpc.Footprint) bool {
 
 // onlyReads reports whether a share of a commit neither writes nor locks.
 func (t *Txn) onlyReads(share rpc.Footprint) bool {
-	locks := func(it rpc.Item) bool { return it.ForUpdate || it.Retains || t.buf.Entry(it.Key).Asked }
+	locks := func(it rpc.Item) bool { return it.ForUpdate || it.ForShare || it.Retains || t.buf.Entry(it.Key).Asked }
 	return share.OnlyReads() && !slices.ContainsFunc(share.Items, locks)
 }
 

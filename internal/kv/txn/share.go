@@ -50,16 +50,27 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 			return nil, err
 		}
 	}
-	var entries []*buffer.Entry
+	var entries, scanned []*buffer.Entry
 	changes := map[*buffer.Entry]*pendingDelta{}
 	for _, key := range keys {
 		switch e := t.buf.Entry(key); {
 		case e.Shared || e.LockedAt != 0 || e.Put || e.Delta != nil || changes[e] != nil:
 		case t.hasPeeked:
 			t.shares.add(e)
+			if !e.Peeked && e.Key >= kv.FirstTableKey {
+				scanned = append(scanned, e)
+			}
+			if t.isMember() {
+				t.member.NoteShared(e.Key)
+			}
 		default:
 			entries = append(entries, e)
 			changes[e] = &pendingDelta{delta: &row.Delta{}, shares: true}
+		}
+	}
+	if scanned != nil { // so that the commit names each row, and its leaseholder looks at the lock
+		if err := t.peek(ctx, scanned); err != nil {
+			return nil, err
 		}
 	}
 	t.locks.refusedBy = nil
@@ -251,7 +262,6 @@ func (t *Txn) claimShares(ctx context.Context) error {
 	ops := make([]kv.Op, len(t.shares.sinceDraw))
 	for i, e := range t.shares.sinceDraw {
 		ops[i] = kv.Op{Kind: kv.Lock, Key: e.Key}
-		t.member.NoteShared(e.Key)
 	}
 	t.shares.sinceDraw = nil
 	return t.Do(ctx, ops)

@@ -265,7 +265,8 @@ func (t *Txn) notePeekedSpan(name base.Key, span base.Span, only row.TableFilter
 	return nil
 }
 
-// validatePeeks checks that all that the transaction has been shown, or has assumed, is what its snapshot holds.
+// validatePeeks checks that all that the transaction has been shown, or has assumed, is what its snapshot holds, and that
+// it has passed no lock for which it should have waited.
 func (t *Txn) validatePeeks(ctx context.Context) error {
 	part := rpc.Footprint{SpanItems: t.buf.PeekedSpanItems()}
 	var guessed []*buffer.Entry
@@ -283,12 +284,33 @@ func (t *Txn) validatePeeks(ctx context.Context) error {
 		snapshot, err = t.Snapshot(ctx, 0)
 	}
 	if err == nil {
-		err = t.recheck(ctx, snapshot, part, guessed)
+		err = t.recheckPeeks(ctx, recheckRequest(snapshot, part, guessed))
 	}
 	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
 		return t.lose(refused.Conflicts, &t.c.heat.ReadContention)
 	}
 	return err
+}
+
+// recheckPeeks sends a Recheck, in which it marks the rows that the run would have locked. Only their leaseholders know
+// whether others have those locks.
+func (t *Txn) recheckPeeks(ctx context.Context, request rpc.Request) error {
+	skipsLocks := false
+	for i := range request.Items {
+		it := &request.Items[i]
+		e := t.buf.Entry(it.Key)
+		it.ForUpdate = e.ForUpdate && e.Peeked
+		it.ForShare = e.SkipsSharedLock() || len(e.Tests) > 0
+		skipsLocks = skipsLocks || it.ForUpdate || it.ForShare
+	}
+	if request.Empty() {
+		return nil
+	}
+	call := newCall(request)
+	if !skipsLocks {
+		t.useReadLeases(call)
+	}
+	return t.call(ctx, call, func(rpc.Footprint, *rpc.Reply) error { return nil })
 }
 
 // loseCommit returns the error for a speculative transaction whose prepare has failed with err.

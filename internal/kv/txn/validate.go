@@ -112,7 +112,7 @@ func (t *Txn) Validate(ctx context.Context) error {
 	}
 	err := t.settleDoubts(ctx)
 	if errors.Is(err, kv.ErrConflict) {
-		return t.explain(ctx, err)
+		err = t.explain(ctx, err)
 	}
 	return err
 }

@@ -119,6 +119,12 @@ func (e *Entry) KeepsLock() bool { return e.MustRetain || e.Retained }
 // ClaimsWrite reports whether the entry keeps other writers out.
 func (e *Entry) ClaimsWrite() bool { return e.Put || e.ForUpdate || e.LockedAt != 0 }
 
+// SkipsSharedLock reports whether a speculative run should have waited for the holder of a row's exclusive lock. It has read
+// the row FOR SHARE, or found it in the way of an insert.
+func (e *Entry) SkipsSharedLock() bool {
+	return e.Peeked && (e.Shared || e.Inserting && e.Stored != nil) && e.Key >= kv.FirstTableKey
+}
+
 // IsUsed reports whether a speculative transaction, or a recall, relies on the entry or writes it.
 func (e *Entry) IsUsed() bool { return e.Peeked || e.ClaimsWrite() }
 

@@ -48,6 +48,7 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 			it.ReadAt = Earliest(it.ReadAt, e.DrewBehind)
 		}
 		it.ForUpdate = e.ForUpdate && s.Peeks != nil
+		it.ForShare = e.SkipsSharedLock()
 		it.Joint = s.Joint
 		it.Retains = e.KeepsLock() || e.LockOrders
 		switch {

@@ -97,6 +97,9 @@ func (t *Table) admitItem(r *state.PreparedTxn, it *rpc.Item, meet func(*Prepare
 	if it.Retains && !own.isRetainable() {
 		return rpc.Changed
 	}
+	if it.ForShare && t.hasPassedLock(r.Owner, it) {
+		return rpc.Busy
+	}
 	claimed := it.Mode
 	if it.ForUpdate {
 		claimed = rpc.Write

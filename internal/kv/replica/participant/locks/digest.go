@@ -66,10 +66,27 @@ func (t *Table) mismatchedSpan(stretches []rpc.SpanItem, at base.Timestamp) (_ b
 	return base.Span{}, false
 }
 
-// Mismatches returns what is not as its digest says, in a part that is Readable at a timestamp.
+// hasPassedLock reports whether a speculative run should have waited for a lock on an item's key. It runs before or after
+// the groups, whose locks no client can see.
+func (t *Table) hasPassedLock(owner base.TxnID, it *rpc.Item) bool {
+	if !it.ForUpdate && !it.ForShare {
+		return false
+	} else if t.fenceAgainst(owner, it.Key) != nil {
+		return true
+	}
+	mode := rpc.Delta
+	if it.ForUpdate {
+		mode = rpc.Write
+	}
+	s, ok := t.keyStates.Get(it.Key)
+	return ok && !s.hasJointLocks() && s.lockedAgainst(owner, mode)
+}
+
+// Mismatches returns what is not as its digest says, in a part that is Readable at a timestamp, and the locks that it
+// has passed.
 func (t *Table) Mismatches(part rpc.Footprint, at base.Timestamp) (conflicts []rpc.Conflict) {
 	for i := range part.Items {
-		if it := &part.Items[i]; len(conflicts) < maxConflicts && !t.rowMatches(it, at) {
+		if it := &part.Items[i]; len(conflicts) < maxConflicts && (!t.rowMatches(it, at) || t.hasPassedLock(base.TxnID{}, it)) {
 			conflicts = append(conflicts, rpc.Conflict{Key: it.Key})
 		}
 	}
@@ -150,6 +167,8 @@ func (t *Table) correction(key base.Key) rpc.Conflict {
 func (t *Table) inUse(owner base.TxnID, it *rpc.Item) bool {
 	alone := rpc.Footprint{Items: []rpc.Item{{Key: it.Key}}}
 	if t.ReservedAgainst(owner, alone, base.MaxTimestamp) || t.Ingesting(alone, base.MaxTimestamp) {
+		return true
+	} else if it.ForShare && t.hasPassedLock(owner, it) {
 		return true
 	}
 	s := t.keyState(it.Key)
