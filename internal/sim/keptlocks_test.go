@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
+)
+
+// takingMark does what SQL does when it reads a sequence's position.
+func takingMark(took *bool) statement {
+	return func(s *session) error {
+		err := s.txn.ReadClock(s.ctx)
+		if err == nil {
+			err = s.txn.LeavePlaces(s.ctx, nil, true)
+		}
+		*took = err == nil
+		return err
+	}
+}
+
+func TestAMarkFailsIfItsLockHasGoneWithItsLeaseholder(t *testing.T) {
+	for _, held := range heldLocks[:2] {
+		t.Run(held.name, func(t *testing.T) {
+			runScenario(t, idle, func(c *cluster) {
+				c.mustCommit(setting(10, "a0"))
+				leaseholder := c.pin(world.USWest)
+				poller := c.send(c.in(world.USEast)[0], &order{
+					prompt: true, limited: true, abandon: true,
+					statements: []statement{held.take, pausing(8 * second), takingMark(new(bool))},
+				})
+				c.pass(second)
+				c.kill(leaseholder)
+				c.mustEndWith(poller, kv.ErrConflict)
+				c.startAll()
+			})
+		})
+	}
+}
+
+// The writer has drawn before the mark, with no real lock. It comes to commit when the poller's lock has been lost.
+func TestAMarkHoldsThroughAFailoverBeforeItsRollback(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustCommit(setting(10, "a0"))
+		leaseholder := c.pin(world.USWest)
+		var events outbox
+		gateway := c.in(world.USEast)[0]
+		writer := c.send(gateway, speculativeOrder(onlyLocking, events.posting(ms), pausing(8*second)))
+		c.within(patience, "the writer draws", func() bool { return events.drawn == 1 })
+		tookMark := false
+		poller := c.send(gateway, &order{
+			prompt: true, limited: true, abandon: true,
+			statements: []statement{onlyLocking, takingMark(&tookMark), pausing(20 * second)},
+		})
+		c.within(patience, "the poller takes its mark", func() bool { return tookMark })
+		c.kill(leaseholder)
+		c.mustEndWith(poller, errAbandoned)
+		c.mustEndWith(writer, nil)
+		c.startAll()
+		if slices.ContainsFunc(c.postedEvents(), func(p kv.Pair) bool { return p.Key == "y000001" }) {
+			c.fail("an event has committed below the mark")
+		}
+	})
+}
+
+// The run reads a row under a hidden lock, which it loses while its gateway stands still.
+func TestReadsBesideAHiddenLockAreOfOneState(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustCommit(setting(10, "a0", "a1"))
+		leaseholder, gateway := c.pin(world.USWest), c.in(world.USEast)[0]
+		hasLostRace := func(s *session) error {
+			s.queueing.LostRows = []base.Key{"a0"}
+			return nil
+		}
+		sawBoth := false
+		goingOn := func(*session) error {
+			sawBoth = true
+			return nil
+		}
+		k := &call{session: session{c: c, ctx: t.Context(), process: gateway.process, db: gateway.DB(), views: gateway.views}}
+		k.queueing = &kv.Queueing{OneShot: true}
+		k.process.Go(func() {
+			k.err = k.run(&order{whole: true, prompt: true, statements: []statement{
+				hasLostRace, doing(kv.Op{Key: "a0"}), pausing(12 * second), doing(kv.Op{Key: "a1"}), goingOn,
+			}}, false)
+			k.done = true
+		})
+		c.pass(second)
+		gateway.process.Pause()
+		c.mustEndWith(c.send(leaseholder, &order{prompt: true, statements: []statement{adding("a0"), adding("a1")}}), nil)
+		gateway.process.Resume()
+		c.mustEndWith(k, kv.ErrConflict)
+		if sawBoth {
+			c.fail("the run was given rows of two states")
+		}
+	})
+}
+
+// Each job's locks take more bytes than a page, which was once all that a lease or a merge took along.
+func TestLocksOfAnyNumberOutliveChangesOfTheirRanges(t *testing.T) {
+	var keys []base.Key
+	var locks []kv.Op
+	for i := range 400 {
+		keys = append(keys, base.Key(fmt.Sprintf("c%03d%s", i, strings.Repeat("x", int(shortMessage)/32/40))))
+		locks = append(locks, kv.Op{Kind: kv.Lock, Key: keys[i]})
+	}
+	for name, change := range map[string]func(c *cluster){
+		"merges":          func(*cluster) {},
+		"lease transfers": func(c *cluster) { c.pin(world.EUWest) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *plan) {
+				idle(p)
+				p.limits.Sizes = shortMessage
+				if name == "merges" {
+					p.limits.MergeAfter = second
+				}
+			}, func(c *cluster) {
+				c.pin(world.USEast)
+				isLocked := false
+				retainAll := func(s *session) error {
+					for _, key := range keys {
+						s.txn.Retain(key)
+					}
+					isLocked = true
+					return nil
+				}
+				job := c.send(c.in(world.USEast)[0], &order{prompt: true, limited: true, statements: []statement{
+					doing(locks...), retainAll, pausing(30 * second), countingOnLocks,
+				}})
+				c.within(patience, "the job has its locks", func() bool { return isLocked })
+				c.pass(2 * second)
+				divided := c.leaderReport(keys[0]).Span.End
+				change(c)
+				c.pass(15 * second)
+				if divided > keys[len(keys)-1] || c.leaderReport(keys[0]).Span.End != divided {
+					c.fail("the job's rows are not divided as they were, at %.4s", divided)
+				}
+				c.mustEndWith(job, nil)
+			})
+		})
+	}
+}
