@@ -123,6 +123,7 @@ type Plan struct {
 	ReadsInSteps bool           // it has several scans, or one through a secondary index
 	Volatile     bool           // it calls a volatile function
 	Effects      bool           // and one of those does more than give another value each time
+	SkipsLocked  bool           // it has SKIP LOCKED
 	Claims       *LockRows      // if not nil, it gives the rows, and can lock them as they are fetched
 	CatalogReads *catalog.Reads // what the planner read of the catalog
 	ReadsCatalog bool           // it shows the catalog, and so needs a fresh one

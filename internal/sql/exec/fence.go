@@ -32,6 +32,8 @@ func (s *Scan) newFence(c *Context, spans []base.Span) scanFence {
 	p := c.plan
 	if p == nil || p.Hides || s.Key == 0 || !slices.Contains(p.Changes, s.Table) || len(spans) > mostSpans {
 		return scanFence{}
+	} else if p.SkipsLocked { // the queue's other workers would skip every job
+		return scanFence{}
 	} else if s.Index != s.Table.Primary || s.Wanted != nil || s.Stored != 0 || !s.hasFixedKeys() {
 		return scanFence{}
 	}

@@ -38,6 +38,7 @@ func (t *candidateTree) add(n node) {
 
 // peekAtCandidates has SKIP LOCKED read the tables that it locks outside its transaction: see exec.LockRows.Peeks.
 func (b *builder) peekAtCandidates(l *exec.LockRows) {
+	b.plan.SkipsLocked = true
 	var tree candidateTree
 	tree.add(l.Input)
 	for _, key := range l.Keys {
