@@ -245,7 +245,7 @@ func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
 	}
 }
 
-// takePlaces comes before the commit, and deletes the place keys. For one that needs no prepare, see afterlock.go.
+// takePlaces comes before the commit, and deletes the place keys. For one that needs no prepare, see marks.go.
 func (t *Txn) takePlaces() error {
 	if len(t.claims.draws) == 0 || t.buf.NeedsNoPrepare(t.mode.Assumes()) {
 		return nil

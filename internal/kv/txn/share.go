@@ -56,7 +56,11 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		switch e := t.buf.Entry(key); {
 		case e.Shared || e.LockedAt != 0 || e.Put || e.Delta != nil || changes[e] != nil:
 		case t.hasPeeked:
-			t.shares.add(e)
+			if _, isKeyLock := base.RowOfKeyLock(e.Key); isKeyLock { // which orders no draw
+				e.Shared = true
+			} else {
+				t.shares.add(e)
+			}
 			if !e.Peeked && e.Key >= kv.FirstTableKey {
 				scanned = append(scanned, e)
 			}

@@ -30,6 +30,7 @@ func TestAPaymentThatIsSentWholeWaitsForTheLockBeforeItDeclines(t *testing.T) {
 		"a sharer writes": {"PERFORM FROM rows WHERE id = a FOR SHARE; UPDATE rows SET v = (SELECT v FROM rows WHERE id = a) WHERE id = 50", ""},
 		"it has scanned":  {"PERFORM FROM rows WHERE id < 2 FOR SHARE; INSERT INTO rows VALUES (-1, 0)", ""},
 		"it only shares":  {"PERFORM FROM rows WHERE id = 3; PERFORM FROM rows WHERE id = a FOR SHARE", ""},
+		"FOR KEY SHARE":   {"PERFORM FROM rows WHERE id = 2 FOR KEY SHARE; IF FOUND THEN INSERT INTO rows VALUES (-1, 0); END IF", ""},
 		"an advisory one": {"PERFORM pg_advisory_xact_lock(a); " + decline, ""},
 		"a CHECK":         {"UPDATE rows SET v = v - 500 WHERE id = a", ""},
 		"a duplicate":     {"PERFORM FROM rows WHERE id = 2; INSERT INTO rows VALUES (2, 0)", ""},
@@ -40,6 +41,7 @@ func TestAPaymentThatIsSentWholeWaitsForTheLockBeforeItDeclines(t *testing.T) {
 			n := nodeWithRows(t)
 			n.run("ALTER TABLE rows ADD CHECK (v >= 0)",
 				"CREATE FUNCTION pay(a int) RETURNS void LANGUAGE plpgsql AS $$BEGIN "+c.body+"; END$$")
+			n.openSession("BEGIN", "SELECT FROM rows WHERE id = 9 FOR KEY SHARE", "COMMIT")
 			payer := n.speculating()
 			deposit := n.openSession("BEGIN", "SELECT pg_advisory_xact_lock(1)", "SELECT FROM rows WHERE id = 1 FOR UPDATE",
 				"UPDATE rows SET v = 1000 WHERE id = 1", "DELETE FROM rows WHERE id = 2")
@@ -87,6 +89,19 @@ func TestWorkersThatClaimByCtidDoNotMeet(t *testing.T) {
 		t.Errorf("the keys of another table gave %q", tag)
 	}
 	n.expect("SELECT count(*) FROM rows", "100")
+}
+
+// The first worker's statement scans the whole queue. If it fenced that, the second would find every job locked.
+func TestAWorkerFencesNoQueue(t *testing.T) {
+	const claim = "DELETE FROM jobs WHERE id + 0 IN (SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)"
+	n := nodeWithRows(t)
+	n.run("CREATE TABLE jobs (id int PRIMARY KEY)", "INSERT INTO jobs SELECT generate_series(1, 3000)")
+	barrier := n.openSession("BEGIN", "SELECT pg_advisory_xact_lock(1)")
+	first := n.openSession().later(claim + "; SELECT pg_advisory_xact_lock(1)")
+	n.awaitWaiters("1")
+	n.openSession("BEGIN").mustSeeOne("SELECT FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+	barrier.ends("COMMIT", "")
+	expectEnds(t, []string{"SELECT 1"}, first)
 }
 
 // takeLockAway has a migration write row 1, for which it waits only briefly, and then roll back.

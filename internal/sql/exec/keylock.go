@@ -101,9 +101,6 @@ func (l *LockRows) shareKeys(c *Context, ops []kv.Op) error {
 		ops[i].Done = true
 		rows[i], keys[i] = ops[i].Key, base.KeyLock(ops[i].Key)
 	}
-	if c.Session.Speculative() && l.Wait == kv.Wait { // its commit checks the rows instead, as for any lock
-		return nil
-	}
 	for _, table := range l.Tables {
 		allLock, err := c.Session.WillShareKeys(table)
 		if err != nil {

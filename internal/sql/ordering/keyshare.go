@@ -24,15 +24,20 @@ func (l *Locks) MustLockKeys(table *catalog.Table) (bool, error) {
 	return must, err
 }
 
-// WillShareKeys comes before FOR KEY SHARE. It reports false if a remover may be under way that has locked only its rows.
-func (l *Locks) WillShareKeys(table *catalog.Table) (allLock bool, _ error) {
+// AllLockKeys reports whether every remover is known to lock its keys by now. It neither waits nor writes.
+func (l *Locks) AllLockKeys(table *catalog.Table) (bool, error) {
 	if !l.hasGate(table) {
 		return true, nil
 	}
-	table = l.rootOf(table)
-	if allLock, err := l.wasEverClosed(turnstile(table.ID, removersLock)); allLock || err != nil {
+	return l.wasEverClosed(turnstile(l.rootOf(table).ID, removersLock))
+}
+
+// WillShareKeys comes before FOR KEY SHARE. It reports false if a remover may be under way that has locked only its rows.
+func (l *Locks) WillShareKeys(table *catalog.Table) (allLock bool, _ error) {
+	if allLock, err := l.AllLockKeys(table); allLock || err != nil {
 		return allLock, err
 	}
+	table = l.rootOf(table)
 	if err := l.closeOnce(turnstile(table.ID, removesKeys)); err != nil {
 		return false, err
 	}

@@ -58,7 +58,9 @@ func (s *Session) MustLockKeys(table *catalog.Table) (bool, error) {
 
 // WillShareKeys implements exec.Session.
 func (s *Session) WillShareKeys(table *catalog.Table) (bool, error) {
-	if err := s.runner.forgoSpeculation(); err != nil {
+	if allLock, err := s.locks.AllLockKeys(table); allLock || err != nil {
+		return allLock, err
+	} else if err := s.runner.forgoSpeculation(); err != nil {
 		return false, err
 	}
 	return s.locks.WillShareKeys(table)
