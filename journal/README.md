@@ -67,6 +67,7 @@ These twenty entries explain most of the design, in this order.
 - [Where a ruined transaction gets its error](housekeeping-never-fails.md)
 - [Why payments on hot rows waited over 10 s](hot-rows-and-lockers.md)
 - [Joint locks: a member is refused once](joint-locks.md)
+- [What a statement sees under a lock](reads-under-a-lock.md)
 - [A sequence has one holder, and the holder decides](sequences-by-region.md)
 - [Hot rows that have nothing to do with each other commit apart](independent-groups.md)
 - [Forty-one ways to write a transfer](other-ledgers.md)

@@ -55,7 +55,7 @@ and on PostgreSQL 1.2 s longer, since all of them lock the funding account. So t
 ## ctid
 
 Hyperswitch backfills with `WHERE b.ctid = batch.ctid`. Subscriptions already named a row's key so. We did not offer it to every statement, because copying tools read tables in ranges such as `ctid < '(1000,0)'`, and
-would get wrong rows in silence. Only an UPDATE or a DELETE may name it, and only to match rows. Such a match reads the whole table.
+would get wrong rows in silence. Only an UPDATE or a DELETE may name it, and only to match rows. Such a match read the whole table, until [TA2](bugs/94960018/ta2-claim-by-ctid-finds-no-job.md).
 
 At first a check of the statement's text enforced that. An outside test got past it twice, the second time with aliases, scalar subqueries and arrays, where a comparison with `'(0,5)'` chose the wrong rows.
 So `ctid` now has a type of its own, which the planner neither converts nor returns, and the check of the text is gone.

@@ -15,3 +15,5 @@ We first took that for a wrong answer. But a lock that is lost can always give s
 | **Have the checker treat that read as a lock** (a548c9fc) | It no longer demands that such a read fits the others while all are kept back. |
 
 The first two were weighed by argument, and not built. [Another reader checked the third](../second-reading-of-tests.md#from-86ef11f6-to-ca711953).
+
+That choice was wrong, and has been undone: see [DA10](../bugs/94960018/da10-run-acts-on-two-states.md).
