@@ -482,7 +482,7 @@ func (t *Txn) hold(
 func (t *Txn) Unlock(key base.Key) {
 	if e := t.buf.Entry(key); e.LockedAt != 0 && !e.Put && e.Delta == nil {
 		e.LockedAt = 0
-		e.Retained = false
+		e.Retained, e.MustRetain = false, false
 		t.claims.remove(e)
 		t.giveBack(key)
 	}

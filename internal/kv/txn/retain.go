@@ -38,7 +38,9 @@ func (t *Txn) confirmLocks(ctx context.Context, commits bool) error {
 		return nil
 	}
 	for _, e := range drawnUnder { // a writer that has had such a lock meanwhile may not look at the place key
-		e.MustRetain = true
+		if e.Key >= kv.FirstTableKey { // the others may yet be given up, by a return to a savepoint
+			e.MustRetain = true
+		}
 	}
 	var retained rpc.Footprint
 	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
