@@ -166,12 +166,15 @@ func TestASharerDoesNotFailForARowThatItHasSkipped(t *testing.T) {
 	}
 }
 
-// Nobody has the row locked, so it must be shown, although the snapshot cannot move up to its newest version.
+// Nobody has the rows locked, so they must not be skipped. They are shown as they are now, or else the statement fails.
 func TestASharerDoesNotSkipARowThatHasOnlyChanged(t *testing.T) {
+	const sum = "SELECT sum(v) FROM (SELECT v FROM rows WHERE id <= 2 FOR SHARE SKIP LOCKED) r"
 	n := nodeWithRows(t)
-	sharer := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 3")
-	n.openSession("UPDATE rows SET v = 0 WHERE id <= 3")
-	if tag, _ := sharer.try("SELECT FROM rows WHERE id <= 2 FOR SHARE SKIP LOCKED"); tag != "SELECT 2" {
-		t.Errorf("it has ended with %q", tag)
+	outdated := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 3")
+	sharer := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 4")
+	n.openSession("UPDATE rows SET v = 10 WHERE id <= 3")
+	outdated.ends(sum, "40001")
+	if got := sharer.integer(sum); got != 20 {
+		t.Errorf("the rows add up to %d", got)
 	}
 }
