@@ -17,8 +17,11 @@ var shop = []string{
 	"INSERT INTO counters VALUES (1, 0), (2, 0)",
 	"CREATE TABLE payments (ref int PRIMARY KEY)",
 	"CREATE TABLE receipts (ref int PRIMARY KEY)",
-	"CREATE FUNCTION redeem() RETURNS void LANGUAGE sql AS $$" +
-		"UPDATE counters SET n = n - 100 WHERE id = 1 AND n >= 100; SELECT pg_sleep(60)$$",
+	// The time runs out inside the UPDATE, since a routine's statement is validated as it ends.
+	"CREATE FUNCTION redeem() RETURNS void LANGUAGE sql AS $$UPDATE counters SET n = n - 100 WHERE id = 1 AND n >= 100$$",
+	"CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_sleep(60); RETURN NULL; END$$",
+	"CREATE TRIGGER linger AFTER UPDATE ON counters WHEN (current_setting('statement_timeout') = '300ms') " +
+		"EXECUTE FUNCTION linger()",
 }
 
 // inMessages is ask in the extended protocol, with a Sync after each message.
@@ -50,6 +53,9 @@ func TestHousekeepingNeverFailsAndTheCommitTellsOfARuinedTransaction(t *testing.
 						"SELECT n FROM counters WHERE id = 2", "INSERT INTO payments VALUES (1)", "SAVEPOINT s")
 					connect(t, a.engine).must(ruin.other)
 					a.expect(ruin.step, ruin.want)
+					if ruin.name == "a timeout" && a.txn.kv.Validated() {
+						t.Fatal("the statement has left nothing unchecked")
+					}
 					for _, step := range [][2]string{
 						{"ROLLBACK TO s", "ROLLBACK"}, {"RELEASE s", "RELEASE"}, {"SAVEPOINT t", "SAVEPOINT"},
 						{"CLOSE c", "CLOSE CURSOR"}, {"DEALLOCATE p", "DEALLOCATE"}, {"DEALLOCATE ALL", "DEALLOCATE ALL"},
