@@ -10,6 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/charset"
@@ -68,11 +69,14 @@ func (ld *bulkLoader) copyFrom(n *pg.CopyStmt, options copyio.Options, source st
 	for i, field := range fields {
 		names[i] = field.Name
 	}
+	if err == nil && at.copied != nil {
+		err = ld.checkSameFields(at.copied.fields, fields)
+	}
 	if err == nil {
 		err = cmp.Or(s.login.permitPlan(p), options.CheckColumns(names), s.mayWrite(p.Writes))
 	}
 	if err == nil && at.copied == nil {
-		at.copied = &copyData{account: &s.account, binary: options.Binary}
+		at.copied = &copyData{account: &s.account, binary: options.Binary, fields: fields}
 		at.copied.from, err = s.batch.askForCopyData(options.Binary, len(fields))
 	}
 	if err != nil {
@@ -95,11 +99,28 @@ func (ld *bulkLoader) copyFrom(n *pg.CopyStmt, options copyio.Options, source st
 		return rows, err
 	case route == intoNewSpace:
 		return in.loadAll(p, func(scope catalog.Scope) (*exec.Plan, error) {
-			p, _, err := plan.CopyFrom(plan.Options{Scope: scope, Text: source}, n)
-			return p, err
+			p, moved, err := plan.CopyFrom(plan.Options{Scope: scope, Text: source}, n)
+			if err != nil {
+				return nil, err
+			}
+			return p, ld.checkSameFields(fields, moved)
 		})
 	}
 	return in.insertAll(p)
+}
+
+var errCopyColumnsChanged = fmt.Errorf("%w: the table's columns have changed since the COPY began", kv.ErrConflict)
+
+// checkSameFields fails a COPY whose data would now be read by other columns than those for which the client has sent it.
+// No further run could help.
+func (ld *bulkLoader) checkSameFields(told, now []types.Field) error {
+	same := func(a, b types.Field) bool {
+		return a.Name == b.Name && a.Type.Declared() == b.Type.Declared() && a.Type.IsLaidOutAs(b.Type)
+	}
+	if slices.EqualFunc(told, now, same) {
+		return nil
+	}
+	return cmp.Or(ld.s.cannotRunAgain(), errCopyColumnsChanged)
 }
 
 // copyInput is one run through the data of a COPY FROM.

@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
 )
 
 // copyData is the client's side of COPY FROM, as a reader that can start over.
@@ -13,6 +14,7 @@ type copyData struct {
 	from   io.Reader
 	err    error // that from has ended with
 	binary bool
+	fields []types.Field // that the table had when the client was asked for the data
 
 	chunks       [][]byte // all full but the last
 	next, offset int      // the chunk to read, and the place in it
