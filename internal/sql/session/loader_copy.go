@@ -349,18 +349,24 @@ func (ld *bulkLoader) copyTo(n *pg.CopyStmt, options copyio.Options, source stri
 		return err
 	}
 	s.client.CopyOutResponse(options.Binary, len(names))
-	line := writer.AppendHeader(nil)
-	if !options.Binary { // a binary header shares its message with the first row
-		if err := send(line); err != nil {
+	header := writer.AppendHeader(nil)
+	if !options.Binary { // a binary header shares its message with the first row, or else with the trailer
+		if err := send(header); err != nil {
 			return 0, err
 		}
-		line = line[:0]
+		header = nil
 	}
+	var line []byte
 	progress := monitor.Progress{Command: monitor.CopyTo}
 	if n.Query == nil && len(p.Columns) > 0 {
 		progress.Table = p.Columns[0].Table
 	}
 	rows, err := s.runPlan(p, nil, nil, sinkFunc(func(row []types.Value) (int, error) {
+		line = line[:0]
+		if s.execution.rows == 1 { // of this run, and all that an earlier one has sent is taken back
+			line = append(line, header...)
+			progress.Rows, progress.Bytes = 0, 0
+		}
 		if progress.Rows%copyRows == 0 {
 			s.presence.showProgress(new(progress))
 		}
@@ -371,12 +377,13 @@ func (ld *bulkLoader) copyTo(n *pg.CopyStmt, options copyio.Options, source stri
 		line = writer.AppendRow(line, values)
 		progress.Rows++
 		progress.Bytes += int64(len(line))
-		err = send(line)
-		line = line[:0]
-		return 0, err
+		return 0, send(line)
 	}))
 	if err == nil {
-		err = send(writer.AppendTrailer(line))
+		if rows > 0 {
+			header = nil
+		}
+		err = send(writer.AppendTrailer(header))
 		s.client.CopyDone()
 	}
 	return rows, err

@@ -54,3 +54,20 @@ func TestACopyIsNeverReadByOtherColumnsThanItWasSentFor(t *testing.T) {
 		}
 	}
 }
+
+func TestABinaryCopyThatStartsOverHasOneHeader(t *testing.T) {
+	for _, change := range []string{"UPDATE t SET v = v + 1", "DELETE FROM t"} {
+		other, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2)",
+			`CREATE FUNCTION post(row_id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+				IF row_id = 2 THEN UPDATE t SET v = v * 2 WHERE id = 2; END IF;
+				RETURN row_id;
+			END $$`)
+		c := connect(t, newEngine(t, db, db))
+		c.client = &copyClient{c.out, func() { other.must(change) }}
+		c.must("BEGIN")
+		got := c.ask("COPY (SELECT post(id) FROM t) TO STDOUT (FORMAT binary)")
+		if !strings.HasPrefix(got, "PGCOPY") || strings.Count(got, "PGCOPY") != 1 || strings.Contains(got, "ERROR") {
+			t.Errorf("beside %s, the COPY gave %q", change, got)
+		}
+	}
+}
