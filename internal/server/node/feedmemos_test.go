@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/lab/client"
 )
 
 func TestAMachineTellsAConsumerWithoutAPositionOfLostCommits(t *testing.T) {
@@ -29,6 +30,37 @@ func TestAMachineTellsAConsumerWithoutAPositionOfLostCommits(t *testing.T) {
 	_, _, err := n.readFeed("admin", "s", 0)
 	fails(t, err, "55000")
 	n.run("SELECT pg_replication_slot_advance('s', confirmed_flush_lsn) FROM pg_replication_slots")
+	n.expectFeedFrom("s", 0, "I t[new]")
+}
+
+// The consumer has applied the row, and is gone before it has confirmed anything.
+func TestAMachineTellsAConsumerOfLostCommitsThatItHasNotConfirmed(t *testing.T) {
+	t.Parallel()
+	n, goBack := copiedOnAMachineWith(t, t.TempDir())
+	n.run("INSERT INTO t VALUES ('lost')")
+	gone := errors.New("gone")
+	feed := client.Feed{DSN: "postgres://admin@" + n.SQL + "/regionfast", Slot: "s", Publication: "p", Patience: patience,
+		Unconfirmed: true}
+	err := feed.Follow(t.Context(), func(t client.FeedTxn) error {
+		if len(t.Changes) > 0 {
+			return gone
+		}
+		return nil
+	})
+	if !errors.Is(err, gone) {
+		t.Fatal(err)
+	}
+	goBack()
+	_, _, err = n.readFeed("admin", "s", 0)
+	fails(t, err, "55000")
+}
+
+func TestAConsumerThatWasSentNoLostCommitGoesOn(t *testing.T) {
+	t.Parallel()
+	n, goBack := copiedOnAMachineWith(t, t.TempDir())
+	n.expectFeedFrom("s", 0, "")
+	goBack()
+	n.run("INSERT INTO t VALUES ('new')")
 	n.expectFeedFrom("s", 0, "I t[new]")
 }
 

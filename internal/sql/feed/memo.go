@@ -34,7 +34,7 @@ type stretch struct {
 	Era            uint64
 	After, Through base.Timestamp
 	Tag            base.Timestamp // see fork
-	Confirmed      base.Timestamp // how far the consumer has confirmed transactions
+	Delivered      base.Timestamp `json:"Confirmed"` // no transaction above it has been sent
 }
 
 // memo is what one machine has sent of a slot, in the latest eras.
@@ -72,7 +72,7 @@ func (s *Slot) noteGaps(m memo) (changed bool) {
 		known := slices.ContainsFunc(s.Gaps, func(g stretch) bool { return g.Era == gap.Era && g.Through >= gap.Through })
 		if gap.Through > gap.After && !known {
 			s.Gaps = withStretch(s.Gaps, gap)
-			s.Undone = s.Undone || gap.Confirmed > gap.After
+			s.Undone = s.Undone || gap.Delivered > gap.After
 			changed = true
 		}
 	}
@@ -85,7 +85,7 @@ func withStretch(list []stretch, latest stretch) []stretch {
 	if i < 0 {
 		return appendLatest(list, latest, maxEras)
 	}
-	latest.Confirmed = max(latest.Confirmed, list[i].Confirmed)
+	latest.Delivered = max(latest.Delivered, list[i].Delivered)
 	latest.Through = max(latest.Through, list[i].Through)
 	list[i] = latest
 	return list
@@ -109,7 +109,7 @@ func (s *Slot) acceptGaps() {
 
 func (s *Slot) errUndone() error {
 	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "replication slot %q has gone back in time", s.Name).
-		WithDetail("Its consumer has confirmed transactions since the copies to which the data folders were put back.").
+		WithDetail("It has sent transactions since the copies to which the data folders were put back.").
 		WithHint("Drop the slot, and start the consumer again from a new snapshot. " +
 			"To go on all the same, call pg_replication_slot_advance with its confirmed_flush_lsn.")
 }
@@ -146,12 +146,21 @@ func (st *stream) remember(slot *Slot) {
 	m := st.memoOf(slot)
 	m.Sent = withStretch(m.Sent, stretch{
 		Era: current.ID, After: current.Since, Through: slot.Vouched, Tag: slot.Forks.tagged(last) - last,
-		Confirmed: min(slot.Confirmed, base.Timestamp(st.lastEnd.Load())),
+		Delivered: base.Timestamp(st.delivered.Load()),
 	})
 	if err := st.Memos.Write(memoName(slot), m); err != nil {
 		st.warnOnce.Do(func() {
 			st.Log.Warn("cannot note a slot's position outside the data folder; check REGIONFAST_PEERS_DIR", "error", err)
 		})
+	}
+}
+
+// noteDelivery is called before any part of a transaction is sent, since a consumer may keep what it never confirms. One
+// note covers all that the present claim allows, so there is at most one for each renewal.
+func (st *stream) noteDelivery(end base.Timestamp) {
+	if int64(end) > st.delivered.Load() {
+		st.delivered.Store(max(st.claimedAt.Load(), int64(end)))
+		st.remember(st.slot)
 	}
 }
 

@@ -101,8 +101,8 @@ func TestAMemoShowsThatASlotHasComeBackAfterItWasMadeAgain(t *testing.T) {
 		slot := &Slot{Created: created * kv.ChangeTick, Confirmed: created * kv.ChangeTick}
 		st.vouch(slot, slot.Confirmed+10*kv.ChangeTick)
 		slot.Confirmed += kv.ChangeTick
-		st.lastEnd.Store(int64(slot.Confirmed))
-		st.remember(slot)
+		st.slot = slot
+		st.noteDelivery(slot.Confirmed)
 		return slot
 	}
 	isUndone := func(slot Slot) bool {

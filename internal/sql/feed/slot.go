@@ -55,8 +55,8 @@ type Slot struct {
 	// them that are known to be of this history: see fork.go.
 	Forks  forks            `json:",omitempty"`
 	Proven []base.Timestamp `json:",omitempty"`
-	// Eras are the latest of its history, and Gaps what lost histories have sent. Undone says that its consumer has
-	// confirmed a transaction of one: see memo.go.
+	// Eras are the latest of its history, and Gaps what lost histories have sent. Undone says that its consumer may
+	// have a transaction of one: see memo.go.
 	Eras   []era     `json:",omitempty"`
 	Gaps   []stretch `json:",omitempty"`
 	Undone bool      `json:",omitempty"`

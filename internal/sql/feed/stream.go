@@ -117,6 +117,7 @@ type stream struct {
 	// The goroutines share these.
 	sent      atomic.Int64              // every transaction up to this timestamp has been sent
 	lastEnd   atomic.Int64              // of the last transaction that has been sent
+	delivered atomic.Int64              // see stretch
 	confirmed atomic.Int64              // the consumer has stored them up to this one
 	heardAt   atomic.Pointer[time.Time] // with its monotonic reading, so that a step of the wall clock ends no stream
 	restarts  restartPoints
@@ -302,9 +303,13 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 		if !t.begun {
 			st.numbering.number(t)
 		}
+		send := func(lsn base.Timestamp, message []byte) {
+			st.noteDelivery(t.end)
+			st.sendData(lsn, message)
+		}
 		if t.end <= st.start {
 			st.flushKeepalive()
-		} else if err := st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData); err != nil {
+		} else if err := st.plugin.encode(t, st.timeline.Wall(t.end), send); err != nil {
 			return errors.Join(err, st.conn.Flush()) // the consumer still gets the earlier transactions
 		}
 		if t.later == 0 {

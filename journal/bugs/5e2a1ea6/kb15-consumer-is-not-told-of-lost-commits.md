@@ -26,8 +26,7 @@ that node is up, its stream ends once the gap is reported. A reader that names n
 
 `TestAMachineTellsAConsumerWithoutAPositionOfLostCommits` in `server/node` shows it. The test above keeps no memo, as if the whole machine were put back.
 
-**What else is left.** A reader that was sent lost commits, and had confirmed none, is not told. That is a choice: a reader that only looks
-at a slot confirms nothing either, and to refuse for its sake would stop a consumer that has lost nothing.
+A reader that was sent lost commits, and had confirmed none, [is now told too](../94960018/k21-unconfirmed-lost-commits.md).
 
 **Cost.** Each stream syncs a small file once a second, and each slot's name leaves one such file behind. A consumer that had only
 confirmed old transactions since the copy is refused too, although it has lost none.
