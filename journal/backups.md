@@ -95,7 +95,7 @@ links lack. So [each turn is also signed](bugs/new-clones-race-for-a-place.md#on
 
 **What it does not see.** All receipts are in one range. Copies that were made of running nodes at different moments can
 leave another range older than that one, and such a cluster is not consistent in itself. Clones of a machine's memory share
-a process, and so its receipts.
+a process, and [are told apart](bugs/94960018/k16-a-clone-of-memory-mixed-a-place.md) by where and how it counts.
 And files from before receipts cannot be judged: after an upgrade the archiver takes a backup that compares every row, and
 only the moments before that one rest on them. For these cases a restore
 [compares the segments that overlap](bugs/new-second-history-in-a-place.md), which misses a difference from before its backup.

@@ -78,7 +78,7 @@ pairs of histories that use the very same ticks. A sound consumer that resumes f
 
 If the memo is put back with the folder, the argument above holds, and the chance remains. By reading, the LSN of a change has no tag, so
 for a consumer that resumes from one, the tick alone decides: one in 1,000 at that rate. See also [TT2](5e2a1ea6/tt2-sound-subscriber-is-refused.md).
-Not tried: an offset between all of a cluster's LSNs and its timestamps, which rises with the wall clock at each cold start.
+An offset between LSNs and timestamps that rises with the wall clock [would only lower the odds](94960018/k22-a-rising-offset.md).
 
 ## Why the rest is a limit
 
