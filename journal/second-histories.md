@@ -12,7 +12,9 @@ So their rows were served as the cluster's ([DA7](bugs/94960018/da7-old-pair-bri
 3. If the first history went on after a reboot, it has no beat to share. A run that the peer lacks, beside a later boot that the node lacks, then counts too. That is no proof, so it never costs any other node its data.
 4. The node that was put back sets its data aside, and adopts the peer's runs, unless it and its followers are most of the nodes. Whoever meets it on the larger side, with a run that contradicts its own, sets its data aside in turn.
    One or two machines that were put back count as one, so they never outvote the first history by themselves. Three or more count in full: that is a restore of the whole cluster, which one forgotten node must not undo.
-5. A process that is resumed with its memory begins no new run. So a node takes one more step of its timeline when all its replicas have more than three voters, and a copy that lacks this step is outgrown.
+5. A process that is resumed with its memory begins no new run, but it needs new connections. So a run is cut into *legs* wherever its node meets a peer, at most every two seconds. Each has a random id, which pings carry, and they are compared like runs.
+   They have a list of their own, or one flapping peer would push all runs out. We first tried to do without the id in the ping, but a peer whose connection is older than a leg would give its beats to the wrong one.
+6. Two processes that are resumed together may keep their connections. So a node takes one more step of its timeline when all its replicas have more than three voters, and a copy that lacks this step is outgrown.
 
 | Other design (by argument) | Why it lost |
 | --- | --- |
@@ -23,16 +25,15 @@ So their rows were served as the cluster's ([DA7](bugs/94960018/da7-old-pair-bri
 | A chain of random ids, committed by the first range | Every restart would wait for that range, or else commit before its id is known. |
 | Fetch anew each range whose voters have changed | It misses a cluster that has not grown, and keeps nothing. |
 
-**Wrong guesses.** The random models found three. Rule 3 first stopped only the node itself, so its peer learned the fork's runs, and the second of a pair then passed. It also took a run that a loss of power had
-removed from its own node's log for a fork, which would have kept a peer out for good. Other nodes' runs now count only from 30 beats. And rule 5 first read the voters from the saved state, which is up to ten seconds old, so a copy from just after `init` was set aside.
+**Wrong guesses.** Tests found the first and the last of these, and reading the second. Rule 3 first stopped only the node itself, so its peer learned the fork's runs, and the second of a pair then passed. It also took a run that a loss of power had
+removed from its own node's log for a fork, which would have kept a peer out for good. Other nodes' runs now count only from 30 beats. And rule 6 first read the voters from the saved state, which is up to ten seconds old, so a copy from just after `init` was set aside.
 
 **What is left.** These can still mix, by reading.
 
-- A process that is resumed with its memory, where it is a majority without its ranges having had only three voters in a cluster that has since grown. That is one beside two nodes that were away, or two of a cluster that still has three nodes.
-  It is told that it was put back, unless it has outrun the true beats, but nothing shows that it has served. To show that, a ping would have to name a branch that the process takes whenever it meets or loses a peer, which is a new message.
-- A fork of nodes that are not among the 32 oldest, or one whose first history has since restarted that node more often than is kept: 25 times among five nodes, and four among 32.
-- A first history that lasted for less than about a second after a running snapshot, since its beats may not have been stored.
-- A fork that served under 0.1.0, which keeps no runs.
+- Two processes of a cluster that still has three nodes, if they are resumed together and their connections survive. They begin no leg.
+- A fork of nodes that are not among the 32 oldest, or one whose first history has since had more runs or legs than are kept: 19 and 12 of each of five nodes, and 3 and 2 of each of 32.
+- A history that lasted for less than about two seconds, since its leg may not have begun, or its beats may not have been stored.
+- A fork that served under 0.1.0, which keeps no runs, or a resumed process before the upgrade is finalized.
 
 **The hypervisor's generation id** would tell a resumed machine so by itself. We did not use it. Linux keeps the id from programs, and only sends an event after the machine is running again, so the node could have voted by then.
 The counter of the `vmclock` device can be read at any time, but our machines have no such device, and we cannot resume one of them from a snapshot. Neither covers a container, or a copy of `/dev/shm`.
@@ -41,4 +42,4 @@ So where a hypervisor offers that counter a fix is possible, and has not been tr
 **Tests.** `TestResumedNodesNeverMixWithThoseThatJoinedLater`, `TestTwoHistoriesOfAGrownClusterNeverMix` and `TestOneHistoryIsNeverTakenForTwo` in `cluster/fork` are random models.
 `server/node/histories_test.go` has real nodes. The simulator has no beats. No real virtual machine was resumed.
 
-**Cost.** A node adds a note of at most 3 KiB to its log twice a second, and about 100 bytes among five nodes that have not restarted. A handshake grows by as much. Each ping takes one more lock. A copy from when a range had three voters now fetches everything anew. No transaction does more work.
+**Cost.** A node adds a note of at most 3 KiB to its log twice a second, and about 200 bytes among five nodes that have not restarted. A handshake grows by as much. Each ping takes two more locks, and four more bytes from version 26 on. A copy from when a range had three voters now fetches everything anew. No transaction does more work.

@@ -35,6 +35,9 @@ const (
 // LoansAbroad has time servers say what they have lent to other regions, and nodes take a witness there by default.
 const LoansAbroad Version = 26
 
+// LegsInPings has a ping name the leg of its sender's run: see package fork.
+const LegsInPings Version = 26
+
 // Config is what a Gate needs.
 type Config struct {
 	Stored Version // the highest that Store has been given

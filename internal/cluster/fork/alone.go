@@ -24,7 +24,7 @@ func (g *Guard) Noted() uint64 {
 	// A member that has never been heard of may have died as it joined, and only a commit can replace it.
 	hasRun := func(peer base.NodeID) bool {
 		_, isMet := g.held[peer]
-		return peer != g.cfg.Self && (isMet || g.timelines.of(peer).Length > 0 || len(g.runs.of(peer)) > 0)
+		return peer != g.cfg.Self && (isMet || g.timelines.of(peer).Length > 0 || len(g.past.Runs.of(peer)) > 0)
 	}
 	if !g.KeepsTimeline() || !slices.ContainsFunc(g.oldest(maxTimelines), hasRun) {
 		return math.MaxUint64

@@ -7,58 +7,113 @@ import (
 	"regionfast/internal/base/codec"
 )
 
-// This file is the part of the Guard that keeps Runs.
+// This file is the part of the Guard that keeps the Past.
 
-// saveRunsEvery is in the node's own beats, so it is half a second.
-const saveRunsEvery = 5
+const (
+	// saveRunsEvery is in the node's own beats, so it is half a second.
+	saveRunsEvery = 5
+	// shortestLeg is two seconds, so that a peer's several connections, or several peers, begin one leg between them.
+	shortestLeg = 20
+)
 
-// HearBeat takes a beat that a process has sent, which may be this one. The first may be its predecessor's.
-func (g *Guard) HearBeat(from base.Process, beat uint64) {
+// following is the last run, or the last leg, that has been heard of each node. It may not have beaten yet.
+type following map[base.NodeID]Run
+
+// note takes news of such a run, and returns all that is known of it.
+func (f following) note(r Run) Run {
+	if before := f[r.Of]; before.is(r) {
+		r = r.joined(before)
+	}
+	f[r.Of] = r
+	return r
+}
+
+// HearBeat takes the beat and the leg in a ping. The first beat of a run or a leg may be its predecessor's.
+func (g *Guard) HearBeat(from base.Process, leg uint32, beat uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.noteBeat(from, leg, beat) {
+		g.saveRuns()
+	}
+}
+
+// CountBeat takes this process's own beat: the one at which it starts, and then each that it counts.
+func (g *Guard) CountBeat(self base.Process, beat uint64) {
 	if beat == 0 {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	isNew := g.noteRun(Run{from.Node, from.Incarnation, beat, beat})
-	if isNew || from.Node == g.cfg.Self && beat%saveRunsEvery == 0 {
+	if g.legs[self.Node].Incarnation == 0 {
+		g.beginLeg(beat)
+	}
+	isNew := g.noteBeat(self, g.legs[self.Node].Incarnation, beat)
+	if isNew || beat%saveRunsEvery == 0 {
 		g.saveRuns()
 	}
+	g.ownBeat = beat
+	g.cutLeg()
 }
 
-// noteRun takes news of a node's present run, and reports whether that is the first to show a beat of its own.
-func (g *Guard) noteRun(r Run) (isNew bool) {
-	before, isFollowed := g.present[r.Of]
-	if !isFollowed && !g.isAmongOldest(r.Of, maxRunners) {
+// cutLeg begins a leg if the node has met a peer during the present one, unless that is still short.
+func (g *Guard) cutLeg() {
+	if leg := g.legs[g.cfg.Self]; g.hasMetInLeg && leg.Last-leg.After >= shortestLeg {
+		g.beginLeg(leg.Last)
+	}
+}
+
+func (g *Guard) beginLeg(after uint64) {
+	g.legs[g.cfg.Self] = Run{g.cfg.Self, uint32(g.cfg.Random()) | 1, after, after}
+	g.hasMetInLeg = false
+}
+
+// Leg returns the id of the node's present leg, and its last beat. A ping must carry the two as they are at one moment.
+func (g *Guard) Leg() (id uint32, beat uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.legs[g.cfg.Self].Incarnation, g.ownBeat
+}
+
+// noteBeat reports whether a beat is the first that a run or a leg has counted.
+func (g *Guard) noteBeat(from base.Process, leg uint32, beat uint64) (isNew bool) {
+	_, isFollowed := g.present[from.Node]
+	if beat == 0 || !isFollowed && !g.isAmongOldest(from.Node, maxRunners) {
 		return false
 	}
-	if before.is(r) {
-		r = r.joined(before)
-	}
-	g.present[r.Of] = r
-	return g.runs.add(r)
+	isNew = g.past.Runs.add(g.present.note(Run{from.Node, from.Incarnation, beat, beat}))
+	return leg != 0 && g.past.Legs.add(g.legs.note(Run{from.Node, leg, beat, beat})) || isNew
 }
 
-// learnRuns takes those of a sound peer.
-func (g *Guard) learnRuns(peer Account) {
-	if peer.Present.Of == peer.Of && peer.Present.Last != 0 {
-		g.noteRun(peer.Present)
+// learnPast takes that of a sound peer.
+func (g *Guard) learnPast(peer Account) {
+	if r := peer.Present; r.Of == peer.Of {
+		g.noteBeat(base.Process{Node: r.Of, Incarnation: r.Incarnation}, 0, r.After)
 	}
-	for _, r := range peer.Runs {
-		g.runs.add(r)
+	for _, r := range peer.Past.Runs {
+		g.past.Runs.add(r)
 	}
-	g.runs = g.runs.latest(g.oldest(maxRunners))
+	for _, leg := range peer.Past.Legs {
+		g.past.Legs.add(leg)
+	}
+	g.past = g.latestPast()
+}
+
+// latestPast returns a copy of as much as is kept.
+func (g *Guard) latestPast() Past {
+	nodes := g.oldest(maxRunners)
+	return Past{g.past.Runs.latest(nodes, maxRuns), g.past.Legs.latest(nodes, maxLegs)}
 }
 
 func (g *Guard) saveRuns() {
-	g.runs = g.runs.latest(g.oldest(maxRunners))
-	g.cfg.SaveRuns(codec.Append(nil, &g.runs))
+	g.past = g.latestPast()
+	g.cfg.SaveRuns(codec.Append(nil, &g.past))
 }
 
 // isOverheard reports whether a peer knows of a beat that this node has yet to count. That peer may never have heard
 // this node itself, or may have been rebooted since, so its stamp page need not show it.
 func (g *Guard) isOverheard(peer Account) bool {
 	own := g.cfg.Beat()
-	return own != 0 && slices.ContainsFunc(peer.Runs.of(g.cfg.Self), func(r Run) bool {
+	return own != 0 && slices.ContainsFunc(peer.Past.Runs.of(g.cfg.Self), func(r Run) bool {
 		return bootOf(r.Last) == bootOf(own) && r.Last > own
 	})
 }

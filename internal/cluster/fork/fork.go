@@ -14,7 +14,7 @@
 //
 // A folder that lacks only the end of its timeline gives up its data, unless that may be the only copy of some rows.
 // One that has parted stops. A node takes a step when every range has Enough voters, and its last when they have more.
-// The recovery of each replica allows for any later copy, unless its stamp page is put back with it: see runs.go.
+// The recovery of each replica allows for any later copy, unless its stamp page is put back with it: see past.go.
 package fork
 
 import (
@@ -37,7 +37,7 @@ type Account struct {
 	Serving   bool        // its replicas have been at work in this run
 	Vouched   bool        // its machine says that the folder is the one that last served there
 	Narrow    bool        `json:",omitempty"` // some replica in the folder has no more than Enough voters
-	Runs      Runs        `json:",omitempty"`
+	Past      Past        `json:",omitzero"`
 	Present   Run         `json:",omitzero"` // its own, which may not have beaten yet
 }
 

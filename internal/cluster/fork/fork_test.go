@@ -21,11 +21,11 @@ type machine struct {
 	written, synced []byte
 	voters          int
 
-	// For runs_test.go. beat is on the stamp page.
+	// For past_test.go. beat is on the stamp page.
 	incarnation   uint32
 	beat          uint64
 	runs          []byte
-	inheritedRuns Runs
+	inheritedPast Past
 }
 
 func found(seed uint64) *machine {
@@ -43,10 +43,10 @@ func (m *machine) start(recovering bool) *machine {
 		Self: m.id, Members: func() []membership.Member { return *m.members }, Random: m.rand.Uint64,
 		Voters: min(m.voters, Enough), Narrow: m.voters <= Enough,
 		Recovering: recovering, Inherited: m.inherited, Saved: m.written, Save: func(saved []byte) { m.written = saved },
-		InheritedRuns: m.inheritedRuns, SavedRuns: m.runs, SaveRuns: func(saved []byte) { m.runs = saved },
+		InheritedPast: m.inheritedPast, SavedRuns: m.runs, SaveRuns: func(saved []byte) { m.runs = saved },
 		Beat: func() uint64 { return m.beat },
 	})
-	m.HearBeat(m.process(), m.beat)
+	m.CountBeat(m.process(), m.beat)
 	return m
 }
 
@@ -86,7 +86,8 @@ func (m *machine) snapshot() *machine {
 	c.members = &members
 	c.start(false)
 	c.serving, c.durable = m.serving, m.durable
-	c.incarnation, c.Guard.runs, c.present = m.incarnation, slices.Clone(m.Guard.runs), maps.Clone(m.present)
+	c.incarnation, c.past, c.hasMetInLeg = m.incarnation, m.latestPast(), m.hasMetInLeg
+	c.present, c.legs = maps.Clone(m.present), maps.Clone(m.legs)
 	return &c
 }
 
@@ -304,15 +305,16 @@ func TestAnAccountFitsAHandshake(t *testing.T) {
 		told.Timelines = told.Timelines.with(line.withLast(toldBranches))
 	}
 	for i := range uint64(maxRuns) {
-		after := 1<<56 + i<<32
-		told.Runs = append(told.Runs, Run{base.NodeID(1000 + i/4), 1<<32 - 1, after, after + 1<<30})
+		after := 1<<54 + i<<32
+		told.Past.Runs = append(told.Past.Runs, Run{base.NodeID(100 + i/4), 1<<32 - 1, after, after + 1<<20})
 	}
+	told.Past.Legs = told.Past.Runs[:maxLegs]
 	text, err := json.Marshal(told)
-	if err != nil || len(text) > 13<<9 || json.Unmarshal(text, &heard) != nil {
+	if err != nil || len(text) > 7<<10 || json.Unmarshal(text, &heard) != nil {
 		t.Fatalf("it takes %d bytes (%v)", len(text), err)
 	}
 	if !slices.Equal(heard.Timelines.of(maxTimelines).Branches, told.Timelines.of(maxTimelines).Branches) ||
-		!slices.Equal(heard.Runs, told.Runs) {
+		!slices.Equal(heard.Past.Legs, told.Past.Legs) {
 		t.Errorf("%v is read as %v", told, heard)
 	}
 }

@@ -26,8 +26,8 @@ type Config struct {
 	// Save stores the guard's state, no later than anything that the node writes afterwards. It must not wait.
 	Save func([]byte)
 
-	// These are the same for Runs.
-	InheritedRuns Runs
+	// These are the same for the Past.
+	InheritedPast Past
 	SavedRuns     []byte
 	SaveRuns      func([]byte)
 	Beat          func() uint64 // returns the node's last beat, or zero
@@ -54,23 +54,27 @@ type Guard struct {
 	held    map[base.NodeID]uint64 // how much of that each peer is known to have
 	stored  map[base.NodeID]uint64 // and to have on its disk
 	asked   uint64                 // see AskForStep
-	runs    Runs
-	present map[base.NodeID]Run // the last that has been heard of each node
-	narrow  bool                // see Account
+	narrow  bool                   // see Account
 	serving bool
 	hasMet  bool // it has met a peer since its last branch
+
+	past          Past
+	present, legs following
+	ownBeat       uint64
+	hasMetInLeg   bool
 }
 
 // New returns the guard of a node that is starting.
 func New(cfg Config) *Guard {
 	g := &Guard{
-		cfg: cfg, held: map[base.NodeID]uint64{}, stored: map[base.NodeID]uint64{}, present: map[base.NodeID]Run{},
+		cfg: cfg, held: map[base.NodeID]uint64{}, stored: map[base.NodeID]uint64{},
+		present: following{}, legs: following{},
 		narrow: cfg.Narrow,
 	}
 	if cfg.SavedRuns != nil {
-		assert.NoError(codec.Decode(cfg.SavedRuns, &g.runs), "reading the runs")
+		assert.NoError(codec.Decode(cfg.SavedRuns, &g.past), "reading the runs")
 	}
-	g.learnRuns(Account{Runs: cfg.InheritedRuns})
+	g.learnPast(Account{Past: cfg.InheritedPast})
 	if cfg.Saved != nil {
 		assert.NoError(codec.Decode(cfg.Saved, &g.record), "reading the timelines")
 	}
@@ -172,7 +176,7 @@ func (g *Guard) account() Account {
 	a := Account{
 		Of: g.cfg.Self, Timelines: g.timelines, Voters: g.cfg.Voters, Lone: len(g.cfg.Members()) == 1,
 		Serving: g.serving, Vouched: !g.doubted, Narrow: g.narrow,
-		Runs: slices.Clone(g.runs), Present: g.present[g.cfg.Self],
+		Past: g.latestPast(), Present: g.present[g.cfg.Self],
 	}
 	if pair := g.oldest(2); len(pair) == 2 && slices.Contains(pair, a.Of) {
 		a.Partner = pair[1-slices.Index(pair, a.Of)]
@@ -193,6 +197,8 @@ func (g *Guard) Meet(peer Account) Verdict {
 	defer g.mu.Unlock()
 	verdict := g.hear(peer)
 	g.hasMet = g.hasMet || verdict == Sound
+	g.hasMetInLeg = g.hasMetInLeg || verdict == Sound && g.legs[g.cfg.Self].Last > g.legs[g.cfg.Self].After
+	g.cutLeg()
 	return verdict
 }
 
@@ -216,7 +222,7 @@ func (g *Guard) hear(peer Account) Verdict {
 	case peer.judge(own) != Sound:
 		return Apart
 	}
-	g.learnRuns(peer)
+	g.learnPast(peer)
 	g.held[peer.Of] = max(g.held[peer.Of], known.Length)
 	if g.learn(peer.Timelines) {
 		g.save()
@@ -230,17 +236,17 @@ func (g *Guard) hear(peer Account) Verdict {
 // judge returns the verdict on this node.
 func (g *Guard) judge(own, peer Account) Verdict {
 	verdict := own.judge(peer)
-	switch byRuns := own.judgeRuns(peer, g.cfg.InheritedRuns); {
-	case byRuns == Sound && verdict == Sound && g.isOverheard(peer):
+	switch byPast := own.judgePast(peer, g.cfg.InheritedPast); {
+	case byPast == Sound && verdict == Sound && g.isOverheard(peer):
 		return PutBack
-	case byRuns == Sound:
+	case byPast == Sound:
 		return verdict
-	case verdict == Forked || verdict == Behind && byRuns == Overruled: // it may have the only copy of some rows
+	case verdict == Forked || verdict == Behind && byPast == Overruled: // it may have the only copy of some rows
 		return Forked
-	case verdict > Apart && byRuns == Apart && (g.voters() < Enough || !own.hasMajority(peer)):
+	case verdict > Apart && byPast == Apart && (g.voters() < Enough || !own.hasMajority(peer)):
 		return verdict
 	default:
-		return byRuns
+		return byPast
 	}
 }
 

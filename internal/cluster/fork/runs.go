@@ -9,24 +9,10 @@ import (
 	"regionfast/internal/base/codec"
 )
 
-// Timelines end once a cluster has grown. A second history can still begin after that, if machines are put back with
-// their stamp pages, and are a majority with some that were away. Their beats show it (see syncstamp.Beats), since each
-// process of a node counts on from where the last one stopped:
-//
-//	run A: beats 1 to 70 -- snapshot -- run B: beats 71 to 95      what some nodes have heard
-//	                             \
-//	                              run C: beats 71 to 80            what the others have
-//
-// Two runs of one node never share a beat in one history. A run beats only once the time servers have confirmed it,
-// which is before its replicas do anything, so a snapshot that is turned away at once begins no history.
-
-// Runs are kept of the oldest maxRunners members, and maxRuns in all. That adds under 4 KiB to a handshake.
-const maxRunners, maxRuns = 32, 128
-
 // A Run is the beats that one process of a node is known to have counted in one boot: those above After, up to Last.
 type Run struct {
 	Of          base.NodeID
-	Incarnation uint32
+	Incarnation uint32 // or the id of a leg
 	After, Last uint64
 }
 
@@ -120,11 +106,11 @@ func (rs *Runs) add(r Run) (isNew bool) {
 	return true
 }
 
-// latest returns an equal share of maxRuns for each of some nodes, which are in order.
-func (rs Runs) latest(nodes []base.NodeID) (kept Runs) {
+// latest returns an equal share of so many runs for each of some nodes, which are in order.
+func (rs Runs) latest(nodes []base.NodeID, most int) (kept Runs) {
 	for _, node := range nodes {
 		runs := rs.of(node)
-		kept = append(kept, runs[max(0, len(runs)-maxRuns/len(nodes)):]...)
+		kept = append(kept, runs[max(0, len(runs)-most/len(nodes)):]...)
 	}
 	return kept
 }
@@ -157,63 +143,4 @@ func (rs Runs) strayFrom(others Runs, beats uint64) bool {
 			return r.Last-r.After >= beats && others[0].After < r.After && bootOf(r.After) < later &&
 				!slices.ContainsFunc(others, r.is)
 		})
-}
-
-// storedBeats take three seconds. A loss of power may take a shorter run from its own node's log, and leave it in that
-// of a peer, which would then be kept out for good.
-const storedBeats = 30
-
-// partFrom reports whether two accounts of one node's runs are of two histories.
-func (rs Runs) partFrom(others Runs) bool {
-	return rs.contradict(others) || rs.strayFrom(others, storedBeats) || others.strayFrom(rs, storedBeats)
-}
-
-// maxPutBack is how many machines may be put back. If more have been, it was meant for the whole cluster.
-const maxPutBack = 2
-
-// hasMajority reports whether the history of a node that has been put back is that of most nodes. It counts itself, and
-// those that it has heard later than its peer has. Others that were put back too count only if they are many.
-func (a Account) hasMajority(peer Account) bool {
-	var nodes []base.NodeID
-	for _, r := range slices.Concat(a.Runs, peer.Runs) {
-		nodes = append(nodes, r.Of)
-	}
-	slices.Sort(nodes)
-	nodes = slices.Compact(nodes)
-	putBack, followers := 1, 0
-	for _, node := range nodes {
-		switch own, known := a.Runs.of(node), peer.Runs.of(node); {
-		case node == a.Of:
-		case own.partFrom(known) || own.strayFrom(known, 1):
-			putBack++
-		case own.lastBeat() > known.lastBeat():
-			followers++
-		}
-	}
-	if putBack <= maxPutBack {
-		putBack = 1
-	}
-	return putBack+followers > len(nodes)/2
-}
-
-// judgeRuns returns the verdict on a node by its runs. Two histories are settled where a node that has run in both is
-// met. Its side stays if that is the larger, and otherwise it changes sides, and so makes the other side the larger.
-// inherited is what the node has adopted in that way.
-func (a Account) judgeRuns(peer Account, inherited Runs) Verdict {
-	own, known := a.Runs.of(a.Of), peer.Runs.of(a.Of)
-	counted := slices.DeleteFunc(slices.Clone(own), func(r Run) bool { return slices.ContainsFunc(inherited, r.is) })
-	isPutBack := counted.contradict(known) || own.strayFrom(known, 1)
-	told, heard := peer.Runs.of(peer.Of), a.Runs.of(peer.Of)
-	isParted := func(r Run) bool { return a.Runs.of(r.Of).partFrom(peer.Runs.of(r.Of)) }
-	switch {
-	case isPutBack && !a.hasMajority(peer):
-		return Overruled
-	case isPutBack:
-		return Apart
-	case told.contradict(heard) && peer.hasMajority(a): // only a proof costs it its data
-		return Overruled
-	case told.strayFrom(heard, 1), slices.ContainsFunc(a.Runs.latestOfEach(), isParted):
-		return Apart
-	}
-	return Sound
 }

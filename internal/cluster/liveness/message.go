@@ -28,6 +28,7 @@ type Gossip struct {
 	Finished        Finished       // the commit attempts of this run whose outcomes need not be kept
 	Orphaned, Swept base.Timestamp // see txn.Sweeps
 	Beat            uint64         // see syncstamp.Beats
+	Leg             uint32         // see fork.Guard.Leg; zero unless the cluster has version.LegsInPings
 	Links           []Link         // its active peers that answer
 }
 
@@ -125,6 +126,18 @@ func (m *message) Code(c *codec.Coder) {
 	m.Gossip.Code(c)
 }
 
+// codeTransferringAndLeg puts the two in one number, which is a Boolean's byte if there is no leg.
+func (g *Gossip) codeTransferringAndLeg(c *codec.Coder) {
+	both := uint64(g.Leg) << 1
+	if g.Transferring {
+		both++
+	}
+	codec.Uint(c, &both)
+	if c.Reading() {
+		g.Transferring, g.Leg = both&1 == 1, uint32(both>>1)
+	}
+}
+
 // Code is gossip's binary form.
 func (g *Gossip) Code(c *codec.Coder) {
 	c.Bool(&g.Fit)
@@ -137,7 +150,7 @@ func (g *Gossip) Code(c *codec.Coder) {
 	c.Bool(&g.Serving)
 	c.Bool(&g.StoreBehind)
 	c.Bool(&g.Moving)
-	c.Bool(&g.Transferring)
+	g.codeTransferringAndLeg(c)
 	codec.Uint(c, &g.Membership)
 	codec.Uint(c, &g.Published)
 	codec.Uints(c, &g.Unreported)

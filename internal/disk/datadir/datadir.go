@@ -74,8 +74,8 @@ type Identity struct {
 	Members []membership.Member
 	// Timelines are those of the node that admitted this one, or that found its folder to be an old copy.
 	Timelines fork.Timelines `json:",omitempty"`
-	// Runs are those of the node that found its folder to be an old copy, or of a second history.
-	Runs fork.Runs `json:",omitempty"`
+	// Past is that of the node that found its folder to be an old copy, or of a second history.
+	Past fork.Past `json:",omitzero"`
 	// Behind says that the data is known to be an older copy. It lasts until the node is ready, when the log knows.
 	Behind bool `json:",omitempty"`
 	// MovingTo is the folder to which StartOver has yet to move the data.

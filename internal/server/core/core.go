@@ -52,7 +52,7 @@ type Config struct {
 	Behind     bool                // it is known to be one
 	Seeds      []string            // addresses at which other members may be; see SeedAnswered
 	Timelines  fork.Timelines      // see fork.Config.Inherited
-	Runs       fork.Runs           // the same
+	Past       fork.Past           // the same
 	Gate       *version.Gate       // the cluster's version; if it is nil, that is the newest
 
 	Host      host.Host
@@ -287,7 +287,7 @@ func New(cfg Config) (*Core, error) {
 	c.health = c.newMonitor()
 	c.membership.Merge(cfg.Members...)
 	c.forks = c.newForkGuard()
-	c.forks.HearBeat(cfg.Self, c.ownBeat())
+	c.forks.CountBeat(cfg.Self, c.ownBeat())
 	c.survey()
 	return c, nil
 }

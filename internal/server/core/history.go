@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/fork"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv/replica/consensus"
@@ -40,7 +41,7 @@ func (c *Core) newForkGuard() *fork.Guard {
 				c.replicas.SyncSoon()
 			}
 		},
-		InheritedRuns: c.cfg.Runs, Beat: c.ownBeat, SavedRuns: c.cfg.Log.Note(runsNote),
+		InheritedPast: c.cfg.Past, Beat: c.ownBeat, SavedRuns: c.cfg.Log.Note(runsNote),
 		SaveRuns: func(saved []byte) { c.cfg.Log.SetNote(runsNote, saved) },
 	})
 }
@@ -189,7 +190,7 @@ func (c *Core) countBeat(boot uint32) {
 	c.beating.Lock()
 	defer c.beating.Unlock()
 	c.cfg.Beats.Beat(boot)
-	c.forks.HearBeat(c.cfg.Self, c.ownBeat())
+	c.forks.CountBeat(c.cfg.Self, c.ownBeat())
 }
 
 // beginToServe is called before the node's replicas first do anything in this run. A run that goes on from its stamp
@@ -208,10 +209,18 @@ func (c *Core) ownBeat() uint64 {
 	return c.cfg.Beats.Own()
 }
 
-func (c *Core) hearBeat(from base.Process, beat uint64) {
+// ownLeg is for a ping.
+func (c *Core) ownLeg() (leg uint32, beat uint64) {
+	if c.cfg.Beats == nil || c.cfg.Gate != nil && !c.cfg.Gate.Allows(version.LegsInPings) {
+		return 0, c.ownBeat()
+	}
+	return c.forks.Leg()
+}
+
+func (c *Core) hearBeat(from base.Process, leg uint32, beat uint64) {
 	if c.cfg.Beats != nil {
 		c.cfg.Beats.Hear(from.Node, beat)
-		c.forks.HearBeat(from, beat)
+		c.forks.HearBeat(from, leg, beat)
 		c.heardBeat.Store(true)
 	}
 }

@@ -262,12 +262,13 @@ func (c *Core) gossip() liveness.Gossip {
 	sweeps := c.txns.Committer().Sweeps()
 	moving, transferring := c.replicas.AwaitingTurns()
 	published, unreported := c.directory.Gossip(c.replicas.Unreported())
+	leg, beat := c.ownLeg()
 	return liveness.Gossip{
 		Fit: c.fit(), Draining: c.draining.Load(), Health: c.health.Report(), Membership: c.membership.View().Digest,
 		Published: published, Unreported: unreported, Finished: c.txns.Committer().Finished(),
 		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
-		Reach: c.reach.get(), Beat: c.ownBeat(), StoreBehind: c.cfg.Store.Behind(),
+		Reach: c.reach.get(), Beat: beat, Leg: leg, StoreBehind: c.cfg.Store.Behind(),
 		Serving: c.pacing.serving.Load(), Moving: moving, Transferring: transferring,
 	}
 }
@@ -297,7 +298,7 @@ func (c *Core) offerMembership(to base.NodeID) {
 func (c *Core) learnFrom(from base.Process, g liveness.Gossip) {
 	c.directory.Heard(from, g.Published, g.Unreported...)
 	c.noteFinished(from, g.Finished)
-	c.hearBeat(from, g.Beat)
+	c.hearBeat(from, g.Leg, g.Beat)
 	c.txns.Committer().HearOf(commit.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
 }
 

@@ -148,7 +148,7 @@ func (n *node) rejoin(old *oldCopyError) error {
 	}
 	aside, err := n.dir.StartOver(datadir.Identity{
 		Cluster: id.Cluster, Node: id.Node, Region: id.Region, Members: id.Members,
-		Timelines: id.Timelines, Runs: old.peer.Runs,
+		Timelines: id.Timelines, Past: old.peer.Past,
 	})
 	if err != nil {
 		return fmt.Errorf("%v, and cannot be set aside: %w", old, err)

@@ -257,7 +257,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	supply := &cpuSupply{cores: m.background.scheduler.Cores}
 	m.core, err = core.New(core.Config{
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Behind: id.Behind, Seeds: m.seeds,
-		Timelines: id.Timelines, Runs: id.Runs, Beats: m.syncStamp.Beats, Gate: m.gate,
+		Timelines: id.Timelines, Past: id.Past, Beats: m.syncStamp.Beats, Gate: m.gate,
 		TellTimelines: func(ctx context.Context, to membership.Member) error { return n.tellTimelines(ctx, m, to) },
 		Host:          &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{supply},
 		Machine: clock.ThisMachine(), ClocksNeverStop: n.cfg.ClocksNeverStop, WitnessAbroad: n.cfg.WitnessAbroad,

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/slowtest"
 )
 
 func (m *machine) process() base.Process { return base.Process{Node: m.id, Incarnation: m.incarnation} }
@@ -14,16 +15,22 @@ func (m *machine) process() base.Process { return base.Process{Node: m.id, Incar
 func serveTogether(t *testing.T, beats int, nodes ...*machine) {
 	t.Helper()
 	for i, m := range nodes {
-		m.tell(t, nodes[:i]...)
+		for _, peer := range nodes[:i] {
+			m.mustBe(t, Sound, peer)
+		}
 	}
 	for range beats {
 		for _, m := range nodes {
 			if m.beat == 0 { // it takes a higher boot than any that has been heard of
-				m.beat = (bootOf(m.Guard.runs.of(m.id).lastBeat()) + 1 + m.rand.Uint64N(1<<20)) << 32
+				m.beat = (bootOf(m.past.Runs.of(m.id).lastBeat()) + 1 + m.rand.Uint64N(1<<20)) << 32
 			}
 			m.beat++
+			m.CountBeat(m.process(), m.beat)
+			leg, beat := m.Leg()
 			for _, hearer := range nodes {
-				hearer.HearBeat(m.process(), m.beat)
+				if hearer != m {
+					hearer.HearBeat(m.process(), leg, beat)
+				}
 			}
 		}
 	}
@@ -113,7 +120,7 @@ func settle(t *testing.T, sides map[*machine]side) (left side, setAside int) {
 		told := b.Account()
 		switch verdict := a.Meet(told); {
 		case verdict == Overruled:
-			a.inherited, a.inheritedRuns, a.written, a.runs = told.Timelines, told.Runs, nil, nil
+			a.inherited, a.inheritedPast, a.written, a.runs = told.Timelines, told.Past, nil, nil
 			a.start(true)
 			sides[a] = sides[b]
 			setAside++
@@ -135,6 +142,7 @@ func settle(t *testing.T, sides map[*machine]side) (left side, setAside int) {
 
 // Some machines are put back with their stamp pages, and are a majority by themselves, or with others that were away.
 func TestTwoHistoriesOfAGrownClusterNeverMix(t *testing.T) {
+	slowtest.Skip(t)
 	for _, c := range []struct {
 		size, putBack, away int
 		want                side
@@ -150,14 +158,16 @@ func TestTwoHistoriesOfAGrownClusterNeverMix(t *testing.T) {
 				random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 				serve := func(nodes []*machine) {
 					for range 1 + random.IntN(3) {
-						serveTogether(t, 2*saveRunsEvery+random.IntN(30), nodes...)
+						serveTogether(t, 2*shortestLeg+random.IntN(30), nodes...)
 						nodes[random.IntN(len(nodes))].start(random.IntN(4) == 0)
 					}
 				}
 				forked := snapshotsOf(nodes[:c.putBack])
 				serve(nodes[:c.size-c.away])
 				for _, m := range forked {
-					m.start(false)
+					if random.IntN(2) == 0 { // or else it is resumed with its memory
+						m.start(false)
+					}
 				}
 				forked = append(forked, nodes[c.size-c.away:]...)
 				serve(forked)
@@ -189,7 +199,7 @@ func TestASnapshotThatHasNotServedKeepsItsData(t *testing.T) {
 	back, away := nodes[0].snapshot(), nodes[4]
 	serveTogether(t, 20, nodes[0].start(false), nodes[1], nodes[2], nodes[3])
 	back.start(false).mustBe(t, Sound, away)
-	away.HearBeat(back.process(), back.beat)
+	away.HearBeat(back.process(), 0, back.beat)
 	away.mustBe(t, Sound, nodes[1])
 	if verdict := back.Meet(away.Account()); verdict != PutBack {
 		t.Errorf("the verdict is %d", verdict)
@@ -199,6 +209,7 @@ func TestASnapshotThatHasNotServedKeepsItsData(t *testing.T) {
 
 // Nodes restart, reboot, stay away and hear only some beats. No machine goes back, though a disk may.
 func TestOneHistoryIsNeverTakenForTwo(t *testing.T) {
+	slowtest.Skip(t)
 	for seed := range uint64(50) {
 		nodes := []*machine{found(seed)}
 		random := nodes[0].rand
