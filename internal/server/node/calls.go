@@ -242,7 +242,7 @@ func (n *node) drainNode(ctx context.Context, request admin.DrainRequest) (any, 
 		}
 		return nil, admin.Client{Dialer: n.dialer, Address: target.Address}.Drain(ctx, request)
 	}
-	if !request.Force && !m.draining.Load() {
+	if !request.Force { // also if it has drained before, since it still votes
 		ctx, cancel := context.WithTimeout(ctx, spareTimeout)
 		defer cancel()
 		if err := m.steward().Spare(ctx); err != nil {

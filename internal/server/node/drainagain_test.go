@@ -27,3 +27,17 @@ func TestADrainThatHasFailedCanBeRepeated(t *testing.T) {
 	first.stop()
 	others[0].expect("CREATE TABLE t AS SELECT 1", "")
 }
+
+// The drained node still votes, and the cluster has come to need that.
+func TestARepeatedDrainChecksAgainThatTheNodeCanBeSpared(t *testing.T) {
+	t.Parallel()
+	nodes := waitingNodes(t, "a", "b", "c")
+	_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
+	ok(t, err)
+	nodes[0].awaitReady().awaitSettled(3)
+	drain := func() error { return nodes[1].admin().Drain(t.Context(), admin.DrainRequest{}) }
+	eventually(t, drain)
+	eventually(t, drain)
+	nodes[2].stop()
+	fails(t, drain(), "use --force")
+}
