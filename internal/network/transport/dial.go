@@ -14,6 +14,9 @@ import (
 type Dialer struct {
 	From net.IP      // the local address, or nil
 	TLS  *tls.Config // or nil
+	// Cluster, unless it is empty, is the only one whose nodes may answer a call. A member's address may have passed to a
+	// node of another cluster.
+	Cluster string
 
 	isAwaited func() bool // or nil for always: see synEvery
 }
@@ -48,6 +51,7 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 		return nil, welcome{}, err
 	}
 	stop := context.AfterFunc(ctx, func() { abort(raw) })
+	h.Cluster = d.Cluster
 	conn, w, err := d.exchange(newSocket(raw), ownHello(h))
 	if !stop() {
 		err = ctx.Err()

@@ -38,6 +38,7 @@ type hello struct {
 	// Expressions goes with the Newest version, and PreviousExpressions with the one before.
 	Expressions, PreviousExpressions exprversion.Version
 	Peer                             *peerHello      `json:",omitempty"`
+	Cluster                          string          `json:",omitempty"` // see Dialer
 	Method                           string          `json:",omitempty"`
 	Request                          json.RawMessage `json:",omitempty"`
 	Stream                           bool            `json:"Line,omitempty"`
@@ -69,6 +70,7 @@ type welcome struct {
 	Incarnation uint32          `json:"Run,omitempty"`
 	Told        *Introduction   `json:",omitempty"` // to a peer, also with a refusal that follows from it
 	Reply       json.RawMessage `json:",omitempty"`
+	Cluster     string          `json:",omitempty"` // to a stream, if the node has joined one
 }
 
 // Reason is the kind of a Refusal.

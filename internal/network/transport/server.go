@@ -128,6 +128,10 @@ func (s *Server) serve(raw net.Conn, established func()) {
 	agreed, refusal := agree(h)
 	switch network := s.network.Load(); {
 	case refusal != nil:
+	case h.Cluster != "" && network == nil:
+		refusal = Refuse(NotYet, "the node at that address is starting, or waiting to join")
+	case h.Cluster != "" && h.Cluster != network.cfg.Cluster:
+		refusal = Refuse(WrongCluster, "the node at that address is of cluster %s, and not of %s", network.cfg.Cluster, h.Cluster)
 	case h.Peer == nil && network != nil && s.isSuperseded(h): // a peer is told in the Introduction
 		refusal = Refuse(Incompatible, "%v", version.Superseded(network.activeVersion(), h.Newest))
 	case h.Stream:

@@ -21,15 +21,18 @@ const (
 type Answerer func(ctx context.Context, request []byte) (reply []byte)
 
 // Stream is the caller's end, for one goroutine at a time.
-type Stream struct{ conn net.Conn }
+type Stream struct {
+	conn    net.Conn
+	Cluster string // of the node, or empty if it has not said
+}
 
 // Open makes a call that stays open.
 func (d Dialer) Open(ctx context.Context, address, method string) (*Stream, error) {
-	conn, _, err := d.greet(ctx, address, 2*handshakeTimeout, hello{Method: method, Stream: true})
+	conn, w, err := d.greet(ctx, address, 2*handshakeTimeout, hello{Method: method, Stream: true})
 	if err != nil {
 		return nil, err
 	}
-	return &Stream{conn}, nil
+	return &Stream{conn, w.Cluster}, nil
 }
 
 // Ask sends a request and waits for its reply. After an error the stream is of no more use.
@@ -50,7 +53,11 @@ func (s *Server) serveStream(conn net.Conn, caller Caller, h hello) {
 	if err == nil && !ok {
 		err = fmt.Errorf("the call %q does not stay open", h.Method)
 	}
-	if writeJSON(conn, welcome{Refusal: asRefusal(err)}) != nil {
+	w := welcome{Refusal: asRefusal(err)}
+	if network := s.network.Load(); network != nil {
+		w.Cluster = network.cfg.Cluster
+	}
+	if writeJSON(conn, w) != nil {
 		return
 	}
 	for err == nil {

@@ -17,7 +17,7 @@ func TestAReplyMayBeAPageAndTheLargestTransaction(t *testing.T) {
 			_, _ = far.Write(binary.BigEndian.AppendUint32(nil, (224+192)<<20))
 		}
 	}()
-	if _, err := (&Stream{near}).Ask(t.Context(), []byte("next")); !errors.Is(err, io.EOF) {
+	if _, err := (&Stream{conn: near}).Ask(t.Context(), []byte("next")); !errors.Is(err, io.EOF) {
 		t.Errorf("the caller did not wait for the reply: %v", err)
 	}
 }

@@ -183,12 +183,13 @@ type Client struct {
 	idle []*transport.Stream
 }
 
-// Dial makes sure that the node is there, and lets this caller in.
+// Dial makes sure that the node is there, and lets this caller in. The client then talks to no node of another cluster.
 func Dial(ctx context.Context, dialer transport.Dialer, address string) (*Client, error) {
 	line, err := dialer.Open(ctx, address, Method)
 	if err != nil {
 		return nil, fmt.Errorf("calling %s: %w", address, err)
 	}
+	dialer.Cluster = line.Cluster
 	return &Client{dialer: dialer, address: address, idle: []*transport.Stream{line}}, nil
 }
 

@@ -31,6 +31,7 @@ type rotation struct {
 
 func newRotation(first *Client, fallbacks, live []string) *rotation {
 	r := &rotation{dialer: first.dialer, clients: map[string]*Client{}}
+	r.dialer.Cluster = "" // the first node may itself be the stranger
 	r.given = append([]string{first.address}, fallbacks...)
 	r.prefer(first.address, live)
 	return r

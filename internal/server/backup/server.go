@@ -112,7 +112,9 @@ func (s *Server) passOn(ctx context.Context, request message) message {
 	other := &Client{dialer: s.Dialer, address: request.to}
 	defer other.Close()
 	request.to = ""
+	request.cluster = s.ClusterID // a node of release 0.1.0 does not look at the dialler's
 	reply := other.try(ctx, request)
+	reply.cluster = "" // or this node would pass for the stranger
 	if reply.passing {
 		s.Log.Warn("this node stands in for another in a backup or a restore", "why", reply.problem)
 	} else if reply.problem != "" {

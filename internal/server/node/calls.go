@@ -172,7 +172,7 @@ func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.R
 		if other := &report.Nodes[i]; other.ID == m.self.Node {
 			other.Vitals = n.vitals(m, request)
 		} else if other.Live {
-			wg.Go(func() { _ = n.dialer.Call(ctx, other.Address, vitalsMethod, request, &other.Vitals) }) // a silent node shows without them
+			wg.Go(func() { _ = n.memberDialer().Call(ctx, other.Address, vitalsMethod, request, &other.Vitals) }) // a silent node shows without them
 		}
 	}
 	wg.Wait()
@@ -229,6 +229,13 @@ func (m *member) roundTrips() map[string]time.Duration {
 	return trips
 }
 
+// memberDialer is for every call to the address of a member.
+func (n *node) memberDialer() transport.Dialer {
+	dialer := n.dialer
+	dialer.Cluster = *n.cluster.Load()
+	return dialer
+}
+
 // drainNode drains this node, or passes the request on: the operator may be able to reach only this one.
 func (n *node) drainNode(ctx context.Context, request admin.DrainRequest) (any, error) {
 	m := n.member.Load()
@@ -240,7 +247,7 @@ func (n *node) drainNode(ctx context.Context, request admin.DrainRequest) (any, 
 		if target.Address == n.self.Address {
 			return nil, fmt.Errorf("node %d is no longer at %s", request.Node, target.Address)
 		}
-		return nil, admin.Client{Dialer: n.dialer, Address: target.Address}.Drain(ctx, request)
+		return nil, admin.Client{Dialer: n.memberDialer(), Address: target.Address}.Drain(ctx, request)
 	}
 	if !request.Force { // also if it has drained before, since it still votes
 		ctx, cancel := context.WithTimeout(ctx, spareTimeout)

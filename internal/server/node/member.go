@@ -351,7 +351,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	m.tasks.Go(func() { m.db.keepHistory(ctx) })
 	n.sqlListener.open()
 	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.backlogs, Queueing: m.core.Queueing, Scheduler: m.background.scheduler,
-		WallClock: clock.Wall, Dialer: n.dialer, ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory,
+		WallClock: clock.Wall, Dialer: n.memberDialer(), ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory,
 		Encrypted: n.cfg.EncryptionKey != "", Log: m.log, Finalized: m.upgrades.IsFinalized}
 	m.serving.Store(true)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())

@@ -50,7 +50,7 @@ func (p peers) Survey(ctx context.Context, topic monitor.Topic) (all []monitor.R
 	for _, other := range p.others() {
 		wg.Go(func() {
 			var theirs monitor.Report
-			err := p.n.dialer.Call(ctx, other.Address, sessionsMethod, topic, &theirs)
+			err := p.n.memberDialer().Call(ctx, other.Address, sessionsMethod, topic, &theirs)
 			mu.Lock()
 			defer mu.Unlock()
 			all = append(all, theirs)
@@ -65,7 +65,7 @@ func (p peers) Survey(ctx context.Context, topic monitor.Topic) (all []monitor.R
 
 func (p peers) Identify(ctx context.Context, node base.NodeID, parties []monitor.Party) (sessions []monitor.Activity) {
 	if gateway, known := p.m.core.Membership().View().Member(node); known {
-		_ = p.n.dialer.Call(ctx, gateway.Address, identifyMethod, parties, &sessions) // the wait then names only the node
+		_ = p.n.memberDialer().Call(ctx, gateway.Address, identifyMethod, parties, &sessions) // the wait then names only the node
 	}
 	return sessions
 }
@@ -75,7 +75,7 @@ func (p peers) Signal(ctx context.Context, signal session.Signal) (outcome sessi
 	defer cancel()
 	for _, other := range p.others() {
 		if outcome == session.NoSuchSession && signal.MayBeOn(other.ID) {
-			if err := p.n.dialer.Call(ctx, other.Address, signalMethod, signal, &outcome); err != nil {
+			if err := p.n.memberDialer().Call(ctx, other.Address, signalMethod, signal, &outcome); err != nil {
 				return outcome, fmt.Errorf("%w: node %d did not answer", kv.ErrUnavailable, other.ID)
 			}
 		}
@@ -90,7 +90,7 @@ func (p peers) Muster(ctx context.Context, muster ordering.Muster) []string {
 	names := make([][]string, len(others))
 	var wg sync.WaitGroup
 	for i, other := range others {
-		wg.Go(func() { _ = p.n.dialer.Call(ctx, other.Address, musterMethod, muster, &names[i]) }) // the gate will do
+		wg.Go(func() { _ = p.n.memberDialer().Call(ctx, other.Address, musterMethod, muster, &names[i]) }) // the gate will do
 	}
 	wg.Wait()
 	return slices.Concat(names...)
@@ -99,7 +99,7 @@ func (p peers) Muster(ctx context.Context, muster ordering.Muster) []string {
 func (p peers) Tell(ctx context.Context, news session.CatalogNews) {
 	var wg sync.WaitGroup
 	for _, other := range p.others() {
-		wg.Go(func() { _ = p.n.dialer.Call(ctx, other.Address, catalogMethod, news, new(struct{})) }) // it will find out by itself
+		wg.Go(func() { _ = p.n.memberDialer().Call(ctx, other.Address, catalogMethod, news, new(struct{})) }) // it will find out by itself
 	}
 	_ = p.m.engine.Hear(ctx, news)
 	wg.Wait()
@@ -117,7 +117,7 @@ func (p peers) Send(ctx context.Context, to base.NodeID, task session.RemoteTask
 		}
 		hangUp()
 	}()
-	err := p.n.dialer.Call(ctx, address, taskMethod, task, &rows)
+	err := p.n.memberDialer().Call(ctx, address, taskMethod, task, &rows)
 	return rows, err
 }
 
