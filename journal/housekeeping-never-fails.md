@@ -21,3 +21,24 @@ an error under a savepoint that has taken the place of all the answers of a whol
 A whole transaction that timed out under a savepoint left the session idle, so a client's fallback was committed by itself, and its `COMMIT` answered `COMMIT`.
 
 **Cost.** A ruined transaction learns of it a statement later. Each step of the extended protocol looks its statement up once more.
+
+## The comparison with PostgreSQL
+
+`TestSessionsAreToldWhatPostgreSQLTellsThem` lets the node answer first. Where that gives an excused `40001`, PostgreSQL is made to raise one too, so that the two stay in step.
+Its 200 seeds take 7 s on four cores, and about half of their transactions commit. Seeds 1,000 to 3,499 passed too. With one fix taken out at a time, it first failed at these seeds:
+
+| Fix taken out | Seed |
+| --- | --- |
+| UA11 | 10 |
+| QA2, with a caught `40001` still remembered | 59 |
+| QA1 | 44 |
+| QA7 | 19 |
+| QA5 | 28 |
+| UA15 | 23 |
+| QA3 | 6 |
+| QA9 | 48 |
+
+Its first run found a hole in our own fix. We had kept a block failed only if a savepoint was open when its error came. But a run on guesses waits for its locks at the commit,
+when every savepoint has been released.
+
+In `clients/`, 94960018 misled nine of the ten ways to use a driver or an ORM, JDBC's `autosave` among them. Rails 6.1 was not misled.

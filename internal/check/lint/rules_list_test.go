@@ -2,6 +2,33 @@ package lint
 
 // rules is the safety rules that were found by going through the protocol's code. docs/testing.md explains them.
 var rules = []rule{
+	// What a session is told.
+	{
+		"Housekeeping is not validated",
+		"server/node.SessionsAreToldWhatPostgreSQLTellsThem",
+		"sql/session/txn_validate.go", "s.Optimistic() || at.keepsHouse {", "s.Optimistic() {",
+	},
+	{
+		"Housekeeping does not confirm the catalog",
+		"server/node.SessionsAreToldWhatPostgreSQLTellsThem",
+		"sql/session/txn_catalog_check.go", "if !st.keepsHouse {", "if true {",
+	},
+	{
+		"A block that has failed unseen gets an error at its COMMIT",
+		"sql/session.TheCommitTellsOfASavepointThatThereWasNoRoomFor",
+		"sql/session/txn_control.go", "if t.unseen != nil &&", "if false &&",
+	},
+	{
+		"A move from the end meets a cursor's errors",
+		"server/node.SessionsAreToldWhatPostgreSQLTellsThem",
+		"sql/session/portals_fetch.go", "c.reach(math.MaxInt64)\n\t\tif err != nil {", "c.reach(math.MaxInt64)\nif err != nil && false {",
+	},
+	{
+		"A shipment leaves no statement that means something else",
+		"server/node.SessionsAreToldWhatPostgreSQLTellsThem",
+		"sql/session/runner_ship_parses.go", "theirs.signature()", "theirs.signature() || true",
+	},
+
 	// A range in a commit.
 	{
 		"Nothing is said of a record until it is applied", "kv/replica.NothingIsSaidOfAPrepareUntilItIsApplied",
