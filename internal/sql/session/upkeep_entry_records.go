@@ -49,6 +49,8 @@ func (e *Engine) recordEntries(ctx context.Context, table *catalog.Table, index 
 			t, now := in.Index(index.ID)
 			if now == nil || now.Recorded || now.Number != index.Number || in.Leaps() != current.Leaps() {
 				return nil
+			} else if hasDroppedADomainsCheck(current.Snapshot, in) { // the index may have called nothing for a while
+				return nil
 			}
 			t = t.Clone()
 			now = t.Index(index.ID)
@@ -59,6 +61,20 @@ func (e *Engine) recordEntries(ctx context.Context, table *catalog.Table, index 
 			return nil
 		})
 	})
+}
+
+// hasDroppedADomainsCheck compares two catalogs. Only that can make an index cease to call routines, and so its writers
+// cease to keep records.
+func hasDroppedADomainsCheck(earlier, later *catalog.Snapshot) bool {
+	return slices.ContainsFunc(catalog.All[*catalog.Table](earlier), func(t *catalog.Table) bool {
+		isDropped := func(c *catalog.Check) bool { return !hasCheck(later, t.ID, c.ID) }
+		return t.Kind == catalog.Domain && slices.ContainsFunc(t.Checks, isDropped)
+	})
+}
+
+func hasCheck(in *catalog.Snapshot, domainID, check catalog.ID) bool {
+	domain := catalog.Get[*catalog.Table](in, domainID)
+	return domain != nil && slices.ContainsFunc(domain.Checks, func(c *catalog.Check) bool { return c.ID == check })
 }
 
 // farSettings are as far apart as settings can be. No time is on one day in both of their zones.
@@ -85,8 +101,7 @@ func (lg *login) IsImpartial(givesResult func() (bool, error)) (bool, error) {
 
 // HasCommitted implements exec.Mender.
 func (lg *login) HasCommitted(check exec.Check) bool {
-	domain := catalog.Get[*catalog.Table](lg.s.pin.Committed(), check.Domain.ID)
-	return domain != nil && slices.ContainsFunc(domain.Checks, func(c *catalog.Check) bool { return c.ID == check.Def.ID })
+	return hasCheck(lg.s.pin.Committed(), check.Domain.ID, check.Def.ID)
 }
 
 // notePartial is for a function that asks about the session, such as current_user or current_setting.

@@ -12,7 +12,8 @@ the index as recorded while newer ones wrote no records.
 **Fix.** A check changes no value, so an old row's entry can be computed without the checks, and without a call. A write does that in place of waiting, if only its own transaction has added the checks that call routines.
 
 **Elsewhere.** A row that failed a newer check of such a domain could not be deleted at all, even if the check called nothing, since its old entry was computed with the check. Old entries now never are.
+And if the check was dropped again while the nodes were making the records, a row that was written meanwhile got a wrong one, so that its entry outlived it in a partial index. The nodes now give that work up.
 
 **Cost.** Such an index is compiled twice.
 
-**Test.** `TestAMigrationThatChecksADomainCanChangeTheRowsOfAnIndexThatCastsToIt`.
+**Tests.** `TestAMigrationThatChecksADomainCanChangeTheRowsOfAnIndexThatCastsToIt` and `TestAnIndexIsNotTakenForRecordedIfItsDomainHasChangedMeanwhile`.
