@@ -14,7 +14,8 @@ import (
 
 // Rows may be duplicates for a while under a deferrable UNIQUE, so its index is a plain one. Whoever writes an entry
 // later reads all those of the same values, and must find at most one. Of two transactions that do so at once,
-// the commit lets only one through, as for any reads.
+// the commit lets only one through, as for any reads. But the second is to wait, as in PostgreSQL, and not be told that
+// its key is free. So each first locks and deletes the key that a unique index would have, which never has a row.
 
 // checkUnique meets the obligations of one such index, whose keys are values without a row's key.
 func (c *Context) checkUnique(index *catalog.Index, obligations []DeferredCheck) error {
@@ -26,6 +27,11 @@ func (c *Context) checkUnique(index *catalog.Index, obligations []DeferredCheck)
 		}
 		slices.SortFunc(spans, func(a, b base.Span) int { return cmp.Compare(a.Start, b.Start) })
 		spans = slices.Compact(spans)
+		if !obligations[0].atOnce { // or else the rows are old ones, and the table has no other writer
+			if err := c.holdValues(spans); err != nil {
+				return err
+			}
+		}
 		var end base.Key // of the last entry's span
 		err := (&Scan{Table: table, Index: index}).read(c, kv.Query{Spans: slices.Clone(spans)}, nil, func(entry base.Key, r kv.Pair) error {
 			if entry < end {
@@ -40,6 +46,22 @@ func (c *Context) checkUnique(index *catalog.Index, obligations []DeferredCheck)
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// holdValues keeps other writers from the values whose entries lie in some spans. The deletions leave versions, by which
+// the next holder knows that it must read later than this transaction's commit.
+func (c *Context) holdValues(spans []base.Span) error {
+	ops := make([]kv.Op, len(spans))
+	for i, span := range spans {
+		ops[i] = kv.Op{Kind: kv.Absent, Key: span.Start}
+	}
+	if err := c.do(ops); err != nil {
+		return err
+	}
+	for _, span := range spans {
+		c.Session.Txn().Put(span.Start, nil)
 	}
 	return nil
 }
