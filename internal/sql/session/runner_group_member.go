@@ -81,6 +81,9 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Group
 			s.presence.tracker.end(began, &steps[0], nil)
 			s.presence.reportTracked()
 		}
+		if got.fate == ended { // its gateway knows nothing of its draws, and it may have had no commit to wait for them
+			s.draws.settleDraws()
+		}
 		got.answers = *client
 		got.contended = member.Contended()
 		got.spent = s.runner.queueing.Spent
