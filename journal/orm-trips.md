@@ -1,6 +1,6 @@
 # An ORM's transfer in one trip and one round
 
-**Status:** in use. It replaces the ceilings of [an earlier entry](fewer-trips.md).
+**Status:** in use, but the late check of new keys is now [a setting](unique-keys-at-once.md). It replaces the ceilings of [an earlier entry](fewer-trips.md).
 
 **Problem, and how we knew.** An ORM's transfer reads a fee, locks two accounts, updates them, and makes three INSERTs. With real locks the floor is one trip for
 the lock and one round for the commit. A trace of each statement showed five waits across the WAN with three nodes in a region, and twelve with one.

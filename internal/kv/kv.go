@@ -316,6 +316,7 @@ type Op struct {
 	Written base.Timestamp // result of Get: as in Pair
 	Done    bool           // result: false only for a Lock that was skipped or of no use, or a Delta that was not made
 	First   bool           // result of a Lock that does not wait: nothing else rests on its lock, so the caller may Unlock it
-	// Duplicate is the result of an Absent whose key has been presumed to be free, and otherwise nil. The caller fills it in.
+	// Duplicate is the result of an Absent whose key has been presumed to be free, and otherwise nil. The caller fills it in,
+	// unless the statement has failed before it has come to that key.
 	Duplicate *DuplicateError
 }

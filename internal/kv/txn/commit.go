@@ -162,6 +162,9 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 			return err
 		}
 	}
+	if err := t.lockPresumed(ctx, false); err != nil {
+		return err
+	}
 	var entries []*buffer.Entry
 	changes := map[*buffer.Entry]*pendingDelta{}
 	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {

@@ -74,6 +74,9 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	if err := t.lockLostRows(ctx, ops); err != nil {
 		return err
 	}
+	if err := t.lockPresumedFor(ctx, ops); err != nil {
+		return err
+	}
 	t.noteHabits(ops)
 	t.locks.refusedBy = nil
 	t.locks.endedHolders = 0
@@ -96,6 +99,8 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		return err
 	} else if done {
 		left = nil
+	} else if err := t.lockPresumedBefore(ctx, left); err != nil {
+		return err
 	}
 	drewEarly := t.inStatement && !t.hasPeeked && slices.ContainsFunc(left, t.drewBeforeLocking)
 	for len(left) > 0 {

@@ -49,6 +49,7 @@ type presumptions struct {
 type presumedKey struct {
 	entry     *buffer.Entry
 	duplicate *kv.DuplicateError
+	isRandom  bool
 }
 
 // presumeFree runs some operations, if all are inserts of keys that a replica near by has never seen, and that spares a
@@ -85,11 +86,10 @@ func (t *Txn) presumeFree(ctx context.Context, ops []*kv.Op) (bool, error) {
 	for _, op := range ops {
 		op.Row = nil
 		op.Done = true
-		if e := t.buf.Entry(op.Key); !e.Read { // or else a twin is a conflict with that read
-			e.Absent = true
-			op.Duplicate = new(kv.DuplicateError)
-			p.keys = append(p.keys, presumedKey{e, op.Duplicate})
-		}
+		e := t.buf.Entry(op.Key)
+		e.Absent = true
+		op.Duplicate = new(kv.DuplicateError)
+		p.keys = append(p.keys, presumedKey{e, op.Duplicate, op.IsRandom})
 	}
 	return true, nil
 }
@@ -145,9 +145,8 @@ func (t *Txn) confirmBeside(call *route.Call) {
 	if p.confirmed == len(p.keys) || call.Flags&rpc.Peek != 0 || isLeased(call) {
 		return
 	}
-	locksRow := call.Kind == rpc.Lock && slices.ContainsFunc(call.Items, func(it rpc.Item) bool { return it.Mode != rpc.Exists })
 	isAsked := p.beside != nil && p.besideCount == len(p.keys) && p.beside.at >= call.Time
-	if isAsked || !locksRow && call.Kind != rpc.Get && call.Kind != rpc.Scan {
+	if isAsked || call.Kind != rpc.Lock && call.Kind != rpc.Get && call.Kind != rpc.Scan {
 		return
 	}
 	var entries []*buffer.Entry
@@ -180,6 +179,10 @@ func (t *Txn) countPresumptions(ctx context.Context) {
 // something else that the transaction was told does not hold beside that row. The transaction can then never commit.
 func (t *Txn) findTwin(ctx context.Context) error {
 	p := &t.presumed
+	// A statement that fails at one of its rows does not describe the keys of later ones, which it would not have written.
+	if i := slices.IndexFunc(p.keys, func(key presumedKey) bool { return key.duplicate.Err == nil }); i >= 0 {
+		p.keepFirst(i)
+	}
 	if p.failure != nil || len(p.keys) == 0 {
 		return p.failure
 	}

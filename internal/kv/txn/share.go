@@ -77,6 +77,12 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 			return nil, err
 		}
 	}
+	sharesNewRow := slices.ContainsFunc(keys, func(key base.Key) bool { return t.isPresumedUnlocked(t.buf.Entry(key)) })
+	if sharesNewRow || entries != nil {
+		if err := t.lockPresumed(ctx, sharesNewRow); err != nil {
+			return nil, err
+		}
+	}
 	t.locks.refusedBy = nil
 	t.locks.endedHolders = 0
 	skipped = map[base.Key]bool{}

@@ -42,7 +42,6 @@ func (v *validity) narrow(other validity) {
 // noteReport takes in a leaseholder's answer to a change.
 func (t *Txn) noteReport(e *buffer.Entry, holds validity) {
 	t.noteUnshownReport(e, holds)
-	t.presumed.noteShown(holds.from)
 	t.noteTold()
 }
 
@@ -50,6 +49,7 @@ func (t *Txn) noteReport(e *buffer.Entry, holds validity) {
 func (t *Txn) noteUnshownReport(e *buffer.Entry, holds validity) {
 	e.ReportedAt = holds.until
 	t.view.seen.narrow(holds)
+	t.presumed.noteShown(holds.from) // its client learns at least that the row is there
 }
 
 // noteSnapshotRead takes in a row that was read at the snapshot. Where such reads end is not in t.view.seen, since

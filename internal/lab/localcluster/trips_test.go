@@ -38,6 +38,7 @@ func ormLedger(t *testing.T, nodesPerRegion int) *localcluster.Cluster {
 		CREATE TABLE entries (id bigserial PRIMARY KEY, account bigint REFERENCES accounts);
 		CREATE TABLE outbox (id serial PRIMARY KEY, payload text);
 		CREATE TABLE receipts (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+		CREATE TABLE notes (account bigint REFERENCES accounts);
 		CREATE TABLE fees (id int PRIMARY KEY, amount numeric);
 		CREATE ROLE app LOGIN;
 		GRANT ALL ON ALL TABLES IN SCHEMA public TO app;
@@ -66,6 +67,8 @@ func TestAnORMsLedger(t *testing.T) {
 			talkTo(t, c.In(clientsRegion)[0], "admin").expect("ALTER ROLE app SET regionfast.late_unique_checks = on", "")
 			t.Run("duplicates", func(t *testing.T) { duplicatesFail(t, c) })
 			t.Run("trips with late checks", func(t *testing.T) { countTrips(t, c, nodesPerRegion, "on") })
+			// This comes last, since its FOR KEY SHARE adds a trip to every later FOR UPDATE of that table.
+			t.Run("late checks", func(t *testing.T) { lateChecksKeepTheirRules(t, c) })
 		})
 	}
 }
