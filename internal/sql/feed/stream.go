@@ -114,6 +114,8 @@ type stream struct {
 	unanswerable int // bytes that have been sent since the last keepalive
 	buf          []byte
 
+	lastLSN, highestLSN base.Timestamp // of the XLogData messages so far
+
 	// The goroutines share these.
 	sent      atomic.Int64              // every transaction up to this timestamp has been sent
 	lastEnd   atomic.Int64              // of the last transaction that has been sent
@@ -370,6 +372,7 @@ func (st *stream) sendData(lsn base.Timestamp, message []byte) {
 	st.appendNow()
 	st.buf = append(st.buf, message...)
 	st.conn.CopyData(st.buf)
+	st.lastLSN, st.highestLSN = lsn, max(st.highestLSN, lsn)
 	st.unanswerable += len(st.buf)
 	if st.unanswerable >= keepaliveBytes {
 		st.sendKeepalive()
@@ -397,14 +400,24 @@ func (st *stream) sendKeepalive() {
 	st.keepaliveAt = time.Now()
 	st.unanswerable = 0
 	st.buf = append(st.buf[:0], 'k')
-	reached := max(st.slot.sayable(st.decoder.emitted()), st.slot.Confirmed, st.start, base.Timestamp(st.lastEnd.Load()))
-	st.appendPosition(st.slot.Forks.tagged(reached))
+	st.appendPosition(st.slot.Forks.tagged(st.confirmable()))
 	st.appendNow()
 	var replyNow byte
 	if st.silence() > ConsumerTimeout/2 {
 		replyNow = 1
 	}
 	st.conn.CopyData(append(st.buf, replyNow))
+}
+
+// confirmable returns the position for a keepalive. psycopg2 and pgjdbc confirm it by themselves, if their application
+// has confirmed the LSN of the last message. That shows nothing if an earlier message had a higher one, as before the
+// description of a table or within a large transaction. The keepalive then names only what the consumer already has.
+func (st *stream) confirmable() base.Timestamp {
+	stored := max(st.slot.Confirmed, st.start)
+	if st.lastLSN < st.highestLSN {
+		return stored
+	}
+	return max(stored, st.slot.sayable(st.decoder.emitted()), base.Timestamp(st.lastEnd.Load()))
 }
 
 func (st *stream) silence() time.Duration { return time.Since(*st.heardAt.Load()) }
