@@ -120,10 +120,10 @@ func (s *Session) replanning(run func() error) error {
 			return err
 		}
 		s.out.takeBack(s.client, s.out.unsentFrom+earlier)
-		if s.txn.key != from.state.key { // the next run may make up another
-			s.txn.kv.RollbackTo(s.txn.keyAt)
+		if t := &s.txn; t.key != from.state.key && t.doomed == nil { // it has written a key, and may make up another
+			t.kv.RollbackTo(t.keyAt)
+			t.statementState = from.state
 		}
-		s.txn.statementState = from.state
 		from.lasting.restore(s)
 		s.pin.Restart()
 	}

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"bytes"
 	"context"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -154,4 +156,21 @@ func TestATransactionOutlastsASchemaChangeThatTimesOutUnderASavepoint(t *testing
 			checkIndexes(a, db, "entries")
 		})
 	}
+}
+
+func TestAnAnnouncementThatOutlastsItsGraceGivesTheCommitAConflict(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		a, hook := meddled(t, memkv.New())
+		a.must("CREATE TABLE entries (id int PRIMARY KEY, ref int)", "INSERT INTO entries SELECT i, i FROM generate_series(1, 5000) i")
+		hook.before = func() {
+			if bytes.Contains(debug.Stack(), []byte(".enforce(")) {
+				time.Sleep(2 * graceOfAnnouncement)
+			}
+		}
+		a.must("BEGIN", "SAVEPOINT s", "SET LOCAL statement_timeout = 100")
+		a.expect("CREATE UNIQUE INDEX ON entries (ref)", "ERROR 57014")
+		hook.before = nil
+		a.must("ROLLBACK TO s")
+		a.expect("COMMIT", "ERROR 40001")
+	})
 }
