@@ -251,6 +251,17 @@ func (w laggard) IsLarge() bool {
 }
 
 func (w laggard) Ready(bytes int, p catchup.Priority) bool {
+	return w.startSnapshotIfNeeded() && (w.follower.snapshot == nil || w.follower.snapshot.Ready(bytes, p))
+}
+
+func (w laggard) Prepare(bytes int, p catchup.Priority) {
+	if w.startSnapshotIfNeeded() && w.follower.snapshot != nil {
+		w.follower.snapshot.Prepare(bytes, p)
+	}
+}
+
+// startSnapshotIfNeeded reports false if the follower must wait for another snapshot to end.
+func (w laggard) startSnapshotIfNeeded() bool {
 	l, f := w.leader, w.follower
 	if f.snapshot == nil && l.lacksLog(f) && !l.spared(f) && !l.awaitsCopy(f) {
 		if l.shard.sender.Full() {
@@ -258,7 +269,7 @@ func (w laggard) Ready(bytes int, p catchup.Priority) bool {
 		}
 		f.snapshot = l.r.startSnapshot(f.id, f)
 	}
-	return f.snapshot == nil || f.snapshot.Ready(bytes, p)
+	return true
 }
 
 func (w laggard) Feed(bytes int) (spent int, more bool) {

@@ -39,6 +39,7 @@ const longestTurn, restPerTurn, longestRest = 2 * time.Millisecond, 3, 200 * tim
 // Links is the node's way to each other node for catching up, which its shards share.
 type Links struct {
 	Receiver     catchup.Receiver
+	read         readBudget
 	mu           sync.Mutex
 	byNode       map[base.NodeID]*nodeFlow
 	greetingRate float64 // for each of them, as in loop.Throttle
@@ -178,6 +179,8 @@ type Waiter interface {
 	IsLarge() bool
 	// Ready reports whether it can use a turn of about so many bytes now. If not, the shard is woken when it can.
 	Ready(bytes int, p catchup.Priority) bool
+	// Prepare is Ready for a waiter that is behind others.
+	Prepare(bytes int, p catchup.Priority)
 	// Feed uses a turn of about so many bytes. It returns what that cost, and whether it stays in line.
 	Feed(bytes int) (spent int, more bool)
 }
@@ -295,7 +298,7 @@ func (ln *shardQueue) ready(bytes int, p catchup.Priority) bool {
 	ready := waiters[0].Ready(bytes, p)
 	for i := 1; i < min(len(waiters), waitersAhead) && !waiters[i-1].IsLarge() && !waiters[i].IsLarge(); i++ {
 		if waiters[i].Waits(p) {
-			waiters[i].Ready(bytes, p)
+			waiters[i].Prepare(bytes, p)
 		}
 	}
 	return ready

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/env"
 )
 
@@ -29,6 +30,7 @@ const (
 // reader is a shard's task. It runs only while it has work.
 type reader struct {
 	env.Shard
+	budget *readBudget // the node's
 
 	mu      sync.Mutex // also guards each readAhead
 	line    []*readAhead
@@ -40,13 +42,23 @@ type reader struct {
 type readAhead struct {
 	export *mvcc.Export
 
-	chunkBytes int
-	urgent     bool // a majority needs it, so the task does not rest
-	chunks     []rowChunk
-	bytes      int  // of those
-	inLine     bool // or being read
-	ended      bool
+	demand
+	chunks []rowChunk
+	bytes  int  // of those
+	inLine bool // or being read
+	ended  bool
 }
+
+// demand is how a snapshot's shard has last asked for its rows.
+type demand struct {
+	lane
+	chunkBytes  int
+	first       bool // in its line
+	flowIsSpent bool // its flow has yet to pay for what it has sent
+}
+
+// isUrgent reports whether a majority needs the snapshot, so that the task does not rest.
+func (d demand) isUrgent() bool { return d.priority == catchup.Needed }
 
 type rowChunk struct {
 	rows []byte
@@ -57,13 +69,12 @@ func (a *readAhead) wantsMore() bool {
 	return !a.ended && (len(a.chunks) < chunksAhead || a.bytes < bytesAhead && len(a.chunks) < mostChunksAhead)
 }
 
-// ready has further chunks read, of about a size, and reports whether one is there.
-func (r *reader) ready(a *readAhead, chunkBytes int, urgent bool) bool {
+// ready has further chunks read, and reports whether one is there.
+func (r *reader) ready(a *readAhead, d demand) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a.chunkBytes = chunkBytes
-	a.urgent = urgent
-	if a.wantsMore() && !a.inLine {
+	a.demand = d
+	if !a.inLine && r.mayRead(a) {
 		r.enqueue(a)
 	}
 	if len(r.line) > 0 && !r.running {
@@ -73,9 +84,13 @@ func (r *reader) ready(a *readAhead, chunkBytes int, urgent bool) bool {
 	return len(a.chunks) > 0
 }
 
+func (r *reader) mayRead(a *readAhead) bool {
+	return a.wantsMore() && r.budget.allows(a, r.Config.Host.Now())
+}
+
 func (r *reader) enqueue(a *readAhead) {
 	a.inLine = true
-	if a.urgent {
+	if a.isUrgent() {
 		r.line = slices.Insert(r.line, 0, a)
 	} else {
 		r.line = append(r.line, a)
@@ -92,6 +107,7 @@ func (r *reader) take(a *readAhead) (_ rowChunk, ok bool) {
 	next := a.chunks[0]
 	a.chunks = slices.Delete(a.chunks, 0, 1)
 	a.bytes -= len(next.rows)
+	r.budget.release(a, len(next.rows))
 	return next, true
 }
 
@@ -100,6 +116,8 @@ func (r *reader) end(a *readAhead) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a.ended = true
+	r.budget.release(a, a.bytes)
+	a.chunks, a.bytes = nil, 0
 	if !a.inLine {
 		a.export.Close()
 	}
@@ -147,11 +165,13 @@ func (r *reader) next() (_ *readAhead, chunkBytes int, urgent bool) {
 	for len(r.line) > 0 {
 		a := r.line[0]
 		r.line = slices.Delete(r.line, 0, 1)
-		if !a.ended {
+		if a.ended {
+			a.export.Close()
+		} else if r.mayRead(a) { // the reads before it may have used the budget up
 			r.current = a
-			return a, a.chunkBytes, a.urgent
+			return a, a.chunkBytes, a.isUrgent()
 		}
-		a.export.Close()
+		a.inLine = false
 	}
 	r.running = false
 	return nil, 0, false
@@ -161,13 +181,16 @@ func (r *reader) next() (_ *readAhead, chunkBytes int, urgent bool) {
 func (r *reader) add(a *readAhead, c rowChunk) (first bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a.chunks = append(a.chunks, c)
-	a.bytes += len(c.rows)
+	if !a.ended {
+		a.chunks = append(a.chunks, c)
+		a.bytes += len(c.rows)
+		r.budget.add(len(c.rows))
+	}
 	a.ended = a.ended || c.last
 	a.inLine = false
 	if a.ended {
 		a.export.Close()
-	} else if a.wantsMore() {
+	} else if r.mayRead(a) {
 		r.enqueue(a)
 	}
 	return len(a.chunks) == 1

@@ -58,7 +58,7 @@ type Sender struct {
 
 // NewSender returns the sender of the shard that has some flows.
 func NewSender(flows *Flows) *Sender {
-	return &Sender{Shard: flows.Shard, flows: flows, reader: reader{Shard: flows.Shard}}
+	return &Sender{Shard: flows.Shard, flows: flows, reader: reader{Shard: flows.Shard, budget: &flows.links.read}}
 }
 
 // Full reports whether no snapshot can start until another has ended.
@@ -123,9 +123,17 @@ func (o *Outgoing) Waits(catchup.Priority) bool { return !o.AllSent() }
 func (o *Outgoing) IsLarge() bool { return false }
 
 // Ready implements Waiter.
-func (o *Outgoing) Ready(bytes int, p catchup.Priority) bool {
-	s := o.sender
-	return o.AllSent() || s.reader.ready(o.rows, min(rowBytesPerSent*bytes, s.Config.Limits.ChunkBytes), p == catchup.Needed)
+func (o *Outgoing) Ready(bytes int, p catchup.Priority) bool { return o.askForRows(bytes, p, true) }
+
+// Prepare implements Waiter.
+func (o *Outgoing) Prepare(bytes int, p catchup.Priority) { o.askForRows(bytes, p, false) }
+
+func (o *Outgoing) askForRows(bytes int, p catchup.Priority, first bool) (ready bool) {
+	s, to := o.sender, o.to.Node()
+	return o.AllSent() || s.reader.ready(o.rows, demand{
+		lane: lane{to, p}, chunkBytes: min(rowBytesPerSent*bytes, s.Config.Limits.ChunkBytes), first: first,
+		flowIsSpent: p != catchup.Needed && s.flows.flowTo(to).nodeFlow.Overdrawn(s.Loop.Now),
+	})
 }
 
 // rowBytesPerSent is about how much a chunk shrinks as it is packed.

@@ -157,6 +157,7 @@ type coldLog struct {
 func (coldLog) Waits(catchup.Priority) bool      { return true }
 func (coldLog) IsLarge() bool                    { return false }
 func (coldLog) Ready(int, catchup.Priority) bool { return true }
+func (coldLog) Prepare(int, catchup.Priority)    {}
 
 func (l coldLog) Feed(int) (spent int, more bool) {
 	l.host.now += time.Millisecond
@@ -202,10 +203,10 @@ func TestRowsAreReadBesideTheShardAndOnlyALittleAhead(t *testing.T) {
 	h := &steppedHost{now: time.Hour}
 	shard.Config.Host = h
 	shard.Loop.Init(shard.Config, host.ShardPort, workerpool.New(h, 1).Add(nil))
-	r := reader{Shard: shard}
+	r := reader{Shard: shard, budget: new(readBudget)}
 	ahead := &readAhead{export: rows.Export(base.Everything)}
 	defer r.end(ahead)
-	if r.ready(ahead, 1, false) || len(h.tasks) != 1 {
+	if r.ready(ahead, demand{chunkBytes: 1, first: true}) || len(h.tasks) != 1 {
 		t.Fatalf("the shard has read %d chunks, and started %d tasks", len(ahead.chunks), len(h.tasks))
 	}
 	h.tasks[0]()
