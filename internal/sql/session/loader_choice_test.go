@@ -81,8 +81,8 @@ func TestACopyGoesRowByRowOnlyIfBlocksDoNotSuitIt(t *testing.T) {
 	}{
 		"a stall":          {[]error{kv.ErrWrongAssumption}, 2},
 		"a conflict":       {[]error{kv.ErrConflict}, 2},
-		"a locked key":     {[]error{&kv.OccupiedError{InUse: []base.Key{"k"}}}, 1},
-		"a taken key":      {[]error{&kv.OccupiedError{Taken: []base.Key{"k"}}}, 1},
+		"a locked key":     {[]error{&kv.OccupiedError{InUse: []base.Key{"k"}}}, 2},
+		"a taken key":      {[]error{&kv.OccupiedError{Taken: []base.Key{"k"}}}, 2},
 		"a rival for good": {[]error{kv.ErrWrongAssumption, kv.ErrConflict, kv.ErrConflict}, 2},
 	} {
 		_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, v int)", "INSERT INTO t VALUES (-1, 0, 0)")

@@ -95,7 +95,7 @@ func (ld *bulkLoader) copyFrom(n *pg.CopyStmt, options copyio.Options, source st
 		return 0, err
 	case route == inBlocks:
 		rows, err = in.ingestAll(p)
-		in.data.blocksFailed = err != nil
+		in.data.blocksError = err
 		return rows, err
 	case route == intoNewSpace:
 		return in.loadAll(p, func(scope catalog.Scope) (*exec.Plan, error) {

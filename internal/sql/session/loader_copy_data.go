@@ -20,7 +20,7 @@ type copyData struct {
 	next, offset int      // the chunk to read, and the place in it
 	bytes, lines int      // of all that has been kept
 	taken        int64    // by Read, since the last rewind
-	blocksFailed bool     // a run by the route inBlocks has failed before its commit
+	blocksError  error    // with which the last run by the route inBlocks has failed before its commit
 
 	// letsGo, if not nil, is asked before more is kept. If it says so, the data can no longer be rewound.
 	letsGo  func() bool

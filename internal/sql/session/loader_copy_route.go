@@ -70,10 +70,13 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	}
 
 	suitsBlocks := alone && !takes(min(2*sizes.oneStatement, sizes.oneCommit), perBlockRow)
-	// After a commit has found some keys in use, the next run should wait for their locks, or find the first at fault.
-	// The same route suits rows that have turned out to be scattered. It takes several times the memory, so it does not
-	// follow a commit that has merely been refused once: a stall refuses all of the node's COPYs together.
-	prefersInserts := data.blocksFailed || s.runner.foundKeysOccupied() || s.runner.keepsLosing()
+	// Inserts suit rows that have turned out to be scattered, or whose keys others keep using. They take several times
+	// the memory, so they follow neither an error in the data (see loader_copy_duplicates.go), nor a commit that has
+	// merely been refused once: a stall refuses all of the node's COPYs together.
+	prefersInserts := s.runner.keepsLosing() && s.runner.lastOccupied().Taken == nil
+	if data.blocksError != nil {
+		prefersInserts = !isOfData(data.blocksError)
+	}
 	switch suitsInserts := !takes(sizes.oneCommit, perInsert); {
 	case suitsBlocks && !(prefersInserts && suitsInserts):
 		in.hasOtherRoute = suitsInserts
@@ -290,15 +293,21 @@ func (in *copyInput) sinkAll(p *exec.Plan, sink *bulk.Sink, flush func() error) 
 // ingestAll is the route inBlocks.
 func (in *copyInput) ingestAll(p *exec.Plan) (int64, error) {
 	s := in.s
+	if err := in.awaitKeysInUse(); err != nil {
+		return 0, err
+	}
 	sink := s.loader.newBlockSink(p)
 	var share budget.Share // until the transaction counts them
 	defer share.Release(&s.account)
+	described := func(err error) error { return in.described(p, err) }
 	rows, err := in.sinkAll(p, sink, func() error { return s.loader.coverBlocks(&share, sink) })
 	if err != nil {
-		return 0, err
+		return 0, described(in.firstError(sink, sink.To.Sort, err))
 	}
-	described := func(err error) error { return in.described(p, err) }
 	runs, err := s.loader.ingest(sink, s.Txn().Savepoint(), described)
+	if err != nil || s.runner.foundKeysOccupied() {
+		err = in.firstError(sink, func() []sorted.Run { return runs }, err)
+	}
 	if err == nil && in.hasOtherRoute && slices.ContainsFunc(runs, s.loader.isScattered) {
 		return 0, errCopyScattered
 	}

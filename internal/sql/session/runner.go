@@ -46,14 +46,15 @@ type attempt struct {
 	gateWait    gateWait
 	job         batchJob
 
-	lone         bool      // see isLone
-	portable     bool      // its session could be shipped when it began
-	leftQueue    bool      // it is shipped only because of a queue for locks
-	keyed        bool      // it has an idempotency key
-	lockingSince time.Time // when its latest run began, if it has misguessed
-	deadline     time.Time // of a lone statement, whose timeout covers all attempts
-	keysInUse    bool      // a run has found some keys of its blocks locked, so the next had better wait for them
-	keysOccupied bool      // it has found some locked or taken
+	lone         bool             // see isLone
+	portable     bool             // its session could be shipped when it began
+	leftQueue    bool             // it is shipped only because of a queue for locks
+	keyed        bool             // it has an idempotency key
+	lockingSince time.Time        // when its latest run began, if it has misguessed
+	deadline     time.Time        // of a lone statement, whose timeout covers all attempts
+	keysInUse    bool             // a run has found some keys of its blocks locked, so the next had better wait for them
+	keysOccupied bool             // it has found some locked or taken
+	occupied     kv.OccupiedError // the keys that were named to the latest such run
 	// lockTimeout is that of the statement which has found a table closed. The transaction itself may have set it.
 	lockTimeout time.Duration
 	// retry is the last transaction, if the next is to take its place: see kv.Options.Retry.
@@ -152,11 +153,13 @@ func (r *runner) noteClosed(lockTimeout time.Duration) { r.attempt.lockTimeout =
 // noteOccupied follows a commit that has found some keys of its blocks not vacant.
 func (r *runner) noteOccupied(occupied *kv.OccupiedError) {
 	r.attempt.keysOccupied = true
+	r.attempt.occupied = *occupied
 	r.attempt.keysInUse = r.attempt.keysInUse || occupied.Taken == nil
 }
 
-func (r *runner) foundKeysOccupied() bool { return r.attempt.keysOccupied }
-func (r *runner) foundKeysInUse() bool    { return r.attempt.keysInUse }
+func (r *runner) foundKeysOccupied() bool        { return r.attempt.keysOccupied }
+func (r *runner) lastOccupied() kv.OccupiedError { return r.attempt.occupied }
+func (r *runner) foundKeysInUse() bool           { return r.attempt.keysInUse }
 
 // noteKey follows the setting of an idempotency key.
 func (r *runner) noteKey() { r.attempt.keyed = true }
