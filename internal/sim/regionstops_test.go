@@ -51,12 +51,16 @@ func naming(named *base.Timestamp) *order {
 // mustWakeAbove fails unless a woken node's first snapshot is above what another has seen as past until then.
 func (c *cluster) mustWakeAbove(woken, other *node) {
 	c.wakeTo(woken)
-	past := other.Clock().Past()
+	c.mustBeAbove(woken, other.Clock().Past())
+}
+
+// mustBeAbove fails unless a node's next snapshot is above a timestamp.
+func (c *cluster) mustBeAbove(n *node, past base.Timestamp) {
 	var named base.Timestamp
-	k := c.send(woken, naming(&named))
-	c.within(2*recovery, "the woken node answers", k.ended)
+	k := c.send(n, naming(&named))
+	c.within(2*recovery, "it answers", k.ended)
 	if k.err != nil || named < past {
-		c.fail("%v names a time that is %v below what is past (%v)", woken, past.Sub(named), k.err)
+		c.fail("%v names a time that is %v below what is past (%v)", n, past.Sub(named), k.err)
 	}
 }
 

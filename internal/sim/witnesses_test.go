@@ -464,3 +464,37 @@ func TestAStaleReadKeepsItsBoundIfTwoOfThreeStopAndTheThirdRestarts(t *testing.T
 		})
 	}
 }
+
+// Two of four machines have three seats, and stop. The new process takes their time, while the fourth goes by old replies.
+func TestTwoOfFourNodesWakeAboveTheFourthIfTheThirdRestarts(t *testing.T) {
+	for asker := range 3 {
+		runScenario(t, shaped("aaaa"), func(c *cluster) {
+			c.pass(4 * second)
+			nodes := c.byTimeSeats()
+			c.Partition(ids(nodes[:3]), ids(nodes[3:]), world.Drop)
+			c.freezeAll(nodes[:2], 5*second)
+			c.kill(nodes[2])
+			c.pass(4900 * ms)
+			c.start(nodes[2])
+			c.wakeTo(nodes[0])
+			c.mustBeAbove(nodes[asker], nodes[3].Clock().Past())
+		})
+	}
+}
+
+// The third goes by its old replies until it is killed.
+func TestTwoOfThreeNodesWakeAboveWhatTheThirdSawBeforeItRestarted(t *testing.T) {
+	for asker := range 3 {
+		runScenario(t, shaped("aaa"), func(c *cluster) {
+			c.pass(4 * second)
+			nodes := c.byTimeSeats()
+			c.freezeCutOff(5*second, 0, nodes[:2]...)
+			c.pass(4900 * ms)
+			past := nodes[2].Clock().Past()
+			c.kill(nodes[2])
+			c.start(nodes[2])
+			c.wakeTo(nodes[0])
+			c.mustBeAbove(nodes[asker], past)
+		})
+	}
+}

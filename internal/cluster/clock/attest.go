@@ -45,7 +45,7 @@ func (s *Service) Attesters(passedOver [Seats]bool) (pair [witnessesNeeded]Attes
 		nodes = append(nodes, pair[i].Process.Node)
 		machines = append(machines, nearest.reply.machine)
 	}
-	return pair, s.rounds.panel.admits(pair) && !s.m.isUnproven(own.Latest)
+	return pair, s.rounds.panel.admits(pair) && !s.m.isUnproven(own.Latest) && own.Latest >= s.m.newUntil()
 }
 
 // machineOf says which machine a run of a node is on.
@@ -97,7 +97,7 @@ func (s *Service) Attest(sharesMachine bool) (base.Timestamp, bool) {
 	if !ok || now.Latest.Sub(now.Earliest) > widestAttested || sharesMachine && !s.knowsNoOtherMachine(now.Latest) {
 		return 0, false
 	}
-	if s.m.isUnproven(now.Latest) {
+	if s.m.isUnproven(now.Latest) || now.Latest < s.m.newUntil() {
 		return 0, false
 	}
 	return s.m.abovePast(s.cfg.Monotonic(), now.Latest), true

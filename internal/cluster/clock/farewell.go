@@ -29,6 +29,10 @@ func (s *Service) takeFarewell(from base.Process, farewell timeAnswer) {
 	defer s.mu.Unlock()
 	s.m.loans.end(from.Node)
 	s.m.loansAbroad.end(from)
+	if c := s.m.contacts[from.Node]; c.loan.run == from.Incarnation {
+		c.loan.until = 0
+		s.m.contacts[from.Node] = c
+	}
 	s.rounds.panel.gone = from
 	s.tendBy(s.cfg.Monotonic())
 }

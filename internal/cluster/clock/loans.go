@@ -75,11 +75,12 @@ func (l *loansAbroad) end(of base.Process) {
 }
 
 // lend notes that a poller may go by a reply.
-func (m *machine) lend(to base.Process, poll, reply *message) {
+func (m *machine) lend(to base.Process, c *contact, poll, reply *message) {
 	if reply.speaking == 0 || !poll.fit && !poll.borrows { // one that hears no reply would go on asking for ever
 		return
 	}
-	m.loans.note(loan{to.Node, poll.machine, reply.counter.Add(outlastExpiry)}, m.host)
+	c.loan.run, c.loan.until = to.Incarnation, reply.counter.Add(outlastExpiry)
+	m.loans.note(loan{to.Node, poll.machine, c.loan.until}, m.host)
 	if !m.shareRegion(to.Node, m.self.Node) {
 		m.loansAbroad.note(to, reply.counter)
 	}

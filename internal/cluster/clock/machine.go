@@ -186,10 +186,11 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 	changed := m.learn(now, &msg.servers)
 	c := m.contacts[from.Node]
 	switch {
+	case !msg.isReply && m.keepsWaiting(now, from, msg):
 	case !msg.isReply:
 		c.noteFit(now, msg.fit)
 		reply := m.answer(now, from, msg.run, msg.asked)
-		m.lend(from, msg, &reply)
+		m.lend(from, &c, msg, &reply)
 		if msg.bootsDigest != m.stored.boots.digest() {
 			reply.boots = m.stored.boots
 		}

@@ -27,6 +27,11 @@ type contact struct {
 	fitSince, fitUntil time.Duration
 	reply              *message      // the newest
 	quickest           time.Duration // the shortest round trip to it in this run
+
+	loan struct { // the last to it: see keepsWaiting
+		run   uint32
+		until base.Timestamp
+	}
 }
 
 func (c contact) answers(now time.Duration) bool { return c.reply != nil && now < c.reply.asked+expiry }

@@ -256,6 +256,9 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 	}
 	self := testimony{timeAnswer: s.ownAnswer(own.Latest), from: s.cfg.Self.Node, process: s.cfg.Self.Incarnation}
 	needed, enough := r.panel.choose(self, counting)
+	if enough && r.panel.needsFourthNode(self, counting[:needed]) {
+		needed, enough = len(counting), r.panel.hasAllOfFour(counting)
+	}
 	if !enough || r.panel.awaitsLoan(self, counting[:needed]) {
 		return false
 	}
@@ -291,6 +294,7 @@ func (s *Service) ownAnswer(latest base.Timestamp) timeAnswer {
 	if end := m.setbacks.earlierLoansEnd(); end > answer.steadySince && m.otherRegionKeepsTime() {
 		answer.steadySince = min(end, latest)
 	}
+	answer.steadySince = max(answer.steadySince, min(m.newUntil(), latest))
 	return answer
 }
 

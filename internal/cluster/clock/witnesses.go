@@ -39,6 +39,7 @@ type panel struct {
 	met      []uint64      // the first few other machines that it has ever heard time from
 	gone     base.Process  // the last to say farewell, until its node is back
 	borrower base.NodeID   // the last whose loan has held the node up, or zero
+	ofFour   []base.NodeID // the other holders, if four nodes hold the seats: see newcomers.go
 	circle
 
 	// See abroad.go.
@@ -81,7 +82,12 @@ func (p *panel) seat(now time.Duration, m *machine) {
 	p.machines = p.machines[:0]
 	p.homeServers = p.homeServers[:0]
 	p.hearsFarMachine = false
+	p.ofFour = p.ofFour[:0]
+	fourHold := m.holdingNodes() == Seats-1
 	for i, t := range m.holders {
+		if fourHold && t.node != m.self.Node {
+			p.ofFour = appendNew(p.ofFour, t.node)
+		}
 		v := &m.views[i]
 		if t.node == p.gone.Node || !v.speaks(now) {
 			continue
@@ -181,9 +187,12 @@ func (p *panel) awaitsLoan(own testimony, chosen []testimony) bool {
 	nodes, machines := append(nodeRoom[:0], own.from), append(machineRoom[:0], own.machine)
 	allHaveTime := true
 	for i := range chosen {
+		allHaveTime = allHaveTime && chosen[i].hasTime
+		if chosen[i].steadySince == 0 { // it has never had time, and knows nothing of what its predecessor has seen
+			continue
+		}
 		nodes = append(nodes, chosen[i].from)
 		machines = appendNew(machines, chosen[i].machine)
-		allHaveTime = allHaveTime && chosen[i].hasTime
 	}
 	fewNodes := len(nodes) <= witnessesNeeded || !allHaveTime
 	fewMachines := len(machines) <= witnessesNeeded
@@ -227,6 +236,9 @@ func (p *panel) steadySince(chosen []testimony, present base.Timestamp) (since b
 // candidates adds those to a list whom a node asks when it looks for witnesses. Each turn has other neighbours.
 func (p *panel) candidates(list []base.NodeID, turn int) []base.NodeID {
 	for _, holder := range p.holders {
+		list = appendNew(list, holder)
+	}
+	for _, holder := range p.ofFour {
 		list = appendNew(list, holder)
 	}
 	if p.needsAbroad() {
