@@ -145,3 +145,78 @@ func TestLocksOfAnyNumberOutliveChangesOfTheirRanges(t *testing.T) {
 		})
 	}
 }
+
+// Writers lock a row, leave it as it is, and add an event. Readers take the lock after they have read or written, and
+// must then be shown every event that had been acknowledged, or else fail.
+func TestReadsUnderALockShowAllEarlierCommitsThroughFaults(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustCommit(setting(10, "a0", "f0"))
+		var events []base.Key
+		var writers []*call
+		checked := 0
+		reader := func() *order {
+			var due []base.Key
+			noteDue := func(*session) error {
+				due = nil
+				for i, k := range writers {
+					if k.done && k.err == nil {
+						due = append(due, events[i])
+					}
+				}
+				return nil
+			}
+			byKey := c.oneIn(2)
+			var shown int
+			read := func(s *session) (err error) {
+				shown, err = countRows(s, due, byKey)
+				return err
+			}
+			check := func(*session) error { // which runs only once the read has been validated
+				if shown < len(due) {
+					c.fail("a reader was shown %d of %d events", shown, len(due))
+				}
+				checked += len(due)
+				return nil
+			}
+			earlier := oneOf(c.rand, getting("f0"), inTurn(getting("f0"), overwriting(base.Key(fmt.Sprint("x", len(events))))))
+			lock := oneOf(c.rand, onlyLocking, sharing, adding("a0"))
+			return &order{prompt: true, limited: true, abandon: true, statements: []statement{
+				earlier, pausing(c.upTo(second)), noteDue, lock, read, check,
+			}}
+		}
+		end := c.Now() + 15*second
+		for _, n := range c.nodes[:2] {
+			c.keepSendingOneOf(n, end, reader)
+		}
+		var write func()
+		write = func() {
+			if n := oneOf(c.rand, c.nodes...); n.up() {
+				event := base.Key(fmt.Sprintf("y%06d", len(events)))
+				events = append(events, event)
+				writers = append(writers, c.send(n, oneOf(c.rand, waysToRun...)(onlyLocking, overwriting(event))))
+			}
+			if c.Now() < end {
+				c.After(c.upTo(2*second), write)
+			}
+		}
+		write()
+		c.within(patience, "a reader is shown an event", func() bool { return checked > 0 })
+		storm(c)
+		c.pass(max(end-c.Now(), 0) + 3*second)
+	})
+}
+
+// countRows returns how many of some events a transaction sees, by their keys or by a scan.
+func countRows(s *session, events []base.Key, byKey bool) (count int, _ error) {
+	if !byKey {
+		rows, err := kv.ScanAll(s.ctx, s.txn, base.Prefix("y0"))
+		rows = slices.DeleteFunc(rows, func(p kv.Pair) bool { return !slices.Contains(events, p.Key) })
+		return len(rows), err
+	}
+	ops := make([]kv.Op, len(events))
+	for i, key := range events {
+		ops[i].Key = key
+	}
+	err := s.txn.Do(s.ctx, ops)
+	return len(slices.DeleteFunc(ops, func(op kv.Op) bool { return op.Row == nil })), err
+}

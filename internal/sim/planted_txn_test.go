@@ -156,6 +156,8 @@ var _ = plant([]plantedBug{
 	{"a sharer draws speculatively", "NoLowerIdCommits", "kv/txn/share.go", "if len(s.sinceDraw) > 0 {",
 		"if s.sinceDraw = nil; false {"},
 	{"a sharer leaves no mark", "ASpeculativeLocker", "kv/txn/share.go", "!ok || !own.Put {", "ok && !own.Put {"},
+	{"a writer's reads miss a lock's holder", "ReadsUnderALockShowAll", "kv/txn/afterlock.go", "&& t.followsLocks()",
+		"&& t.followsLocks() && !t.buf.HasWrites()"},
 	{"a mark confirms no lock", "AMarkFailsIfItsLock", "kv/txn/marks.go", "else if err := t.confirmLocks(ctx, false); err != nil", "else if false"},
 	{"a mark leaves no place", "AMarkHoldsThroughAFailover", "kv/txn/marks.go", "if hasDrawn || len(rows) > manyClaims {", "if hasDrawn || true {"},
 	{"a hidden lock is not confirmed", "ReadsBesideAHiddenLock", "kv/txn/habits.go", "if !t.locks.hasHidden {", "if true {"},
