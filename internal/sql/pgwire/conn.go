@@ -50,6 +50,7 @@ type conn struct {
 	settled      atomic.Bool   // its session has something that a new one would lack
 	inTLS        atomic.Bool   // its request for TLS has been granted
 	terminated   atomic.Bool   // by pg_terminate_backend
+	interrupted  atomic.Bool   // so its writes have a deadline
 	progress     atomic.Uint64 // odd while a batch runs
 	lastProgress atomic.Uint64 // what watchForHangUps saw last
 	vigil        vigil
@@ -87,9 +88,10 @@ func (c *conn) wakeIfAtRest() {
 	}
 }
 
-// interrupt ends whatever the connection is doing, leaving it time to say why.
+// interrupt ends whatever the connection is doing, leaving it time to say why. A second call does not add to that time.
+// The context cannot tell whether this is the first, since a hang-up cancels it too, and that ends no write.
 func (c *conn) interrupt() {
-	if c.ctx.Err() == nil {
+	if !c.interrupted.Swap(true) {
 		c.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
 	}
 	c.cancel(nil)
