@@ -99,3 +99,6 @@ func Superseded(active, newest Version) error {
 	return fmt.Errorf("the cluster has version %d, and this binary reads only up to %d; a finalized upgrade cannot be "+
 		"undone, so use a newer one: the release that the cluster's nodes run", active, newest)
 }
+
+// KeyUsers has the row of an idempotency key name the database and the roles that have used it.
+const KeyUsers Version = 26

@@ -125,7 +125,7 @@ func (t *txn) prepare(ctx context.Context) error {
 	}
 	switch {
 	case t.keyUsed():
-		return kv.ErrKeyUsed
+		return t.errKeyUsed()
 	case t.db.changedSince(t.reads, t.snapshot),
 		slices.ContainsFunc(t.declined, func(w write) bool { return !w.delta.Fits(t.db.read(w.key, t.db.now).row) }):
 		return kv.ErrConflict

@@ -43,7 +43,8 @@ type txn struct {
 
 	declined []write // for each change that failed a test, that it still would
 
-	key base.Key // the idempotency key, if any
+	key    base.Key // the idempotency key, if any
+	keyRow []byte
 	// ahead says that a change was answered from a row that is newer than the snapshot, and differently than it allows.
 	ahead bool
 
@@ -171,7 +172,7 @@ func (t *txn) Statement(_ context.Context, run func() error) error {
 		t.db.mu.Lock()
 		defer t.db.mu.Unlock()
 		if t.keyUsed() {
-			return kv.ErrKeyUsed
+			return t.errKeyUsed()
 		}
 		return err
 	}
@@ -200,7 +201,7 @@ func (t *txn) validate() error {
 		return nil
 	}
 	if t.keyUsed() && !t.options.Optimistic {
-		return kv.ErrKeyUsed
+		return t.errKeyUsed()
 	}
 	if t.fixed || t.db.changedSince(t.reads, t.snapshot) {
 		return kv.ErrConflict
@@ -212,6 +213,8 @@ func (t *txn) validate() error {
 
 func (t *txn) keyUsed() bool { return t.key != "" && t.db.read(t.key, t.db.now).row != nil }
 
+func (t *txn) errKeyUsed() error { return kv.KeyUsed(t.db.read(t.key, t.db.now).row, t.keyRow) }
+
 // moveUp brings the snapshot to the present, if what was read allows it.
 func (t *txn) moveUp() error {
 	earlier := len(t.reads)
@@ -219,7 +222,7 @@ func (t *txn) moveUp() error {
 		earlier = t.statementReads
 	}
 	if t.keyUsed() && !t.options.Optimistic {
-		return kv.ErrKeyUsed
+		return t.errKeyUsed()
 	}
 	if t.fixed || t.db.changedSince(t.reads[:earlier], t.snapshot) {
 		return kv.ErrConflict
@@ -505,13 +508,14 @@ func (t *txn) UseKey(_ context.Context, key base.Key, value []byte) error {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
 	t.key = key
+	t.keyRow = value
 	if !t.options.Optimistic {
 		if err := t.forgoSpeculation(); err != nil {
 			return err
 		}
 		t.db.stats.Trips++
 		if t.keyUsed() {
-			return kv.ErrKeyUsed
+			return t.errKeyUsed()
 		}
 	}
 	t.Put(key, value) // and so undone with other writes

@@ -26,7 +26,7 @@ func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
 			return err
 		} else if ops[0].Row != nil {
 			t.c.heat.Repeats.Note(true)
-			return kv.ErrKeyUsed
+			return kv.KeyUsed(ops[0].Row, value)
 		}
 	}
 	t.key = t.buf.Entry(key)
@@ -66,7 +66,7 @@ func (t *Txn) readKey(ctx context.Context, call *route.Call, at base.Timestamp) 
 	call.Items = append(call.Room(1), rpc.Item{Key: t.key.Key})
 	return t.call(ctx, call, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Rows[0].Row != nil {
-			return kv.ErrKeyUsed
+			return kv.KeyUsed(reply.Rows[0].Row, t.key.Row)
 		}
 		return nil
 	})
@@ -91,9 +91,10 @@ func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
 	t.c.keyLookUps.Add(1)
 	call := route.NewCall(rpc.Get)
 	call.BeforePrepares = true
-	if err := t.readKey(ctx, call, now.Latest); !errors.Is(err, kv.ErrKeyUsed) {
-		return err
+	used := t.readKey(ctx, call, now.Latest)
+	if !errors.Is(used, kv.ErrKeyUsed) {
+		return used
 	}
 	_, err = t.now(ctx) // as after any refusal
-	return cmp.Or(err, kv.ErrKeyUsed)
+	return cmp.Or(err, used)
 }

@@ -81,7 +81,7 @@ func (t *Txn) useKeyAsMember(ctx context.Context, key base.Key, value []byte) er
 	if err := t.Do(ctx, ops); err != nil {
 		return err
 	} else if ops[0].Row != nil {
-		return kv.ErrKeyUsed
+		return kv.KeyUsed(ops[0].Row, value)
 	}
 	t.Put(key, value)
 	return nil

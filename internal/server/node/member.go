@@ -280,8 +280,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
 		Scheduler: m.background.scheduler, TransactionMemory: room.transactions, Processes: m.core.Processes,
 		RangeRates: m.core.RangeRates, Way: n.cfg.way, Memos: m.memos, SequencePeers: m.core.SequencePeers(),
-		Finalized: func() bool { return m.gate.Allows(version.Newest) },
-		Spilling:  exec.Spilling{Folder: &spill.Folder{Path: n.dir.NodeDir(), Room: n.roomForBacklogs}}})
+		Finalized:     func() bool { return m.gate.Allows(version.Newest) },
+		NamesKeyUsers: func() bool { return m.gate.Allows(version.KeyUsers) },
+		Spilling:      exec.Spilling{Folder: &spill.Folder{Path: n.dir.NodeDir(), Room: n.roomForBacklogs}}})
 	m.core.SequencePeers().Serve(m.engine.ReceiveAboutSequences)
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{

@@ -233,13 +233,24 @@ func noun(object catalog.Object) string {
 }
 
 // CheckKeyUser returns an error unless the role may use idempotency keys. All roles share them, so one that may could
-// use up the key of a payment to come, which would then be taken to have been made.
+// use up the key of a payment to come.
 func CheckKeyUser(s *catalog.Snapshot, role *catalog.Role) error {
 	if Held(s, role, catalog.IdempotencyKeys)&Insert == 0 {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to use an idempotency key").
 			WithHint("A superuser can allow it with GRANT INSERT ON regionfast.idempotency_keys.")
 	}
 	return nil
+}
+
+// AppendKeyUsers appends the roles that an idempotency key is for if a role uses it: that role, and those of its groups
+// that have been granted the use of keys. Such a group is one service, whichever login it has. PUBLIC is not.
+func AppendKeyUsers(ids []uint32, s *catalog.Snapshot, role *catalog.Role) []uint32 {
+	for member := range Memberships(s, role) {
+		if member == role || member.ID != catalog.Everybody && member.Grants[catalog.IdempotencyKeys.ID]&Insert != 0 {
+			ids = append(ids, uint32(member.ID))
+		}
+	}
+	return ids
 }
 
 // CheckSuperuser returns an error unless the role is one. The action completes "permission denied to".

@@ -69,6 +69,8 @@ type Config struct {
 	Memos feed.Memos
 	// Finalized, if not nil, reports whether the cluster can no longer go back to the previous release.
 	Finalized func() bool
+	// NamesKeyUsers, if not nil, reports whether the cluster has reached version.KeyUsers.
+	NamesKeyUsers func() bool
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.

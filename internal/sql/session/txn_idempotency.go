@@ -3,6 +3,7 @@ package session
 import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -38,6 +39,7 @@ func (s *Session) useKey(key string, local bool) error {
 		return err
 	}
 	t.key = key
+	t.keyRole = s.login.roleID()
 	s.runner.noteKey()
 	return s.writeKey()
 }
@@ -53,10 +55,23 @@ func (s *Session) writeKey() error {
 	values := []types.Value{types.NewString(t.key), types.NewTimestamptz(s.env.StatementTime)}
 	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
 	t.keyAt = txn.Savepoint()
-	t.doomed = txn.UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
+	t.doomed = txn.UseKey(s.env.Context, base.Key(s.out.scratch), s.login.signKey(table.AppendRow(make([]byte, 0, 24), values)))
 	t.afterKey = txn.Savepoint()
 	t.notifiedAtKey = t.outbox.Len()
 	return t.doomed
+}
+
+// signKey has the row of the transaction's key name its users: see kv.KeyUsed.
+func (lg *login) signKey(keyRow []byte) []byte {
+	if allowed := lg.s.engine.config.NamesKeyUsers; allowed != nil && !allowed() {
+		return keyRow
+	}
+	in := lg.s.pin.Snapshot().Unnoted() // permitKey has noted what the right to use keys rests on
+	var roles []uint32
+	if role := catalog.Get[*catalog.Role](in, lg.s.txn.keyRole); role != nil {
+		roles = access.AppendKeyUsers(make([]uint32, 0, 4), in, role)
+	}
+	return kv.AppendKeyUsers(keyRow, uint32(lg.s.database), roles)
 }
 
 // hasWorkUnderKey reports whether the transaction would commit more than its key. Work that it has rolled back is none.

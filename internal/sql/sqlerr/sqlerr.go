@@ -85,6 +85,8 @@ var translations = []struct {
 	message string // if not the cause's own
 	hint    string
 }{
+	{kv.ErrKeyOfOthers, InsufficientPrivilege, "the idempotency key has been used by another role, or in another database",
+		notCommitted + "Do not retry it with this key. Before you use another, make sure that the earlier transaction was not yours."},
 	{kv.ErrKeyUsed, UniqueViolation, "", "Do not retry: the earlier transaction took effect, and this one did not."},
 	{kv.ErrConflict, SerializationFailure, "", notCommitted + "Retry it."},
 	{kv.ErrDeadlock, DeadlockDetected, "", notCommitted + "Retry it."},
