@@ -80,6 +80,6 @@ func notUnique(c *Context, table *catalog.Table, index *catalog.Index, r kv.Pair
 	e := sqlerr.New(sqlerr.UniqueViolation, "duplicate key value violates unique constraint %q", index.Name)
 	e.Table = table.Name
 	e.Constraint = index.Name
-	e.Reveals = table.ID
+	c.reveal(e, table)
 	return e.WithDetail("Key %s already exists.", DescribeKey(c.Env, table, columns, values))
 }

@@ -192,7 +192,7 @@ func (p *Parent) keyFor(c *Context, values []types.Value) (base.Key, error) {
 		}
 		return base.Key(c.scratch), nil
 	} else if p.Key.MatchFull && nulls < len(p.Columns) {
-		return "", p.violation("MATCH FULL does not allow mixing of null and nonnull key values.")
+		return "", p.violation(c, "MATCH FULL does not allow mixing of null and nonnull key values.")
 	}
 	return "", nil
 }
@@ -211,14 +211,14 @@ func (p *Parent) partFor(c *Context, values []types.Value) (_ *Parent, err error
 	return nil, nil
 }
 
-func (p *Parent) violation(detail string, args ...any) error {
+func (p *Parent) violation(c *Context, detail string, args ...any) error {
 	if p.Key.Adding {
 		return catalog.ErrUnfinished
 	}
 	err := sqlerr.New(sqlerr.ForeignKeyViolation, "insert or update on table %q violates foreign key constraint %q", p.Child.Name, p.Key.Name)
 	err.Table = p.Child.Name
 	err.Constraint = p.Key.Name
-	err.Reveals = p.Child.ID
+	c.reveal(err, p.Child)
 	return err.WithDetail(detail, args...)
 }
 
@@ -455,7 +455,7 @@ func (p *Parent) missing(c *Context, child []types.Value) error {
 		values = append(values, child[p.Child.Ordinal(id)])
 	}
 	key := DescribeKey(c.Env, p.Child, p.Key.Columns, values)
-	return p.violation("Key %s is not present in table %q.", key, p.Table.Name)
+	return p.violation(c, "Key %s is not present in table %q.", key, p.Table.Name)
 }
 
 // DescribeKey returns "(a, b)=(1, 2)".
@@ -534,7 +534,7 @@ func (ch *Child) runAction(c *Context, action catalog.Action, planner Planner, o
 		err := sqlerr.New(sqlerr.ForeignKeyViolation, "update or delete on table %q violates foreign key constraint %q on table %q", ch.Parent.Name, ch.Key.Name, ch.Child.Name)
 		err.Table = ch.Child.Name
 		err.Constraint = ch.Key.Name
-		err.Reveals = ch.Parent.ID
+		c.reveal(err, ch.Parent)
 		return err.WithDetail("Key %s is still referenced from table %q.", DescribeKey(c.Env, ch.Parent, columns, values), ch.Child.Name)
 	})
 	return err

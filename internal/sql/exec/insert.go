@@ -272,7 +272,7 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 func (t *Target) insertUnopposed(c *Context) error {
 	for _, index := range t.Arbiters {
 		if index.Def.Deferrable {
-			return t.errorAt(sqlerr.ObjectNotInPrerequisiteState, index.Def.Name,
+			return t.errorAt(c, sqlerr.ObjectNotInPrerequisiteState, index.Def.Name,
 				"ON CONFLICT does not support deferrable unique constraints as arbiters")
 		}
 	}

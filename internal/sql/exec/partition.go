@@ -131,7 +131,7 @@ func (t *Target) route(c *Context) (*Target, error) {
 	for i, v := range values {
 		texts = append(texts, t.Router.Key.Keys[i].Type.Format(c.Env, v))
 	}
-	return nil, t.errorAt(sqlerr.CheckViolation, "", "no partition of relation %q found for row", t.Table.Name).
+	return nil, t.errorAt(c, sqlerr.CheckViolation, "", "no partition of relation %q found for row", t.Table.Name).
 		WithDetail("Partition key of the failing row contains (%s) = (%s).",
 			strings.Join(t.Router.Key.Names, ", "), strings.Join(texts, ", "))
 }

@@ -93,10 +93,20 @@ func (t *Target) values(c *Context) []types.Value {
 	return c.slots[t.Row[0]:][:len(t.Row)]
 }
 
-func (t *Target) errorAt(code sqlerr.Code, constraint, format string, args ...any) *sqlerr.Error {
+func (t *Target) errorAt(c *Context, code sqlerr.Code, constraint, format string, args ...any) *sqlerr.Error {
 	err := sqlerr.New(code, format, args...)
-	err.Table, err.Constraint, err.Reveals = t.Table.Name, constraint, t.Table.ID
+	err.Table, err.Constraint = t.Table.Name, constraint
+	c.reveal(err, t.Table)
 	return err
+}
+
+// reveal marks an error whose detail will quote a table's values. It notes the session's roles, since a rollback, or the
+// end of a routine, may bring back others before the error is sent.
+func (c *Context) reveal(err *sqlerr.Error, table *catalog.Table) {
+	err.Reveals = table.ID
+	if c.Env.Roles != nil {
+		err.RaisedFor = c.Env.Roles()
+	}
 }
 
 // Rechecks reports whether an update must pass one of the target's checks. As in PostgreSQL, a domain's holds only for
@@ -146,7 +156,7 @@ func (t *Target) complete(c *Context, event catalog.Event, old oldRow, set []*Ex
 	}
 	for i, column := range t.Table.Columns {
 		if column.NotNull && values[i].IsNull() {
-			err := t.errorAt(sqlerr.NotNullViolation, "", "null value in column %q of relation %q violates not-null constraint", column.Name, t.Table.Name)
+			err := t.errorAt(c, sqlerr.NotNullViolation, "", "null value in column %q of relation %q violates not-null constraint", column.Name, t.Table.Name)
 			err.Column = column.Name
 			return t.withRow(c, err)
 		}
@@ -166,9 +176,9 @@ func (t *Target) complete(c *Context, event catalog.Event, old oldRow, set []*Ex
 		case violated && check.Domain != nil:
 			return check.OutsideDomain()
 		case violated && check.Def.Name == "":
-			return t.withRow(c, t.errorAt(sqlerr.CheckViolation, "", "new row for relation %q violates partition constraint", t.Table.Name))
+			return t.withRow(c, t.errorAt(c, sqlerr.CheckViolation, "", "new row for relation %q violates partition constraint", t.Table.Name))
 		case violated:
-			return t.withRow(c, t.errorAt(sqlerr.CheckViolation, check.Def.Name, "new row for relation %q violates check constraint %q", t.Table.Name, check.Def.Name))
+			return t.withRow(c, t.errorAt(c, sqlerr.CheckViolation, check.Def.Name, "new row for relation %q violates check constraint %q", t.Table.Name, check.Def.Name))
 		}
 	}
 	if event == catalog.OnInsert { // an upsert may not store the row that it proposes
@@ -224,7 +234,7 @@ func (t *Target) duplicate(c *Context, index *Index, key base.Key, stored []byte
 		}
 		texts = append(texts, e.Type.Format(c.Env, v))
 	}
-	return t.errorAt(sqlerr.UniqueViolation, index.Def.Name, "duplicate key value violates unique constraint %q", index.Def.Name).
+	return t.errorAt(c, sqlerr.UniqueViolation, index.Def.Name, "duplicate key value violates unique constraint %q", index.Def.Name).
 		WithDetail("Key (%s)=(%s) already exists.", strings.Join(index.Names, ", "), strings.Join(texts, ", "))
 }
 

@@ -339,15 +339,30 @@ func (lg *login) permitCall(c *exec.Context, call *exec.Expr) error {
 	return lg.permit(check)
 }
 
-// censored leaves the values of a row out of an error, unless the role may read them.
+// roles is types.Env.Roles.
+func (lg *login) roles() sqlerr.Roles { return sqlerr.Roles{lg.callerID(), lg.roleID()} }
+
+// censored leaves the values of a row out of an error, unless the roles that it was raised for may read them, and so may
+// the one that gets it.
 func (lg *login) censored(e *sqlerr.Error) *sqlerr.Error {
 	e = lg.withSchema(e)
-	if e.Reveals == 0 || access.CheckSuperuser(lg.role(), "") == nil {
+	if e.Reveals == 0 {
 		return e
 	}
 	in := lg.s.pin.Snapshot()
-	table := catalog.Get[*catalog.Table](in, e.Reveals)
-	if table != nil && access.ReadsAll(in, lg.role(), table) {
+	mayRead := func(id catalog.ID) bool {
+		role := catalog.Get[*catalog.Role](in, id)
+		if id == 0 || access.CheckSuperuser(role, "") == nil {
+			return true
+		}
+		table := catalog.Get[*catalog.Table](in, e.Reveals)
+		return table != nil && access.ReadsAll(in, role, table)
+	}
+	client, acting := e.RaisedFor[0], e.RaisedFor[1]
+	if lg.definer != 0 { // a handler may use what its own role can read, whoever has called it
+		client = 0
+	}
+	if mayRead(lg.roleID()) && mayRead(acting) && mayRead(client) {
 		return e
 	}
 	plain := *e

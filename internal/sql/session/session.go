@@ -117,7 +117,7 @@ func (e *Engine) newSession(client frontend.Client) *Session {
 		s.id = processID(e.config.Node, e.sessions.Add(1))
 	}
 	s.env = types.Env{
-		Clock: s.batch.readClock, SettleStatementTime: s.batch.settleStatementTime,
+		Clock: s.batch.readClock, SettleStatementTime: s.batch.settleStatementTime, Roles: s.login.roles,
 		Names: names{s}, Session: s, Memory: &s.account, Rules: e.catalog.Current().Rules(),
 	}
 	s.origin.nodeStarted = types.NewTimestamptz(e.started).Int()

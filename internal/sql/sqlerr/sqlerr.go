@@ -23,9 +23,14 @@ type Error struct {
 	Schema                    string
 	Routine                   string // PostgreSQL's function that raises it, where drivers go by that
 	Reveals                   uint32 // the OID of the table whose values Detail shows, if any
+	RaisedFor                 Roles  // if it Reveals any
 	Raised                    bool   // by a routine's RAISE
 	cause                     error
 }
+
+// Roles are the OIDs of the role that a client acts as, and of the one whose rights apply. They differ inside a SECURITY
+// DEFINER routine. Zero stands for none.
+type Roles [2]uint32
 
 // New returns an error with a formatted message.
 func New(code Code, format string, args ...any) *Error {

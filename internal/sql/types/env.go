@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/priority"
 	"regionfast/internal/sql/budget"
+	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types/datetime"
 )
 
@@ -39,6 +40,8 @@ type Env struct {
 	Clock func() (time.Time, error)
 	// SettleStatementTime, if not nil, comes before statement_timestamp() reads StatementTime. It may call Clock.
 	SettleStatementTime func() error
+	// Roles returns those of the session at present, and may be nil.
+	Roles func() sqlerr.Roles
 }
 
 // Styles are the settings that change how values are read and written. The zero Styles are the defaults.
