@@ -66,26 +66,29 @@ func text(s string) types.Value {
 	return types.NewString(Printable(s))
 }
 
+func textList(texts []*string) types.Value {
+	if len(texts) == 0 {
+		return types.Null
+	}
+	list := make([]types.Value, len(texts))
+	for i, p := range texts {
+		list[i] = types.Null
+		if p != nil {
+			list[i] = types.NewString(Printable(*p))
+		}
+	}
+	return types.NewList(list)
+}
+
 func (e *Entry) row() kv.Pair {
 	pid := types.Null
 	if e.PID != 0 {
 		pid = types.NewInt(int64(e.PID))
 	}
-	parameters := types.Null
-	if len(e.Parameters) > 0 {
-		list := make([]types.Value, len(e.Parameters))
-		for i := range list {
-			list[i] = types.Null
-			if p := e.Parameters[i]; p != nil {
-				list[i] = types.NewString(Printable(*p))
-			}
-		}
-		parameters = types.NewList(list)
-	}
 	values := []types.Value{
 		types.NewInt(int64(e.Node)), types.NewTimestamptz(e.At), types.NewInt(rand.Int64()),
 		text(string(e.Kind)), text(e.Role), text(e.Client), text(e.Database), pid,
-		text(e.Command), text(e.Detail), text(e.Statement), parameters,
+		text(e.Command), text(e.Detail), text(e.Statement), textList(e.Parameters),
 	}
 	table := catalog.AuditLog
 	return kv.Pair{Key: base.Key(table.AppendRowKey(nil, values)), Row: table.AppendRow(nil, values)}
@@ -104,8 +107,9 @@ func Put(txn kv.Txn, e Entry) base.Key {
 	return row.Key
 }
 
-// Redact takes the statement and the parameters out of some entries. It passes over those that have been rolled back.
-func Redact(ctx context.Context, txn kv.Txn, keys []base.Key) error {
+// Reword replaces the statement and the parameters of some entries. It calls parameters, unless that is nil, for each.
+// It passes over those that have been rolled back.
+func Reword(ctx context.Context, txn kv.Txn, keys []base.Key, statement string, parameters func() []*string) error {
 	table := catalog.AuditLog
 	for some := range slices.Chunk(keys, maxBatch) {
 		ops := make([]kv.Op, len(some))
@@ -123,8 +127,11 @@ func Redact(ctx context.Context, txn kv.Txn, keys []base.Key) error {
 			if err != nil {
 				return err
 			}
-			values[table.Named("statement")] = types.Null
+			values[table.Named("statement")] = text(statement)
 			values[table.Named("parameters")] = types.Null
+			if parameters != nil {
+				values[table.Named("parameters")] = textList(parameters())
+			}
 			txn.Put(op.Key, table.AppendRow(nil, values))
 		}
 	}

@@ -63,3 +63,37 @@ func maskInside(literal string, levels int) string {
 	}
 	return literal
 }
+
+// MaskConstants returns some statements with '***' for each string and each number. Of a DO block between dollar signs
+// it keeps the code. A text that ends inside a literal is cut before its first one.
+func MaskConstants(text string) string {
+	scanned, err := pg.Scan(text)
+	if err != nil {
+		if i := strings.IndexAny(text, "'$0123456789"); i >= 0 {
+			return text[:i] + "..."
+		}
+		return text
+	}
+	var masked strings.Builder
+	done, beginsStatement, inDo := 0, true, false
+	for _, token := range scanned.Tokens {
+		switch token.Token {
+		case pg.Token_SQL_COMMENT, pg.Token_C_COMMENT:
+			continue
+		case pg.Token_SCONST, pg.Token_USCONST, pg.Token_BCONST, pg.Token_XCONST, pg.Token_ICONST, pg.Token_FCONST:
+			literal := "'***'"
+			if body := text[token.Start:token.End]; inDo && body[0] == '$' {
+				quote := body[:strings.IndexByte(body[1:], '$')+2]
+				literal = quote + MaskConstants(body[len(quote):len(body)-len(quote)]) + quote
+			}
+			masked.WriteString(text[done:token.Start])
+			masked.WriteString(literal)
+			done = int(token.End)
+		}
+		if beginsStatement {
+			inDo = token.Token == pg.Token_DO
+		}
+		beginsStatement = token.Token == pg.Token_ASCII_59
+	}
+	return masked.String() + text[done:]
+}

@@ -96,13 +96,14 @@ func (e *Engine) stamp(entry audit.Entry) audit.Entry {
 
 // audited is what the audit log needs to know of the statement that the client has sent.
 type audited struct {
-	masked         *statement // see auditedText
-	maskedText     string
-	keys           []base.Key    // of its entries so far
-	parameterBytes int           // in those
-	caught         *sqlerr.Error // the first refusal that a routine has caught
-	triedPassword  bool          // it has come to a statement that sets a password, perhaps in a routine
-	setPassword    bool          // and that has succeeded, so none of its entries may have its text
+	masked, kept         *statement // see text and keptText
+	maskedText, keptText string
+	keys                 []base.Key    // of its entries so far
+	parameterBytes       int           // in those
+	caught               *sqlerr.Error // the first refusal that a routine has caught
+	triedPassword        bool          // it has come to a statement that sets a password, perhaps in a routine
+	setPassword          bool          // and that has succeeded, so none of its entries may have its text
+	withholds            bool          // it has committed midway: see beforeCommitMidway
 }
 
 // An entry has all the parameters of its statement, up to maxParameterBytes. But a trigger may make an entry for each
@@ -158,6 +159,15 @@ func (au *auditor) text(st *statement) string {
 	return au.audited.maskedText
 }
 
+// keptText is text for an entry that is written before it is known whether the statement sets a password.
+func (au *auditor) keptText(st *statement) string {
+	if au.audited.kept != st {
+		au.audited.kept = st
+		au.audited.keptText = keptText(au.text(st), st.node)
+	}
+	return au.audited.keptText
+}
+
 // parameters returns about so many bytes of the parameters, and then says how many are left out.
 func (au *auditor) parameters(room int) (list []*string) {
 	const bytesOfEach = 8 // beside its text
@@ -188,15 +198,48 @@ func (au *auditor) auditInTransaction(kind audit.Kind, command, detail string, o
 		audit.Put(au.s.Txn(), entry)
 		return
 	}
-	room := maxParameterBytes
-	if !own {
-		room = max(room-au.audited.parameterBytes, fewParameterBytes)
+	switch {
+	case au.audited.withholds && len(au.audited.keys) <= maxRedacted:
+		entry.Statement = au.keptText(au.s.batch.current.statement)
+	case own:
+		entry.Parameters = au.parameters(maxParameterBytes)
+	default:
+		entry.Parameters = au.parametersForRoutine()
 	}
-	entry.Parameters = au.parameters(room)
 	key := audit.Put(au.s.Txn(), entry)
 	if len(au.audited.keys) <= maxRedacted {
 		au.audited.keys = append(au.audited.keys, key)
 	}
+}
+
+func (au *auditor) parametersForRoutine() []*string {
+	return au.parameters(max(maxParameterBytes-au.audited.parameterBytes, fewParameterBytes))
+}
+
+// beforeCommitMidway comes before a procedure's COMMIT. An entry that has committed stays in the log's past and in the
+// archive, and the procedure may yet set a password. So its entries have only keptText until afterStatement.
+func (au *auditor) beforeCommitMidway() error {
+	a, p := &au.audited, au.s.batch.current
+	if a.withholds || a.setPassword || p == nil || len(a.keys) > maxRedacted { // with so many, it can set none
+		return nil
+	}
+	a.withholds = true
+	if len(a.keys) == 0 {
+		return nil
+	}
+	return audit.Reword(au.s.env.Context, au.s.Txn(), a.keys, au.keptText(p.statement), nil)
+}
+
+// afterStatement follows a client's statement that has succeeded, and gives its entries what has been withheld.
+func (au *auditor) afterStatement() error {
+	a, p := &au.audited, au.s.batch.current
+	if !a.withholds || a.triedPassword || len(a.keys) == 0 {
+		return nil
+	} else if len(p.values) == 0 && au.keptText(p.statement) == au.text(p.statement) {
+		return nil
+	}
+	a.parameterBytes = 0
+	return audit.Reword(au.s.env.Context, au.s.Txn(), a.keys, au.text(p.statement), au.parametersForRoutine)
 }
 
 // auditPassword follows the setting of a password. That may be in the text of the client's statement, or among its
@@ -207,7 +250,7 @@ func (au *auditor) auditPassword() error {
 			"a statement cannot set a password once it has made %d entries in the audit log", maxRedacted)
 	}
 	au.audited.setPassword = true
-	return audit.Redact(au.s.env.Context, au.s.Txn(), au.audited.keys)
+	return audit.Reword(au.s.env.Context, au.s.Txn(), au.audited.keys, "", nil)
 }
 
 // chargeOwnChange keeps a role from filling the log by changes that need no privilege, such as of its password or its
@@ -270,7 +313,11 @@ func (au *auditor) auditSchemaChange(command string, n *pg.Node) {
 // auditAside logs what a statement has done, or tried, whether or not its transaction commits.
 func (au *auditor) auditAside(kind audit.Kind, command, detail string) {
 	if au.s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
-		au.s.engine.auditQueue.Add(au.entry(kind, command, detail))
+		entry := au.entry(kind, command, detail)
+		if entry.Statement != "" {
+			entry.Statement = au.keptText(au.s.batch.current.statement)
+		}
+		au.s.engine.auditQueue.Add(entry)
 	}
 }
 
@@ -293,7 +340,7 @@ func (au *auditor) auditDenial(refusal *sqlerr.Error) {
 	entry.Statement = ""
 	refused := au.s.runner.refusedStatement()
 	if refused != nil && !access.SetsPassword(refused.node) && !au.audited.triedPassword {
-		entry.Statement = au.text(refused)
+		entry.Statement = au.keptText(refused)
 	}
 	au.s.engine.auditQueue.Add(entry)
 }

@@ -183,18 +183,6 @@ func (st *statement) summary() *statement {
 	return &statement{source: strings.Clone(st.shown()), class: st.class}
 }
 
-const secretText = "<a statement that may hold a password>"
-
-// shown returns what others may see of a statement, which may be nil.
-func (st *statement) shown() string {
-	if st == nil {
-		return ""
-	} else if st.secret {
-		return secretText
-	}
-	return types.FirstChars(st.source, 1024)
-}
-
 // withActivity lets a function read and change the activity under the mutex. Any goroutine may call it.
 func (pr *presence) withActivity(use func(*activity)) {
 	pr.mu.Lock()

@@ -105,6 +105,7 @@ func (st *statement) normalised() string {
 		if text, err = pg.Normalize(st.text); err != nil {
 			text = "<a statement that could not be normalised>"
 		}
+		text = keptText(text, st.node)
 	}
 	text = strings.Clone(types.FirstChars(strings.TrimSpace(text), 2048))
 	st.normal.Store(&text)

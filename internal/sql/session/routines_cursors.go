@@ -106,6 +106,11 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 			return err
 		}
 	}
+	if commit {
+		if err := s.auditor.beforeCommitMidway(); err != nil {
+			return err
+		}
+	}
 	// The portal that is running the procedure outlives the transaction.
 	unnamed := s.portals.swapUnnamedPortal(portal{})
 	running := maps.Clone(s.txn.portals)

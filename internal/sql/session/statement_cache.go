@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
@@ -60,14 +59,13 @@ func (c *statementCache) find(sql string) []*statement {
 
 // add makes the statements of a query string that has just been parsed.
 func (c *statementCache) add(sql string, all []parse.Statement, footprint int) []*statement {
-	secret := slices.ContainsFunc(all, func(p parse.Statement) bool {
-		return p.Node.GetCreateRoleStmt() != nil || p.Node.GetAlterRoleStmt() != nil || access.SetsPassword(p.Node) ||
-			(p.Node.GetDoStmt() != nil || p.Node.GetCreateFunctionStmt() != nil) && parse.MayHoldPassword(p.Text)
-	})
+	secret := slices.ContainsFunc(all, mayHoldPassword)
+	show := showLater(sql, all)
 	statements := make([]*statement, len(all))
 	for i, parsed := range all {
 		st := newStatement(sql, parsed)
 		st.secret = secret
+		st.show = show
 		st.alone = len(all) == 1
 		st.textBytes = footprint
 		if !st.alone {

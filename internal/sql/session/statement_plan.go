@@ -43,9 +43,10 @@ type statement struct {
 	query      *pg.Node      // the part that is planned: node itself, or what EXPLAIN or DECLARE is given
 	command    *feed.Command // in place of node, for a command of the replication protocol
 	class      class
-	mayWrite   bool // so an optimistic run could save trips
-	secret     bool // its source may hold a password
-	alone      bool // its source has no other statement
+	mayWrite   bool          // so an optimistic run could save trips
+	secret     bool          // its source may hold a password
+	show       func() string // see shown
+	alone      bool          // its source has no other statement
 	plans      atomic.Pointer[[]*planned]
 	slowness   slowness
 	normal     atomic.Pointer[string] // see normalised

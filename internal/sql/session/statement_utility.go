@@ -150,6 +150,7 @@ func (s *Session) prepareStatement(n *pg.PrepareStmt, from *statement) error {
 	}
 	st := newStatement(source, parse.Statement{Text: source, Node: n.Query})
 	st.textBytes = from.textBytes
+	st.secret, st.show = from.secret, from.show
 	p, err := s.portals.prepare(st, declared)
 	if err != nil {
 		return err

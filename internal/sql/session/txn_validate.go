@@ -46,6 +46,11 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 	s.auditor.forgetStatement()
 	s.presence.viewer.ForgetLocks()
 	err := s.presence.executeAndTrack(p, at)
+	if err == nil {
+		if err = s.auditor.afterStatement(); err != nil {
+			s.takeBackStep()
+		}
+	}
 	if s.auditor.audited.caught != nil { // only now is it known whether the statement sets a password
 		s.auditor.auditDenial(s.auditor.audited.caught)
 	}
