@@ -315,7 +315,7 @@ func Restricted(s *catalog.Snapshot, role *catalog.Role, table *catalog.Table) b
 	return table.ForceRowSecurity || !isMember(s, role, table.OwnerID())
 }
 
-// ReadsAll reports whether a role may read every row of a table, and so may be shown any of its keys or values.
+// ReadsAll reports whether a role may read every row of a table, and so may be shown its values. See also SeesKeys.
 func ReadsAll(s *catalog.Snapshot, role *catalog.Role, table *catalog.Table) bool {
 	restricts := func(t *catalog.Table) bool { return Restricted(s, role, t) }
 	return Selects(s, role, table) && !slices.ContainsFunc(append(s.Ancestors(table), table), restricts)

@@ -3,6 +3,7 @@ package access
 import (
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -45,4 +46,37 @@ func sameMemberships(then, now *catalog.Snapshot, was, is *catalog.Role) bool {
 	sameID := func(a, b *catalog.Role) bool { return a.ID == b.ID }
 	return is != nil &&
 		slices.EqualFunc(slices.Collect(Memberships(then, was)), slices.Collect(Memberships(now, is)), sameID)
+}
+
+// SeesKeys reports whether a view may show a table's keys to a role that is connected to some database.
+func SeesKeys(s *catalog.Snapshot, role *catalog.Role, connectedTo catalog.ID, table *catalog.Table) bool {
+	database := databaseOf(s, table)
+	mayEnter := database == nil || database.ID == connectedTo || Held(s, role, database)&Connect != 0
+	return mayEnter && ReadsAll(s, role, table)
+}
+
+// SeesOldKeys is SeesKeys for a key that was noted under an earlier version of the catalog, and whose row may be gone.
+// That catalog is not at hand, so all that the role's rights rest on must be as old.
+func SeesOldKeys(s *catalog.Snapshot, role *catalog.Role, connectedTo catalog.ID, table *catalog.Table, then base.Timestamp) bool {
+	if !SeesKeys(s, role, connectedTo, table) {
+		return false
+	} else if role.Superuser {
+		return true
+	}
+	written := catalog.Get[*catalog.Schema](s, table.Parent).Written
+	if database := databaseOf(s, table); database != nil {
+		written = max(written, database.Written)
+	}
+	for _, t := range append(s.Ancestors(table), table) {
+		written = max(written, t.Written)
+	}
+	for member := range Memberships(s, role) {
+		written = max(written, member.Written)
+	}
+	return written <= then
+}
+
+// databaseOf returns nil for a table that all databases share.
+func databaseOf(s *catalog.Snapshot, table *catalog.Table) *catalog.Database {
+	return catalog.Get[*catalog.Database](s, catalog.Get[*catalog.Schema](s, table.Parent).Parent)
 }

@@ -197,7 +197,7 @@ func (v *Viewer) waitRows(env *types.Env, pid uint32, w kv.LockWait) (rows []loc
 	if t := placing.TableOfKey(snapshot, key); t != nil {
 		row := lockRow{kind: "tuple", mode: "ExclusiveLock", relation: t.ID, pid: pid, granted: true}
 		row.database = catalog.Get[*catalog.Schema](snapshot, t.Parent).Parent
-		if access.ReadsAll(snapshot, v.env.Role(), t) {
+		if access.SeesKeys(snapshot, v.env.Role(), v.env.Database(), t) {
 			row.rowKey = placing.ShowKey(env, t, key)
 		}
 		rows = append(rows, row)

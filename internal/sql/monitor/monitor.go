@@ -61,6 +61,7 @@ type Env interface {
 	Gather(Topic) (_ []Report, silent []base.NodeID)
 	Role() *catalog.Role
 	RoleID() catalog.ID
+	Database() catalog.ID
 	Warn(format string, args ...any)
 }
 

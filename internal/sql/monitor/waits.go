@@ -34,6 +34,7 @@ func init() {
 // LongWait is one session's wait for a lock of one transaction.
 type LongWait struct {
 	Key             []byte
+	Catalog         base.Timestamp // the version that the node had when it noted the wait
 	Began           time.Time
 	Waited          time.Duration // so far
 	Holder          base.TxnID
@@ -106,7 +107,7 @@ func longWaitRows(env *types.Env, emit func([]types.Value) error) error {
 			relation, key := types.Null, types.Null
 			if t := placing.TableOfKey(snapshot, base.Key(w.Key)); t != nil {
 				relation = types.NewInt(int64(t.ID))
-				if access.ReadsAll(snapshot, v.env.Role(), t) {
+				if access.SeesOldKeys(snapshot, v.env.Role(), v.env.Database(), t, w.Catalog) {
 					key = types.NewString(placing.ShowKey(env, t, base.Key(w.Key)))
 				}
 			}

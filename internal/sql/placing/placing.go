@@ -33,6 +33,9 @@ type Env interface {
 	Optimistic() bool
 	// MayUseTables reports whether the running statement uses tables, or calls a routine that may.
 	MayUseTables() bool
+	// HaveRows returns those of some keys that have had rows since the session's catalog was committed, as far as it can
+	// find out quickly.
+	HaveRows([]base.Key) map[base.Key]bool
 	// RangeRates asks all nodes for the requests a second of their busy ranges. It has only those that answer.
 	RangeRates() map[base.NodeID]map[base.RangeID]float64
 

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
@@ -42,15 +44,23 @@ type extent struct {
 	name  string
 	// showKeys says that the user may read all of every table whose rows a range here could begin with.
 	showKeys bool
+	// ownsKeys says that it owns all of those too. Anybody else is shown only the bounds that are keys of present rows, since
+	// a bound outlives its row, which may have been deleted before the user had any right.
+	ownsKeys bool
 }
 
 // extents returns those of all tables, in order of their first keys.
 func (p *Placer) extents(snapshot *catalog.Snapshot) (all []extent) {
 	tables := StoredTables(snapshot)
 	secret := map[catalog.Area]bool{}
+	ofOthers := map[catalog.Area]bool{}
+	database := p.env.Scope().DatabaseID
 	for _, t := range tables {
-		if !access.ReadsAll(snapshot, p.env.Role(), t) {
+		if !access.SeesKeys(snapshot, p.env.Role(), database, t) {
 			secret[t.Area()] = true
+		}
+		if access.CheckOwner(snapshot, p.env.Role(), t) != nil {
+			ofOthers[t.Area()] = true
 		}
 	}
 	for _, t := range tables {
@@ -59,7 +69,7 @@ func (p *Placer) extents(snapshot *catalog.Snapshot) (all []extent) {
 			spans = spans[1:]
 		}
 		for _, span := range spans {
-			all = append(all, extent{span, t, TableName(snapshot, t), !secret[t.Area()]})
+			all = append(all, extent{span, t, TableName(snapshot, t), !secret[t.Area()], !ofOthers[t.Area()]})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b extent) int { return cmp.Compare(a.span.Start, b.span.Start) })
@@ -74,7 +84,26 @@ func (e extent) sharedRangeID(group base.RangeID) int64 {
 	return int64(xxhash.Sum64(name)>>2 | 1<<62)
 }
 
-// rangeRows makes no trip, and leaves the ranges' load NULL.
+// liveBounds returns those bounds of ranges that the user may be shown only while they have rows, and that do.
+func (p *Placer) liveBounds(extents []extent, ranges []kv.RangeInfo) map[base.Key]bool {
+	var bounds []base.Key
+	for _, e := range extents {
+		if !e.showKeys || e.ownsKeys {
+			continue
+		}
+		first := sort.Search(len(ranges), func(i int) bool { return ranges[i].Span.Start > e.span.Start })
+		for i := first; i < len(ranges) && ranges[i].Span.Start < e.span.End; i++ {
+			bounds = append(bounds, ranges[i].Span.Start)
+		}
+	}
+	if bounds == nil {
+		return nil
+	}
+	slices.Sort(bounds)
+	return p.env.HaveRows(slices.Compact(bounds))
+}
+
+// rangeRows leaves the ranges' load NULL.
 func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 	return listRanges(env, nil, emit)
 }
@@ -89,7 +118,9 @@ func listRanges(env *types.Env, rates map[base.NodeID]map[base.RangeID]float64, 
 	ahead := p.extents(p.pin.Snapshot().Unnoted())
 	var here []extent
 	values := make([]types.Value, 0, 13)
-	for _, r := range p.cluster.Ranges() {
+	ranges := p.cluster.Ranges()
+	live := p.liveBounds(ahead, ranges)
+	for _, r := range ranges {
 		for len(ahead) > 0 && ahead[0].span.Start < r.Span.End {
 			here = append(here, ahead[0])
 			ahead = ahead[1:]
@@ -124,8 +155,10 @@ func listRanges(env *types.Env, rates map[base.NodeID]map[base.RangeID]float64, 
 			values[1] = types.NewString(e.name)
 			values[2] = types.Null
 			values[3] = types.Null
-			if e.showKeys {
+			if e.showKeys && (e.ownsKeys || live[r.Span.Start]) {
 				values[2] = types.TextOrNull(ShowKey(env, e.table, r.Span.Start))
+			}
+			if e.showKeys && (e.ownsKeys || live[r.Span.End]) {
 				values[3] = types.TextOrNull(ShowKey(env, e.table, r.Span.End))
 			}
 			if err := emit(values); err != nil {

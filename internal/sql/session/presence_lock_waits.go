@@ -83,6 +83,7 @@ func (e *Engine) recordLongWaits(ctx context.Context, waits map[waitAtKey]*watch
 			}
 		}
 	}
+	version := e.catalog.Current().Version() // before the calls, which may outlast a wait
 	sessions := e.identifyAnywhere(ctx, parties)
 	for name, w := range waits {
 		waiter := sessions[monitor.Party{PID: name.pid}]
@@ -97,7 +98,7 @@ func (e *Engine) recordLongWaits(ctx context.Context, waits map[waitAtKey]*watch
 			if w.long[holder] == nil {
 				w.long[holder] = &monitor.LongWait{
 					Key: []byte(name.key), Began: e.config.WallClock().Add(-time.Since(w.since)), Waited: now.Sub(w.since),
-					Holder: holder, Waiter: waiter, Blocker: sessions[monitor.Party{Txn: holder}],
+					Catalog: version, Holder: holder, Waiter: waiter, Blocker: sessions[monitor.Party{Txn: holder}],
 				}
 				e.longWaits.Add(w.long[holder])
 			}

@@ -73,6 +73,7 @@ type viewEnv struct{ s *Session }
 
 func (e viewEnv) Role() *catalog.Role             { return e.s.login.role() }
 func (e viewEnv) RoleID() catalog.ID              { return e.s.login.roleID() }
+func (e viewEnv) Database() catalog.ID            { return e.s.database }
 func (e viewEnv) Warn(format string, args ...any) { e.s.Warn(format, args...) }
 
 func (e viewEnv) Gather(topic monitor.Topic) ([]monitor.Report, []base.NodeID) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/monitor"
@@ -55,4 +56,27 @@ func (e placeEnv) MayUseTables() bool {
 
 func (e placeEnv) AsSchemaChange(command string, change func() error) error {
 	return e.s.schema.asSchemaChange(command, change)
+}
+
+// haveRowsTimeout is several of the longest round trips. regionfast.ranges must answer when ranges do not.
+const haveRowsTimeout = time.Second
+
+func (e placeEnv) HaveRows(keys []base.Key) map[base.Key]bool {
+	s := e.s
+	ctx, cancel := context.WithTimeout(s.env.Context, haveRowsTimeout)
+	defer cancel()
+	txn := s.engine.config.DB.Begin(kv.Options{MaxStaleness: time.Minute, NotBefore: s.pin.Committed().Version()})
+	defer txn.Rollback()
+	ops := make([]kv.Op, len(keys))
+	for i, key := range keys {
+		ops[i] = kv.Op{Kind: kv.Get, Key: key}
+	}
+	if txn.Do(ctx, ops) != nil {
+		return nil
+	}
+	found := map[base.Key]bool{}
+	for _, op := range ops {
+		found[op.Key] = op.Row != nil
+	}
+	return found
 }
