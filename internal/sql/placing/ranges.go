@@ -85,7 +85,7 @@ func (e extent) sharedRangeID(group base.RangeID) int64 {
 }
 
 // liveBounds returns those bounds of ranges that the user may be shown only while they have rows, and that do.
-func (p *Placer) liveBounds(extents []extent, ranges []kv.RangeInfo) map[base.Key]bool {
+func (p *Placer) liveBounds(extents []extent, ranges []kv.RangeStatus) map[base.Key]bool {
 	var bounds []base.Key
 	for _, e := range extents {
 		if !e.showKeys || e.ownsKeys {

@@ -172,11 +172,11 @@ func (b *builder) viewQuery(view *catalog.Table) (q *query) {
 }
 
 func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
-	before := b.tally()
+	scans, routines, presentReads := len(b.scans), b.routines, b.presentReads
 	q := b.viewQuery(view)
-	own := b.scans[before.scans:]
-	b.noteReadView(view, before)
-	if ownerActingFor(view) != 0 && (len(own) > 1 || b.routines > before.routines || b.presentReads > before.presentReads) {
+	own := b.scans[scans:]
+	b.noteReadView(view, scans)
+	if ownerActingFor(view) != 0 && (len(own) > 1 || b.routines > routines || b.presentReads > presentReads) {
 		for _, scan := range own {
 			if !slices.Contains(b.plan.Borrowed, scan.Table) {
 				b.plan.Borrowed = append(b.plan.Borrowed, scan.Table)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -14,37 +15,20 @@ import (
 // A view can stand in for a policy: it reads with its owner's rights, and shows a role only the rows that some table of
 // members allows. This file finds the tables that a view may consult in that way, for exec.Plan.ViewLookups.
 //
-// A view can guard rows if it is a security barrier, if its answer can depend on who asks or when, or if any of its
-// expressions has a subquery. Any other, such as a plain join, shows all its readers the same.
+// Any table of a view counts, unless its rows can be shown to decide only about themselves: see onlyFilters.
 
-// asksWho reports whether a built-in function is one by which a view can tell its readers apart.
-func asksWho(f *builtin.Func) bool {
-	return f.Name == "current_user" || f.Name == "session_user" || f.Name == "current_setting"
-}
-
-// tally is how many things of some kinds a builder has bound.
-type tally struct{ scans, routines, presentReads, askings int }
-
-func (b *builder) tally() tally { return tally{len(b.scans), b.routines, b.presentReads, b.askings} }
-
-// noteReadView follows the binding of a view that is read.
-func (b *builder) noteReadView(view *catalog.Table, before tally) {
-	scans := b.scans[before.scans:]
-	before.scans = len(b.scans)
-	if len(scans) < 2 { // whose rows can decide only about themselves
-		return
+// noteReadView follows the binding of a view that is read, which began when there were so many scans.
+func (b *builder) noteReadView(view *catalog.Table, before int) {
+	scans := b.scans[before:]
+	if len(scans) > 0 && onlyFilters(view, b.parse(view.View.Query).GetSelectStmt(), scans) {
+		scans = scans[1:]
 	}
-	query := b.parse(view.View.Query)
-	if onlyFilters(view, query.GetSelectStmt(), scans[0]) {
-		b.addViewLookups(view, scans[1:])
-	} else if view.View.Barrier || b.tally() != before || hasSubLink(query) {
-		b.addViewLookups(view, scans)
-	}
+	b.addViewLookups(view, scans)
 }
 
 // noteWrittenView follows the binding of some expressions of a view that is written through.
-func (b *builder) noteWrittenView(view *catalog.Table, before tally) {
-	b.addViewLookups(view, b.scans[before.scans:])
+func (b *builder) noteWrittenView(view *catalog.Table, before int) {
+	b.addViewLookups(view, b.scans[before:])
 }
 
 func (b *builder) addViewLookups(view *catalog.Table, scans []*exec.Scan) {
@@ -58,17 +42,33 @@ func (b *builder) addViewLookups(view *catalog.Table, scans []*exec.Scan) {
 	}
 }
 
-// onlyFilters reports whether a view shows nothing but rows of its first scan, as a policy does. Those rows then decide
-// only about themselves.
-func onlyFilters(view *catalog.Table, s *pg.SelectStmt, first *exec.Scan) bool {
+// onlyFilters reports whether a view shows nothing but rows of its first scan, as a policy does, or their totals. Those
+// rows then decide only about themselves.
+func onlyFilters(view *catalog.Table, s *pg.SelectStmt, scans []*exec.Scan) bool {
 	if len(s.FromClause) != 1 || s.FromClause[0].GetRangeVar() == nil || s.WithClause != nil {
+		return false
+	} else if s.HavingClause != nil || s.LimitCount != nil || s.LimitOffset != nil || s.DistinctClause != nil {
+		return false
+	} else if slices.ContainsFunc(s.TargetList, mayShowOtherRows) {
 		return false
 	}
 	source := view.View.SourceAt(s.FromClause[0].GetRangeVar().Location)
-	return source != nil && source.Table == first.Table.ID && !slices.ContainsFunc(s.TargetList, hasSubLink)
+	return len(scans) == 1 || source != nil && source.Table == scans[0].Table.ID // a view beneath has noted its own
 }
 
-func hasSubLink(n *pg.Node) (has bool) {
-	parse.Each(n, func(*pg.SubLink) { has = true })
-	return has
+// mayShowOtherRows reports whether a column's value can be another row's, on a condition that this row meets.
+func mayShowOtherRows(column *pg.Node) (may bool) {
+	aggregates, chooses := false, false
+	parse.Each(column, func(n *pg.Node) {
+		if call := n.GetFuncCall(); call != nil {
+			name := strings.TrimPrefix(strings.Join(Strings(call.Funcname), "."), "pg_catalog.")
+			overloads := builtin.Overloads(name)
+			may = may || overloads == nil || call.Over != nil
+			aggregates = aggregates || len(overloads) > 0 && overloads[0].Aggregate != nil
+			chooses = chooses || call.AggFilter != nil || name == "current_setting"
+		}
+		may = may || n.GetSubLink() != nil
+		chooses = chooses || n.GetCaseExpr() != nil || n.GetSqlvalueFunction() != nil
+	})
+	return may || aggregates && chooses
 }

@@ -84,9 +84,6 @@ func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*ex
 			converted[i] = b.implicit(arg, f.Args[i], f.Name)
 		}
 	}
-	if asksWho(f) {
-		b.askings++
-	}
 	if readsPresent(f) {
 		b.readPresent()
 		b.plan.ReadsSession = b.plan.ReadsSession || f.Result == nil || f.Result.Category != types.CategoryDateTime

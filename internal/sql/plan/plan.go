@@ -70,7 +70,6 @@ type builder struct {
 	callsRoutine  bool  // one that may read tables
 	routines      int   // counts the calls of any routine
 	presentReads  int   // see readPresent
-	askings       int   // see asksWho
 	runsOften     bool  // the subquery that is being optimized does, for each row of a long scan
 	isAction      bool  // of a foreign key
 	foldsNames    bool  // the plan runs once, and a literal such as a regclass means what it names now

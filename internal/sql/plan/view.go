@@ -89,7 +89,7 @@ func (b *builder) through(l lens, slots []slot, withConditions bool) (r *relatio
 	r = b.tableRelation(l.table, slots)
 	for _, layer := range l.views {
 		b.inView(layer.view, func() {
-			defer b.noteWrittenView(layer.view, b.tally())
+			defer b.noteWrittenView(layer.view, len(b.scans))
 			r.keepFields()
 			r.name, r.schema, r.columns = layer.from.Relname, cmp.Or(layer.from.Schemaname, r.schema), asViewKnows(r.columns, layer.source.Columns)
 			sel := &selection{site: b.site(b.scopeOf(new(scope), b.alias(r, layer.from.Alias)), "a view")}
@@ -117,7 +117,7 @@ func (b *builder) through(l lens, slots []slot, withConditions bool) (r *relatio
 // rebinder returns column.computed for one target of a view's select list, which it binds anew for each use.
 func (b *builder) rebinder(layer viewLayer, sel *selection, position int) func() *expr {
 	return func() (e *expr) {
-		defer b.noteWrittenView(layer.view, b.tally())
+		defer b.noteWrittenView(layer.view, len(b.scans))
 		b.inView(layer.view, func() {
 			switch t := sel.targets[position]; {
 			case t.syntax != nil:

@@ -13,15 +13,18 @@ import (
 )
 
 // A guard is a policy, another role's SECURITY DEFINER routine, or a view that lends its owner's rights. It may look a role
-// up in a table of members or tokens. Whoever asks for READ COMMITTED counts on the loss of such a right taking effect at
-// the next statement, though a transaction here has one snapshot. So a statement with a guard obeys one rule:
+// up in a table of members or tokens. Whoever asks for READ COMMITTED, or for no level, counts on the loss of such a right
+// taking effect at the next statement, though a transaction here has one snapshot. So a statement with a guard obeys one rule:
 //
 //	It first moves the snapshot to the present. If earlier reads forbid that, then the rows that its guards have read, and
 //	all that it has read of the catalog, must still be the same at the present. Otherwise it fails with a conflict.
 //
 // Both kinds of reads are noted as they happen, so the rule needs no list of the ways in which a right can go.
+//
+// If no level has been named, a routine is a guard only when a policy or a view of the client's calls it. A report can
+// then read a busy table through a routine, at one snapshot.
 
-// lookups is what a transaction under READ COMMITTED knows of its guards.
+// lookups is what a transaction knows of its guards.
 type lookups struct {
 	areDue bool             // they have to be checked before the next answer
 	tables []*catalog.Table // that they have read
@@ -30,6 +33,9 @@ type lookups struct {
 	tookSnapshot       bool // it began with none
 	hasTried, isBehind bool // to move the snapshot, and in vain
 	viewsLend          bool // the views of one of its plans read a table that the role could not
+	guardsCall         bool // the policies or the views of a plan that runs with the client's rights call a routine
+	// viewTables are the look-ups of its views that lend nothing, unless a routine that they call does.
+	viewTables []*catalog.Table
 }
 
 var errLookupChanged = fmt.Errorf(
@@ -63,13 +69,34 @@ func (lg *login) noteLookups(p *exec.Plan) error {
 	if !l.isBehind {
 		return nil
 	}
+	l.makeDue(tables)
+	return nil
+}
+
+func (l *lookups) makeDue(tables []*catalog.Table) {
 	l.areDue = true
+	l.tables = addStored(l.tables, tables)
+}
+
+// addStored adds to a set those of some tables that have rows.
+func addStored(set, tables []*catalog.Table) []*catalog.Table {
 	for _, t := range tables {
-		if t.Kind == catalog.Stored && !slices.Contains(l.tables, t) {
-			l.tables = append(l.tables, t)
+		if t.Kind == catalog.Stored && !slices.Contains(set, t) {
+			set = append(set, t)
 		}
 	}
-	return nil
+	return set
+}
+
+// pauseLookups is for a cursor's query that has given a row. If its look-ups had to be checked, so have those that it
+// makes once it goes on, in whichever statement that is. The cursor then calls the result.
+func (lg *login) pauseLookups() (resume func()) {
+	l := &lg.s.txn.lookups
+	if !l.areDue {
+		return func() {}
+	}
+	tables := slices.Clone(l.tables)
+	return func() { l.makeDue(tables) }
 }
 
 // lookupsOf returns the tables that a plan reads for a guard, and reports whether it is part of a guard or has one.
@@ -77,18 +104,29 @@ func (lg *login) lookupsOf(p *exec.Plan) (tables []*catalog.Table, isGuarded boo
 	s := lg.s
 	l := &s.txn.lookups
 	runsAsOther := !lg.confinement.cascades && lg.gainsRightsOf(lg.definer)
+	routinesGuard := lg.level() == settings.SnapshotPerStatement
+	if !runsAsOther {
+		l.guardsCall = l.guardsCall || p.PolicyCalls != nil || p.ViewCalls != nil
+	} else if isCalledByGuard := l.guardsCall && s.routines.policyCalls+s.routines.viewCalls > 0; !isCalledByGuard && !routinesGuard {
+		return nil, false
+	} else if s.routines.viewCalls > 0 {
+		return slices.Concat(p.Uses, l.viewTables), true
+	}
 	if runsAsOther || s.routines.policyCalls > 0 || s.routines.viewCalls > 0 && l.viewsLend {
 		return p.Uses, true
-	}
-	if (p.ViewLookups != nil || p.ViewCalls != nil) && slices.ContainsFunc(p.Uses, lg.cannotRead) {
-		l.viewsLend = true
-		return slices.Concat(p.PolicyUses, p.ViewLookups), true
 	}
 	callsDefiner := slices.ContainsFunc(p.Needs, func(need access.Need) bool {
 		r, isRoutine := need.Object.(*catalog.Routine)
 		return isRoutine && r.Definer && lg.gainsRightsOf(r.OwnerID())
 	})
-	return p.PolicyUses, p.PolicyUses != nil || p.PolicyCalls != nil || callsDefiner
+	if p.ViewCalls != nil && callsDefiner || (p.ViewLookups != nil || p.ViewCalls != nil) && slices.ContainsFunc(p.Uses, lg.cannotRead) {
+		l.viewsLend = true
+		return slices.Concat(p.PolicyUses, p.ViewLookups), true
+	}
+	if p.ViewCalls != nil {
+		l.viewTables = addStored(l.viewTables, p.ViewLookups)
+	}
+	return p.PolicyUses, p.PolicyUses != nil || p.PolicyCalls != nil || callsDefiner && routinesGuard
 }
 
 // caller returns the role that the client acts as, or nil if that has been dropped.
@@ -119,7 +157,7 @@ func (lg *login) moveToPresent(p *exec.Plan) (bool, error) {
 		return true, nil
 	}
 	outer := s.execution.plan
-	isScanning := len(s.txn.portals) > 0 || outer != nil && outer != p && outer.Stored()
+	isScanning := s.portals.mayBeReading() || outer != nil && outer != p && outer.Stored()
 	return !isScanning && s.txn.kv.TryAdvance(s.env.Context), nil
 }
 
@@ -134,24 +172,29 @@ func (lg *login) hasSnapshot() bool {
 
 func (lg *login) expectsFreshLookups() bool {
 	s := lg.s
-	return !s.runner.isOneShot() && lg.asksForReadCommitted() && !s.txn.stale && s.wantedPast() == 0
+	if s.runner.isOneShot() || s.txn.stale || s.wantedPast() != 0 {
+		return false
+	}
+	level := lg.level()
+	if level == settings.Unnamed { // which is also that of the node's own work
+		return s.txn.statements > 0 && !s.internal && lg.callerID() != catalog.OwnerRole
+	}
+	return level == settings.SnapshotPerStatement
 }
 
-// asksForReadCommitted goes by the default of the transaction's start, and by one that was set in its query string.
-func (lg *login) asksForReadCommitted() bool {
+// level returns the one that the client has asked for, and that AND CHAIN hands on. It goes by the default of the
+// transaction's start, and by one that was set in its query string, whichever checks more.
+func (lg *login) level() settings.Level {
 	s := lg.s
-	if s.txn.open && cmp.Or(s.txn.level, s.txn.settings.current.DefaultIsolation) == settings.SnapshotPerStatement {
-		return true
+	level := cmp.Or(s.txn.level, s.settings.current.DefaultIsolation, settings.Unnamed)
+	if !s.txn.open {
+		return level
 	}
-	return cmp.Or(s.txn.level, s.settings.current.DefaultIsolation) == settings.SnapshotPerStatement
-}
-
-// chainedLevel is the level that AND CHAIN hands on, whatever becomes of the default.
-func (lg *login) chainedLevel() settings.Level {
-	if lg.asksForReadCommitted() {
-		return settings.SnapshotPerStatement
+	atStart := cmp.Or(s.txn.level, s.txn.settings.current.DefaultIsolation, settings.Unnamed)
+	if atStart == settings.SnapshotPerStatement || level == settings.OneSnapshot {
+		return atStart
 	}
-	return settings.OneSnapshot
+	return level
 }
 
 // confirmLookups is a part of validate.

@@ -389,7 +389,11 @@ func (ps *portals) lazily(run *exec.Context, plan *exec.Plan, params []types.Val
 	run.Params = slices.Clone(params)
 	run.OfCursor = plan
 	return func(yield func([]types.Value, error) bool) {
+		var resumeLookups func()
 		err := run.Run(plan, nil, func() error {
+			if resumeLookups == nil {
+				resumeLookups = ps.s.login.pauseLookups()
+			}
 			row := make([]types.Value, len(plan.Columns))
 			for i, c := range plan.Columns {
 				row[i] = run.Value(c.Slot)
@@ -398,6 +402,7 @@ func (ps *portals) lazily(run *exec.Context, plan *exec.Plan, params []types.Val
 			if !yield(row, nil) {
 				return errCursorClosed
 			}
+			resumeLookups()
 			return nil
 		})
 		if err == errCursorClosed {
@@ -429,9 +434,20 @@ func (ps *portals) drainHeldPortals() error {
 			if err := ps.asReader(p.cursor, p.cursor.runToEnd); err != nil {
 				return err
 			}
+			if err := ps.s.login.confirmLookups(); err != nil { // no statement follows that would
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// mayBeReading reports whether a named portal may have begun to read. A lone one with no cursor is just being opened.
+func (ps *portals) mayBeReading() bool {
+	for _, p := range ps.s.txn.portals {
+		return p.cursor != nil || len(ps.s.txn.portals) > 1
+	}
+	return false
 }
 
 func (ps *portals) keepHeldPortals() {

@@ -116,7 +116,7 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	running := maps.Clone(s.txn.portals)
 	maps.DeleteFunc(running, func(_ string, p *portal) bool { return p.cursor != nil })
 	maps.DeleteFunc(s.txn.portals, func(name string, _ *portal) bool { return running[name] != nil })
-	readOnly, level := s.txn.readOnly, s.login.chainedLevel()
+	readOnly, level := s.txn.readOnly, s.login.level()
 	if commit {
 		s.refuseLoneKey()
 		err = s.commit()

@@ -98,7 +98,8 @@ func (s *Session) setUncounted(name, value string, local bool) (err error) {
 		return s.login.setAuthorization(value, local)
 	case "transaction_isolation":
 		level, err := settings.LevelOf(name, value)
-		if err == nil && !(s.txn.queried && s.login.asksForReadCommitted()) { // PostgreSQL refuses a change after a query
+		checksLess := level == settings.OneSnapshot && s.login.level() != level
+		if err == nil && !(s.txn.queried && checksLess) { // PostgreSQL refuses a change after a query
 			s.txn.level = level
 		}
 		return err
@@ -167,7 +168,14 @@ func (s *Session) reset(name string, local bool) error {
 		folded == "default_transaction_isolation" && s.initial.DefaultIsolation == settings.SnapshotPerStatement {
 		value = "read committed"
 	}
-	return s.set(name, value, local)
+	err := s.set(name, value, local)
+	if err == nil && settings.Fold(name) == "default_transaction_isolation" { // which may have named no level
+		s.settings.current.DefaultIsolation = s.initial.DefaultIsolation
+		if !local {
+			s.settings.session.DefaultIsolation = s.initial.DefaultIsolation
+		}
+	}
+	return err
 }
 
 func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) {

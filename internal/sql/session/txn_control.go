@@ -34,7 +34,7 @@ func (s *Session) transactionStatement(n *pg.TransactionStmt) (tag string, err e
 
 func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 	t := &s.txn
-	readOnly, level := t.readOnly, s.login.chainedLevel()
+	readOnly, level := t.readOnly, s.login.level()
 	if !t.explicit && n.Chain {
 		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "AND CHAIN can only be used in transaction blocks")
 	} else if !t.explicit {

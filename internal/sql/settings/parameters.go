@@ -333,6 +333,8 @@ type Level uint8
 const (
 	OneSnapshot Level = iota + 1
 	SnapshotPerStatement
+	// Unnamed is the level of a transaction whose client has asked for none. No parameter has it.
+	Unnamed
 )
 
 // LevelOf reads the value of a parameter.
