@@ -41,3 +41,10 @@ func TestAProcedureThatCommitsMidwayNeverCommitsAPassword(t *testing.T) {
 	c.expect("SELECT statement, count(*) FROM regionfast.audit_log WHERE kind = 'write' GROUP BY 1 ORDER BY 1",
 		"CALL rotate('***', '***')|2; CALL rotate('harmless', 'nothing')|2; NULL|2; SELECT 3")
 }
+
+func TestOnlyASuperuserChoosesWhichWaitsAreLogged(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app", "SET deadlock_timeout = '1h'")
+	app := connectAs(t, admin.engine, "app")
+	app.expect("SET deadlock_timeout = '1h'", "ERROR 42501")
+	app.expect("ALTER ROLE app SET deadlock_timeout = '1h'", "ERROR 42501")
+}

@@ -105,7 +105,9 @@ func (v *Values) LogLockWaitsAfter() time.Duration {
 }
 
 // ChoosesWhatIsLogged reports whether a parameter, in lower case, is one of those that do.
-func ChoosesWhatIsLogged(name string) bool { return name == LogMinDuration || name == LogLockWaits }
+func ChoosesWhatIsLogged(name string) bool {
+	return name == LogMinDuration || name == LogLockWaits || name == "deadlock_timeout"
+}
 
 // BuiltIn yields each parameter that a session may set, with the value that it has if nobody does.
 func BuiltIn(yield func(name, value string) bool) {
