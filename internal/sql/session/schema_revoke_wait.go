@@ -16,6 +16,7 @@ import (
 
 // A role must not keep its rights by keeping the turn to change the catalog (see schema_turn.go). So a superuser who waits to take
 // rights away names the roles that are to lose them. A borrower that is one of those, or a member, is ended whatever it owns.
+// So is one that owns nothing, since it could be keeping the turn for them, and has no migration to lose.
 
 // asksOfRevoked is how often in maxBorrowedTurn that is said. Half a second lets a short change come to its commit.
 const asksOfRevoked = 30
@@ -53,13 +54,14 @@ func (e *Engine) recallTurnOfRevoked(topic monitor.Topic) {
 		if a.loan.since.IsZero() || login == nil || a.terminate == nil || s.presence.committing.Load() {
 			continue
 		}
+		givesWay := !a.loan.migrates
 		for role := range access.Memberships(in, login) {
-			if strings.Contains(string(topic), fmt.Sprintf(" %d ", role.ID)) {
-				e.config.Log.Warn("ending a session that has kept a superuser from taking its rights away",
-					"user", s.login.user, "pid", s.id)
-				a.terminate()
-				break
-			}
+			givesWay = givesWay || strings.Contains(string(topic), fmt.Sprintf(" %d ", role.ID))
+		}
+		if givesWay {
+			e.config.Log.Warn("ending a session that has kept a superuser from taking rights away",
+				"user", s.login.user, "pid", s.id)
+			a.terminate()
 		}
 	}
 }

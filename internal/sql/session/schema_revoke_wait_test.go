@@ -29,6 +29,20 @@ func TestOnlyARevokeEndsATemporaryTablesTurnEarly(t *testing.T) {
 	}
 }
 
+func TestARoleThatOwnsNothingDelaysARevokeByUnderASecond(t *testing.T) {
+	for _, hold := range []string{"BEGIN; CREATE TEMP TABLE t ()", "CREATE TEMP TABLE t (); SELECT pg_sleep(40)"} {
+		faketime.Test(t, func(t *testing.T) {
+			admin, _ := open(t, owners)
+			holdTurn(t, admin.engine, "guest", hold)
+			began := time.Now()
+			admin.must("REVOKE CREATE ON SCHEMA public FROM app")
+			if took := time.Since(began); took >= time.Second {
+				t.Errorf("it took %v behind %s", took, hold)
+			}
+		})
+	}
+}
+
 func TestARoleCannotHoldUpTheLossOfItsOwnRights(t *testing.T) {
 	for change, isOwn := range map[string]bool{
 		"REVOKE CREATE ON SCHEMA public FROM other, app": true,

@@ -24,8 +24,8 @@ import (
 //   - after turnsOfMigration times that if it owns or may create permanent objects, or once it has been idle for one;
 //   - in any case, once a superuser has waited for maxBorrowedTurn.
 //
-// A superuser who takes rights away goes first in the queue, and the first kind of borrower gives way after asksToRevoke.
-// One who is to lose those rights gives way sooner still: see schema_revoke_wait.go.
+// A superuser who takes rights away goes first in the queue. The first kind of borrower, and any that is to lose those
+// rights, then gives way at once: see schema_revoke_wait.go. For a new password, the first kind does after asksToRevoke.
 //
 // A node's own work may run an ordinary owner's code while it has the turn. Only the last rule applies to that.
 //
