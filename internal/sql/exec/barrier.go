@@ -27,12 +27,17 @@ func (b *Barrier) Run(c *Context, emit func() error) error {
 
 // CallsForPolicy reports whether a routine is one that a policy of the running plan calls.
 func (c *Context) CallsForPolicy(r *catalog.Routine) bool {
-	return c.plan != nil && slices.Contains(c.plan.PolicyCalls, r)
+	return c.plan != nil && hasRoutine(c.plan.PolicyCalls, r)
 }
 
 // CallsForView reports whether a routine is among the ViewCalls of the running plan.
 func (c *Context) CallsForView(r *catalog.Routine) bool {
-	return c.plan != nil && slices.Contains(c.plan.ViewCalls, r)
+	return c.plan != nil && hasRoutine(c.plan.ViewCalls, r)
+}
+
+// hasRoutine goes by IDs, since a call may have a copy of its routine for its arguments' types or collation.
+func hasRoutine(list []*catalog.Routine, r *catalog.Routine) bool {
+	return slices.ContainsFunc(list, func(other *catalog.Routine) bool { return other.ID == r.ID })
 }
 
 // A new row may have the key of one that is hidden. To lock that key would hold up the hidden row's owner until

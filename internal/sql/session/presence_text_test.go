@@ -7,12 +7,12 @@ import (
 
 func TestNoViewShowsWhatARoutineIsGiven(t *testing.T) {
 	c, _ := open(t, `CREATE PROCEDURE reset_login(word text) LANGUAGE plpgsql AS 'BEGIN NULL; END';
-		CREATE FUNCTION reset(word text) RETURNS int LANGUAGE sql AS 'SELECT 1'; PREPARE p (text) AS SELECT reset($1)`)
+		CREATE FUNCTION reset(word text) RETURNS int LANGUAGE sql AS 'SELECT 1'`, "PREPARE p (text) AS SELECT reset($1 || 'hunter2')")
 	for sql, want := range map[string]string{
 		"CALL reset_login('hunter2')":                             "CALL reset_login('***')",
 		"CALL reset_login(E'hunt\\'er2' || 4711)":                 "CALL reset_login('***' || '***')",
 		"SHOW role; CALL reset_login($w$hunter2$w$)":              "SHOW role; CALL reset_login('***')",
-		"EXECUTE p('hunter2')":                                    "EXECUTE p('***')",
+		"EXECUTE p('hunter2')":                                    "PREPARE p (text) AS SELECT reset($1 || '***')",
 		"DO $$ BEGIN CALL reset_login('hunter2'); END $$":         "DO $$ BEGIN CALL reset_login('***'); END $$",
 		"DO 'BEGIN CALL reset_login(''hunter2''); END'":           "DO '***'",
 		"EXPLAIN SELECT reset(w) FROM (SELECT 'hunter2') s (w)":   "EXPLAIN SELECT reset(w) FROM (SELECT '***') s (w)",
