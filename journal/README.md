@@ -167,7 +167,8 @@ These twenty entries explain most of the design, in this order.
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
 - [PostgreSQL as the oracle for whole statements](sql-oracle.md)
 - [Functions and triggers, over a transaction that has one version of each row](routines.md)
-- [Row security, SET ROLE and materialized views](row-security.md), and [look-ups under READ COMMITTED](look-ups-under-read-committed.md)
+- [Row security, SET ROLE and materialized views](row-security.md), and [look-ups under READ COMMITTED](look-ups-under-read-committed.md), and [at the default level](look-ups-at-the-default-level.md)
+- [Whose idempotency key it is](whose-key-it-is.md), and [what text of a statement is kept](what-text-is-kept.md)
 - [Changing the schema of a busy table, in a transaction too](online-changes.md)
 - [`RETURNING balance` without a lock](late-answers.md)
 - [Revoking a privilege from a cache that has no lease](privileges.md)

@@ -1,0 +1,17 @@
+# Whose idempotency key it is
+
+**Problem, and how we knew.** `23505` for a key tells a client that it has paid. [SA4](bugs/94960018/sa4-role-uses-up-anothers-key.md) showed that any role with the right to use keys could bring that about, from any database.
+
+| Option | Outcome |
+| --- | --- |
+| A set of keys for each role or database | Rejected unbuilt. A service that changes its login, or moves its database, would pay twice. |
+| Read the key's owner after the error | Rejected unbuilt. It adds a trip to each repeat, and the row may have been deleted meanwhile. |
+| Store only the role that used the key | Rejected unbuilt. A service's second login could not settle a payment of its first. |
+| Store only the role that has the grant | Rejected unbuilt. After a grant to PUBLIC, all would be one service again. |
+| Store the database, the role, and those of its groups that have the grant | Chosen. |
+
+**The choice.** Two uses are one service's if they are in one database, and their lists of roles have one in common. The list is stored, so it outlasts a login that is dropped. A `SECURITY DEFINER` routine uses a key as its owner.
+
+The list is a third field of the key's row, which SQL does not show. Every place that finds a used key has just read that row, so `kv.KeyUsed` compares the two rows there, with no trip. The field is written from `version.KeyUsers` on. A row without it gives `23505` to all, as it did.
+
+**What it does not do.** Another role can still make a payment fail. Services that have the grant through one common group count as one. `COPY` of the keys does not carry their users.
