@@ -14,9 +14,35 @@ const (
 	Safe                         // three would
 )
 
-// Queue holds work by priority, and then by age. The zero value is empty.
+// Queue holds work by priority, and then by age, but tiny work may pass a large snapshot. The zero value is empty.
 type Queue[T any] struct {
 	waiting [Safe + 1][]T
+	looks   int // at a large snapshot that was first, since the last chance to pass it
+}
+
+// Sized is work that knows whether it takes minutes under a low cap, or only a moment.
+type Sized interface {
+	IsLarge() bool
+	IsTiny() bool
+}
+
+// Of the passWithin behind a large snapshot, one may pass it at every passEvery-th look. So that is never silent for long.
+const passWithin, passEvery = 64, 8
+
+// letTinyPass keeps a small table from staying on one disk for as long as a large one of its shard is being copied.
+func (q *Queue[T]) letTinyPass(list []T) {
+	if first, ok := any(list[0]).(Sized); len(list) == 1 || !ok || !first.IsLarge() {
+		return
+	}
+	q.looks = (q.looks + 1) % passEvery
+	for i := 1; q.looks == 0 && i < min(len(list), passWithin); i++ {
+		if sized, ok := any(list[i]).(Sized); ok && sized.IsTiny() {
+			tiny := list[i]
+			copy(list[1:], list[:i])
+			list[0] = tiny
+			return
+		}
+	}
 }
 
 // Push adds work.
@@ -29,16 +55,17 @@ func (q *Queue[T]) First() (work T, p Priority) { return q.FirstExcept(0) }
 func (q *Queue[T]) FirstExcept(skipped Priority) (work T, p Priority) {
 	for p, list := range q.waiting {
 		if len(list) > 0 && Priority(p) != skipped {
+			q.letTinyPass(list)
 			return list[0], Priority(p)
 		}
 	}
 	return work, 0
 }
 
-// Waiting returns the work of a priority, the oldest first. The caller must not change it.
+// Waiting returns the work of a priority, in order. The caller must not change it.
 func (q *Queue[T]) Waiting(p Priority) []T { return q.waiting[p] }
 
-// Pop removes the oldest work of a priority.
+// Pop removes the first work of a priority.
 func (q *Queue[T]) Pop(p Priority) {
 	clear(q.waiting[p][:1])
 	q.waiting[p] = q.waiting[p][1:]

@@ -4,6 +4,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
 )
@@ -83,3 +84,11 @@ func (l *leader) snapshotBytesFor(f *follower) int64 {
 	}
 	return min(whole, max(l.state.Written-f.copy.Written, leastChanges))
 }
+
+// tinyRange is a quarter of a second's worth at 1 MiB/s.
+const tinyRange = 256 << 10
+
+var _ catchup.Sized = laggard{}
+
+// IsTiny implements catchup.Sized.
+func (w laggard) IsTiny() bool { return w.leader.shape.Bytes() <= tinyRange }
