@@ -23,3 +23,14 @@ The snapshot still moves first, for 16 times and then for as long as the transac
 The lock of a key that is being inserted, and the check of a foreign key, do not count. An earlier holder that has committed has left a version of such a key, which moves the snapshot anyway. So an ORM's inserts gain no trip.
 
 **What is left.** A lazy cursor cannot start again. So beyond both limits it gets `40001` for a row that the last holder has added, where a SELECT would show that row.
+
+**What the fixes of locks cost together.** Each figure is of one run on a busy machine, with no distance between nodes.
+
+| | Before | After |
+| --- | --- | --- |
+| A DO block that locks a row and reads another, 10,000 and 40,000 times, s | 0.51 and 2.2 | 0.77 and 3.3 |
+| One that updates a row and sums two others, in a transaction block, s | 1.6 and 6.0 | 2.2 and 8.3 |
+| `bench ledger --function --rate 100` on five nodes, p50 and p99, ms | 10.8 and 63 | 10.1 and 64 |
+
+**Seeds.** `TestSeeds` passed 1271002417, 1,000 from 1406600000, and 200 with hot rows from 1406700000. Of 1,200 seeds with batch jobs from 1406800000, two failed: 1406800021 and 1406800950.
+In each a region is lost while jobs hold a range through pauses of almost 6 s, so that it takes no write within 10 s. 94960018 passes those 1,200, but fails 1406810547 and 1406810752 with the same message.
