@@ -76,6 +76,24 @@ func TestAMemberThatHasDrawnDoesNotOutlastAWriterBehindAnEarlierGroup(t *testing
 	}
 }
 
+// All the row's versions since the draw are the executor's own, so only the executor can notice the later one.
+func TestAMemberThatHasDrawnDoesNotOutlastALaterMember(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		write := rewritingAsItIs("a0")
+		c.within(patience, "a first group commits", allCommitted(c.send(n, shipped(write))))
+		runs := 0
+		var later *call
+		drawn := c.send(n, shipped(write, drawing(n, &runs), awaiting(func() bool { return later != nil && later.ended() })))
+		c.pass(20 * ms)
+		later = c.send(n, shipped(write))
+		c.within(patience, "both commit", allCommitted(drawn, later))
+		if runs == 1 {
+			c.fail("the member has committed behind a later write")
+		}
+	})
+}
+
 // The manual promises that those who draw after one row's lock commit in the order of their values. Here most are
 // members, among others that draw nothing, and writers outside leave the row as it was.
 func TestIdsOfMembersCommitInOrderAmongWritersThatDrawNone(t *testing.T) {

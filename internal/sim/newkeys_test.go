@@ -64,6 +64,17 @@ func TestClaimsOfNewKeysAmidFaults(t *testing.T) {
 		striking(split, moveHome, killSome, pauseSome, cutTraffic))
 }
 
+// insertAndRead takes no lock after its insert, so its key stays presumed while it is shown rows.
+func insertAndRead(c *cluster, o *order) {
+	lockAndInsert(c, o)
+	o.statements = []statement{insertingNew(referenceOf(c.Now())), doing(kv.Op{Key: c.key()}), doing(kv.Op{Key: c.key()})}
+}
+
+func TestReadsAfterNewKeysAmidFaults(t *testing.T) {
+	runScenario(t, busy(insertAndRead, insertAndRead, lockAndInsert, writeAhead, writeAhead),
+		striking(split, moveHome, killSome, pauseSome, cutTraffic))
+}
+
 // timing measures a statement.
 func timing(took *time.Duration, run statement) statement {
 	return func(s *session) error {
