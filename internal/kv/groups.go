@@ -40,6 +40,9 @@ type GroupMember interface {
 	Rehearse()
 	// Stall says that the present run waits for a trip, as for a sequence's values, until it calls resume.
 	Stall() (resume func())
+	// CountMemory has count told how many bytes of rows the member keeps for its later runs. An error ends the run that
+	// has read them.
+	CountMemory(count func(bytes int) error)
 	// Contended reports whether the transaction has met others, and could not have commuted with them at its gateway.
 	Contended() bool
 }

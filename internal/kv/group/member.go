@@ -31,6 +31,9 @@ const (
 	maxRefusals = 32
 	// maxFetchedAge is how long a member trusts the rows that it has fetched.
 	maxFetchedAge = time.Second
+	// maxKeptInWait is how many bytes of those it keeps through a wait for a lock or a group, which may be long. A
+	// transfer's rows take a hundredth of that.
+	maxKeptInWait = 32 << 10
 	// maxSharersWait is how long a member waits for a row that it has only read FOR SHARE, before it asks whether the
 	// holder is a sharer too: a whole transaction's locks.
 	maxSharersWait = time.Second
@@ -47,11 +50,13 @@ type Member struct {
 	session uint32     // see kv.Options.Session
 	firstID base.TxnID // of those that are set aside for its recalls, and so its age
 
-	fetched    map[base.Key][]byte // the rows that replicas have shown to its runs
-	fetchedAt  time.Duration       // when the first of those was
-	newest     base.Timestamp      // at or above the commits of all rows that replicas have shown it
-	serial     bool                // the latest run began with the turn
-	rehearsing bool                // the latest run will not commit: see Rehearse
+	fetched      map[base.Key][]byte   // the rows that replicas have shown to its runs
+	fetchedBytes int                   // of those rows
+	count        func(bytes int) error // see CountMemory; or nil
+	fetchedAt    time.Duration         // when the first of those was
+	newest       base.Timestamp        // at or above the commits of all rows that replicas have shown it
+	serial       bool                  // the latest run began with the turn
+	rehearsing   bool                  // the latest run will not commit: see Rehearse
 
 	contestedKeys []base.Key        // for which it takes turns, as its latest complete run found them
 	noWaitKeys    map[base.Key]bool // whose locks its runs have asked for with kv.NoWait
@@ -155,6 +160,9 @@ func (m *Member) Next(ctx context.Context) error {
 	m.run = nil
 	m.rehearsing = false
 	for {
+		if m.awaited != nil && m.fetchedBytes > maxKeptInWait {
+			m.forgetFetched()
+		}
 		if err := m.x.awaitEvent(ctx, m); err != nil {
 			return err
 		} else if err := m.takeTurnIfSerial(ctx); err != nil || m.x.mayRun(m) {
@@ -166,14 +174,31 @@ func (m *Member) Next(ctx context.Context) error {
 // takeTurnIfSerial takes the turn, unless the next run will have to fetch its rows.
 func (m *Member) takeTurnIfSerial(ctx context.Context) error {
 	if len(m.fetched) > 0 && m.x.cfg.Host.Now()-m.fetchedAt > maxFetchedAge && !m.x.turns.isHeldBy(m) {
-		clear(m.fetched)
-		m.serial = false
+		m.forgetFetched()
 	}
 	if !m.serial {
 		m.x.turns.release(m)
 		return ctx.Err()
 	}
 	return m.x.turns.take(ctx, m)
+}
+
+// CountMemory is as in kv.GroupMember.
+func (m *Member) CountMemory(count func(bytes int) error) { m.count = count }
+
+func (m *Member) countFetched() error {
+	if m.count == nil {
+		return nil
+	}
+	return m.count(m.fetchedBytes)
+}
+
+// forgetFetched has the next run fetch its rows again, and so go on beside the others.
+func (m *Member) forgetFetched() {
+	clear(m.fetched)
+	m.fetchedBytes = 0
+	m.serial = false
+	_ = m.countFetched() // to hold less is never refused
 }
 
 // Confirm is as in kv.GroupMember.

@@ -85,6 +85,7 @@ func (r *Run) LookUp(e *buffer.Entry) (stored []byte, found bool, err error) {
 		return nil, false, err
 	}
 	if found {
+		m.fetchedBytes -= len(m.fetched[e.Key])
 		delete(m.fetched, e.Key)
 	} else {
 		stored, found = m.fetched[e.Key]
@@ -100,11 +101,15 @@ func (r *Run) BeginFetch() {
 	}
 }
 
-// EndFetch keeps the rows that such a peek has shown, for the member's next runs.
-func (r *Run) EndFetch(entries []*buffer.Entry) {
+// EndFetch keeps the rows that such a peek has shown, for the member's next runs. It fails if the node has no memory
+// for them.
+func (r *Run) EndFetch(entries []*buffer.Entry) error {
+	m := r.member
 	for _, e := range entries {
-		r.member.fetched[e.Key] = e.Stored
+		m.fetchedBytes += len(e.Stored) - len(m.fetched[e.Key])
+		m.fetched[e.Key] = e.Stored
 	}
+	return m.countFetched()
 }
 
 // PeekOwner returns the transaction whose records the run's peeks are to overlook.

@@ -71,8 +71,7 @@ func (t *Txn) peekAsMember(ctx context.Context, entries []*buffer.Entry) error {
 	if err := t.peekAtReplicas(ctx, unknown); err != nil {
 		return err
 	}
-	t.member.EndFetch(unknown)
-	return nil
+	return t.member.EndFetch(unknown)
 }
 
 // useKeyAsMember reads the idempotency key like any row, so that a repeat fails alone, and not with its whole group.

@@ -88,6 +88,7 @@ type Engine struct {
 	sequences   *sequence.Allocators
 	ordering    *ordering.Node
 	wideSlots   wideSlots
+	members     memberList
 	sessionList sessionList
 	snapshots   snapshotHold
 	budget      budget.Pool

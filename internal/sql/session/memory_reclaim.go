@@ -107,7 +107,7 @@ func (m *sessionMemory) hogs(bytes int64, pool contested) (chosen []*Session) {
 	}
 	byRole := pool.shared()
 	var holders []holder
-	for _, other := range s.engine.sessionList.all() {
+	for _, other := range s.engine.memoryHolders() {
 		byRole[other.login.loginRole] += pool.held(other)
 		// A commit goes on without its session. And no ordinary role may stop a superuser.
 		if other != s && pool.weight(other) > 0 && !other.presence.committing.Load() &&

@@ -26,7 +26,7 @@ func (e *Engine) Relieve(excess int64) (stopped int) {
 		held, work int64
 	}
 	var suspects []suspect
-	for _, s := range e.sessionList.all() {
+	for _, s := range e.memoryHolders() {
 		held := s.account.Held()
 		work := s.account.Work()
 		if max(held, work) >= leastCulprit && !s.presence.committing.Load() { // a commit goes on without its session
@@ -66,7 +66,7 @@ func (e *Engine) ThinCrowds(excess int64) (stopped int) {
 	}
 	now := e.config.WallClock()
 	crowds := map[catalog.ID][]member{}
-	for _, s := range e.sessionList.all() {
+	for _, s := range e.memoryHolders() {
 		a, running := s.presence.look()
 		since := a.began
 		if since.IsZero() && running {

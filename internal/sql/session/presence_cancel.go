@@ -36,13 +36,14 @@ func (e *Engine) CancelElsewhere(ctx context.Context, pid uint32, key CancelKey)
 	}
 }
 
-// evict cancels the session's statement. If it has none, or if firmly is set, it ends the connection.
+// evict cancels the session's statement. If it has none, or if firmly is set, it ends the connection. A shipped
+// transaction has none, and ends with its statement.
 func (pr *presence) evict(firmly bool) {
 	const patience = 5 // calls, for a statement to notice that it has been cancelled
 	pr.mu.Lock()
 	pr.evictions++
 	terminate := pr.activity.terminate
-	if pr.running && pr.evictions <= patience && !firmly {
+	if pr.running && (pr.evictions <= patience && !firmly || terminate == nil) {
 		pr.cancel()
 		terminate = nil
 	}

@@ -74,7 +74,8 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Group
 		s.presence.setRunning(ctx, true)
 		defer s.closeUnlisted()
 		defer s.draws.drawing.End()
-		if steps, ok := s.runner.resumeFrom(&packed); ok {
+		defer e.members.remove(s)
+		if steps, ok := s.runner.resumeFrom(&packed); ok && s.memory.beginAsMember(len(request)) == nil {
 			s.presence.beginBatch()
 			began := s.presence.tracker.begin()
 			got = s.runner.runAsMember(steps)
@@ -164,7 +165,10 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 	switch {
 	case got.fate == ended:
 	case errors.Is(err, context.Canceled) && !errors.Is(err, kv.ErrAmbiguous):
-		return receipt{fate: withdrawn}
+		if err = s.Evicted(); err == nil {
+			return receipt{fate: withdrawn}
+		}
+		got = receipt{fate: ended, inBlock: r.mayBeUnderSavepoint(err, hadSavepoint)}
 	case errors.Is(err, kv.ErrCommutes):
 		return receipt{fate: returned}
 	case errors.Is(err, catalog.ErrClosed), errors.Is(err, catalog.ErrUnfinished):

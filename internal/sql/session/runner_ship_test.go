@@ -110,6 +110,7 @@ func (e *lonelyExecutor) Ship(ctx context.Context, request []byte) ([]byte, erro
 func (e *lonelyExecutor) Confirm(context.Context) error { return e.unconfirmed }
 func (*lonelyExecutor) Next(context.Context) error      { return nil }
 func (*lonelyExecutor) Stall() func()                   { return func() {} }
+func (*lonelyExecutor) CountMemory(func(int) error)     {}
 func (*lonelyExecutor) Rehearse()                       {}
 func (*lonelyExecutor) Contended() bool                 { return true }
 
