@@ -44,7 +44,7 @@ func (h *heldRuns) mayGrow(cfg *Config) bool {
 func (h *heldRuns) spill(cfg *Config, runs []sorted.Run) (err error) {
 	if h.file == nil {
 		h.since = time.Now()
-		if h.file, err = cfg.Spill.Create(); err != nil {
+		if h.file, err = cfg.Spill.Create(cfg.Holder); err != nil {
 			return err
 		}
 	}

@@ -37,6 +37,7 @@ type Config struct {
 	// Up to MergedRuns, which is at most MostRuns, are merged in Spill. None waits for longer than LongestHold, unless
 	// that is zero. Spill may be nil.
 	Spill       *spill.Folder
+	Holder      *spill.Holder
 	MergedRuns  int
 	LongestHold time.Duration
 	// IsShare says that other writers fill the same indexes, so that this one makes only large ranges.

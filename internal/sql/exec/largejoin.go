@@ -141,7 +141,7 @@ func (l *largeJoin) seek(c *Context, key types.Value) (err error) {
 
 // spillMatches makes the remaining right rows of a key the surplus.
 func (l *largeJoin) spillMatches(c *Context, key types.Value) (err error) {
-	if l.file, err = c.Session.Spilling().Folder.Create(); err != nil {
+	if l.file, err = c.createFile(); err != nil {
 		return err
 	}
 	l.surplus, err = l.file.Write(func() (row []types.Value, err error) {

@@ -48,7 +48,7 @@ func (s *largeSorter) addKeyed(c *Context, first []types.Value, slots []Slot) er
 
 func (s *largeSorter) spill(c *Context) (err error) {
 	if s.file == nil {
-		if s.file, err = c.Session.Spilling().Folder.Create(); err != nil {
+		if s.file, err = c.createFile(); err != nil {
 			return err
 		}
 	}

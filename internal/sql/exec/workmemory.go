@@ -25,6 +25,7 @@ const (
 // Spilling says where a statement's operators put what does not fit in memory, and when.
 type Spilling struct {
 	Folder     *spill.Folder // if it is nil, they take all the memory that they can get
+	Holder     *spill.Holder // whose room the files take
 	WorkMemory int           // if it is not zero, it replaces an operator's usual share, as tests need
 	TaskRows   int           // likewise, the fewest rows that are worth a core of their own
 }
@@ -76,9 +77,14 @@ func (c *Context) tableMustSpill(bytes int) bool {
 
 // diskHasRoom is asked before an operator spills within its share. On a full disk it does better to try for more memory.
 func (c *Context) diskHasRoom() bool {
-	folder := c.Session.Spilling().Folder
-	c.diskIsFull = c.diskIsFull || folder.Used() >= folder.Room()
+	to := c.Session.Spilling()
+	c.diskIsFull = c.diskIsFull || !to.Folder.MakeRoom(to.Holder, 1)
 	return !c.diskIsFull
+}
+
+func (c *Context) createFile() (*spill.File, error) {
+	to := c.Session.Spilling()
+	return to.Folder.Create(to.Holder)
 }
 
 // giveBack lets other statements have the bytes that an operator has just freed, but for the least that it needs to go on.

@@ -307,4 +307,8 @@ func (e *Engine) rowID(id int64) string {
 }
 
 // Spilling implements exec.Session.
-func (s *Session) Spilling() exec.Spilling { return s.engine.config.Spilling }
+func (s *Session) Spilling() exec.Spilling {
+	spilling := s.engine.config.Spilling
+	spilling.Holder = &s.memory.holds.files
+	return spilling
+}

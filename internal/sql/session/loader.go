@@ -259,7 +259,7 @@ func (ld *bulkLoader) bulkConfig(share *budget.Share) (bulk.Config, error) {
 	pressure := func() time.Duration { return e.config.Scheduler.Pressure(e.config.Queueing()) }
 	config := bulk.Config{
 		Cluster: e.config.Cluster, Queueing: pressure, Pace: &e.loadPace, RunBytes: run,
-		Spill: e.config.Spilling.Folder, MergedRuns: bulk.MostRuns,
+		Spill: e.config.Spilling.Folder, Holder: &ld.s.memory.holds.files, MergedRuns: bulk.MostRuns,
 	}
 	return config, share.Cover(&ld.s.account, run*bulk.RunsHeld)
 }

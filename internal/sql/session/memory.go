@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/spill"
 	"regionfast/internal/sql/types"
 )
 
@@ -29,6 +30,7 @@ type holdings struct {
 	named   int          // named statements and portals, without the trees and plans that sessions share
 	pinned  atomic.Int64 // those trees and plans, which the statement cache counts once for the node
 	txns    atomic.Int64 // what its transactions have taken of the node's memory for those, which is counted apart
+	files   spill.Holder // its part of the room for spilled rows
 }
 
 const (

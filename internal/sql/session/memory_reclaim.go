@@ -9,9 +9,10 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// This file keeps one role, or one session, from having the node's memory for statements, or that for transactions, to
-// itself. There are no fixed shares, since most clusters have one role for their application, and its statement may use
-// all that is free. But when a statement finds none free, whoever holds far more than it asks for is stopped instead.
+// This file keeps one role, or one session, from having the node's memory for statements, that for transactions, or the
+// room for spilled rows, to itself. There are no fixed shares, since most clusters have one role for their application,
+// and its statement may use all that is free. But when a statement finds none free, whoever holds far more than it asks
+// for is stopped instead.
 
 const (
 	// unfairFactor is how many times as much the other must hold. Two that hold about as much never stop each other.
@@ -23,8 +24,9 @@ const (
 	gentleRounds = 2
 )
 
-// contested is one of the two kinds of memory. Any goroutine may call its functions.
+// contested is one of those three. Any goroutine may call its functions.
 type contested struct {
+	name  string // for the log, unless it is memory
 	limit int64
 	used  func() int64
 	// held is what a session has to itself, and weight about how much would be freed if it ended.
@@ -42,6 +44,18 @@ func (m *sessionMemory) reclaim(bytes int64) bool {
 	})
 }
 
+// reclaimFiles is makeRoom for the room on the disk.
+func (m *sessionMemory) reclaimFiles(bytes int64) bool {
+	folder := m.s.engine.config.Spilling.Folder
+	held := func(s *Session) int64 { return s.memory.holds.files.Used() }
+	return m.makeRoom(bytes, contested{
+		name: "room for temporary files", limit: folder.Room(), used: folder.Used, held: held, weight: held,
+		shared: noneShared,
+	})
+}
+
+func noneShared() map[catalog.ID]int64 { return map[catalog.ID]int64{} }
+
 // txnHolder is the session as a kv.Holder.
 type txnHolder struct{ s *Session }
 
@@ -51,7 +65,7 @@ func (h txnHolder) Reclaim(bytes, limit int64, used func() int64) bool {
 	held := func(s *Session) int64 { return s.memory.holds.txns.Load() }
 	return h.s.memory.makeRoom(bytes, contested{
 		limit: limit, used: used, held: held, weight: held,
-		shared: func() map[catalog.ID]int64 { return map[catalog.ID]int64{} },
+		shared: noneShared,
 	})
 }
 
@@ -85,7 +99,7 @@ func (m *sessionMemory) makeRoom(bytes int64, pool contested) bool {
 			break
 		}
 		for _, hog := range hogs {
-			s.engine.config.Log.Warn("stopping a session, as it keeps others from the node's memory",
+			s.engine.config.Log.Warn("stopping a session, as it keeps others from the node's "+cmp.Or(pool.name, "memory"),
 				"pid", hog.id, "user", hog.login.user, "held_mib", pool.weight(hog)>>20)
 			hog.presence.evict(round >= gentleRounds)
 		}

@@ -45,12 +45,14 @@ func (k *keptRows) keep(row []types.Value) error {
 
 func (k *keptRows) cover() error { return k.share.Cover(k.account, k.bytes+k.spilled.Memory()) }
 
-func (k *keptRows) mustSpill() bool { return k.isFull() && k.spilled.CanGrow(k.spilling.Folder) }
+func (k *keptRows) mustSpill() bool {
+	return k.isFull() && k.spilled.CanGrow(k.spilling.Folder, k.spilling.Holder)
+}
 
 // lacksSpareRoom reports whether the next row would take more memory, or more than half of the room on the disk.
 func (k *keptRows) lacksSpareRoom() bool {
 	folder := k.spilling.Folder
-	return k.isFull() && (!k.spilled.CanGrow(folder) || folder.Used() > folder.Room()/2)
+	return k.isFull() && (folder == nil || folder.Used() > folder.Room()/2 || !k.mustSpill())
 }
 
 func (k *keptRows) isFull() bool {
@@ -68,7 +70,7 @@ func (k *keptRows) spill() error {
 		for ; rows < len(k.rows) && bytes <= spillBlock; rows++ {
 			bytes += exec.SizeOf(k.rows[rows])
 		}
-		if err := k.spilled.Append(k.spilling.Folder, k.rows[:rows], bytes); err != nil {
+		if err := k.spilled.Append(k.spilling.Folder, k.spilling.Holder, k.rows[:rows], bytes); err != nil {
 			return err
 		}
 		k.rows = k.rows[rows:]

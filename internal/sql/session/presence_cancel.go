@@ -60,5 +60,6 @@ func (s *Session) Evicted() error {
 	if s.presence.evictions == 0 {
 		return nil
 	}
-	return budget.Exhausted().WithDetail("Memory was short, and this session was among the largest, or one of a crowd.")
+	return budget.Exhausted().WithDetail(
+		"Memory or room for temporary files was short, and this session was among the largest, or one of a crowd.")
 }

@@ -89,6 +89,7 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 	s.batch.reported = s.initial
 	s.presence.activity.opened = e.config.WallClock()
 	s.presence.publish(nil)
+	s.memory.holds.files.Role, s.memory.holds.files.Reclaim = uint32(s.login.loginRole), s.memory.reclaimFiles
 	e.sessionList.add(s)
 	if err := s.login.checkConnectionLimit(); err != nil {
 		s.Close()

@@ -10,12 +10,17 @@ import (
 // client likes, and must not take the descriptors that the store needs.
 const maxFilesBesideLists = 128
 
+// A role whose Lists have fewer than fewLists Files may have another up to maxFilesBesideFewLists, so that no other
+// role's cursors can keep its own from the disk.
+const fewLists, maxFilesBesideFewLists = 16, 256
+
 // List is rows on the disk that can be read by their numbers, as a cursor's are. The zero List is empty. It is for one
 // goroutine, and must be closed.
 type List struct {
-	file   *File
-	blocks []block
-	length int64
+	file      *File
+	blocks    []block
+	length    int64
+	isRefused bool // it has found no room, and nobody to give way
 
 	// The block that was read last, from 1, and its rows.
 	loaded int
@@ -46,16 +51,47 @@ func (l *List) Memory() int {
 }
 
 // CanGrow reports whether a folder, which may be nil, seems to have a file and some room for the List.
-func (l *List) CanGrow(in *Folder) bool {
-	return l.file != nil || in != nil && in.files.Load() < maxFilesBesideLists && in.Used() < in.Room()
+func (l *List) CanGrow(in *Folder, h *Holder) bool {
+	if l.file != nil || in == nil || !in.hasFileFor(h) {
+		return l.file != nil
+	} else if l.isRefused {
+		return in.Used() < in.Room()
+	}
+	l.isRefused = !in.MakeRoom(h, 1)
+	return !l.isRefused
+}
+
+func (d *Folder) hasFileFor(h *Holder) bool {
+	files := d.files.Load()
+	return files < maxFilesBesideLists || files < maxFilesBesideFewLists && d.countLists(h, 0) < fewLists
+}
+
+// countLists changes the number of Lists that have a File for a Holder's role, and returns it.
+func (d *Folder) countLists(h *Holder, by int) int {
+	var role uint32
+	if h != nil {
+		role = h.Role
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.lists == nil {
+		d.lists = map[uint32]int{}
+	}
+	d.lists[role] += by
+	count := d.lists[role]
+	if count == 0 {
+		delete(d.lists, role)
+	}
+	return count
 }
 
 // Append adds a block of rows, which are all of one width and take so many bytes in memory.
-func (l *List) Append(in *Folder, rows [][]types.Value, bytes int) (err error) {
+func (l *List) Append(in *Folder, h *Holder, rows [][]types.Value, bytes int) (err error) {
 	if l.file == nil {
-		if l.file, err = in.Create(); err != nil {
+		if l.file, err = in.Create(h); err != nil {
 			return err
 		}
+		in.countLists(h, 1)
 	}
 	rest := rows
 	run, err := l.file.Write(func() (row []types.Value, _ error) {
@@ -93,6 +129,7 @@ func (l *List) At(n int64) ([]types.Value, error) {
 // Close empties the List, and gives its room back.
 func (l *List) Close() {
 	if l.file != nil {
+		l.file.folder.countLists(l.file.holder, -1)
 		l.file.Close()
 	}
 	*l = List{}

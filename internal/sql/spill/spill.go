@@ -16,6 +16,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -34,6 +35,26 @@ type Folder struct {
 	Room func() int64
 
 	used, written, files atomic.Int64
+
+	mu    sync.Mutex
+	lists map[uint32]int // how many Lists have a File, by Holder.Role
+}
+
+// Holder is a session's part of a Folder. It is safe for concurrent use. A nil Holder is the node's own work.
+type Holder struct {
+	Role uint32
+	// Reclaim, if not nil, is called when the Folder lacks room for so many bytes. It reports whether it has made that.
+	Reclaim func(bytes int64) bool
+
+	used atomic.Int64
+}
+
+// Used returns how many bytes the Holder's Files take.
+func (h *Holder) Used() int64 { return h.used.Load() }
+
+// MakeRoom reports whether a Holder may write so many bytes more, if need be because others have had to give way.
+func (d *Folder) MakeRoom(h *Holder, bytes int64) bool {
+	return d.Used()+bytes <= d.Room() || h != nil && h.Reclaim != nil && h.Reclaim(bytes)
 }
 
 // Used returns how many bytes the open Files take.
@@ -45,6 +66,7 @@ func (d *Folder) Written() int64 { return d.written.Load() }
 // File is some runs of rows. It is for one goroutine, and must be closed.
 type File struct {
 	folder *Folder
+	holder *Holder
 	file   *os.File
 	cipher cipher.Block
 	writer *bufio.Writer
@@ -52,7 +74,7 @@ type File struct {
 }
 
 // Create returns an empty File.
-func (d *Folder) Create() (*File, error) {
+func (d *Folder) Create(h *Holder) (*File, error) {
 	var key [32]byte
 	rand.Read(key[:])
 	block, err := aes.NewCipher(key[:])
@@ -67,14 +89,22 @@ func (d *Folder) Create() (*File, error) {
 		return nil, failure(errors.Join(err, file.Close()))
 	}
 	d.files.Add(1)
-	return &File{folder: d, file: file, cipher: block, writer: bufio.NewWriterSize(nil, 2*bufferBytes)}, nil
+	return &File{folder: d, holder: h, file: file, cipher: block, writer: bufio.NewWriterSize(nil, 2*bufferBytes)}, nil
 }
 
 // Close gives the file's room back.
 func (f *File) Close() {
 	_ = f.file.Close() // nothing in it is needed any more
-	f.folder.used.Add(-f.size)
+	f.grow(-f.size)
 	f.folder.files.Add(-1)
+}
+
+func (f *File) grow(bytes int64) {
+	f.size += bytes
+	f.folder.used.Add(bytes)
+	if f.holder != nil {
+		f.holder.used.Add(bytes)
+	}
 }
 
 // stream returns the cipher of the run that starts at an offset.
@@ -88,12 +118,12 @@ func (f *File) stream(start int64) cipher.Stream {
 type appender File
 
 func (a *appender) Write(p []byte) (int, error) {
-	a.size += int64(len(p))
-	a.folder.written.Add(int64(len(p)))
-	if a.folder.used.Add(int64(len(p))) > a.folder.Room() {
+	if !a.folder.MakeRoom(a.holder, int64(len(p))) {
 		return 0, sqlerr.New(sqlerr.DiskFull, "there is no more room for temporary files on this node").
 			WithHint("Work on less at a time, or give the node more disk and --memory.")
 	}
+	(*File)(a).grow(int64(len(p)))
+	a.folder.written.Add(int64(len(p)))
 	return a.file.Write(p)
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestAFileIsEncryptedNamelessAndBounded(t *testing.T) {
 	folder := &Folder{Path: t.TempDir(), Room: func() int64 { return 3000 }}
-	file, err := folder.Create()
+	file, err := folder.Create(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
