@@ -147,7 +147,10 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 	case s.Rows != nil:
 		var found rows
 		found, err = f.rowsOf(*s.Rows, allInStages)
-		defer f.caller.Grow(-found.bytes)
+		defer func() {
+			found.queue.Close()
+			f.caller.Grow(-found.bytes)
+		}()
 		if found.stop != nil {
 			defer found.stop()
 		}
@@ -157,7 +160,7 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 		}
 		defer func() {
 			_, jumped := err.(jump)
-			if found.overran && len(found.kept) > 0 && (err == nil || err == errReturn || jumped) {
+			if found.overran && found.queue.Len() > 0 && (err == nil || err == errReturn || jumped) {
 				err = exec.ErrOverran()
 			}
 		}()
@@ -243,13 +246,15 @@ func (f *frame) overElements(s *plpgsql.Loop) (advancer, int, error) {
 // PostgreSQL's FOR loop reads so many rows at first, and then so many at a time. In a procedure it reads one at a time.
 const firstBatch, laterBatches = 10, 50
 
-// overRows takes rows from found.kept as PostgreSQL would read them, and only then computes what has an effect.
+// overRows takes rows from found as PostgreSQL would read them, and only then computes what has an effect.
 func (f *frame) overRows(s *plpgsql.Loop, found *rows) advancer {
 	size, later := firstBatch, laterBatches
-	if f.routine.Procedure && f.inner.OnlyInProcedures() {
+	showsBatches := found.finish != nil || found.failure != nil || found.more != nil || found.overran
+	if f.routine.Procedure && f.inner.OnlyInProcedures() || !showsBatches && found.queue.HasSpilled() {
 		size, later = 1, 1
 	}
 	var batch [][]types.Value
+	var batchBytes int // unless the queue covers them
 	begun := false
 	return func() (bool, error) {
 		if len(batch) == 0 {
@@ -260,6 +265,17 @@ func (f *frame) overRows(s *plpgsql.Loop, found *rows) advancer {
 				return false, f.assignRow(s.Targets, nil, found.typ)
 			} else if len(batch) == 0 {
 				return false, nil
+			}
+			if found.queue.HasSpilled() {
+				more := -batchBytes
+				for _, row := range batch {
+					more += exec.SizeOf(row)
+				}
+				batchBytes += more
+				found.bytes += more
+				if err := f.caller.Grow(more); err != nil {
+					return false, err
+				}
 			}
 			size = later
 			begun = true
@@ -284,24 +300,22 @@ func (f *frame) finishQuery(found *rows) error {
 	if apart.inner, err = f.caller.Inner(true); err != nil {
 		return err
 	}
-	const batchRows = 1024
-	var rest [][]types.Value
-	for {
-		batch, err := apart.takeFinished(found, batchRows)
+	var rest rows
+	defer func() { // whichever of the two is no longer the loop's
+		rest.queue.Close()
+		found.bytes += rest.bytes
+	}()
+	for more := true; more; {
+		batch, err := apart.takeFinished(found, laterBatches)
+		for i := 0; i < len(batch) && err == nil; i++ {
+			err = f.enqueue(&rest, batch[i])
+		}
 		if err != nil {
 			return err
 		}
-		for _, row := range batch {
-			if err := f.hold(exec.SizeOf(row)); err != nil {
-				return err
-			}
-		}
-		rest = append(rest, batch...)
-		if len(batch) < batchRows {
-			break
-		}
+		more = len(batch) == laterBatches
 	}
-	found.kept = rest
+	found.queue, rest.queue = rest.queue, found.queue
 	found.finish = nil
 	found.more = nil
 	return nil

@@ -23,7 +23,8 @@ type Cursors interface {
 // CursorQuery is the query of a cursor that a routine opens, once it has read all its tables.
 type CursorQuery struct {
 	Columns []exec.Output
-	Rows    [][]types.Value
+	// Rows, which may be nil, belongs to OpenCursor, even if that fails.
+	Rows *exec.RowQueue
 	// Finish, if not nil, makes each of Rows into one of the cursor's, with Params: see plan.InStages.
 	Finish      *exec.Plan
 	Params      []types.Value
@@ -56,10 +57,11 @@ func (f *frame) open(s *plpgsql.Open) error {
 	readAhead.EachRow = found.callsForEachRow
 	name := f.values[s.Cursor.Index].Str()
 	if name == "" && s.Cursor.Constant {
+		found.queue.Close()
 		return sqlerr.New(sqlerr.ErrorInAssignment, "variable %q is declared CONSTANT", s.Cursor.Name)
 	}
 	name, err = f.session.OpenCursor(name, CursorQuery{
-		Columns: found.plan.Columns, Rows: found.kept, Finish: found.finish, Params: found.params,
+		Columns: found.plan.Columns, Rows: found.queue, Finish: found.finish, Params: found.params,
 		ForwardOnly: s.Scroll == plpgsql.NoScroll, Overran: found.overran, ReadAhead: readAhead,
 	})
 	f.values[s.Cursor.Index] = types.NewString(name)

@@ -135,21 +135,23 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (_ *ex
 
 // rows is what a statement gave. Its plan is nil if it was not a query.
 type rows struct {
-	plan  *exec.Plan
-	typ   *types.Type
-	kept  [][]types.Value
+	plan *exec.Plan
+	typ  *types.Type
+	kept [][]types.Value
+	// queue, which may be nil, takes the place of kept for a loop or a cursor. Whoever asks for those rows closes it.
+	queue *exec.RowQueue
 	value types.Value // in place of kept, if only the first value was asked for
 	count int64
 	bytes int
 
-	// With allInStages, if finish is not nil, kept is its input and params are its parameters: see plan.InStages.
+	// With allInStages, if finish is not nil, queue is its input and params are its parameters: see plan.InStages.
 	finish *exec.Plan
 	params []types.Value
-	// callsForEachRow says that kept has the results of volatile routines which PostgreSQL calls a row at a time.
+	// callsForEachRow says that queue has the results of volatile routines which PostgreSQL calls a row at a time.
 	callsForEachRow bool
 	// overran says that a function has written for rows that a reader may never come to.
 	overran bool
-	// With allInStages, failure is an error that came after kept. Or else more and stop, if not nil, are the query
+	// With allInStages, failure is an error that came after those rows. Or else more and stop, if not nil, are the query
 	// itself, which has not begun.
 	failure error
 	more    func() ([]types.Value, error, bool)
@@ -166,6 +168,7 @@ const (
 	firstValue        // of the first row
 	all
 	untilFailure // all, or if the query streams, those before its rows.failure
+	allQueued    // all, in rows.queue, as for the next two
 	allInStages  // see rows.finish
 	forCursor    // all, with rows.finish but neither rows.failure nor rows.more
 )
@@ -236,9 +239,7 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, erro
 		first, finish = plan.InStages(p)
 	}
 	before := f.session.Writes()
-	if keep != untilFailure {
-		keep = all
-	}
+	keep = min(keep, allQueued)
 	found, err := f.runOn(first, params, nil, keep)
 	found.callsForEachRow = plan.WritesForEachRow(first)
 	found.overran = f.session.Writes() != before && found.callsForEachRow
@@ -291,6 +292,13 @@ func resultOf(c *exec.Context, p *exec.Plan) []types.Value {
 
 // take returns the next so many rows, or fewer at the end.
 func (r *rows) take(count int) (batch [][]types.Value, _ error) {
+	for r.queue.Len() > 0 && len(r.kept) < count {
+		row, err := r.queue.Pop()
+		if err != nil {
+			return nil, err
+		}
+		r.kept = append(r.kept, row)
+	}
 	for r.more != nil && len(r.kept) < count && r.failure == nil {
 		row, err, ok := r.more()
 		if !ok {
@@ -305,7 +313,7 @@ func (r *rows) take(count int) (batch [][]types.Value, _ error) {
 		return nil, r.failure
 	}
 	batch = r.kept[:min(count, len(r.kept))]
-	r.kept = r.kept[len(batch):]
+	r.kept = slices.Clone(r.kept[len(batch):]) // so that the batch can be freed
 	return batch, nil
 }
 
@@ -324,8 +332,11 @@ func (f *frame) runOn(p *exec.Plan, params, input []types.Value, keep wanted) (r
 	r.keep = keep
 	r.found = rows{plan: p}
 	defer r.forgetRows()
-	err := f.session.Statement(p, r.attempt)
-	return r.found, err
+	if err := f.session.Statement(p, r.attempt); err != nil {
+		r.found.queue.Close()
+		return r.found, err
+	}
+	return r.found, nil
 }
 
 // forgetRows ends the count of the rows as memory. A caller that holds them for long counts them again.
@@ -341,6 +352,7 @@ func (r *runner) runPlan() error {
 	if !changesAreOwn && f.session.Replaced(f.routine) { // no range would refuse it, since its tables are planned afresh
 		return catalog.ErrReplan
 	}
+	r.found.queue.Close()
 	r.forgetRows()
 	f.inner.Params = r.params
 	err := f.inner.Run(r.found.plan, r.input, r.emit)
@@ -368,9 +380,26 @@ func (r *runner) takeRow() error {
 		return f.caller.Grow(found.bytes)
 	}
 	row := resultOf(f.inner, found.plan)
+	if r.keep >= allQueued {
+		return f.enqueue(found, row)
+	}
 	found.kept = append(found.kept, row)
 	found.bytes += exec.SizeOf(row)
 	return f.caller.Grow(exec.SizeOf(row))
+}
+
+// enqueue adds a row to found.queue, and counts it in found.bytes.
+func (f *frame) enqueue(found *rows, row []types.Value) error {
+	if found.queue == nil {
+		found.queue = &exec.RowQueue{Spilling: f.session.Spilling()}
+	}
+	before := found.queue.Memory()
+	if err := found.queue.Push(row); err != nil {
+		return err
+	}
+	more := found.queue.Memory() - before
+	found.bytes += more
+	return f.caller.Grow(more)
 }
 
 // rowsOf runs any statement.

@@ -41,6 +41,7 @@ type Session interface {
 	Scope() catalog.Scope
 	Cache() *Cache
 	Optimistic() bool
+	Spilling() exec.Spilling
 	// Enter applies a routine's settings and privileges, until leave is called.
 	Enter(*catalog.Routine) (leave func(), _ error)
 	// Validate is kv.Validation.Validate.

@@ -181,10 +181,11 @@ func (ps *portals) openCursor(p *portal, asked int) error {
 			rows, readAhead, err := ps.collectAhead(withLockedKeys(plan), p.values)
 			if err != nil {
 				return err
-			} else if plan.Calls && !p.statement.mayWrite && len(rows) > asked && s.savepoint("").writes != before {
+			} else if plan.Calls && !p.statement.mayWrite && rows.Len() > int64(asked) && s.savepoint("").writes != before {
+				rows.Close()
 				return errWroteAhead()
 			}
-			if err := ps.cursorOver(p, plan.Command, rows); err != nil {
+			if err := ps.cursorOverQueue(p, plan.Command, rows); err != nil {
 				return err
 			}
 			p.cursor.readAhead = readAhead
@@ -236,21 +237,13 @@ func (ps *portals) openInStages(p *portal, first, finish *exec.Plan) error {
 	rows, readAhead, err := ps.collectAhead(first, p.values)
 	if err != nil {
 		return err
-	} else if first.Calls && len(rows) > 0 && ps.s.savepoint("").writes != before {
+	} else if first.Calls && rows.Len() > 0 && ps.s.savepoint("").writes != before {
+		rows.Close()
 		return errWroteAhead()
 	}
 	err = ps.cursorInStages(p, rows, finish, slices.Clone(p.values))
 	p.cursor.readAhead = readAhead
 	return err
-}
-
-// collectAhead is collect for a cursor.
-func (ps *portals) collectAhead(plan *exec.Plan, params []types.Value) ([][]types.Value, *exec.ReadAhead, error) {
-	readAhead := &exec.ReadAhead{EachRow: planner.WritesForEachRow(plan)}
-	ps.s.run.ReadAhead = readAhead
-	defer func() { ps.s.run.ReadAhead = nil }()
-	rows, err := ps.s.collect(plan, params)
-	return rows, readAhead, err
 }
 
 // outdateCursors tells the cursors that have called routines early of a plan that writes.
@@ -263,19 +256,18 @@ func (ps *portals) outdateCursors(plan *exec.Plan) {
 }
 
 // cursorInStages gives a portal a cursor that finishes each of some rows when it is fetched.
-func (ps *portals) cursorInStages(p *portal, rows [][]types.Value, finish *exec.Plan, params []types.Value) error {
+func (ps *portals) cursorInStages(p *portal, rows *exec.RowQueue, finish *exec.Plan, params []types.Value) error {
 	c := ps.newCursor(p, finish.Command)
 	p.cursor = c
 	c.staged = true
-	c.bytes = exec.SizeOf(params)
-	for _, row := range rows {
-		c.bytes += exec.SizeOf(row)
-	}
+	c.spilling = ps.s.Spilling()
+	c.besides = exec.SizeOf(params) + rows.Memory()
+	c.stop = rows.Close
 	c.next = func() (row []types.Value, err error, ok bool) {
-		for len(rows) > 0 && !ok && err == nil {
-			input := rows[0]
-			rows = rows[1:]
-			row, ok, err = ps.finishRow(c, finish, params, input)
+		for rows.Len() > 0 && !ok && err == nil {
+			if row, err = rows.Pop(); err == nil {
+				row, ok, err = ps.finishRow(c, finish, params, row)
+			}
 		}
 		return row, err, ok || err != nil
 	}

@@ -2,16 +2,14 @@ package session
 
 import (
 	"cmp"
+	"slices"
 
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/exec"
+	planner "regionfast/internal/sql/plan"
 	"regionfast/internal/sql/spill"
 	"regionfast/internal/sql/types"
 )
-
-// A cursor's rows go to the disk once they take spillFrom, and then in blocks of spillBlock. An idle cursor thus holds
-// little, and a fetch from the disk decodes about a thousand rows.
-const spillFrom, spillBlock = 1 << 20, 128 << 10
 
 // keptRows is the rows that a cursor's query has given, numbered from 1:
 //
@@ -21,7 +19,8 @@ type keptRows struct {
 	spilled      spill.List
 	spilledBytes int // that those would take in memory
 	rows         [][]types.Value
-	bytes        int // of rows, and of whatever else the cursor holds
+	bytes        int // of rows
+	besides      int // the bytes of whatever else the cursor holds
 
 	spilling exec.Spilling // with no folder, all rows stay in memory
 	account  *budget.Account
@@ -43,7 +42,9 @@ func (k *keptRows) keep(row []types.Value) error {
 	return k.cover()
 }
 
-func (k *keptRows) cover() error { return k.share.Cover(k.account, k.bytes+k.spilled.Memory()) }
+func (k *keptRows) cover() error {
+	return k.share.Cover(k.account, k.bytes+k.besides+k.spilled.Memory())
+}
 
 func (k *keptRows) mustSpill() bool {
 	return k.isFull() && k.spilled.CanGrow(k.spilling.Folder, k.spilling.Holder)
@@ -56,9 +57,9 @@ func (k *keptRows) lacksSpareRoom() bool {
 }
 
 func (k *keptRows) isFull() bool {
-	most := spillFrom
+	most := exec.SpillFrom
 	if k.spilled.Len() > 0 {
-		most = spillBlock
+		most = exec.SpillBlock
 	}
 	return k.bytes > cmp.Or(k.spilling.WorkMemory, most)
 }
@@ -66,11 +67,8 @@ func (k *keptRows) isFull() bool {
 // spill moves the rows from memory to the disk.
 func (k *keptRows) spill() error {
 	for len(k.rows) > 0 {
-		rows, bytes := 0, 0
-		for ; rows < len(k.rows) && bytes <= spillBlock; rows++ {
-			bytes += exec.SizeOf(k.rows[rows])
-		}
-		if err := k.spilled.Append(k.spilling.Folder, k.spilling.Holder, k.rows[:rows], bytes); err != nil {
+		rows, bytes, err := k.spilling.AppendBlock(&k.spilled, k.rows)
+		if err != nil {
 			return err
 		}
 		k.rows = k.rows[rows:]
@@ -78,7 +76,7 @@ func (k *keptRows) spill() error {
 		k.spilledBytes += bytes
 	}
 	k.rows = nil
-	k.share.Shrink(k.account, k.spilled.Memory()+spillBlock)
+	k.share.Shrink(k.account, k.besides+k.spilled.Memory()+exec.SpillBlock)
 	return nil
 }
 
@@ -99,4 +97,50 @@ func (k *keptRows) dropAll() {
 	k.rows = nil
 	k.bytes, k.spilledBytes = 0, 0
 	k.share.Release(k.account)
+}
+
+// cursorOverQueue gives a portal a cursor over some rows, and closes their queue.
+func (ps *portals) cursorOverQueue(p *portal, command string, rows *exec.RowQueue) error {
+	defer rows.Close()
+	p.cursor = ps.newCursor(p, command)
+	if rows != nil {
+		p.cursor.spilling = rows.Spilling
+	}
+	for rows.Len() > 0 {
+		row, err := rows.Pop()
+		if err == nil {
+			err = p.cursor.keep(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectAhead runs a cursor's query to its end. The caller closes the queue, unless there is an error.
+func (ps *portals) collectAhead(plan *exec.Plan, params []types.Value) (*exec.RowQueue, *exec.ReadAhead, error) {
+	s := ps.s
+	readAhead := &exec.ReadAhead{EachRow: planner.WritesForEachRow(plan)}
+	s.run.ReadAhead = readAhead
+	defer func() { s.run.ReadAhead = nil }()
+	rows := new(exec.RowQueue)
+	if plan.LockedKeys == nil { // see lockedRows, which takes rows out of the middle
+		rows.Spilling = s.Spilling()
+	}
+	counted := 0
+	count, err := s.runPlan(plan, params, nil, sinkFunc(func(row []types.Value) (int, error) {
+		if s.execution.rows == 1 { // the statement may have started over
+			rows.Close()
+			counted = 0
+		}
+		err := rows.Push(slices.Clone(row))
+		more := max(rows.Memory()-counted, 1) // a sink that keeps nothing would have the client's buffer sent
+		counted = max(counted, rows.Memory())
+		return more, err
+	}))
+	if err != nil || count == 0 {
+		rows.Close()
+	}
+	return rows, readAhead, err
 }

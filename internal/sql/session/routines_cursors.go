@@ -20,6 +20,7 @@ var openedByRoutine = &statement{class: classQuery}
 
 func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
 	if err := h.cannotRunAgain(); err != nil {
+		q.Rows.Close()
 		return name, err
 	}
 	if name == "" {
@@ -27,13 +28,14 @@ func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
 	}
 	p, err := h.portals.newPortal(name)
 	if err != nil {
+		q.Rows.Close()
 		return name, err
 	}
 	p.prepared = prepared{statement: openedByRoutine, columns: q.Columns, returnsRows: true}
 	if q.Finish != nil {
 		err = h.portals.cursorInStages(p, q.Rows, q.Finish, q.Params)
 	} else {
-		err = h.portals.cursorOver(p, "SELECT", q.Rows)
+		err = h.portals.cursorOverQueue(p, "SELECT", q.Rows)
 	}
 	p.cursor.forward = q.ForwardOnly
 	p.cursor.overran = q.Overran
