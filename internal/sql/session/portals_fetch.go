@@ -78,26 +78,34 @@ func (ps *portals) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 		into.formats = append(into.formats, from.formats...)
 		ps.sendColumns(into.columns, into.formats)
 	}
-	var rows [][]types.Value
+	var limited *cursor // over the fetched rows, if the client takes those a part at a time
+	if at.request.MaxRows > 0 && !n.Ismove {
+		limited = ps.newCursor(into, "FETCH")
+		limited.spilling = ps.s.Spilling()
+	}
 	moved, err := from.cursor.move(n.Direction, n.HowMany, func(row []types.Value) error {
 		row = carryRow(carriers, row)
 		switch {
 		case n.Ismove:
-		case at.request.MaxRows > 0:
-			rows = append(rows, row)
+		case limited != nil:
+			return limited.keep(row)
 		default:
 			return ps.sendRow(into, row)
 		}
 		return nil
 	})
 	if err != nil {
+		if limited != nil {
+			limited.close()
+		}
 		return err
 	}
 	switch {
 	case n.Ismove:
 		ps.complete(countedTag("MOVE", moved))
-	case at.request.MaxRows > 0:
-		return ps.sendRows(into, at, "FETCH", rows)
+	case limited != nil:
+		into.cursor = limited
+		return ps.resume(into, at)
 	default:
 		ps.complete(countedTag("FETCH", moved))
 	}

@@ -1,6 +1,9 @@
 package session
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestWhateverReadsAheadOfItsReaderSpills(t *testing.T) {
 	c, folder := withDisk(t, 1<<30)
@@ -46,4 +49,18 @@ func TestALoopThatRunsOutOfRoomSeesNoRowTwice(t *testing.T) {
 	c, _ := withDisk(t, 500<<10)
 	c.expect(`DO $$ DECLARE e record; n int := 0; BEGIN
 		FOR e IN TABLE t LOOP n := n + 1; ASSERT e.id = n; END LOOP; END $$`, "ERROR 53100")
+}
+
+func TestAFetchThatIsReadInPartsSpills(t *testing.T) {
+	c, folder := withDisk(t, 1<<30)
+	c.engine.budget.SetLimit(3 << 20)
+	c.must("BEGIN", "DECLARE c NO SCROLL CURSOR FOR SELECT id, memo FROM t")
+	got := c.send(Request{Kind: Parse, SQL: "FETCH ALL c"}, Request{Kind: Bind}, Request{Kind: Execute, MaxRows: 1}, Request{Kind: Sync})
+	if !strings.HasPrefix(got, "1|") || !strings.HasSuffix(got, "suspended") || folder.Used() == 0 {
+		t.Errorf("with %d bytes on the disk, it gave %.40s", folder.Used(), got)
+	}
+	c.must("COMMIT")
+	if folder.Used() != 0 {
+		t.Error("the file has outlasted the portal")
+	}
 }
