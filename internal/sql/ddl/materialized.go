@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -18,8 +19,8 @@ import (
 // A refresh that is sent by itself reads at a snapshot, and commits later. A transaction that read the old rows in
 // between would come both before and after it. So the view is closed meanwhile, even under CONCURRENTLY.
 
-// fillBatch is how many rows a refresh holds before it writes them.
-const fillBatch = 256
+// fillBatch is how many rows a refresh holds before it writes them, unless they come to fillBytes sooner.
+const fillBatch, fillBytes = 256, 1 << 20
 
 func (d *change) createMaterialized(s *pg.CreateTableAsStmt) (tag string) {
 	view := d.defineView(s.Query, plan.Strings(s.Into.ColNames))
@@ -88,9 +89,9 @@ func (d *change) fillView(t, old *catalog.Table) (rows int64) {
 		check(d.AnnounceView(t))
 	}
 	produce := func(insert func([]types.Value) error) error {
-		batch := []types.Value{}
+		batch, bytes := []types.Value{}, 0
 		flush := func() error {
-			defer func() { batch = batch[:0] }()
+			defer func() { batch, bytes = batch[:0], 0 }()
 			return d.As(owner, func() error { return insert(batch) })
 		}
 		keep := func(row []types.Value) error {
@@ -98,7 +99,8 @@ func (d *change) fillView(t, old *catalog.Table) (rows int64) {
 				row = []types.Value{types.Null}
 			}
 			batch = append(batch, row...)
-			if len(batch) < fillBatch*len(row) {
+			bytes += exec.SizeOf(row)
+			if len(batch) < fillBatch*len(row) && bytes < fillBytes {
 				return nil
 			}
 			return flush()
