@@ -33,7 +33,13 @@ func TestAMemberLetsGoOfWideRowsWhileItWaitsForALock(t *testing.T) {
 		c.pass(second)
 
 		kept, most := 0, 0
+		fetching, mostFetching := 0, 0 // once the lock has ended
 		readWide := func(s *session) error {
+			if release {
+				fetching++
+				mostFetching = max(mostFetching, fetching)
+				defer func() { fetching-- }()
+			}
 			s.offer.Member.CountMemory(func(bytes int) error {
 				kept, most = bytes, max(most, bytes)
 				return nil
@@ -42,10 +48,20 @@ func TestAMemberLetsGoOfWideRowsWhileItWaitsForALock(t *testing.T) {
 		}
 		blocked := c.send(gateway, shipped(readWide, updating("a0", kv.Lock, kv.Wait)))
 		c.pass(2 * second)
-		if release = true; blocked.done || most < wide || kept > 0 {
+		if blocked.done || most < wide || kept > 0 {
 			c.fail("the member keeps %d of the %d bytes that it has read, and has ended: %v", kept, most, blocked.done)
 		}
-		c.within(2*second, "the member commits", func() bool { return blocked.done && blocked.err == nil })
+		const crowd = 20
+		for range crowd - 1 {
+			blocked = c.send(gateway, shipped(readWide, updating("a0", kv.Lock, kv.Wait)))
+		}
+		c.pass(2 * second)
+		release = true
+		c.within(5*second, "the last member commits", func() bool { return blocked.done && blocked.err == nil })
+		c.pass(2 * second)
+		if mostFetching > crowd/4 {
+			c.fail("%d members fetched the wide row at once", mostFetching)
+		}
 		c.mustEnd(2*second, "the wide row is deleted", gateway, store(nil))
 	})
 }

@@ -159,24 +159,26 @@ func (m *Member) Next(ctx context.Context) error {
 	m.serial = m.run != nil && m.run.cameToJoin
 	m.run = nil
 	m.rehearsing = false
-	for {
+	for isWide := false; ; {
 		if m.awaited != nil && m.fetchedBytes > maxKeptInWait {
 			m.forgetFetched()
+			isWide = true
 		}
 		if err := m.x.awaitEvent(ctx, m); err != nil {
 			return err
-		} else if err := m.takeTurnIfSerial(ctx); err != nil || m.x.mayRun(m) {
+		} else if err := m.takeTurnIfSerial(ctx, isWide); err != nil || m.x.mayRun(m) {
 			return err
 		}
 	}
 }
 
-// takeTurnIfSerial takes the turn, unless the next run will have to fetch its rows.
-func (m *Member) takeTurnIfSerial(ctx context.Context) error {
+// takeTurnIfSerial takes the turn, unless the next run will have to fetch its rows. If those are wide it takes the turn
+// all the same, or thousands that have waited for one lock would fetch theirs at once.
+func (m *Member) takeTurnIfSerial(ctx context.Context, isWide bool) error {
 	if len(m.fetched) > 0 && m.x.cfg.Host.Now()-m.fetchedAt > maxFetchedAge && !m.x.turns.isHeldBy(m) {
 		m.forgetFetched()
 	}
-	if !m.serial {
+	if !m.serial && !isWide {
 		m.x.turns.release(m)
 		return ctx.Err()
 	}

@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A member that must wait for a lock or a group lets go of its rows, if they are over 32 KiB.
+- A member that must wait for a lock or a group lets go of its rows, if they are over 32 KiB. It then fetches them again in its turn. The first version had no turn for that, so all who had waited fetched at once when the lock ended.
 - What it keeps, and its shipment, count against its session's account. A member for which the executor has no memory is sent back to its gateway.
 - Members' sessions count for their roles, and `Relieve`, `ThinCrowds` and `makeRoom` stop them. Their clients get `53200`. A member that has joined a group is not stopped.
 
