@@ -160,6 +160,7 @@ These twenty entries explain most of the design, in this order.
 - [How a SQL value is held](values.md)
 - [Reading a transaction whole off the wire](wire-protocol.md)
 - [Keeping one statement from killing a node](memory-limits.md)
+- [Buffers and their bounds](buffers-and-their-bounds.md)
 - [Work that waits for a client holds no credit and little memory](waiting-outside.md)
 - [Telling a vanished client from one that pauses](vanished-clients.md)
 - [A storm of new connections](connection-storms.md)

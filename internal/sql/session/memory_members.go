@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"regionfast/internal/sql/budget"
-	"regionfast/internal/sql/catalog"
 )
 
 // The executor of hot rows has a session for each transaction that any gateway has shipped to it. Those have no
@@ -46,8 +45,7 @@ func (e *Engine) memoryHolders() []*Session {
 func (m *sessionMemory) beginAsMember(shipmentBytes int) error {
 	const copies = 2 // one as it has arrived, and one decoded
 	s := m.s
-	role := catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.login.loginRole)
-	s.login.superuser = role != nil && role.Superuser
+	s.login.noteMembersRank()
 	s.engine.members.add(s)
 	var share budget.Share
 	count := func(rowBytes int) error { return share.Resize(&s.account, copies*shipmentBytes+rowBytes) }
