@@ -21,6 +21,8 @@ an error under a savepoint that has taken the place of all the answers of a whol
 A whole transaction that timed out under a savepoint left the session idle, so a client's fallback was committed by itself, and its `COMMIT` answered `COMMIT`.
 
 **Cost.** A ruined transaction learns of it a statement later. Each step of the extended protocol looks its statement up once more.
+On a busy machine, `BenchmarkTransfer` in `sql/session` took 22.5 to 28.1 µs with that look-up and 20.9 to 26.5 µs without, in five alternate runs each. The medians were 26.2 and 25.2 µs,
+which is within the noise. It allocates no more.
 
 ## The comparison with PostgreSQL
 
