@@ -52,18 +52,21 @@ func TestAfterAPlainBeginAReportKeepsItsSnapshot(t *testing.T) {
 
 func TestACursorGivesNoRowWhoseShareHadGone(t *testing.T) {
 	const declare = "DECLARE c CURSOR WITH HOLD FOR SELECT id FROM docs"
-	for _, first := range []string{"TABLE news", "TABLE shares LIMIT 0; TABLE changing"} {
+	for _, first := range []string{"TABLE news", "TABLE changing"} { // after the second, the snapshot cannot move
 		for _, then := range []string{"FETCH 1 FROM c", "INSERT INTO news DEFAULT VALUES", "COMMIT"} {
 			admin, _ := open(t, `CREATE USER app; CREATE TABLE news (); CREATE TABLE changing ();
-				CREATE TABLE docs (id int PRIMARY KEY); INSERT INTO docs SELECT generate_series(1, 3000);
-				CREATE TABLE shares (doc int PRIMARY KEY); INSERT INTO shares TABLE docs; GRANT ALL ON news, changing, docs, shares TO app;
-				ALTER TABLE docs ENABLE ROW LEVEL SECURITY; CREATE POLICY shared ON docs USING (EXISTS (SELECT FROM shares WHERE doc = id))`)
+				CREATE TABLE docs (id int PRIMARY KEY); INSERT INTO docs SELECT generate_series(1, 20000);
+				CREATE TABLE shares (doc int, name text, PRIMARY KEY (doc, name)); INSERT INTO shares SELECT id, 'app' FROM docs;
+				GRANT ALL ON news, changing, docs, shares TO app;
+				ALTER TABLE docs ENABLE ROW LEVEL SECURITY;
+				CREATE POLICY shared ON docs USING (EXISTS (SELECT FROM shares WHERE doc = id AND name = current_user))`)
 			app := connectAs(t, admin.engine, "app")
 			app.must("BEGIN ISOLATION LEVEL READ COMMITTED", first)
-			admin.must("DELETE FROM shares WHERE doc = 3000; INSERT INTO changing DEFAULT VALUES")
-			got := app.ask(declare) + app.ask("%s", then) + app.ask("FETCH ALL FROM c")
-			isWhole := strings.Contains(got, "2999; FETCH")
-			if strings.Contains(got, "; 3000;") || !isWhole && (first == "TABLE news" || !strings.Contains(got, "ERROR 40001")) {
+			admin.must("DELETE FROM shares WHERE doc = 20000; INSERT INTO changing DEFAULT VALUES")
+			app.must(declare) // its first row does not need that share
+			got := app.ask("%s", then) + app.ask("FETCH ALL FROM c")
+			isWhole := strings.Contains(got, "19999; FETCH")
+			if strings.Contains(got, "; 20000;") || !isWhole && (first == "TABLE news" || !strings.Contains(got, "ERROR 40001")) {
 				t.Errorf("%s, %s: got ...%s", first, then, got[max(0, len(got)-60):])
 			}
 		}
