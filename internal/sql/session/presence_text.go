@@ -60,7 +60,7 @@ func showLater(source string, all []parse.Statement) func() string {
 		lone = all[0].Node
 	}
 	return sync.OnceValue(func() string {
-		text := source
+		var text string
 		if len(source) > maxCachedText { // too long to search for calls
 			text = parse.MaskConstants(types.FirstChars(source, maxShown))
 		} else if lone != nil {
