@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/server/core"
 	"regionfast/internal/sim/world"
 )
 
@@ -224,6 +225,31 @@ func TestAnOverrideWritesOffNoNodeThatJoinsLater(t *testing.T) {
 			c.fail("the order lapsed too soon for this test")
 		} else if survivor.Stats().Overrides > overrides {
 			c.fail("the survivor has taken ranges from a sound majority")
+		}
+	})
+}
+
+// The missing nodes were only cut off. They have rejoined, and the order still stands, when the survivors are cut off.
+func TestAnOverrideWritesOffNoNodeThatHasComeBack(t *testing.T) {
+	runScenario(t, idleAndLossy, func(c *cluster) {
+		survivors, missing := c.nodes[:2], c.nodes[2:]
+		for _, n := range missing {
+			c.Partition(ids([]*node{n}), ids(without(c.nodes, n)), world.Drop)
+		}
+		c.pass(8 * second)
+		c.force(survivors[0])
+		lapsesAt := c.Now() + repair.OrderTTL
+		c.mustServeAfterOverride(survivors)
+		c.Heal()
+		c.settle()
+		overrides := total(survivors, func(s core.Stats) int64 { return s.Overrides })
+		c.Partition(ids(survivors), ids(missing), world.Drop)
+		c.mustRecover(missing)
+		c.pass(8 * second)
+		if c.Now() > lapsesAt {
+			c.fail("the order lapsed too soon for this test")
+		} else if total(survivors, func(s core.Stats) int64 { return s.Overrides }) > overrides {
+			c.fail("the survivors have taken ranges from a sound majority")
 		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 	oldView := s.peers.View
 	oldCluster := s.peers.Cluster
+	s.repair.NoteReturns()
 	s.peers.View = view
 	s.peers.Cluster = cluster
 	if view.Changes == oldView.Changes && cluster == oldCluster {

@@ -152,7 +152,8 @@ type Shard struct {
 	audited map[base.RangeID]uint64 // the nonce of the last consistency check that each replica answered
 
 	claims       map[base.RangeID]*recoveryBid
-	waiverNewsAt time.Duration // see noteWaiver
+	returned     map[base.NodeID]*Order // the order that each node has outlived: see NoteReturns
+	waiverNewsAt time.Duration          // see noteWaiver
 	inventory    inventory
 	salvaged     []base.RangeID // that it has started from leftovers
 	sweepAt      time.Duration  // see SweepLeftovers

@@ -33,6 +33,8 @@ import (
 const (
 	OrderTTL    = time.Minute
 	BidInterval = 2 * time.Second
+	// lastPingsTake is how much later than the operator's node another may notice that a node has died.
+	lastPingsTake = 2 * time.Second
 	// SnapshotOverdue is time enough for a stalled replica to have asked each member many times.
 	SnapshotOverdue = 15 * time.Second
 	// Leap is for generations and terms, and serialLeap does the same for the ids of new replicas.
@@ -197,14 +199,30 @@ func (s *Shard) OnOverridden(m *wire.Message) {
 // Obey makes an order the node's last.
 func (n *Node) Obey(o *Order) { n.order.Store(o) }
 
-// writtenOff reports whether an operator has just said that a node is gone, and it still is. That word does not cover
-// a member that has joined since, which may be in a sound majority by now.
+// writtenOff reports whether an operator has just said that a node is gone, and it has been ever since. That word covers
+// neither a member that has joined since, nor one that has come back. Both may be in a sound majority by now.
 func (s *Shard) writtenOff(node base.NodeID) bool {
 	o := s.node.order.Load()
-	if o == nil || s.Loop.Now >= o.Until || s.Peers.Live(node) {
+	if o == nil || s.Loop.Now >= o.Until || s.Peers.Live(node) || s.returned[node] == o {
 		return false
 	}
 	return !slices.Contains(o.Survivors, node) && !(o.predates(node) && s.Peers.Cluster.Has(node))
+}
+
+// NoteReturns is called before the shard takes a new view of its peers, in which some may have fallen silent.
+func (s *Shard) NoteReturns() {
+	o := s.node.order.Load()
+	if o == nil || s.Loop.Now >= o.Until || s.Loop.Now < o.Until-OrderTTL+lastPingsTake {
+		return
+	}
+	for _, node := range o.Missing {
+		if s.Peers.Live(node) {
+			if s.returned == nil {
+				s.returned = map[base.NodeID]*Order{}
+			}
+			s.returned[node] = o
+		}
+	}
 }
 
 // lost reports whether a range's majority has been written off.
