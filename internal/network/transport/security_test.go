@@ -167,3 +167,13 @@ func TestAHelloMayHaveFieldsOfALaterRelease(t *testing.T) {
 		t.Errorf("it says %v, %v", w.Refusal, err)
 	}
 }
+
+func TestACallThatNamesAClusterReachesNoOther(t *testing.T) {
+	n := startNode(t, 1, options{cluster: "ours"})
+	for cluster, want := range map[string]Reason{"": "", "ours": "", "theirs": WrongCluster} {
+		err := Dialer{Cluster: cluster}.Call(t.Context(), n.member.Address, "who", nil, nil)
+		if ReasonOf(err) != want || (err == nil) != (want == "") {
+			t.Errorf("a call for cluster %q got %v", cluster, err)
+		}
+	}
+}

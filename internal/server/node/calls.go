@@ -247,6 +247,12 @@ func (n *node) drainNode(ctx context.Context, request admin.DrainRequest) (any, 
 		if target.Address == n.self.Address {
 			return nil, fmt.Errorf("node %d is no longer at %s", request.Node, target.Address)
 		}
+		// A stranger that runs release 0.1.0 would not look at the dialler's cluster.
+		if reply, err := n.probe(ctx, target.Address, probeRequest{}); err != nil {
+			return nil, fmt.Errorf("calling %s: %w", target.Address, err)
+		} else if reply.Cluster != *n.cluster.Load() {
+			return nil, fmt.Errorf("node %d is no longer at %s; the node there is of cluster %q", request.Node, target.Address, reply.Cluster)
+		}
 		return nil, admin.Client{Dialer: n.memberDialer(), Address: target.Address}.Drain(ctx, request)
 	}
 	if !request.Force { // also if it has drained before, since it still votes
