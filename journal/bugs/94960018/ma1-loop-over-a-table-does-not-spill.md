@@ -1,6 +1,6 @@
 # MA1: a loop over a large table did not spill
 
-**Who found it.** A review of the earlier fix that made cursors spill.
+**Who found it.** A later check of the fix that made cursors spill.
 
 **How it showed.** `FOR e IN SELECT * FROM entries LOOP` over 1,500,000 rows failed with `53200`.
 
