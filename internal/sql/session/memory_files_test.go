@@ -42,6 +42,7 @@ func TestAnOrdinaryRoleCannotStopASuperuserForItsFiles(t *testing.T) {
 func TestOneRoleCannotTakeAllTheFilesForCursors(t *testing.T) {
 	e := withRoomForFiles(t, 1<<30)
 	e.config.Spilling.WorkMemory = 100
+	e.budget.SetLimit(1 << 30)
 	const small = "DECLARE c# SCROLL CURSOR FOR SELECT repeat('x', 100) FROM generate_series(1, 3); MOVE ALL c#"
 	hoard(t, e, "hog", 140, small)
 	if app := hoard(t, e, "app", 1, small); app.memory.holds.files.Used() == 0 {
