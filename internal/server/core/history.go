@@ -102,6 +102,9 @@ func (c *Core) keepTimeline(ctx context.Context) {
 			}
 			known = voters
 		}
+		if isAwaited && !slices.ContainsFunc(untold, c.live) { // the oldest members may be gone for good, and any will do
+			untold = append(c.someLiveOther(), untold...)
+		}
 		for _, id := range untold {
 			peer, _ := c.membership.View().Member(id)
 			if !c.live(id) && !isAwaited || !begin(id) {
@@ -116,6 +119,12 @@ func (c *Core) keepTimeline(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// someLiveOther returns the oldest other member that is live, or none.
+func (c *Core) someLiveOther() []base.NodeID {
+	others := slices.DeleteFunc(c.members(), func(id base.NodeID) bool { return id == c.cfg.Self.Node || !c.live(id) })
+	return others[:min(len(others), 1)]
 }
 
 // tellTimeline tells one peer, and pauses if it could not.
