@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"regionfast/internal/base/version"
+	"regionfast/internal/disk/datadir"
 	"regionfast/internal/server/admin"
 	"regionfast/internal/server/node"
 )
@@ -226,6 +229,9 @@ You can go back`, "upgrade", "check", next)
 	a.says(next, true, "Every node has reported", "upgrade", "status")
 	takeDown(c, (*machine).kill)
 	a.says(next, true, "The cluster now has version", "upgrade", "finalize")
+	if got, want := b.storedVersion(), a.storedVersion(); got != want {
+		t.Errorf("finalize has returned, and a live node has version %d, not %d", got, want)
+	}
 	b.says(next, true, "already", "upgrade", "finalize")
 	payer.awaitPayments()
 	newTableSays("late", newField)
@@ -279,4 +285,13 @@ You can go back`, "upgrade", "check", next)
 	young.usesIndex("by_hour", "SELECT id FROM payments WHERE "+hour+" = 14")
 	young.stop()
 	refusesFolder(young, present, "use a newer one")
+}
+
+// storedVersion returns the cluster's version as the machine's data folder has it.
+func (m *machine) storedVersion() version.Version {
+	data, err := os.ReadFile(filepath.Join(m.dir, "data", "identity.json"))
+	must(m.t, err)
+	var id datadir.Identity
+	must(m.t, json.Unmarshal(data, &id))
+	return id.ClusterVersion
 }

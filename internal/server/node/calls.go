@@ -32,7 +32,7 @@ const spareTimeout = 15 * time.Second
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
 	case probeMethod, joinMethod, timelineMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod, musterMethod,
-		identifyMethod, taskMethod:
+		identifyMethod, taskMethod, finalizedMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -116,7 +116,9 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 	case admin.DefinitionsMethod:
 		return catalog.ReadDefinitions(ctx, m.core.DB())
 	case admin.FinalizeMethod:
-		return m.upgrades.Finalize(ctx)
+		return n.finalize(ctx, m)
+	case finalizedMethod:
+		return m.upgrades.IsFinalized(ctx)
 	case admin.RecoverMethod:
 		m.log.Warn("an operator has forced recovery; acknowledged commits may be lost")
 		m.core.ForceRecovery()

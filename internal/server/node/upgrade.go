@@ -69,3 +69,32 @@ func (m *member) followVersion(ctx context.Context) (awaitReport func()) {
 		}
 	}
 }
+
+// finalizedMethod has a node read the cluster's version at once.
+const finalizedMethod = "finalized"
+
+// spreadPatience is how long finalize waits for a live node to read the version: many round trips, or a failover.
+const spreadPatience = 5 * time.Second
+
+// finalize raises the cluster's version, and returns once the live nodes have it. An operator may then count on what it
+// brings, such as the witness in another region. A node that is down or silent learns it when it next meets another.
+func (n *node) finalize(ctx context.Context, m *member) (upgrade.Status, error) {
+	before, err := m.upgrades.Finalize(ctx)
+	if err != nil {
+		return before, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, other := range m.core.Cluster().Nodes() {
+		if other.Live && other.ID != m.self.Node {
+			calls.Go(func() {
+				if err := n.memberDialer().Call(ctx, other.Address, finalizedMethod, nil, new(bool)); err != nil {
+					m.log.Warn("a node may not have the cluster's new version yet", "peer", other.ID, "error", err)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return before, nil
+}
