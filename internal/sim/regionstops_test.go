@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/version"
 	"regionfast/internal/check/slowtest"
 	"regionfast/internal/cluster/clock"
+	"regionfast/internal/cluster/membership"
 	"regionfast/internal/sim/world"
 )
 
@@ -284,5 +285,65 @@ func TestANodeWithoutAFarWitnessIsNotReadyBeforeFinalize(t *testing.T) {
 		}
 		c.start(far)
 		c.within(recovery, "it is ready again", east.Ready)
+	})
+}
+
+// Each process lives for 1.2 s, and the far nodes take turns to die.
+func TestFarNodesThatKeepCrashingHoldNobodyUpForLong(t *testing.T) {
+	for _, shape := range []string{"aaab", "aaabb"} {
+		runScenario(t, shaped(shape), func(c *cluster) {
+			east, far := c.in(world.USEast)[0], c.in(world.USCentral)
+			end := c.Now() + 20*second
+			for i, n := range far {
+				for at := time.Duration(i) * 650 * ms; at < 20*second; at += 1300 * ms {
+					c.After(at, func() { c.kill(n) })
+					c.After(at+100*ms, func() { c.start(n) })
+				}
+			}
+			for c.Now() < end && c.err == nil {
+				c.mustEnd(6*second, "it has a time to read at", east, naming(new(base.Timestamp)))
+				c.pass(200 * ms)
+			}
+			c.pass(second)
+		})
+	}
+}
+
+func TestALeavingRegionStillHasFarWitnesses(t *testing.T) {
+	runScenario(t, shaped("aaab"), func(c *cluster) {
+		east, far := c.in(world.USEast)[1], c.in(world.USCentral)[0]
+		c.decommission(far)
+		// The node stays until its replicas have moved, which takes long if they are large.
+		c.leaving = nil
+		lift := c.drop(func(m world.Message) bool { return m.From.Node == far.ID && rangesOnly(m) })
+		c.within(patience, "it has no seat", func() bool { return far.Status == membership.Leaving && far.seats() == 0 })
+		c.kill(east)
+		c.start(east)
+		c.pass(3 * second)
+		c.mustEnd(second, "a node that has restarted finds it", east, naming(new(base.Timestamp)))
+		lift()
+		c.leaving = far
+	})
+}
+
+func TestABusyNodeOfTheLastRegionGoesOnAlone(t *testing.T) {
+	runScenario(t, shaped("aaabbb"), func(c *cluster) {
+		region, others := c.regionWithMostSeats()
+		c.pin(region[0].region)
+		c.must(c.nodes[0].Cluster().Split, "x")
+		c.pinSpan(base.Prefix("x"), others[0].region)
+		for _, n := range others {
+			c.kill(n)
+		}
+		var last *call
+		for range 60 {
+			for range 10 {
+				last = c.send(region[0], readingKey("a0"))
+			}
+			c.pass(100 * ms)
+		}
+		if !last.ended() || last.err != nil {
+			c.fail("six seconds after the loss, a read gets %v", last.err)
+		}
 	})
 }

@@ -31,7 +31,7 @@ const (
 // abroad is the members of the other regions.
 type abroad struct {
 	members []base.NodeID // in order
-	asked   []base.NodeID // a live one of each region, which spreads the rounds over more nodes than the time servers
+	asked   []base.NodeID // one of each region that answers, which spreads the rounds over more nodes than the time servers
 }
 
 func abroadOf(self base.NodeID, members []Node) (a abroad) {
@@ -46,7 +46,7 @@ func abroadOf(self base.NodeID, members []Node) (a abroad) {
 			continue
 		}
 		a.members = append(a.members, m.ID)
-		if m.Live {
+		if m.Live || m.Answers {
 			regions = appendNew(regions, m.Region)
 			live[m.Region] = append(live[m.Region], m.ID)
 		}
@@ -109,17 +109,27 @@ func (m *machine) shareRegion(a, b base.NodeID) bool {
 	return a == b || knowsOne && knowsOther && one == other
 }
 
+func (m *machine) seatsInRegionOf(node base.NodeID) (seats int) {
+	for _, t := range m.holders {
+		if m.shareRegion(t.node, node) {
+			seats++
+		}
+	}
+	return seats
+}
+
+// RegionKeepsTime reports whether this node hears three seats in its own region, which then needs no other.
+func (s *Service) RegionKeepsTime() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.rounds.panel.homeServers) >= majority
+}
+
 // otherRegionKeepsTime reports whether a region other than this node's has three seats. If that one stops, the cluster's
 // time falls back.
 func (m *machine) otherRegionKeepsTime() bool {
 	for _, t := range m.holders {
-		seats := 0
-		for _, other := range m.holders {
-			if m.shareRegion(t.node, other.node) {
-				seats++
-			}
-		}
-		if seats >= majority {
+		if m.seatsInRegionOf(t.node) >= majority {
 			return !m.shareRegion(t.node, m.self.Node)
 		}
 	}

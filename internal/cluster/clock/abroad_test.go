@@ -104,7 +104,7 @@ func TestOnlyTheProcessThatSpeaksForASeatVouchesForItsLoans(t *testing.T) {
 }
 
 func TestAFarewellEndsOnlyItsOwnLoanAbroad(t *testing.T) {
-	l := loansAbroad{byProcess: map[base.Process]base.Timestamp{}}
+	l := loansAbroad{byProcess: map[base.Process]loanAbroad{}}
 	for node := range base.NodeID(3) {
 		l.note(base.Process{Node: node}, base.Timestamp(node))
 	}

@@ -180,7 +180,7 @@ func (c *cluster) isolate(cut world.Cut, nodes ...*node) {
 func (c *cluster) members() (members []Node) {
 	for _, n := range c.nodes {
 		live := n.process == nil || n.process.Alive() && !n.process.Paused()
-		members = append(members, Node{n.id, n.region.String(), live, n.removed})
+		members = append(members, Node{ID: n.id, Region: n.region.String(), Live: live, Removed: n.removed})
 	}
 	return members
 }

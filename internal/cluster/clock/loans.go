@@ -2,6 +2,7 @@ package clock
 
 import (
 	"maps"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
@@ -52,26 +53,58 @@ func (l *loans) end(node base.NodeID) {
 // it does without a far witness: see abroad.go.
 type loansAbroad struct {
 	until     base.Timestamp // the end of the last
-	byProcess map[base.Process]base.Timestamp
+	byProcess map[base.Process]loanAbroad
+}
+
+type loanAbroad struct {
+	until    base.Timestamp
+	provenAt base.Timestamp // the end of the loans that were open at its first: see machine.isUnproven
+}
+
+// admits reports whether a process may borrow. A new one is no far witness until the earlier loans have ended, and its own
+// loan keeps the region from going on alone. Processes that each die before then would hold it up for ever. So it waits,
+// unless no loan is open, or some borrower that is still polling can be the witness.
+func (l *loansAbroad) admits(p base.Process, counter base.Timestamp) bool {
+	if l.until < counter || l.byProcess[p].until >= counter {
+		return true
+	}
+	for _, other := range l.byProcess {
+		if polled := other.until.Add(-outlastExpiry); other.provenAt < polled && counter.Sub(polled) < newsTime {
+			return true
+		}
+	}
+	return false
 }
 
 // note takes a loan that begins at some reading of the counter.
 func (l *loansAbroad) note(to base.Process, counter base.Timestamp) {
-	if _, known := l.byProcess[to]; !known {
-		maps.DeleteFunc(l.byProcess, func(_ base.Process, until base.Timestamp) bool { return until < counter })
+	next, known := l.byProcess[to]
+	if !known {
+		maps.DeleteFunc(l.byProcess, func(_ base.Process, old loanAbroad) bool { return old.until < counter })
+		next.provenAt = l.until
 	}
 	// A counter that starts again is silent for longer than a loan lasts, so this one ends last.
 	l.until = counter.Add(outlastExpiry)
-	l.byProcess[to] = l.until
+	next.until = l.until
+	l.byProcess[to] = next
 }
 
 // end takes back what a process has borrowed.
 func (l *loansAbroad) end(of base.Process) {
 	delete(l.byProcess, of)
 	l.until = 0
-	for _, until := range l.byProcess {
-		l.until = max(l.until, until)
+	for _, each := range l.byProcess {
+		l.until = max(l.until, each.until)
 	}
+}
+
+// withholdsLoan reports whether a poll is to go unanswered, so that this region does not come to depend on its sender.
+// That goes for every poll. A process that heard three seats would borrow from some, and might get time from too few.
+func (m *machine) withholdsLoan(now time.Duration, to base.Process) bool {
+	if !m.knowsRegions || m.speaking() == 0 || m.shareRegion(to.Node, m.self.Node) {
+		return false
+	}
+	return m.seatsInRegionOf(m.self.Node) >= majority && !m.loansAbroad.admits(to, m.counter.at(now))
 }
 
 // lend notes that a poller may go by a reply.

@@ -78,7 +78,7 @@ type envelope struct {
 
 func newMachine(self base.Process, stored durable) *machine {
 	m := &machine{self: self, durable: stored, stored: stored, contacts: map[base.NodeID]contact{}}
-	m.loansAbroad.byProcess = map[base.Process]base.Timestamp{}
+	m.loansAbroad.byProcess = map[base.Process]loanAbroad{}
 	return m
 }
 
@@ -186,7 +186,7 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 	changed := m.learn(now, &msg.servers)
 	c := m.contacts[from.Node]
 	switch {
-	case !msg.isReply && m.keepsWaiting(now, from, msg):
+	case !msg.isReply && (m.keepsWaiting(now, from, msg) || m.withholdsLoan(now, from)):
 	case !msg.isReply:
 		c.noteFit(now, msg.fit)
 		reply := m.answer(now, from, msg.run, msg.asked)

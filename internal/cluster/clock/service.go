@@ -20,6 +20,7 @@ type Node struct {
 	ID      base.NodeID
 	Region  string
 	Live    bool // only a live node is given a seat
+	Answers bool // it can be a far witness, even if it is leaving and so does not count as live
 	Removed bool // it will never be back
 }
 

@@ -246,6 +246,9 @@ func (p *panel) candidates(list []base.NodeID, turn int) []base.NodeID {
 			list = appendNew(list, node)
 		}
 	}
+	if p.needsAbroad() && len(p.homeServers) >= majority { // any far node's loan holds it up, so each is tried in turn
+		list = appendNew(list, p.abroad.members[turn%len(p.abroad.members)])
+	}
 	if p.borrower != 0 {
 		list = appendNew(list, p.borrower)
 	}

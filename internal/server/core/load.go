@@ -166,7 +166,7 @@ func (c *Core) others() admission.Others {
 const cutOffAfter = 100 * time.Millisecond
 
 // seemsCutOff reports whether most of the nodes that share ranges with this one are late with their answers, and all of
-// those that are in other regions.
+// those that are in other regions. A region that has the time is not cut off, since it is the others that stop.
 func (c *Core) seemsCutOff() bool {
 	cluster := c.cluster.Load()
 	region := cluster.Node(c.cfg.Self.Node).Region
@@ -183,7 +183,7 @@ func (c *Core) seemsCutOff() bool {
 			answering++
 		}
 	}
-	return silent > answering
+	return silent > answering && !c.clock.RegionKeepsTime()
 }
 
 // reportOverload puts a lasting overload among the node's conditions, with the resource that is short.

@@ -1,6 +1,6 @@
 # `recover` waited for the oldest members
 
-Status: fixed before any release had it. The case of [WA1](wa1-recover-never-ends-the-wait.md) showed it, in two runs of about thirty.
+Status: fixed before any release had it. The case of [WA1](wa1-recover-never-ends-the-wait.md) showed it, in two runs of about forty.
 
 **How it showed.** Four of five regions were lost, and nodes 1, 6 and 7 were left. After `recover` they had time, but the first node's ranges never took a write.
 
