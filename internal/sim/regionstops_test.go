@@ -327,11 +327,13 @@ func TestALeavingRegionStillHasFarWitnesses(t *testing.T) {
 }
 
 func TestABusyNodeOfTheLastRegionGoesOnAlone(t *testing.T) {
-	runScenario(t, shaped("aaabbb"), func(c *cluster) {
+	change := func(p *plan) {
+		shaped("aaabbb")(p)
+		p.splits = 12 // so that it shares ranges with all the lost nodes
+	}
+	runScenario(t, change, func(c *cluster) {
 		region, others := c.regionWithMostSeats()
 		c.pin(region[0].region)
-		c.must(c.nodes[0].Cluster().Split, "x")
-		c.pinSpan(base.Prefix("x"), others[0].region)
 		for _, n := range others {
 			c.kill(n)
 		}

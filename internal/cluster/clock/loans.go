@@ -63,9 +63,10 @@ type loanAbroad struct {
 
 // admits reports whether a process may borrow. A new one is no far witness until the earlier loans have ended, and its own
 // loan keeps the region from going on alone. Processes that each die before then would hold it up for ever. So it waits,
-// unless no loan is open, or some borrower that is still polling can be the witness.
+// unless some borrower that is still polling can be the witness, or all loans have ended and the region has had the time
+// to hear that from each seat.
 func (l *loansAbroad) admits(p base.Process, counter base.Timestamp) bool {
-	if l.until < counter || l.byProcess[p].until >= counter {
+	if l.until.Add(newsTime) < counter || l.byProcess[p].until >= counter {
 		return true
 	}
 	for _, other := range l.byProcess {
