@@ -337,15 +337,17 @@ func TestABusyNodeOfTheLastRegionGoesOnAlone(t *testing.T) {
 		for _, n := range others {
 			c.kill(n)
 		}
-		var last *call
-		for range 60 {
+		var calls []*call
+		for range 40 {
 			for range 10 {
-				last = c.send(region[0], readingKey("a0"))
+				calls = append(calls, c.send(region[0], naming(new(base.Timestamp))))
 			}
 			c.pass(100 * ms)
 		}
-		if !last.ended() || last.err != nil {
-			c.fail("six seconds after the loss, a read gets %v", last.err)
+		for _, k := range calls {
+			if !k.ended() || k.err != nil {
+				c.fail("a client is turned away, or still waits: %v", k.err)
+			}
 		}
 	})
 }
