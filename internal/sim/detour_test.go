@@ -115,3 +115,20 @@ func TestAMergeTakesADetourBetweenItsLeaseholders(t *testing.T) {
 		c.mustAllCommit(c.nodes, overwriting("d0"))
 	})
 }
+
+// A rival waits at the leaseholder, so that it looks at the lock's owner in every tick.
+func TestOneBrokenLinkTakesNoLock(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		leader, gateway := c.pin(world.USEast), c.in(world.EUCentral)[0]
+		holder := c.send(gateway, teller(6*second, "a0"))
+		c.pass(second)
+		rival := c.send(leader, teller(0, "a0"))
+		c.pass(c.upTo(second))
+		c.Partition(ids([]*node{leader}), ids([]*node{gateway}), oneOf(c.rand, world.Drop, world.Hold))
+		c.pass(3500 * ms)
+		if rival.done {
+			c.fail("the rival has not waited for the lock: %v", rival.err)
+		}
+		c.within(recovery, "both commit", allCommitted(holder, rival))
+	})
+}

@@ -10,6 +10,9 @@
 //
 // A link that passes pings but no data (see package health) is broken too.
 //
+// The greetings begin when a ping's answer is overdue, and the way then stands by until the peer stops counting as
+// live. So there is no moment at which a node behind one broken link counts as dead, and loses its sessions' locks.
+//
 // A node that nobody reaches is not greeted, so a dead one costs nothing. Support, time and Raft never take a
 // detour: they need only a majority, and a lease should go where there is one.
 package detour
@@ -61,11 +64,12 @@ type Network struct {
 }
 
 type way struct {
-	via   base.NodeID
-	run   uint32
-	fit   bool
-	asked bool // the other end has found the link broken, which this one may not have
-	until time.Duration
+	via     base.NodeID
+	run     uint32
+	gossip  *liveness.Gossip
+	asked   bool // the other end has found the link broken, which this one may not have
+	standby bool // it is not to be used while the other end is live
+	until   time.Duration
 }
 
 // greeting keeps a way open.
@@ -109,16 +113,28 @@ func (n *Network) Start(ctx context.Context) { host.Every(ctx, n.cfg.Host, greet
 
 // Reaches reports whether there is a detour to a process.
 func (n *Network) Reaches(p base.Process) bool {
-	w, ok := (*n.ways.Load())[p.Node]
+	w, ok := n.wayTo(p.Node)
 	return ok && w.run == p.Incarnation
 }
 
-// Fit reports whether a node at the end of a detour last said that it was.
-func (n *Network) Fit(node base.NodeID) bool { return (*n.ways.Load())[node].fit }
+// wayTo returns the detour that is in use for a node. One that stands by comes into use with the view that needs it.
+func (n *Network) wayTo(node base.NodeID) (way, bool) {
+	w, ok := (*n.ways.Load())[node]
+	return w, ok && !(w.standby && n.cfg.View().Peers[node].Live)
+}
+
+// Greeter returns the process at the end of a detour, and what it last said. The gossip is nil if there is no detour.
+func (n *Network) Greeter(node base.NodeID) (base.Process, *liveness.Gossip) {
+	w, ok := n.wayTo(node)
+	if !ok {
+		return base.Process{}, nil
+	}
+	return base.Process{Node: node, Incarnation: w.run}, w.gossip
+}
 
 // Send implements host.Network.
 func (n *Network) Send(to base.NodeID, class host.Class, port host.Port, message []byte) {
-	if w, ok := (*n.ways.Load())[to]; ok {
+	if w, ok := n.wayTo(to); ok {
 		n.sendVia(w.via, &Envelope{n.cfg.Self, to, class, port, message})
 	} else {
 		n.cfg.Direct.Send(to, class, port, message)
@@ -162,7 +178,9 @@ func (n *Network) Receive(from base.Process, message []byte) {
 		lasts := silence + 2*time.Duration(g.Rounds)*greetEvery
 		n.update(func(ways map[base.NodeID]way) {
 			asked := slices.Contains(gossip.Health.BrokenLinks, n.cfg.Self.Node)
-			ways[e.From.Node] = way{from.Node, e.From.Incarnation, gossip.Fit, asked, n.cfg.Host.Now() + lasts}
+			ways[e.From.Node] = way{
+				via: from.Node, run: e.From.Incarnation, gossip: &gossip, asked: asked, until: n.cfg.Host.Now() + lasts,
+			}
 		})
 		n.cfg.Heard(e.From, gossip)
 	}
@@ -178,11 +196,20 @@ func (n *Network) update(change func(map[base.NodeID]way)) {
 	change(ways)
 	broken := n.cfg.Broken()
 	direct := func(node base.NodeID) bool { return peers[node].Live && !slices.Contains(broken, node) }
-	maps.DeleteFunc(ways, func(to base.NodeID, w way) bool {
-		return direct(to) && !w.asked || !direct(w.via) || now > w.until
-	})
+	for to, w := range ways {
+		w.standby = direct(to) && !w.asked
+		if w.standby && !isFailing(peers[to]) || !direct(w.via) || now > w.until {
+			delete(ways, to)
+		} else {
+			ways[to] = w
+		}
+	}
 	n.ways.Store(&ways)
 }
+
+// isFailing reports whether a live peer is to be greeted already. A slow node is overdue for everyone, so only the few
+// that watch it do that.
+func isFailing(peer liveness.Peer) bool { return peer.Overdue && peer.Watched }
 
 func (n *Network) greet() {
 	n.update(func(map[base.NodeID]way) {})
@@ -218,7 +245,7 @@ func shortestWays(self base.NodeID, peers map[base.NodeID]liveness.Peer, broken 
 	vias := map[base.NodeID]base.NodeID{}
 	trips := map[base.NodeID]time.Duration{}
 	for node, peer := range peers {
-		if (!peer.Live || slices.Contains(broken, node)) && node != self {
+		if (!peer.Live || isFailing(peer) || slices.Contains(broken, node)) && node != self {
 			trips[node] = time.Hour
 		}
 	}
@@ -234,7 +261,11 @@ func shortestWays(self base.NodeID, peers map[base.NodeID]liveness.Peer, broken 
 				continue
 			}
 			best, cut := trips[link.Node]
-			if trip := peer.RoundTrip + link.RoundTrip; peer.Live && cut && (trip < best || trip == best && via < vias[link.Node]) {
+			trip := peer.RoundTrip + link.RoundTrip
+			if peer.Overdue { // the link to it may have failed too
+				trip += time.Minute
+			}
+			if peer.Live && cut && (trip < best || trip == best && via < vias[link.Node]) {
 				vias[link.Node] = via
 				trips[link.Node] = trip
 			}

@@ -165,7 +165,8 @@ func (c *Core) working(p base.Process) bool {
 	} else if peer := c.liveness.View().Peers[p.Node]; peer.Live {
 		return peer.Incarnation == p.Incarnation && peer.Gossip.Fit
 	}
-	return c.detours.Reaches(p) && c.detours.Fit(p.Node)
+	greeter, gossip := c.detours.Greeter(p.Node)
+	return gossip != nil && greeter == p && gossip.Fit
 }
 
 func (c *Core) timeServers() (members []clock.Node) {
