@@ -38,6 +38,7 @@ type shipment struct {
 	order    *order
 	at       time.Duration // when it was sent
 	started  bool
+	executor *node // where it has started
 	written  bool  // a run of it may have committed
 	forsworn bool  // its gateway has been told that it has not committed
 	err      error // for the client
@@ -72,6 +73,7 @@ func (c *cluster) serveShipments(n *node) {
 			c.fail("a shipped transaction runs again, or after its gateway was told that it had not")
 		}
 		sent.started = true
+		sent.executor = n
 		s := &session{c: c, ctx: ctx, process: process, db: db, cached: cached, views: views, began: base.LongAgo, beganAt: sent.at}
 		sent.err = s.runAsMember(sent, member)
 		sent.contended = member.Contended()

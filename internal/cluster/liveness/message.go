@@ -17,7 +17,7 @@ type Gossip struct {
 	Health          health.Report  // what is wrong with it, and the delays by which its active peers judge themselves
 	BacklogAge      time.Duration  // how long the transactions that it admits have waited: see package admission
 	BacklogRate     int            // how many it admits a second, or zero if there is no backlog
-	Reach           time.Duration  // about the round trip to its farthest live peer
+	Reach           time.Duration  // about the round trip to its farthest peer, or far more while on probation
 	Serving         bool           // its leases are in use by clients
 	StoreBehind     bool           // loads should pause for its store
 	Moving          bool           // it has ranges that wait for their turn to move

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv"
 )
@@ -32,40 +33,66 @@ func (g groups) Ship(ctx context.Context, request []byte) ([]byte, error) {
 
 func (g groups) Hot(key base.Key) bool { return g.c.txns.Hot(key) }
 
-// reach is a node's round trip to the farthest live node. It moves only in large steps, so that the executor stays put.
+// reach is a node's claim to be the executor: its round trip to the farthest node, and the shortest claim wins. Each
+// node works out its own and gossips it, so that all gateways compare the same figures, whatever their own links do.
 type reach struct{ published atomic.Int64 }
+
+// probationReach is added to the reach of a node on probation. It exceeds any round trip, so such a node is chosen only
+// if all others are on probation too.
+const probationReach = time.Minute
 
 func (r *reach) get() time.Duration { return time.Duration(r.published.Load()) }
 
-func (r *reach) update(nodes []placement.Node, roundTrip func(base.NodeID) time.Duration) {
+// farthestTrip returns the round trip in a reach.
+func farthestTrip(reach time.Duration) time.Duration { return reach % probationReach }
+
+// update moves the reach only in large steps, and counts a silent peer at its last round trip, so that the executor
+// stays put when other nodes fail. A node that has lost most of its active peers, or keeps losing them, takes the fault
+// for its own, and puts itself on probation.
+func (r *reach) update(nodes []placement.Node, peers map[base.NodeID]liveness.Peer) {
 	const step = 12 * time.Millisecond
 	var farthest time.Duration
+	active, unsteady := 0, 0
 	for _, n := range nodes {
-		if n.Live {
-			farthest = max(farthest, roundTrip(n.ID))
+		peer := peers[n.ID]
+		farthest = max(farthest, peer.RoundTrip)
+		if peer.Active {
+			active++
+			if !peer.Live || peer.Shaky {
+				unsteady++
+			}
 		}
 	}
-	if (farthest - r.get()).Abs() > step {
-		r.published.Store(int64(farthest))
+	next := farthestTrip(r.get())
+	if (farthest - next).Abs() > step {
+		next = farthest
 	}
+	if unsteady > active/2 {
+		next += probationReach
+	}
+	r.published.Store(int64(next))
 }
 
-// executor returns the node that runs contended transactions. Of those that could hold a lease, it is the one with the
-// shortest trip to the farthest node, since a member makes that trip once to be shipped and twice to commit.
+// candidate returns the process on a node and its reach, if it could hold a lease and this node has some way to it.
+func (c *Core) candidate(id base.NodeID) (_ base.Process, reach time.Duration, ok bool) {
+	n := c.cluster.Load().Node(id)
+	if id == c.cfg.Self.Node {
+		return c.cfg.Self, c.reach.get(), n.Fit
+	} else if greeter, gossip := c.detours.Greeter(id); gossip != nil {
+		return greeter, gossip.Reach, gossip.Fit && !gossip.Draining && !gossip.Health.Sick && !n.Leaving
+	}
+	peer := c.liveness.View().Peers[id]
+	return base.Process{Node: id, Incarnation: peer.Incarnation}, peer.Gossip.Reach, n.Live && n.Fit
+}
+
+// executor returns the node that runs contended transactions. It is the candidate with the shortest reach, since a
+// member makes that trip once to be shipped and twice to commit.
 func (c *Core) executor(passOver func(base.Process) bool) (best base.Process, found bool) {
-	cluster := c.cluster.Load()
-	peers := c.liveness.View().Peers
 	var shortest time.Duration
 	for _, id := range c.members() {
-		candidate := base.Process{Node: id, Incarnation: peers[id].Incarnation}
-		trip := peers[id].Gossip.Reach
-		if id == c.cfg.Self.Node {
-			candidate = c.cfg.Self
-			trip = c.reach.get()
-		}
-		if n := cluster.Node(id); n.Live && n.Fit && (!found || trip < shortest) && !passOver(candidate) {
+		if candidate, reach, ok := c.candidate(id); ok && (!found || reach < shortest) && !passOver(candidate) {
 			best = candidate
-			shortest = trip
+			shortest = reach
 			found = true
 		}
 	}
@@ -80,11 +107,11 @@ func (c *Core) chooseExecutor(passOver func(base.Process) bool) (base.Process, b
 }
 
 func (c *Core) announceHotKeys(keys []base.Key) {
-	var live []base.NodeID
+	var reached []base.NodeID
 	for _, id := range c.members() {
-		if c.live(id) {
-			live = append(live, id)
+		if _, greeting := c.detours.Greeter(id); c.live(id) || greeting != nil {
+			reached = append(reached, id)
 		}
 	}
-	c.shipping.Announce(live, keys)
+	c.shipping.Announce(reached, keys)
 }

@@ -234,7 +234,7 @@ func (c *Core) proxy(e *directory.Entry) base.NodeID {
 		return 0
 	}
 	peers := c.liveness.View().Peers
-	longest := max(c.reach.get(), peers[leaseholder].Gossip.Reach)
+	longest := max(farthestTrip(c.reach.get()), farthestTrip(peers[leaseholder].Gossip.Reach))
 	if peers[leaseholder].RoundTrip > longest*3/4 {
 		return 0
 	}
@@ -365,7 +365,7 @@ func (c *Core) survey() {
 		return now
 	}
 	c.absences.Mark(nodes, c.cfg.Self.Node, lastLive, now, c.cfg.DeadAfter)
-	c.reach.update(nodes, func(id base.NodeID) time.Duration { return peers[id].RoundTrip })
+	c.reach.update(nodes, peers)
 	if !slices.Equal(nodes, c.nodes) || c.cluster.Load() == nil {
 		c.nodes = nodes
 		c.attesters.survey(nodes)

@@ -1,0 +1,86 @@
+package sim
+
+// All gateways ship to one executor, whatever their own links do.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"regionfast/internal/check/slowtest"
+	"regionfast/internal/sim/world"
+)
+
+// payFrom has each of some gateways pay the hot row five times a second, for a while.
+func (c *cluster) payFrom(gateways []*node, length time.Duration) {
+	for end := c.Now() + length; c.Now() < end; c.pass(200 * ms) {
+		for _, n := range gateways {
+			c.send(n, c.payingHotRow())
+		}
+	}
+}
+
+// mustRunGroupsOnlyAt fails unless groups commit on one node, and on no other, during a part of a story.
+func (c *cluster) mustRunGroupsOnlyAt(executor *node, during func()) {
+	var before []int64
+	for _, n := range c.nodes {
+		before = append(before, n.Stats().Groups)
+	}
+	during()
+	for i, n := range c.nodes {
+		if groups := n.Stats().Groups - before[i]; groups > 0 != (n == executor) {
+			c.fail("%d groups have committed on %v, and the executor should be %v", groups, n, executor)
+		}
+	}
+}
+
+// flap cuts a node off for 1.6 s of every 2.2 s, while the others pay.
+func (c *cluster) flap(n *node, times int) {
+	others := without(c.nodes, n)
+	for range times {
+		c.Partition(ids([]*node{n}), ids(others), world.Hold)
+		c.payFrom(others, 1600*ms)
+		c.Heal()
+		c.payFrom(others, 600*ms)
+	}
+}
+
+func TestOneBrokenLinkLeavesOneExecutor(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		executor := c.in(world.USEast)[0]
+		c.pin(world.USCentral)
+		far := c.in(oneOf(c.rand, world.USWest, world.EUWest, world.EUCentral))
+		c.mustRunGroupsOnlyAt(executor, func() {
+			c.payFrom(c.nodes, second)
+			c.Partition(ids([]*node{executor}), ids(far), world.Drop)
+			c.payFrom(c.nodes, 4*second)
+		})
+		c.mustEnd(2*second, "a payment from beyond the cut", far[0], c.payingHotRow())
+	})
+}
+
+func TestAFlappingNodeDoesNotBecomeTheExecutor(t *testing.T) {
+	slowtest.Skip(t)
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USCentral)
+		c.mustRunGroupsOnlyAt(c.in(world.USEast)[0], func() { c.flap(c.in(world.EUWest)[0], 5) })
+	})
+}
+
+func TestAFlappingExecutorIsPassedOverUntilItIsSteady(t *testing.T) {
+	slowtest.Skip(t)
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USCentral)
+		first := c.in(world.USEast)[0]
+		c.flap(first, 3)
+		before := len(c.shipments)
+		c.flap(first, 3)
+		c.pass(2 * second)
+		strayed := func(s *shipment) bool { return !s.started || s.executor == first }
+		if slices.ContainsFunc(c.shipments[before:], strayed) {
+			c.fail("a payment was shipped to the node that flaps")
+		}
+		c.pass(12 * second)
+		c.mustRunGroupsOnlyAt(first, func() { c.payFrom(c.nodes, 2*second) })
+	})
+}
