@@ -37,7 +37,7 @@ var _ = plant([]plantedBug{
 	{"shared locks are never revoked", "AdditionsThatAreReadBack", "kv/replica/participant/queue.go", "p.revokeSharers(q)", ""},
 	{"an overtaken sharer takes its lock back", "AnOvertaken", "kv/replica/participant/queue.go", "q.blockedOn = nil\n\t\tp.Serve(q)", "p.Park(q)"},
 	{"a late copy brings a lock back", "ALostLockDoesNotReturnWithALate", "kv/replica/participant/latecopy.go", "q.Term < h.term || ", ""},
-	{"locks go in order of arrival", "ALockQueue", "kv/replica/participant/serve.go", "\torderQueues(parked)\n", ""},
+	{"locks go in order of arrival", "ALockQueue", "kv/replica/participant/serve.go", "\tp.orderQueues(parked)\n", ""},
 	{"locks are not counted", "ALeaseholderBoundsTheLocks", "kv/replica/participant/locks/hold.go", "t.count(owner, it)", ""},
 	{"a hog is asked only once", "AnIdleHolderOfALeaseholders", "kv/replica/participant/serve.go",
 		"p.table.MustGiveWay(owner)", "false"},

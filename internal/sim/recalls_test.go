@@ -179,3 +179,19 @@ func TestAWideReaderThatKeepsLosingLeavesTheGroups(t *testing.T) {
 		}
 	})
 }
+
+// The tellers keep a queue of some seconds at the row. Members wait for a few turns, and the tellers still move.
+func TestGroupsAndSingleLockersTakeTurns(t *testing.T) {
+	slowtest.Skip(t)
+	runScenario(t, idle, func(c *cluster) {
+		end := c.Now() + 12*second
+		tellers := c.keepBusy(40, end, func() *order { return teller(100*ms, "a0") })
+		c.pass(4 * second)
+		members := c.keepBusy(10, end, func() *order { return shipped(updating("a0", kv.Lock, kv.Wait)) })
+		c.pass(28 * second)
+		t.Logf("members have waited for %v, and tellers for %v", *members, *tellers)
+		if *members > 3*second || *tellers > 18*second {
+			c.fail("a member has waited for %v, and a teller for %v", *members, *tellers)
+		}
+	})
+}

@@ -21,6 +21,8 @@ type pace struct {
 	handovers int
 	movedAt   time.Duration // the time of the last handover
 	interval  time.Duration // between handovers, as a moving average
+
+	passedOver int // how many of the latest handovers went to others while a recall waited
 }
 
 // timeFor returns how long some turns at the lock will take, or zero if that is not known.
@@ -32,7 +34,7 @@ func (k pace) timeFor(turns int) time.Duration {
 }
 
 // noteHandover is called when a request that has waited for a key gets it. Sharers that get it together count as one.
-func (p *Participant) noteHandover(key base.Key) {
+func (p *Participant) noteHandover(key base.Key, passesRecall bool) {
 	if p.paces == nil {
 		p.paces = map[base.Key]pace{}
 	}
@@ -46,6 +48,11 @@ func (p *Participant) noteHandover(key base.Key) {
 		k.interval += (took - k.interval) / time.Duration(min(k.handovers, paceWeight))
 	}
 	k.handovers++
+	if passesRecall {
+		k.passedOver++
+	} else {
+		k.passedOver = 0
+	}
 	k.movedAt = now
 	p.paces[key] = k
 }
@@ -62,7 +69,7 @@ func (p *Participant) countPlaces() {
 		shares bool // the last of them would
 	}
 	lines := map[base.Key]line{}
-	orderQueues(p.parked)
+	p.orderQueues(p.parked)
 	for _, q := range p.parked {
 		if q.blockedOn == nil || q.blockedOn.Mode == rpc.Read {
 			continue

@@ -32,15 +32,50 @@ func (p *Participant) hasten(request *Request) {
 	}
 }
 
+// maxPassedOver is how many single lockers get a row while a recall waits for it. One turn of the groups serves all
+// their members, so they do not wait out the whole queue. With every second or fourth turn, some in a crowd on
+// several rows waited over 30 s: see journal/busy-accounts.md.
+const maxPassedOver = 6
+
+// isRecall reports whether a request is the executor's, and waits for a row.
+func (q *Request) isRecall() bool {
+	return q.Kind == rpc.Lock && q.blockedOn != nil && q.blockedOn.Joint
+}
+
+func (p *Participant) isGroupsTurn(q *Request) bool {
+	return q.isRecall() && p.paces[q.blockedOn.Key].passedOver >= maxPassedOver
+}
+
+// recalledRows returns the rows for which some recall waits, or nil.
+func recalledRows(parked []*Request) (rows map[base.Key]bool) {
+	for _, q := range parked {
+		if q.isRecall() {
+			if rows == nil {
+				rows = map[base.Key]bool{}
+			}
+			rows[q.blockedOn.Key] = true
+		}
+	}
+	return rows
+}
+
 // orderQueues sorts the waits for locks, and leaves other requests in their places.
-func orderQueues(parked []*Request) {
+func (p *Participant) orderQueues(parked []*Request) {
 	var waits []*Request
 	for _, q := range parked {
 		if q.Kind == rpc.Lock {
 			waits = append(waits, q)
 		}
 	}
-	slices.SortStableFunc(waits, func(a, b *Request) int { return cmp.Compare(a.seniority(), b.seniority()) })
+	rank := func(q *Request) int {
+		if p.isGroupsTurn(q) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(waits, func(a, b *Request) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.seniority(), b.seniority()))
+	})
 	for i, q := range parked {
 		if q.Kind == rpc.Lock {
 			parked[i] = waits[0]

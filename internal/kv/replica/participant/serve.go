@@ -234,7 +234,8 @@ func (p *Participant) resume() {
 	if p.Started() {
 		p.table.Requeue()
 	}
-	orderQueues(parked)
+	p.orderQueues(parked)
+	recalled := recalledRows(parked)
 	for _, q := range parked {
 		awaited := q.blockedOn
 		q.blockedOn = nil
@@ -245,7 +246,7 @@ func (p *Participant) resume() {
 			continue
 		}
 		if answered := len(p.parked) == waiting; answered || q.blockedOn != nil && q.blockedOn.Key > awaited.Key {
-			p.noteHandover(awaited.Key)
+			p.noteHandover(awaited.Key, recalled[awaited.Key] && !awaited.Joint)
 		}
 	}
 }
