@@ -21,6 +21,8 @@ const (
 	pausePerMiss, maxMissPauses = 50 * time.Millisecond, 4
 	// After maxReturns a transaction stays at the executor, since it may be too slow ever to commit exactly.
 	maxReturns = 3
+	// The pauses after maxDeferrals add up to 3.75 s, by when an executor that is cut off has been replaced.
+	maxDeferrals, pausePerDeferral = 5, 250 * time.Millisecond
 )
 
 // Policy chooses the runs of one transaction, from those that it has had. It starts with only its Mode set.
@@ -41,6 +43,7 @@ type Policy struct {
 	inexact   bool
 	unfit     bool // for an exact commit, by what it does
 	returns   int
+	deferrals int
 	delays    int
 	queues    bool
 	misses    int
@@ -119,6 +122,24 @@ func (p *Policy) Return(first Mode) {
 	p.inexact = false
 	p.returns++
 }
+
+// Defer follows a shipment that the executor has sent back for a reason that passes. The next run comes after the pause,
+// is like a first, and may be shipped again, so that the transaction does not queue for the hot row's lock by itself.
+// The first pause is zero, since that run waits for a table that is still closed. After maxDeferrals nothing changes.
+func (p *Policy) Defer(first Mode) (pause time.Duration) {
+	if p.deferrals == maxDeferrals {
+		return 0
+	}
+	p.Restart(first)
+	if p.deferrals > 0 {
+		pause = pausePerDeferral << (p.deferrals - 1)
+	}
+	p.deferrals++
+	return pause
+}
+
+// HasBeenSentBack reports whether the transaction has come back from the executor, to take locks or for a while.
+func (p *Policy) HasBeenSentBack() bool { return p.Shipped || p.deferrals > 0 }
 
 func (p *Policy) runsAgain(f *Failure) bool {
 	switch {

@@ -94,10 +94,13 @@ func (l *Locks) Enter(table *catalog.Table, use Use, policy kv.WaitPolicy) error
 }
 
 func (l *Locks) passTurnstiles(table catalog.ID, use Use, policy kv.WaitPolicy) error {
-	closed, err := l.closedTurnstiles(table, use)
+	closed, polled, err := l.closedTurnstiles(table, use)
 	if closed == nil || err != nil {
 		return err
 	} else if l.env.Member() != nil {
+		if policy == kv.Wait && !polled && l.env.WillAwaitGates(closed) {
+			return ErrAwaitGates
+		}
 		return l.env.ForgoSpeculation()
 	}
 	var keys []base.Key
@@ -126,8 +129,8 @@ func (l *Locks) passTurnstiles(table catalog.ID, use Use, policy kv.WaitPolicy) 
 	})
 }
 
-// closedTurnstiles returns those that the transaction has yet to pass for a use.
-func (l *Locks) closedTurnstiles(table catalog.ID, use Use) (closed []Passage, _ error) {
+// closedTurnstiles returns those that the transaction has yet to pass for a use, and whether any is gate.polled.
+func (l *Locks) closedTurnstiles(table catalog.ID, use Use) (closed []Passage, polled bool, _ error) {
 	ids := []catalog.ID{table, turnstile(table, use)}
 	for weaker := use - 1; weaker >= Reads && !l.users.arrivedFor(table, weaker); weaker-- {
 		ids = append(ids, turnstile(table, weaker))
@@ -137,16 +140,17 @@ func (l *Locks) closedTurnstiles(table catalog.ID, use Use) (closed []Passage, _
 		found, err = l.openOverdueGates(ids, found)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for i, g := range found[1:] {
 		id := ids[1+i]
 		gateHasTakenOver := id == turnstile(table, Writes) && found[0].closedAt > g.closedAt
 		if !g.isOpen() && !gateHasTakenOver {
 			closed = append(closed, Passage{id, g.closedAt})
+			polled = polled || g.polled
 		}
 	}
-	return closed, nil
+	return closed, polled, nil
 }
 
 // whileSharing waits until nobody has some gates or turnstiles locked, and keeps it so while then runs.

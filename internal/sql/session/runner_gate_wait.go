@@ -17,23 +17,26 @@ type gateWait struct {
 	lockTimeout time.Duration
 }
 
-// willAwaitGates reports whether the running transaction is to wait for some gates, and if so notes them.
+// willAwaitGates reports whether the running transaction is to wait for some gates, and if so notes them. A member does
+// that at its gateway.
 func (r *runner) willAwaitGates(closed []ordering.Passage) bool {
 	s := r.s
 	a := &r.attempt
-	if r.member != nil || !a.oneShot || a.final || !a.portable || a.lastQuery == nil || a.gateWait.closed != nil {
-		return false
-	} else if !a.policy.Shipped && !a.lastQuery.contention.isRecent() {
-		return false
-	}
 	wait := gateWait{closed: closed, lockTimeout: lockPolicy{s}.LockTimeout()}
 	wait.deadline, _ = s.env.Context.Deadline()
 	if wait.lockTimeout > 0 && wait.lockTimeout < ordering.MinPatience ||
 		!wait.deadline.IsZero() && time.Until(wait.deadline) < ordering.MinPatience {
 		return false
 	}
+	if r.member != nil {
+		return true
+	} else if !a.oneShot || a.final || !a.portable || a.lastQuery == nil || a.gateWait.closed != nil {
+		return false
+	} else if !a.policy.HasBeenSentBack() && !a.lastQuery.contention.isRecent() {
+		return false
+	}
 	a.gateWait = wait
-	if a.policy.Shipped {
+	if a.policy.HasBeenSentBack() {
 		a.noteContention(true) // so that those who come meanwhile wait too
 	}
 	return true

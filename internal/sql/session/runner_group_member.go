@@ -171,10 +171,12 @@ func (r *runner) runAsMember(steps []step) (got receipt) {
 		got = receipt{fate: ended, inBlock: r.mayBeUnderSavepoint(err, hadSavepoint)}
 	case errors.Is(err, kv.ErrCommutes):
 		return receipt{fate: returned}
-	case errors.Is(err, catalog.ErrClosed), errors.Is(err, catalog.ErrUnfinished):
-		return receipt{fate: sentBack} // its gateway waits for the migration, without taking up room here
-	case errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrAmbiguous) && time.Since(began) < maxRefusalTime:
+	case errors.Is(err, catalog.ErrClosed), errors.Is(err, ordering.ErrAwaitGates):
+		return deferral() // its gateway waits for the table, without taking up room here
+	case errors.Is(err, catalog.ErrUnfinished):
 		return receipt{fate: sentBack}
+	case errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrAmbiguous) && time.Since(began) < maxRefusalTime:
+		return deferral()
 	case errors.Is(err, errMemberLockTimeout) && a.nests:
 		return receipt{fate: sentBack} // only a run with locks can tell which statement has waited, and keep its savepoint
 	case run.Settled(err) && !run.MayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):

@@ -15,6 +15,7 @@ import (
 
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/latency"
+	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/frontend"
@@ -26,7 +27,7 @@ import (
 // file is the gateway's side, and runner_group_member.go the executor's. The client's own requests travel, with its
 // session's role, settings and prepared statements. The executor opens a session like it, and sends back that session's
 // answers. It may also send the transaction back without having committed it, and that then runs with locks, or
-// commutes.
+// commutes. If the reason passes, such as a locked table or an outage, it starts afresh, and may be shipped again.
 
 const (
 	// maxShippedBytes bounds a shipment, and maxShippedSteps the messages in it.
@@ -181,7 +182,12 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	if err != nil {
 		return !errors.Is(err, kv.ErrNoExecutor), err
 	}
-	if got.fate == sentBack || got.fate == returned {
+	if got.isDeferral() {
+		pause := a.policy.Defer(a.firstMode(s.engine))
+		r.queueing.Spent += pause
+		err := sleep.For(ctx, pause)
+		return err != nil, err
+	} else if got.fate == sentBack || got.fate == returned {
 		a.noteContention(false)
 	} else if committed := got.fate == ended && got.err == nil; !hasLost && (got.contended || committed) {
 		a.noteContention(got.contended)

@@ -68,6 +68,14 @@ const (
 	returned              // it has not committed, and its gateway is to try an exact commit
 )
 
+// deferral returns the receipt that sends a transaction back for a reason that passes. Its error only marks it as such,
+// and is for no client. Older gateways pass over that, and run the transaction with locks.
+func deferral() receipt {
+	return receipt{fate: sentBack, err: &sqlerr.Error{Code: sqlerr.CannotConnectNow}}
+}
+
+func (r *receipt) isDeferral() bool { return r.fate == sentBack && r.err != nil }
+
 func (p *prepared) signature() string {
 	var b strings.Builder
 	for _, param := range p.params {
