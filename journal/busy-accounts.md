@@ -215,5 +215,6 @@ The finders' scripts ran on five real nodes, on four cores of a busy machine. Th
 | PA3 | 17.2 s | 7.9 s | 8.4 s |
 | PA4 | 21 to 27 s | 18.1 s, and a second run of that kind for its log | 7.2 and 7.8 s |
 | LA3 | 16.9 s | 2.3 s with every second turn, where the interactive clients kept 1.7 of 3.7 a second | 4.5 s, and they kept 2.9 of 3.8 |
+| HA2 | 13.2 and 14.6 s | | **16.0 s, so it is open.** 23 of 37,697 whole transfers took over 10 s. Its control was not run. |
 
 No rolling upgrade was run with these steps, and no peak was measured.
