@@ -40,8 +40,9 @@ const guardedSchema = `
 	CREATE VIEW by_union AS SELECT id FROM secrets WHERE EXISTS (SELECT FROM members WHERE state IS NOT NULL) UNION SELECT 0 WHERE false;
 	CREATE VIEW by_mask AS SELECT CASE WHEN EXISTS (SELECT FROM members WHERE state IS NOT NULL) THEN v END AS v FROM secrets;
 	CREATE VIEW by_view AS TABLE by_join;
+	CREATE VIEW by_plain_join AS SELECT s.id FROM secrets s, members WHERE name = 'app' AND state IS NOT NULL;
 	CREATE VIEW joined AS SELECT s.id FROM secrets s, hot;
-	GRANT SELECT ON members, policed, hot, by_call, by_barrier, by_join, by_target, by_filter, by_union, by_mask, by_view, joined TO app;
+	GRANT SELECT ON members, policed, hot, by_call, by_barrier, by_join, by_target, by_filter, by_union, by_mask, by_view, by_plain_join, joined TO app;
 	GRANT UPDATE ON hot, by_filter TO app`
 
 // inGuardedSchema makes a copy of guardedSchema. It returns a session of its owner, and one that acts as app.
@@ -63,7 +64,7 @@ func TestEveryGuardStopsARoleWhoseRightHasGone(t *testing.T) {
 	callers := []string{"TABLE policed", "SELECT by_routine()", "SELECT FROM hot, by_caller()", "TABLE by_call"}
 	all := append([]string{
 		"SELECT by_columns()", "TABLE by_barrier", "TABLE by_join", "TABLE by_target", "TABLE by_filter", "TABLE by_view",
-		"TABLE by_union", "SELECT FROM by_mask WHERE v IS NOT NULL",
+		"TABLE by_plain_join", "TABLE by_union", "SELECT FROM by_mask WHERE v IS NOT NULL",
 	}, callers...)
 	const stillRead = "SELECT FROM public.rows WHERE id = 1"
 	n := nodeWithRows(t)
@@ -112,13 +113,16 @@ func TestEveryGuardStopsARoleWhoseRightHasGone(t *testing.T) {
 	}
 }
 
-// The reports cannot move their snapshots, since they have read a row that has changed.
+// The reports cannot move their snapshots, since they have read a row that has changed. Any join may be a guard, as
+// by_plain_join is, so a report that joins busy tables through a view names a level that has one snapshot.
 func TestAGuardFailsNoReportForWhatItDoesNotRelyOn(t *testing.T) {
 	n := nodeWithRows(t)
 	n.run("CREATE ROLE app")
 	admin, app := inGuardedSchema(n, "s")
 	app.ends("BEGIN ISOLATION LEVEL READ COMMITTED", "")
 	app.mustSeeOne("TABLE hot")
+	joiner := n.openSession("SET search_path = s", "SET ROLE app", "BEGIN ISOLATION LEVEL REPEATABLE READ")
+	joiner.mustSeeOne("TABLE hot")
 	admin.ends("UPDATE hot SET v = v + 1", "")
 	for _, change := range []string{
 		"CREATE TEMP TABLE scratch AS SELECT 1", "DROP TABLE scratch", "CREATE TABLE unrelated (id int)",
@@ -126,13 +130,16 @@ func TestAGuardFailsNoReportForWhatItDoesNotRelyOn(t *testing.T) {
 		"CREATE ROLE other",
 	} {
 		admin.ends(change, "")
-		for _, query := range []string{"TABLE policed", "SELECT by_routine()", "TABLE by_call", "TABLE by_join", "TABLE joined"} {
+		for _, query := range []string{"TABLE policed", "SELECT by_routine()", "TABLE by_call", "TABLE by_join", "TABLE by_plain_join"} {
 			app.mustSeeOne(query)
 		}
+		joiner.mustSeeOne("TABLE joined")
 	}
 	admin.ends("UPDATE secrets SET v = 1", "") // which these views only filter, or show to all alike
-	for _, query := range []string{"TABLE by_filter", "TABLE by_call", "TABLE joined"} {
+	for _, query := range []string{"TABLE by_filter", "TABLE by_call"} {
 		app.mustSeeOne(query)
 	}
+	joiner.mustSeeOne("TABLE joined")
+	joiner.ends("COMMIT", "")
 	app.ends("COMMIT", "")
 }
