@@ -6,15 +6,45 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 ## Open
 
-These are the known issues that have a page here, worst first. [The manual](../../docs/known-issues.md) gives the symptoms and remedies of all,
-and [one table](../results/2027-01-10-outside-check-of-0.1.0.md#the-open-bugs-and-their-tests) has the test or the command that shows each.
+These are the known issues that have a page here. [The manual](../../docs/known-issues.md) gives the symptoms and remedies of all.
+
+These were found in 94960018, and are listed worst first. The page of a bug that is partly fixed says what is left, and [one design](../second-histories.md) says how two histories can still mix.
+
+- [DA5, K11. `recover` aborted a commit that a third range showed](94960018/da5-recover-aborts-what-a-third-range-shows.md) (partly fixed)
+- [DA6, K10. `recover` dropped the rest of a survivor's log](94960018/da6-recover-drops-a-survivors-log.md) (partly fixed)
+- [K16. A clone of a machine's memory could mix two histories in a place](94960018/k16-a-clone-of-memory-mixed-a-place.md) (partly fixed)
+- [K19. A new process took its time from servers that had stopped](94960018/k19-a-new-process-took-a-stopped-time.md) (partly fixed)
+- [OA1, OA8. An index is wrong after an upgrade switches the rules](94960018/oa1-oa8-index-is-wrong-after-the-switch.md) (open)
+- [OA3, OA6. A statement evaluates by the wrong release's rules](94960018/oa3-oa6-statement-has-the-wrong-rules.md) (open)
+- [OA2, OA4. Restores across `finalize` go wrong](94960018/oa2-oa4-restores-across-finalize.md) (open)
+- [OA7. Unique generated values that all move by one step are not renewed](94960018/oa7-unique-values-are-not-renewed.md) (open)
+- [EA2: one broken link took the locks of a node that was running](94960018/ea2-one-broken-link-takes-a-sessions-lock.md) (partly fixed)
+- [DA9. A poller took a mark under a lost lock](94960018/da9-pollers-mark-under-a-lost-lock.md) (partly fixed)
+- [SA6, K37: a deleted member went on reading after a plain BEGIN](94960018/sa6-deleted-member-reads-after-a-plain-begin.md) (partly fixed)
+- [SA9: views showed the key of a row that was deleted before the grant](94960018/sa9-lock-waits-shows-a-purged-key.md) (partly fixed)
+- [LA1, LA2. Payments that wait for a locked account stop other accounts' payments](94960018/la1-la2-locked-accounts-stop-others.md) (open)
+- [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md) (open)
+- [LA6. Long statements on a hot row choke the executor](94960018/la6-long-statements-choke-the-executor.md) (open)
+- [PA2: one broken link takes a hot row's rate (partly fixed)](94960018/pa2-one-broken-link-takes-a-hot-rows-rate.md)
+- [HA2. Whole transfers wait behind interactive clients across a loss](94960018/ha2-transfers-wait-behind-interactive-clients.md) (open)
+- [PA5. Leases pile up when all nodes lose CPU during a loss](94960018/pa5-leases-pile-up.md) (open)
+- [HA1. Lost nodes stop a table that is polled under LOCK TABLE](94960018/ha1-lost-nodes-stop-a-polled-table.md) (open)
+- [CA2. A drain cuts transactions after two seconds](94960018/ca2-drain-cuts-transactions.md) (open)
+- [VA1, CA3. The example's HAProxy cuts the sessions of a live node](94960018/va1-ca3-proxy-cuts-a-live-node.md) (open)
+- [CA6. The examples give up behind PgBouncer](94960018/ca6-examples-give-up-behind-pgbouncer.md) (open)
+- [CA5. A failed creation leaves a slot](94960018/ca5-failed-creation-leaves-a-slot.md) (open)
+- [CA1. The feed sends a statement's additions first](94960018/ca1-feed-sends-additions-first.md) (open)
+- [OA5. The switch of rules closes the past of every table](94960018/oa5-switch-closes-the-past.md) (open)
+- [RA3. A DROP makes a returning node fetch the range before it](94960018/ra3-drop-makes-a-node-fetch-a-range.md) (open)
+- [A query of many wide rows through an index is refused](94960018/new-wide-look-ups.md) (open)
+- [K39: any role could delay a REVOKE by six seconds](94960018/k39-any-role-delays-a-revoke.md) (partly fixed)
+
+These are older. [One table](../results/2027-01-10-outside-check-of-0.1.0.md#the-open-bugs-and-their-tests) has the test or the command that shows each.
 
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).
   It comes from [a test of the fixes of reports and locks](5e2a1ea6/attack-on-reports-and-locks.md).
-- [KB28. Any role delays schema changes and REVOKEs](5e2a1ea6/kb28-any-role-delays-a-revoke.md) (partly fixed).
-  An open transaction that has made a temporary table holds up a REVOKE from another role for some 6 s.
 - [TV2. An undone write deadlocks with the holder of LOCK TABLE](5e2a1ea6/tv2-undone-write-deadlocks-a-locker.md) (partly fixed), if that inserts the key of an undone insert.
 - [TV4. A queued payment fails a writer's own LOCK TABLE](5e2a1ea6/tv4-queued-payment-fails-a-writers-lock.md) (partly fixed)
 - [`LOCK TABLE` can stop a hot account](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails).
@@ -79,8 +109,95 @@ These are stated in [the guarantees](../../docs/guarantees.md) or in the manual,
 - [KB14. After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md)
 - [KB15. A consumer that names no position is not told of lost commits](5e2a1ea6/kb15-consumer-is-not-told-of-lost-commits.md)
 - [KB40. A cluster of one or two nodes does not start while an address in `--join` is silent](5e2a1ea6/kb40-silent-address-stops-a-small-cluster.md)
-- [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md)
+- [KB10. If three machines stop at once with their clocks, one can give a stale read](5e2a1ea6/kb10-three-machines-stop-at-once.md), which now takes `--witness-in-another-region=false`, one region, or stops in two
+- [K22. An offset that rises at each cold start](94960018/k22-a-rising-offset.md)
+- [K7. An emptied node founded a new database, and kept it beside its cluster](94960018/k7-emptied-node-founds-a-database.md), until a peer reaches it
 - [SL18. Three rare statements answer otherwise than PostgreSQL](5e2a1ea6/sl18-three-answers-differ.md)
+
+## Fixed since 94960018
+
+The worst comes first, and the others are in order of their IDs. An ID of the form K7 is from the list of known bugs at that commit, and is not the K7 of an older page.
+[The first two parts of the fix of K39](5e2a1ea6/kb28-any-role-delays-a-revoke.md) are older.
+
+- [XA1. A returning node paid a transfer twice](94960018/xa1-returning-node-pays-twice.md)
+- [CA4: a half-closed session could not be ended](94960018/ca4-half-closed-session-cannot-be-ended.md)
+- [DA1: an INSERT succeeded on a key that had been committed](94960018/da1-insert-succeeds-on-a-committed-key.md)
+- [DA2. `init` served from one disk](94960018/da2-init-serves-from-one-disk.md)
+- [DA3. A copy of the first node lost commits in silence](94960018/da3-founders-copy-loses-commits-in-silence.md)
+- [DA4. A copy of the first node left half a transfer](94960018/da4-founders-copy-leaves-half-a-transfer.md)
+- [DA7. Two machines that were put back brought their own rows into the cluster](94960018/da7-old-pair-brings-its-rows-in.md)
+- [DA8. A subscription to a standby kept rows that its source had lost](94960018/da8-subscription-to-a-standby.md)
+- [DA10. A routine that had lost a lock acted on two states](94960018/da10-run-acts-on-two-states.md)
+- [DA11. The feed accepted a position that it had never sent](94960018/da11-proven-tick-admits-a-foreign-position.md)
+- [EA1. One broken link left a merging range frozen](94960018/ea1-broken-link-leaves-a-range-frozen.md)
+- [F1, K70, K81. A node at half of its CPU shed clients by chance, and a healthy one ended connections](94960018/f1-shedding-goes-by-noise.md)
+- [FA1: a binary COPY TO that started over had no header](94960018/fa1-binary-copy-loses-its-header.md)
+- [FA2. Drivers confirmed transactions that their application had not stored](94960018/fa2-drivers-confirm-a-keepalive.md)
+- [FA3. A nested block catches the late 23505 of an earlier INSERT](94960018/fa3-late-duplicate-caught-by-a-nested-block.md)
+- [FA4: a COPY was read again by the columns of a later migration](94960018/fa4-copy-is-read-again-by-other-columns.md)
+- [FA5. A prepared FETCH or EXECUTE names another query's columns](94960018/fa5-prepared-fetch-has-old-columns.md)
+- [GA1, GA4. A call to a dead member's address reached another cluster](94960018/ga1-ga4-calls-reach-another-cluster.md)
+- [GA2. A repeated drain skipped its check](94960018/ga2-repeated-drain-skips-its-check.md)
+- [GA3. `recover` also wrote off the nodes that replaced the lost ones](94960018/ga3-recover-writes-off-the-replacements.md)
+- [HB1. A crash loop of the only far node halted the cluster](94960018/hb1-crash-loop-of-a-far-node.md)
+- [HB2. `recover` wrote a returned node off again](94960018/hb2-recover-writes-off-a-returned-node.md)
+- [HB3. A busy node of the last region refused its clients for ever](94960018/hb3-busy-node-of-the-last-region.md)
+- [HB5. Leaving nodes were no far witnesses](94960018/hb5-leaving-nodes-were-no-far-witnesses.md)
+- [HB6. `upgrade finalize` returned before the far witness held](94960018/hb6-finalize-returned-too-soon.md)
+- [K4. A founder's old copy served alone at another path](94960018/k4-copy-at-another-path.md)
+- [K5. The commits of a resumed founder were deleted when it met a growing cluster](94960018/k5-forks-commits-were-deleted.md)
+- [K8. A snapshot that is dropped between a split's saving a half and opening it](94960018/k8-snapshot-dropped-beside-a-split.md)
+- [K21. A consumer was not told of lost commits that it had not confirmed](94960018/k21-unconfirmed-lost-commits.md)
+- [K45: any role could raise its own deadlock_timeout](94960018/k45-any-role-sets-deadlock-timeout.md)
+- [LA3: whole transfers waited out the queue of interactive ones](94960018/la3-whole-transfers-wait-out-the-queue.md)
+- [LA5: payments that waited for a locked row ran the executor out of memory](94960018/la5-waiting-payments-run-the-executor-out-of-memory.md)
+- [MA1: a loop over a large table did not spill](94960018/ma1-loop-over-a-table-does-not-spill.md)
+- [A deferrable unique key was not held](94960018/new-deferrable-key-is-not-held.md)
+- [`recover` waited for the oldest members](94960018/new-recover-waited-for-the-oldest-members.md)
+- [PA1: a flapping node drew all payments on hot rows](94960018/pa1-flapping-node-draws-hot-payments.md)
+- [PA3 and PA4: payments that were sent back queued for a hot row's lock](94960018/pa3-pa4-payments-sent-back-queue-for-locks.md)
+- [QA1. ROLLBACK TO fails after a migration](94960018/qa1-rollback-to-fails-after-a-migration.md)
+- [QA2. RELEASE fails after a timeout](94960018/qa2-release-fails-after-a-timeout.md)
+- [QA3. A statement that is prepared in a shipped transaction has the wrong zone](94960018/qa3-statement-prepared-in-a-shipped-transaction.md)
+- [QA4. EXECUTE loses its description](94960018/qa4-execute-loses-its-description.md)
+- [QA5. A failed cursor fails every later write](94960018/qa5-failed-cursor-fails-every-later-write.md)
+- [QA6. A decline passed a held lock](94960018/qa6-decline-passes-a-held-lock.md)
+- [QA7. FETCH LAST swallows an error](94960018/qa7-fetch-last-swallows-an-error.md)
+- [QA8: a large INSERT met rows that had been deleted](94960018/qa8-load-meets-rows-that-were-deleted.md)
+- [QA9. A Bind's error ends the whole block](94960018/qa9-error-of-a-bind-ends-the-block.md)
+- [QA10. A schema change that times out under a savepoint ruins its transaction](94960018/qa10-schema-change-times-out-under-a-savepoint.md)
+- [QA11. An error takes the place of a COMMIT's tag](94960018/qa11-error-in-place-of-a-commits-tag.md)
+- [RA1. Merges dropped a job's row locks](94960018/ra1-merges-drop-a-jobs-row-locks.md)
+- [RA2: a sender of snapshots ran out of memory](94960018/ra2-sender-of-snapshots-runs-out-of-memory.md)
+- [SA1: the log of lock waits had passwords](94960018/sa1-lock-log-has-a-password.md)
+- [SA2: a cursor's later fetches made look-ups that nobody checked](94960018/sa2-cursor-of-a-removed-member-reads.md)
+- [SA3: a view with one scan never had a look-up](94960018/sa3-view-over-members-and-a-function-still-reads.md)
+- [SA4, K38: a payment was told that it had been made, because another role had used its key](94960018/sa4-role-uses-up-anothers-key.md)
+- [SA5, K40: the slow log had the password of a call that failed](94960018/sa5-slow-log-has-a-password.md)
+- [SA7: COPYs that met a duplicate took several times the node's memory](94960018/sa7-copies-with-duplicates-take-thrice-the-memory.md)
+- [SA8: an error's detail was judged by the role that was left after the rollback](94960018/sa8-error-shows-hidden-columns.md)
+- [SA10: views showed keys of a database that the role could not connect to](94960018/sa10-keys-of-a-closed-database-show.md)
+- [SA11: the audit log's past had a password](94960018/sa11-audit-logs-past-has-a-password.md)
+- [SA12: one role's idle cursors took all the room for spilled rows](94960018/sa12-idle-cursors-take-everybodys-room-to-spill.md)
+- [TA1: a member with a lower id committed after a writer that had kept its lock](94960018/ta1-lower-id-commits-after-a-locked-writer.md)
+- [TA2. A claim by `ctid` found no job](94960018/ta2-claim-by-ctid-finds-no-job.md)
+- [TA3: an UPDATE showed a row that only a key's twin had made](94960018/ta3-update-shows-a-twins-row.md)
+- [TA4: an UPDATE took a unique key that an open transaction held](94960018/ta4-update-takes-a-key-that-is-held.md)
+- [TA5: FOR UPDATE of a new row locked nothing](94960018/ta5-for-update-of-a-new-row-locks-nothing.md)
+- [TA6: a payment and its repeat deadlocked](94960018/ta6-repeat-of-a-payment-deadlocks.md)
+- [TA7: an INSERT of two duplicates gave an internal error](94960018/ta7-two-duplicates-give-an-internal-error.md)
+- [TA8: nextval gave a value below a shipped rollback's](94960018/ta8-value-below-a-shipped-rollbacks.md)
+- [TA9: a domain's migration waited for itself](94960018/ta9-migration-of-a-domain-waits-for-itself.md)
+- [UA11. A payment is lost after a caught conflict](94960018/ua11-release-fails-after-a-caught-conflict.md)
+- [UA12. A large cursor cannot go back](94960018/ua12-large-cursor-cannot-go-back.md)
+- [UA13. `FOR SHARE` returned a frozen account as open](94960018/ua13-for-share-returns-an-old-row.md)
+- [UA14. Reads under a lock missed its last holder](94960018/ua14-reads-under-a-lock-miss-its-last-holder.md)
+- [UA15. A cursor under a lock skipped events](94960018/ua15-cursor-under-a-lock-skips-an-event.md)
+- [V4. A region that stopped with its clocks read stale rows by default](94960018/v4-a-region-that-stops-read-stale-rows.md)
+- [WA1. `recover` never ended the wait for a far witness](94960018/wa1-recover-never-ends-the-wait.md)
+- [WA2. A node without witnesses said that it was ready](94960018/wa2-ready-without-witnesses.md)
+- [WA3. A drain let the last far witness go](94960018/wa3-drain-lets-the-last-far-witness-go.md)
+- [WA4. A restarted time server lost half of a stop](94960018/wa4-restarted-time-server-lost-half-a-stop.md)
 
 ## Fixed since cb830dda
 

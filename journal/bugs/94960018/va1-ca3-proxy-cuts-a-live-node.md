@@ -1,0 +1,11 @@
+# VA1, CA3. The example's HAProxy cuts the sessions of a live node
+
+**Status:** open.
+
+**Who found it.** An independent test of clients and connectors (CA3), and a review of what reacts to load (VA1).
+
+**How it showed.** Ten open transactions behind the proxy all lost their connections when 1,500 clients logged in at once (VA1), and when their node fell sick (CA3). Direct connections survived both.
+
+**Cause.** The example ends all sessions of a server that it marks down. A node in a storm of logins has its kernel ignore new connections, and one failed connection marks it down. Without that line of the example, the sessions stayed. A sick node answers the health check with 503, even if that asks for 404 (`answerHealth` in `server/node/http.go`).
+
+**Test.** None in the project shows it yet.
