@@ -201,6 +201,7 @@ These twenty entries explain most of the design, in this order.
 - [An outside check of 0.1.0](results/2027-01-10-outside-check-of-0.1.0.md)
 - [A recorded check of 0.1.0, and of the builds after it](results/2027-01-10-recorded-check-of-0.1.0.md)
 - [Fresh seeds from 0.1.0 on](results/2027-01-10-seeds-after-0.1.0.md)
+- [Single runs that the known issues quoted at 94960018](results/2027-01-10-figures-of-the-known-issues.md)
 - [A recorded check of 5e2a1ea6](results/2027-01-09-recorded-check-of-5e2a1ea6.md)
 - [A recorded check of the fixes of 5e2a1ea6](results/2027-01-09-recorded-check-of-the-fixes.md)
 - [A recorded check of fc9ab64e](results/2027-01-09-recorded-check-of-fc9ab64e.md)
