@@ -15,6 +15,7 @@ So their rows were served as the cluster's ([DA7](bugs/94960018/da7-old-pair-bri
 5. A process that is resumed with its memory begins no new run, but it needs new connections. So a run is cut into *legs* wherever its node meets a peer, at most every two seconds. Each has a random id, which pings carry, and they are compared like runs.
    They have a list of their own, or one flapping peer would push all runs out. We first tried to do without the id in the ping, but a peer whose connection is older than a leg would give its beats to the wrong one.
 6. Two processes that are resumed together may keep their connections. So a node takes one more step of its timeline when all its replicas have more than three voters, and a copy that lacks this step is outgrown.
+7. A run is noted only on the word of its own node, and only once the upgrade from 0.1.0 is final. That release keeps no runs, and rule 3 takes a gap for a fork.
 
 | Other design (by argument) | Why it lost |
 | --- | --- |
@@ -27,13 +28,14 @@ So their rows were served as the cluster's ([DA7](bugs/94960018/da7-old-pair-bri
 
 **Wrong guesses.** Tests found the first and the last of these, and reading the second. Rule 3 first stopped only the node itself, so its peer learned the fork's runs, and the second of a pair then passed. It also took a run that a loss of power had
 removed from its own node's log for a fork, which would have kept a peer out for good. Other nodes' runs now count only from 30 beats. And rule 6 first read the voters from the saved state, which is up to ten seconds old, so a copy from just after `init` was set aside.
+An independent test found that rule 7 was missing. The models had only nodes of one build.
 
 **What is left.** These can still mix, by reading.
 
 - Two processes of a cluster that still has three nodes, if they are resumed together and their connections survive. They begin no leg.
 - A fork of nodes that are not among the 32 oldest, or one whose first history has since had more runs or legs than are kept: 19 and 12 of each of five nodes, and 3 and 2 of each of 32.
 - A history that lasted for less than about two seconds, since its leg may not have begun, or its beats may not have been stored.
-- A fork that served under 0.1.0, which keeps no runs, or a resumed process before the upgrade is finalized.
+- A snapshot from before the upgrade from 0.1.0 was finalized. No runs are kept until then: see [JB1](bugs/94960018/jb1-second-roll-locked-a-node-out.md).
 
 **The hypervisor's generation id** would tell a resumed machine so by itself. We did not use it. Linux keeps the id from programs, and only sends an event after the machine is running again, so the node could have voted by then.
 The counter of the `vmclock` device can be read at any time, but our machines have no such device, and we cannot resume one of them from a snapshot. Neither covers a container, or a copy of `/dev/shm`.

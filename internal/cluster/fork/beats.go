@@ -8,6 +8,9 @@ import (
 )
 
 // This file is the part of the Guard that keeps the Past.
+//
+// A gap in a node's runs is taken for a second history, and a build that keeps no Past would leave gaps. So a run is
+// noted only on the word of its own node, which gives none until it can no longer go back to such a build.
 
 const (
 	// saveRunsEvery is in the node's own beats, so it is half a second.
@@ -28,8 +31,12 @@ func (f following) note(r Run) Run {
 	return r
 }
 
-// HearBeat takes the beat and the leg in a ping. The first beat of a run or a leg may be its predecessor's.
+// HearBeat takes the beat and the leg in a ping. The first beat of a run or a leg may be its predecessor's. A node
+// that names no leg keeps no runs.
 func (g *Guard) HearBeat(from base.Process, leg uint32, beat uint64) {
+	if leg == 0 {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.noteBeat(from, leg, beat) {
@@ -44,6 +51,10 @@ func (g *Guard) CountBeat(self base.Process, beat uint64) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.ownBeat = beat
+	if !g.cfg.IsFinalized() {
+		return
+	}
 	if g.legs[self.Node].Incarnation == 0 {
 		g.beginLeg(beat)
 	}
@@ -51,7 +62,6 @@ func (g *Guard) CountBeat(self base.Process, beat uint64) {
 	if isNew || beat%saveRunsEvery == 0 {
 		g.saveRuns()
 	}
-	g.ownBeat = beat
 	g.cutLeg()
 }
 
@@ -67,7 +77,8 @@ func (g *Guard) beginLeg(after uint64) {
 	g.hasMetInLeg = false
 }
 
-// Leg returns the id of the node's present leg, and its last beat. A ping must carry the two as they are at one moment.
+// Leg returns the id of the node's present leg, or zero, and its last beat. A ping must carry the two as they are at
+// one moment.
 func (g *Guard) Leg() (id uint32, beat uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

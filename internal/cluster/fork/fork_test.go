@@ -23,9 +23,11 @@ type machine struct {
 
 	// For past_test.go. beat is on the stamp page.
 	incarnation   uint32
-	beat          uint64
+	beat, boot    uint64
 	runs          []byte
 	inheritedPast Past
+	unfinalized   bool // it has not heard that its cluster's upgrade is final
+	keepsNoPast   bool // it runs a build such as 0.1.0
 }
 
 func found(seed uint64) *machine {
@@ -39,13 +41,17 @@ func (m *machine) start(recovering bool) *machine {
 	if recovering {
 		m.beat = 0
 	}
-	m.Guard = New(Config{
+	cfg := Config{
 		Self: m.id, Members: func() []membership.Member { return *m.members }, Random: m.rand.Uint64,
 		Voters: min(m.voters, Enough), Narrow: m.voters <= Enough,
 		Recovering: recovering, Inherited: m.inherited, Saved: m.written, Save: func(saved []byte) { m.written = saved },
 		InheritedPast: m.inheritedPast, SavedRuns: m.runs, SaveRuns: func(saved []byte) { m.runs = saved },
-		Beat: func() uint64 { return m.beat },
-	})
+		Beat: func() uint64 { return m.beat }, IsFinalized: func() bool { return !m.unfinalized },
+	}
+	if m.keepsNoPast {
+		cfg.InheritedPast, cfg.SavedRuns, cfg.SaveRuns = Past{}, nil, func([]byte) {}
+	}
+	m.Guard = New(cfg)
 	m.CountBeat(m.process(), m.beat)
 	return m
 }
@@ -91,9 +97,18 @@ func (m *machine) snapshot() *machine {
 	return &c
 }
 
+// accountFor returns as much of the machine's account as it can tell, and a peer can read.
+func (m *machine) accountFor(peer *machine) Account {
+	a := m.Account()
+	if m.keepsNoPast || peer.keepsNoPast {
+		a.Past, a.Present = Past{}, Run{}
+	}
+	return a
+}
+
 func (m *machine) meet(peer *machine) (own, peers Verdict) {
-	told := m.Account()
-	return m.Meet(peer.Account()), peer.Meet(told)
+	told := m.accountFor(peer)
+	return m.Meet(peer.accountFor(m)), peer.Meet(told)
 }
 
 func (m *machine) tell(t *testing.T, peers ...*machine) {

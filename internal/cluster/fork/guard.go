@@ -31,6 +31,7 @@ type Config struct {
 	SavedRuns     []byte
 	SaveRuns      func([]byte)
 	Beat          func() uint64 // returns the node's last beat, or zero
+	IsFinalized   func() bool   // reports whether the node will never again run a build that keeps no Past
 }
 
 // record is what a Guard stores.

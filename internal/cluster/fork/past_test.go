@@ -22,11 +22,15 @@ func serveTogether(t *testing.T, beats int, nodes ...*machine) {
 	for range beats {
 		for _, m := range nodes {
 			if m.beat == 0 { // it takes a higher boot than any that has been heard of
-				m.beat = (bootOf(m.past.Runs.of(m.id).lastBeat()) + 1 + m.rand.Uint64N(1<<20)) << 32
+				m.boot = max(m.boot, bootOf(m.past.Runs.of(m.id).lastBeat())) + 1 + m.rand.Uint64N(1<<20)
+				m.beat = m.boot << 32
 			}
 			m.beat++
 			m.CountBeat(m.process(), m.beat)
 			leg, beat := m.Leg()
+			if m.unfinalized {
+				leg = 0
+			}
 			for _, hearer := range nodes {
 				if hearer != m {
 					hearer.HearBeat(m.process(), leg, beat)
@@ -199,7 +203,8 @@ func TestASnapshotThatHasNotServedKeepsItsData(t *testing.T) {
 	back, away := nodes[0].snapshot(), nodes[4]
 	serveTogether(t, 20, nodes[0].start(false), nodes[1], nodes[2], nodes[3])
 	back.start(false).mustBe(t, Sound, away)
-	away.HearBeat(back.process(), 0, back.beat)
+	leg, beat := back.Leg()
+	away.HearBeat(back.process(), leg, beat)
 	away.mustBe(t, Sound, nodes[1])
 	if verdict := back.Meet(away.Account()); verdict != PutBack {
 		t.Errorf("the verdict is %d", verdict)

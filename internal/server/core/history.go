@@ -42,7 +42,8 @@ func (c *Core) newForkGuard() *fork.Guard {
 			}
 		},
 		InheritedPast: c.cfg.Past, Beat: c.ownBeat, SavedRuns: c.cfg.Log.Note(runsNote),
-		SaveRuns: func(saved []byte) { c.cfg.Log.SetNote(runsNote, saved) },
+		SaveRuns:    func(saved []byte) { c.cfg.Log.SetNote(runsNote, saved) },
+		IsFinalized: func() bool { return c.cfg.Gate == nil || c.cfg.Gate.Allows(version.LegsInPings) },
 	})
 }
 
@@ -216,14 +217,6 @@ func (c *Core) ownBeat() uint64 {
 		return 0
 	}
 	return c.cfg.Beats.Own()
-}
-
-// ownLeg is for a ping.
-func (c *Core) ownLeg() (leg uint32, beat uint64) {
-	if c.cfg.Beats == nil || c.cfg.Gate != nil && !c.cfg.Gate.Allows(version.LegsInPings) {
-		return 0, c.ownBeat()
-	}
-	return c.forks.Leg()
 }
 
 func (c *Core) hearBeat(from base.Process, leg uint32, beat uint64) {

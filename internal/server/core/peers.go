@@ -264,7 +264,7 @@ func (c *Core) gossip() liveness.Gossip {
 	sweeps := c.txns.Committer().Sweeps()
 	moving, transferring := c.replicas.AwaitingTurns()
 	published, unreported := c.directory.Gossip(c.replicas.Unreported())
-	leg, beat := c.ownLeg()
+	leg, beat := c.forks.Leg()
 	return liveness.Gossip{
 		Fit: c.fit(), Draining: c.draining.Load(), Health: c.health.Report(), Membership: c.membership.View().Digest,
 		Published: published, Unreported: unreported, Finished: c.txns.Committer().Finished(),
