@@ -16,6 +16,7 @@ So their rows were served as the cluster's ([DA7](bugs/94960018/da7-old-pair-bri
    They have a list of their own, or one flapping peer would push all runs out. We first tried to do without the id in the ping, but a peer whose connection is older than a leg would give its beats to the wrong one.
 6. Two processes that are resumed together may keep their connections. So a node takes one more step of its timeline when all its replicas have more than three voters, and a copy that lacks this step is outgrown.
 7. A run is noted only on the word of its own node, and only once the upgrade from 0.1.0 is final. That release keeps no runs, and rule 3 takes a gap for a fork.
+8. A removed member's runs are kept until each of the oldest members has been heard since: see [JB4](bugs/94960018/jb4-decommission-let-two-histories-mix.md).
 
 | Other design (by argument) | Why it lost |
 | --- | --- |
@@ -28,7 +29,7 @@ So their rows were served as the cluster's ([DA7](bugs/94960018/da7-old-pair-bri
 
 **Wrong guesses.** Tests found the first and the last of these, and reading the second. Rule 3 first stopped only the node itself, so its peer learned the fork's runs, and the second of a pair then passed. It also took a run that a loss of power had
 removed from its own node's log for a fork, which would have kept a peer out for good. Other nodes' runs now count only from 30 beats. And rule 6 first read the voters from the saved state, which is up to ten seconds old, so a copy from just after `init` was set aside.
-An independent test found that rule 7 was missing. The models had only nodes of one build.
+An independent test found that rules 7 and 8 were missing. The models had only nodes of one build, and removed none.
 
 **What is left.** These can still mix, by reading.
 

@@ -39,6 +39,7 @@ func (g *Guard) HearBeat(from base.Process, leg uint32, beat uint64) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.removals.hear(from.Node)
 	if g.noteBeat(from, leg, beat) {
 		g.saveRuns()
 	}
@@ -111,7 +112,7 @@ func (g *Guard) learnPast(peer Account) {
 
 // latestPast returns a copy of as much as is kept.
 func (g *Guard) latestPast() Past {
-	nodes := g.oldest(maxRunners)
+	nodes := g.runners()
 	return Past{g.past.Runs.latest(nodes, maxRuns), g.past.Legs.latest(nodes, maxLegs)}
 }
 

@@ -63,6 +63,7 @@ type Guard struct {
 	present, legs following
 	ownBeat       uint64
 	hasMetInLeg   bool
+	removals      removals
 }
 
 // New returns the guard of a node that is starting.
@@ -70,7 +71,7 @@ func New(cfg Config) *Guard {
 	g := &Guard{
 		cfg: cfg, held: map[base.NodeID]uint64{}, stored: map[base.NodeID]uint64{},
 		present: following{}, legs: following{},
-		narrow: cfg.Narrow,
+		narrow: cfg.Narrow, removals: removals{noticed: map[base.NodeID]uint64{}, heard: map[base.NodeID]uint64{}},
 	}
 	if cfg.SavedRuns != nil {
 		assert.NoError(codec.Decode(cfg.SavedRuns, &g.past), "reading the runs")
@@ -224,6 +225,7 @@ func (g *Guard) hear(peer Account) Verdict {
 		return Apart
 	}
 	g.learnPast(peer)
+	g.removals.hear(peer.Of)
 	g.held[peer.Of] = max(g.held[peer.Of], known.Length)
 	if g.learn(peer.Timelines) {
 		g.save()

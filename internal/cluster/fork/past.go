@@ -21,7 +21,8 @@ import (
 // A process that is resumed with its memory begins no run, but it needs new connections. So a run is cut into *legs*,
 // with random ids, wherever its node meets a peer. Legs are compared in the same way, and are forgotten sooner.
 
-// A Past is kept of the oldest maxRunners members. It has at most maxRuns and maxLegs, which adds 4 KiB to a handshake.
+// A Past is kept of the oldest maxRunners members, and of some that have been removed: see removals.go. It has at most
+// maxRuns and maxLegs, which adds 4 KiB to a handshake.
 const maxRunners, maxRuns, maxLegs = 32, 96, 64
 
 // Past is what a node knows of the beats of one history.
