@@ -20,7 +20,7 @@ type Memos struct{ dir, cluster, folder string }
 const lastingDir = "/var/tmp"
 
 // OpenMemos returns those of a cluster's node. dir is the value of REGIONFAST_PEERS_DIR: a folder, Off, or empty for
-// the default. A copy of the data folder at another path may be somebody's clone, and has memos of its own.
+// the default. A copy of the data folder at another path is somebody's clone, and has memos of its own.
 func OpenMemos(dir, cluster, dataDir string) (Memos, error) {
 	dataDir, err := filepath.Abs(dataDir)
 	switch {

@@ -43,23 +43,6 @@ func (m Memos) ListsOfOthers() (paths []string) {
 	return paths
 }
 
-// ListsAtOtherPaths returns the lists that a node has left for other data folders, as a copy may have been put anywhere.
-// The lists of the machine's other nodes are told from those by naming that node.
-func (m Memos) ListsAtOtherPaths(self base.NodeID) (lists []*PeerList) {
-	for _, file := range m.files() {
-		rest, isOfCluster := strings.CutPrefix(file, m.cluster+"-")
-		folder, isList := strings.CutSuffix(rest, "."+peersMemo)
-		if !isOfCluster || !isList || folder == m.folder {
-			continue
-		}
-		list, _ := OpenPeerList(Memos{m.dir, m.cluster, folder}) // one that cannot be read names nobody
-		if _, isAnothers := list.peers[self]; !isAnothers {
-			lists = append(lists, list)
-		}
-	}
-	return lists
-}
-
 // Path returns the list's file.
 func (l *PeerList) Path() string { return l.memos.path(peersMemo) }
 

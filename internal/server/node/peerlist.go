@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -35,19 +34,15 @@ func (n *node) findSeeds(m *member) []string {
 		m.log.Warn(noPeerList, "error", err)
 	}
 	known := core.KnownMembers(m.raftLog, n.dir.Identity.Members)
-	var forgotten, paths []string
-	for _, list := range append(m.memos.ListsAtOtherPaths(m.self.Node), m.peerList.PeerList) {
-		for id, address := range list.Peers() {
-			if _, ok := known.Member(id); !ok && address != n.self.Address {
-				forgotten = append(forgotten, address)
-				paths = append(paths, list.Path())
-			}
+	var forgotten []string
+	for id, address := range m.peerList.Peers() {
+		if _, ok := known.Member(id); !ok && address != n.self.Address {
+			forgotten = append(forgotten, address)
 		}
 	}
 	if len(forgotten) > 0 {
 		m.log.Warn("the data folder is a copy from before some nodes joined, so they count as if they were in --join; "+
-			"if they are gone for good, remove the list and start again", "nodes", forgotten,
-			"list", strings.Join(slices.Compact(paths), " "))
+			"if they are gone for good, remove the list and start again", "nodes", forgotten, "list", m.peerList.Path())
 	}
 	return slices.Compact(slices.Sorted(slices.Values(append(forgotten, n.otherSeeds()...))))
 }

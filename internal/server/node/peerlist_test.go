@@ -3,8 +3,11 @@ package node
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/knownbug"
 )
 
 // awaitWaitingFor fails the test if the node serves before it has said that it waits for another.
@@ -48,18 +51,54 @@ func TestAFoundersCopyWaitsForThePeersThatItsMachineHasListed(t *testing.T) {
 	founder.awaitReady().expect(allIDs, "{1,2}")
 	stopTogether(t, nodes...)
 
-	// The copy is started at another path of the same machine.
-	putBack()
-	elsewhere := newTestNode(t, "a")
-	elsewhere.PeersDir = founder.PeersDir
-	ok(t, os.CopyFS(elsewhere.Data, os.DirFS(founder.Data)))
-	elsewhere.start().awaitWaitingFor(nodes[1])
-	elsewhere.stop()
-
 	// An operator who means to go back to one node removes the list.
 	putBack()
 	ok(t, os.RemoveAll(founder.PeersDir))
 	founder.start().awaitReady().expect(allIDs, "{1}")
+}
+
+// grownBesideACopy returns two stopped nodes of one machine, with copies of one folder at different paths. The first has
+// since been joined by another node, and has committed row 2.
+func grownBesideACopy(t *testing.T) (grown, lone *testNode) {
+	grown, lone = newTestNode(t, "a"), newTestNode(t, "a")
+	lone.PeersDir = t.TempDir()
+	grown.PeersDir = lone.PeersDir
+	lone.start().awaitReady().expect("CREATE TABLE t AS SELECT 1 AS id", "")
+	lone.stop()
+	ok(t, os.CopyFS(grown.Data, os.DirFS(lone.Data)))
+	joiner := newTestNode(t, "b")
+	joiner.Join = []string{grown.Listen}
+	grown.start().awaitReady()
+	joiner.start().awaitReady()
+	grown.commit(insertOnce(2))
+	eventually(t, func() error {
+		if lists, _ := filepath.Glob(filepath.Join(grown.PeersDir, "*.peers")); len(lists) == 0 {
+			return errors.New("the machine has no list of peers")
+		}
+		return nil
+	})
+	stopTogether(t, grown, joiner)
+	return grown, lone
+}
+
+func TestADatabaseIsNotHeldUpByACopyThatHasGrownOnItsMachine(t *testing.T) {
+	t.Parallel()
+	_, original := grownBesideACopy(t)
+	original.start().awaitReady().expect(allIDs, "{1}")
+}
+
+func TestAFoundersOldCopyAtANewPathServesNoOldRows(t *testing.T) {
+	t.Parallel()
+	founder, old := grownBesideACopy(t)
+	elsewhere := newTestNode(t, "a")
+	elsewhere.PeersDir = founder.PeersDir
+	ok(t, os.CopyFS(elsewhere.Data, os.DirFS(old.Data)))
+	elsewhere.start().awaitReady()
+	var symptom error
+	if rows, err := elsewhere.query(allIDs); err == nil && rows == "{1}" {
+		symptom = errors.New("the copy serves its old rows")
+	}
+	knownbug.Expect(t, "K4", symptom)
 }
 
 func TestAnEmptiedAndRebootedFounderKnowsItsListOfPeers(t *testing.T) {
