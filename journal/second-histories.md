@@ -31,7 +31,7 @@ So their rows were served as the cluster's ([DA7](bugs/94960018/da7-old-pair-bri
 removed from its own node's log for a fork, which would have kept a peer out for good. Other nodes' runs now count only from 30 beats. And rule 6 first read the voters from the saved state, which is up to ten seconds old, so a copy from just after `init` was set aside.
 An independent test found that rules 7 and 8 were missing. The models had only nodes of one build, and removed none.
 
-**What is left.** These can still mix, by reading.
+**What is left.** These can still mix. `TestTwoHistoriesStayApartBeyondWhatNodesRemember` in `cluster/fork` shows five such stories in the model, and is expected to fail.
 
 - Two processes of a cluster that still has three nodes, if they are resumed together and their connections survive. They begin no leg.
 - A fork of nodes that are not among the 32 oldest, or one whose first history has since had more runs or legs than are kept: 19 and 12 of each of five nodes, and 3 and 2 of each of 32.

@@ -42,6 +42,7 @@ These were found in 94960018, and are listed worst first. The page of a bug that
 These are older. [One table](../results/2027-01-10-outside-check-of-0.1.0.md#the-open-bugs-and-their-tests) has the test or the command that shows each.
 
 - [K4. A founder's old copy serves alone at another path](94960018/k4-copy-at-another-path.md) (open).
+- [K3. Two histories can mix beyond what nodes remember](../second-histories.md) (partly fixed).
 - [Z4, KB43. A subscription's tables stayed closed until its parts were applied or undone](5e2a1ea6/z4-subscription-withholds-after-a-loss.md) (partly fixed).
   Writers and backups still wait while a transaction that exceeds one commit is applied.
 - [TI3. A report that begins during a refresh cannot read the view](5e2a1ea6/ti3-report-begun-during-a-refresh-fails.md) (open).

@@ -19,6 +19,11 @@ func serveTogether(t *testing.T, beats int, nodes ...*machine) {
 			m.mustBe(t, Sound, peer)
 		}
 	}
+	beatTogether(beats, nodes...)
+}
+
+// beatTogether is serveTogether for machines that have met.
+func beatTogether(beats int, nodes ...*machine) {
 	for range beats {
 		for _, m := range nodes {
 			if m.beat == 0 { // it takes a higher boot than any that has been heard of
