@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `doneAhead` in `ddl/workahead.go` does not compare the rules under which the work was done. And `adopt` in `session/schema_online.go` resumes a copy as an ordinary job, without the writers' settings or the watch on row security.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestAnIndexThatIsBuiltAcrossTheSwitchFollowsTheLatestRules` (OA1) and `TestACopyThatIsTakenOverHasTheEntriesThatItsFirstBuilderWouldGiveIt` (OA8), in `sql/session`, are expected to fail.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `batch.runStep` takes the rules from the newest catalog, also for a FETCH that resumes a plan. `IsInferred` in `plan/insert.go` leaves the rules of its `types.Env` unset, which means the latest.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestACursorKeepsItsRulesAcrossTheSwitch` (OA3) and `TestAnUpsertFindsItsPartialIndexByTheFormerTimeZones` (OA6), in `sql/session`, are expected to fail.

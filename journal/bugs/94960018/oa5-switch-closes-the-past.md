@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `WithLatestRules` writes every table's definition again, which a read of the past cannot tell from an `ALTER TABLE`.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestThePastOfATableWithNoExpressionStaysOpenAfterTheSwitch` in `sql/session` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `regeneration.renew` changes one row at a time, each of which must wait for its neighbour, and it gives up after four passes.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestUniqueGeneratedValuesThatAllMoveByOneStepAreRenewed` in `sql/session` is expected to fail.
