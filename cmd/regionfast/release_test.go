@@ -121,6 +121,7 @@ func (m *machine) fingerprint() string {
 func TestReleases(t *testing.T) {
 	present, next, afterNext := release(t, 0, 0), release(t, 0, 1), release(t, 1, 2)
 	t.Run("an upgrade rolls forward and back, is finalized, and loses nothing", func(t *testing.T) { testUpgrade(t, present, next, afterNext) })
+	t.Run("a later backup is not restored into this release", func(t *testing.T) { testLaterBackupIsRefused(t, present, next) })
 	t.Run("damaged rows end the node with a sentence", func(t *testing.T) {
 		testDamage(t, present, "CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 200000) i", 0)
 	})

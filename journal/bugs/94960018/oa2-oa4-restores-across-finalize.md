@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `roughTimeline` and `periodsOf` in `server/backup` read the last segment, and fail at a later format. A restore tells the nodes nothing of its backup's format. Part of each fix belongs in the older binary, so it must be released before the formats change.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestATimeBeforeTheArchiveChangedItsFormatIsRestored` and `TestThePeriodBeforeTheArchiveChangedItsFormatIsOffered` in `server/backup` (OA2) are expected to fail. So is the part of `TestReleases` in `cmd/regionfast` that is named "a later backup is not restored into this release" (OA4).

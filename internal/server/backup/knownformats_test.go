@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"regionfast/internal/check/knownbug"
+)
+
+// archiveAcrossAnUpgrade has the seconds from 10 to 30, of which the last two are in the next release's format.
+func archiveAcrossAnUpgrade(t *testing.T) *Archive {
+	a := newPlace(t)
+	backedUp(t, a, 1, 0, 10)
+	var last string
+	for after := 10; after < 30; after += 2 {
+		last = stored(t, a, after, after+2)
+	}
+	file, err := os.ReadFile(last)
+	ok(t, err)
+	data, err := decompressor.DecodeAll(file[:len(file)-sha256.Size], nil)
+	ok(t, err)
+	data[0] = segmentFormat + 1
+	body := compressor.EncodeAll(data, nil)
+	sum := sha256.Sum256(body)
+	ok(t, os.WriteFile(last, append(body, sum[:]...), 0o600))
+	if _, err := countChanges(t, a, Moment{LSN: second(29)}); !isOfLaterFormat(err) {
+		t.Fatalf("the last segment should be refused for its format: %v", err)
+	}
+	return a
+}
+
+func isOfLaterFormat(err error) bool {
+	return err != nil && strings.Contains(err.Error(), fmt.Sprint("has format ", segmentFormat+1))
+}
+
+func TestATimeBeforeTheArchiveChangedItsFormatIsRestored(t *testing.T) {
+	n, err := countChanges(t, archiveAcrossAnUpgrade(t), Moment{Wall: noon.Add(15 * time.Second)})
+	if !isOfLaterFormat(err) && (err != nil || n != 5) {
+		t.Fatalf("it replays %d changes of 5: %v", n, err)
+	}
+	knownbug.Expect(t, "OA2", err)
+}
+
+func TestThePeriodBeforeTheArchiveChangedItsFormatIsOffered(t *testing.T) {
+	periods, err := archiveAcrossAnUpgrade(t).Periods(t.Context())
+	want := Period{noon.Add(10 * time.Second), noon.Add(28 * time.Second)}
+	if !isOfLaterFormat(err) && (err != nil || len(periods) != 1 || periods[0] != want) {
+		t.Fatalf("it offers %v, and not %v: %v", periods, want, err)
+	}
+	knownbug.Expect(t, "OA2", err)
+}
