@@ -98,6 +98,20 @@ func TestLeaseholdersOrderTheCommitOfAWokenGateway(t *testing.T) {
 	}
 }
 
+// By default, the commit is in order even if both leaseholders have stopped with the gateway.
+func TestAFarWitnessOrdersTheCommitOfAWokenGateway(t *testing.T) {
+	for _, stopped := range [][]int{{0}, {1}, {0, 1}} {
+		runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+			p := c.newAttestedPayment()
+			stopping := []*node{p.gateway}
+			for _, i := range stopped {
+				stopping = append(stopping, p.holders[i])
+			}
+			c.commitOnWaking(p, stopping...)
+		})
+	}
+}
+
 func TestLeaseholdersOnTheGatewaysMachineDoNotAttest(t *testing.T) {
 	change := func(p *plan) {
 		threeInTheEast(p)

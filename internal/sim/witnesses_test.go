@@ -132,19 +132,21 @@ func TestALeaseholderThatStopsWithItsNeighboursReadsWhatWasCommittedMeanwhile(t 
 			threeInTheEast(p)
 			p.machinePerRegion = oneMachine
 		}
-		runScenario(t, nearWitnesses(change), func(c *cluster) {
-			c.pin(world.USEast)
-			c.pass(4 * second)
-			old := c.leaseholder("a0")
-			stopping := append(without(c.in(world.USEast), old), old)
-			if !oneMachine {
-				stopping = stopping[1:]
-			}
-			c.freezeCutOff(6*second, second, stopping...)
-			c.pass(3 * second)
-			c.commitNow(c.in(world.USCentral)[0], writing(1000, "a0"))
-			c.wakeTo(old, readingKey("a0"))
-		})
+		for _, witnesses := range []func(func(*plan)) func(*plan){stoppable, nearWitnesses} {
+			runScenario(t, witnesses(change), func(c *cluster) {
+				c.pin(world.USEast)
+				c.pass(4 * second)
+				old := c.leaseholder("a0")
+				stopping := append(without(c.in(world.USEast), old), old)
+				if !oneMachine {
+					stopping = stopping[1:]
+				}
+				c.freezeCutOff(6*second, second, stopping...)
+				c.pass(3 * second)
+				c.commitNow(c.in(world.USCentral)[0], writing(1000, "a0"))
+				c.wakeTo(old, readingKey("a0"))
+			})
+		}
 	}
 }
 
