@@ -53,7 +53,13 @@ func TestOverloadOfEquallyStarvedSurvivorsEndsByItself(t *testing.T) {
 }
 
 // The merchant's region has three nodes, and one of them loses most of its CPU while eu-central is away.
-func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
+func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) { starveANodeWhileARegionIsAway(t, false) }
+
+func TestAStarvedNodeIsFoundWhileARegionIsAwayWithBalanceLoad(t *testing.T) {
+	starveANodeWhileARegionIsAway(t, true)
+}
+
+func starveANodeWhileARegionIsAway(t *testing.T, balanceLoad bool) {
 	faults := []struct {
 		name      string
 		factor    float64
@@ -74,7 +80,7 @@ func TestAStarvedNodeIsFoundWhileARegionIsAway(t *testing.T) {
 			underLoadWithPeak(t, 1, nodesPerRegion, peak, layout, func(l *loadTest, _ uint64) {
 				for _, n := range l.nodes {
 					n.process.SlowDown(slower)
-					n.Health().KeepClients(false)
+					n.Health().KeepClients(!balanceLoad)
 				}
 				for _, n := range l.in(world.EUCentral) {
 					l.kill(n)
