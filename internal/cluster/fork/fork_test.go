@@ -325,7 +325,7 @@ func TestAnAccountFitsAHandshake(t *testing.T) {
 	}
 	told.Past.Legs = told.Past.Runs[:maxLegs]
 	text, err := json.Marshal(told)
-	if err != nil || len(text) > 7<<10 || json.Unmarshal(text, &heard) != nil {
+	if err != nil || len(text) > 6<<10 || json.Unmarshal(text, &heard) != nil {
 		t.Fatalf("it takes %d bytes (%v)", len(text), err)
 	}
 	if !slices.Equal(heard.Timelines.of(maxTimelines).Branches, told.Timelines.of(maxTimelines).Branches) ||
