@@ -32,7 +32,7 @@ var _ = plant([]plantedBug{
 	{"a lock asks no witness", "APollerThatStops", "kv/txn/afterlock.go", "t.view.lockedAt = t.c.cfg.Clock.Moment()", ""},
 	{"a farewell is ignored", "OneOfThreeNodesThatEnds", "cluster/clock/farewell.go", "s.rounds.panel.gone = from", ""},
 	{"one witness is enough", "ALeaseholderThatStopsWith", "cluster/clock/rounds.go",
-		"!enough || r.panel.awaitsLoan(self, counting[:needed])", "len(counting) == 0"},
+		"!enough || r.panel.awaitsLoan(self, counting[:needed])", "!enough && len(counting) == 0"},
 	{"a region is its own witness", "ARegionThatStandsStill", "cluster/clock/witnesses.go",
 		"p.othersHaveNoTime(own, answers)", "true"},
 	{"a region with three seats waits for no loan", "TheRegionWithMostSeatsWakes", "cluster/clock/abroad.go",
