@@ -303,3 +303,59 @@ A range that has moved or merged refuses the prepare, and a copy that is sent ag
 
 One change of 53629536 was read later, by another reader. `bench upgrade` now tries a refused `node drain` five times, a second apart, where it had failed at once. That is looser. The manual tells operators to
 repeat it, and the known issues list the refusal. The limits on payments are the same.
+
+## From 94960018 to 04d65825
+
+We read every removed or changed line of the tests, the checkers, the simulator, the lab, `checks`, `clients` and `.ci`, and compared the names of all tests before and after.
+
+### What was looser, and has been restored
+
+The reader made these changes. Each adds a run or tightens a check, and nobody else has read them yet.
+
+| Change | As strict as before? |
+| --- | --- |
+| A new test was written over `sim/outages_test.go` (12221dd8). | **No.** That removed `TestSeveralOutagesLeaveLessTimeForAQueue` and `TestOneOutageLeavesAllTheTimeForAQueue`, and nobody had noticed. Both are back unchanged, and pass. |
+| `TestAStarvedNodeIsFoundWhileARegionIsAway` turned `balance_load` on, once that was off by default. | Not for the default, which nothing held to its limits. It now runs with both settings, and passed all eight cases at seed 1. |
+| Two stories of a leaseholder or a gateway that stops with its neighbours ran only with near witnesses. | Not for the default. The first now has both settings. The second has a twin, `TestAFarWitnessOrdersTheCommitOfAWokenGateway`, which also stops both leaseholders. |
+| The planted bug "one witness is enough" has a new mutation. | **No.** It kept the cluster from committing at all, so any story would have caught it. The mutation now only lets a round end too soon, and we saw the checker catch the stale read. |
+| `TestAnAccountFitsAHandshake` allows 7 KiB, where it allowed 3. | The account has really grown, to 5,940 bytes. But 7 KiB left too little of a hello's 8 for a member with long addresses, so the bound is now 6. |
+
+### What is looser, and stays so
+
+| Change | As strict as before? |
+| --- | --- |
+| `TestAGuardFailsNoReportForWhatItDoesNotRelyOn` reads its plain join under REPEATABLE READ (e4b76bd0). | **No.** It was changed after it had failed. The old demand was right for that view, and PostgreSQL meets it. But the system cannot tell that join from one that guards rows, so such a report may now get `40001` under READ COMMITTED. That is the price of stopping a removed member, which the test beside it now demands. |
+| `TestFramesForATransfer` allows the default 18.2 frames, and 7.0 on Control. | Looser for the default, by what its far witness costs. The old bounds of 14.0 and 0.5 still hold near witnesses, and the new ones have the same tenth of slack. |
+| `TestAnORMsLedger` allows the default a trip for each INSERT, and runs with near witnesses. | Looser for the default, by what a key's check costs. The old counts and stories run unchanged with `late_unique_checks`. With one node in a region, a read after an INSERT also has one more trip, which could be saved. No test counts this ledger's trips with three nodes in a region and a far witness. |
+| Three seeds in 32 end with a partial outage, in place of the episode that they drew. Six in seven have a far witness, and half of the stops in `migrations` are of a whole region. | No check changed, and new faults are reached. But the drawn episodes get fewer runs, and old seeds are other runs now. Seeds with near witnesses never set `GeneralEvery`, since both go by the seed's remainder by seven. |
+| `checks/run memory` is new, and accepts any number of lost connections. | That is more than it needs. In two runs of its first phase, on two cores of a busy machine, no connection was lost. The first run failed, because 57 payments got `40003`; the balance showed that all had committed. The second, which was made to see that error's text, had none. We did not find the cause, and left the check alone. |
+
+### What is as strict
+
+| Change | As strict as before? |
+| --- | --- |
+| The checker of histories no longer excuses a read under a hidden lock, and four cases of that excuse are gone. | Stricter. That undoes a548c9fc. |
+| The checker excuses a presumed key only for clients that ask for late checks, as the old scenarios now do. | Stricter for the default, which has `TestClaimsOfNewKeysAmidFaults`. With late checks, a key that was read first is excused like any other, but that read is still checked. |
+| The sole voter's test has lost its pause, and `TestASoleVoterServesFromACopyOfItsLastStep` is gone. | Stricter. The deleted test demanded a loss, and the other now has its steps. |
+| `forkAlone` starts its fork without handshakes (39ec15cc), and `timelineTeller` waits for the peer's sync. | Yes. The fork could otherwise commit nothing, and the stories would be empty. It meets the others with handshakes, under the same checks. Two new tests show that a sole voter waits. |
+| The model of resumed copies is back, with 1,000 seeds. Its joiners start with four voters, and not three. | Stricter. Three now means a narrow folder, which is set aside more readily, so four keeps the old cases. The package also passed when we put three back. |
+| A new check of a founder's copy at another path became an expected failure (c07f540f). A test of a snapshot hears its real leg, since zero now means an unfinished upgrade (ff8ecece). | Yes, compared with 94960018, which had neither. The fix for that copy was undone, so K4 is open there again, and its test states the right answer. |
+| The test of a region that stands still has lost the half that demanded a stale read by default. | Stricter. That half also showed that the story can fail. The planted bug "a region is its own witness" shows that, and we saw it caught. |
+| The other tests of near attesters, of shared rounds and of a local trip turn the far witness off. | Yes. They test what only that setting does, with the same bounds. The tests under load keep their limits with the far witness. |
+| The test of shedding turns `balance_load` on. | Yes. A new test holds the default to a p99 of 300 ms under the same fault, and `.ci/long` plays nine more seeds of both. |
+| Two tests of `FOR SHARE` demand the new row or `40001`. | The old ones demanded a row from before the lock, which was wrong. A skip is still forbidden, and values are now compared. |
+| A leftover keeps what was committed after a discard (00421c94). | Yes. The old case demanded a loss. A new case shows that earlier rows still go. |
+| A COPY that meets a locked or a taken key makes a second commit of blocks. A timeout under a savepoint leaves a failed block. | Yes. The old demands were the bugs. Both are still exact, and the second keeps its old demand for a block with no savepoint. |
+| Two planted bugs, of a twin's row and of a member that has drawn, have new stories. | Yes. We saw both caught. |
+| Other tests, fixtures, layouts and planted bugs follow changed code, or have more cases. | Yes |
+
+### Tests that still demand a loss or a stale answer
+
+None of them has a fix in the code. For the first, a hypervisor's counter of snapshots might be one, and has not been tried. For the fourth, a rising offset would lower the odds, and has not been built.
+
+- `TestASnapshotThatNoSurvivorCanKnowOfServesItsOldRows`
+- `TestAFoundersCopyThatHasServedAloneStopsAndHarmsNobody`
+- `TestAConsumerThatNamesNoPositionGoesOnAfterWholeMachinesArePutBack`
+- `TestALostPositionPassesIfASecondReaderWasSentTheVerySame`
+- `TestAnOverrideLosesACommitThatNoSurvivorHas`
+- `TestAnOverrideAbortsARecordOfWhichNoOtherRangeHasATrace`
