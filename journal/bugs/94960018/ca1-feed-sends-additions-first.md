@@ -8,4 +8,4 @@
 
 **Cause.** By reading, an addition reaches the transaction at once (`sql/exec/commute.go`), while other writes are staged until the statement's end. The feed keeps that order.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestTheFeedSendsAnAdditionAfterTheEntryThatItComesFrom` in `server/node` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `Server.Shutdown` in `sql/pgwire` interrupts every connection after the constant `shutdownGrace`.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestShutdownLetsATransactionOfFiveSecondsFinish` in `sql/pgwire` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `Source.createSlot` in `sql/feed/slot.go` takes two commits, and nothing undoes the first if the second fails.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestACancelledCreationLeavesNoSlot` in `sql/session` is expected to fail. It fails the second commit.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, PgBouncer turns a lost server into that error, and the examples in Go, Python and JavaScript do not retry its class.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestATransferIsRetriedAfterPgBouncerHasLostItsNode` in `examples/go` is expected to fail. It hands the Go example that error, with no PgBouncer. The other two examples have no test.

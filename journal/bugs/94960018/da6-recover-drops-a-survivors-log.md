@@ -13,6 +13,7 @@
 
 **What is left.** If a survivor has an older replica of the merged keys, that one carries on with them. The same goes for an older leftover, if the merge left its rows in place and this node lacks them.
 The log's later writes to those keys are then lost, as nothing joins two nodes' rows.
+`TestAnOverrideKeepsALogsCommitBesideAnOlderLeftover` in `kv/replica` is expected to fail. It shows the case of the leftover. None shows that of the replica.
 
 **Tests.** `TestAnOverrideKeepsAllThatFollowsAStalledMerge` compares 60 random logs with what applying them would give, and fails without the fix. One case of
 `TestALeftoverKeepsTheRowsAndTheRecordsOfItsLog` demanded that a commit after a discard be dropped. It now demands that it is kept, and a new case that the rows before a discard go.

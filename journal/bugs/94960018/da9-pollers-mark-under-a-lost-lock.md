@@ -13,6 +13,7 @@ and a failover before then let that writer in. So the statement first writes the
 
 **What is left.** A mark that comes from `nextval` or from a clock still needs a COMMIT, as the manual says. Every payment draws or reads the clock under its lock, and cannot pay a round for that.
 A transaction that has itself drawn under the lock only confirms it, since the place keys would refuse its own values.
+`TestAPollerThatHasLostItsLockIsGivenNoMarkByNextval` in `server/node` is expected to fail.
 
 **Test.** `TestAPollerThatHasLostItsLockIsGivenNoMark` in `server/node` takes the lock away with a migration, and fails without the fix. `TestAMarkFailsIfItsLockHasGoneWithItsLeaseholder` and
 `TestAMarkHoldsThroughAFailoverBeforeItsRollback` in `sim` each catch a planted bug.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, the poller renews the closing of the table's gate while it holds the lock. That commit waits until each lost node's lease on the catalog has ended, and each new failure extends the wait.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestAPollerThatWaitsForLostNodesKeepsNoWriterOut` in `sql/session` is expected to fail. It stands in for the wait, and finds the gate locked during it.

@@ -8,4 +8,4 @@
 
 **Cause.** A statement's shipped runs share one lane, which takes a wait for a lock as overload and narrows, and the merchant's older retries fill it (LA1). The executor admits 4,096 transactions, with no share for a row or a role (LA2). With each limit taken out, the others waited at most 0.4 s. [The design](../../busy-accounts.md) has the planned fix.
 
-**Test.** `TestALaneIsNotNarrowedByWaitsThatAreNoOverload` is expected to fail, and shows the cause of LA1. None shows LA2.
+**Test.** `TestALaneIsNotNarrowedByWaitsThatAreNoOverload` is expected to fail, and shows the cause of LA1. So is `TestShipmentsThatWaitForALockLeaveRoomForOthers` in `kv/ship`, for LA2. Its waiters differ from the other payment by their gateway, as that package knows no roles.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, `Session.bulkLine` never lets a shipped transaction rest, even one that nobody waits for. So all gateways' long work runs on one node at full priority, and the retries then go to the next. [The design](../../busy-accounts.md) has the planned fix.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestALongStatementIsBulkWorkEvenIfItIsShipped` in `sql/session` is expected to fail. It shows the cause, with no load.

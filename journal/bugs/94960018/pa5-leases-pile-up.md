@@ -8,4 +8,4 @@
 
 **Cause.** `supply.starves` in `cluster/health` compares a node with its peers' last reports, which include the good figures of the region that has just gone. Nothing bounds what one node inherits, and leases go home at only 40 a second. This rests on reading, and on one run with that verdict turned off.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestNoNodeIsStarvedByTheLastReportOfALostPeer` in `cluster/health` is expected to fail. It shows the false verdict, from made-up readings. None shows the leases piling up.

@@ -8,4 +8,4 @@
 
 **Cause.** By reading, a merge passes the dropped range's mark of a discard to its left neighbour. The mark names no keys, so `Copy.LeadsTo` refuses a partial snapshot of the whole range.
 
-**Test.** None in the project shows it yet.
+**Test.** `TestACopyOutlastsADiscardOfOtherKeys` in `kv/replica/state` is expected to fail. It shows the cause, and sends no snapshot.

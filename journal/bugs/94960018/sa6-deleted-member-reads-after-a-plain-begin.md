@@ -13,3 +13,4 @@
 **Tests.** `TestADeletedMemberSeesNoMoreRows`, `TestADeletedMemberReadsThroughNoView` and `TestAfterAPlainBeginAReportKeepsItsSnapshot`.
 
 **What is open.** A guarded row that is itself given to another owner is still seen as it was at the snapshot.
+`TestAfterAPlainBeginARowThatWasGivenAwayIsHidden` in `sql/session` is expected to fail.

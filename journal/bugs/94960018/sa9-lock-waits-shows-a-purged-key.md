@@ -13,3 +13,4 @@
 **Tests.** `TestAViewShowsNoKeyThatWasGoneBeforeTheGrant`.
 
 **What is open.** A role that is made a table's owner sees all its bounds, however old they are.
+`TestANewOwnerSeesNoBoundWhoseRowWasGoneBefore` in `sql/session` is expected to fail.

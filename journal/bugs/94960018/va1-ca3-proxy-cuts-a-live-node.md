@@ -8,4 +8,4 @@
 
 **Cause.** The example ends all sessions of a server that it marks down. A node in a storm of logins has its kernel ignore new connections, and one failed connection marks it down. Without that line of the example, the sessions stayed. A sick node answers the health check with 503, even if that asks for 404 (`answerHealth` in `server/node/http.go`).
 
-**Test.** None in the project shows it yet.
+**Test.** `TestASickNodeLetsAProxyKeepItsSessions` in `server/node` is expected to fail. It shows the 503 of CA3. None shows VA1, which takes a real proxy and a storm of logins.
