@@ -15,6 +15,13 @@ func TestALongWaitForALockIsRememberedWithItsBlocker(t *testing.T) {
 		"ALTER ROLE app SET log_lock_waits = on")
 	_, err := nodes[0].query("SET log_lock_waits = off", "user=app")
 	fails(t, err, "SQLSTATE 42501")
+	eventually(t, func() error { // a role's default takes a moment to reach another node's logins
+		value, err := nodes[1].query("SHOW log_lock_waits", "user=app")
+		if err == nil && value != "on" {
+			return fmt.Errorf("log_lock_waits is %s", value)
+		}
+		return err
+	})
 
 	holder, waiter := nodes[0].connect("hog"), nodes[1].connect("app")
 	_, err = holder.Exec(ctx, "BEGIN")
