@@ -34,6 +34,7 @@ type Item struct {
 	Digest    Digest
 	ForUpdate bool
 	// ForShare says that it has skipped a lock that others share, so nobody outside the groups may have the exclusive one.
+	// Nor may anybody have an addition's, unless the mode is Delta.
 	// It is not stored, and a leaseholder of an earlier release passes over it.
 	ForShare bool
 	// Retains says that the transaction must still have the key's exclusive lock, or the one that it took with an empty

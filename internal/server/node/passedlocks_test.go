@@ -65,6 +65,32 @@ func TestAPaymentThatIsSentWholeWaitsForTheLockBeforeItDeclines(t *testing.T) {
 	}
 }
 
+func TestASharerThatIsSentWholeWaitsForAnOpenAddition(t *testing.T) {
+	for name, share := range map[string]string{
+		"it writes":     "INSERT INTO rows SELECT -1, v FROM rows WHERE id = 1 AND v = 1 FOR SHARE",
+		"it only reads": "SELECT FROM rows WHERE id = (SELECT v - 1 FROM rows WHERE id = 2) AND v = 1 FOR SHARE",
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			n.run("CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES rows)")
+			sharer := n.speculating()
+			debit := n.openSession("BEGIN", "UPDATE rows SET v = v - 1 WHERE id = 1")
+			n.openSession("SET lock_timeout = '20s'", "UPDATE rows SET v = v + 5 WHERE id = 3; INSERT INTO entries VALUES (1, 1)")
+			shared := sharer.later(share)
+			eventually(t, func() error {
+				if len(shared) == 0 && n.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "0" {
+					return errors.New("the sharer neither waits nor ends")
+				}
+				return nil
+			})
+			debit.ends("COMMIT", "")
+			if got := <-shared; got != "INSERT 0 0" && got != "SELECT 0" {
+				t.Errorf("the sharer got %s, by the row from before the debit", got)
+			}
+		})
+	}
+}
+
 func TestWorkersThatClaimByCtidDoNotMeet(t *testing.T) {
 	const next = "SELECT ctid FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"
 	n := nodeWithRows(t)

@@ -79,7 +79,11 @@ func (t *Table) hasPassedLock(owner base.TxnID, it *rpc.Item) bool {
 		mode = rpc.Write
 	}
 	s, ok := t.keyStates.Get(it.Key)
-	return ok && !s.hasJointLocks() && s.lockedAgainst(owner, mode)
+	if !ok || s.hasJointLocks() {
+		return false
+	}
+	// A sharer waits for additions too. A change that has only been tested does not, as those commute with it.
+	return s.lockedAgainst(owner, mode) || it.Mode != rpc.Delta && s.isHeldForChange(owner)
 }
 
 // Mismatches returns what is not as its digest says, in a part that is Readable at a timestamp, and the locks that it

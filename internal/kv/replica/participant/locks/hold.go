@@ -58,8 +58,12 @@ func (s *keyState) sharedAgainst(own *claim) bool {
 
 // isChangedByOthers reports whether another transaction holds a lock for a change of the row, or is committing one.
 func (s *keyState) isChangedByOthers(owner base.TxnID) bool {
-	return s.blocksRead(base.MaxTimestamp) ||
-		slices.ContainsFunc(s.held, func(c *claim) bool { return c.owner != owner && c.Writes() })
+	return s.blocksRead(base.MaxTimestamp) || s.isHeldForChange(owner)
+}
+
+// isHeldForChange reports whether another transaction holds a lock for a change of the row.
+func (s *keyState) isHeldForChange(owner base.TxnID) bool {
+	return slices.ContainsFunc(s.held, func(c *claim) bool { return c.owner != owner && c.Writes() })
 }
 
 // hasCommittingSharer reports whether a record stands for a shared lock, which itself may have been lost since.
@@ -109,7 +113,7 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 	case rpc.Delta:
 		behindOthers := own == nil && t.queued[s.key]&writeQueued != 0
 		if !queue && it.OnlyShares() { // as in PostgreSQL, it asks only whether anyone is changing the row
-			behindOthers = slices.ContainsFunc(s.held, func(c *claim) bool { return c.owner != owner && c.Writes() })
+			behindOthers = s.isHeldForChange(owner)
 		}
 		committing := s.beingReplaced() || it.OnlyShares() && s.hasCommittingLocker()
 		if s.lockedAgainst(owner, rpc.Delta) || committing || behindOthers {
