@@ -308,6 +308,8 @@ type Op struct {
 	// Columns, if not nil, are all that the caller uses of a Get's row, in order. The transaction may then leave the
 	// others out of Row, and does not conflict with those that change only others.
 	Columns []row.Column
+	// User, if not nil, is asked about a Get's row if that is from before a lock, and so may be outdated.
+	User RowUser
 	// Only, if not nil, is the member of a table group whose key a Get names. A transaction with very many Gets then
 	// does not conflict with writes of the other members.
 	Only *row.TableFilter

@@ -4,7 +4,14 @@ import (
 	"context"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv/row"
 )
+
+// RowUser is the part of a statement that rows are read for.
+type RowUser interface {
+	// UsedColumns returns all the stored columns that its answer depends on, or nil if that may be any.
+	UsedColumns() []row.Column
+}
 
 // RowLocks is the part of a FullTxn for shared locks, and for giving locks up early. Txn.Do takes the exclusive ones.
 type RowLocks interface {
@@ -13,6 +20,9 @@ type RowLocks interface {
 	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
 	// If it is not to wait, another's change counts as a lock. A key may be a row's base.KeyLock instead.
 	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
+	// ShareKeys is Share for FOR KEY SHARE. A row that has changed since the snapshot is still good if the user, who may
+	// be nil, cannot tell.
+	ShareKeys(ctx context.Context, keys []base.Key, policy WaitPolicy, user RowUser) error
 	// LockedBy is Share with SkipLocked, but returns the ID of a transaction that has the lock of each row that it skips.
 	LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error)
 	// Retain follows Share or Lock. The transaction commits its writes only if it has kept the key's lock without a break,

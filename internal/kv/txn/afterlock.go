@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -20,6 +21,7 @@ import (
 //   - Before a read, the snapshot moves past the locks, so that nothing is in doubt.
 //   - A move checks all the reads so far, so a transaction with many locks and many reads stays where it is. So does a
 //     sharer whose row has been added to. A statement whose answers turn out not to hold then starts again.
+//   - A row that has been looked up by its key is in doubt only in the columns that were used: see keyshare.go.
 
 const (
 	// The snapshot moves for the sake of locks maxRenewals times, and beyond that only while there are fewReads to check.
@@ -37,13 +39,20 @@ type renewal struct {
 	triedAt   base.Timestamp // a floor to which the snapshot is not going to move
 	moves     int
 	doubts    doubts
+	pinned    pin // of that lock, if it is a row's key lock
 }
 
 // doubts is the answers that are from before a lock, and have been used after it.
 type doubts struct {
-	rows    []*buffer.Entry
+	rows    []usedRow
 	spans   []rpc.SpanItem
 	tooMany bool
+}
+
+// usedRow is a row that has been given to a user, who may be nil.
+type usedRow struct {
+	entry *buffer.Entry
+	user  kv.RowUser
 }
 
 func (d *doubts) any() bool { return len(d.rows)+len(d.spans) > 0 || d.tooMany }
@@ -68,7 +77,7 @@ func (t *Txn) noteLock(exclusive bool) {
 	if t.options.At != 0 || t.options.MaxStaleness != 0 {
 		return
 	}
-	r.taken = true
+	r.taken, r.pinned = true, pin{}
 	r.exclusive = r.exclusive || exclusive
 	if !t.inStatement {
 		r.divideStatements()
@@ -92,8 +101,8 @@ func (t *Txn) precedesLock(until base.Timestamp) bool {
 }
 
 // noteRowUsed follows an operation that the buffer has answered. A row that the transaction has locked or put is current.
-func (t *Txn) noteRowUsed(e *buffer.Entry) {
-	if e.LockedAt != 0 || e.Shared || e.Put {
+func (t *Txn) noteRowUsed(e *buffer.Entry, user kv.RowUser) {
+	if e.LockedAt != 0 || e.Shared || e.Put || t.isPinned(e) {
 		return
 	}
 	until := e.ReportedAt
@@ -101,7 +110,7 @@ func (t *Txn) noteRowUsed(e *buffer.Entry) {
 		until = t.view.snapshot
 	}
 	if d := &t.view.renewal.doubts; until != 0 && t.precedesLock(until) && d.hasRoomFor(1) {
-		d.rows = append(d.rows, e)
+		d.rows = append(d.rows, usedRow{e, user})
 	}
 }
 
@@ -200,12 +209,9 @@ func (t *Txn) settleDoubts(ctx context.Context) error {
 // doubtedAnswers returns the answers in doubt that are from below the floor. The snapshot may have moved since they were used.
 func (t *Txn) doubtedAnswers() (reads rpc.Footprint, reported []*buffer.Entry) {
 	r := &t.view.renewal
-	var read []*buffer.Entry
 	seen := map[*buffer.Entry]bool{}
 	sort := func(_ base.Key, e *buffer.Entry) bool {
-		if e.Read {
-			read = append(read, e)
-		} else if e.Reported() && e.ReportedAt != 0 && e.ReportedAt < r.floor && !seen[e] {
+		if e.Reported() && e.ReportedAt != 0 && e.ReportedAt < r.floor && !seen[e] {
 			reported, seen[e] = append(reported, e), true
 		}
 		return true
@@ -213,8 +219,8 @@ func (t *Txn) doubtedAnswers() (reads rpc.Footprint, reported []*buffer.Entry) {
 	if r.doubts.tooMany {
 		t.buf.Scan(sort)
 	}
-	for _, e := range r.doubts.rows {
-		sort(e.Key, e)
+	for _, used := range r.doubts.rows {
+		sort(used.entry.Key, used.entry)
 	}
 	snapshot := t.view.snapshot
 	if snapshot >= r.floor {
@@ -222,7 +228,7 @@ func (t *Txn) doubtedAnswers() (reads rpc.Footprint, reported []*buffer.Entry) {
 	} else if r.doubts.tooMany {
 		return t.readsToRecheck(), reported
 	}
-	reads = buffer.Items(read, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key, ReadAt: snapshot} })
+	reads = t.stillServe(r.doubts.rows)
 	reads.SpanItems = buffer.Joined(r.doubts.spans, snapshot)
 	return reads, reported
 }
@@ -233,7 +239,7 @@ func (t *Txn) runAndSettle(ctx context.Context, run func() error) error {
 		return err
 	}
 	err := t.settleDoubts(ctx)
-	if err == kv.ErrConflict && t.view.snapshot < t.view.renewal.floor && t.view.snapshot != 0 {
+	if errors.Is(err, kv.ErrConflict) && t.view.snapshot < t.view.renewal.floor && t.view.snapshot != 0 {
 		return errRestart
 	}
 	return err

@@ -128,7 +128,7 @@ func (t *Txn) local(op *kv.Op) bool {
 	isAnswered := t.answerFrom(e, op)
 	findsParent := op.Kind == kv.Delta && op.Done && onlyExists(op.Delta) // which the commit checks, as a lock would
 	if isAnswered && !findsParent {
-		t.noteRowUsed(e)
+		t.noteRowUsed(e, op.User)
 	}
 	return isAnswered
 }

@@ -42,6 +42,18 @@ type shares struct {
 
 // Share is as in kv.RowLocks.
 func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) (skipped map[base.Key]bool, err error) {
+	return t.share(ctx, keys, policy, nil)
+}
+
+// ShareKeys is as in kv.RowLocks.
+func (t *Txn) ShareKeys(ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser) error {
+	_, err := t.share(ctx, keys, policy, user)
+	return err
+}
+
+func (t *Txn) share(
+	ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser,
+) (skipped map[base.Key]bool, err error) {
 	if err := t.account(); err != nil {
 		return nil, err
 	}
@@ -88,6 +100,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	skipped = map[base.Key]bool{}
 	var written, gateWritten base.Timestamp
 	var kept []*buffer.Entry
+	isOnlyLock := !t.view.renewal.taken && !t.precedesLock(t.view.snapshot)
 	for len(entries) > 0 {
 		refused, err := t.hold(ctx, entries, changes, policy)
 		if err == nil && policy != kv.Wait {
@@ -121,11 +134,16 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		}
 		entries = again
 	}
-	changed, err := t.latestChange(ctx, kept)
+	kept = slices.DeleteFunc(kept, func(e *buffer.Entry) bool { return e.Put || e.LockedAt != 0 })
+	changed, err := t.latestChange(ctx, kept, isOnlyLock)
 	if err != nil {
 		return nil, err
 	}
-	return skipped, t.catchUpWithShares(ctx, max(written, changed), gateWritten)
+	err = t.catchUpWithShares(ctx, max(written, changed), gateWritten)
+	if errors.Is(err, kv.ErrConflict) && !errors.Is(err, errRestart) && user != nil && written <= t.view.snapshot {
+		err = t.confirmUsedColumns(ctx, kept, user)
+	}
+	return skipped, err
 }
 
 // catchUpWithShares takes the times at which the rows and the gates that have just been shared were last written. The
@@ -163,10 +181,9 @@ func (t *Txn) outwaitChanges(ctx context.Context, asked []*buffer.Entry, changes
 //
 // Those locks keep no payment out, so a statement that shares many hot rows in turn could start again at each. Once it has
 // done so a few times, a row that is still there counts only after a wait.
-func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed base.Timestamp, _ error) {
+func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry, isOnlyLock bool) (changed base.Timestamp, _ error) {
 	const fewRestarts = 3
 	anyCounts := t.locks.justWaited || t.restarts < fewRestarts
-	rows = slices.DeleteFunc(rows, func(e *buffer.Entry) bool { return e.Put || e.LockedAt != 0 })
 	exist := map[*buffer.Entry]*pendingDelta{}
 	for _, e := range rows {
 		exist[e] = &pendingDelta{delta: &row.Delta{}, dates: true}
@@ -176,6 +193,9 @@ func (t *Txn) latestChange(ctx context.Context, rows []*buffer.Entry) (changed b
 		if p := exist[e]; anyCounts || !p.granted {
 			changed = max(changed, p.holds.from)
 		}
+	}
+	if err == nil && isOnlyLock && len(rows) == 1 {
+		t.view.renewal.pinned = pin{rows[0], exist[rows[0]].holds.from}
 	}
 	return changed, err
 }

@@ -99,3 +99,36 @@ func TestARowStaysAsASharerThatDoesNotWaitHasSeenIt(t *testing.T) {
 		sharer.ends("COMMIT", "")
 	}
 }
+
+// A payment falls between the sharer's two statements, and its snapshot cannot move past that.
+func TestAKeySharerDoesNotFailForAPayment(t *testing.T) {
+	const pinFirst = "SELECT id FROM keyed WHERE id = 1 FOR KEY SHARE"
+	const readFirst, pay = "SELECT * FROM keyed WHERE id = 1", "UPDATE keyed SET v = v + 1 WHERE id IN (1, 2)"
+	const lockAndPay = "SELECT FROM keyed WHERE id = 2 FOR UPDATE; " + pay
+	n := nodeWithRows(t)
+	sharer := n.openSession("CREATE TABLE keyed (id int PRIMARY KEY, u int UNIQUE, v int, name text)")
+	for _, c := range []struct{ first, change, second, want string }{
+		{pinFirst, pay, "SELECT id, name FROM keyed WHERE id = 2 FOR KEY SHARE", ""},
+		{pinFirst, pay, pinFirst, ""},
+		{pinFirst, pay, readFirst, ""},
+		{pinFirst, pay, "SELECT FROM keyed WHERE id = 2 FOR KEY SHARE; SELECT name FROM keyed WHERE id = 1", ""},
+		{readFirst, pay, pinFirst, ""},
+		{readFirst, pay, "SELECT name FROM keyed WHERE u = 2 FOR KEY SHARE", ""},
+		{readFirst, pay, "SELECT name FROM keyed WHERE id < 3 FOR KEY SHARE", ""},
+		// Here a holder of the key's lock, or of a later lock, has changed what the statement would show.
+		{readFirst, lockAndPay, "SELECT v FROM keyed WHERE id = 2 FOR KEY SHARE", "40001"},
+		{readFirst, lockAndPay, "SELECT FROM keyed WHERE id < 3 AND v = 0 FOR KEY SHARE", "40001"},
+		{readFirst, lockAndPay, "SELECT keyed FROM keyed WHERE id = 2 FOR KEY SHARE", "40001"},
+		{readFirst, lockAndPay, "SELECT FROM keyed WHERE id = 2 FOR KEY SHARE; SELECT v FROM keyed WHERE id = 2", "40001"},
+		{pinFirst, lockAndPay, "SELECT FROM keyed WHERE id = 2 FOR KEY SHARE; " + readFirst, "40001"},
+		{readFirst, pay + "; UPDATE keyed SET u = 9 WHERE id = 2", "SELECT FROM keyed WHERE u = 2 FOR KEY SHARE", "40001"},
+		{readFirst, pay + "; DELETE FROM keyed WHERE id = 2", "SELECT FROM keyed WHERE id = 2 FOR KEY SHARE", "40001"},
+	} {
+		t.Log(c)
+		n.run("DELETE FROM keyed", "INSERT INTO keyed VALUES (1, 1, 0, 'a'), (2, 2, 0, 'b')")
+		sharer.endsInTurn("", "BEGIN", c.first)
+		n.openSession(c.change)
+		sharer.endsInTurn(c.want, c.second, "COMMIT")
+		sharer.ends("ROLLBACK", "")
+	}
+}

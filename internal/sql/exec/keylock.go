@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -109,11 +110,58 @@ func (l *LockRows) shareKeys(c *Context, ops []kv.Op) error {
 			keys = slices.Concat(keys[:len(ops)], rows)
 		}
 	}
-	if _, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait); err != nil {
+	if err := c.Session.Txn().ShareKeys(c.ctx(), keys, l.Wait, l); err != nil {
 		return err
 	}
 	for _, key := range keys {
 		c.retain(key)
 	}
 	return nil
+}
+
+// UsedColumns implements kv.RowUser. It names the columns of all the locked tables together.
+func (l *LockRows) UsedColumns() []row.Column {
+	columns := []row.Column{}
+	for i, key := range l.Keys {
+		scan := findScan(l.Input, l.Tables[i], key)
+		if scan == nil {
+			return nil
+		}
+		used := scan.UsedColumns()
+		if used == nil {
+			return nil
+		}
+		columns = append(columns, used...)
+	}
+	return columns
+}
+
+// findScan returns the scan that puts a table's keys in a slot, or nil.
+func findScan(n Node, table *catalog.Table, key Slot) *Scan {
+	if scan, ok := n.(*Scan); ok && scan.Table == table && scan.Key == key {
+		return scan
+	}
+	for _, input := range n.Parts().Inputs {
+		if scan := findScan(input, table, key); scan != nil {
+			return scan
+		}
+	}
+	return nil
+}
+
+// UsedColumns implements kv.RowUser. A condition that an index answers has no slot, so all indexed columns count.
+func (s *Scan) UsedColumns() []row.Column {
+	if s.Stored != 0 {
+		return nil
+	}
+	columns := []row.Column{}
+	for i, c := range s.Table.Columns {
+		if s.Slots[i] != 0 {
+			columns = append(columns, c.ID)
+		}
+	}
+	for _, index := range s.Table.Indexes {
+		columns = append(columns, index.Uses...)
+	}
+	return columns
 }

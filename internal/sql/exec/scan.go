@@ -344,6 +344,9 @@ func (s *Scan) rowOp(c *Context, key base.Key, selects *row.Pushdown) kv.Op {
 		return kv.Op{Kind: kv.Lock, Wait: s.Wait, Key: key, Selects: selects, Rejects: s.rejects(c)}
 	}
 	op := s.Table.Primary.Get(key)
+	if c.plan != nil && (c.plan.Writes == "" || c.plan.Writes == ForUpdate) {
+		op.User = s
+	}
 	if c.plan != nil && c.plan.Writes == "" { // one that locks the row itself just starts again if it has changed
 		op.Habit = s.Habit
 		if s.Habit != nil && s.Key == 0 && s.Stored == 0 {

@@ -242,6 +242,13 @@ func (s *shield) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolic
 	return s.FullTxn.Share(ctx, keys, policy)
 }
 
+func (s *shield) ShareKeys(ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser) error {
+	if err := s.clearKeys(ctx, keys); err != nil {
+		return err
+	}
+	return s.FullTxn.ShareKeys(ctx, keys, policy, user)
+}
+
 func (s *shield) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
 	if err := s.clearKeys(ctx, keys); err != nil {
 		return nil, err

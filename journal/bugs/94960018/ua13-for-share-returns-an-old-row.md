@@ -8,6 +8,6 @@ Status: fixed. An independent test of a ledger team's work found it, on one node
 
 **Fix.** The statement fails with `40001`, as it does in PostgreSQL under SERIALIZABLE. Later reads follow [the rule for all locks](../../reads-under-a-lock.md).
 
-**Cost.** A transaction that reads a busy row and only then shares it now fails, even if it would have written nothing. `FOR KEY SHARE` does so for a change of any column, since it cannot tell which has changed.
+**Cost.** A transaction that reads a busy row and only then shares it now fails, even if it would have written nothing. `FOR KEY SHARE` did so for a change of any column, until [IB1](ib1-key-share-fails-beside-payments.md).
 
 **Test.** `TestASharerIsNeverGivenAnOutdatedRow` and `TestASharerThatCannotMoveUpReadsOnlyWhatIsUnchanged` in `server/node`. Both fail without the fix. The first also holds a sharer to the columns that it has read.
