@@ -39,7 +39,8 @@ type renewal struct {
 	triedAt   base.Timestamp // a floor to which the snapshot is not going to move
 	moves     int
 	doubts    doubts
-	pinned    pin // of that lock, if it is a row's key lock
+	grantedAt base.Moment // of the latest lock that binds reads, or zero
+	pinned    pin         // of that lock, if it is a row's key lock
 }
 
 // doubts is the answers that are from before a lock, and have been used after it.
@@ -77,7 +78,7 @@ func (t *Txn) noteLock(exclusive bool) {
 	if t.options.At != 0 || t.options.MaxStaleness != 0 {
 		return
 	}
-	r.taken, r.pinned = true, pin{}
+	r.taken, r.grantedAt, r.pinned = true, t.view.lockedAt, pin{}
 	r.exclusive = r.exclusive || exclusive
 	if !t.inStatement {
 		r.divideStatements()
@@ -157,12 +158,17 @@ func (t *Txn) witnessLocks(ctx context.Context) error {
 	return kv.Witness(ctx, t.c.cfg.Clock, max(t.view.lockedAt, base.LongAgo))
 }
 
+// witnessBindingLocks is witnessLocks for a read. That need not wait for the lock of a new key, or the check of a parent.
+func (t *Txn) witnessBindingLocks(ctx context.Context) error {
+	return kv.Witness(ctx, t.c.cfg.Clock, max(t.view.renewal.grantedAt, base.LongAgo))
+}
+
 // raiseFloor takes in the locks that are due.
 func (t *Txn) raiseFloor(ctx context.Context) error {
 	r := &t.view.renewal
 	if !r.due {
 		return nil
-	} else if err := t.witnessLocks(ctx); err != nil {
+	} else if err := t.witnessBindingLocks(ctx); err != nil {
 		return err
 	}
 	now, err := t.now(ctx)

@@ -36,7 +36,7 @@ func (t *Txn) confirmUsedColumns(ctx context.Context, rows []*buffer.Entry, user
 	}
 	if err := t.get(ctx, slices.DeleteFunc(slices.Clone(rows), (*buffer.Entry).NeedsNoGet)); err != nil { // those of a scan
 		return err
-	} else if err := t.witnessLocks(ctx); err != nil {
+	} else if err := t.witnessBindingLocks(ctx); err != nil {
 		return err
 	}
 	now, err := t.now(ctx)

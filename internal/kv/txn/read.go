@@ -65,12 +65,12 @@ func (t *Txn) snapshotForRead(ctx context.Context) (base.Timestamp, error) {
 // takeSnapshot takes the snapshot if there is none, and moves it up to a timestamp and to the rows that locks have shown.
 func (t *Txn) takeSnapshot(ctx context.Context, atLeast base.Timestamp) error {
 	if t.view.snapshot == 0 && !t.leavesDoubtsToCommit() && !t.mode.Assumes() {
-		if err := t.witnessLocks(ctx); err != nil {
+		if err := t.witnessBindingLocks(ctx); err != nil {
 			return err
 		}
 	}
 	if t.view.snapshot == 0 || t.view.guessed {
-		passesLocks := t.c.cfg.Clock.Witnessed(t.view.lockedAt)
+		passesLocks := t.c.cfg.Clock.Witnessed(t.view.renewal.grantedAt)
 		now, err := t.now(ctx)
 		if err != nil {
 			return err
@@ -111,7 +111,7 @@ func (t *Txn) advanceWith(ctx context.Context, reported []*buffer.Entry) error {
 	if t.view.fixed {
 		return errSnapshotFixed
 	}
-	passesLocks := t.c.cfg.Clock.Witnessed(t.view.lockedAt)
+	passesLocks := t.c.cfg.Clock.Witnessed(t.view.renewal.grantedAt)
 	now, err := t.now(ctx)
 	if err != nil {
 		return err
