@@ -55,7 +55,11 @@ func TestASharerIsNeverGivenAnOutdatedRow(t *testing.T) {
 			"UPDATE rows SET v = 0 WHERE id = 50": "",
 		} {
 			sharer.endsInTurn("", "BEGIN", earlier)
-			n.run("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
+			change := "UPDATE rows SET v = v + 1 WHERE id IN (1, 2)"
+			if clause == "FOR KEY SHARE" { // for which a mere payment is no holder of the lock
+				change = "SELECT FROM rows WHERE id = 2 FOR UPDATE; " + change
+			}
+			n.openSession(change)
 			now := n.openSession().integer("SELECT v FROM rows WHERE id = 2")
 			locking := "SELECT v FROM rows WHERE id = 2 " + clause
 			if want != "" {
