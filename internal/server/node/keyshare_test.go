@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/check/slowtest"
 )
 
@@ -131,4 +132,17 @@ func TestAKeySharerDoesNotFailForAPayment(t *testing.T) {
 		sharer.endsInTurn(c.want, c.second, "COMMIT")
 		sharer.ends("ROLLBACK", "")
 	}
+}
+
+func TestAKeySharerMayReadABalanceThatAPaymentHasChanged(t *testing.T) {
+	n := nodeWithRows(t)
+	sharer := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 1 FOR KEY SHARE")
+	n.run("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
+	var symptom error
+	if tag, code := sharer.try("SELECT * FROM rows WHERE id = 2 FOR KEY SHARE"); code == "40001" {
+		symptom = errors.New("it got 40001")
+	} else if tag != "SELECT 1" {
+		t.Fatalf("it gave %q %s", tag, code)
+	}
+	knownbug.Expect(t, "IB1", symptom)
 }
