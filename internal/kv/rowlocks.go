@@ -19,10 +19,8 @@ type RowLocks interface {
 	// commutes. If the transaction then draws, it commits only if it has kept those locks. So whoever has had one of the
 	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
 	// If it is not to wait, another's change counts as a lock. A key may be a row's base.KeyLock instead.
-	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
-	// ShareKeys is Share for FOR KEY SHARE. A row that has changed since the snapshot is still good if the user, who may
-	// be nil, cannot tell.
-	ShareKeys(ctx context.Context, keys []base.Key, policy WaitPolicy, user RowUser) error
+	// A row whose key is shared may have changed since the snapshot, if the user, who may be nil, cannot tell.
+	Share(ctx context.Context, keys []base.Key, policy WaitPolicy, user RowUser) (skipped map[base.Key]bool, err error)
 	// LockedBy is Share with SkipLocked, but returns the ID of a transaction that has the lock of each row that it skips.
 	LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error)
 	// Retain follows Share or Lock. The transaction commits its writes only if it has kept the key's lock without a break,

@@ -18,7 +18,7 @@ func countingOnLocks(s *session) error {
 
 func sharingAll(keys ...base.Key) statement {
 	return func(s *session) error {
-		_, err := s.txn.Share(s.ctx, keys, kv.Wait)
+		_, err := s.txn.Share(s.ctx, keys, kv.Wait, nil)
 		return err
 	}
 }

@@ -18,7 +18,7 @@ func readingForShare(key base.Key, policy kv.WaitPolicy) statement {
 		if err != nil || ops[0].Row == nil {
 			return err
 		}
-		_, err = s.txn.Share(s.ctx, []base.Key{key}, policy)
+		_, err = s.txn.Share(s.ctx, []base.Key{key}, policy, nil)
 		return err
 	}
 }

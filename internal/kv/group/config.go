@@ -48,7 +48,7 @@ type Locker interface {
 	Do(ctx context.Context, ops []kv.Op) error
 	Rollback()
 	// Share is as in kv.RowLocks.
-	Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) (skipped map[base.Key]bool, err error)
+	Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser) (skipped map[base.Key]bool, err error)
 	// Buffer returns the rows that its locks have shown.
 	Buffer() *buffer.Set
 	// Insist says whether it is to leave the failing to the youngest in a deadlock.

@@ -224,7 +224,7 @@ func (x *Executor) sendBackIfBehindSharer(m *Member) {
 func (x *Executor) canShareAny(keys []base.Key) bool {
 	locker := x.cfg.NewLocker(base.TxnID{}, nil)
 	defer locker.Rollback()
-	skipped, err := locker.Share(x.life, keys, kv.SkipLocked)
+	skipped, err := locker.Share(x.life, keys, kv.SkipLocked, nil)
 	return err == nil && len(skipped) < len(keys)
 }
 

@@ -537,15 +537,10 @@ func (t *txn) WillLock(base.Key) {}
 
 func (t *txn) NoteLock() {}
 
-func (t *txn) ShareKeys(ctx context.Context, keys []base.Key, policy kv.WaitPolicy, _ kv.RowUser) error {
-	_, err := t.Share(ctx, keys, policy)
-	return err
-}
-
 func (t *txn) DefersSnapshot(base.Timestamp) bool { return false }
 
 // Share takes no lock: only tests of the real transactions have sharers meet others.
-func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy) (map[base.Key]bool, error) {
+func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy, kv.RowUser) (map[base.Key]bool, error) {
 	return nil, nil
 }
 

@@ -66,7 +66,7 @@ func (t *Txn) lockCandidates(ctx context.Context, ops []kv.Op) error {
 	for i := range ops {
 		keys[i] = ops[i].Key
 	}
-	skipped, err := t.Share(ctx, keys, kv.SkipLocked)
+	skipped, err := t.Share(ctx, keys, kv.SkipLocked, nil)
 	for i := range ops {
 		ops[i].Done = !skipped[keys[i]]
 	}

@@ -41,17 +41,7 @@ type shares struct {
 }
 
 // Share is as in kv.RowLocks.
-func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) (skipped map[base.Key]bool, err error) {
-	return t.share(ctx, keys, policy, nil)
-}
-
-// ShareKeys is as in kv.RowLocks.
-func (t *Txn) ShareKeys(ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser) error {
-	_, err := t.share(ctx, keys, policy, user)
-	return err
-}
-
-func (t *Txn) share(
+func (t *Txn) Share(
 	ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser,
 ) (skipped map[base.Key]bool, err error) {
 	if err := t.account(); err != nil {
@@ -214,7 +204,7 @@ func (t *Txn) Unshare(key base.Key) {
 
 // LockedBy is as in kv.RowLocks.
 func (t *Txn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
-	_, err := t.Share(ctx, keys, kv.SkipLocked)
+	_, err := t.Share(ctx, keys, kv.SkipLocked, nil)
 	return t.locks.refusedBy, err
 }
 

@@ -110,7 +110,7 @@ func (l *LockRows) shareKeys(c *Context, ops []kv.Op) error {
 			keys = slices.Concat(keys[:len(ops)], rows)
 		}
 	}
-	if err := c.Session.Txn().ShareKeys(c.ctx(), keys, l.Wait, l); err != nil {
+	if _, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait, l); err != nil {
 		return err
 	}
 	for _, key := range keys {

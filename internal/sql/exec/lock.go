@@ -289,7 +289,7 @@ func (l *LockRows) lock(c *Context, ops []kv.Op, peeked bool) error {
 	for i := range ops {
 		keys[i] = ops[i].Key
 	}
-	skipped, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait)
+	skipped, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait, nil)
 	if err != nil {
 		return err
 	}

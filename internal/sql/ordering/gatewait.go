@@ -36,7 +36,7 @@ func (l *Locks) tryGates(ctx context.Context, closed []Passage, policy kv.WaitPo
 			return err
 		}
 		txn := n.db.Begin(kv.Options{Session: l.env.ID()})
-		locked, err := txn.Share(ctx, []base.Key{catalog.GateKey(p.table)}, policy)
+		locked, err := txn.Share(ctx, []base.Key{catalog.GateKey(p.table)}, policy, nil)
 		txn.Rollback()
 		if err != nil {
 			return err

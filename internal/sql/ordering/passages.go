@@ -151,7 +151,7 @@ func (l *Locks) shareGates(closed []Passage, policy kv.WaitPolicy) error {
 	}
 	if err := l.env.ForgoSpeculation(); err != nil {
 		return err
-	} else if _, err := l.env.Txn().Share(l.env.Context(), keys, policy); err != nil {
+	} else if _, err := l.env.Txn().Share(l.env.Context(), keys, policy, nil); err != nil {
 		return err
 	}
 	for _, key := range keys {

@@ -159,7 +159,7 @@ func (l *Locks) whileSharing(keys []base.Key, policy kv.WaitPolicy, courtesy kv.
 	txn := l.env.Sibling()
 	defer txn.Rollback()
 	txn.SetCourtesy(courtesy)
-	if _, err := txn.Share(l.env.Context(), keys, policy); err != nil {
+	if _, err := txn.Share(l.env.Context(), keys, policy, nil); err != nil {
 		return err
 	}
 	return then()

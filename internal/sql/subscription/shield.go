@@ -235,18 +235,11 @@ func (s *shield) Scan(ctx context.Context, span base.Span, limit int, reverse bo
 	return kv.ScanBy(ctx, s.Read, span, limit, reverse)
 }
 
-func (s *shield) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) (map[base.Key]bool, error) {
+func (s *shield) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser) (map[base.Key]bool, error) {
 	if err := s.clearKeys(ctx, keys); err != nil {
 		return nil, err
 	}
-	return s.FullTxn.Share(ctx, keys, policy)
-}
-
-func (s *shield) ShareKeys(ctx context.Context, keys []base.Key, policy kv.WaitPolicy, user kv.RowUser) error {
-	if err := s.clearKeys(ctx, keys); err != nil {
-		return err
-	}
-	return s.FullTxn.ShareKeys(ctx, keys, policy, user)
+	return s.FullTxn.Share(ctx, keys, policy, user)
 }
 
 func (s *shield) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
