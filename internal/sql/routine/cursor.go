@@ -25,6 +25,8 @@ type CursorQuery struct {
 	Columns []exec.Output
 	// Rows, which may be nil, belongs to OpenCursor, even if that fails.
 	Rows *exec.RowQueue
+	// Failure, if not nil, is the error that has ended the query after Rows.
+	Failure error
 	// Finish, if not nil, makes each of Rows into one of the cursor's, with Params: see plan.InStages.
 	Finish      *exec.Plan
 	Params      []types.Value
@@ -61,7 +63,7 @@ func (f *frame) open(s *plpgsql.Open) error {
 		return sqlerr.New(sqlerr.ErrorInAssignment, "variable %q is declared CONSTANT", s.Cursor.Name)
 	}
 	name, err = f.session.OpenCursor(name, CursorQuery{
-		Columns: found.plan.Columns, Rows: found.queue, Finish: found.finish, Params: found.params,
+		Columns: found.plan.Columns, Rows: found.queue, Failure: found.failure, Finish: found.finish, Params: found.params,
 		ForwardOnly: s.Scroll == plpgsql.NoScroll, Overran: found.overran, ReadAhead: readAhead,
 	})
 	f.values[s.Cursor.Index] = types.NewString(name)

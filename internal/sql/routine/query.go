@@ -151,7 +151,7 @@ type rows struct {
 	callsForEachRow bool
 	// overran says that a function has written for rows that a reader may never come to.
 	overran bool
-	// With allInStages, failure is an error that came after those rows. Or else more and stop, if not nil, are the query
+	// With allInStages or forCursor, failure is an error that came after those rows. Or else more and stop, if not nil, are the query
 	// itself, which has not begun.
 	failure error
 	more    func() ([]types.Value, error, bool)
@@ -170,7 +170,7 @@ const (
 	untilFailure // all, or if the query streams, those before its rows.failure
 	allQueued    // all, in rows.queue, as for the next two
 	allInStages  // see rows.finish
-	forCursor    // all, with rows.finish but neither rows.failure nor rows.more
+	forCursor    // as allInStages, but without rows.more
 )
 
 // maxRows returns plan.Options.MaxRows.
@@ -184,10 +184,18 @@ func (w wanted) maxRows() int64 {
 	return 0
 }
 
-// outlastsFailureOf reports whether the rows count that a plan has given before an error. A loop may leave before the error,
-// and a function that catches it returns what RETURN QUERY had added by then.
+// outlastsFailureOf reports whether the rows count that a plan has given before an error. A loop may leave or a cursor be closed
+// before the error, and a function that catches it returns what RETURN QUERY had added by then.
 func (w wanted) outlastsFailureOf(p *exec.Plan) bool {
-	return p.Writes == "" && (w == allInStages || w == untilFailure && streams(p.Root))
+	return p.Writes == "" && (w == allInStages || w == untilFailure && streams(p.Root) ||
+		w == forCursor && !failsWhenPlanned(p.Root))
+}
+
+// failsWhenPlanned reports whether a query has a constant whose error PostgreSQL raises when a cursor is opened.
+func failsWhenPlanned(n exec.Node) bool {
+	parts := n.Parts()
+	return slices.ContainsFunc(parts.Exprs, func(e *exec.Expr) bool { return e.Contains(isUnfolded) }) ||
+		slices.ContainsFunc(parts.Inputs, failsWhenPlanned)
 }
 
 // streams reports whether any plan of a query would pass the rows of its one source on as they come. For another query,
@@ -239,8 +247,14 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, erro
 		first, finish = plan.InStages(p)
 	}
 	before := f.session.Writes()
-	keep = min(keep, allQueued)
+	if keep != forCursor {
+		keep = min(keep, allQueued)
+	}
 	found, err := f.runOn(first, params, nil, keep)
+	if found.failure != nil && f.session.Writes() != before { // the call that has failed may have left half of its writes
+		found.queue.Close()
+		return rows{}, found.failure
+	}
 	found.callsForEachRow = plan.WritesForEachRow(first)
 	found.overran = f.session.Writes() != before && found.callsForEachRow
 	found.plan = p

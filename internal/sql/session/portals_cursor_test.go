@@ -104,3 +104,28 @@ func TestALargeCursorGoesBackWhileThereIsRoomAndAlwaysGoesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorOfARoutinesCursorWaitsForTheFetchOfItsRow(t *testing.T) {
+	c, _ := open(t, orders...)
+	c.must(`CREATE FUNCTION note() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (0); RETURN 0; END'`,
+		`CREATE FUNCTION fetches(query text, wanted int) RETURNS text LANGUAGE plpgsql AS $$
+		DECLARE k refcursor; r record; told text = 'open';
+		BEGIN
+			OPEN k FOR EXECUTE query;
+			FOR i IN 1..wanted LOOP
+				BEGIN FETCH k INTO r; EXCEPTION WHEN data_exception THEN RETURN told || ' ' || SQLSTATE; END;
+				told = told || ' ' || r.n;
+			END LOOP;
+			CLOSE k;
+			RETURN told;
+		END $$`)
+	for _, columns := range []string{"payee::int n", "payee::int n, note()"} {
+		query := "'SELECT " + columns + " FROM orders ORDER BY id'"
+		c.expect("SELECT fetches("+query+", 2)", "open 2 2; SELECT 1")
+		c.expect("SELECT fetches("+query+", 4)", "open 2 2 22P02; SELECT 1")
+	}
+	c.expect("SELECT count(*) FROM log", "4; SELECT 1")
+	c.expect("SELECT fetches('SELECT sum(payee::int) n FROM orders', 0)", "open; SELECT 1")
+	c.expect("SELECT fetches('SELECT sum(payee::int) n FROM orders', 1)", "open 22P02; SELECT 1")
+	c.expect("SELECT fetches('SELECT 1 / 0 n FROM orders', 0)", "ERROR 22012")
+}

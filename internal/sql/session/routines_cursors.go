@@ -22,6 +22,9 @@ func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
 	if err := h.cannotRunAgain(); err != nil {
 		q.Rows.Close()
 		return name, err
+	} else if q.Failure != nil && !isOwnError(q.Failure) {
+		q.Rows.Close()
+		return name, q.Failure
 	}
 	if name == "" {
 		name = h.portals.newCursorName()
@@ -37,10 +40,29 @@ func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
 	} else {
 		err = h.portals.cursorOverQueue(p, "SELECT", q.Rows)
 	}
+	p.cursor.endWith(q.Failure)
 	p.cursor.forward = q.ForwardOnly
 	p.cursor.overran = q.Overran
 	p.cursor.readAhead = q.ReadAhead
 	return name, err
+}
+
+// endWith has an error, which may be nil, wait for the fetch that goes past the cursor's last row.
+func (c *cursor) endWith(failure error) {
+	if failure == nil {
+		return
+	}
+	next := c.next
+	if next == nil {
+		c.err = failure
+		return
+	}
+	c.next = func() ([]types.Value, error, bool) {
+		if row, err, ok := next(); ok {
+			return row, err, true
+		}
+		return nil, failure, true
+	}
 }
 
 func (h host) MoveCursor(
