@@ -32,17 +32,22 @@ func (c *Context) checkUnique(index *catalog.Index, obligations []DeferredCheck)
 				return err
 			}
 		}
-		var end base.Key // of the last entry's span
+		var last, end base.Key // the last entry, and the end of its span
+		var twins []base.Key
 		err := (&Scan{Table: table, Index: index}).read(c, kv.Query{Spans: slices.Clone(spans)}, nil, func(entry base.Key, r kv.Pair) error {
 			if entry < end {
+				twins = []base.Key{last, entry}
 				return notUnique(c, table, index, r)
 			}
 			for spans[0].End <= entry {
 				spans = spans[1:]
 			}
-			end = spans[0].End
+			last, end = entry, spans[0].End
 			return nil
 		})
+		if twins != nil && !obligations[0].atOnce {
+			err = cmp.Or(c.awaitFreers(twins), err)
+		}
 		if err != nil {
 			return err
 		}
@@ -62,6 +67,21 @@ func (c *Context) holdValues(spans []base.Span) error {
 	}
 	for _, span := range spans {
 		c.Session.Txn().Put(span.Start, nil)
+	}
+	return nil
+}
+
+// awaitFreers comes before two entries are called duplicates, since the snapshot may show one that is gone or going. It waits
+// for whoever is removing either: see holdFreed. If one has been removed, the statement starts again or gets a conflict.
+func (c *Context) awaitFreers(entries []base.Key) error {
+	ops := make([]kv.Op, len(entries))
+	for i, key := range entries {
+		ops[i] = kv.Op{Kind: kv.Lock, Key: key}
+	}
+	if err := c.do(ops); err != nil {
+		return err
+	} else if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Row == nil }) {
+		return kv.ErrConflict
 	}
 	return nil
 }

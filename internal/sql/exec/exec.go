@@ -228,6 +228,8 @@ type Context struct {
 	Params  []types.Value
 	// Mender is needed only by a Backfill that mends an index.
 	Mender Mender
+	// Freer is needed only by a statement that updates or deletes.
+	Freer Freer
 	// DeferredRow is set while a row is emitted whose Plan.Late columns are still to come.
 	DeferredRow DeferredRow
 	// Meters, if not nil, count what each operator does.

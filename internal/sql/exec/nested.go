@@ -56,7 +56,7 @@ func (c *Context) Inner(volatile bool) (*Context, error) {
 	if c.depth == maxNesting {
 		return nil, ErrTooDeep().WithDetail("Functions may call each other %d deep.", maxNesting)
 	}
-	inner := &Context{Env: c.Env, Session: c.Session, nesting: nesting{outer: c, depth: c.depth + 1, volatile: volatile}}
+	inner := &Context{Env: c.Env, Session: c.Session, Freer: c.Freer, nesting: nesting{outer: c, depth: c.depth + 1, volatile: volatile}}
 	inner.share.Small = inner.depth > usualNesting // or the free memory of each level would add up
 	inner.share.Whole = inner.depth > freeNesting
 	return inner, nil

@@ -527,6 +527,7 @@ func (t *Target) removeEntry(c *Context, index *Index, e entry) error {
 			return err
 		}
 	}
+	t.holdFreed(c, index, e)
 	return c.stage(e.key, nil, put)
 }
 

@@ -67,6 +67,7 @@ type writeSet struct {
 	ops       []kv.Op
 	questions []question
 	parents   map[base.Key]bool // that rows for a Sink have asked for
+	freed     int               // how many keys holdFreed has asked for
 
 	entryChanges   []entryChange // that wait for their rows' old records
 	deferredChecks []DeferredCheck
@@ -240,6 +241,10 @@ func (c *Context) applyWrites() error {
 	}
 	if len(c.writes.list) == 0 {
 		return nil
+	}
+	if c.writes.freed > 0 {
+		c.Freer.NoteFreedKeys(c.writes.freed)
+		c.writes.freed = 0
 	}
 	c.putStaged()
 	c.writes.list = emptied(c.writes.list)

@@ -31,7 +31,8 @@ func TestWhateverReadsAheadOfItsReaderSpills(t *testing.T) {
 		"FOR e IN TABLE t LOOP EXIT; END LOOP;":                                                               "DO",
 		"FOR e IN TABLE t LOOP RAISE 'stop'; END LOOP;":                                                       "ERROR P0001",
 		"FOR e IN SELECT *, 1 / (5900 - id) FROM t LOOP " + check + " END LOOP;":                              "ERROR 22012",
-		"OPEN c FOR SELECT *, 1 / (5900 - id) FROM t;":                                                        "ERROR 22012",
+		"OPEN c FOR SELECT *, 1 / (5900 - id) FROM t;":                                                        "DO",
+		"OPEN c FOR SELECT *, 1 / (5900 - id) FROM t; MOVE FORWARD ALL FROM c;":                               "ERROR 22012",
 	} {
 		expectSpills(body, func() {
 			c.expect("DO $$ DECLARE e record; n int := 0; c refcursor; every CURSOR FOR TABLE t; BEGIN "+body+" END $$", want)

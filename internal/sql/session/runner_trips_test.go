@@ -50,7 +50,7 @@ func TestTripsAndRowsScanned(t *testing.T) {
 		{"INSERT INTO entries SELECT i, now(), md5('x')::uuid, 1 FROM generate_series(1, 100) i", 1, 0},
 		{"INSERT INTO accounts VALUES (1, 1), (200, 1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1", 1, 0},
 		{"UPDATE accounts SET balance = balance * 2 WHERE id = 1", 1, 0},
-		{"DELETE FROM transfers WHERE id = (SELECT id FROM transfers LIMIT 1 FOR UPDATE SKIP LOCKED)", 4, 1},
+		{"DELETE FROM transfers WHERE id = (SELECT id FROM transfers LIMIT 1 FOR UPDATE SKIP LOCKED)", 5, 1},
 		{"DELETE FROM accounts WHERE id = 99", 3, 0}, // its lock, its key again, its children
 	} {
 		c.must("BEGIN")

@@ -124,7 +124,7 @@ func (e *Engine) newSession(client frontend.Client) *Session {
 	s.origin.nodeStarted = types.NewTimestamptz(e.started).Int()
 	s.account.Pool = &e.budget
 	s.memory.holds.lasting.Small = true
-	s.run = exec.Context{Env: &s.env, Session: s, Mender: &s.login}
+	s.run = exec.Context{Env: &s.env, Session: s, Mender: &s.login, Freer: lockEnv{s}}
 	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit, warm: s.portals.warmAfterWait, mayPresume: s.runner.mayPresume}
 	s.runner.init(s)
 	s.pin.Reset(e.catalog)
@@ -275,7 +275,7 @@ func (s *Session) User() string {
 
 // newContext returns a Context for a plan that may run in the middle of another.
 func (s *Session) newContext() *exec.Context {
-	return &exec.Context{Env: &s.env, Session: s, Mender: &s.login}
+	return &exec.Context{Env: &s.env, Session: s, Mender: &s.login, Freer: lockEnv{s}}
 }
 
 // names is types.Names for whatever catalog the session has at the moment.

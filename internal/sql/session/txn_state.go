@@ -32,6 +32,7 @@ type transaction struct {
 	failed        bool       // only ROLLBACK will do
 	queried       bool       // so it is too late to stop being read-only
 	statements    int        // that the client has run in it
+	freedKeys     int        // that it holds: see RoomForFreedKeys
 	locksRows     bool       // it has begun a plan that writes or locks
 	tookMark      bool       // and has then drawn a value, or read the clock or a sequence's position
 	readPosition  bool       // of a sequence, at any time
