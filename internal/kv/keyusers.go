@@ -18,16 +18,17 @@ var ErrKeyOfOthers = fmt.Errorf("%w, for another role or in another database", E
 // keyUsersColumn follows the two columns of regionfast.idempotency_keys. SQL passes over it, as over a dropped column.
 const keyUsersColumn row.Column = 3
 
-// AppendKeyUsers ends the row of an idempotency key with the database that it is used in, and the roles that it is for.
-func AppendKeyUsers(keyRow []byte, database uint32, roles []uint32) []byte {
+// AppendKeyUsers ends the row of an idempotency key with the database that it is used in, and the catalog's IDs of
+// the roles and the routine that it is for.
+func AppendKeyUsers(keyRow []byte, database uint32, ids []uint32) []byte {
 	users := binary.AppendUvarint(make([]byte, 0, 32), uint64(database))
-	for _, role := range roles {
-		users = binary.AppendUvarint(users, uint64(role))
+	for _, id := range ids {
+		users = binary.AppendUvarint(users, uint64(id))
 	}
 	return row.Append(keyRow, row.Field{Column: keyUsersColumn, Kind: row.Opaque, Bytes: users})
 }
 
-// keyUsers returns the database and then the roles, or nothing.
+// keyUsers returns the database and then the other IDs, or nothing.
 func keyUsers(keyRow []byte) (ids []uint64) {
 	for rest := row.Find(keyRow, keyUsersColumn).Bytes; len(rest) > 0; {
 		id, n := binary.Uvarint(rest)
@@ -45,7 +46,7 @@ func KeyUsed(stored, own []byte) error {
 		return ErrKeyUsed
 	}
 	theirs := keyUsers(stored)
-	isTheirs := func(role uint64) bool { return slices.Contains(theirs[1:], role) }
+	isTheirs := func(id uint64) bool { return slices.Contains(theirs[1:], id) }
 	if theirs == nil || theirs[0] == mine[0] && slices.ContainsFunc(mine[1:], isTheirs) {
 		return ErrKeyUsed
 	}

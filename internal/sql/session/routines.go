@@ -27,6 +27,7 @@ type runningRoutines struct {
 	calledUnderKey   bool           // the innermost one began under an idempotency key
 	enclosures       int            // EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
 	scopedRoutines   int            // routines with SET or SECURITY DEFINER
+	outermostDefiner catalog.ID     // the SECURITY DEFINER routine that no other has called
 	callersStaleness time.Duration  // regionfast.max_staleness outside those routines
 	policyCalls      int            // routines that a policy has called
 	viewCalls        int            // routines that a view has called
@@ -108,7 +109,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 	if !r.Definer && r.Settings == nil {
 		return func() {}, nil
 	}
-	definer := h.login.definer
+	definer, outermost := h.login.definer, h.routines.outermostDefiner
 	outside := h.settings.current
 	if h.routines.scopedRoutines == 0 {
 		h.routines.callersStaleness = outside.MaxStaleness
@@ -118,6 +119,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 	before := make([]string, len(r.Settings))
 	if r.Definer {
 		h.login.setDefiner(r.OwnerID())
+		h.routines.outermostDefiner = cmp.Or(outermost, r.ID)
 	}
 	for i, setting := range r.Settings {
 		before[i], _ = h.Setting(setting[0])
@@ -129,6 +131,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 			h.endRoutineSetting(setting[0], before[i], &outside)
 		}
 		h.login.setDefiner(definer)
+		h.routines.outermostDefiner = outermost
 		h.routines.enclosures--
 		h.routines.scopedRoutines--
 	}

@@ -39,7 +39,7 @@ func (s *Session) useKey(key string, local bool) error {
 		return err
 	}
 	t.key = key
-	t.keyRole = s.login.roleID()
+	t.keyUser = s.login.keyUser()
 	s.runner.noteKey()
 	return s.writeKey()
 }
@@ -61,17 +61,38 @@ func (s *Session) writeKey() error {
 	return t.doomed
 }
 
+// keyUser is who a key belongs to. A routine's owner has no part in that: it only lends the right to use keys, it may
+// own the routines of many services, and it may change between a payment and its repeat.
+type keyUser struct {
+	role catalog.ID // the client's
+	// routine is the SECURITY DEFINER routine through which the client has set the key, if any. It is the outermost, since
+	// the routines of several services may share an inner one.
+	routine catalog.ID
+}
+
+func (lg *login) keyUser() keyUser {
+	user := keyUser{role: lg.callerID()}
+	if lg.definer != 0 { // a routine can run its client's cursor, with the client's rights
+		user.routine = lg.s.routines.outermostDefiner
+	}
+	return user
+}
+
 // signKey has the row of the transaction's key name its users: see kv.KeyUsed.
 func (lg *login) signKey(keyRow []byte) []byte {
 	if allowed := lg.s.engine.config.NamesKeyUsers; allowed != nil && !allowed() {
 		return keyRow
 	}
 	in := lg.s.pin.Snapshot().Unnoted() // permitKey has noted what the right to use keys rests on
-	var roles []uint32
-	if role := catalog.Get[*catalog.Role](in, lg.s.txn.keyRole); role != nil {
-		roles = access.AppendKeyUsers(make([]uint32, 0, 4), in, role)
+	user := lg.s.txn.keyUser
+	ids := make([]uint32, 0, 4)
+	if role := catalog.Get[*catalog.Role](in, user.role); role != nil {
+		ids = access.AppendKeyUsers(ids, in, role)
 	}
-	return kv.AppendKeyUsers(keyRow, uint32(lg.s.database), roles)
+	if user.routine != 0 {
+		ids = append(ids, uint32(user.routine)) // no role has the ID of a routine
+	}
+	return kv.AppendKeyUsers(keyRow, uint32(lg.s.database), ids)
 }
 
 // hasWorkUnderKey reports whether the transaction would commit more than its key. Work that it has rolled back is none.

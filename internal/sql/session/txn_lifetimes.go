@@ -38,8 +38,8 @@ type savepointState struct {
 
 // statementState is the part of a transaction that outlasts ROLLBACK TO, but not a discarded run of a statement.
 type statementState struct {
-	key        string     // the idempotency key; a discarded run's write of it is undone with its others
-	keyRole    catalog.ID // that has set it
+	key        string // the idempotency key; a discarded run's write of it is undone with its others
+	keyUser    keyUser
 	wrote      bool
 	timeIsOpen bool // the latest statement has yet to take its time: see batch_clock.go
 }
