@@ -12,3 +12,5 @@
 **The choice.** A view's table is exempt only if it is the view's one source, and the view only filters it or adds it up. With no level named, a routine is a guard only if a policy or a view of the client's own statement calls it.
 
 **The cost.** An interactive report that reads changing rows twice through another role's join gets `40001`, where it used to have one snapshot. It gets that back by naming REPEATABLE READ or SERIALIZABLE, as it would have to in PostgreSQL. Whole transactions, and owners who read their own views, are not affected.
+
+That cost proved too high for [the page of a busy account](bugs/94960018/kc4-statement-page-of-a-busy-account-always-fails.md), so only the columns that a guarded statement uses now count.

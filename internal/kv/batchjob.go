@@ -1,6 +1,17 @@
 package kv
 
-import "context"
+import (
+	"context"
+
+	"regionfast/internal/kv/row"
+)
+
+// RowSet is some keys, and the part of their rows that matters.
+type RowSet struct {
+	KeySet
+	// Columns, if not nil, are all that matter, beside which of the keys have rows. They may be none.
+	Columns []row.Column
+}
 
 // BatchJobs is the part of a FullTxn that lets it read much of a busy table, and write, and still commit. Fence and
 // Reserve report whether they have had their effect. Without that the transaction can go on.
@@ -18,8 +29,9 @@ type BatchJobs interface {
 	ReadsHold(ctx context.Context) bool
 	// TryAdvance moves the snapshot to the present if all reads hold there, and reports whether it has.
 	TryAdvance(ctx context.Context) bool
-	// ReadsHoldIn is ReadsHold for all that it has read of some sets of keys. It comes between statements.
-	ReadsHoldIn(ctx context.Context, sets []KeySet) bool
+	// ReadsHoldIn is ReadsHold for all that it has read of some sets of keys. It comes between statements. It may
+	// overlook a change to the columns that do not matter.
+	ReadsHoldIn(ctx context.Context, sets []RowSet) bool
 	// ForgetReads validates a transaction that has written nothing, and has read all that it will. It then counts as at
 	// its snapshot, so the commit checks none of those reads. Only writes that no client can read may follow.
 	ForgetReads(ctx context.Context) error

@@ -21,6 +21,7 @@ These were found in 94960018, and are listed worst first. The page of a bug that
 - [EA2: one broken link took the locks of a node that was running](94960018/ea2-one-broken-link-takes-a-sessions-lock.md) (partly fixed)
 - [DA9. A poller took a mark under a lost lock](94960018/da9-pollers-mark-under-a-lost-lock.md) (partly fixed)
 - [SA6, K37: a deleted member went on reading after a plain BEGIN](94960018/sa6-deleted-member-reads-after-a-plain-begin.md) (partly fixed)
+- [KC4: the statement page of a busy account always got 40001](94960018/kc4-statement-page-of-a-busy-account-always-fails.md)
 - [SA9: views showed the key of a row that was deleted before the grant](94960018/sa9-lock-waits-shows-a-purged-key.md) (partly fixed)
 - [LA1, LA2. Payments that wait for a locked account stop other accounts' payments](94960018/la1-la2-locked-accounts-stop-others.md) (open)
 - [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md) (open)

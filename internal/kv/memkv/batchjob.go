@@ -50,11 +50,11 @@ func (t *txn) TryAdvance(context.Context) bool {
 	return !t.db.changedSince(t.reads, t.snapshot) && t.moveUp() == nil
 }
 
-func (t *txn) ReadsHoldIn(_ context.Context, sets []kv.KeySet) bool {
+func (t *txn) ReadsHoldIn(_ context.Context, sets []kv.RowSet) bool {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
 	within := slices.DeleteFunc(slices.Clone(t.reads), func(r read) bool {
-		return !slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Overlaps(r.span) })
+		return !slices.ContainsFunc(sets, func(set kv.RowSet) bool { return set.Span.Overlaps(r.span) })
 	})
 	return !t.db.changedSince(within, t.snapshot)
 }

@@ -187,27 +187,6 @@ func (t *Txn) readInPart(among func(base.Key) bool) (entries []*buffer.Entry) {
 	return entries
 }
 
-// ReadsHoldIn is as in kv.BatchJobs.
-func (t *Txn) ReadsHoldIn(ctx context.Context, sets []kv.KeySet) bool {
-	reads := t.buf.ReadsAt(t.view.snapshot, t.buf.Reads())
-	isWithin := func(key base.Key) bool {
-		return slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Contains(key) && set.Only.Holds(key) })
-	}
-	var within rpc.Footprint
-	for _, item := range reads.Items {
-		if isWithin(item.Key) {
-			within.Items = append(within.Items, item)
-		}
-	}
-	for _, scan := range reads.SpanItems {
-		if slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Overlaps(scan.Span) && !set.Only.IsApartFrom(scan.Only) }) {
-			within.SpanItems = append(within.SpanItems, scan)
-		}
-	}
-	now, err := t.c.now(ctx)
-	return err == nil && t.recheck(ctx, now.Latest, within, t.readInPart(isWithin)) == nil
-}
-
 // ForgetReads is as in kv.BatchJobs.
 func (t *Txn) ForgetReads(ctx context.Context) error {
 	if t.hasPeeked || t.isMember() { // only its commit can tell whether they hold

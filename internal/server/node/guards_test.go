@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -114,7 +115,7 @@ func TestEveryGuardStopsARoleWhoseRightHasGone(t *testing.T) {
 }
 
 // The reports cannot move their snapshots, since they have read a row that has changed. Any join may be a guard, as
-// by_plain_join is, so a report that joins busy tables through a view names a level that has one snapshot.
+// by_plain_join is, but joined uses none of the columns that change.
 func TestAGuardFailsNoReportForWhatItDoesNotRelyOn(t *testing.T) {
 	n := nodeWithRows(t)
 	n.run("CREATE ROLE app")
@@ -130,16 +131,74 @@ func TestAGuardFailsNoReportForWhatItDoesNotRelyOn(t *testing.T) {
 		"CREATE ROLE other",
 	} {
 		admin.ends(change, "")
-		for _, query := range []string{"TABLE policed", "SELECT by_routine()", "TABLE by_call", "TABLE by_join", "TABLE by_plain_join"} {
+		for _, query := range []string{"TABLE policed", "SELECT by_routine()", "TABLE by_call", "TABLE by_join", "TABLE by_plain_join", "TABLE joined"} {
 			app.mustSeeOne(query)
 		}
 		joiner.mustSeeOne("TABLE joined")
 	}
 	admin.ends("UPDATE secrets SET v = 1", "") // which these views only filter, or show to all alike
-	for _, query := range []string{"TABLE by_filter", "TABLE by_call"} {
+	for _, query := range []string{"TABLE by_filter", "TABLE by_call", "TABLE joined"} {
 		app.mustSeeOne(query)
 	}
 	joiner.mustSeeOne("TABLE joined")
 	joiner.ends("COMMIT", "")
 	app.ends("COMMIT", "")
+}
+
+// Each reader has read a balance that then changes, so its snapshot cannot move.
+func TestALookUpIsConfirmedByTheColumnsThatItUses(t *testing.T) {
+	const schema = `
+		CREATE TABLE accounts (id int PRIMARY KEY, owner text, branch int, closed bool, balance int);
+		CREATE INDEX ON accounts (branch) WHERE NOT closed;
+		INSERT INTO accounts VALUES (1, 'app', 7, false, 0), (2, 'other', 8, false, 0);
+		CREATE TABLE entries (account int PRIMARY KEY);
+		INSERT INTO entries VALUES (1);
+		CREATE TABLE policed AS TABLE entries;
+		ALTER TABLE policed ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY p ON policed USING (EXISTS (SELECT FROM accounts WHERE id = account AND owner = current_user));
+		CREATE VIEW by_join AS SELECT account FROM entries JOIN accounts ON id = account WHERE owner = current_user;
+		CREATE VIEW by_index AS SELECT * FROM entries WHERE EXISTS (SELECT FROM accounts WHERE branch = 7 AND NOT closed);
+		CREATE VIEW by_count AS SELECT * FROM entries WHERE (SELECT count(*) FROM accounts WHERE owner = 'app') = 1;
+		CREATE VIEW by_balance AS SELECT * FROM entries WHERE (SELECT balance FROM accounts WHERE id = 1) >= 0;
+		CREATE VIEW by_row AS SELECT * FROM entries WHERE EXISTS (SELECT FROM accounts a WHERE to_jsonb(a) @> '{"owner": "app"}');
+		CREATE FUNCTION admits() RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN
+			RETURN CASE WHEN (SELECT owner FROM accounts WHERE id = 1) = 'app' THEN is_open() END; END $$;
+		CREATE FUNCTION is_open() RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN NOT closed FROM accounts WHERE id = 1; END';
+		CREATE VIEW by_calls AS SELECT * FROM entries WHERE admits();
+		GRANT SELECT ON accounts, policed, by_join, by_index, by_count, by_balance, by_row, by_calls TO app`
+	n := nodeWithRows(t)
+	n.run("CREATE ROLE app")
+	for i, c := range []struct{ change, stops, spares string }{
+		{"UPDATE accounts SET balance = -1", "by_balance", "policed by_join by_index by_count by_calls"},
+		{"UPDATE accounts SET owner = NULL WHERE id = 1", "policed by_join by_count by_row by_calls", "by_index"},
+		{"UPDATE accounts SET closed = true", "by_index by_calls", "policed by_join by_count"},
+		{"INSERT INTO accounts VALUES (3, 'app')", "by_count", "policed by_calls"},
+		{"DELETE FROM accounts WHERE id = 1", "policed by_join by_index by_count by_balance by_row by_calls", ""},
+	} {
+		inSchema := fmt.Sprint("SET search_path = s", i)
+		admin := n.openSession(fmt.Sprintf("CREATE SCHEMA s%d; GRANT USAGE ON SCHEMA s%[1]d TO app; %s; %s", i, inSchema, schema))
+		type reader struct {
+			openSession
+			begin, table string
+		}
+		var readers []reader
+		for table := range strings.FieldsSeq(c.stops + " " + c.spares) {
+			for _, begin := range []string{"BEGIN", "BEGIN READ ONLY"} { // one that may write reads some rows in part
+				r := reader{n.openSession(inSchema, "SET ROLE app", begin), begin, table}
+				r.mustSeeOne("SELECT balance FROM accounts WHERE id = 1")
+				readers = append(readers, r)
+			}
+		}
+		admin.ends("UPDATE accounts SET balance = balance + 1 WHERE id = 1", "")
+		admin.ends(c.change, "")
+		for _, r := range readers {
+			tag, code := r.try("TABLE " + r.table)
+			isStopped := tag == "SELECT 0" || code == "40001"
+			if mustStop := slices.Contains(strings.Fields(c.stops), r.table); mustStop && !isStopped || !mustStop && tag != "SELECT 1" {
+				t.Errorf("after %s and %s, %s gave %q and ended with %q", r.begin, c.change, r.table, tag, code)
+			}
+			r.ends("ROLLBACK", "")
+			ok(t, r.conn.Close(t.Context()))
+		}
+	}
 }

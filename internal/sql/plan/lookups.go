@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -40,6 +41,32 @@ func (b *builder) addViewLookups(view *catalog.Table, scans []*exec.Scan) {
 			b.plan.ViewLookups = append(b.plan.ViewLookups, b.Scope.Tree(scan.Table)...)
 		}
 	}
+}
+
+// ColumnsUsed returns the only columns of a table on which a plan's result depends, or nil if it cannot tell.
+func ColumnsUsed(p *exec.Plan, table *catalog.Table) (used []row.Column) {
+	if p.Writes != "" { // it reads rows apart from its scans
+		return nil
+	}
+	for _, scan := range p.Sources {
+		if scan.Table.ID != table.ID {
+			continue
+		} else if scan.Search != nil || scan.Key != 0 || scan.Stored != 0 {
+			return nil
+		} else if used == nil {
+			used = []row.Column{}
+		}
+		for i, c := range scan.Table.Columns {
+			// A condition that the index answers needs no slot.
+			if scan.Slots[i] == 0 && !slices.Contains(scan.Index.Uses, c.ID) {
+				continue
+			} else if c.Missing != nil { // a row that lacks it differs from one in which it is NULL
+				return nil
+			}
+			used = append(used, c.ID)
+		}
+	}
+	return used
 }
 
 // onlyFilters reports whether a view shows nothing but rows of its first scan, as a policy does, or their totals. Those

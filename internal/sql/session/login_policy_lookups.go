@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/settings"
 )
 
@@ -19,15 +21,16 @@ import (
 //	It first moves the snapshot to the present. If earlier reads forbid that, then the rows that its guards have read, and
 //	all that it has read of the catalog, must still be the same at the present. Otherwise it fails with a conflict.
 //
-// Both kinds of reads are noted as they happen, so the rule needs no list of the ways in which a right can go.
+// Both kinds of reads are noted as they happen, so the rule needs no list of the ways in which a right can go. Rows are the
+// same if none has come or gone, and none differs in a column that a plan with a guard uses.
 //
 // If no level has been named, a routine is a guard only when a policy or a view of the client's calls it. A report can
 // then read a busy table through a routine, at one snapshot.
 
 // lookups is what a transaction knows of its guards.
 type lookups struct {
-	areDue bool             // they have to be checked before the next answer
-	tables []*catalog.Table // that they have read
+	areDue bool     // they have to be checked before the next answer
+	tables []lookup // that they have read
 
 	statement          int  // that the rest is about
 	tookSnapshot       bool // it began with none
@@ -36,6 +39,12 @@ type lookups struct {
 	guardsCall         bool // the policies or the views of a plan that runs with the client's rights call a routine
 	// viewTables are the look-ups of its views that lend nothing, unless a routine that they call does.
 	viewTables []*catalog.Table
+}
+
+// lookup is a table that guards have read.
+type lookup struct {
+	table   *catalog.Table
+	columns []row.Column // as in kv.RowSet
 }
 
 var errLookupChanged = fmt.Errorf(
@@ -69,13 +78,33 @@ func (lg *login) noteLookups(p *exec.Plan) error {
 	if !l.isBehind {
 		return nil
 	}
-	l.makeDue(tables)
+	l.areDue = true
+	for _, t := range addStored(nil, tables) {
+		if slices.Contains(l.viewTables, t) { // another plan reads it
+			l.add(lookup{table: t})
+		} else {
+			l.add(lookup{t, plan.ColumnsUsed(p, t)})
+		}
+	}
 	return nil
 }
 
-func (l *lookups) makeDue(tables []*catalog.Table) {
-	l.areDue = true
-	l.tables = addStored(l.tables, tables)
+func (l *lookups) add(more lookup) {
+	i := slices.IndexFunc(l.tables, func(known lookup) bool { return known.table == more.table })
+	if i < 0 {
+		l.tables = append(l.tables, more)
+		return
+	}
+	known := &l.tables[i]
+	if known.columns == nil || more.columns == nil {
+		known.columns = nil
+		return
+	}
+	for _, column := range more.columns {
+		if !slices.Contains(known.columns, column) {
+			known.columns = append(slices.Clip(known.columns), column) // a cursor may share them
+		}
+	}
 }
 
 // addStored adds to a set those of some tables that have rows.
@@ -96,7 +125,12 @@ func (lg *login) pauseLookups() (resume func()) {
 		return func() {}
 	}
 	tables := slices.Clone(l.tables)
-	return func() { l.makeDue(tables) }
+	return func() {
+		l.areDue = true
+		for _, paused := range tables {
+			l.add(paused)
+		}
+	}
 }
 
 // lookupsOf returns the tables that a plan reads for a guard, and reports whether it is part of a guard or has one.
@@ -204,15 +238,18 @@ func (lg *login) confirmLookups() error {
 	if !l.areDue {
 		return nil
 	}
-	var sets []kv.KeySet
-	for _, t := range l.tables {
-		for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
-			sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.TableFilter()})
+	keysOf := func(index *catalog.Index) kv.KeySet { return kv.KeySet{Span: index.Span(), Only: index.TableFilter()} }
+	var sets []kv.RowSet
+	for _, read := range l.tables {
+		sets = append(sets, kv.RowSet{KeySet: keysOf(read.table.Primary), Columns: read.columns})
+		for _, index := range read.table.Indexes {
+			sets = append(sets, kv.RowSet{KeySet: keysOf(index)})
 		}
 	}
+	isOfOldRows := func(read lookup) bool { return s.pin.ReadsOldRows(read.table) }
 	if sets != nil && !s.txn.kv.ReadsHoldIn(s.env.Context, sets) {
 		return errLookupChanged
-	} else if slices.ContainsFunc(l.tables, s.pin.ReadsOldRows) { // no later write shows in those
+	} else if slices.ContainsFunc(l.tables, isOfOldRows) { // no later write shows in those
 		return errLookupChanged
 	} else if holds, err := s.pin.WatchedReadsHold(s.env.Context); !holds {
 		return cmp.Or(err, errLookupChanged)
