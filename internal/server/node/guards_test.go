@@ -177,6 +177,7 @@ func TestALookUpIsConfirmedByTheColumnsThatItUses(t *testing.T) {
 	} {
 		inSchema := fmt.Sprint("SET search_path = s", i)
 		admin := n.openSession(fmt.Sprintf("CREATE SCHEMA s%d; GRANT USAGE ON SCHEMA s%[1]d TO app; %s; %s", i, inSchema, schema))
+		admin.ends("SELECT regionfast.split_at('accounts', 2)", "")
 		type reader struct {
 			openSession
 			begin, table string
