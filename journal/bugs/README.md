@@ -37,6 +37,9 @@ These were found in 94960018, and are listed worst first. The page of a bug that
 - [CA1. The feed sends a statement's additions first](94960018/ca1-feed-sends-additions-first.md) (open)
 - [OA5. The switch of rules closes the past of every table](94960018/oa5-switch-closes-the-past.md) (open)
 - [RA3. A DROP makes a returning node fetch the range before it](94960018/ra3-drop-makes-a-node-fetch-a-range.md) (open)
+- [IB1. `FOR KEY SHARE` failed because a payment had changed a balance](94960018/ib1-key-share-fails-beside-payments.md) (partly fixed)
+- [IB2: a statement did not hold the unique key that it freed](94960018/ib2-freed-unique-key-is-not-held.md) (partly fixed)
+- [LC1. A whole transaction waits twice its `lock_timeout` behind `LOCK TABLE`](94960018/lc1-lock-timeout-is-waited-twice.md) (open)
 - [A query of many wide rows through an index is refused](94960018/new-wide-look-ups.md) (open)
 - [K39: any role could delay a REVOKE by six seconds](94960018/k39-any-role-delays-a-revoke.md) (partly fixed)
 
@@ -147,7 +150,14 @@ The worst comes first, and the others are in order of their IDs. An ID of the fo
 - [HB3. A busy node of the last region refused its clients for ever](94960018/hb3-busy-node-of-the-last-region.md)
 - [HB5. Leaving nodes were no far witnesses](94960018/hb5-leaving-nodes-were-no-far-witnesses.md)
 - [HB6. `upgrade finalize` returned before the far witness held](94960018/hb6-finalize-returned-too-soon.md)
-- [K4. A founder's old copy served alone at another path](94960018/k4-copy-at-another-path.md)
+- [IB3: a deferrable unique key was refused after it had been freed](94960018/ib3-deferrable-key-is-refused-after-it-was-freed.md)
+- [IB4: OPEN gave the error of a row that was never fetched](94960018/ib4-open-gives-a-later-rows-error.md)
+- [IB5. `FOR SHARE` in a whole transaction passed an open debit](94960018/ib5-whole-for-share-passes-an-open-debit.md)
+- [JB1. A second roll from 0.1.0 locked its last node out](94960018/jb1-second-roll-locked-a-node-out.md)
+- [JB2. A sound node that was upgraded again set its data aside](94960018/jb2-upgraded-node-set-its-data-aside.md)
+- [JB3. A copy that had grown stopped the original database](94960018/jb3-grown-copy-stopped-the-original.md)
+- [JB4. Decommissioning a machine that had been put back let two histories mix](94960018/jb4-decommission-let-two-histories-mix.md)
+- [A read after an INSERT waited for witnesses](94960018/new-read-after-an-insert-waits-for-witnesses.md)
 - [K5. The commits of a resumed founder were deleted when it met a growing cluster](94960018/k5-forks-commits-were-deleted.md)
 - [K8. A snapshot that is dropped between a split's saving a half and opening it](94960018/k8-snapshot-dropped-beside-a-split.md)
 - [K21. A consumer was not told of lost commits that it had not confirmed](94960018/k21-unconfirmed-lost-commits.md)
