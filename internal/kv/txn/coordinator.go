@@ -74,6 +74,7 @@ type Coordinator struct {
 	heldLoads  atomic.Int64
 	memory     atomic.Int64 // that transactions have reserved
 	laterLimit atomic.Int64 // see SetMemory
+	overheads  overheads
 
 	commits, retries, wrongAssumptions, deadlocks, overloaded, keyLookUps atomic.Int64
 	speculations, lostSpeculations, contendedSpeculations                 atomic.Int64

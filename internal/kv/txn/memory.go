@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"sync"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
@@ -12,6 +13,9 @@ const (
 	UsualMemory = 1 << 30
 	// freeBytes is not counted, so that small transactions never fail and never touch the shared counter.
 	freeBytes = 256 << 10
+	// keyOverhead is what a written key costs beyond its count: its lock, its parts of the commit's request and record,
+	// and the garbage that the collector allows beside them.
+	keyOverhead = 2 << 10
 )
 
 // reservation is a transaction's part of the node's memory.
@@ -33,11 +37,12 @@ func (t *Txn) reserve(arriving int) error {
 		return nil
 	}
 	more, holder := size-t.memory.reserved, t.options.Holder
-	taken := t.c.takeMemory(more)
-	if !taken && holder != nil && holder.Reclaim(more, t.c.memoryLimit(), t.c.memory.Load) {
-		taken = t.c.takeMemory(more)
+	overhead := keyOverhead * int64(t.buf.WrittenKeys())
+	lacking := t.takeMemory(more, overhead)
+	if lacking != nil && holder != nil && holder.Reclaim(more, lacking.limit, lacking.used) {
+		lacking = t.takeMemory(more, overhead)
 	}
-	if !taken {
+	if lacking != nil {
 		return kv.ErrOutOfMemory
 	}
 	if holder != nil {
@@ -47,12 +52,82 @@ func (t *Txn) reserve(arriving int) error {
 	return nil
 }
 
-func (c *Coordinator) takeMemory(bytes int64) bool {
-	if c.memory.Add(bytes) > c.memoryLimit() {
-		c.memory.Add(-bytes)
-		return false
+// shortage is a limit that a transaction has met, and how much of it is in use, apart from the bytes that it asks for.
+type shortage struct {
+	limit int64
+	used  func() int64
+}
+
+// takeMemory takes so many bytes more, and sets the transaction's overhead, or else it changes nothing.
+//
+// The largest transaction is held only to the count, so that it fares as it would alone, and one of a crowd always ends.
+// The others must also fit with their overheads. A limit that is below the usual one has been lowered to leave room
+// for those, so they are not held against it again.
+func (t *Txn) takeMemory(bytes, overhead int64) *shortage {
+	c, all := t.c, &t.c.overheads
+	limit := c.memoryLimit()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if c.memory.Load()+bytes > limit {
+		return &shortage{limit, c.memory.Load}
+	}
+	limit = max(limit, UsualMemory)
+	if !all.isLargest(t) && c.memory.Load()+bytes+all.besideLargest(t, overhead) > limit {
+		return &shortage{limit, func() int64 {
+			all.mu.Lock()
+			defer all.mu.Unlock()
+			return c.memory.Load() + all.besideLargest(t, overhead)
+		}}
+	}
+	c.memory.Add(bytes)
+	if all.of == nil {
+		all.of = map[*Txn]int64{}
+	}
+	all.of[t] = overhead
+	return nil
+}
+
+// releaseMemory gives back all that the transaction has taken.
+func (t *Txn) releaseMemory() {
+	if t.memory.reserved == 0 {
+		return
+	}
+	all := &t.c.overheads
+	all.mu.Lock()
+	delete(all.of, t)
+	t.c.memory.Add(-t.memory.reserved)
+	all.mu.Unlock()
+	if holder := t.options.Holder; holder != nil {
+		holder.Took(-t.memory.reserved)
+	}
+}
+
+// overheads is what the written keys of each counted transaction cost a node, beyond their count. Its methods need mu.
+type overheads struct {
+	mu sync.Mutex
+	of map[*Txn]int64
+}
+
+func (o *overheads) isLargest(t *Txn) bool {
+	own := o.of[t]
+	for _, other := range o.of {
+		if other > own {
+			return false
+		}
 	}
 	return true
+}
+
+// besideLargest returns the sum of all but the largest, if one transaction had a new overhead.
+func (o *overheads) besideLargest(t *Txn, overhead int64) int64 {
+	sum, largest := overhead, overhead
+	for other, bytes := range o.of {
+		if other != t {
+			sum += bytes
+			largest = max(largest, bytes)
+		}
+	}
+	return sum - largest
 }
 
 // SetMemory replaces Config.Memory.

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"regionfast/internal/base"
@@ -46,5 +47,66 @@ func TestASmallNodeHasLessForItsTransactions(t *testing.T) {
 	})
 	if !errors.Is(err, kv.ErrOutOfMemory) {
 		t.Errorf("150 MiB of rows got %v, where a commit has room for 100", err)
+	}
+}
+
+// putSmallRows writes so many keys more, in statements of a thousand.
+func putSmallRows(t *testing.T, txn kv.Txn, from, keys int) (err error) {
+	row := make([]byte, 20)
+	for first := from; first < from+keys && err == nil; first += 1000 {
+		err = txn.Statement(t.Context(), func() error {
+			for i := range 1000 {
+				txn.Put(base.Key(fmt.Sprintf("%08d", first+i)), row)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+func TestACrowdOfLargeWritersIsHeldToWhatItsKeysReallyTake(t *testing.T) {
+	const writers, keys, step = 7, 300_000, 10_000
+	const measured = 1600 // the live heap of a node, for each key of a commit
+	c := New(t.Context(), Config{})
+	var open []kv.Txn
+	for range writers {
+		open = append(open, c.Begin(kv.Options{Began: base.LongAgo}))
+	}
+	for written := 0; written < keys; written += step {
+		open = slices.DeleteFunc(open, func(txn kv.Txn) bool {
+			err := putSmallRows(t, txn, written, step)
+			if err != nil && !errors.Is(err, kv.ErrOutOfMemory) {
+				t.Fatal(err)
+			} else if err != nil {
+				txn.Rollback()
+			}
+			return err != nil
+		})
+		if (len(open)-1)*(written+step)*measured > UsualMemory {
+			t.Fatalf("%d transactions hold %d keys each", len(open), written+step)
+		}
+	}
+	if len(open) < 2 {
+		t.Errorf("%d transactions are left, where two fit", len(open))
+	}
+	for _, txn := range open {
+		txn.Rollback()
+	}
+	if c.memory.Load() != 0 || len(c.overheads.of) != 0 {
+		t.Errorf("%d bytes and %d overheads were not given back", c.memory.Load(), len(c.overheads.of))
+	}
+}
+
+func TestTheLargestWriterIsHeldOnlyToItsCount(t *testing.T) {
+	c := New(t.Context(), Config{})
+	largest, other := c.Begin(kv.Options{Began: base.LongAgo}), c.Begin(kv.Options{Began: base.LongAgo})
+	if err := putSmallRows(t, largest, 0, UsualMemory/keyOverhead+1000); err != nil {
+		t.Fatalf("alone: %v", err)
+	} else if err := putSmallRows(t, other, 0, 50_000); err != nil {
+		t.Fatalf("a modest transaction beside it: %v", err)
+	} else if err := putSmallRows(t, other, 50_000, 400_000); !errors.Is(err, kv.ErrOutOfMemory) {
+		t.Fatalf("a large transaction beside it got %v", err)
+	} else if err := putSmallRows(t, largest, 1_000_000, 20_000); err != nil {
+		t.Errorf("once the other had taken the rest: %v", err)
 	}
 }

@@ -201,12 +201,7 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 		places = t.placesToLeave()
 	}
 	t.learnHabits()
-	if t.memory.reserved != 0 {
-		t.c.memory.Add(-t.memory.reserved)
-		if holder := t.options.Holder; holder != nil {
-			holder.Took(-t.memory.reserved)
-		}
-	}
+	t.releaseMemory()
 	t.ended = true
 	defer t.returnBuffer()
 	if t.isReserved() {

@@ -22,6 +22,9 @@ func (s *Set) Memory() int {
 	return writtenWeight*s.Bytes + s.storedBytes + s.spanBytes + entryBytes*s.entries.Len()
 }
 
+// WrittenKeys returns at most how many keys are written one by one, and not in blocks.
+func (s *Set) WrittenKeys() int { return min(len(s.undo), s.entries.Len()) }
+
 // StoredBytes returns the size of the stored rows in the entries.
 func (s *Set) StoredBytes() int { return s.storedBytes }
 
