@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -106,8 +107,15 @@ func (ld *bulkLoader) copyFrom(n *pg.CopyStmt, options copyio.Options, source st
 			return p, ld.checkSameFields(fields, moved)
 		})
 	}
-	return in.insertAll(p)
+	rows, err = in.insertAll(p)
+	if errors.Is(err, kv.ErrOutOfMemory) && in.hasOtherRoute {
+		in.data.lacksMemoryForInserts = true
+		return 0, errCopyCrowded
+	}
+	return rows, err
 }
+
+var errCopyCrowded = fmt.Errorf("%w: the node has no memory to write the rows one by one", kv.ErrConflict)
 
 var errCopyColumnsChanged = fmt.Errorf("%w: the table's columns have changed since the COPY began", kv.ErrConflict)
 
@@ -133,7 +141,7 @@ type copyInput struct {
 	progress monitor.Progress
 	demanded copyDemand
 
-	hasOtherRoute bool // it goes in blocks, and the next run could go as inserts
+	hasOtherRoute bool // it suits both blocks and inserts, so the next run could go the other way
 
 	// These are the batch that is being written.
 	values []types.Value

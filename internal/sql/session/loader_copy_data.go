@@ -21,6 +21,8 @@ type copyData struct {
 	bytes, lines int      // of all that has been kept
 	taken        int64    // by Read, since the last rewind
 	blocksError  error    // with which the last run by the route inBlocks has failed before its commit
+	// lacksMemoryForInserts says that a run as inserts was refused for memory, although blocks would have done.
+	lacksMemoryForInserts bool
 
 	// letsGo, if not nil, is asked before more is kept. If it says so, the data can no longer be rewound.
 	letsGo  func() bool

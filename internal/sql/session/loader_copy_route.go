@@ -77,9 +77,10 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	if data.blocksError != nil {
 		prefersInserts = !isOfData(data.blocksError)
 	}
-	switch suitsInserts := !takes(sizes.oneCommit, perInsert); {
+	suitsInserts := !takes(sizes.oneCommit, perInsert) && !data.lacksMemoryForInserts
+	in.hasOtherRoute = suitsBlocks && suitsInserts
+	switch {
 	case suitsBlocks && !(prefersInserts && suitsInserts):
-		in.hasOtherRoute = suitsInserts
 		return inBlocks, nil
 	case suitsInserts:
 		return asInserts, nil
