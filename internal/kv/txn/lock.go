@@ -512,6 +512,9 @@ func (t *Txn) noteLocked(e *buffer.Entry, stored []byte, holds validity) error {
 		t.noteLostRace(e)
 	}
 	t.locks.hasExclusive = true
+	if e.LockedAt == 0 {
+		t.memory.locked++
+	}
 	e.LockedAt = holds.until
 	t.buf.SetStored(e, stored, written)
 	e.MaterializeDelta()

@@ -13,7 +13,7 @@ const (
 	UsualMemory = 1 << 30
 	// freeBytes is not counted, so that small transactions never fail and never touch the shared counter.
 	freeBytes = 256 << 10
-	// keyOverhead is what a written key costs beyond its count: its lock, its parts of the commit's request and record,
+	// keyOverhead is what a written or locked key costs beyond its count: its lock, its parts of the commit's request and record,
 	// and the garbage that the collector allows beside them.
 	keyOverhead = 2 << 10
 )
@@ -21,6 +21,7 @@ const (
 // reservation is a transaction's part of the node's memory.
 type reservation struct {
 	reserved int64
+	locked   int      // how many exclusive locks it has been granted
 	arrived  arrivals // the rows of the Get or Lock that is under way
 }
 
@@ -37,7 +38,8 @@ func (t *Txn) reserve(arriving int) error {
 		return nil
 	}
 	more, holder := size-t.memory.reserved, t.options.Holder
-	overhead := keyOverhead * int64(t.buf.WrittenKeys())
+	// A statement locks its keys as it goes, and may write them only at its end.
+	overhead := keyOverhead * int64(max(t.buf.WrittenKeys(), min(t.memory.locked, t.buf.Len())))
 	lacking := t.takeMemory(more, overhead)
 	if lacking != nil && holder != nil && holder.Reclaim(more, lacking.limit, lacking.used) {
 		lacking = t.takeMemory(more, overhead)
@@ -102,7 +104,7 @@ func (t *Txn) releaseMemory() {
 	}
 }
 
-// overheads is what the written keys of each counted transaction cost a node, beyond their count. Its methods need mu.
+// overheads is what the keys of each counted transaction cost a node, beyond their count. Its methods need mu.
 type overheads struct {
 	mu sync.Mutex
 	of map[*Txn]int64

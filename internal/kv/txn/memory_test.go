@@ -110,3 +110,19 @@ func TestTheLargestWriterIsHeldOnlyToItsCount(t *testing.T) {
 		t.Errorf("once the other had taken the rest: %v", err)
 	}
 }
+
+func TestKeysThatAStatementHasLockedCountBeforeItWritesThem(t *testing.T) {
+	c := New(t.Context(), Config{})
+	lockMany := func() error {
+		txn := c.Begin(kv.Options{Began: base.LongAgo}).(*Txn)
+		for i := range UsualMemory / keyOverhead * 9 / 10 {
+			if err := txn.noteLocked(txn.buf.Entry(base.Key(fmt.Sprintf("%08d", i))), nil, validity{until: 1}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return txn.account()
+	}
+	if first, second := lockMany(), lockMany(); first != nil || !errors.Is(second, kv.ErrOutOfMemory) {
+		t.Errorf("two transactions, of which one fits, got %v and %v", first, second)
+	}
+}
