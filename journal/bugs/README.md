@@ -188,6 +188,7 @@ The worst comes first, and the others are in order of their IDs. An ID of the fo
 - [SA4, K38: a payment was told that it had been made, because another role had used its key](94960018/sa4-role-uses-up-anothers-key.md)
 - [KC1: the definer routines of one owner shared their keys](94960018/kc1-definers-of-one-owner-share-keys.md)
 - [KC2: a true repeat was refused after its routine had changed owners](94960018/kc2-repeat-refused-after-a-change-of-owner.md)
+- [KC5: COPYs inside transaction blocks took several times the node's memory](94960018/kc5-copys-in-a-block-take-thrice-the-memory.md)
 - [SA5, K40: the slow log had the password of a call that failed](94960018/sa5-slow-log-has-a-password.md)
 - [SA7: COPYs that met a duplicate took several times the node's memory](94960018/sa7-copies-with-duplicates-take-thrice-the-memory.md)
 - [SA8: an error's detail was judged by the role that was left after the rollback](94960018/sa8-error-shows-hidden-columns.md)
