@@ -359,3 +359,30 @@ None of them has a fix in the code. For the first, a hypervisor's counter of sna
 - `TestALostPositionPassesIfASecondReaderWasSentTheVerySame`
 - `TestAnOverrideLosesACommitThatNoSurvivorHas`
 - `TestAnOverrideAbortsARecordOfWhichNoOtherRangeHasATrace`
+
+## From 04d65825 to 000baca9
+
+This reader wrote none of these changes, and changed no test. It read the last reader's own commits too. No seed and no time limit has changed.
+
+### What is looser
+
+| Change | As strict as before? |
+| --- | --- |
+| In `TestASharerIsNeverGivenAnOutdatedRow`, the writer locks the row before it pays, if the sharer asks `FOR KEY SHARE` (8dfdc017). | **No, and without need.** The workload changed. Five of the old cases were wrong to demand `40001` after a mere payment, where PostgreSQL gives the new row. But the other two rightly demanded the new balance, and all seven forbade the old one. We found no test that now checks the balance after a mere payment: the expected failure of IB1 counts rows, and does not look at them. The old test still passes on this code, so no bug is hidden today. Those cases should come back, and accept the new balance or, for the five, `40001`. The cases of `FOR SHARE` are the same. |
+| `TestTripsAndRowsScanned` allows a queue's DELETE five trips, where it allowed four (ec5e380b). | **No, but with need.** The old limit was right for the old code. The fifth trip locks the unique key that the DELETE frees, and the page of IB2 records that cost. The limit changed in the commit of the fix, and not in one of its own. |
+
+### What is as strict
+
+| Change | As strict as before? |
+| --- | --- |
+| `TestALongWaitForALockIsRememberedWithItsBlocker` waits until a role's default has reached the waiter's node (25c6112c). | Yes. The timing of its setup changed. The old test was wrong to count on the default at once, since `docs/diagnosis.md` allows a few seconds. Every check of the wait is the same. |
+| `TestWhateverReadsAheadOfItsReaderSpills` expects a late row's error from MOVE, and not from OPEN (ec5e380b, for the fix in 3c1b6f5d). | Yes. The old demand was the bug IB4. Both cases are exact, and both must spill. We did not run them on PostgreSQL. |
+| `TestAGuardFailsNoReportForWhatItDoesNotRelyOn` reads its plain join under READ COMMITTED again (5936a0c1). | Stricter. That undoes the loosening of e4b76bd0, and the reader under REPEATABLE READ stays. |
+| The two tests of outages before a queue are back (7bb866f4). | Stricter. The file is the same as in 94960018, and both pass. |
+| The starved node is played with and without `balance_load` (93581295). | Stricter. Both have the old faults, seed and limits. We did not run them. |
+| Two stories of woken machines also run with the default witnesses (e7cd74de). | Stricter. The runs with near witnesses are the same, and the new ones pass. |
+| The planted bug "one witness is enough" only lets a round end too soon (f575b055). | Stricter. The old mutation also held up rounds that needed no answer. We saw the checker of histories catch the new one, at seed 3. |
+| `TestAnAccountFitsAHandshake` allows 6 KiB, where it allowed 7 (dfdedd42). | Stricter. |
+| `.ci/unread-tests` looks at more paths (b5795aff). | Stricter. It has all the old ones. It still passes over the tests in `examples`, the lint's layouts and `kv/memkv`, and over a change that only adds lines, such as the wait above. |
+| The simulator and `kv/memkv` follow new signatures, and the layout of a key's users has a new hash. | Yes. Only names and comments changed in that layout, and its bytes are encoded as before. |
+| Other test files only gain tests. | Yes |
