@@ -22,7 +22,6 @@ fail there. `regionfast restore --table` resets every parameter by name, and lea
 ## What it costs
 
 `TestAnORMsLedger` counts the trips. Each INSERT of a key that is not random takes one more, so a transfer with three INSERTs makes four before its commit, where it made one. It holds its accounts meanwhile.
-With one node in a region, a read that follows such an INSERT and an earlier lock also waits for the witnesses.
 
 We ran `bench ledger --schema orm --accounts 20000 --rate 20 --warm-up 10s --duration 20s --connections 300` against a new cluster from `checks/rig` for each run, with three nodes in a region, on four cores.
 The two sides took turns, and the machine's load was 41 to 90. [The manual](../docs/fast-transactions.md#checking-unique-keys-late) has all twelve runs.

@@ -157,7 +157,7 @@ func countTrips(t *testing.T, c *localcluster.Cluster, nodesPerRegion int, lateC
 		{"INSERT INTO receipts DEFAULT VALUES RETURNING id", 0, 0},                             // nobody else can have a random key
 		{"INSERT INTO entries (account) VALUES (@), (500 + @) RETURNING id", check, 1 + check}, // a draw needs its witnesses
 		{"INSERT INTO outbox (payload) VALUES ('paid') RETURNING id", check, 1 + check},
-		{"SELECT balance FROM accounts WHERE id = 800 + @", 1, 1 + check}, // witnesses follow the last INSERT's lock
+		{"SELECT balance FROM accounts WHERE id = 800 + @", 1, 1},
 		{"UPDATE accounts SET balance = 1001 WHERE id = 500 + @", 0, 0},
 		{"COMMIT", 1, 1},
 	} {
