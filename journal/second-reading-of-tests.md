@@ -368,7 +368,7 @@ This reader wrote none of these changes, and changed no test. It read the last r
 
 | Change | As strict as before? |
 | --- | --- |
-| In `TestASharerIsNeverGivenAnOutdatedRow`, the writer locks the row before it pays, if the sharer asks `FOR KEY SHARE` (8dfdc017). | **No, and without need.** The workload changed. Five of the old cases were wrong to demand `40001` after a mere payment, where PostgreSQL gives the new row. But the other two rightly demanded the new balance, and all seven forbade the old one. We found no test that now checks the balance after a mere payment: the expected failure of IB1 counts rows, and does not look at them. The old test still passes on this code, so no bug is hidden today. Those cases should come back, and accept the new balance or, for the five, `40001`. The cases of `FOR SHARE` are the same. |
+| In `TestASharerIsNeverGivenAnOutdatedRow`, the writer locks the row before it pays, if the sharer asks `FOR KEY SHARE` (8dfdc017). | **No, and without need.** The workload changed. Five of the old cases were wrong to demand `40001` after a mere payment, where PostgreSQL gives the new row. But the other two rightly demanded the new balance, and all seven forbade the old one. We found no test that now checks the balance after a mere payment: the expected failure of IB1 counts rows, and does not look at them. The old test still passes on this code, so no bug is hidden today. Those cases should come back, and accept the new balance or, for the five, `40001`. The cases of `FOR SHARE` are the same. `TestAKeySharerIsNeverGivenTheBalanceBeforeAPayment` now has those seven cases. |
 | `TestTripsAndRowsScanned` allows a queue's DELETE five trips, where it allowed four (ec5e380b). | **No, but with need.** The old limit was right for the old code. The fifth trip locks the unique key that the DELETE frees, and the page of IB2 records that cost. The limit changed in the commit of the fix, and not in one of its own. |
 
 ### What is as strict

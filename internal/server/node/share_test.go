@@ -1,10 +1,13 @@
 package node
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const shareRow = "SELECT FROM rows WHERE id = 1 FOR SHARE"
@@ -69,6 +72,32 @@ func TestASharerIsNeverGivenAnOutdatedRow(t *testing.T) {
 			}
 			sharer.ends("ROLLBACK", "")
 		}
+	}
+}
+
+// A mere payment need not fail FOR KEY SHARE, which it does not in PostgreSQL. But the sharer must never get the old balance.
+func TestAKeySharerIsNeverGivenTheBalanceBeforeAPayment(t *testing.T) {
+	n := nodeWithRows(t)
+	sharer := n.openSession("ALTER TABLE rows ADD note text")
+	for earlier, mayFail := range map[string]bool{
+		"SELECT * FROM rows WHERE id = 2":     true,
+		"SELECT v FROM rows WHERE id = 2":     true,
+		"SELECT sum(v) FROM rows":             true,
+		"SELECT * FROM rows WHERE id = 1":     true,
+		"SELECT pg_export_snapshot()":         true,
+		"SELECT * FROM rows WHERE id = 3":     false,
+		"UPDATE rows SET v = 0 WHERE id = 50": false,
+	} {
+		sharer.endsInTurn("", "BEGIN", earlier)
+		n.run("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
+		now := n.openSession().integer("SELECT v FROM rows WHERE id = 2")
+		var got int64
+		err := sharer.conn.QueryRow(t.Context(), "SELECT v FROM rows WHERE id = 2 FOR KEY SHARE").Scan(&got)
+		refusal, refused := errors.AsType[*pgconn.PgError](err)
+		if excused := mayFail && refused && refusal.Code == "40001"; !excused && (err != nil || got != now) {
+			t.Errorf("after %s, the sharer got %d and %v, and not %d", earlier, got, err, now)
+		}
+		sharer.ends("ROLLBACK", "")
 	}
 }
 
