@@ -642,3 +642,20 @@ exec regionfast "$@"
 
 Of the 100,000 seeds from 800,000,000, all passed but 800028699, in which [a short stop of a clock went
 unnoticed](stopped-clocks-by-margins.md#a-short-stop-that-one-of-two-nodes-did-not-notice). They took under an hour on the spare time of 32 cores.
+
+## The checks of 1a52399e
+
+These ran side by side on 32 cores, at load averages of 40 to 200. Some ran on 40c308aa, which has the same program.
+
+| Check | Result |
+| --- | --- |
+| `regionfast verify`, three minutes of mixed faults | Every promise was kept. |
+| The 58 reproductions of the faults of rows, clocks, errors, locks, rights and memory, and the four of V1 to V4 | 59 passed. **UA12, SA12 and MA1 failed** while under a tenth of the disk was free, which leaves no room for spilling. They passed once the disk had been cleared. |
+| `TestANodeThatIsALittleShortOfCPUShedsClientsAndKeepsItsLeases`, seeds 1 to 10 | All passed. |
+| Every package's tests but the simulator's | **`TestALiveNodeIsDrainedBeforeItIsRemoved` failed.** The node logged that its upkeep had waited six seconds, and its drain gave up on one unsettled commit. The test then passed 12 times of 12, and 11 of 11 on 94960018. We have not shown that the stall was the cause. |
+
+An earlier run of all of CI, on c8b2a015, failed three tests. Two are mended, as [the second reading](second-reading-of-tests.md) describes. In the third,
+`TestTheDelayDecidesWhenADeadNodeIsRebuiltAndTheRateHowFast`, an INSERT of 14 MB timed out under the race detector, while the machine was under 5% idle. It then passed three times of three.
+
+Eight independent tests of the real programs, three of 94960018 and five of the fixes, found 32 faults. Those have the letters EA, FA, GA, HB, IB, JB, KC and LC in [the index](bugs/README.md).
+The fixes had brought in nine of them. The fixes of the IB, JB and KC faults have had no such test yet.
