@@ -24,7 +24,7 @@ These were found in 94960018, and are listed worst first. The page of a bug that
 - [KC4: the statement page of a busy account always got 40001](94960018/kc4-statement-page-of-a-busy-account-always-fails.md)
 - [SA9: views showed the key of a row that was deleted before the grant](94960018/sa9-lock-waits-shows-a-purged-key.md) (partly fixed)
 - [LA1, LA2. Payments that wait for a locked account stop other accounts' payments](94960018/la1-la2-locked-accounts-stop-others.md) (open)
-- [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md) (open)
+- [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md)
 - [LA6. Long statements on a hot row choke the executor](94960018/la6-long-statements-choke-the-executor.md) (open)
 - [PA2: one broken link takes a hot row's rate (partly fixed)](94960018/pa2-one-broken-link-takes-a-hot-rows-rate.md)
 - [HA2. Whole transfers wait behind interactive clients across a loss](94960018/ha2-transfers-wait-behind-interactive-clients.md) (open)

@@ -283,7 +283,7 @@ func TestTheExecutorsRefusalsHoldBackOnlyTheirOwnStatement(t *testing.T) {
 			refused.Go(func() { ticket.LeaveLane(t.Context(), true) })
 		}
 		refused.Wait()
-		if took := h.Now() - began; took != AnswerWithin {
+		if took := h.Now() - began; took != 0 {
 			t.Errorf("the refusals were passed on after %v", took)
 		}
 
@@ -293,7 +293,7 @@ func TestTheExecutorsRefusalsHoldBackOnlyTheirOwnStatement(t *testing.T) {
 		if err := g.NewTicket(nil).EnterLane(t.Context(), 8); err != nil || entered.Load() {
 			t.Errorf("another statement got %v, and the refused one has entered: %v", err, entered.Load())
 		}
-		for _, ticket := range tickets[10:] { // these are late by now, so the lane narrows as it empties
+		for _, ticket := range tickets[10:] {
 			ticket.LeaveLane(t.Context(), false)
 		}
 		synctest.Wait()

@@ -93,7 +93,7 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	g.perGateway.update(elapsed, g.delays, heaviest, g.smallestGrant(heaviest, others.Nodes), idleWindow)
 	g.grant.Store(int64(g.perGateway.size))
 
-	used, admitted := gate.takeUse()
+	used, admitted := gate.takeUse(g.Cores)
 	g.intake.add(admitted, elapsed)
 	g.backlogAge.Store(int64(g.intake.age))
 	g.backlogRate.Store(int64(g.intake.backlogRate()))

@@ -34,10 +34,8 @@ func TestARefusalForABusyRowFreesItsConnectionSoon(t *testing.T) {
 			t.Fatal(err)
 		}
 		ticket.LeaveLane(t.Context(), true)
-		var symptom error
 		if took := h.Now() - began; took > 100*time.Millisecond {
-			symptom = fmt.Errorf("the refusal took %v", took)
+			t.Errorf("the refusal took %v", took)
 		}
-		knownbug.Expect(t, "LA4", symptom)
 	})
 }

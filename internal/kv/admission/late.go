@@ -86,10 +86,11 @@ func (t *Ticket) ReleaseCommit(late []base.NodeID) {
 
 func (t *Ticket) noteCommit(late []base.NodeID, now time.Duration) {
 	for _, need := range t.needs {
-		if need.node == t.limiter.self {
+		node := base.NodeID(need.account.scope.id)
+		if node == t.limiter.self {
 			continue // no network lies between, and this node's own window sees all its queues
 		}
-		isLate := slices.Contains(late, need.node)
+		isLate := slices.Contains(late, node)
 		if !isLate || !t.limiter.seesQueues(need.account, now) {
 			need.account.ceiling.note(isLate, need.account.inUse, now)
 		}

@@ -32,7 +32,9 @@ type Limiter struct {
 	ownPeak    int        // the most own credits in use since takeUse
 	admitted   admissions // since takeUse
 	nodes      map[base.NodeID]*account
-	lanes      [lanes]lane // for shipments
+	short      map[Scope]*account // of the ranges and rows that have lately been short
+	lanes      [lanes]lane        // for shipments
+	quick      budget             // for quick refusals
 	refusals   refusals
 	departures departures
 	misses     misses
@@ -68,13 +70,16 @@ type Stats struct {
 	QueueDelay       time.Duration `help:"How long work waits in this node's queues, as the median over 0.4 s."`
 }
 
-// account is the gateway's credits at one node.
+// account is the gateway's credits in one scope.
 type account struct {
+	scope     Scope
 	limit     int
 	grantedAt time.Duration // zero if the limit does not expire
 	inUse     int
 	ceiling   ceiling
 	waiting   queues
+
+	openedAt, strainedAt time.Duration // of the first and the latest sign that a range or a row is short
 }
 
 func (a *account) hasRoom(now time.Duration) bool {
@@ -90,12 +95,15 @@ func (a *account) hasRoom(now time.Duration) bool {
 // NewLimiter returns the limiter of a node.
 func NewLimiter(self base.NodeID, h host.Host) *Limiter {
 	g := &Limiter{self: self, host: h, own: account{limit: idleWindow}, nodes: map[base.NodeID]*account{}}
+	g.short = map[Scope]*account{}
+	g.quick.setCores(1)
 	g.refusals.period = rememberFor
 	g.heard.firstTries.period = keepStraysFor
 	g.roles = map[uint64]*role{}
 	g.heaviest, g.busiest = &g.noRole, &g.noRole
 	for i := range g.lanes {
 		g.lanes[i].limit = unlimited
+		g.lanes[i].scope = RowScope(uint64(i))
 	}
 	return g
 }
@@ -193,7 +201,7 @@ func (g *Limiter) applyUnread(now time.Duration) {
 func (g *Limiter) account(node base.NodeID) *account {
 	a := g.nodes[node]
 	if a == nil {
-		a = &account{limit: idleWindow}
+		a = &account{scope: NodeScope(node), limit: idleWindow}
 		if node == g.self {
 			// The own credits already limit these calls. They are counted so that the grant follows the heaviest sender.
 			a.limit = unlimited
@@ -209,15 +217,18 @@ func (g *Limiter) setOwnLimit(limit int, delay time.Duration) {
 	defer g.mu.Unlock()
 	g.applyUnread(now)
 	g.takeBackLapsed(now)
+	g.closeLapsed(now)
 	g.own.limit = limit
 	g.delay = delay
 	g.serve(&g.own, now)
 }
 
-// takeUse returns the most own credits that were in use since the last call, and what was admitted.
-func (g *Limiter) takeUse() (peak int, admitted admissions) {
+// takeUse returns the most own credits that were in use since the last call, and what was admitted. It takes
+// the node's cores.
+func (g *Limiter) takeUse(cores float64) (peak int, admitted admissions) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.quick.setCores(cores)
 	peak = g.ownPeak
 	admitted = g.admitted
 	g.ownPeak = g.own.inUse
@@ -287,7 +298,7 @@ func (g *Limiter) giveBack(t *Ticket, now time.Duration) {
 		t.holdsNeeds = false
 		for _, need := range t.needs {
 			need.account.inUse--
-			assert.That(need.account.inUse >= 0, "more credits at node %d were returned than taken", need.node)
+			assert.That(need.account.inUse >= 0, "more credits were returned than taken")
 			g.serve(need.account, now)
 		}
 	}

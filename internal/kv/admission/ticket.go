@@ -33,6 +33,8 @@ type Ticket struct {
 	// These are guarded by the limiter's mutex.
 	needs                []need
 	holdsOwn, holdsNeeds bool
+	dismissed            bool     // its wait has been ended by a quick refusal
+	refusedBy            Scope    // see RefusedBy
 	bystander            bool     // see IsBystander
 	passed               int      // how many accounts have let it through: the gateway's own first, and then needs
 	waitsAt              *account // or nil
@@ -41,9 +43,8 @@ type Ticket struct {
 	room                 [4]need  // for needs
 }
 
-// need is a credit at one node.
+// need is a credit in one account.
 type need struct {
-	node    base.NodeID
 	account *account
 	inUse   int // the account's count, when the credit was taken
 }
@@ -80,7 +81,7 @@ func (t *Ticket) Acquire(ctx context.Context, nodes []base.NodeID) error {
 func (t *Ticket) acquire(ctx context.Context, nodes []base.NodeID) error {
 	g := t.limiter
 	g.mu.Lock()
-	sameNode := func(n need, node base.NodeID) bool { return n.node == node }
+	sameNode := func(n need, node base.NodeID) bool { return n.account.scope == NodeScope(node) }
 	if t.holdsNeeds && slices.EqualFunc(t.needs, nodes, sameNode) { // to return them first would let another in
 		if len(nodes) > 0 {
 			g.lapses.remove(t)
@@ -90,7 +91,7 @@ func (t *Ticket) acquire(ctx context.Context, nodes []base.NodeID) error {
 	}
 	t.clearNeeds()
 	for _, node := range nodes {
-		t.needs = append(t.needs, need{node: node, account: g.account(node)})
+		t.needs = append(t.needs, need{account: g.account(node)})
 	}
 	return t.takeOrWait(ctx, t.admitted)
 }
@@ -146,7 +147,10 @@ func (t *Ticket) wait(ctx context.Context) error {
 	g.mu.Lock()
 	deadline := began + admitWithin(g.delay) - t.waited
 	g.beginWait(t.role)
-	g.advance(t, began)
+	t.dismissed = false
+	if !g.advance(t, began) {
+		g.trimQueue(t, began)
+	}
 	now := began
 	for t.waitsAt != nil && ctx.Err() == nil {
 		if now >= deadline {
@@ -161,10 +165,9 @@ func (t *Ticket) wait(ctx context.Context) error {
 		g.mu.Lock()
 	}
 	g.endWait(t.role)
-	t.holding = t.waitsAt == nil
-	if !t.holding {
-		t.waitsAt.waiting.remove(t)
-		t.waitsAt = nil
+	t.holding = t.waitsAt == nil && !t.dismissed
+	if t.waitsAt != nil {
+		t.leaveQueue()
 	}
 	delay := g.delay
 	g.mu.Unlock()
@@ -175,6 +178,9 @@ func (t *Ticket) wait(ctx context.Context) error {
 	}
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if t.dismissed {
+		return ErrRefused
 	}
 	g.refusedAt.Store(int64(now))
 	if err := host.Sleep(ctx, g.host, refusalPause(t.waited, delay)); err != nil {
@@ -257,7 +263,7 @@ func (t *Ticket) Age() time.Duration {
 // InUse returns how many credits the gateway had in use at a node when this call took its own, or zero.
 func (t *Ticket) InUse(node base.NodeID) int {
 	for _, need := range t.needs {
-		if need.node == node {
+		if need.account.scope == NodeScope(node) {
 			return need.inUse
 		}
 	}
