@@ -293,3 +293,8 @@ In both cuts with growing pools, the longest wait was the merchant's.
 Those are typical servers, read from the samples of 20 s. In the profile of one, the clients' connections took 6.5 s of CPU in 8 s, and the shards 3.7.
 
 **What stands in the way.** A transfer must cost half as much, and the profile is flat. The merchant's shard is the next limit, near 80,000. A loss needs over twice the cores of the steady load, because us-central takes all of us-east's clients.
+
+## The eighth cluster
+
+**Questions.** A witness in another region is now the default, unique keys are checked at once, and `balance_load` is off. Where does the time go with those defaults, which rate has a p99 of 200 ms,
+and what is the first limit? Do the time servers answer every round? One machine cannot show the cost of packets among 50 nodes. The build is 8a55074f, on 50 servers of four cores and 20 load machines of six.
