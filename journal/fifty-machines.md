@@ -298,3 +298,41 @@ Those are typical servers, read from the samples of 20 s. In the profile of one,
 
 **Questions.** A witness in another region is now the default, unique keys are checked at once, and `balance_load` is off. Where does the time go with those defaults, which rate has a p99 of 200 ms,
 and what is the first limit? Do the time servers answer every round? One machine cannot show the cost of packets among 50 nodes. The build is 8a55074f, on 50 servers of four cores and 20 load machines of six.
+
+Four steps of 35 s followed each other on a young cluster, with TLS, 200 million accounts and growing pools. The ledger passed its check. The hosts were calm: the median server lost 0.1 to 0.2 cores.
+In the last step the load machines ran out of file descriptors, so its waits are partly their own.
+
+### Where the time goes
+
+The limits are counted as [above](#where-the-time-goes). Cells with three figures have the median server, the 90th percentile and the worst.
+
+| | The limit | 20,000 offered | 50,000 offered | 75,000 offered | 100,000 offered |
+| --- | --- | --- | --- | --- | --- |
+| Achieved | all | all | all | all | 83,100, falling from 91,000 to 67,000 |
+| A typical transfer; the slowest 1%, ms | about 70; 153 | 123; 198 | 133; 221 | 148; 824 | 1,452; 22,807 |
+| A local transfer from us-central, median, ms | 40 | 92 | 106 | 128 | 6,980 |
+| A local transfer from eu-central; the slowest 1%, ms | 90 | 145; 224 | 154; 248 | 165; 413 | 1,473; 15,467 |
+| A typical quiet read; the slowest 1%, ms | 30 | 42; 93 | 48; 123 | 53; 325 | 1,174; 20,840 |
+| The nodes' CPU for a transfer and its read, µs | 105 | 2,300 | 1,270 | 1,010 | 1,130 |
+| Cores computing or sending, in the node's process | | 0.91; 1.01; 1.24 | 1.25; 1.44; 1.71 | 1.46; 1.71; 2.02 | 1.89; 2.05; 2.07 |
+| Cores sending, in the tunnel's process | | 0.54; 0.58; 0.68 | 0.57; 0.62; 0.67 | 0.59; 0.63; 0.67 | 0.60; 0.63; 0.65 |
+| Cores in the rest of the kernel, by subtraction | | 0.45 | 0.59 | 0.63 | 0.59 |
+| Cores taken by the host | 0 | 0.17; 0.85; 1.52 | 0.14; 0.65; 1.24 | 0.12; 0.44; 0.99 | 0.24; 0.37; 0.63 |
+| Cores waiting for the disk | | 0.07 | 0.06 | 0.05 | 0.03 |
+| Cores idle, at the median | | 1.67 | 1.30 | 1.04 | 0.61 |
+| Packets that a server sends a second, at the median | | 8,675 | 11,937 | 13,918 | 17,380 |
+| Of those, with transactions' messages | | 3,891 | 4,677 | 4,572 | 3,849 |
+| Of those, on Control connections, which carry the witnesses' rounds | | 3,343; 4,842; 7,566 | 3,399; 4,812; 7,804 | 3,368; 4,318; 7,114 | 2,068; 3,014; 4,025 |
+| What slow statements waited for: admission; reads; prepares; the clock | | 0%; 74%; 9%; 17% | 0%; 73%; 9%; 17% | 13%; 55%; 19%; 12% | 52%; 23%; 18%; 7% |
+
+At 75,000 a second, the profiles of all 50 nodes together have 34% in the shards, 32% on the clients' connections, 11% in reading frames, 5.5% in merges and 4.6% in Go's scheduler.
+System calls are 14%, and they are nearly all reads and writes of sockets.
+
+**Why the last were last.** Up to 50,000 a second they were far: eu-central's local transfers take 55 ms more than their majority at the median, and 134 more at p99, with over a core idle. So they waited, for witnesses and beats.
+At 75,000 one machine in us-central had half as much work again as its neighbours for the same clients, and 0.4 idle cores. Its region's p99 was 1,384 ms, where the others had 218 to 416.
+
+**What to do, in order.**
+
+1. A transfer waits for a far witness before it begins, and those rounds are two fifths of all packets between nodes, one message in each. Fewer and overlapped rounds save both time and CPU.
+2. A node at 400 transfers a second already uses 0.9 cores, and each further transfer costs about 520 µs. So half of the CPU at 75,000 is a fixed cost of packets and wake-ups.
+3. An overload does not hold the peak. Merges ran for 37% of the time in the last step, against 12% before, and the clients opened 7.8 million connections.
