@@ -145,8 +145,8 @@ func TestLateCommitsLowerTheLimitForTheirNodeAlone(t *testing.T) {
 			tickets = append(tickets, ticket)
 		}
 		time.Sleep(CreditLife)
-		for _, ticket := range tickets[:10] {
-			ticket.ReleaseCommit([]base.NodeID{2})
+		for i, ticket := range tickets[:10] {
+			ticket.ReleaseCommit([]Share{{2, base.RangeID(i), CreditLife}, {3, 100, time.Millisecond}})
 		}
 		for node, want := range map[base.NodeID]error{2: ErrRefused, 3: nil} {
 			if err := g.NewTicket(nil).Acquire(t.Context(), []base.NodeID{node}); err != want {
@@ -166,11 +166,11 @@ func TestLateCommitsAtTheGatewaysOwnNodeLowerNoLimit(t *testing.T) {
 			tickets = append(tickets, ticket)
 		}
 		time.Sleep(CreditLife)
-		for _, ticket := range tickets[:fewestLate] {
-			ticket.ReleaseCommit([]base.NodeID{1})
+		for i, ticket := range tickets[:2*fewestLate] {
+			ticket.ReleaseCommit([]Share{{1, base.RangeID(i), CreditLife}})
 		}
 		if err := g.NewTicket(nil).Acquire(t.Context(), []base.NodeID{1}); err != nil {
-			t.Errorf("with 12 calls under way, the next got %v", err)
+			t.Errorf("with 8 calls under way, the next got %v", err)
 		}
 	})
 }

@@ -1,10 +1,7 @@
 package admission
 
 import (
-	"slices"
 	"time"
-
-	"regionfast/internal/base"
 )
 
 const (
@@ -62,37 +59,40 @@ func (c *ceiling) note(late bool, inUse int, now time.Duration) {
 	c.cutAt = now
 }
 
-// NoteCommit takes how a small commit has fared, which takes one round unless something is overloaded. late lists the
-// nodes that have not answered within CreditLife.
-func (t *Ticket) NoteCommit(late []base.NodeID) {
+// NoteCommit takes how a small commit has fared, which takes one round unless something is overloaded. A commit that
+// waits for a lock or an election says nothing of that, and is left out.
+func (t *Ticket) NoteCommit(shares []Share) {
 	g := t.limiter
 	now := g.host.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t.noteCommit(late, now)
+	t.noteCommit(shares, now)
 }
 
 // ReleaseCommit is NoteCommit and Release in one.
-func (t *Ticket) ReleaseCommit(late []base.NodeID) {
+func (t *Ticket) ReleaseCommit(shares []Share) {
 	g := t.limiter
 	now := g.host.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t.noteCommit(late, now)
+	t.noteCommit(shares, now)
 	t.holding = false
 	g.admitted.ended++
 	g.giveBack(t, now)
 }
 
-func (t *Ticket) noteCommit(late []base.NodeID, now time.Duration) {
-	for _, need := range t.needs {
-		node := base.NodeID(need.account.scope.id)
-		if node == t.limiter.self {
+func (t *Ticket) noteCommit(shares []Share, now time.Duration) {
+	g := t.limiter
+	for _, s := range shares {
+		node := g.account(s.Node)
+		node.shards.of(s.Range).note(s.Took, now)
+		t.noteAtRange(s, node, now)
+		if s.Node == g.self {
 			continue // no network lies between, and this node's own window sees all its queues
 		}
-		isLate := slices.Contains(late, node)
-		if !isLate || !t.limiter.seesQueues(need.account, now) {
-			need.account.ceiling.note(isLate, need.account.inUse, now)
+		// A full link makes most of the node's shards late. One that is late by itself is left to its ranges' accounts.
+		if !s.isLate() || node.shards.typical(now) >= CreditLife && !g.seesQueues(node, now) {
+			node.ceiling.note(s.isLate(), node.inUse, now)
 		}
 	}
 }

@@ -79,7 +79,9 @@ type account struct {
 	ceiling   ceiling
 	waiting   queues
 
-	openedAt, strainedAt time.Duration // of the first and the latest sign that a range or a row is short
+	shards     shardTimes    // of a node
+	steering   steering      // of a range
+	strainedAt time.Duration // when a range or a row last showed that it is short
 }
 
 func (a *account) hasRoom(now time.Duration) bool {

@@ -53,7 +53,7 @@ func (s Scope) String() string {
 func (g *Limiter) open(scope Scope, now time.Duration) *account {
 	a := g.short[scope]
 	if a == nil {
-		a = &account{scope: scope, limit: unlimited, openedAt: now}
+		a = &account{scope: scope, limit: unlimited}
 		g.short[scope] = a
 	}
 	a.strainedAt = now
@@ -63,7 +63,9 @@ func (g *Limiter) open(scope Scope, now time.Duration) *account {
 // closeLapsed forgets the accounts that hold nothing back any more. Credits that are still out are returned to nobody.
 func (g *Limiter) closeLapsed(now time.Duration) {
 	for scope, a := range g.short {
-		if now-a.strainedAt >= ceilingLife && !a.ceiling.applies(now) && len(a.waiting) == 0 {
+		if len(a.waiting) > 0 {
+			a.strainedAt = now
+		} else if now-a.strainedAt >= ceilingLife && !a.ceiling.applies(now) {
 			delete(g.short, scope)
 		}
 	}

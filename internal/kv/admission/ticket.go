@@ -68,31 +68,39 @@ func (t *Ticket) Requeue() {
 }
 
 // Enter waits for one of the gateway's own credits, so that a transaction can be refused before any work is done for it.
-func (t *Ticket) Enter(ctx context.Context) error { return t.acquire(ctx, nil) }
+func (t *Ticket) Enter(ctx context.Context) error { return t.acquire(ctx, nil, nil) }
 
-// Acquire takes the credits for a call to some nodes, which must be distinct. It waits only for the first call of a
-// transaction. The caller calls Release when the call has ended.
-func (t *Ticket) Acquire(ctx context.Context, nodes []base.NodeID) error {
-	err := t.acquire(ctx, nodes)
+// Acquire takes the credits for a call to some nodes and their ranges, each of which must be distinct. It waits only for
+// the first call of a transaction. The caller calls Release when the call has ended.
+func (t *Ticket) Acquire(ctx context.Context, nodes []base.NodeID, ranges ...base.RangeID) error {
+	err := t.acquire(ctx, nodes, ranges)
 	t.admitted = t.admitted || err == nil
 	return err
 }
 
-func (t *Ticket) acquire(ctx context.Context, nodes []base.NodeID) error {
+func (t *Ticket) acquire(ctx context.Context, nodes []base.NodeID, ranges []base.RangeID) error {
 	g := t.limiter
 	g.mu.Lock()
-	sameNode := func(n need, node base.NodeID) bool { return n.account.scope == NodeScope(node) }
-	if t.holdsNeeds && slices.EqualFunc(t.needs, nodes, sameNode) { // to return them first would let another in
-		if len(nodes) > 0 {
+	var room [len(t.room)]need
+	needs := room[:0]
+	for _, node := range nodes {
+		needs = append(needs, need{account: g.account(node)})
+	}
+	for i := 0; i < len(ranges) && len(g.short) > 0; i++ {
+		if a := g.short[RangeScope(ranges[i])]; a != nil {
+			needs = append(needs, need{account: a})
+		}
+	}
+	sameAccount := func(a, b need) bool { return a.account == b.account }
+	if t.holdsNeeds && slices.EqualFunc(t.needs, needs, sameAccount) { // to return them first would let another in
+		if len(needs) > 0 {
 			g.lapses.remove(t)
 		}
 		g.mu.Unlock()
 		return nil
 	}
 	t.clearNeeds()
-	for _, node := range nodes {
-		t.needs = append(t.needs, need{account: g.account(node)})
-	}
+	t.needs = append(t.needs, needs...)
 	return t.takeOrWait(ctx, t.admitted)
 }
 

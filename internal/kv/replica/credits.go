@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,13 +26,15 @@ func (m *meanWait) add(wait time.Duration) {
 	m.count.Add(1)
 }
 
-func (st *Store) takeMean(of func(*shard) *meanWait) time.Duration {
-	var total, count int64
-	for _, s := range st.shards {
-		total += of(s).total.Swap(0)
-		count += of(s).count.Swap(0)
+// takeTypical returns the mean wait that three quarters of the shards keep within. A hot range fills one shard, and the
+// gateways hold that range back. To shrink the node's grant for it would hold back all the others too.
+func (st *Store) takeTypical(of func(*shard) *meanWait) time.Duration {
+	var means [len(st.shards)]time.Duration
+	for i, s := range st.shards {
+		means[i] = time.Duration(of(s).total.Swap(0) / max(of(s).count.Swap(0), 1))
 	}
-	return time.Duration(total / max(count, 1))
+	slices.Sort(means[:])
+	return means[len(means)*3/4-1]
 }
 
 // noteLoad takes a request that has waited in the inbox.
@@ -50,11 +53,10 @@ func (l *leader) noteReplicated(proposedAt time.Duration) {
 	s.waits.replication.add(max(s.loop.Now-proposedAt-l.tripToQuorum(), 0))
 }
 
-// TakeRequestWaits returns how long clients' requests have waited on average since the last call: in an inbox, and in
-// one of the queues of replication. Unlike ShardWait, the first shows a single overloaded shard, in proportion to that
-// shard's share of the node's requests.
+// TakeRequestWaits returns how long clients' requests have waited in the typical shard since the last call: in its
+// inbox, and in one of the queues of replication.
 func (st *Store) TakeRequestWaits() (inbox, replication time.Duration) {
-	inbox = st.takeMean(func(s *shard) *meanWait { return &s.waits.inbox })
-	replication = st.takeMean(func(s *shard) *meanWait { return &s.waits.replication })
+	inbox = st.takeTypical(func(s *shard) *meanWait { return &s.waits.inbox })
+	replication = st.takeTypical(func(s *shard) *meanWait { return &s.waits.replication })
 	return inbox, replication / admission.QueuesOfACommit
 }

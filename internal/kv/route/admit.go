@@ -98,7 +98,8 @@ func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 		}
 		nodes, _ = r.locate(c, room[:0])
 	}
-	err := ticket.Acquire(ctx, nodes)
+	var rangeRoom [2 * fewSubRequests]base.RangeID
+	err := ticket.Acquire(ctx, nodes, c.rangeIDs(rangeRoom[:0])...)
 	if err == nil {
 		c.ticket = ticket
 	}
@@ -134,6 +135,16 @@ func (r *Router) locate(c *Call, nodes []base.NodeID) (_ []base.NodeID, served b
 		}
 	}
 	return nodes, served
+}
+
+// rangeIDs appends the ids of the call's first ranges, as many as there is room for. A wider call is no payment.
+func (c *Call) rangeIDs(room []base.RangeID) []base.RangeID {
+	for _, entry := range c.ranges[:min(len(c.ranges), cap(room))] {
+		if entry != nil {
+			room = append(room, entry.ID)
+		}
+	}
+	return room
 }
 
 // wantEvery is how often a waiting call asks for its range's election to go ahead of others.

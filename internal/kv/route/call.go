@@ -123,14 +123,15 @@ func freeReply(reply *rpc.Reply) {
 
 // subRequest is one range's share of a call. It has one id at most: a copy with another id is another subRequest.
 type subRequest struct {
-	call      *Call
-	footprint rpc.Footprint
-	entry     *directory.Entry // by which it was cut
-	id        uint64           // zero unless it is in flight
-	due       time.Duration    // when to send it again, even if the directory has no news
-	pause     time.Duration
-	via       base.NodeID // the proxy of the copy in flight, or zero
-	done      bool
+	call       *Call
+	footprint  rpc.Footprint
+	entry      *directory.Entry // by which it was cut
+	id         uint64           // zero unless it is in flight
+	due        time.Duration    // when to send it again, even if the directory has no news
+	pause      time.Duration
+	answeredAt time.Duration // or zero; the table guards it
+	via        base.NodeID   // the proxy of the copy in flight, or zero
+	done       bool
 
 	first      bool // no copy has been sent before
 	nearby     bool // a replica near by is yet to be tried

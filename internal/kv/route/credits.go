@@ -1,11 +1,11 @@
 package route
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"regionfast/internal/base"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/rpc"
 )
@@ -18,6 +18,8 @@ const (
 	// hang up and connect again, so those beyond this number are refused.
 	maxLateReads = 64
 )
+
+var _ [rpc.Shards]int = [admission.Shards]int{} // the two must agree
 
 // ReturnCredits gives back the credits that Admit took. Do calls it, so only a call that is not sent after all needs it.
 func (c *Call) ReturnCredits() {
@@ -43,32 +45,41 @@ func (r *Router) reviewCredits(c *Call, now time.Duration) {
 		c.ReturnCredits()
 		return
 	}
-	late, onlySlow := r.unanswered(c)
-	if !c.lateCommit {
-		c.lateCommit = true
-		c.ticket.NoteCommit(late)
+	onlySlow := r.isOnlySlow(c)
+	if !c.lateCommit && onlySlow {
+		var room [fewSubRequests]admission.Share
+		c.ticket.NoteCommit(c.shares(room[:0], now))
 	}
+	c.lateCommit = true
 	if !onlySlow || now >= c.startedAt+resendAfter {
 		c.ReturnCredits()
 	}
 }
 
-// unanswered returns the leaseholders that have a call's requests and have not answered them. It also reports whether
-// that is all that the call waits for, and they all answer their pings.
-func (r *Router) unanswered(c *Call) (nodes []base.NodeID, onlySlow bool) {
+// isOnlySlow reports whether a call waits for nothing but leaseholders that have its requests and answer their pings.
+func (r *Router) isOnlySlow(c *Call) bool {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
-	onlySlow = !c.trouble
+	isHeldUp := func(l *subRequest) bool {
+		return !l.done && l.answeredAt == 0 && (l.id == 0 || !r.cfg.Answering(l.entry.Publisher))
+	}
+	return !c.trouble && !slices.ContainsFunc(c.subRequests, isHeldUp)
+}
+
+// shares appends how long each range has taken over a commit. Those that have not answered count until a time, unless
+// that is zero. A commit that has met a lock or a refusal has none.
+func (c *Call) shares(shares []admission.Share, until time.Duration) []admission.Share {
+	if c.table == nil {
+		return shares
+	}
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
 	for _, l := range c.subRequests {
-		if l.done || slices.ContainsFunc(c.answered, func(a answer) bool { return a.subRequest == l }) {
-			continue
-		}
-		onlySlow = onlySlow && l.id != 0 && r.cfg.Answering(l.entry.Publisher)
-		if l.id != 0 {
-			nodes = append(nodes, l.entry.Publisher.Node)
+		if at := cmp.Or(l.answeredAt, until); at != 0 && l.entry != nil && !c.trouble && !c.resent {
+			shares = append(shares, admission.Share{Node: l.entry.Publisher.Node, Range: l.entry.ID, Took: at - c.startedAt})
 		}
 	}
-	return nodes, onlySlow
+	return shares
 }
 
 // noteLateRead counts a transaction's first read once its client is about to give up, and refuses it if too many others
@@ -93,7 +104,8 @@ func (r *Router) endCall(c *Call) {
 	case c.BeforePrepares:
 		c.LeaveCredits()
 	case c.isSmallCommit() && !c.lateCommit:
-		c.ticket.ReleaseCommit(nil)
+		var room [fewSubRequests]admission.Share
+		c.ticket.ReleaseCommit(c.shares(room[:0], 0))
 		c.ticket = nil
 	default:
 		c.ReturnCredits()

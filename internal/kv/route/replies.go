@@ -58,8 +58,9 @@ func (d *decoder) free() {
 
 // Receive takes a message for host.ReplyPort.
 func (r *Router) Receive(from base.NodeID, message []byte) {
+	now := r.cfg.Host.Now()
 	if len(message) >= rpc.LargeReply {
-		r.largeRepliesAt.Store(from, r.cfg.Host.Now())
+		r.largeRepliesAt.Store(from, now)
 	}
 	d := decoders.Get().(*decoder)
 	defer d.free()
@@ -78,16 +79,16 @@ func (r *Router) Receive(from base.NodeID, message []byte) {
 			r.passOn(from, reply)
 		default:
 			if reply.IsNotice() {
-				r.largeRepliesAt.Store(from, r.cfg.Host.Now()+reply.Foreseen)
+				r.largeRepliesAt.Store(from, now+reply.Foreseen)
 			}
 			detachRows(reply, message)
-			r.wake(r.tables[reply.ID%tables].take(reply))
+			r.wake(r.tables[reply.ID%tables].take(reply, now))
 		}
 	}
 }
 
 // take gives a reply to the call that waits for it, if any does.
-func (t *table) take(reply *rpc.Reply) wakeUp {
+func (t *table) take(reply *rpc.Reply, now time.Duration) wakeUp {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := t.find(reply.ID)
@@ -103,6 +104,7 @@ func (t *table) take(reply *rpc.Reply) wakeUp {
 	}
 	c.answered = append(c.answered, a)
 	if reply.Status != rpc.Waiting {
+		s.request.answeredAt = now
 		t.remove(s)
 		c.inFlight--
 	}
