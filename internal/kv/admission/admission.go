@@ -35,8 +35,7 @@ const (
 	// MaxWait is how long after its arrival a transaction can still be admitted. It leaves the rest of the client's
 	// second for a commit across regions under full load, or for the three trips of one that is declined.
 	MaxWait = 300 * time.Millisecond
-	// While at most fewWaiters transactions wait at a limiter, they may wait for longWait. A few clients make no
-	// storm if they give up, and they are better served by a late answer than by an error. But see Limiter.SetLoginsQueue.
+	// Up to fewWaiters transactions that wait for credits are no crowd (see crowd.go), and may wait for longWait.
 	fewWaiters, longWait = 32, 5 * time.Second
 	// CreditLife is how long a call keeps its credits while it may be waiting for a lock or for an election. That costs
 	// no node anything, so it must not keep others out. A commit that is merely slow keeps them until it ends.

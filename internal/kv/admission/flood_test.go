@@ -59,16 +59,13 @@ func TestAPaymentOutwaitsAFloodThatKeepsItsCreditsForSeconds(t *testing.T) {
 					time.Sleep(2 * time.Second)
 					ticket.Release()
 				}
-				if ticket.IsBystander() {
-					t.Error("a transaction of the flood counts as a bystander")
-				}
 			})
 		}
 		time.Sleep(time.Second)
 		payment := g.NewTicket(nil)
 		payment.SetRole(2)
-		if err := payment.Enter(t.Context()); err != nil || !payment.IsBystander() {
-			t.Errorf("the payment got %v, and is a bystander: %t", err, payment.IsBystander())
+		if err := payment.Enter(t.Context()); err != nil || payment.IsInCrowd() {
+			t.Errorf("the payment got %v, and is in a crowd: %t", err, payment.IsInCrowd())
 		}
 	})
 }

@@ -25,7 +25,6 @@ type Limiter struct {
 	tripToExecutor atomic.Int64 // see SetTripToExecutor
 	expectsRetries atomic.Bool  // refusals is not empty
 	loginsQueue    atomic.Bool  // see SetLoginsQueue
-	refusedAt      atomic.Int64 // when a transaction was last refused, or zero
 
 	mu         sync.Mutex
 	own        account    // for all of this gateway's calls, wherever they go
@@ -44,9 +43,9 @@ type Limiter struct {
 
 	roles        map[uint64]*role // all that have logged in here
 	noRole       role             // of the tickets that name none
-	heaviest     *role            // which had the most credits when it last took one
 	busiest      *role            // which had the highest load when that last rose
 	waitingRoles int
+	places       Wait // that all waits take
 
 	heard heardStrays
 
@@ -102,7 +101,7 @@ func NewLimiter(self base.NodeID, h host.Host) *Limiter {
 	g.refusals.period = rememberFor
 	g.heard.firstTries.period = keepStraysFor
 	g.roles = map[uint64]*role{}
-	g.heaviest, g.busiest = &g.noRole, &g.noRole
+	g.busiest = &g.noRole
 	for i := range g.lanes {
 		g.lanes[i].limit = unlimited
 		g.lanes[i].scope = RowScope(uint64(i))
@@ -144,19 +143,6 @@ func (g *Limiter) Crowded() bool {
 	defer g.mu.Unlock()
 	return g.stats.AdmissionWaiting > fewWaiters
 }
-
-// Refusing reports whether a transaction has just been refused.
-func (g *Limiter) Refusing() bool {
-	at := time.Duration(g.refusedAt.Load())
-	return at != 0 && g.host.Now()-at < MaxWait
-}
-
-// SetLoginsQueue says whether new connections have to wait to log in. Pools are then short of connections, and those that
-// time out are not replaced soon. So even a few waiting transactions are refused before their clients would hang up.
-func (g *Limiter) SetLoginsQueue(queue bool) { g.loginsQueue.Store(queue) }
-
-// LoginsQueue returns what SetLoginsQueue was last told.
-func (g *Limiter) LoginsQueue() bool { return g.loginsQueue.Load() }
 
 // TakeGrant takes a node's word on how many calls this gateway may have under way there.
 //
@@ -282,7 +268,8 @@ func (g *Limiter) take(t *Ticket, now time.Duration) {
 	if !t.holdsOwn {
 		t.holdsOwn = true
 		g.own.inUse++
-		g.countCredit(t)
+		t.role.inUse++
+		g.noteLoad(t.role)
 		g.ownPeak = max(g.ownPeak, g.own.inUse)
 	}
 	for i := range t.needs {

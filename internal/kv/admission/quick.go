@@ -52,7 +52,7 @@ func (g *Limiter) affordsQuickRefusal(now time.Duration) bool {
 func (g *Limiter) trimQueue(joined *Ticket, now time.Duration) {
 	a := joined.waitsAt
 	q := a.waiting[a.waiting.indexOf(joined.role)]
-	if len(q) <= fewWaiters || now-q[0].firstTry < MaxWait || !g.affordsQuickRefusal(now) {
+	if len(q) <= fewWaiters || now-q[0].firstTry < MaxWait || !g.isCrowded(joined.role, now) || !g.affordsQuickRefusal(now) {
 		return
 	}
 	youngest := joined

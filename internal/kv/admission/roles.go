@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+	"time"
 )
 
 // One role's flood must not get another's payments refused. So a free credit goes to the waiting role that holds the
-// fewest, and only within a role to the oldest transaction. Each role also has its share of the long waits. A role that
+// fewest, and only within a role to the oldest transaction. Each role also has its share of the places for waits. A role that
 // is far less busy than another is not the cause of the overload, so all its transactions may wait for long.
 
 // maxSparedWaiters bounds those of one role, which may be a lesser flood.
@@ -17,6 +18,9 @@ const maxSparedWaiters = 8 * fewWaiters
 type role struct {
 	inUse   int // of the gateway's own credits
 	waiting int
+	places  Wait // that those take
+
+	crowdedUntil time.Duration
 }
 
 func (r *role) load() int { return r.inUse + r.waiting }
@@ -43,43 +47,6 @@ func (t *Ticket) SetRole(id uint64) {
 		g.roles[id] = new(role)
 	}
 	t.role = g.roles[id]
-}
-
-// IsBystander reports whether the ticket's role was far less busy than another when it last took credits.
-func (t *Ticket) IsBystander() bool { return t.bystander }
-
-// countCredit follows a ticket's taking one of the gateway's own credits.
-func (g *Limiter) countCredit(t *Ticket) {
-	t.role.inUse++
-	g.noteLoad(t.role)
-	if t.role.inUse > g.heaviest.inUse {
-		g.heaviest = t.role
-	}
-	t.bystander = t.role != g.heaviest && t.role.inUse <= fewWaiters && 2*g.heaviest.inUse > g.own.inUse || g.isSpared(t.role)
-}
-
-func (g *Limiter) beginWait(r *role) {
-	g.stats.AdmissionWaits++
-	g.stats.AdmissionWaiting++
-	r.waiting++
-	g.noteLoad(r)
-	if r.waiting == 1 {
-		g.waitingRoles++
-	}
-}
-
-func (g *Limiter) endWait(r *role) {
-	g.stats.AdmissionWaiting--
-	r.waiting--
-	if r.waiting == 0 {
-		g.waitingRoles--
-	}
-}
-
-// hasFewWaiters reports whether a role's waiting transactions may wait for longWait.
-func (g *Limiter) hasFewWaiters(r *role) bool {
-	few := g.stats.AdmissionWaiting <= fewWaiters || r.waiting <= fewWaiters/g.waitingRoles
-	return few && !g.LoginsQueue() || g.isSpared(r)
 }
 
 // queues is the tickets that wait at one account, in a queue for each role that has any.

@@ -35,7 +35,6 @@ type Ticket struct {
 	holdsOwn, holdsNeeds bool
 	dismissed            bool     // its wait has been ended by a quick refusal
 	refusedBy            Scope    // see RefusedBy
-	bystander            bool     // see IsBystander
 	passed               int      // how many accounts have let it through: the gateway's own first, and then needs
 	waitsAt              *account // or nil
 	place                int      // in that account's queue
@@ -154,7 +153,9 @@ func (t *Ticket) wait(ctx context.Context) error {
 
 	g.mu.Lock()
 	deadline := began + admitWithin(g.delay) - t.waited
-	g.beginWait(t.role)
+	g.stats.AdmissionWaits++
+	g.stats.AdmissionWaiting++
+	g.beginWait(t.role, ForCredits)
 	t.dismissed = false
 	if !g.advance(t, began) {
 		g.trimQueue(t, began)
@@ -162,7 +163,7 @@ func (t *Ticket) wait(ctx context.Context) error {
 	now := began
 	for t.waitsAt != nil && ctx.Err() == nil {
 		if now >= deadline {
-			if !g.hasFewWaiters(t.role) || now >= lastDeadline {
+			if g.isCrowded(t.role, now) || now >= lastDeadline {
 				break
 			}
 			deadline = min(now+MaxWait, lastDeadline)
@@ -172,9 +173,12 @@ func (t *Ticket) wait(ctx context.Context) error {
 		now = g.host.Now()
 		g.mu.Lock()
 	}
-	g.endWait(t.role)
+	g.stats.AdmissionWaiting--
+	g.endWait(t.role, ForCredits)
 	t.holding = t.waitsAt == nil && !t.dismissed
+	quick := t.dismissed
 	if t.waitsAt != nil {
+		quick = t.waitsAt != &g.own && g.affordsQuickRefusal(now)
 		t.leaveQueue()
 	}
 	delay := g.delay
@@ -187,10 +191,9 @@ func (t *Ticket) wait(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if t.dismissed {
+	if quick {
 		return ErrRefused
 	}
-	g.refusedAt.Store(int64(now))
 	if err := host.Sleep(ctx, g.host, refusalPause(t.waited, delay)); err != nil {
 		return err
 	}

@@ -18,12 +18,6 @@ import (
 )
 
 const (
-	// maxLongWaiters is how many calls may wait out a whole failover. While there are more, each is refused after
-	// admission.MaxWait. A few waiting clients are best served by an answer, however late. Thousands would time out and
-	// connect again, at ten times the cost of a refusal.
-	maxLongWaiters = 256
-	// crowdLasts is for how long after that they are refused all the same. The others are back within it.
-	crowdLasts = time.Second
 	// A call that waits for a leaseholder looks at the directory this often, and less often for each other such call.
 	// All together then look at most 5,000 times a second, and each once more when it can be refused.
 	lookForLeaseholder, lookPerWaiter = 10 * time.Millisecond, 200 * time.Microsecond
@@ -60,7 +54,7 @@ func (r *Router) Enter(ctx context.Context, ticket *admission.Ticket, signal hos
 	}
 	starts := ticket.RecallRanges()
 	if len(starts) == 0 {
-		return r.overloaded(ticket.Enter(ctx))
+		return r.overloaded(ticket, ticket.Enter(ctx))
 	}
 	probe.Hit("a retry waits for its leaseholders before it runs")
 	c := NewCall(rpc.Prepare)
@@ -86,6 +80,7 @@ func Overloaded(err error) error {
 }
 
 func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) error {
+	c.client = ticket
 	if !ticket.Admitted() && (c.Kind == rpc.Get || c.Kind == rpc.Scan) {
 		c.refusableAt = r.cfg.Host.Now() + admission.AnswerWithin - min(ticket.Waited(), admission.MaxWait)
 	}
@@ -103,13 +98,10 @@ func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 	if err == nil {
 		c.ticket = ticket
 	}
-	if ticket.IsBystander() { // the crowd of late reads is another role's
-		c.refusableAt = 0
-	}
 	if c.Repeatable && c.isSmallCommit() {
 		c.abandonableAt = r.cfg.Host.Now() + admission.AnswerWithin - ticket.Age()
 	}
-	return r.overloaded(err)
+	return r.overloaded(ticket, err)
 }
 
 // locate appends the distinct leaseholders of a call's ranges to nodes, and reports whether every range has one that
@@ -159,6 +151,8 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 	ticket.NoteDelay()
 	r.awaiting.Add(1)
 	defer r.awaiting.Add(-1)
+	ticket.BeginWait(admission.ForLeaseholder)
+	defer ticket.EndWait(admission.ForLeaseholder)
 	began := r.cfg.Host.Now()
 	var room [2 * fewSubRequests]base.NodeID
 	var wantAt time.Duration
@@ -166,10 +160,8 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 		if r.turnsClientsAway() {
 			return errCutOff
 		}
-		waiters := r.awaiting.Load()
-		crowded := r.isCrowded(waiters, began+waited)
 		// An admitted transaction is not refused, because its work so far would be wasted.
-		if waited >= admission.MaxWait && crowded && !ticket.Admitted() {
+		if waited >= admission.MaxWait && !ticket.Admitted() && ticket.IsInCrowd() {
 			return r.refusal("a range that it needs has no leaseholder yet, and many transactions wait already")
 		}
 		// A lease that its holder has given up is as a rule being transferred, which needs no reminder.
@@ -177,7 +169,7 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 			r.cfg.Wanted(e.Descriptor)
 			wantAt = waited + wantEvery
 		}
-		pause := lookForLeaseholder + time.Duration(waiters)*lookPerWaiter
+		pause := lookForLeaseholder + time.Duration(r.awaiting.Load())*lookPerWaiter
 		if waited < admission.MaxWait {
 			pause = min(pause, admission.MaxWait-waited)
 		}
@@ -201,34 +193,23 @@ func (r *Router) stillUnserved(c *Call) bool {
 	return c.news == r.cfg.Directory.News() && c.unserved != nil && !r.cfg.Answering(c.unserved.Publisher)
 }
 
-// isCrowded reports whether too many calls wait for leaseholders, or lately have. Refusals alone soon bring their
-// number down to the limit, and those that were left would then all outlast their clients. While logins queue, any number
-// is too many: the calls hold connections that the transactions of healthy ranges are waiting for.
-func (r *Router) isCrowded(waiters int64, now time.Duration) bool {
-	if waiters > maxLongWaiters {
-		r.crowdedUntil.Store(int64(now + crowdLasts))
+// overloaded turns the limiter's refusal of a ticket into the client's error.
+func (r *Router) overloaded(ticket *admission.Ticket, err error) error {
+	if !errors.Is(err, admission.ErrRefused) {
+		return err
 	}
-	return now < time.Duration(r.crowdedUntil.Load()) || r.cfg.Limiter.LoginsQueue()
+	return r.refusal(fmt.Sprintf("%v is busy, and many transactions wait for it already", ticket.RefusedBy()))
 }
 
-// overloaded is Overloaded, but sends clients elsewhere if they should not come back: from a node that is cut off (see
-// refusal), or that has several nodes' share of them, as the first one does of a region that returns.
-func (r *Router) overloaded(err error) error {
+// refusal is the error for a call that is given up because too many others are waiting too. Clients answer "overloaded"
+// by coming back to the same node. So they are sent elsewhere from a node that is cut off, or that has several nodes'
+// share of them, as the first one does of a region that returns. A commit that has been sent then ends as ambiguous.
+func (r *Router) refusal(why string) error {
 	switch {
-	case !errors.Is(err, admission.ErrRefused):
 	case r.cfg.CutOff():
 		return errCutOff
 	case r.cfg.Shorthanded != nil && r.cfg.Shorthanded():
 		return kv.ErrShorthanded
-	}
-	return Overloaded(err)
-}
-
-// refusal is the error for a call that is given up because too many others are waiting too. Clients answer "overloaded"
-// by coming back to the same node, so a node that is cut off says that instead, and they go to another.
-func (r *Router) refusal(why string) error {
-	if r.cfg.CutOff() {
-		return errCutOff
 	}
 	return fmt.Errorf("%w: %s", kv.ErrOverloaded, why)
 }

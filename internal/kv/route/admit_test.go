@@ -116,7 +116,7 @@ func TestNoneOfABurstWithoutALeaseholderOutwaitsItsClient(t *testing.T) {
 		r := gateway(2, false)
 		began := time.Now()
 		var calls sync.WaitGroup
-		for i := range 2 * maxLongWaiters {
+		for i := range 2 * 256 {
 			calls.Go(func() {
 				time.Sleep(time.Duration(i) * 100 * time.Microsecond)
 				request := rpc.Request{Kind: rpc.Prepare, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: "a"}}}}

@@ -43,10 +43,11 @@ type Call struct {
 	news   uint64             // the directory's, when it was last looked at
 
 	ticket        *admission.Ticket // holds the call's credits, from Admit until they are returned
+	client        *admission.Ticket // that Admit was given, with or without credits
 	unserved      *directory.Entry  // a range that Admit last found without a leaseholder
 	abandonableAt time.Duration     // from when a Repeatable commit is late, or zero
 	refusableAt   time.Duration     // from when a transaction's first read is late, or zero
-	lateRead      bool              // it counts against maxLateReads
+	lateRead      bool              // it is counted as an admission.ForLateRead
 	lateCommit    bool              // the limiter has been told that it is late
 
 	ctx         context.Context

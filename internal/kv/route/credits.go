@@ -10,14 +10,8 @@ import (
 	"regionfast/internal/kv/rpc"
 )
 
-const (
-	// smallCommit is the most keys of a commit that is expected to take one round. A bulk load takes longer.
-	smallCommit = 64
-	// maxLateReads is how many transactions may stay in a first read that has outlasted admission.AnswerWithin. When
-	// a region is lost, thousands of reads wait for rows that undecided transactions hold. Their clients would all
-	// hang up and connect again, so those beyond this number are refused.
-	maxLateReads = 64
-)
+// smallCommit is the most keys of a commit that is expected to take one round. A bulk load takes longer.
+const smallCommit = 64
 
 var _ [rpc.Shards]int = [admission.Shards]int{} // the two must agree
 
@@ -82,16 +76,16 @@ func (c *Call) shares(shares []admission.Share, until time.Duration) []admission
 	return shares
 }
 
-// noteLateRead counts a transaction's first read once its client is about to give up, and refuses it if too many others
-// are in that state, or are being refused.
+// noteLateRead counts a transaction's first read once its client is about to give up, and refuses it in a crowd. When a
+// region is lost, thousands of reads wait for rows that undecided transactions hold.
 func (r *Router) noteLateRead(c *Call, now time.Duration) error {
 	if c.refusableAt == 0 || now < c.refusableAt {
 		return nil
 	}
 	c.refusableAt = 0
 	c.lateRead = true
-	crowded := r.lateReads.Add(1) > maxLateReads || r.turnsClientsAway()
-	if crowded || c.Kind == rpc.Get && (r.cfg.Limiter.Refusing() || r.isCrowded(0, now)) {
+	c.client.BeginWait(admission.ForLateRead)
+	if c.client.IsInCrowd() || r.turnsClientsAway() {
 		return r.refusal(fmt.Sprintf("this read has waited for %v, and many others have too", admission.AnswerWithin))
 	}
 	return nil
@@ -112,6 +106,6 @@ func (r *Router) endCall(c *Call) {
 	}
 	if c.lateRead {
 		c.lateRead = false
-		r.lateReads.Add(-1)
+		c.client.EndWait(admission.ForLateRead)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/admission"
 )
 
 // A node that is cut off from the other regions can commit nothing, and its leases are about to end. Its clients find that
@@ -30,7 +31,7 @@ func (r *Router) TurnsClientsAwayWith(waiting int) bool {
 	if now >= time.Duration(r.turnsAwayUntil.Load()) && r.awaiting.Load()+int64(r.cfg.Limiter.Clients()+waiting) < busyClients {
 		return false
 	}
-	r.turnsAwayUntil.Store(int64(now + crowdLasts))
+	r.turnsAwayUntil.Store(int64(now + admission.CrowdLasts))
 	return true
 }
 
@@ -47,7 +48,7 @@ func (r *Router) giveUpInDoubt(c *Call, now time.Duration) error {
 	awaitsElection := func(l *subRequest) bool {
 		return !l.done && l.entry != nil && !r.cfg.Answering(l.entry.Publisher)
 	}
-	if slices.ContainsFunc(c.subRequests, awaitsElection) && r.isCrowded(0, now) {
+	if slices.ContainsFunc(c.subRequests, awaitsElection) && c.client.IsInCrowd() {
 		return r.refusal("a leaseholder that it needs has stopped answering, and many transactions wait already")
 	}
 	return nil

@@ -80,9 +80,7 @@ type Router struct {
 	stalled atomic.Int64  // calls
 
 	awaiting       atomic.Int64 // calls that Admit holds until their ranges have leaseholders
-	crowdedUntil   atomic.Int64 // see isCrowded
 	turnsAwayUntil atomic.Int64 // see turnsClientsAway
-	lateReads      atomic.Int64 // see maxLateReads
 
 	largeRepliesAt sync.Map // by node, when its last large reply came, or is due
 
