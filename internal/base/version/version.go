@@ -38,6 +38,9 @@ const LoansAbroad Version = 26
 // LegsInPings has a ping name the leg of its sender's run: see package fork.
 const LegsInPings Version = 26
 
+// AnsweredGreetings has a node answer a greeting that comes by a detour which it does not need itself.
+const AnsweredGreetings Version = 26
+
 // Config is what a Gate needs.
 type Config struct {
 	Stored Version // the highest that Store has been given

@@ -10,10 +10,11 @@
 //
 // A link that passes pings but no data (see package health) is broken too.
 //
-// The greetings begin when a ping's answer is overdue, and the way then stands by until the peer stops counting as
+// The greetings begin when a ping's answer is late, and the way then stands by until the peer stops counting as
 // live. So there is no moment at which a node behind one broken link counts as dead, and loses its sessions' locks.
+// The other end may have noticed nothing yet, so it answers such a greeting.
 //
-// A node that nobody reaches is not greeted, so a dead one costs nothing. Support, time and Raft never take a
+// Once nobody reaches a node it is not greeted, so a dead one costs nothing. Support, time and Raft never take a
 // detour: they need only a majority, and a lease should go where there is one.
 package detour
 
@@ -28,6 +29,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/liveness"
 )
 
@@ -35,6 +37,8 @@ const (
 	greetEvery = 200 * time.Millisecond
 	// silence is how long a way is used after the last greeting came by it: about what a ping is given.
 	silence = 1500 * time.Millisecond
+	// mostScouts bounds the nodes through which a failing peer is greeted at once.
+	mostScouts = 4
 	// greetingsPerRound bounds those that a node sends to passive peers, and those that it gets from them. In a larger
 	// cluster they take turns. A slow node is missed by all others, and their greetings would keep it slow.
 	greetingsPerRound = 50
@@ -52,6 +56,8 @@ type Config struct {
 	Deliver host.Receiver
 
 	Congested func() bool // if not nil, no passive peer is greeted while it holds
+
+	Allows func(version.Version) bool // as in version.Gate
 }
 
 // Network is a host.Network that takes a detour where it has to. It is safe for concurrent use.
@@ -60,7 +66,9 @@ type Network struct {
 	mu   sync.Mutex // orders the changes of ways
 	ways atomic.Pointer[map[base.NodeID]way]
 
-	rounds int // of greetings, so far; only their task uses it
+	// Only the task that greets uses these.
+	rounds int                  // so far
+	sought map[base.NodeID]bool // the failing peers that have been greeted
 }
 
 type way struct {
@@ -70,17 +78,6 @@ type way struct {
 	asked   bool // the other end has found the link broken, which this one may not have
 	standby bool // it is not to be used while the other end is live
 	until   time.Duration
-}
-
-// greeting keeps a way open.
-type greeting struct {
-	Gossip liveness.Gossip
-	Rounds int // how many will pass without one, before the next
-}
-
-func (g *greeting) Code(c *codec.Coder) {
-	g.Gossip.Code(c)
-	codec.Uint(c, &g.Rounds)
 }
 
 // Envelope is a message on host.DetourPort. One whose own port is that too holds a greeting.
@@ -103,7 +100,7 @@ func (e *Envelope) Code(c *codec.Coder) {
 
 // New returns a network that knows of no detour yet.
 func New(cfg Config) *Network {
-	n := &Network{cfg: cfg}
+	n := &Network{cfg: cfg, sought: map[base.NodeID]bool{}}
 	n.ways.Store(&map[base.NodeID]way{})
 	return n
 }
@@ -174,15 +171,7 @@ func (n *Network) Receive(from base.Process, message []byte) {
 	case e.Port != host.DetourPort:
 		n.cfg.Deliver(e.From, e.Port, e.Body)
 	case codec.Decode(e.Body, &g) == nil:
-		gossip := g.Gossip
-		lasts := silence + 2*time.Duration(g.Rounds)*greetEvery
-		n.update(func(ways map[base.NodeID]way) {
-			asked := slices.Contains(gossip.Health.BrokenLinks, n.cfg.Self.Node)
-			ways[e.From.Node] = way{
-				via: from.Node, run: e.From.Incarnation, gossip: &gossip, asked: asked, until: n.cfg.Host.Now() + lasts,
-			}
-		})
-		n.cfg.Heard(e.From, gossip)
+		n.takeGreeting(e.From, from.Node, g)
 	}
 }
 
@@ -198,78 +187,11 @@ func (n *Network) update(change func(map[base.NodeID]way)) {
 	direct := func(node base.NodeID) bool { return peers[node].Live && !slices.Contains(broken, node) }
 	for to, w := range ways {
 		w.standby = direct(to) && !w.asked
-		if w.standby && !isFailing(peers[to]) || !direct(w.via) || now > w.until {
+		if w.standby && !peers[to].Failing || !direct(w.via) || now > w.until {
 			delete(ways, to)
 		} else {
 			ways[to] = w
 		}
 	}
 	n.ways.Store(&ways)
-}
-
-// isFailing reports whether a live peer is to be greeted already. A slow node is overdue for everyone, so only the few
-// that watch it do that.
-func isFailing(peer liveness.Peer) bool { return peer.Overdue && peer.Watched }
-
-func (n *Network) greet() {
-	n.update(func(map[base.NodeID]way) {})
-	vias := shortestWays(n.cfg.Self.Node, n.cfg.View().Peers, n.cfg.Broken())
-	for to, w := range *n.ways.Load() {
-		if vias[to] == 0 { // gossip names only nodes that have replicas, and a gateway need have none
-			vias[to] = w.via
-		}
-	}
-	if len(vias) == 0 {
-		return
-	}
-	n.rounds++
-	peers := n.cfg.View().Peers
-	turns := 1 + (len(peers)-1)/greetingsPerRound
-	congested := n.cfg.Congested != nil && n.cfg.Congested()
-	g := greeting{Gossip: n.cfg.Gossip()}
-	for _, to := range slices.Sorted(maps.Keys(vias)) {
-		switch {
-		case peers[to].Active:
-			g.Rounds = 0
-		case !congested && (int(to+n.cfg.Self.Node)+n.rounds)%turns == 0:
-			g.Rounds = turns - 1
-		default:
-			continue
-		}
-		n.sendVia(vias[to], &Envelope{n.cfg.Self, to, host.Control, host.DetourPort, codec.Append(nil, &g)})
-	}
-}
-
-// shortestWays returns, for each peer that does not answer but that another reaches, the best of those others.
-func shortestWays(self base.NodeID, peers map[base.NodeID]liveness.Peer, broken []base.NodeID) map[base.NodeID]base.NodeID {
-	vias := map[base.NodeID]base.NodeID{}
-	trips := map[base.NodeID]time.Duration{}
-	for node, peer := range peers {
-		if (!peer.Live || isFailing(peer) || slices.Contains(broken, node)) && node != self {
-			trips[node] = time.Hour
-		}
-	}
-	if len(trips) == 0 {
-		return vias
-	}
-	for via, peer := range peers {
-		if slices.Contains(broken, via) {
-			continue
-		}
-		for _, link := range peer.Gossip.Links {
-			if slices.Contains(peer.Gossip.Health.BrokenLinks, link.Node) {
-				continue
-			}
-			best, cut := trips[link.Node]
-			trip := peer.RoundTrip + link.RoundTrip
-			if peer.Overdue { // the link to it may have failed too
-				trip += time.Minute
-			}
-			if peer.Live && cut && (trip < best || trip == best && via < vias[link.Node]) {
-				vias[link.Node] = via
-				trips[link.Node] = trip
-			}
-		}
-	}
-	return vias
 }

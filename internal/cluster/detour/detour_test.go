@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/version"
 	"regionfast/internal/cluster/detour"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/sim/world"
@@ -30,6 +31,7 @@ func TestANodeThatMissesMostPeersGreetsThemSlowly(t *testing.T) {
 		p := w.Start(self, world.USEast)
 		n := detour.New(detour.Config{
 			Self: p.ID(), Host: p, Direct: p, View: func() *liveness.View { return view },
+			Allows: func(version.Version) bool { return true },
 			Broken: func() []base.NodeID { return nil },
 			Gossip: func() liveness.Gossip { return liveness.Gossip{} }, Heard: func(base.Process, liveness.Gossip) {},
 		})

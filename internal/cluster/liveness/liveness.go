@@ -53,6 +53,7 @@ type Peer struct {
 	Live        bool          // it answers
 	Active      bool          // it shares ranges with this node
 	Overdue     bool          // its answer to a ping is late, so it may be about to count as dead
+	Failing     bool          // it is live, but so late that a detour to it should stand by
 	Shaky       bool          // it keeps losing this node's support, so no lease should go to it yet: see flaps.go
 	Watched     bool          // it is pinged often, so that Queueing is fresh
 	LastLive    time.Duration // on the host's clock
@@ -259,6 +260,10 @@ func (t *Tracker) tick() {
 		if overdue := p.askedAt != 0 && now-p.askedAt > overdueAfter+p.RoundTrip; overdue != p.Overdue {
 			p.Overdue = overdue
 			t.pressing = t.pressing || p.Watched
+			t.note(p)
+		}
+		if failing := p.isFailing(now); failing != p.Failing {
+			p.Failing = failing
 			t.note(p)
 		}
 		if shaky := p.flaps.onProbation(now, p.sharing > 0 && p.Given == 0); shaky != p.Shaky {

@@ -31,6 +31,9 @@ const (
 	// overdueAfter is how long it may take before gateways hold their calls to that node back. A mistake costs little,
 	// as those calls would have waited for the node anyway.
 	overdueAfter = 200 * time.Millisecond
+	// failingAfter is how long a passive peer's answer may take before a detour to it is looked for. That leaves time to
+	// find one, and most stalls of a slow node are shorter.
+	failingAfter = 450 * time.Millisecond
 	// passivePeersPerTick spreads a round of 1,000 over half a second.
 	passivePeersPerTick = 50
 	// A ping to a peer that is not live mostly needs a new connection, which costs ten times as much. Beyond
@@ -142,6 +145,11 @@ func (t *Tracker) pingAll(gossip Gossip, now time.Duration) {
 func (p *peer) isDue(now, interval, betweenChecks time.Duration) bool {
 	needsCheck := p.rumoured && p.Live && now >= max(p.pingedAt+pingWhenSuspected, p.checkedAt+betweenChecks)
 	return p.atOnce || needsCheck || now >= p.pingedAt+interval
+}
+
+// isFailing gives Peer.Failing. A slow node is overdue for everyone, so only the few that watch it act on that.
+func (p *peer) isFailing(now time.Duration) bool {
+	return p.Live && p.Overdue && (p.Watched || now-p.askedAt > failingAfter)
 }
 
 func (t *Tracker) ping(p *peer, gossip Gossip, now time.Duration) {

@@ -8,8 +8,16 @@
 
 **Fix.** Greetings begin when a watched peer's ping is overdue, about a second earlier. The way stands by, and comes into use with the view in which the peer is no longer live.
 
-**Cost.** Five small messages a second to each watched peer that is overdue.
+That mended only clusters of up to ten nodes, in which all watch each other. In the simulator, among 15 and 25 nodes, 35 of 36 stories of five cuts still lost a lock. It took three more rules, after which none of the 36 did.
 
-**What is left.** By reading, two nodes that do not watch each other still have the gap, as does a node with no replicas, since no gossip names a way to it. In a cluster of up to ten nodes, all watch each other.
+- A passive peer is greeted once its answer is 450 ms late, and the first time out of turn. A slow node is late for everybody, so 200 ms would have added to its load at every stall.
+- Those greetings go through four nodes, from the nearest to the farthest. No gossip names a node without replicas, and when a link between regions fails, the shortest way by gossip is a neighbour whose link has failed too.
+- The other end answers. It may not have pinged for many seconds, and so would not have greeted by itself. The answer needs version 26.
 
-**Tests.** `TestOneBrokenLinkTakesNoLock`.
+We rejected a pause before a gateway's locks are released, since every real death would pay it.
+
+**Cost.** Up to 20 small messages a second to each late peer, for under a second, and as many answers.
+
+**What is left.** A node that counts itself as congested greets no passive peer. Before `finalize`, greetings are not answered.
+
+**Tests.** `TestOneBrokenLinkTakesNoLock`, and those of `sim/passivelinks_test.go`.
