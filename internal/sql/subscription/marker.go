@@ -73,7 +73,9 @@ func (c *copier) markSnapshot(ctx context.Context) (marker, error) {
 	if err != nil {
 		return marker{}, err
 	}
-	_, err = c.from.query(ctx, "SELECT") // the snapshot is alive, so the source has not been put back in between
+	// If the snapshot is alive, the source has not been put back in between. The query differs from that of a keeper of
+	// the snapshot, so that pg_stat_activity at the source tells the two apart.
+	_, err = c.from.query(ctx, "SELECT true AS marked")
 	return m, sourceError(ctx, "could not query the publisher", err)
 }
 
