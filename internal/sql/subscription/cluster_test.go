@@ -78,7 +78,8 @@ func (d database) await(condition string) {
 		if answer == "t" {
 			return
 		} else if time.Since(began) > awaitFor {
-			d.t.Fatalf("never true: %s (%v)\n%s", condition, err, d.must("TABLE regionfast.subscriptions"))
+			subscriptions, _ := d.try("TABLE regionfast.subscriptions") // which PostgreSQL does not have
+			d.t.Fatalf("never true: %s (%v)\n%s", condition, err, subscriptions)
 		}
 	}
 }
