@@ -17,7 +17,7 @@ import (
 
 // startPrometheus has a real Prometheus scrape a node, and returns its address.
 func startPrometheus(t *testing.T, program string, n *testNode) string {
-	dir, address := t.TempDir(), freshAddress()+":19090"
+	dir, address := t.TempDir(), freshAddress(t)+":19090"
 	config := fmt.Sprintf(`{global: {scrape_interval: 1s},
 		scrape_configs: [{job_name: regionfast, static_configs: [{targets: [%q]}]}]}`, n.HTTP)
 	ok(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(strings.ReplaceAll(config, "\t", " ")), 0o600))

@@ -3,15 +3,18 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -79,19 +82,28 @@ type testNode struct {
 }
 
 var (
-	firstAddress   = rand.Int64N(1 << 30) // so that two runs seldom meet
+	firstAddress   = rand.Int64N(1 << 30)
 	addressesTaken atomic.Int64
 )
 
-// freshAddress returns a loopback address that no other node of this run has had.
-func freshAddress() string {
-	n := firstAddress + addressesTaken.Add(1)
-	return fmt.Sprintf("127.%d.%d.%d", 200+n/250/256%50, n/250%256, 1+n%250)
+// freshAddress returns a loopback address that no other node of this process has had. Until the test ends, it holds a
+// port there, which keeps the tests of other processes away.
+func freshAddress(t *testing.T) string {
+	for {
+		n := firstAddress + addressesTaken.Add(1)
+		ip := fmt.Sprintf("127.%d.%d.%d", 200+n/250/256%50, n/250%256, 1+n%250)
+		claim, err := net.ListenPacket("udp", ip+":17399")
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			ok(t, err)
+			t.Cleanup(func() { claim.Close() })
+			return ip
+		}
+	}
 }
 
 func newTestNode(t *testing.T, region string) *testNode {
 	slowtest.Skip(t)
-	dir, ip := t.TempDir(), freshAddress()
+	dir, ip := t.TempDir(), freshAddress(t)
 	n := &testNode{t: t, ip: ip, logged: &logBuffer{}}
 	n.Config = Config{
 		Data: filepath.Join(dir, "data"), SyncStampDir: filepath.Join(dir, "witness"), Region: region, Memory: 128 << 20,
