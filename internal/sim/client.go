@@ -139,6 +139,7 @@ func (s *session) runUntilSettled(o *order) error {
 	ships := o.ships && policy.Mode == kvrun.Speculative
 	if o.limited {
 		s.queueing = &kv.Queueing{CanShip: func() bool { return ships && !policy.Shipped }, OneShot: o.whole}
+		s.queueing.Deadline.Now = s.process.Now
 	}
 	s.begin()
 	var next kvrun.Decision
@@ -187,22 +188,18 @@ func (s *session) runIn(o *order, mode kvrun.Mode, decided kvrun.Decision) kvrun
 	if mode.MaySpeculate() {
 		s.offer = &kv.Speculation{Start: s.startSpeculating, Corrections: decided.Corrections}
 	}
-	queueing := cmp.Or(s.queueing, new(kv.Queueing))
-	began, spent := s.c.Now(), queueing.Spent
+	queueing := cmp.Or(s.queueing, &kv.Queueing{Deadline: kv.Deadline{Now: s.process.Now}})
+	queueing.Deadline.BeginRun()
 	err := s.run(o, mode.Assumes())
-	return kvrun.Failure{
-		Err: err, Provisional: s.record.Guessed, Speculated: s.speculated, Keyed: o.key != "",
-		Took: s.c.Now() - began, SpentBefore: spent, Queueing: *queueing,
-	}
+	failure := kvrun.Failure{Err: err, Provisional: s.record.Guessed, Speculated: s.speculated, Keyed: o.key != ""}
+	failure.Lose(queueing)
+	return failure
 }
 
 // decide asks a policy what follows a failure, and readies the session for the next run if there is one.
 func (s *session) decide(policy *kvrun.Policy, failure kvrun.Failure) kvrun.Decision {
 	next := policy.Next(failure)
 	s.retry = s.txn.ID()
-	if s.queueing != nil {
-		s.queueing.Spent = next.Spent
-	}
 	if next.MaxPause > 0 {
 		_ = host.Sleep(s.ctx, s.process, s.c.upTo(next.MaxPause)) // the next run notices a cancellation
 	}
@@ -330,7 +327,7 @@ func (s *session) run(o *order, guess bool) error {
 	allowed := func(e error) bool { return errors.Is(err, e) }
 	tooLarge := o.large && errors.Is(err, kv.ErrTooLarge)
 	overloaded := c.cores > 0 && errors.Is(err, kv.ErrOverloaded) // where work costs nothing, there is always room
-	crowdedOut := errors.Is(err, kv.ErrCrowded) && s.queueing != nil && (o.inCrowd || s.queueing.Spent > kv.MaxQueueing/2)
+	crowdedOut := errors.Is(err, kv.ErrCrowded) && s.queueing != nil && (o.inCrowd || s.queueing.Deadline.Spent() > kv.MaxQueueing/2)
 	unexpected := err != nil && !tooLarge && !overloaded && !crowdedOut && !slices.ContainsFunc(expected, allowed)
 	if unexpected || errors.Is(err, kv.ErrWrongAssumption) && !t.Guessed {
 		c.fail("an unexpected error: %v", t)

@@ -43,14 +43,24 @@ type shipment struct {
 	forsworn bool  // its gateway has been told that it has not committed
 	err      error // for the client
 
-	contended bool // see kv.GroupMember
-	mayReturn bool // see kv.Exactness
+	spent     time.Duration // see kv.Deadline
+	contended bool          // see kv.GroupMember
+	mayReturn bool          // see kv.Exactness
 }
 
 // ship reports whether an order has come to its end at the executor, and with what error.
 func (s *session) ship(o *order, mayReturn bool) (done bool, err error) {
 	c := s.c
 	sent := &shipment{order: o, at: c.Now(), mayReturn: mayReturn}
+	if deadline := s.queueing.Bound(); deadline != nil {
+		deadline.BeginRun()
+		deadline.Adopt(o.queuedFor)
+		sent.spent = deadline.Spent()
+		defer func() {
+			deadline.LoseRun()
+			deadline.Adopt(sent.spent)
+		}()
+	}
 	c.shipments = append(c.shipments, sent)
 	_, err = s.groups.Ship(s.ctx, binary.AppendUvarint(nil, uint64(len(c.shipments)-1)))
 	if err == nil {
@@ -85,7 +95,9 @@ func (s *session) runAsMember(sent *shipment, member kv.GroupMember) error {
 	s.offer = &kv.Speculation{Start: func() bool { return true }, Member: member}
 	s.exactness.MayReturn = sent.mayReturn
 	if sent.order.limited {
-		s.queueing = &kv.Queueing{Spent: sent.order.queuedFor}
+		s.queueing = &kv.Queueing{Deadline: kv.Deadline{Now: s.process.Now}}
+		s.queueing.Deadline.Adopt(sent.spent)
+		defer func() { sent.spent = s.queueing.Deadline.Spent() }()
 	}
 	for {
 		sent.written = true

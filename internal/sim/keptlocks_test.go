@@ -82,7 +82,7 @@ func TestReadsBesideAHiddenLockAreOfOneState(t *testing.T) {
 			return nil
 		}
 		k := &call{session: session{c: c, ctx: t.Context(), process: gateway.process, db: gateway.DB(), views: gateway.views}}
-		k.queueing = &kv.Queueing{OneShot: true}
+		k.queueing = &kv.Queueing{OneShot: true, Deadline: kv.Deadline{Now: k.process.Now}}
 		k.process.Go(func() {
 			k.err = k.run(&order{whole: true, prompt: true, statements: []statement{
 				hasLostRace, doing(kv.Op{Key: "a0"}), pausing(12 * second), doing(kv.Op{Key: "a1"}), goingOn,

@@ -195,13 +195,11 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 	}
 	awaited.waiters = append(awaited.waiters, m)
 	var err error
-	m.moves -= awaited.moves
+	m.deadline.NoteWork()
+	moves := awaited.moves
 	probedAt := x.cfg.Host.Now()
 	for !awaited.happened && err == nil {
-		if m.hasQueuedTooLong(m.moves + awaited.moves) {
-			err = kv.ErrCrowded
-			break
-		} else if now := x.cfg.Host.Now(); now-probedAt >= maxSharersWait {
+		if now := x.cfg.Host.Now(); now-probedAt >= maxSharersWait {
 			probedAt = now
 			x.sendBackIfBehindSharer(m)
 		}
@@ -209,9 +207,11 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 		m.signal.Wait(ctx, time.Second)
 		x.mu.Lock()
 		err = ctx.Err()
+		if m.deadline.NoteQueue(awaited.moves != moves, 0) && !awaited.happened {
+			err = kv.ErrCrowded
+		}
+		moves = awaited.moves
 	}
-	m.moves += awaited.moves + 1
-	m.hasQueuedTooLong(m.moves) // its gateway is told the time, if it is sent back
 	awaited.waiters = slices.DeleteFunc(awaited.waiters, func(waiter *Member) bool { return waiter == m })
 	defer x.mu.Unlock()
 	switch {

@@ -11,7 +11,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -66,10 +65,7 @@ type Member struct {
 
 	overruns, blames, refusals int // see the constants above
 
-	admittedAt  time.Duration
-	queueing    *kv.Queueing  // or nil
-	spentBefore time.Duration // at its gateway
-	moves       int           // see hasQueuedTooLong
+	deadline *kv.Deadline // or nil
 
 	// Others change these only while the member waits, so its own task may read them without Executor.mu.
 	contended  bool   // it has met others on a row that it must see or lock
@@ -109,10 +105,7 @@ func (x *Executor) NewMember(ctx context.Context) (*Member, error) {
 		return nil, kv.ErrNoExecutor
 	}
 	id := x.cfg.Committer.NewID(now.Latest, idsPerMember)
-	return &Member{
-		x: x, signal: x.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{},
-		admittedAt: x.cfg.Host.Now(),
-	}, nil
+	return &Member{x: x, signal: x.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{}}, nil
 }
 
 // takeID returns an unused id with the member's age, or zero if none is left. The caller holds Executor.mu.
@@ -251,6 +244,8 @@ func (m *Member) joinAndAwait(ctx context.Context) (g *group, err error) {
 	m.x.turns.release(m)
 
 	// Others may already have run on its writes, so it is too late for a cancellation.
+	m.deadline.NoteWork()
+	defer m.deadline.NoteAnswer()
 	if !m.x.awaitOutcome(m.x.life, m) {
 		return nil, fmt.Errorf("%w: the node is stopping", kv.ErrAmbiguous)
 	}
@@ -289,24 +284,4 @@ func (m *Member) afterFailure(ctx context.Context, g *group) error {
 		return refusal.ErrBusy
 	}
 	return kv.ErrRunAgain
-}
-
-// noteQueueing takes the kv.Queueing of one of a member's runs.
-func (m *Member) noteQueueing(queueing *kv.Queueing) {
-	if m.queueing == nil && queueing != nil {
-		m.queueing = queueing
-		m.spentBefore = queueing.Spent
-	}
-}
-
-// hasQueuedTooLong brings a member's kv.Queueing up to date, given how often its waits have ended or moved on. Its
-// time counts only once so many handovers could have used up what it had left, which takes eight for a newcomer. So it
-// waits for ever behind an idle holder, as in PostgreSQL, but not in a crowd.
-func (m *Member) hasQueuedTooLong(moves int) bool {
-	inCrowd := moves > 0 && m.spentBefore+time.Duration(moves)*rpc.LongestHandover >= kv.MaxQueueing
-	if m.queueing == nil || m.queueing.Unbounded || !inCrowd {
-		return false
-	}
-	m.queueing.Spent = m.spentBefore + m.x.cfg.Host.Now() - m.admittedAt
-	return m.queueing.Spent > kv.MaxQueueing
 }

@@ -39,7 +39,7 @@ func (r *Run) Begin(m *Member, txn Transaction, buf *buffer.Set, options *kv.Opt
 	*r = Run{member: m, txn: txn, buf: buf, catalog: options.Catalog, guard: options.Guard}
 	m.run = r
 	m.session = options.Session
-	m.noteQueueing(options.Queueing)
+	m.deadline = options.Queueing.Bound()
 }
 
 // Rehearsing reports whether the run will not commit: see kv.GroupMember.Rehearse.

@@ -251,10 +251,6 @@ func (s Status) IsRefusal() bool {
 	return true
 }
 
-// LongestHandover is the most that one holder of a lock counts for, in the time that a queue has taken or will take.
-// So a queue is never too long because of a few slow holders.
-const LongestHandover = 2500 * time.Millisecond
-
 // Reply answers a request.
 type Reply struct {
 	ID     uint64

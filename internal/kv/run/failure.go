@@ -17,9 +17,14 @@ type Failure struct {
 	Speculated  bool // it took up the offer to speculate
 	Keyed       bool // the transaction has an idempotency key
 
-	Took        time.Duration
-	SpentBefore time.Duration // Queueing.Spent when the run began
-	Queueing    kv.Queueing   // as the run has left it
+	Cost, Left time.Duration // see kv.Deadline's LoseRun and Left
+	Unbounded  bool          // see kv.Queueing
+}
+
+// Lose tells a transaction's deadline that the run has failed, and notes how much time that leaves.
+func (f *Failure) Lose(q *kv.Queueing) {
+	f.Cost = q.Deadline.LoseRun()
+	f.Left, f.Unbounded = q.Deadline.Left(), q.Unbounded
 }
 
 // Cause is a reason for a failure that only the layer above package kv can know.

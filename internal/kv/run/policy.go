@@ -11,10 +11,8 @@ import (
 const MaxTries = 16
 
 const (
-	// After minTries, no run begins that is likely to end after MaxRetryTime. The client is told before it gives up.
-	minTries, MaxRetryTime = 2, kv.MaxQueueing + 2*time.Second
-	// LongestLostRun is the most that one run or shipment counts for in that, since it may have met an idle holder.
-	LongestLostRun = kv.MaxQueueing / 2
+	// After minTries, no run begins that is likely to end more than maxOverrun after the deadline.
+	minTries, maxOverrun = 2, 2 * time.Second
 	// pausePerTry parts rivals that keep meeting. It is far below a trip, and MaxTries of it are 80 ms.
 	pausePerTry = 5 * time.Millisecond
 	// An exact commit that keeps missing has met a lock, which is held for a trip or more.
@@ -61,17 +59,13 @@ type Decision struct {
 	MaxPause time.Duration
 	// Corrections are for that run's kv.Speculation.
 	Corrections []kv.Pair
-	// Spent is the new value of kv.Queueing.Spent.
-	Spent time.Duration
 }
 
 // Next takes in a run that has failed.
 func (p *Policy) Next(f Failure) Decision {
 	p.lastErr, p.lastCause = f.Err, f.Cause
 	p.Misguessed = p.Misguessed || f.isMisguess() && p.Mode.Assumes() && !f.Keyed
-	f.Took = min(f.Took, LongestLostRun)
-	f.Queueing.Spent = max(f.Queueing.Spent, f.SpentBefore+f.Took)
-	d := Decision{Again: p.runsAgain(&f), Spent: f.Queueing.Spent}
+	d := Decision{Again: p.runsAgain(&f)}
 	lost := f.lostSpeculation()
 
 	// Neither a wait nor a failure of speculation's own counts as a try, so the next run assumes as a first would.
@@ -151,7 +145,7 @@ func (p *Policy) runsAgain(f *Failure) bool {
 		return true
 	}
 	tries := p.lost + 1
-	hasTime := tries < minTries || f.Queueing.Unbounded || f.Queueing.Spent+f.Took <= MaxRetryTime
+	hasTime := tries < minTries || f.Unbounded || f.Cost <= f.Left+maxOverrun
 	return f.isConflict() && tries < MaxTries && hasTime
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -25,7 +24,7 @@ var (
 	gates      = Failure{Err: kv.ErrConflict, Cause: Gates}
 	longQueue  = Failure{Err: kv.ErrLongQueue}
 	tooLarge   = Failure{Err: kv.ErrTooLarge}
-	slowLoss   = Failure{Err: kv.ErrConflict, Took: time.Minute}
+	slowLoss   = Failure{Err: kv.ErrConflict, Cost: kv.MaxQueueing / 2}
 	keyedGuess = Failure{Err: kv.ErrWrongAssumption, Keyed: true}
 )
 
@@ -33,7 +32,7 @@ var (
 func play(first Mode, heat Heat, failures []Failure) string {
 	p := Policy{Mode: first}
 	var story []string
-	var spent time.Duration
+	left := kv.MaxQueueing
 	for i := 0; ; i++ {
 		if p.ShouldShip(heat) {
 			p.Shipped = true
@@ -45,9 +44,9 @@ func play(first Mode, heat Heat, failures []Failure) string {
 		}
 		f := failures[i]
 		f.Provisional, f.Speculated = p.Mode != Locking, p.Mode.MaySpeculate()
-		f.SpentBefore, f.Queueing.Spent = spent, spent
+		left -= f.Cost
+		f.Left = left
 		d := p.Next(f)
-		spent = d.Spent
 		switch {
 		case !d.Again:
 			return strings.Join(append(story, "end"), ", ")

@@ -23,9 +23,8 @@ import (
 const (
 	// A queue is long if after longWait a request still has longQueue turns ahead of it. A shipment is then quicker.
 	longWait, longQueue = 750 * time.Millisecond, 3
-	// crowd is so many turns that they take kv.MaxQueueing at the pace of a healthy WAN. A shorter queue may only look
-	// too long, because a fault has slowed its last few handovers, so nobody leaves it before half of that time has
-	// gone.
+	// crowd is so many turns that they take kv.MaxQueueing at the pace of a healthy WAN. The forecast for a queue
+	// of that length is believed at once.
 	crowd = 40
 	// briefWait does not count against an interactive transaction, which may go on for hours with many such waits.
 	briefWait = 3 * time.Second
@@ -38,11 +37,18 @@ const (
 
 // queueWatch follows one request for locks through the answers that say that it waits.
 type queueWatch struct {
-	t       *Txn
-	shares  map[base.Key]*watchedShare // by their first keys
-	sentAt  time.Duration
-	movedAt time.Duration // when the request last came nearer to its turn, or else when it was sent
-	spent   time.Duration // that it has added to kv.Queueing.Spent
+	t      *Txn
+	shares map[base.Key]*watchedShare // by their first keys
+	sentAt time.Duration
+	before kv.Deadline // as it was when the request was sent
+}
+
+func (t *Txn) watchQueue() queueWatch {
+	w := queueWatch{t: t, sentAt: t.c.cfg.Host.Now()}
+	if deadline := t.options.Queueing.Bound(); deadline != nil {
+		w.before = *deadline
+	}
+	return w
 }
 
 // watchedShare is what is known of one range's share of such a request.
@@ -81,50 +87,35 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 	if moved && t.locks.onQueueMoved != nil {
 		t.locks.onQueueMoved()
 	}
-	queueing := t.options.Queueing
-	if queueing == nil || queueing.Unbounded {
+	deadline := t.options.Queueing.Bound()
+	if deadline == nil {
 		return nil
 	}
 	if reply.Ahead >= longQueue && now-w.sentAt > longWait {
 		t.c.heat.LongQueues.Add(reply.Key, now)
 	}
-	if moved {
-		w.spend(now)
-	}
-	believesForecast := reply.Ahead >= crowd || queueing.Spent > kv.MaxQueueing/2
+	isTooLate := deadline.NoteQueue(moved, reply.Foreseen)
 	switch {
 	case t.c.heat.LongQueues.IsRecent(now) && t.canShip():
 		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
 		return kv.ErrLongQueue
-	case believesForecast && queueing.Spent+reply.Foreseen > kv.MaxQueueing:
+	case isTooLate, reply.Ahead >= crowd && reply.Foreseen > max(deadline.Left(), 0):
 		t.c.overloaded.Add(1)
 		return kv.ErrCrowded
 	}
 	return nil
 }
 
-func (w *queueWatch) spend(now time.Duration) {
-	spent := min(now-w.movedAt, rpc.LongestHandover)
-	w.spent += spent
-	w.t.options.Queueing.Spent += spent
-	w.movedAt = now
-}
-
 // end follows the request's last answer.
 func (w *queueWatch) end() {
 	t := w.t
-	if t.options.Queueing == nil {
-		return
-	}
-	now := t.c.cfg.Host.Now()
-	switch took := now - w.sentAt; {
-	case !t.options.Queueing.OneShot && took < briefWait:
-		t.options.Queueing.Spent -= w.spent
-	case w.shares != nil && took > longWait:
-		w.spend(now)
-	}
-	if t.options.Queueing.OneShot && !t.options.Queueing.Unbounded {
+	deadline := t.options.Queueing.Bound()
+	switch now := t.c.cfg.Host.Now(); {
+	case deadline == nil:
+	case t.options.Queueing.OneShot:
 		t.locks.vertex.NoteWork(now)
+	case now-w.sentAt < briefWait:
+		*deadline = w.before
 	}
 }
 

@@ -140,11 +140,12 @@ func (t *Txn) checkedCall(
 		}
 		call.Signal = t.taskSignal()
 		call.Warmer = t
-		heardAt := t.c.cfg.Host.Now()
+		deadline := t.options.Queueing.Bound()
+		deadline.NoteWork()
 		take := func(share rpc.Footprint, reply *rpc.Reply) error {
-			now := t.c.cfg.Host.Now()
-			t.options.Queueing.NoteSilence(now - heardAt)
-			heardAt = now
+			if call.Kind != rpc.Lock || reply.Status != rpc.Waiting { // those are for queueWatch
+				deadline.NoteAnswer()
+			}
 			if reply.Status.IsRefusal() {
 				return refusal.Of(reply)
 			}

@@ -38,8 +38,7 @@ func (t *Txn) waitForLocks(
 	c := t.c
 	var holder base.TxnID
 	waited := false // so the graph's mutex is not taken for a lock that is free
-	sentAt := c.cfg.Host.Now()
-	queue := queueWatch{t: t, sentAt: sentAt, movedAt: sentAt}
+	queue := t.watchQueue()
 	check := func() error {
 		if waited {
 			if err := t.locks.vertex.Verdict(); err != nil {

@@ -113,8 +113,8 @@ func (d *draws) drawNext(table *catalog.Table) (n int64, err error) {
 	if pausedAt, paused := s.runner.pauseClock(); paused {
 		defer s.runner.resumeClock(pausedAt)
 	}
-	began := time.Now()
-	defer func() { s.runner.queueing.NoteSilence(time.Since(began)) }()
+	s.runner.queueing.Deadline.NoteWork()
+	defer s.runner.queueing.Deadline.NoteAnswer()
 	key := table.SequenceKey()
 	era, err := d.eraOf(table, key)
 	if err != nil {

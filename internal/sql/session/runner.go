@@ -62,11 +62,16 @@ type attempt struct {
 	ended kv.Recyclable // its latest transaction in package kv, once that has ended; or nil
 }
 
+var processStart = time.Now()
+
+func uptime() time.Duration { return time.Since(processStart) }
+
 func (r *runner) init(s *Session) {
 	r.s = s
 	s.pin.Client = r
 	r.boundStart = r.startSpeculating
 	r.queueing.CanShip = r.canShip
+	r.queueing.Deadline.Now = uptime
 	r.ticket = s.engine.config.DB.NewTicket(r.fingerprint)
 }
 
@@ -205,7 +210,7 @@ func (r *runner) countOnLocks() {
 func (r *runner) noteTxnEnd() {
 	if r.member == nil && !r.holdsBack() { // or else it may run again
 		r.askAnew()
-		r.queueing.Spent = 0
+		r.queueing.Deadline.Reset()
 		r.attempt.job.toLock = nil // a procedure may go on to other transactions
 	}
 }

@@ -87,7 +87,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Group
 		}
 		got.answers = *client
 		got.contended = member.Contended()
-		got.spent = s.runner.queueing.Spent
+		got.spent = s.runner.queueing.Deadline.Spent()
 	}
 	return codec.Append(nil, &got)
 }
@@ -96,7 +96,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Group
 func (r *runner) resumeFrom(packed *shipment) (_ []step, ok bool) {
 	s := r.s
 	s.id = packed.session
-	r.queueing.Spent = packed.spent
+	r.queueing.Deadline.Adopt(packed.spent)
 	s.login.user = packed.user
 	s.origin = packed.origin
 	s.login.loginRole = packed.role

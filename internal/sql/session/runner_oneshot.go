@@ -60,6 +60,7 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 	a.portable = r.isPortable()
 	a.final = found.onlyOnce
 	r.queueing.OneShot = found.oneShot
+	r.queueing.Deadline.Start()
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
 		a.deadline = time.Now().Add(timeout)
 	}
@@ -94,8 +95,7 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 		if a.policy.Misguessed {
 			a.lockingSince = time.Now()
 		}
-		began := time.Now()
-		spent := r.queueing.Spent
+		r.queueing.Deadline.BeginRun()
 		err := s.batch.runSteps(steps)
 		if err == nil {
 			r.recycle()
@@ -117,10 +117,10 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 		planned := s.pin.Snapshot()
 		failure := run.Failure{
 			Err: err, Cause: causeOf(err), Provisional: r.provisional(), Speculated: a.speculation.running(),
-			Keyed: a.keyed, Took: time.Since(began), SpentBefore: spent, Queueing: r.queueing,
+			Keyed: a.keyed,
 		}
+		failure.Lose(&r.queueing)
 		next := a.policy.Next(failure)
-		r.queueing.Spent = next.Spent
 		if !next.Again && !failure.Provisional && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
 			return err
 		}
@@ -170,11 +170,13 @@ func (r *runner) prepareRerun(cause run.Cause, next run.Decision, found *shape, 
 	a := &r.attempt
 	switch cause {
 	case run.Migration:
+		defer r.queueing.Deadline.Excuse()
 		return r.awaitReopening(planned)
 	case run.Gates:
 		if err := r.awaitGates(); err != nil {
 			return err
 		}
+		r.queueing.Deadline.Excuse()
 		a.policy.Restart(found.firstMode(r.s.engine))
 	case run.WritesAfterAll:
 		a.mayAssume = true

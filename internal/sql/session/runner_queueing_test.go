@@ -141,7 +141,7 @@ func TestTheWaitForASequenceCountsAsAnOutage(t *testing.T) {
 		hook.meddle = func() { time.Sleep(9 * time.Second) }
 		c.must("SELECT nextval('s')")
 		hook.meddle = nil
-		if c.runner.queueing.Spent == 0 {
+		if c.runner.queueing.Deadline.Spent() == 0 {
 			t.Error("the transaction has all its time to queue left")
 		}
 	})

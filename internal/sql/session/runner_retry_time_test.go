@@ -11,7 +11,6 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/check/faketime"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/run"
 )
 
 func TestAWholeTransactionIsNotRunAgainForMinutes(t *testing.T) {
@@ -40,8 +39,8 @@ func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
 	var spent []time.Duration
 	hook.meddle = func() {
 		if bytes.Contains(debug.Stack(), []byte("session.(*Session).Txn(")) && c.runner.attempt.final {
-			spent = append(spent, c.runner.queueing.Spent)
-			c.runner.queueing.Spent += time.Second
+			spent = append(spent, c.runner.queueing.Deadline.Spent())
+			c.runner.queueing.Deadline.Adopt(time.Second)
 		}
 	}
 	c.must("CALL batch()")
@@ -54,7 +53,7 @@ func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
 type crowdedExecutor struct{ absentExecutor }
 
 func (*crowdedExecutor) Ship(context.Context, []byte) ([]byte, error) {
-	return codec.Append(nil, &receipt{fate: sentBack, spent: run.MaxRetryTime}), nil
+	return codec.Append(nil, &receipt{fate: sentBack, spent: kv.MaxQueueing + 2*time.Second}), nil
 }
 
 func TestATransactionThatIsSentBackHasUsedUpItsTime(t *testing.T) {

@@ -146,6 +146,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	a.policy.Shipped = true
 	a.leftQueue = a.policy.LeftQueue()
 	hasLost := a.policy.HasLost()
+	r.queueing.Deadline.BeginRun()
 	packed, parsed, ok := r.pack(steps)
 	if !ok {
 		a.noteContention(false)
@@ -166,16 +167,11 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 		a.noteContention(true)
 	}
 	s.presence.publish(a.lastQuery)
-	sentAt := time.Now()
-	spentWith := func(got receipt) time.Duration {
-		return max(got.spent, r.queueing.Spent+min(time.Since(sentAt), run.LongestLostRun))
-	}
 	got, err := r.sendShipment(ctx, request)
 	if err == nil && got.fate == withdrawn && ctx.Err() == nil { // its executor has lost touch, so there is another by now
-		packed.spent = spentWith(got)
+		packed.spent = r.queueing.Deadline.Spent()
 		got, err = r.sendShipment(ctx, codec.Append(nil, packed))
 	}
-	r.queueing.Spent = max(packed.spent, spentWith(got))
 	if errors.Is(err, kv.ErrOverloaded) {
 		a.noteContention(true)
 	}
@@ -183,9 +179,7 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 		return !errors.Is(err, kv.ErrNoExecutor), err
 	}
 	if got.isDeferral() {
-		pause := a.policy.Defer(a.firstMode(s.engine))
-		r.queueing.Spent += pause
-		err := sleep.For(ctx, pause)
+		err := sleep.For(ctx, a.policy.Defer(a.firstMode(s.engine)))
 		return err != nil, err
 	} else if got.fate == sentBack || got.fate == returned {
 		a.noteContention(false)
@@ -207,6 +201,10 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 // sendShipment waits for a credit, and then for the executor's reply.
 func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt, err error) {
 	s := r.s
+	defer func() { // which matters only if it has not committed
+		r.queueing.Deadline.LoseRun()
+		r.queueing.Deadline.Adopt(got.spent)
+	}()
 	if err := r.ticket.EnterLane(ctx, xxhash.Sum64String(r.attempt.lastQuery.text)); err != nil {
 		return got, err
 	}
@@ -239,7 +237,7 @@ func (r *runner) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok bo
 	packed := &shipment{
 		session: s.id, user: s.login.user, role: s.login.loginRole, database: s.database, origin: s.origin,
 		began: s.env.StatementTime.UnixNano(), state: r.exportState(), steps: len(steps),
-		spent: r.queueing.Spent,
+		spent: r.queueing.Deadline.Spent(),
 	}
 	var names []string // of the statements that the executor will have
 	for i := range steps {

@@ -28,7 +28,7 @@ type shipment struct {
 	statements     []shippedStatement // that its requests bind, and do not parse themselves
 	requests       []frontend.Request
 	steps          int           // how many of the requests' steps it is
-	spent          time.Duration // see kv.Queueing
+	spent          time.Duration // see kv.Deadline
 	mayReturn      bool          // see kv.Exactness
 }
 
@@ -56,7 +56,7 @@ type receipt struct {
 	answers   frontend.AnswerLog
 	err       *sqlerr.Error // nil if it has committed
 	state     sessionState
-	spent     time.Duration // see kv.Queueing
+	spent     time.Duration // see kv.Deadline
 }
 
 type fate uint8

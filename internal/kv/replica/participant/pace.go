@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -44,7 +45,7 @@ func (p *Participant) noteHandover(key base.Key, passesRecall bool) {
 		return
 	}
 	if k.handovers > 0 {
-		took := min(now-k.movedAt, rpc.LongestHandover)
+		took := min(now-k.movedAt, kv.LongestHandover)
 		k.interval += (took - k.interval) / time.Duration(min(k.handovers, paceWeight))
 	}
 	k.handovers++
