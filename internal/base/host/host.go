@@ -138,7 +138,8 @@ type Batching interface {
 	// FrameGap returns about how long one may now wait for its frame, on its way to a node of this region or back.
 	FrameGap(with base.NodeID) time.Duration
 	// BeforeFrame reports whether a message for a node would now be held. If so, it has a function called once, on
-	// another task, at the last moment at which a message can join that frame. It replaces any earlier function.
+	// another task, at the last moment at which a message can join that frame. It may replace any earlier function, and
+	// is not called if the frame was to end a beat that does not come.
 	BeforeFrame(to base.NodeID, do func()) bool
 }
 

@@ -54,6 +54,9 @@ func (l *link) wroteWithin(d, now time.Duration) bool {
 // for the next call.
 func (n *Network) EndBeat() {
 	n.holding.beatUntil.Store(int64(time.Since(epoch) + host.BeatOverdue))
+	if before := n.holding.takeBefore(); before != nil {
+		before()
+	}
 	n.holding.release()
 	n.ticker.tickIfNearlyDue()
 }
@@ -66,6 +69,14 @@ type holding struct {
 	mu      sync.Mutex
 	batches []heldBatch // some may have left already
 	timer   *time.Timer // runs while there are any
+	before  func()      // see BeforeFrame
+}
+
+func (h *holding) takeBefore() (before func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	before, h.before = h.before, nil
+	return before
 }
 
 type heldBatch struct {

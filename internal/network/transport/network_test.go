@@ -368,6 +368,34 @@ func TestMessagesToADistantPeerWaitForTheBeatButNotForEver(t *testing.T) {
 	eventually(t, "a message leaves although no beat comes", send(2, host.Live).due)
 }
 
+func TestAMessageThatIsSentBeforeABeatEndsLeavesWithIt(t *testing.T) {
+	n := NewNetwork(Config{Self: base.Process{Node: 1}}) // never started, so nothing is taken from the queues
+	defer n.Close()
+	c := new(connection)
+	c.bareTrip.Store(int64(2 * distant))
+	n.peer(2).links[host.Control].connections[dialled].Store(c)
+	calls := 0
+	send := func() {
+		calls++
+		n.Send(2, host.Live, 0, nil)
+	}
+	if n.BeforeFrame(2, send) {
+		t.Error("a node without a beat has a frame to wait for")
+	}
+	n.holding.beatUntil.Store(math.MaxInt64)
+	if !n.BeforeFrame(2, send) {
+		t.Fatal("a node with a beat has no frame to wait for")
+	}
+	n.EndBeat()
+	if !n.peer(2).links[host.Live].queue.due() {
+		t.Error("the message has missed the beat")
+	}
+	n.EndBeat()
+	if calls != 1 {
+		t.Errorf("the function was called %d times", calls)
+	}
+}
+
 func TestANodeIsBusyOnlyWhileItSendsMuch(t *testing.T) {
 	p, now := pacer{}, time.Second
 	send := func(messages int, every time.Duration) (busy bool) {

@@ -48,14 +48,19 @@ func (t *ticker) add(l *link, number uint64) {
 // BeforeFrame implements host.Batching.
 func (n *Network) BeforeFrame(to base.NodeID, do func()) bool {
 	l := &n.peer(to).links[host.Live]
-	if l.urgencyOf(host.Live) != onTick {
+	switch l.urgencyOf(host.Live) {
+	case onBeat:
+		n.holding.mu.Lock()
+		defer n.holding.mu.Unlock()
+		n.holding.before = do
+	case onTick:
+		n.ticker.mu.Lock()
+		defer n.ticker.mu.Unlock()
+		n.ticker.startIfIdle(l)
+		n.ticker.before = do
+	default:
 		return false
 	}
-	t := &n.ticker
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.startIfIdle(l)
-	t.before = do
 	return true
 }
 
