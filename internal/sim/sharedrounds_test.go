@@ -72,6 +72,68 @@ func TestWitnessesAvoidLiveConnectionsOnlyWhileThoseAreFullOrBroken(t *testing.T
 	}
 }
 
+// everyRegionOf is idle, with so many nodes in each region.
+func everyRegionOf(nodes int) func(*plan) {
+	return func(p *plan) {
+		idle(p)
+		p.nodes = slices.Repeat(p.nodes, nodes)
+	}
+}
+
+const questionTag = 1
+
+func isQuestion(m world.Message) bool { return m.Port == host.ClockPort && m.Data[0] == questionTag }
+
+// A search finds the time servers first, as it does after any late round. They are then left alone.
+func TestANodeWithAFarWitnessAsksOnlyItsOwnBucketAbroad(t *testing.T) {
+	runScenario(t, stoppable(everyRegionOf(3)), func(c *cluster) {
+		c.pin(world.USEast)
+		c.pass(4 * second)
+		gateway := oneOf(c.rand, c.in(world.USEast)...)
+		var calls []*call
+		readOften := func(d time.Duration) {
+			for end := c.Now() + d; c.Now() < end; c.pass(5 * ms) {
+				calls = append(calls, c.send(gateway, readingKey("a0")))
+			}
+		}
+		lift := c.drop(func(m world.Message) bool { return isQuestion(m) && m.From.Node == gateway.ID })
+		c.After(200*ms, lift)
+		readOften(2500 * ms)
+		var asked [host.Classes]int
+		c.tap = func(m world.Message) {
+			if !isQuestion(m) || m.From.Node != gateway.ID {
+				return
+			}
+			asked[m.Class]++
+			if to := c.node(m.To); to.region != gateway.region && to.Bucket != gateway.Bucket {
+				c.fail("it asks %v, which has other ranges", to)
+			}
+		}
+		calls = nil
+		readOften(2 * second)
+		c.within(second, "the reads end", allCommitted(calls...))
+		if asked[host.Live] > 3*len(calls) || asked[host.Control] > len(calls)/10 {
+			c.fail("%d reads asked %d questions on Live, and %d on Control", len(calls), asked[host.Live], asked[host.Control])
+		}
+		c.tap = nil
+	})
+}
+
+func TestAPairIsAskedOnControlWhileLiveIsBroken(t *testing.T) {
+	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+		c.pin(world.USEast)
+		c.pass(4 * second)
+		gateway := c.leaseholder("a0")
+		c.readsFor(second, 100*ms, gateway)
+		lift := c.drop(func(m world.Message) bool { return m.Port == host.ClockPort && m.Class == host.Live })
+		c.readsFor(300*ms, 150*ms, gateway)
+		if waited, reads := c.readsFor(3*second, 50*ms, gateway); waited > time.Duration(reads)*36*ms {
+			c.fail("%d reads took %v", reads, waited)
+		}
+		lift()
+	})
+}
+
 func TestFarWitnessesAreNotAskedOnLiveConnections(t *testing.T) {
 	runScenario(t, stoppable(idle), func(c *cluster) {
 		gateway := c.pin(world.USEast)

@@ -31,7 +31,7 @@ const (
 // abroad is the members of the other regions.
 type abroad struct {
 	members []base.NodeID // in order
-	asked   []base.NodeID // one of each region that answers, which spreads the rounds over more nodes than the time servers
+	asked   []base.NodeID // one of each region that answers, and of this node's bucket if it can be: see pairing.go
 }
 
 func abroadOf(self base.NodeID, members []Node) (a abroad) {
@@ -39,7 +39,7 @@ func abroadOf(self base.NodeID, members []Node) (a abroad) {
 	if own < 0 {
 		return a
 	}
-	live := map[string][]base.NodeID{}
+	live := map[string][]Node{}
 	var regions []string
 	for _, m := range members {
 		if m.Removed || m.Region == members[own].Region {
@@ -48,12 +48,17 @@ func abroadOf(self base.NodeID, members []Node) (a abroad) {
 		a.members = append(a.members, m.ID)
 		if m.Live || m.Answers {
 			regions = appendNew(regions, m.Region)
-			live[m.Region] = append(live[m.Region], m.ID)
+			live[m.Region] = append(live[m.Region], m)
 		}
 	}
 	rank := len(slices.DeleteFunc(slices.Clone(members[:own]), func(m Node) bool { return a.has(m.ID) }))
 	for _, region := range regions {
-		a.asked = append(a.asked, live[region][rank%len(live[region])])
+		nodes := live[region]
+		i := slices.IndexFunc(nodes, func(m Node) bool { return m.Bucket == members[own].Bucket })
+		if i < 0 {
+			i = rank % len(nodes)
+		}
+		a.asked = append(a.asked, nodes[i].ID)
 	}
 	return a
 }

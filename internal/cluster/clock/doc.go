@@ -28,6 +28,7 @@
 //   - boots.go has the seats store when each node last started in recovery, so that an older folder is found out.
 //   - witnesses.go and rounds.go ask those two machines, and sharing.go keeps that from costing packets.
 //   - abroad.go adds one in another region, and loans.go says when a node may do with fewer.
+//   - pairing.go keeps that one from costing packets, and from burdening the time servers.
 //   - newcomers.go keeps a new process from counting as right, if two machines have the time.
 //   - attest.go and hub.go let them take part in a commit instead.
 //   - pauses.go notices that this machine's clock has stood still, and gets the time anew.

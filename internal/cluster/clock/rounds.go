@@ -42,6 +42,7 @@ type rounds struct {
 	panel     panel
 	open      []round // the oldest first
 	witnesses []base.NodeID
+	paired    bool          // the first two of those are enough, and the first is in another region: see pairing.go
 	sought    base.Moment   // the search that found them, until it has found the spare one too
 	trip      time.Duration // that the last round took
 	sharing   sharing
@@ -207,7 +208,7 @@ func (s *Service) ask(now time.Duration) {
 	r.askedAt = now
 	r.stuckSince = cmp.Or(r.stuckSince, now)
 	r.sharing.frameDue = 0
-	shared := !searches && r.panel.areNeighbours(r.witnesses) && r.sharing.begin(now)
+	shared := !searches && (r.paired || r.panel.areNeighbours(r.witnesses)) && r.sharing.begin(now)
 	r.open = append(r.open, round{number: number, askedAt: now, slack: s.slackOf(shared), searches: searches, shared: shared})
 	if s.tryToEnd(now, len(r.open)-1) { // a node that is alone needs no answer
 		return
@@ -216,18 +217,26 @@ func (s *Service) ask(now time.Duration) {
 	if searches {
 		r.searchedAt = now
 		r.searches++
-		turn := int(s.cfg.Self.Node) + r.searches
-		if !isStuck && r.panel.isAmongMany(asked) {
-			asked = r.panel.someNeighbours(slices.Clone(asked), turn)
-		} else {
-			asked = r.panel.candidates(slices.Clone(asked), turn)
-		}
+		asked = r.whomToSearch(isStuck, int(s.cfg.Self.Node)+r.searches)
 	}
 	question := timeQuestion{run: s.cfg.Self.Incarnation, round: number, shared: shared}
-	question.Code(s.beginMessage(questionTag))
-	for _, node := range asked {
-		s.sendMessage(s.cfg.AnyWay, node, question.class())
+	class := question.class()
+	for i, node := range asked {
+		question.shared = shared && (i > 0 || !r.paired) // all wait for the far witness's answer, so it waits for no beat
+		question.Code(s.beginMessage(questionTag))
+		s.sendMessage(s.cfg.AnyWay, node, class)
 	}
+}
+
+// whomToSearch returns whom a search asks. One that only looks for nearer witnesses spares the time servers if it can.
+func (r *rounds) whomToSearch(isStuck bool, turn int) []base.NodeID {
+	switch {
+	case !isStuck && r.paired:
+		return r.panel.someNeighbours(appendNew(slices.Clone(r.panel.abroad.asked), r.witnesses[1]), turn)
+	case !isStuck && r.panel.isAmongMany(r.witnesses):
+		return r.panel.someNeighbours(slices.Clone(r.witnesses), turn)
+	}
+	return r.panel.candidates(slices.Clone(r.witnesses), turn)
 }
 
 // seatPanel brings up to date who must answer.
@@ -268,8 +277,13 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 		r.sought = ended.number
 	}
 	for _, t := range counting[:needed] {
-		r.witnesses = appendNew(r.witnesses, t.from)
+		if ended.searches || !r.paired { // or one that a search has dropped would come back with a round that was under way
+			r.witnesses = appendNew(r.witnesses, t.from)
+		}
 		own.Latest = raise(&s.latest, t.latest)
+	}
+	if ended.searches {
+		r.keepToPair(self, counting[:needed])
 	}
 	raise(&s.steadySince, r.panel.steadySince(counting[:needed], own.Latest))
 	if r.panel.others > 0 { // this node may be the only one that has not stopped

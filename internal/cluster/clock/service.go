@@ -19,6 +19,7 @@ import (
 type Node struct {
 	ID      base.NodeID
 	Region  string
+	Bucket  int  // nodes of one bucket have the same ranges, and so write to each other all the time
 	Live    bool // only a live node is given a seat
 	Answers bool // it can be a far witness, even if it is leaving and so does not count as live
 	Removed bool // it will never be back

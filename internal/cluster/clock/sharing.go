@@ -10,7 +10,8 @@ import (
 
 // A busy node has a round under way at all times. On the Control connection that is six packets in every round trip,
 // which is more than its transfers take. So a round among neighbours goes on the Live connections, in the frames that
-// requests and replies fill anyway. This changes only how a message travels, and not which answers count.
+// requests and replies fill anyway, and so does one to a pair (pairing.go). This changes only how a message travels, and
+// not which answers count.
 //
 // Live can be full or broken while Control works. So searches stay on Control, and a node whose shared rounds are
 // slow sends all its rounds there, but for a trial now and then.
@@ -41,7 +42,7 @@ func (s *sharing) works(now time.Duration) bool {
 	return s.unprovenSince == 0 || now < s.unprovenSince+sharingPatience
 }
 
-// begin reports whether a round among neighbours that leaves now is shared.
+// begin reports whether a round that leaves now, and can be shared, is.
 func (s *sharing) begin(now time.Duration) bool {
 	if !s.works(now) && now < s.askedAt+sharingTrialEvery {
 		return false

@@ -173,7 +173,7 @@ func (c *Core) timeServers() (members []clock.Node) {
 	for _, m := range c.membership.View().Members {
 		members = append(members, clock.Node{
 			ID: m.ID, Region: m.Region, Live: c.live(m.ID) && m.StoresData(), Removed: m.Status == membership.Removed,
-			Answers: c.live(m.ID),
+			Answers: c.live(m.ID), Bucket: m.Bucket,
 		})
 	}
 	return members
