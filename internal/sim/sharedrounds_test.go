@@ -119,6 +119,20 @@ func TestANodeWithAFarWitnessAsksOnlyItsOwnBucketAbroad(t *testing.T) {
 	})
 }
 
+func TestASearchThatTheNearestRegionMissesLeavesNoRoundToAFartherOne(t *testing.T) {
+	runScenario(t, stoppable(everyRegionOf(2)), func(c *cluster) {
+		c.pin(world.EUCentral)
+		c.pass(4 * second)
+		gateway := c.leaseholder("a0")
+		c.readsFor(second, 100*ms, gateway)
+		c.pass(second) // the next round is a search
+		lift := c.drop(func(m world.Message) bool { return isQuestion(m) && c.node(m.To).region == world.EUWest })
+		c.mustEnd(150*ms, "another region answers", gateway, readingKey("a0"))
+		lift()
+		c.readsFor(second, 45*ms, gateway)
+	})
+}
+
 func TestAPairIsAskedOnControlWhileLiveIsBroken(t *testing.T) {
 	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
 		c.pin(world.USEast)

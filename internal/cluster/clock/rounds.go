@@ -283,7 +283,7 @@ func (s *Service) tryToEnd(now time.Duration, i int) bool {
 		own.Latest = raise(&s.latest, t.latest)
 	}
 	if ended.searches {
-		r.keepToPair(self, counting[:needed])
+		s.keepToPair(now, self, counting[:needed])
 	}
 	raise(&s.steadySince, r.panel.steadySince(counting[:needed], own.Latest))
 	if r.panel.others > 0 { // this node may be the only one that has not stopped
