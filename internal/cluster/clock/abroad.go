@@ -100,6 +100,9 @@ func (p *panel) othersHaveNoTime(own testimony, answers []testimony) bool {
 
 // regionOf returns a member's region, or false if gossip has not told it.
 func (m *machine) regionOf(node base.NodeID) (string, bool) {
+	if i := int(node) - 1; i >= 0 && i < len(m.members) && m.members[i].ID == node { // ids are given in turn, from 1
+		return m.members[i].Region, true
+	}
 	i, found := slices.BinarySearchFunc(m.members, node, func(n Node, id base.NodeID) int { return cmp.Compare(n.ID, id) })
 	if !found {
 		return "", false
@@ -133,7 +136,7 @@ func (s *Service) RegionKeepsTime() bool {
 // otherRegionKeepsTime reports whether a region other than this node's has three seats. If that one stops, the cluster's
 // time falls back.
 func (m *machine) otherRegionKeepsTime() bool {
-	for _, t := range m.holders {
+	for _, t := range m.holders[:Seats-majority+1] { // any three seats have one of these
 		if m.seatsInRegionOf(t.node) >= majority {
 			return !m.shareRegion(t.node, m.self.Node)
 		}
