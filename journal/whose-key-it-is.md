@@ -20,8 +20,10 @@
 | Store only the caller and its groups | Rejected unbuilt. Such callers seldom have the grant, so a service's second login could not settle a payment of its first. |
 | Add the innermost definer routine | Rejected unbuilt. Two services' routines may set their keys through one helper. |
 | Add the outermost routine of any kind | Rejected unbuilt. Two services may call their own definers through one wrapper. |
-| Add the outermost definer routine | Chosen. Its ID joins the list, and outlasts a change of owner, name or body. |
+| Add the outermost definer routine | Built, and replaced. Its ID outlasts a change of owner, name or body, but [all its callers counted as one](bugs/94960018/kc6-callers-of-one-definer-share-keys.md). |
+| Add the caller's groups that have EXECUTE on that routine | Rejected unbuilt. One group often has EXECUTE on all routines of a schema, which would bring KC1 back. |
+| Add each such group paired with that routine | Chosen. A pair is one number in the list, so the comparison is as it was. |
 
 The list is a third field of the key's row, which SQL does not show. Every place that finds a used key has just read that row, so `kv.KeyUsed` compares the two rows there, with no trip. The field is written from `version.KeyUsers` on. A row without it gives `23505` to all, as it did.
 
-**What it does not do.** Another role can still make a payment fail. Services that have the grant through one common group count as one, and so do those that call one definer routine, even if that only sets the key. `COPY` of the keys does not carry their users.
+**What it does not do.** Another role can still make a payment fail. Services that have the grant through one common group count as one, whether that is the grant of the keys or of one definer routine. Nothing tells them from two logins of one service. `COPY` of the keys does not carry their users.

@@ -18,12 +18,12 @@ var ErrKeyOfOthers = fmt.Errorf("%w, for another role or in another database", E
 // keyUsersColumn follows the two columns of regionfast.idempotency_keys. SQL passes over it, as over a dropped column.
 const keyUsersColumn row.Column = 3
 
-// AppendKeyUsers ends the row of an idempotency key with the database that it is used in, and the catalog's IDs of
-// the roles and the routine that it is for.
-func AppendKeyUsers(keyRow []byte, database uint32, ids []uint32) []byte {
+// AppendKeyUsers ends the row of an idempotency key with the database that it is used in, and with numbers that
+// stand for those whom it is for.
+func AppendKeyUsers(keyRow []byte, database uint32, ids []uint64) []byte {
 	users := binary.AppendUvarint(make([]byte, 0, 32), uint64(database))
 	for _, id := range ids {
-		users = binary.AppendUvarint(users, uint64(id))
+		users = binary.AppendUvarint(users, id)
 	}
 	return row.Append(keyRow, row.Field{Column: keyUsersColumn, Kind: row.Opaque, Bytes: users})
 }

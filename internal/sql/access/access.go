@@ -242,12 +242,21 @@ func CheckKeyUser(s *catalog.Snapshot, role *catalog.Role) error {
 	return nil
 }
 
-// AppendKeyUsers appends the roles that an idempotency key is for if a role uses it: that role, and those of its groups
+// AppendKeyUsers appends those whom an idempotency key is for if a role uses it: that role, and those of its groups
 // that have been granted the use of keys. Such a group is one service, whichever login it has. PUBLIC is not.
-func AppendKeyUsers(ids []uint32, s *catalog.Snapshot, role *catalog.Role) []uint32 {
+//
+// If the role sets the key through a SECURITY DEFINER routine, a group that has been granted that routine is a service
+// too. It is one only for that routine, since it may have been granted those of several services.
+func AppendKeyUsers(ids []uint64, s *catalog.Snapshot, role *catalog.Role, routine catalog.ID) []uint64 {
 	for member := range Memberships(s, role) {
-		if member == role || member.ID != catalog.Everybody && member.Grants[catalog.IdempotencyKeys.ID]&Insert != 0 {
-			ids = append(ids, uint32(member.ID))
+		if member.ID == catalog.Everybody {
+			continue
+		}
+		if member == role || member.Grants[catalog.IdempotencyKeys.ID]&Insert != 0 {
+			ids = append(ids, uint64(member.ID))
+		}
+		if routine != 0 && member.Grants[routine]&Execute != 0 {
+			ids = append(ids, uint64(routine)<<32|uint64(member.ID))
 		}
 	}
 	return ids

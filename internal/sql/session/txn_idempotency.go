@@ -85,12 +85,9 @@ func (lg *login) signKey(keyRow []byte) []byte {
 	}
 	in := lg.s.pin.Snapshot().Unnoted() // permitKey has noted what the right to use keys rests on
 	user := lg.s.txn.keyUser
-	ids := make([]uint32, 0, 4)
+	ids := make([]uint64, 0, 4)
 	if role := catalog.Get[*catalog.Role](in, user.role); role != nil {
-		ids = access.AppendKeyUsers(ids, in, role)
-	}
-	if user.routine != 0 {
-		ids = append(ids, uint32(user.routine)) // no role has the ID of a routine
+		ids = access.AppendKeyUsers(ids, in, role, user.routine)
 	}
 	return kv.AppendKeyUsers(keyRow, uint32(lg.s.database), ids)
 }

@@ -79,7 +79,7 @@ func TestAKeyThatNamesNobodyIsEverybodys(t *testing.T) {
 // definers has two services that have no right to keys. Each calls its own routine, and both of those call a third.
 const definers = `CREATE TABLE pay (id int); GRANT ALL ON pay TO PUBLIC;
 	CREATE ROLE deployers; CREATE ROLE migrator IN ROLE deployers; CREATE ROLE successor;
-	CREATE ROLE blue LOGIN; CREATE ROLE green LOGIN; CREATE ROLE mailer LOGIN;
+	CREATE ROLE payers; CREATE ROLE blue LOGIN IN ROLE payers; CREATE ROLE green LOGIN IN ROLE payers; CREATE ROLE mailer LOGIN;
 	GRANT INSERT ON regionfast.idempotency_keys TO deployers, successor; GRANT CREATE ON SCHEMA public TO migrator, successor;
 	SET ROLE migrator;
 	CREATE FUNCTION use_key(k text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
@@ -89,7 +89,7 @@ const definers = `CREATE TABLE pay (id int); GRANT ALL ON pay TO PUBLIC;
 	CREATE FUNCTION send_mail(k text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
 		PERFORM use_key(k); INSERT INTO pay VALUES (2); END $$;
 	REVOKE EXECUTE ON FUNCTION use_key, transfer, send_mail FROM PUBLIC;
-	GRANT EXECUTE ON FUNCTION transfer TO blue, green; GRANT EXECUTE ON FUNCTION send_mail TO mailer;
+	GRANT EXECUTE ON FUNCTION transfer TO payers; GRANT EXECUTE ON FUNCTION send_mail TO mailer;
 	RESET ROLE`
 
 // callIsRefused makes a call by itself and in a block. Both must fail with one code, for the sake of the key.
@@ -123,6 +123,26 @@ func TestDefinersOfOneOwnerDoNotShareTheirKeys(t *testing.T) {
 	payUnder(blue, "with no routine", "COMMIT")
 	callIsRefused(as("green"), "transfer('with no routine')", "42501")
 	admin.expect("SELECT count(*) FROM pay", "4; SELECT 1")
+}
+
+func TestServicesThatCallOneDefinerDoNotShareTheirKeys(t *testing.T) {
+	for _, grantees := range []string{"PUBLIC", "blue, mailer", "payers, mailer"} {
+		admin, _ := open(t, definers, "GRANT EXECUTE ON FUNCTION transfer TO "+grantees)
+		blue, mailer := connectAs(t, admin.engine, "blue"), connectAs(t, admin.engine, "mailer")
+		mailer.must("SELECT transfer('of mailer')")
+		blue.must("SELECT transfer('of blue')")
+		callIsRefused(blue, "transfer('of mailer')", "42501")
+		callIsRefused(mailer, "transfer('of blue')", "42501")
+		callIsRefused(mailer, "transfer('of mailer')", "23505")
+		callIsRefused(connectAs(t, admin.engine, "green"), "transfer('of blue')", "23505")
+		admin.expect("SELECT count(*) FROM pay", "2; SELECT 1")
+	}
+}
+
+func TestAGroupThatMayCallTwoDefinersDoesNotJoinTheirKeys(t *testing.T) {
+	admin, _ := open(t, definers, "GRANT payers TO mailer; GRANT EXECUTE ON FUNCTION send_mail TO payers")
+	connectAs(t, admin.engine, "mailer").must("SELECT send_mail('of mailer')")
+	callIsRefused(connectAs(t, admin.engine, "blue"), "transfer('of mailer')", "42501")
 }
 
 func TestARepeatIsToldThatItHasPaidWhateverBecomesOfItsDefiner(t *testing.T) {

@@ -10,4 +10,6 @@
 
 **Cost.** A key that a definer sets has one more ID in its row. No trip is added. A repeat gets `42501` if both its login and its routine are new, unless the two logins have the grant through one group.
 
+[A later fix](kc6-callers-of-one-definer-share-keys.md) pairs the routine with the caller's groups.
+
 **Test.** `TestDefinersOfOneOwnerDoNotShareTheirKeys`.
