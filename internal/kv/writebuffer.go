@@ -22,8 +22,9 @@ type WriteBuffer interface {
 	Writes() iter.Seq2[Savepoint, base.Key]
 	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
 	Holds(span base.Span) bool
-	// NextStep begins another step of the commit, and returns its number: see Trail.
-	NextStep() Step
+	// NextStep begins another step of the commit, and returns its number: see Trail. The step that it ends is taken to
+	// have closed with the writes of some keys, in the order given. No savepoint in use may be later than those writes.
+	NextStep(closing ...base.Key) Step
 
 	// Ingest is Put for many rows, at a small part of the cost. Only more of it and Commit may follow, since the
 	// transaction does not see these rows, and RollbackTo does not undo them. It must use their keys in no other way.

@@ -101,7 +101,7 @@ func (t *txn) SetBarrier(span base.Span)      { t.barriers = append(t.barriers, 
 func (t *txn) Savepoint() kv.Savepoint        { return kv.Savepoint(len(t.log)) }
 
 // A DB keeps no trails, so its changes show only what each commit has left.
-func (t *txn) NextStep() kv.Step { return 0 }
+func (t *txn) NextStep(...base.Key) kv.Step { return 0 }
 
 func (t *txn) Holds(span base.Span) bool {
 	return slices.ContainsFunc(t.held, span.Contains) || slices.ContainsFunc(t.log, func(w write) bool { return span.Contains(w.key) })

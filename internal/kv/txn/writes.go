@@ -15,7 +15,8 @@ func (t *Txn) Holds(span base.Span) bool      { return t.buf.Holds(span) }
 func (t *Txn) Savepoint() kv.Savepoint        { return t.buf.Savepoint() }
 func (t *Txn) RollbackTo(to kv.Savepoint)     { t.buf.RollbackTo(to) }
 func (t *Txn) KeepReads()                     { t.buf.KeepReads() }
-func (t *Txn) NextStep() kv.Step              { return t.buf.NextStep() }
+
+func (t *Txn) NextStep(closing ...base.Key) kv.Step { return t.buf.NextStep(closing...) }
 
 func (t *Txn) Writes() iter.Seq2[kv.Savepoint, base.Key] { return t.buf.Writes() }
 

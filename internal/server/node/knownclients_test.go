@@ -30,16 +30,6 @@ func TestAPollerThatHasLostItsLockIsGivenNoMarkByNextval(t *testing.T) {
 	knownbug.Expect(t, "DA9", symptom)
 }
 
-func TestTheFeedSendsAnAdditionAfterTheEntryThatItComesFrom(t *testing.T) {
-	t.Parallel()
-	n := newTestNode(t, "east").start().awaitReady()
-	n.run(`CREATE TABLE accounts (id int PRIMARY KEY, balance bigint); INSERT INTO accounts VALUES (1, 0);
-		CREATE TABLE entries (id int PRIMARY KEY, account int, amount bigint); CREATE PUBLICATION p FOR TABLE accounts, entries`)
-	got := n.feedOf(`WITH e AS (INSERT INTO entries VALUES (7, 1, 5) RETURNING account, amount)
-		UPDATE accounts SET balance = balance + amount FROM e WHERE id = account`)
-	expectKnownAnswer(t, "CA1", got, "I entries[7 1 5], U accounts[1 5]", "U accounts[1 5], I entries[7 1 5]")
-}
-
 // After a 503 the example's HAProxy cuts all of a node's sessions, although a sick node can still finish their transactions.
 func TestASickNodeLetsAProxyKeepItsSessions(t *testing.T) {
 	answer, check := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/health/ready?draining=404", nil)

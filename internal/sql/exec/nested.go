@@ -225,7 +225,7 @@ func (c *Context) handOver() error {
 		return err
 	}
 	c.soil(c.plan.Targets)
-	c.putStaged()
+	c.putStaged(nil) // the routine may roll back to a savepoint that it has taken, which must not undo an addition
 	w.handed = len(w.list)
 	return nil
 }

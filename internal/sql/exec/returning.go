@@ -35,6 +35,9 @@ func (c *Context) emitChanged(op *kv.Op, emit func() error) error {
 	if err := c.stage(op.Key, nil, changed); err != nil {
 		return err
 	}
+	if w := &c.writes; w.hasPuts && op.Delta.Writes() {
+		w.overtakers = append(w.overtakers, overtaker{op.Key, len(w.list)})
+	}
 	c.DeferredRow = DeferredRow{op.Key, op.After}
 	err := emit()
 	c.DeferredRow = DeferredRow{}

@@ -44,6 +44,13 @@ type move struct {
 	handed   int // writeSet.handed at the time
 }
 
+// overtaker is a kv.Change that the transaction has got before some earlier writes of the statement, which are staged.
+// Change feeds must send it after them.
+type overtaker struct {
+	key     base.Key
+	follows int // so many of writeSet.list
+}
+
 // question says what an op's answer must be, and for which row.
 type question struct {
 	isLoaded bool // its row has gone to a Sink
@@ -59,10 +66,12 @@ type question struct {
 }
 
 type writeSet struct {
-	list      []write
-	handed    int // so many of list have been given to the transaction early: see nested.go
-	moves     []move
-	positions map[base.Key]int // nil while list is short enough to search
+	list       []write
+	handed     int // so many of list have been given to the transaction early: see nested.go
+	moves      []move
+	hasPuts    bool // so that a kv.Change may overtake one
+	overtakers []overtaker
+	positions  map[base.Key]int // nil while list is short enough to search
 
 	ops       []kv.Op
 	questions []question
@@ -130,6 +139,7 @@ func (c *Context) stage(key base.Key, value []byte, state writeState) error {
 	c.Staged += len(key) + len(value)
 	c.setStaging(true)
 	w := &c.writes
+	w.hasPuts = w.hasPuts || state == put
 	if earlier := w.pending(key); earlier != nil {
 		earlier.value = value
 		earlier.state = state
@@ -246,8 +256,10 @@ func (c *Context) applyWrites() error {
 		c.Freer.NoteFreedKeys(c.writes.freed)
 		c.writes.freed = 0
 	}
-	c.putStaged()
+	c.putStaged(c.writes.trueOrder())
 	c.writes.list = emptied(c.writes.list)
+	c.writes.hasPuts = false
+	c.writes.overtakers = nil
 	c.writes.positions = nil
 	c.writes.moves = nil
 	c.writes.handed = 0
@@ -255,7 +267,8 @@ func (c *Context) applyWrites() error {
 }
 
 // putStaged gives the transaction the writes that it does not have yet, as a step of its commit: see kv.Trail.
-func (c *Context) putStaged() {
+// The order is that of trueOrder, or nil.
+func (c *Context) putStaged(order []base.Key) {
 	txn := c.Session.Txn()
 	staged := c.writes.list[c.writes.handed:]
 	if c.writes.moves != nil {
@@ -274,7 +287,28 @@ func (c *Context) putStaged() {
 			txn.Put(w.key, w.value)
 		}
 	}
-	txn.NextStep()
+	txn.NextStep(order...)
+}
+
+// trueOrder returns the keys of the staged puts and of their overtakers, as the statement has written them. It returns
+// nil if the transaction has got them in that order.
+func (w *writeSet) trueOrder() (keys []base.Key) {
+	if w.overtakers == nil {
+		return nil
+	}
+	keys = make([]base.Key, 0, len(w.list)-w.handed)
+	overtakers := w.overtakers
+	for i := w.handed; i < len(w.list); i++ {
+		if w.list[i].state == put {
+			keys = append(keys, w.list[i].key)
+		}
+		for ; len(overtakers) > 0 && overtakers[0].follows <= i+1; overtakers = overtakers[1:] {
+			if staged := w.pending(overtakers[0].key); staged != nil && staged.state == changed {
+				keys = append(keys, staged.key)
+			}
+		}
+	}
+	return keys
 }
 
 func (c *Context) putMoveNotes() {

@@ -46,7 +46,7 @@ func (*agreeable) Observed() (snapshot, latest base.Timestamp)                  
 func (*agreeable) UseKey(context.Context, base.Key, []byte) error                   { return nil }
 func (*agreeable) Commit(context.Context) error                                     { return nil }
 func (*agreeable) Savepoint() kv.Savepoint                                          { return 0 }
-func (*agreeable) NextStep() kv.Step                                                { return 0 }
+func (*agreeable) NextStep(...base.Key) kv.Step                                     { return 0 }
 func (*agreeable) Put(base.Key, []byte)                                             {}
 func (*agreeable) ID() base.TxnID                                                   { return base.TxnID{} }
 func (*agreeable) Validated() bool                                                  { return true }

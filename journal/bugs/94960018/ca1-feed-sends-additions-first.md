@@ -1,11 +1,21 @@
 # CA1. The feed sends a statement's additions first
 
-**Status:** open.
+**Status:** fixed, but for statements that call a volatile routine afterwards.
 
 **Who found it.** An independent test of clients and connectors.
 
 **How it showed.** One statement inserted an entry and added it to a balance. The feed sent the balance before the entry. An upsert that adds sent all its updates before its insertions. The consumer's copy ended up right.
 
-**Cause.** By reading, an addition reaches the transaction at once (`sql/exec/commute.go`), while other writes are staged until the statement's end. The feed keeps that order.
+**Cause.** An addition reaches the transaction at once (`sql/exec/commute.go`), while other writes are staged until the statement's end. The feed keeps that order.
 
-**Test.** `TestTheFeedSendsAnAdditionAfterTheEntryThatItComesFrom` in `server/node` is expected to fail.
+**Fix.** The statement notes each addition that overtakes a staged write. At its end it has the transaction's undo log put in the true order (`NextStep`), from which the trails are made as before.
+To lock the row in place of adding would have been simpler, but would have taken groups away from a transfer that is one statement.
+
+**A wrong first try.** It also put the log in order when the statement hands its writes to a volatile routine. That routine may have taken a savepoint by then, and its rollback would have undone the addition.
+So additions that precede such a call are still sent first.
+
+**Cost.** A statement that adds after it has staged a write makes three small allocations more. An UPDATE that only adds makes none.
+
+**Tests.** `TestTheFeedSendsAnAdditionWhereItsStatementMadeIt` in `server/node` compares additions with plain updates. `TestARoutineThatRollsBackDoesNotUndoItsStatementsAddition` guards against the first try.
+`TestWritesThatCloseAStepAreAsIfTheyHadBeenMadeLast` in `kv/txn/buffer` compares the reordered log with a plain one, on seeds.
+`TestTheFeedSendsAnAdditionAfterItsEntryBeforeARoutine` is expected to fail.

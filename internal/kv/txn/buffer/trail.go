@@ -1,7 +1,11 @@
 package buffer
 
 import (
+	"cmp"
+	"slices"
+
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
@@ -11,9 +15,38 @@ import (
 // has replaced, so a transaction keeps nothing more for them than each write's step.
 
 // NextStep is as in kv.WriteBuffer.
-func (s *Set) NextStep() kv.Step {
+func (s *Set) NextStep(closing ...base.Key) kv.Step {
+	if len(closing) > 0 {
+		s.moveToEnd(closing)
+	}
 	s.step++
 	return s.step
+}
+
+// moveToEnd makes the last writes of some distinct keys the latest of all, in the order given. The writes of each key
+// keep their order, so the undo log still leads back to the same rows.
+func (s *Set) moveToEnd(keys []base.Key) {
+	moved := make([]undo, 0, len(keys))
+	first := len(s.undo)
+	for _, key := range keys {
+		e := s.Entry(key)
+		i := int(e.after-s.returnedAt) - 1
+		assert.That(e.isWrite() && s.undo[i].entry == e, "a key that closes a step has no write of its own")
+		moved = append(moved, s.undo[i])
+		s.undo[i].entry = nil
+		first = min(first, i)
+		e.Step = s.step
+	}
+	stayed := slices.DeleteFunc(s.undo[first:], func(u undo) bool { return u.entry == nil })
+	s.undo = append(s.undo[:first+len(stayed)], moved...)
+
+	// The write that a record stands for is in the key's next record, or else in its entry.
+	next := map[*Entry]*Write{}
+	for i := len(s.undo) - 1; i >= first; i-- {
+		u := &s.undo[i]
+		cmp.Or(next[u.entry], &u.entry.Write).after = s.returnedAt + kv.Savepoint(i+1)
+		next[u.entry] = &u.Write
+	}
 }
 
 // DivideStatements is called when a statement begins or ends, even inside another.
