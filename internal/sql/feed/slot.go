@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 	"time"
@@ -28,6 +29,8 @@ const (
 	claimLife = 4 * time.Second
 	// temporaryLife is how long a temporary slot outlives a node that has died.
 	temporaryLife = time.Minute
+	// undoLimit is how long a failed creation tries to drop its slot, which is enough for a failover.
+	undoLimit = 10 * time.Second
 )
 
 // Slot is a replication slot.
@@ -252,10 +255,33 @@ func (s Source) createSlot(ctx context.Context, slot Slot) (*Slot, error) {
 		}
 		return err
 	})
-	if err == nil && since != 0 {
+	if err != nil {
+		return nil, s.undoCreation(ctx, &slot, err)
+	} else if since != 0 {
 		return nil, errInParts
 	}
-	return created, err
+	return created, nil
+}
+
+// undoCreation drops a slot whose creation has failed after its first commit, unless another session has used it since.
+// It returns the error for the client, which must say so if the slot may be left.
+func (s Source) undoCreation(ctx context.Context, slot *Slot, failure error) error {
+	if errors.Is(failure, kv.ErrAmbiguous) {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoLimit) // the statement's end may be the failure
+	defer cancel()
+	err := kv.Update(ctx, s.DB, func(txn kv.Txn) error {
+		found, err := s.lockSlot(ctx, txn, slot.Name)
+		if err == nil && found != nil && found.Created == slot.Created && found.Starting {
+			retention.Release(txn, slotPrefix+slot.Name)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: creating replication slot %q failed (%v), but the slot may be left", kv.ErrAmbiguous, slot.Name, failure)
+	}
+	return failure
 }
 
 func (s Source) startNow(ctx context.Context, txn kv.Txn, slot *Slot) error {
