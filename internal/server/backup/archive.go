@@ -69,8 +69,9 @@ type Manifest struct {
 	Homes     []Home
 	Files     []File // in order of key
 
-	sum    string
-	format int // in which it is to be written, if not the newest
+	sum        string
+	format     int // in which it is to be written, if not the newest
+	formatRead int // in which it was stored
 }
 
 // Home is a span whose leases belong in a region.
@@ -142,6 +143,7 @@ func (a *Archive) Manifest(ctx context.Context, number int) (*Manifest, error) {
 		return nil, fmt.Errorf("%s %w", name, errCorrupt)
 	}
 	m.sum = e.SHA256
+	m.formatRead = e.Format
 	return m, nil
 }
 
@@ -241,6 +243,8 @@ type Chain struct {
 	segments []segmentName
 	until    base.Timestamp
 	Moment   time.Time // that timestamp by the wall clock
+
+	segmentFormat int // the latest of those that have been read
 }
 
 // Chain reads the manifests of a backup: with the number 0, of the last that finished.

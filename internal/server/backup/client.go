@@ -26,7 +26,7 @@ const (
 	opRelease op = 2  // at
 	opRead    op = 3  // at, a span, limit, the cap in bytes: returns page, pause, and the rest of the span
 	opConfirm op = 4  // at, receipts: fails unless the reads can be trusted; returns a receipt, and the id as text
-	opCheck   op = 5  // text names the backup: fails unless opClaim would succeed; returns nodes
+	opCheck   op = 5  // text names the backup: fails unless opClaim would succeed; returns nodes, its formats as limit and bytes
 	opClaim   op = 6  // text
 	opSplit   op = 7  // at the starts of spans
 	opUnpin   op = 8  // the same

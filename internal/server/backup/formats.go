@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 )
 
 // These are the versions of manifests and of files of rows, and so of the rows and the catalog in them. Format 7 only
@@ -44,4 +46,25 @@ func (s *Server) checkMayRestore(ctx context.Context) error {
 		return err
 	}
 	return errors.New("the cluster is being upgraded; run 'regionfast upgrade finalize' before you restore into it")
+}
+
+// These are the latest formats of the nodes that do not say theirs, which are those of 0.1.0 and 94960018.
+const formatOfSilentNodes, segmentFormatOfSilentNodes = 12, 3
+
+// checkFormats refuses a chain whose rows and catalog a node might not read, given its reply to opCheck. The command
+// may be of a later release than the node. Of the segments it knows only those that have been read.
+func (c *Chain) checkFormats(checked message) error {
+	const remedy = "restore a moment from before the upgrade was finalized, or into a cluster of the later release"
+	ofBackups := cmp.Or(checked.limit, formatOfSilentNodes)
+	for _, m := range c.Manifests {
+		if m.formatRead > ofBackups {
+			return fmt.Errorf("backup %d has format %d, and the cluster's release reads only up to %d; %s",
+				m.Number, m.formatRead, ofBackups, remedy)
+		}
+	}
+	if ofSegments := cmp.Or(int(checked.bytes), segmentFormatOfSilentNodes); c.segmentFormat > ofSegments {
+		return fmt.Errorf("the archive has format %d at that moment, and the cluster's release reads only up to %d; %s",
+			c.segmentFormat, ofSegments, remedy)
+	}
+	return nil
 }

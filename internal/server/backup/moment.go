@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -84,10 +85,15 @@ func (a *Archive) periodsOf(ctx context.Context, manifests []*Manifest, names []
 		if m.At <= covered {
 			continue
 		}
-		for _, last := range slices.Backward(unbroken(names, m.At)) {
+		for run := unbroken(names, m.At); len(run) > 0; {
+			last := run[len(run)-1]
+			run = run[:len(run)-1]
 			_, err := a.getSegment(ctx, last, m.Cluster)
 			if errors.Is(err, errCold) {
 				break // and so are the earlier ones
+			} else if errors.Is(err, errLaterFormat) {
+				run = a.beforeLaterFormat(ctx, run)
+				continue
 			} else if unusable(err) {
 				continue
 			} else if err != nil {
@@ -99,6 +105,15 @@ func (a *Archive) periodsOf(ctx context.Context, manifests []*Manifest, names []
 		}
 	}
 	return periods, nil
+}
+
+// beforeLaterFormat cuts off the end of some segments that this binary cannot read for its format. It reads few of them,
+// since an archive's format never falls.
+func (a *Archive) beforeLaterFormat(ctx context.Context, names []segmentName) []segmentName {
+	return names[:sort.Search(len(names), func(i int) bool {
+		_, err := a.getAnySegment(ctx, names[i])
+		return errors.Is(err, errLaterFormat)
+	})]
 }
 
 // ChainTo returns the last backup before a moment, with the segments that lead from it to that moment.
@@ -235,7 +250,7 @@ func (a *Archive) locate(
 	read := 0
 	for _, name := range near {
 		s, err := a.getSegment(ctx, name, cluster)
-		if unusable(err) {
+		if unusable(err) || errors.Is(err, errLaterFormat) {
 			problem = err
 			continue
 		} else if err != nil {
@@ -280,6 +295,11 @@ func (a *Archive) roughTimeline(ctx context.Context, names []segmentName, cluste
 			continue
 		}
 		s, err := a.getSegment(ctx, name, cluster)
+		if errors.Is(err, errLaterFormat) && i > 0 { // and so are all that follow
+			if earlier := a.beforeLaterFormat(ctx, names[:i]); len(earlier) > 0 {
+				return a.roughTimeline(ctx, earlier, cluster)
+			}
+		}
 		if unusable(err) || errors.Is(err, errCold) { // whoever needs that segment finds out then
 			problem = err
 			continue
@@ -307,6 +327,7 @@ func (c *Chain) eachChange(ctx context.Context, stage string, o Options, visit f
 		if err != nil {
 			return err
 		}
+		c.segmentFormat = max(c.segmentFormat, int(s.format))
 		for i := range s.changes {
 			if at := s.changes[i].Version.Time; position < at && at <= c.until {
 				if err := visit(&s.changes[i]); err != nil {

@@ -65,11 +65,17 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 		checked.nodes = nil
 	}
 	if err == nil {
+		err = c.checkFormats(checked)
+	}
+	if err == nil {
 		err = c.verify(ctx, r.job, checked.nodes, true)
 	}
 	var catalogRows pairs
 	if err == nil {
 		r.catalog, catalogRows, err = c.readCatalog(ctx, o)
+	}
+	if err == nil {
+		err = c.checkFormats(checked) // now that the segments have been read
 	}
 	if err == nil {
 		err = checkWhole(r.catalog.Withheld())

@@ -111,6 +111,9 @@ func (a *Archive) putSegment(ctx context.Context, s *segment) (segmentName, erro
 
 var errOtherCluster = errors.New("is of cluster")
 
+// errLaterFormat is for a segment from after an upgrade was finalized. The moments before it can still be restored.
+var errLaterFormat = fmt.Errorf("this binary reads only 1 to %d", segmentFormat)
+
 // unusable reports whether an error says that a segment is of no use, and not that the place is out of reach.
 func unusable(err error) bool {
 	return errors.Is(err, errCorrupt) || errors.Is(err, errMissing) || errors.Is(err, errOtherCluster)
@@ -161,7 +164,7 @@ func (a *Archive) getAnySegment(ctx context.Context, name segmentName) (*segment
 		err = codec.Decode(data, s)
 	}
 	if s.format > segmentFormat {
-		return nil, fmt.Errorf("%v has format %d, and this binary reads only 1 to %d", name, s.format, segmentFormat)
+		return nil, fmt.Errorf("%v has format %d, and %w", name, s.format, errLaterFormat)
 	} else if err != nil || len(s.timeline) == 0 || s.name() != name {
 		return nil, fmt.Errorf("%v %w", name, errCorrupt)
 	}

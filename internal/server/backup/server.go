@@ -209,6 +209,7 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		return err
 	case opCheck:
 		reply.nodes = s.liveNodes()
+		reply.limit, reply.bytes = newestFormat, segmentFormat
 		if err := s.checkMayRestore(ctx); err != nil {
 			return err
 		}

@@ -5,8 +5,6 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 // The command of the next release reads the backup, but the nodes of this one must not be given its rows.
@@ -21,18 +19,14 @@ func testLaterBackupIsRefused(t *testing.T, present, next string) {
 	}
 
 	target.awaitAnswer("SELECT 1", "1")
-	var symptom error
 	await(t, func() error {
 		output, err := exec.Command(next, "restore", place, "--host", target.address()).CombinedOutput()
 		if err == nil {
-			symptom = errors.New("a backup of a later format was restored: " + string(output))
+			t.Fatalf("a backup of a later format was restored: %s", output)
 		} else if !strings.Contains(string(output), "format") {
 			return errors.New("the restore failed for another reason than its format: " + string(output))
 		}
 		return nil
 	})
-	if symptom == nil {
-		target.awaitAnswer("SELECT to_regclass('payments') IS NULL", "t")
-	}
-	knownbug.Expect(t, "OA4", symptom)
+	target.awaitAnswer("SELECT to_regclass('payments') IS NULL", "t")
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"regionfast/internal/check/knownbug"
+	"regionfast/internal/kv"
 )
 
 // archiveAcrossAnUpgrade has the seconds from 10 to 30, of which the last two are in the next release's format.
@@ -39,17 +39,39 @@ func isOfLaterFormat(err error) bool {
 
 func TestATimeBeforeTheArchiveChangedItsFormatIsRestored(t *testing.T) {
 	n, err := countChanges(t, archiveAcrossAnUpgrade(t), Moment{Wall: noon.Add(15 * time.Second)})
-	if !isOfLaterFormat(err) && (err != nil || n != 5) {
+	if err != nil || n != 5 {
 		t.Fatalf("it replays %d changes of 5: %v", n, err)
 	}
-	knownbug.Expect(t, "OA2", err)
 }
 
 func TestThePeriodBeforeTheArchiveChangedItsFormatIsOffered(t *testing.T) {
 	periods, err := archiveAcrossAnUpgrade(t).Periods(t.Context())
 	want := Period{noon.Add(10 * time.Second), noon.Add(28 * time.Second)}
-	if !isOfLaterFormat(err) && (err != nil || len(periods) != 1 || periods[0] != want) {
+	if err != nil || len(periods) != 1 || periods[0] != want {
 		t.Fatalf("it offers %v, and not %v: %v", periods, want, err)
 	}
-	knownbug.Expect(t, "OA2", err)
+}
+
+func TestATimeAfterTheArchiveChangedItsFormatIsRefused(t *testing.T) {
+	a := archiveAcrossAnUpgrade(t)
+	for _, moment := range []Moment{{}, {Wall: noon.Add(28100 * time.Millisecond)}, {Wall: noon.Add(29 * time.Second)}} {
+		if n, err := countChanges(t, a, moment); !isOfLaterFormat(err) {
+			t.Errorf("for %v it replays %d changes: %v", moment, n, err)
+		}
+	}
+	if n, err := countChanges(t, a, Moment{Wall: noon.Add(27900 * time.Millisecond)}); err != nil || n != 17 {
+		t.Errorf("just before then, it replays %d changes of 17: %v", n, err)
+	}
+}
+
+func TestAChainIsRefusedForNodesThatDoNotReadItsFormats(t *testing.T) {
+	c, err := archiveAcrossAnUpgrade(t).ChainTo(t.Context(), Moment{LSN: second(15)})
+	ok(t, err)
+	ok(t, c.eachChange(t.Context(), "", Options{}, func(*kv.Change) error { return nil }))
+	ok(t, c.checkFormats(message{limit: newestFormat, bytes: segmentFormat}))
+	for _, older := range []message{{limit: newestFormat - 1, bytes: segmentFormat}, {limit: newestFormat, bytes: segmentFormat - 1}} {
+		if c.checkFormats(older) == nil {
+			t.Errorf("nodes of the formats %d and %d may take it", older.limit, older.bytes)
+		}
+	}
 }
