@@ -76,6 +76,11 @@ func SeesOldKeys(s *catalog.Snapshot, role *catalog.Role, connectedTo catalog.ID
 	return written <= then
 }
 
+// SeesKeysOfAllTime reports whether a role that SeesKeys may also be shown a key of unknown age, whose row may be gone.
+func SeesKeysOfAllTime(s *catalog.Snapshot, role *catalog.Role, table *catalog.Table) bool {
+	return CheckOwner(s, role, table) == nil && (role.Superuser || !table.HandedOver)
+}
+
 // databaseOf returns nil for a table that all databases share.
 func databaseOf(s *catalog.Snapshot, table *catalog.Table) *catalog.Database {
 	return catalog.Get[*catalog.Database](s, catalog.Get[*catalog.Schema](s, table.Parent).Parent)

@@ -150,6 +150,9 @@ type Table struct {
 	// Audited says that statements which write the table, or its partitions, go into the audit log.
 	Audited bool `json:",omitempty"`
 
+	// HandedOver says that the table has had another owner, so its present one may never have seen some of its rows.
+	HandedOver bool `json:",omitempty"`
+
 	// RowSecurity says that policies apply to the table, and ForceRowSecurity that they do even for its owner.
 	RowSecurity, ForceRowSecurity bool `json:",omitempty"`
 

@@ -56,7 +56,9 @@ func (d *change) setOwner(was catalog.Object, owner catalog.ID) {
 	var now catalog.Object
 	switch o := was.(type) {
 	case *catalog.Table:
-		now = o.Clone()
+		t := o.Clone()
+		t.HandedOver = t.Kind == catalog.Stored && (t.HandedOver || owner != o.OwnerID())
+		now = t
 	case *catalog.Routine:
 		now = new(*o)
 	case *catalog.Schema:

@@ -44,8 +44,8 @@ type extent struct {
 	name  string
 	// showKeys says that the user may read all of every table whose rows a range here could begin with.
 	showKeys bool
-	// ownsKeys says that it owns all of those too. Anybody else is shown only the bounds that are keys of present rows, since
-	// a bound outlives its row, which may have been deleted before the user had any right.
+	// ownsKeys says that it has always owned all of those too. Anybody else is shown only the bounds that are keys of present
+	// rows, since a bound outlives its row, which may have been deleted before the user had any right.
 	ownsKeys bool
 }
 
@@ -59,7 +59,7 @@ func (p *Placer) extents(snapshot *catalog.Snapshot) (all []extent) {
 		if !access.SeesKeys(snapshot, p.env.Role(), database, t) {
 			secret[t.Area()] = true
 		}
-		if access.CheckOwner(snapshot, p.env.Role(), t) != nil {
+		if !access.SeesKeysOfAllTime(snapshot, p.env.Role(), t) {
 			ofOthers[t.Area()] = true
 		}
 	}

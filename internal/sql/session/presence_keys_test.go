@@ -43,3 +43,12 @@ func TestAViewShowsNoKeyOfADatabaseThatTheRoleMayNotEnter(t *testing.T) {
 	noteWait(admin, "kept")
 	shop.expect(keys, "0|0; SELECT 1")
 }
+
+func TestANewOwnerSeesNoBoundWhoseRowWasGoneBefore(t *testing.T) {
+	admin, _ := open(t, "CREATE USER heir; CREATE TABLE cards (number text PRIMARY KEY); INSERT INTO cards VALUES ('gone'), ('kept')",
+		"SELECT regionfast.split_at('cards', 'gone'), regionfast.split_at('cards', 'kept')",
+		"DELETE FROM cards WHERE number = 'gone'", "ALTER TABLE cards OWNER TO heir", "TABLE cards")
+	const bounds = "SELECT string_agg(start_key, ',' ORDER BY start_key) FROM regionfast.ranges"
+	connectAs(t, admin.engine, "heir").expect(bounds, "kept; SELECT 1")
+	admin.expect(bounds, "gone,kept; SELECT 1")
+}

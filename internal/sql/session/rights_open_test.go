@@ -1,6 +1,6 @@
 package session
 
-// These bugs are open. Their pages are in journal/bugs/94960018.
+// This bug is open. Its page is in journal/bugs/94960018.
 
 import "testing"
 
@@ -13,12 +13,4 @@ func TestAfterAPlainBeginARowThatWasGivenAwayIsHidden(t *testing.T) {
 	app.must("BEGIN", "TABLE other")
 	admin.must("UPDATE notes SET owner = 'zoe'")
 	app.expectKnownAnswer("SA6", "SELECT id FROM notes", "SELECT 0", "1; SELECT 1")
-}
-
-func TestANewOwnerSeesNoBoundWhoseRowWasGoneBefore(t *testing.T) {
-	admin, _ := open(t, "CREATE USER heir; CREATE TABLE cards (number text PRIMARY KEY); INSERT INTO cards VALUES ('gone'), ('kept')",
-		"SELECT regionfast.split_at('cards', 'gone'), regionfast.split_at('cards', 'kept')",
-		"DELETE FROM cards WHERE number = 'gone'", "ALTER TABLE cards OWNER TO heir", "TABLE cards")
-	connectAs(t, admin.engine, "heir").expectKnownAnswer("SA9",
-		"SELECT string_agg(start_key, ',' ORDER BY start_key) FROM regionfast.ranges", "kept; SELECT 1", "gone,kept; SELECT 1")
 }

@@ -12,5 +12,5 @@
 
 **Tests.** `TestAViewShowsNoKeyThatWasGoneBeforeTheGrant`.
 
-**What is open.** A role that is made a table's owner sees all its bounds, however old they are.
-`TestANewOwnerSeesNoBoundWhoseRowWasGoneBefore` in `sql/session` is expected to fail.
+**A new owner.** At first a role that was made a table's owner saw all its bounds, however old. A table now notes that it has been `HandedOver`, and its owner then sees only the bounds that have rows.
+A change of owner under an earlier release left no note. `TestANewOwnerSeesNoBoundWhoseRowWasGoneBefore` in `sql/session` shows the fix.
