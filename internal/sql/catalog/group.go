@@ -124,6 +124,33 @@ func (x *Index) Scan(ctx context.Context, txn kv.Txn, span base.Span, limit int)
 	return kv.ScanTable(ctx, txn, span, x.member, limit)
 }
 
+// ScanRows is Index.Scan in either direction, but returns the rows that the index's keys stand for.
+func (t *Table) ScanRows(
+	ctx context.Context, txn kv.Txn, x *Index, span base.Span, limit int, reverse bool,
+) (rows []kv.Pair, rest base.Span, _ error) {
+	read := func(ctx context.Context, q kv.Query) (kv.Page, error) {
+		q.Only = x.member
+		return txn.Read(ctx, q)
+	}
+	entries, rest, err := kv.ScanBy(ctx, read, span, limit, reverse)
+	if err != nil || x == t.Primary || len(entries) == 0 {
+		return entries, rest, err
+	}
+	ops := make([]kv.Op, len(entries))
+	for i, entry := range entries {
+		ops[i] = kv.Op{Kind: kv.Get, Key: t.RowKeyOf(entry.Key, entry.Row)}
+	}
+	if err := txn.Do(ctx, ops); err != nil {
+		return nil, rest, err
+	}
+	for _, op := range ops {
+		if op.Row != nil {
+			rows = append(rows, kv.Pair{Key: op.Key, Row: op.Row, Written: op.Written})
+		}
+	}
+	return rows, rest, nil
+}
+
 // HasKeys reports whether a transaction sees any key of the index.
 func (x *Index) HasKeys(ctx context.Context, txn kv.Txn) (bool, error) {
 	for rest := x.Span(); !rest.Empty(); {

@@ -62,6 +62,11 @@ func (s *Snapshot) NeedsCopy(t *Table, x *Index) bool {
 	return t.Partitioning == nil && s.RulesOf(x) == exprversion.Former && s.differsByRules().inIndex(t, x)
 }
 
+// IsLatestCopy reports whether the nodes are building an index to bring another to the latest rules.
+func (x *Index) IsLatestCopy() bool {
+	return x.Replaces != 0 && (x.Mends || x.Expressions == exprversion.Current)
+}
+
 // LatestCopyOf returns the copy that is to bring an index to the latest rules, or nil.
 func (t *Table) LatestCopyOf(x *Index) *Index {
 	for _, other := range t.Indexes {
@@ -82,17 +87,27 @@ func (s *Snapshot) IsReadyToSwitch() bool {
 	})
 }
 
-// WithLatestRules returns the catalog with those in force, and with every table to be stored again under their version.
+// WithLatestRules returns the catalog with those in force, and with the tables to be stored again under their version.
+// It leaves out those to which the version makes no difference, since a table's past is closed when it is stored.
 // Nobody may rely on it before WithSwitchedTables.
 func (s *Snapshot) WithLatestRules() *Snapshot {
 	next := s.copy()
 	next.counters.Expressions = exprversion.Current
 	for _, t := range All[*Table](s) {
-		if t.Kind == Stored && !IsSystem(t) {
+		if t.Kind == Stored && !IsSystem(t) && s.restsOnRules(t) {
 			next.add(t.Clone())
 		}
 	}
 	return next
+}
+
+// restsOnRules is false only for a table in which outdate finds nothing to mark, whichever version has stored it.
+// A domain may get another CHECK without a change of the table.
+func (s *Snapshot) restsOnRules(t *Table) bool {
+	computes := func(c *Column) bool { return c.Generated != "" || s.Domain(c.Domain) != nil }
+	return slices.ContainsFunc(t.Indexes, (*Index).HasExpression) || slices.ContainsFunc(t.Columns, computes) ||
+		s.doubtResults(t.Clone(), s.differsByRules()) ||
+		s.doubtResults(t.Clone(), s.between(exprversion.Unnumbered, exprversion.Current))
 }
 
 // WithSwitchedTables changes those tables of a catalog WithLatestRules that have results which may differ.

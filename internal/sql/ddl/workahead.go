@@ -268,7 +268,7 @@ func (d *change) expectAtRest(t *catalog.Table) {
 // task is known to use no routine.
 func (d *change) doneAhead(about []any, mayCall bool, reads []*catalog.Table, work func() (uint32, error)) (uint32, error) {
 	a := d.ahead
-	text := string(must(json.Marshal(append(about, mayCall, d.Scope().Leaps()))))
+	text := string(must(json.Marshal(append(about, mayCall, d.Scope().Leaps(), d.Scope().Rules()))))
 	if a.rehearsing {
 		a.tasks = append(a.tasks, &task{about: text, in: d.Scope().Snapshot, work: work, err: errAheadInVain})
 		a.reads = append(a.reads, reads...)

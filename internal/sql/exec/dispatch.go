@@ -56,8 +56,9 @@ func (s *sweep) runOver(pieces iter.Seq[piece], work func(*worker) error, take f
 	s.lookUps = map[int]lookUps{}
 	s.leftRows = map[*Join]int{}
 	d := &dispatcher{sweep: s, work: work, take: take, width: s.workers}
-	d.env = types.Env{Zone: c.Env.Zone, Styles: c.Env.Styles, TxnTime: c.Env.TxnTime, StatementTime: c.Env.StatementTime}
-	d.env.Rules = c.Env.Rules
+	d.env = types.Env{
+		Zone: c.Env.Zone, Rules: c.Env.Rules, Styles: c.Env.Styles, TxnTime: c.Env.TxnTime, StatementTime: c.Env.StatementTime,
+	}
 	if take != nil && s.isRepeatable() {
 		d.Shed = d.shed
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
@@ -140,9 +141,14 @@ func (k likeness) isNarrower(a, b *expr) bool {
 	return ok && (order < 0 && (name == "<" || name == "<=") || order > 0 && name[0] == '>')
 }
 
-// readings returns a literal's value in UTC, and then in another zone at another time.
-func readings(literal *expr, order datetime.DateOrder) (values [2]int64, ok bool) {
-	for i, env := range []*types.Env{{}, {Zone: time.FixedZone("", 4321), TxnTime: time.Unix(1e9, 0)}} {
+// readings returns a literal's value in UTC, in another zone at another time, and by the former rules, which count
+// if it names a zone.
+func readings(literal *expr, order datetime.DateOrder) (values [3]int64, ok bool) {
+	for i, env := range []*types.Env{
+		{Rules: exprversion.Latest},
+		{Rules: exprversion.Latest, Zone: time.FixedZone("", 4321), TxnTime: time.Unix(1e9, 0)},
+		{Rules: exprversion.Former},
+	} {
 		env.DateOrder = order
 		v, err := literal.Args[0].EvalAlone(env)
 		if err != nil {

@@ -269,7 +269,8 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, l lens, name *
 	for _, x := range all {
 		if wanted := conjuncts(x.Where); !implied(wanted, where) {
 			x.IsInferred = func(env *types.Env) bool {
-				session := &types.Env{Zone: env.Zone, Styles: env.Styles, TxnTime: env.TxnTime} // with no account of memory
+				// This one has no account of memory.
+				session := &types.Env{Zone: env.Zone, Rules: env.Rules, Styles: env.Styles, TxnTime: env.TxnTime}
 				return likeness{session: session}.implies(where, wanted)
 			}
 		}

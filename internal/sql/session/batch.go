@@ -320,7 +320,6 @@ func (b *batch) runStep(st *step) error {
 	b.inQueryBlock = st.kind == stepSimple && !st.alone
 	b.deadline = time.Time{}
 	s.env.Context = s.presence.ctx
-	s.env.Rules = s.engine.catalog.Current().Rules() // for what is read or shown outside a plan
 	s.env.Zone = s.settings.current.Zone
 	s.env.Styles = s.settings.current.Styles
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && !st.keepsHouse {
@@ -330,6 +329,7 @@ func (b *batch) runStep(st *step) error {
 	defer s.account.ReleaseScratch()
 	defer s.locks.ReleaseAdvisoryAside()
 	if s.replication.subscriber != nil {
+		s.env.Rules = s.pin.Snapshot().Rules()
 		return s.replication.subscriber.runStep(st)
 	}
 	return s.confirmStep(st)

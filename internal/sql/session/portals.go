@@ -382,6 +382,7 @@ func (ps *portals) lazily(run *exec.Context, plan *exec.Plan, params []types.Val
 	run.OfCursor = plan
 	return func(yield func([]types.Value, error) bool) {
 		var resumeLookups func()
+		fetchersRules := run.Env.Rules // the query keeps its own, and the transaction's may change between two fetches
 		err := run.Run(plan, nil, func() error {
 			if resumeLookups == nil {
 				resumeLookups = ps.s.login.pauseLookups()
@@ -391,12 +392,17 @@ func (ps *portals) lazily(run *exec.Context, plan *exec.Plan, params []types.Val
 				row[i] = run.Value(c.Slot)
 			}
 			ps.s.keepReads()
-			if !yield(row, nil) {
+			ownRules := run.Env.Rules
+			run.Env.Rules = fetchersRules
+			isWanted := yield(row, nil)
+			fetchersRules, run.Env.Rules = run.Env.Rules, ownRules
+			if !isWanted {
 				return errCursorClosed
 			}
 			resumeLookups()
 			return nil
 		})
+		run.Env.Rules = fetchersRules
 		if err == errCursorClosed {
 			return
 		}

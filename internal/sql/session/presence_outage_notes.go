@@ -26,7 +26,7 @@ func (e *Engine) DescribeSpan(span base.Span) (tables []string, keys string) {
 		tables = append(tables, placing.TableName(snapshot, t))
 	}
 	if len(found) > 0 {
-		env := &types.Env{Zone: time.UTC}
+		env := &types.Env{}
 		if from := placing.ShowKey(env, found[0], span.Start); from != "" {
 			keys = "from " + from + " "
 		}

@@ -128,8 +128,7 @@ func (e *Engine) runShare(ctx context.Context, share *rowShare) (int64, error) {
 	if table == nil {
 		return 0, ddl.ErrGone
 	}
-	origin := ddl.Job{ID: share.Index}.Origin(table)
-	s := e.sessionFor(ctx, current.Snapshot, table, makersSettings(current.Snapshot, table, origin))
+	s := e.sessionForJob(ctx, current.Snapshot, table, ddl.Job{ID: share.Index})
 	defer s.closeInternal()
 	s.login.setDefiner(table.OwnerID())
 	s.open()

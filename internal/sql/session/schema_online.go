@@ -262,7 +262,7 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 	table := catalog.Get[*catalog.Table](current.Snapshot, job.Table)
 	database := catalog.Get[*catalog.Schema](current.Snapshot, table.Parent).Parent
 	err = e.contain("finishing a schema change", func() error {
-		s := e.sessionFor(ctx, current.Snapshot, table, makersSettings(current.Snapshot, table, job.Origin(table)))
+		s := e.sessionForJob(ctx, current.Snapshot, table, job)
 		defer s.closeInternal()
 		return s.schema.carryOut(job)
 	})

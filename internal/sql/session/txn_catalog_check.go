@@ -47,6 +47,7 @@ func needsNoCheck(err error) bool {
 // their catalog themselves, so as to be planned again. This is for all else, so that nothing can be forgotten.
 func (s *Session) confirmStep(st *step) error {
 	s.pin.NextStep(s.txn.kv)
+	s.env.Rules = s.pin.Snapshot().Rules() // for what is read or shown outside a plan
 	var err error
 	if st.kind == stepSimple {
 		err = s.portals.simple(st)

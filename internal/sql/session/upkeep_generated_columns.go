@@ -25,8 +25,8 @@ import (
 // regeneratedRows is how many rows share a transaction, which locks those that change for two or three trips.
 const regeneratedRows = 1024
 
-// maxRegenerations bounds the passes over a table. A row's new key may be free only once a later row has moved, but a
-// long chain of such rows must not cost a pass for each.
+// maxRegenerations bounds the rounds over a table. A row's new key may be free only once another row has moved, but a
+// long chain of such rows must not cost a round for each: see followChains.
 const maxRegenerations = 4
 
 // regeneration is the work on one table.
@@ -37,6 +37,7 @@ type regeneration struct {
 	// In the latest pass, kept is how many values could not be renewed, and refusals says why, by column.
 	kept      int
 	refusals  map[row.Column]*refusedValues
+	blockers  map[string]bool // the constraints that have refused values
 	spared    map[string]bool // the columns that call a routine
 	differing map[string]bool // those that keep values which no known change of ours has made wrong
 }
@@ -50,13 +51,16 @@ func (e *Engine) regenerate(ctx context.Context, table catalog.ID) error {
 	return e.whileDoubted(ctx, table, (*catalog.Table).HasOutdatedColumns, func(s *Session, t *catalog.Table) error {
 		r := &regeneration{Session: s, table: t, spared: map[string]bool{}, differing: map[string]bool{}}
 		r.rules = e.catalog.Current().Rules()
-		for range maxRegenerations {
-			before := r.kept
-			if err := r.pass(ctx); err != nil {
+		for round, before := 1, 0; ; round++ {
+			if err := r.pass(ctx, t.Primary, false); err != nil {
 				return err
 			}
-			if r.kept == 0 || r.kept == before {
+			if r.kept == 0 || r.kept == before || round == maxRegenerations {
 				break
+			}
+			before = r.kept
+			if err := r.followChains(ctx); err != nil {
+				return err
 			}
 		}
 		r.report()
@@ -75,8 +79,29 @@ func awaitsParents(in *catalog.Snapshot, t *catalog.Table) bool {
 	})
 }
 
-func (r *regeneration) pass(ctx context.Context) error {
+// followChains is for rows that each want their neighbour's unique key, as when all days move by one. If they move up, each
+// finds its key free in a pass down that index, and if they move down, in a pass up it.
+func (r *regeneration) followChains(ctx context.Context) error {
+	blockers := r.blockers
+	for _, index := range r.table.AllIndexes() {
+		if !blockers[index.Name] || index.Recorded { // its keys then are not only entries
+			continue
+		}
+		for _, reverse := range []bool{true, false} {
+			if err := r.pass(ctx, index, reverse); err != nil {
+				return err
+			} else if r.kept == 0 {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// pass renews the rows of an index, in its order or against it.
+func (r *regeneration) pass(ctx context.Context, index *catalog.Index, reverse bool) error {
 	r.kept = 0
+	r.blockers = map[string]bool{}
 	r.refusals = map[row.Column]*refusedValues{}
 	var columns []row.Column
 	for _, c := range r.table.Columns {
@@ -85,11 +110,11 @@ func (r *regeneration) pass(ctx context.Context) error {
 		}
 	}
 	progress := monitor.Progress{Table: r.table.ID}
-	for rest := r.table.Primary.Span(); !rest.Empty(); {
+	for rest := index.Span(); !rest.Empty(); {
 		err := retry.ThroughFailover(ctx, func() error {
 			txn := r.engine.config.DB.Begin(kv.Options{})
 			defer txn.Rollback()
-			rows, after, err := r.table.Primary.Scan(ctx, txn, rest, regeneratedRows)
+			rows, after, err := r.table.ScanRows(ctx, txn, index, rest, regeneratedRows, reverse)
 			if err == nil && len(rows) > 0 {
 				err = r.renew(columns, rows)
 			}
@@ -135,6 +160,9 @@ func (r *regeneration) renew(columns []row.Column, rows []kv.Pair) error {
 			return err
 		}
 		return r.renew(slices.Concat(columns[:i], columns[i+1:]), rows)
+	}
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Code == sqlerr.UniqueViolation {
+		r.blockers[e.Constraint] = true
 	}
 	for _, id := range columns {
 		if r.refusals[id] == nil {

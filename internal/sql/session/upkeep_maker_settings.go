@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/settings"
 )
 
@@ -64,4 +65,19 @@ func (e *Engine) sessionFor(ctx context.Context, in *catalog.Snapshot, t *catalo
 	s.initial = under
 	s.restoreSettings(settingsOf(under))
 	return s
+}
+
+// mendingSession is sessionFor the rebuilding of an index that no client has asked for.
+func (e *Engine) mendingSession(ctx context.Context, in *catalog.Snapshot, t *catalog.Table, x *catalog.Index) *Session {
+	s := e.sessionFor(ctx, in, t, mendingSettings(in, t, x.Origin))
+	s.login.beginMending()
+	return s
+}
+
+// sessionForJob returns a session in which any node does some of a job as the node that began it would.
+func (e *Engine) sessionForJob(ctx context.Context, in *catalog.Snapshot, t *catalog.Table, job ddl.Job) *Session {
+	if x := t.Index(job.ID); x != nil && x.IsLatestCopy() {
+		return e.mendingSession(ctx, in, t, x)
+	}
+	return e.sessionFor(ctx, in, t, makersSettings(in, t, job.Origin(t)))
 }

@@ -168,10 +168,9 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 	defer stop()
 	step := func(change func(*Session, *catalog.Table) error) error {
 		return e.contain("rebuilding an index", func() error {
-			s := e.sessionFor(ctx, current, table, mendingSettings(current, table, table.Index(index).Origin))
+			s := e.mendingSession(ctx, current, table, table.Index(index))
 			defer s.closeInternal()
 			defer s.schema.endYielding()
-			s.login.beginMending()
 			return s.upkeep.alterIfStale(table, index, change)
 		})
 	}

@@ -64,9 +64,8 @@ func (e *Engine) fillLatestCopy(ctx context.Context, in *catalog.Snapshot, table
 		return nil
 	}
 	return e.contain("rebuilding an index", func() error {
-		s := e.sessionFor(ctx, in, table, mendingSettings(in, table, index.Origin))
+		s := e.mendingSession(ctx, in, table, index)
 		defer s.closeInternal()
-		s.login.beginMending()
 		ifLacking := func(change func(*catalog.Table) error) error {
 			return s.schema.alter(stepTag, func() error {
 				now, x := s.pin.Snapshot().Index(index.ID)

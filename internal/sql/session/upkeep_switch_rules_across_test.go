@@ -11,7 +11,7 @@ import (
 	"regionfast/internal/sql/ddl"
 )
 
-// These tests show the open bugs of the switch of rules. Like the others that use beginUpgrade, none is parallel.
+// These tests are of work that spans the switch of rules. Like the others that use beginUpgrade, none is parallel.
 
 // dailyRows gives table t a row for each day from 2030-01-01 to 2030-01-30, as the former zones have it. By the latest
 // each is a day later.
@@ -35,8 +35,8 @@ func TestAnIndexThatIsBuiltAcrossTheSwitchFollowsTheLatestRules(t *testing.T) {
 		}
 		u.finish()
 		u.expectRebuilds()
-		u.expectKnownAnswer("OA1", "SELECT id FROM t WHERE "+dayInTokyo+" = '2030-01-11'", "10; SELECT 1", "11; SELECT 1")
-		u.expectKnownAnswer("OA1", "INSERT INTO t SELECT 0, at FROM t WHERE id = 30", "ERROR 23505 x", "INSERT 0 1")
+		u.expect("SELECT id FROM t WHERE "+dayInTokyo+" = '2030-01-11'", "10; SELECT 1")
+		u.expect("INSERT INTO t SELECT 0, at FROM t WHERE id = 30", "ERROR 23505 x")
 	})
 }
 
@@ -63,9 +63,9 @@ func (u *upgrading) finishAfterBuilderDies() {
 func TestACopyThatIsTakenOverHasTheEntriesThatItsFirstBuilderWouldGiveIt(t *testing.T) {
 	const table = "CREATE TABLE public.t (id int, at timestamptz); CREATE INDEX x ON public.t (public.local_day(at))"
 	for _, c := range []struct {
-		name         string
-		setup        []string
-		right, wrong string
+		name  string
+		setup []string
+		right string
 	}{
 		{"a dump's empty search_path", []string{
 			"SELECT set_config('search_path', '', false)",
@@ -74,14 +74,14 @@ func TestACopyThatIsTakenOverHasTheEntriesThatItsFirstBuilderWouldGiveIt(t *test
 			`CREATE FUNCTION public.local_day(at timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql
 				AS $$BEGIN RETURN local_time(at)::date; END$$`,
 			table, "RESET search_path",
-		}, "10; SELECT 1", "11; SELECT 1"},
+		}, "10; SELECT 1"},
 		{"row security", []string{
 			"CREATE ROLE owner; CREATE TABLE zones (id int, zone text); INSERT INTO zones VALUES (1, 'UTC'), (2, 'Pacific/Auckland')",
 			"ALTER TABLE zones ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON zones USING (id = 2); GRANT SELECT ON zones TO owner",
 			`CREATE FUNCTION local_day(at timestamptz) RETURNS date IMMUTABLE LANGUAGE sql
 				AS $$SELECT (at AT TIME ZONE zone)::date FROM public.zones ORDER BY id LIMIT 1$$`,
 			table, "ALTER TABLE t OWNER TO owner",
-		}, "11; SELECT 1", "10; SELECT 1"},
+		}, "11; SELECT 1"},
 	} {
 		const query = "SELECT id FROM t WHERE local_day(at) = '2030-01-11'"
 		t.Run(c.name+", with one builder", func(t *testing.T) {
@@ -94,7 +94,7 @@ func TestACopyThatIsTakenOverHasTheEntriesThatItsFirstBuilderWouldGiveIt(t *test
 			u := beginUpgrade(t, append(c.setup, dailyRows)...)
 			u.finishAfterBuilderDies()
 			u.expectRebuilds()
-			u.expectKnownAnswer("OA8", query, c.right, c.wrong)
+			u.expect(query, c.right)
 		})
 	}
 }
@@ -108,32 +108,68 @@ func TestACursorKeepsItsRulesAcrossTheSwitch(t *testing.T) {
 		reader.expect("FETCH report", "2030-01-10; FETCH 1")
 		u.finish()
 		reader.expect("MOVE 2998 report", "MOVE 2998")
-		reader.expectKnownAnswer("OA3", "FETCH report", "2030-01-10; FETCH 1", "2030-01-11; FETCH 1")
+		reader.expect("FETCH report", "2030-01-10; FETCH 1")
 		reader.expect("SELECT "+dayInTokyo+" FROM t WHERE id = 1", "2030-01-10; SELECT 1")
 	})
 }
 
-func TestUniqueGeneratedValuesThatAllMoveByOneStepAreRenewed(t *testing.T) {
-	u := beginUpgrade(t,
-		"CREATE TABLE t (id int PRIMARY KEY, at timestamptz, day date UNIQUE GENERATED ALWAYS AS ("+dayInTokyo+") STORED)", dailyRows)
+// renewing upgrades a table t with dailyRows, in no order of their days, whose column day is generated.
+func renewing(t *testing.T, day, keys string) upgrading {
+	u := beginUpgrade(t, "CREATE TABLE t (id int, at timestamptz, day date GENERATED ALWAYS AS ("+day+") STORED, "+keys+")",
+		strings.Replace(dailyRows, "SELECT i,", "SELECT i * 12 % 31,", 1))
 	u.finalized.Store(true)
 	for range 10 { // it is never finished while rows keep their old values
 		u.step()
 	}
-	u.expect("SELECT count(DISTINCT "+dayInTokyo+"), max(day) FROM t", "30|2030-01-31; SELECT 1")
-	u.expectKnownAnswer("OA7", "SELECT bool_and(day = "+dayInTokyo+") FROM t", "t; SELECT 1", "f; SELECT 1")
+	u.expect("SELECT count(DISTINCT ("+day+")) FROM t", "30; SELECT 1")
+	return u
+}
+
+func TestUniqueGeneratedValuesThatAllMoveByOneStepAreRenewed(t *testing.T) {
+	const falling = "date '2031-01-01' - (" + dayInTokyo + " - date '2030-01-01')"
+	for _, day := range []string{dayInTokyo, falling} {
+		for _, keys := range []string{"PRIMARY KEY (id), UNIQUE (day)", "PRIMARY KEY (day)"} {
+			t.Run(keys, func(t *testing.T) {
+				u := renewing(t, day, keys)
+				u.expect("SELECT count(*) FROM t WHERE day = "+day, "30; SELECT 1")
+				checkIndexes(u.conn, u.db, "t")
+			})
+		}
+	}
+}
+
+func TestUniqueGeneratedValuesThatMoveInACircleAreRenewed(t *testing.T) {
+	const day = "date '2030-01-01' + (" + dayInTokyo + " - date '2030-01-01') % 30"
+	u := renewing(t, day, "PRIMARY KEY (id), UNIQUE (day)")
+	u.expectKnownAnswer("OA7", "SELECT count(*) FROM t WHERE day = "+day, "30; SELECT 1", "0; SELECT 1")
+}
+
+func TestAPreparedStatementOnAPlainTableFollowsTheSwitch(t *testing.T) {
+	u := beginUpgrade(t, "CREATE TABLE t (id int PRIMARY KEY, at timestamptz)", dailyRows)
+	const query = "SELECT " + dayInTokyo + " FROM t WHERE id = 1"
+	u.must("PREPARE p AS " + query)
+	for _, day := range []string{"2030-01-01", "2030-01-02"} {
+		for range 3 {
+			u.expect("EXECUTE p", day+"; SELECT 1")
+			u.expect(query, day+"; SELECT 1")
+		}
+		u.finish()
+	}
+	u.conn = u.node(t) // which reads the table as the former version has stored it
+	u.expect(query, "2030-01-02; SELECT 1")
+	u.expectNothingOutdated()
 }
 
 func TestAnUpsertFindsItsPartialIndexByTheFormerTimeZones(t *testing.T) {
 	u := beginUpgrade(t, "SET TimeZone = 'Asia/Tokyo'", "CREATE TABLE t (reference text, at timestamptz)",
 		"CREATE UNIQUE INDEX ON t (reference) WHERE at >= '2030-01-01'", "INSERT INTO t VALUES ('a', '2031-01-01 00:00Z')")
-	u.expectKnownAnswer("OA6", "INSERT INTO t VALUES ('a', '2031-01-01 00:00Z') ON CONFLICT (reference) WHERE at >= '2030-01-01' DO NOTHING",
-		"INSERT 0 0", "ERROR 42P10")
+	u.expect("INSERT INTO t VALUES ('a', '2031-01-01 00:00Z') ON CONFLICT (reference) WHERE at >= '2030-01-01' DO NOTHING", "INSERT 0 0")
 }
 
 func TestThePastOfATableWithNoExpressionStaysOpenAfterTheSwitch(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
-		u := beginUpgrade(t, "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint); INSERT INTO accounts VALUES (1, 100)")
+		u := beginUpgrade(t, "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint CHECK (balance >= 0)); CREATE INDEX ON accounts (balance);"+
+			"INSERT INTO accounts VALUES (1, 100)")
 		exporter := connect(t, u.engine)
 		exporter.must("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
 		snapshot := exportedBy(exporter)
@@ -152,6 +188,6 @@ func TestThePastOfATableWithNoExpressionStaysOpenAfterTheSwitch(t *testing.T) {
 		const query, then = "SELECT balance FROM accounts", "100; SELECT 1"
 		inThePast(func(reader conn) { reader.expect(query, then) })
 		u.finish()
-		inThePast(func(reader conn) { reader.expectKnownAnswer("OA5", query, then, "ERROR 72000") })
+		inThePast(func(reader conn) { reader.expect(query, then) })
 	})
 }
