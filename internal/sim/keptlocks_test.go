@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -65,6 +67,32 @@ func TestAMarkHoldsThroughAFailoverBeforeItsRollback(t *testing.T) {
 			c.fail("an event has committed below the mark")
 		}
 	})
+}
+
+// As above, but the poller draws its mark. It then leaves no place key before it ends, as that would refuse its own value.
+func TestADrawnMarkHoldsThroughAFailoverBeforeItsRollback(t *testing.T) {
+	knownbug.Expect(t, "DA9", symptomOf(t, idle, func(c *cluster) error {
+		c.mustCommit(setting(10, "a0"))
+		leaseholder := c.pin(world.USWest)
+		var events outbox
+		gateway := c.in(world.USEast)[0]
+		writer := c.send(gateway, speculativeOrder(onlyLocking, events.posting(ms), pausing(8*second)))
+		c.within(patience, "the writer draws", func() bool { return events.drawn == 1 })
+		tookMark := false
+		poller := c.send(gateway, &order{
+			prompt: true, limited: true, abandon: true,
+			statements: []statement{onlyLocking, events.posting(ms), takingMark(&tookMark), pausing(20 * second)},
+		})
+		c.within(patience, "the poller takes its mark", func() bool { return tookMark })
+		c.kill(leaseholder)
+		c.mustEndWith(poller, errAbandoned)
+		c.mustEndWith(writer, nil)
+		c.startAll()
+		if slices.ContainsFunc(c.postedEvents(), func(p kv.Pair) bool { return p.Key == "y000001" }) {
+			return errors.New("an event has committed below the mark")
+		}
+		return nil
+	}))
 }
 
 // The run reads a row under a hidden lock, which it loses while its gateway stands still.

@@ -144,13 +144,29 @@ func TestAPollerThatHasLostItsLockIsGivenNoMark(t *testing.T) {
 	poller.ends(lastEvent, "40001")
 }
 
+func TestAPollerThatHasLostItsLockIsGivenNoMarkByNextvalOrTheClock(t *testing.T) {
+	slowtest.Skip(t)
+	for _, mark := range []string{nextEvent, "SELECT clock_timestamp()"} {
+		t.Run(mark, func(t *testing.T) {
+			n := nodeWithRows(t)
+			poller := n.openSession(createEvents, "INSERT INTO events DEFAULT VALUES", "BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
+			n.takeLockAway()
+			n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE NOWAIT", "INSERT INTO events DEFAULT VALUES")
+			poller.ends(mark, "40001")
+		})
+	}
+}
+
 // The place keys that are written for its mark must not refuse its own commit.
 func TestAPollerThatHasTakenAMarkMayStillWrite(t *testing.T) {
 	n := nodeWithRows(t)
 	const post, note = "INSERT INTO events DEFAULT VALUES", "UPDATE rows SET v = v * 2 WHERE id = 2"
 	poller := n.openSession(createEvents)
 	for _, lock := range []string{"SELECT FROM rows WHERE id = 1 FOR UPDATE", shareRow, "SELECT pg_advisory_xact_lock(1)"} {
-		for _, steps := range [][]string{{lastEvent, note}, {lastEvent, post, lastEvent}, {post, lastEvent}} {
+		for _, steps := range [][]string{
+			{lastEvent, note}, {lastEvent, post, lastEvent}, {post, lastEvent},
+			{nextEvent, nextEvent, post}, {"SELECT clock_timestamp()", nextEvent, "SELECT clock_timestamp()", note},
+		} {
 			poller.endsInTurn("", "BEGIN", lock)
 			poller.endsInTurn("", steps...)
 			poller.ends("COMMIT", "")

@@ -63,6 +63,7 @@ func (b *batch) orderByLocks() error {
 func (b *batch) noteMark() {
 	s := b.s
 	s.txn.tookMark = s.txn.locksRows || s.locks.TxnHasLocked()
+	s.txn.markIsDue = s.txn.tookMark
 	s.locks.NoteMark()
 }
 
@@ -73,8 +74,24 @@ func (b *batch) confirmMark() error {
 	if !s.txn.tookMark || s.runner.speculates() || s.runner.member != nil {
 		return nil
 	}
+	s.txn.markIsDue = false
 	s.draws.settleDraws()
 	return s.locks.ConfirmMark()
+}
+
+// confirmDrawnMark follows each statement, which may have drawn a value or read the clock for a poller. A transaction that has
+// written or has a key is a payment, and is spared the trip. So is one that has asked not to wait for its draws.
+func (b *batch) confirmDrawnMark() error {
+	s := b.s
+	t := &s.txn
+	if !t.markIsDue {
+		return nil
+	}
+	t.markIsDue = false
+	if t.wrote || t.key != "" || s.runner.isOneShot() || s.settings.current.UnorderedOpenDraws {
+		return nil
+	}
+	return b.confirmMark()
 }
 
 // keepMarks comes before a client's ROLLBACK, with which many pollers end. No writer may then commit behind a mark that

@@ -35,6 +35,7 @@ type transaction struct {
 	freedKeys     int        // that it holds: see RoomForFreedKeys
 	locksRows     bool       // it has begun a plan that writes or locks
 	tookMark      bool       // and has then drawn a value, or read the clock or a sequence's position
+	markIsDue     bool       // to be confirmed when its statement ends
 	readPosition  bool       // of a sequence, at any time
 	followsCommit bool       // a procedure's COMMIT has begun it
 	usedTables    bool       // it has begun a plan that reads or writes one

@@ -47,7 +47,11 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 	s.presence.viewer.ForgetLocks()
 	err := s.presence.executeAndTrack(p, at)
 	if err == nil {
-		if err = s.auditor.afterStatement(); err != nil {
+		err = s.batch.confirmDrawnMark()
+		if err == nil {
+			err = s.auditor.afterStatement()
+		}
+		if err != nil {
 			s.takeBackStep()
 		}
 	}
