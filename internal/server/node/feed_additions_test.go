@@ -34,25 +34,19 @@ func TestTheFeedSendsAnAdditionWhereItsStatementMadeIt(t *testing.T) {
 	expectLines(t, n.feedOf(statements...), strings.Join(want, "\n"))
 }
 
-func TestARoutineThatRollsBackDoesNotUndoItsStatementsAddition(t *testing.T) {
-	t.Parallel()
-	n := newTestNode(t, "east").start().awaitReady()
-	n.run(`CREATE TABLE accounts (id int PRIMARY KEY, balance bigint); CREATE TABLE entries (id int PRIMARY KEY, account int);
-		INSERT INTO accounts VALUES (1, 0);
-		CREATE FUNCTION fails() RETURNS int LANGUAGE plpgsql AS $$BEGIN
-			PERFORM FROM entries; RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN RETURN 0; END$$`)
-	n.expect(`WITH e AS (INSERT INTO entries VALUES (7, 1) RETURNING account),
-		u AS (UPDATE accounts SET balance = balance + 5 FROM e WHERE id = account RETURNING id) SELECT fails() FROM u`, "0")
-	n.expect("SELECT balance + (SELECT id FROM entries) FROM accounts", "12")
-}
-
-func TestTheFeedSendsAnAdditionAfterItsEntryBeforeARoutine(t *testing.T) {
+// A routine that reads a table has the statement's staged writes handed over early, and may then roll that back.
+func TestARoutineThatRollsBackLeavesItsStatementsWritesInOrder(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()
 	n.run(`CREATE TABLE accounts (id int PRIMARY KEY, balance bigint); CREATE TABLE entries (id int PRIMARY KEY, account int);
 		INSERT INTO accounts VALUES (1, 0); CREATE PUBLICATION p FOR TABLE accounts, entries;
-		CREATE FUNCTION reads() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM entries; END'`)
+		CREATE FUNCTION fails() RETURNS int LANGUAGE plpgsql AS $$BEGIN
+			PERFORM FROM entries; RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN RETURN 0; END$$;
+		CREATE FUNCTION checks() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM fails(); RETURN NEW; END'`)
 	got := n.feedOf(`WITH e AS (INSERT INTO entries VALUES (7, 1) RETURNING account),
-		u AS (UPDATE accounts SET balance = balance + 5 FROM e WHERE id = account RETURNING id) SELECT reads() FROM u`)
-	expectKnownAnswer(t, "CA1", got, "I entries[7 1], U accounts[1 5]", "U accounts[1 5], I entries[7 1]")
+		u AS (UPDATE accounts SET balance = balance + 5 FROM e WHERE id = account RETURNING id) SELECT fails() FROM u`,
+		"CREATE TRIGGER checks BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION checks()",
+		`WITH e AS (INSERT INTO entries VALUES (8, 1) RETURNING account),
+		u AS (UPDATE accounts SET balance = balance + 5 FROM e WHERE id = account RETURNING id) INSERT INTO entries SELECT 9, id FROM u`)
+	expectLines(t, got, "I entries[7 1], U accounts[1 5]\nI entries[8 1], U accounts[1 10], I entries[9 1]")
 }

@@ -225,7 +225,7 @@ func (c *Context) handOver() error {
 		return err
 	}
 	c.soil(c.plan.Targets)
-	c.putStaged(nil) // the routine may roll back to a savepoint that it has taken, which must not undo an addition
+	c.putStaged(nil) // a statement that calls a routine makes no additions
 	w.handed = len(w.list)
 	return nil
 }

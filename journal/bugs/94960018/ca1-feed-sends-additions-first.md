@@ -1,6 +1,6 @@
 # CA1. The feed sends a statement's additions first
 
-**Status:** fixed, but for statements that call a volatile routine afterwards.
+**Status:** fixed.
 
 **Who found it.** An independent test of clients and connectors.
 
@@ -11,11 +11,10 @@
 **Fix.** The statement notes each addition that overtakes a staged write. At its end it has the transaction's undo log put in the true order (`NextStep`), from which the trails are made as before.
 To lock the row in place of adding would have been simpler, but would have taken groups away from a transfer that is one statement.
 
-**A wrong first try.** It also put the log in order when the statement hands its writes to a volatile routine. That routine may have taken a savepoint by then, and its rollback would have undone the addition.
-So additions that precede such a call are still sent first.
+**A wrong guess.** The log is not reordered when a statement hands its writes to a routine, whose rollback could then undo the addition. We took that for a remainder of the bug.
+But a statement that calls a routine makes no additions (`withdrawCommutes`), so its order was always right.
 
 **Cost.** A statement that adds after it has staged a write makes three small allocations more. An UPDATE that only adds makes none.
 
-**Tests.** `TestTheFeedSendsAnAdditionWhereItsStatementMadeIt` in `server/node` compares additions with plain updates. `TestARoutineThatRollsBackDoesNotUndoItsStatementsAddition` guards against the first try.
+**Tests.** `TestTheFeedSendsAnAdditionWhereItsStatementMadeIt` in `server/node` compares additions with plain updates. `TestARoutineThatRollsBackLeavesItsStatementsWritesInOrder` covers routines and triggers.
 `TestWritesThatCloseAStepAreAsIfTheyHadBeenMadeLast` in `kv/txn/buffer` compares the reordered log with a plain one, on seeds.
-`TestTheFeedSendsAnAdditionAfterItsEntryBeforeARoutine` is expected to fail.
