@@ -356,13 +356,13 @@ func TestTheCollectionOfOldVersionsMakesWayForANewBacklog(t *testing.T) {
 	}
 }
 
-func TestUpkeepOnAFullNodeGetsATenthUntilItIsUrgent(t *testing.T) {
-	for urgent, want := range map[bool]float64{false: 0.1, true: 0.5} {
+func TestUpkeepOnAFullNodeGetsFromATenthToAHalfByItsUrgency(t *testing.T) {
+	for urgency, want := range map[priority.Urgency]float64{0: 0.1, 0.25: 0.2, 0.5: 0.3, priority.MostUrgent: 0.5} {
 		n := newNode(t, 2, 1) // the second core keeps the transactions out of its way
 		n.serve(0.9)
 		var ran time.Duration
 		n.Go(func() {
-			work := n.scheduler.NewUpkeep(priority.Line{Kind: priority.Upkeep}, func() bool { return urgent })
+			work := n.scheduler.NewUpkeep(priority.Line{Kind: priority.Upkeep}, func() priority.Urgency { return urgency })
 			for {
 				const tick = 2 * time.Microsecond
 				n.Compute(tick)
@@ -374,7 +374,7 @@ func TestUpkeepOnAFullNodeGetsATenthUntilItIsUrgent(t *testing.T) {
 		})
 		n.w.Run(runTime)
 		if got := ran.Seconds() / (runTime - settling).Seconds(); got < 0.7*want || got > 1.2*want {
-			t.Errorf("urgent: %v; it got %.2f cores, and not about %v", urgent, got, want)
+			t.Errorf("at an urgency of %v it got %.2f cores, and not about %v", urgency, got, want)
 		}
 	}
 }
@@ -383,7 +383,11 @@ func TestOnlyUpkeepThatIsNotUrgentWaitsWhileItIsHeld(t *testing.T) {
 	defer priority.HoldUpkeep(false)
 	for _, kind := range []string{"upkeep", "urgent upkeep", "statement"} {
 		n := newNode(t, 1, 1)
-		work := n.scheduler.NewUpkeep(priority.Line{Kind: priority.Upkeep}, func() bool { return kind != "upkeep" })
+		urgency := priority.MostUrgent
+		if kind == "upkeep" {
+			urgency = 0.9
+		}
+		work := n.scheduler.NewUpkeep(priority.Line{Kind: priority.Upkeep}, func() priority.Urgency { return urgency })
 		if kind == "statement" {
 			work = n.scheduler.NewWork(func() (priority.Line, bool) { return priority.Line{}, true })
 		}

@@ -16,7 +16,7 @@ const (
 	// slice is how long bulk work runs between rests. It is also the most that one look at the clock is charged for,
 	// since a longer gap has most likely been spent waiting for something else.
 	slice = time.Millisecond
-	// Urgent upkeep pays for only one slice in urgentDiscount. That gives it half of a full node.
+	// Upkeep at MostUrgent pays for only one slice in urgentDiscount. That gives it half of a full node.
 	urgentDiscount = 5
 	// rowCost is about the CPU that a range takes to scan a narrow row.
 	rowCost = 600 * time.Nanosecond
@@ -24,12 +24,27 @@ const (
 	lookEvery, maxStride = slice / 4, 256
 )
 
+// Urgency is how far some upkeep has fallen behind, from zero to MostUrgent. Its share of the CPU rises in proportion, so
+// that it settles at what the upkeep needs. A single threshold would starve it, and then take half of the node at once.
+type Urgency float64
+
+// MostUrgent is for upkeep that others are about to wait for.
+const MostUrgent Urgency = 1
+
+// UrgencyOf returns the urgency of a backlog, which is zero up to a usual size, and MostUrgent from a larger one on.
+func UrgencyOf(backlog, usual, urgent int) Urgency {
+	return min(max(Urgency(backlog-usual)/Urgency(urgent-usual), 0), MostUrgent)
+}
+
+// discount returns how many slices run for each that is paid for.
+func (u Urgency) discount() float64 { return 1 + (urgentDiscount-1)*float64(u) }
+
 // Work is one task's work of unknown length, such as a session's statements. It drops to the bulk class once it has
 // run for long. A nil Work never does.
 type Work struct {
 	scheduler *Scheduler
 	line      func() (_ Line, mayRest bool)
-	isUrgent  func() bool // or nil
+	urgency   func() Urgency // nil unless it is upkeep
 
 	untilLook, stride int           // in ticks
 	lookedAt          time.Duration // or zero
@@ -49,12 +64,12 @@ func (s *Scheduler) NewWork(line func() (_ Line, mayRest bool)) *Work {
 	return w
 }
 
-// NewUpkeep returns a Work that is bulk work from its start, and that rests far less while it is urgent.
-func (s *Scheduler) NewUpkeep(line Line, isUrgent func() bool) *Work {
+// NewUpkeep returns a Work that is bulk work from its start, and that rests less as it becomes urgent.
+func (s *Scheduler) NewUpkeep(line Line, urgency func() Urgency) *Work {
 	if s == nil {
 		return nil
 	}
-	w := &Work{scheduler: s, line: func() (Line, bool) { return line, true }, isUrgent: isUrgent, isBulk: true}
+	w := &Work{scheduler: s, line: func() (Line, bool) { return line, true }, urgency: urgency, isBulk: true}
 	w.Begin()
 	return w
 }
@@ -115,8 +130,8 @@ func (w *Work) payIfDue(ctx context.Context) {
 	if w.unpaid < w.free {
 		return
 	}
-	if w.isUrgent != nil && w.isUrgent() {
-		w.unpaid /= urgentDiscount
+	if w.urgency != nil {
+		w.unpaid = time.Duration(float64(w.unpaid) / w.urgency().discount())
 	}
 	if line, mayRest := w.line(); mayRest {
 		w.waitWhileHeld(ctx)
@@ -131,12 +146,12 @@ func (w *Work) payIfDue(ctx context.Context) {
 // upkeepIsHeld is for the whole process, as Go's collector is.
 var upkeepIsHeld atomic.Bool
 
-// HoldUpkeep stops or frees all upkeep that is not urgent. The caller bounds the time between the two.
+// HoldUpkeep stops or frees all upkeep that is below MostUrgent. The caller bounds the time between the two.
 func HoldUpkeep(held bool) { upkeepIsHeld.Store(held) }
 
 func (w *Work) waitWhileHeld(ctx context.Context) {
 	const askEvery = 20 * time.Millisecond
-	for w.isUrgent != nil && upkeepIsHeld.Load() && !w.isUrgent() && ctx.Err() == nil {
+	for w.urgency != nil && upkeepIsHeld.Load() && w.urgency() < MostUrgent && ctx.Err() == nil {
 		w.scheduler.rest(ctx, askEvery)
 	}
 }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,7 +13,8 @@ import (
 // says, so that a commit never waits for more than one such slice. journal/tail.md says why they do not run on threads
 // of low priority instead.
 
-// urgentRuns is how many sorted runs make merges urgent. A store usually has about five, and stops its writers at maxRuns.
+// urgentRuns is how many sorted runs give merges their largest share. A store usually has about five, and stops its
+// writers at maxRuns.
 const urgentRuns = 32
 
 // The store's lines of bulk work. A flush frees memory and the log, so it does not queue behind merges.
@@ -28,29 +30,41 @@ type pace struct{ work *priority.Work }
 // tick is called for each entry, with no mutex held.
 func (p pace) tick() { p.work.Tick(context.Background()) }
 
-func (s *Store) paceFlush() pace { return pace{s.scheduler.NewUpkeep(flushLine, s.flushIsUrgent)} }
+func (s *Store) paceFlush() pace { return pace{s.scheduler.NewUpkeep(flushLine, s.flushUrgency)} }
 
-// flushIsUrgent holds once writes are about to wait for a flush.
-func (s *Store) flushIsUrgent() bool { return s.arenasAreFull() || s.isClosing() }
-
-func (s *Store) paceMerge() pace { return pace{s.scheduler.NewUpkeep(mergeLine, s.mergeIsUrgent)} }
-
-// mergeIsUrgent holds once every read is slowed by what merges have left undone. Transactions then find the node busier,
-// and admission slows them gradually. A flush may also be waiting for the step to end.
-func (s *Store) mergeIsUrgent() bool {
-	return len(s.view.Load().files.spaces) > urgentRuns || s.flushIsUrgent()
+// flushUrgency rises from the two arenas that any flush leaves the store with, until writes are about to wait.
+func (s *Store) flushUrgency() priority.Urgency {
+	return max(priority.UrgencyOf(len(s.view.Load().arenas), 2, maxArenas), s.closingUrgency())
 }
 
-func (s *Store) paceChecksum() pace { return pace{s.scheduler.NewUpkeep(checksumLine, s.isClosing)} }
+func (s *Store) paceMerge() pace { return pace{s.scheduler.NewUpkeep(mergeLine, s.mergeUrgency)} }
 
-func (s *Store) arenasAreFull() bool { return len(s.view.Load().arenas) >= maxArenas }
+// mergeUrgency rises with the runs, each of which slows every read. Transactions then find the node a little busier with
+// each flush, and admission slows them gradually. A flush that holds up writes may also be waiting for the step to end.
+func (s *Store) mergeUrgency() priority.Urgency {
+	if s.flushUrgency() == priority.MostUrgent {
+		return priority.MostUrgent
+	}
+	return priority.UrgencyOf(len(s.view.Load().files.spaces), usualRuns, urgentRuns)
+}
 
-func (s *Store) isClosing() bool {
+// pauseAfter returns how long a merge leaves the disk to the log, after a step that took so long.
+func (s *Store) pauseAfter(took time.Duration) time.Duration {
+	behind := priority.UrgencyOf(len(s.view.Load().files.spaces), usualRuns, 2*usualRuns)
+	return time.Duration(float64(min(took, time.Second)) * float64(priority.MostUrgent-behind))
+}
+
+func (s *Store) paceChecksum() pace {
+	return pace{s.scheduler.NewUpkeep(checksumLine, s.closingUrgency)}
+}
+
+// closingUrgency hurries the work that Close waits for.
+func (s *Store) closingUrgency() priority.Urgency {
 	select {
 	case <-s.closing:
-		return true
+		return priority.MostUrgent
 	default:
-		return false
+		return 0
 	}
 }
 
@@ -66,7 +80,7 @@ func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return file, err
 	}
 	s := fs.store
-	return pacedFile{file, pace{s.scheduler.NewUpkeep(mergeLine, s.isClosing)}}, nil
+	return pacedFile{file, pace{s.scheduler.NewUpkeep(mergeLine, s.closingUrgency)}}, nil
 }
 
 type pacedFile struct {

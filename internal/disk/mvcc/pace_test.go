@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,15 +45,32 @@ func TestFlushesMergesAndChecksumsPayForTheirCPU(t *testing.T) {
 	}
 }
 
+func storeWith(arenas, runs int) *Store {
+	s := new(Store)
+	s.view.Store(&view{arenas: make([]*arena, arenas), files: &fileSet{spaces: make([]keyspace, runs)}})
+	return s
+}
+
 func TestUpkeepIsUrgentOnlyWhileTheStoreIsBehind(t *testing.T) {
 	for _, c := range []struct {
 		arenas, runs int
-		flush, merge bool
-	}{{1, 5, false, false}, {1, maxRuns - 1, false, true}, {maxArenas, 5, true, true}} {
-		s := new(Store)
-		s.view.Store(&view{arenas: make([]*arena, c.arenas), files: &fileSet{spaces: make([]keyspace, c.runs)}})
-		if flush, merge := s.flushIsUrgent(), s.mergeIsUrgent(); flush != c.flush || merge != c.merge {
-			t.Errorf("%+v: a flush is urgent: %v; a merge is: %v", c, flush, merge)
+		flush, merge priority.Urgency
+	}{{1, 5, 0, 0}, {2, 5, 0, 0}, {3, 5, 0.5, 0}, {1, maxRuns - 1, 0, 1}, {maxArenas, 5, 1, 1}} {
+		s := storeWith(c.arenas, c.runs)
+		if flush, merge := s.flushUrgency(), s.mergeUrgency(); flush != c.flush || merge != c.merge {
+			t.Errorf("%+v: a flush has the urgency %v, and a merge %v", c, flush, merge)
+		}
+	}
+}
+
+func TestOneMoreRunGivesMergesOnlyALittleMore(t *testing.T) {
+	for runs := 1; runs < maxRuns; runs++ {
+		before, after := storeWith(1, runs), storeWith(1, runs+1)
+		if rise := after.mergeUrgency() - before.mergeUrgency(); rise < 0 || rise > 0.05 {
+			t.Errorf("after %d runs, the urgency rises by %v", runs, rise)
+		}
+		if fall := before.pauseAfter(time.Second) - after.pauseAfter(time.Second); fall < 0 || fall > time.Second/8 {
+			t.Errorf("after %d runs, the pause falls by %v", runs, fall)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type sortedRun struct {
 const (
 	// mergeWidth is how many runs are merged at least. Five replicas pay for a merge, and one for a read of each run.
 	mergeWidth = 4
-	// Beyond usualRuns, runs are merged although their sizes are further apart. Beyond twice that, merges do not rest.
+	// Beyond usualRuns, runs are merged although their sizes are further apart, and merges rest less: see pace.go.
 	usualRuns = 8
 	// With more than behindRuns the store asks loads to pause.
 	behindRuns = 3 * usualRuns
@@ -258,10 +258,10 @@ func (s *Store) takeSteps(m *merge) (finished bool) {
 		case err != nil:
 			s.backgroundError(err)
 			pause = mergeRetryPause
-		case !s.repeatable && len(s.view.Load().files.spaces) <= 2*usualRuns:
-			pause = min(took, time.Second) // leaves the disk to the log
-		default:
+		case s.repeatable:
 			pause = 0
+		default:
+			pause = s.pauseAfter(took)
 		}
 	}
 	return true
