@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -103,8 +104,8 @@ type benchCluster struct {
 	lastID    uint64
 	committed int
 
-	putOff    func(sendOutcome func()) // or nil, to send each at once
-	firstNode time.Duration            // the CPU time of node 1's shards
+	putOff                func(outcome *rpc.Request, send func()) // or nil, to send each at once
+	firstNode, otherNodes time.Duration                           // the CPU time of their shards
 }
 
 type benchMessage struct {
@@ -227,20 +228,28 @@ func (c *benchCluster) step(prepares int) {
 	for range prepares {
 		c.prepare()
 	}
-	start := threadTime()
-	for i, st := range c.stores[1:] {
-		for _, s := range st.shards {
-			events := s.loop.Begin()
-			s.take(events)
-			s.loop.End(events)
-		}
-		if i == 0 {
-			c.firstNode += threadTime() - start
-		}
+	c.turnsOfFirstNode()
+	for _, st := range c.stores[2:] {
+		c.timeTurns(st, &c.otherNodes)
+	}
+	for _, st := range c.stores[1:] {
 		synced, err := st.cfg.Log.Sync()
 		assert.NoError(err, "syncing")
 		st.syncer.End(synced)
 	}
+}
+
+// turnsOfFirstNode is a function that a profile can focus on.
+func (c *benchCluster) turnsOfFirstNode() { c.timeTurns(c.stores[1], &c.firstNode) }
+
+func (c *benchCluster) timeTurns(st *Store, sum *time.Duration) {
+	start := threadTime()
+	for _, s := range st.shards {
+		events := s.loop.Begin()
+		s.take(events)
+		s.loop.End(events)
+	}
+	*sum += threadTime() - start
 }
 
 func (c *benchCluster) prepare() {
@@ -260,7 +269,7 @@ func (c *benchCluster) request(q *rpc.Request, note benchRequest) {
 	q.Range = c.ranges[note.rangeIndex].ID
 	c.requests[q.ID%uint64(len(c.requests))] = note
 	node := leaderOf(note.rangeIndex)
-	c.send(0, benchMessage{node, node, rpc.Port(q.Range), codec.Append([]byte{rpc.RequestTag}, q)})
+	c.send(0, benchMessage{cmp.Or(q.Txn.Gateway.Node, node), node, rpc.Port(q.Range), codec.Append([]byte{rpc.RequestTag}, q)})
 }
 
 func (c *benchCluster) sendOutcome(outcome rpc.Request, rangeIndex int) {
@@ -269,7 +278,7 @@ func (c *benchCluster) sendOutcome(outcome rpc.Request, rangeIndex int) {
 		return
 	}
 	later := outcome
-	c.putOff(func() { c.request(&later, benchRequest{rangeIndex: rangeIndex}) })
+	c.putOff(&later, func() { c.request(&later, benchRequest{rangeIndex: rangeIndex}) })
 }
 
 func (c *benchCluster) takeReplies(data []byte) {
