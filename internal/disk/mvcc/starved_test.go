@@ -15,15 +15,15 @@ import (
 	"regionfast/internal/base/priority"
 )
 
-// BenchmarkUpkeepOnAFullNode writes at a steady rate on a node that has no CPU to spare, with twenty times the usual
-// flushes. One operation is a second: use -benchtime 90x. It reports the runs that a read must ask, and the cores that
+// BenchmarkUpkeepOnAFullNode writes at a steady rate on a node that has no CPU to spare, with arenas that fill twice
+// a second. One operation is a second: use -benchtime 90x. It reports the runs that a read must ask, and the cores that
 // flushes and merges take in the median second and in the busiest.
 func BenchmarkUpkeepOnAFullNode(b *testing.B) {
-	const batchesPerSecond, rowsPerBatch, batchesPerFlush, cores = 20, 4000, 10, 0.5
+	const batchesPerSecond, rowsPerBatch, cores = 20, 3000, 0.5
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	scheduler := priority.NewScheduler(host.Machine{}, cores)
-	s, err := Open(Options{Dir: b.TempDir(), Memory: 1 << 30, Scheduler: scheduler})
+	s, err := Open(Options{Dir: b.TempDir(), Memory: 64 << 20, Scheduler: scheduler})
 	must(b, err)
 	defer s.Close()
 	rng := rand.New(rand.NewPCG(1, 1))
@@ -34,7 +34,7 @@ func BenchmarkUpkeepOnAFullNode(b *testing.B) {
 	var upkeep, runs []float64
 	for b.Loop() {
 		before := otherThreadsTime()
-		for i := range batchesPerSecond {
+		for range batchesPerSecond {
 			<-tick.C
 			scheduler.Observe(priority.Load{Serving: true, Used: time.Since(began)})
 			for range rowsPerBatch {
@@ -42,11 +42,6 @@ func BenchmarkUpkeepOnAFullNode(b *testing.B) {
 				batch.Put(base.Key(key), base.Version{Time: 1}, key)
 			}
 			must(b, batch.Commit())
-			if i%batchesPerFlush == 0 && len(s.view.Load().arenas) == 1 { // as a checkpoint waits for the last one
-				s.writing.Lock()
-				s.seal()
-				s.writing.Unlock()
-			}
 		}
 		upkeep = append(upkeep, (otherThreadsTime() - before).Seconds())
 		runs = append(runs, float64(len(s.view.Load().files.spaces)))
