@@ -73,7 +73,7 @@ var rules = []rule{
 	},
 	{
 		"The first outcome stands", "kv/replica.TheFirstOutcomeStands",
-		"kv/replica/state/state.go", "Lookup(m.Txn); resolved {", "Lookup(m.Txn); resolved && false {",
+		"kv/replica/state/state.go", "!s.Outcomes.Add(m.Txn, m.Time) {", "s.Outcomes.Set(m.Txn, m.Time); false {",
 	},
 	{
 		"An outcome is kept until its attempt is finished", "kv/replica.AnOutcomeIsKeptUntilItsAttemptIsFinished",
@@ -89,7 +89,7 @@ var rules = []rule{
 	},
 	{
 		"A key's records are kept in order of timestamp", "kv/replica.AReadWaitsForARecordThatWentBelowAnother",
-		"kv/replica/participant/locks/table.go", "s.undecidedBelow(r.Time+1)", "len(s.undecided)",
+		"kv/replica/participant/locks/table.go", "s.undecided.Through(r.Time)", "s.undecided.Len()",
 	},
 	{
 		"A new leader's records follow those that it inherits",
@@ -118,7 +118,7 @@ var rules = []rule{
 	},
 	{
 		"A leader serves only its own keys", "kv/replica.ALeaderServesOnlyItsOwnKeys",
-		"kv/replica/participant/serve.go", " || !q.Within(p.state.Descriptor.Span)", "",
+		"kv/replica/participant/serve.go", " || q.foundWithin != d && !q.Within(d.Span)", "",
 	},
 	{
 		"A gateway hears only of entries of the present term", "kv/replica.AGatewayIsNotToldOfAnEarlierTermsEntry",
@@ -570,20 +570,20 @@ var rules = []rule{
 	},
 	{
 		"Changes are folded in order of timestamp", "kv/replica/participant/locks.ResultIsThatOfTimestampOrder",
-		"kv/replica/participant/locks/table.go", "return c.prepared.version.Compare(v) })", "return -1 })",
+		"kv/replica/participant/locks/table.go", "place := s.decided.Below(v.Time)", "place := s.decided.Len()",
 	},
 	{
 		"A read sees commits that are not yet stored", "kv/replica/participant/locks.ResultIsThatOfTimestampOrder",
-		"kv/replica/participant/locks/read.go", "len(s.decided) > 0 && s.decided[0].prepared.version.Time <= at", "false",
+		"kv/replica/participant/locks/read.go", "s.decided.Len() > 0 && s.decided.At(0).Time <= at", "false",
 	},
 	{
 		"A read sees no later commit", "kv/replica/participant/locks.ResultIsThatOfTimestampOrder",
-		"kv/replica/participant/locks/read.go", "s.decided[i].prepared.version.Time > at", "false",
+		"kv/replica/participant/locks/read.go", "s.decided.Through(at)", "s.decided.Len()",
 	},
 	{
 		"A scan is validated against commits that are not yet stored",
 		"kv/replica/participant/locks.AScanIsValidatedAgainstEveryLaterCommit",
-		"kv/replica/participant/locks/read.go", "len(s.decided) == 0 || t.newest(s) <= stretch.ReadAt", "true",
+		"kv/replica/participant/locks/read.go", "s.decided.Len() == 0 || t.newest(s) <= stretch.ReadAt", "true",
 	},
 	{
 		"A scan is validated against storage", "kv/replica/participant/locks.AScanIsValidatedAgainstEveryLaterCommit",

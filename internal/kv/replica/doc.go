@@ -25,7 +25,7 @@
 //	storage      rows, saved states, flushes and collection   disk.go
 //
 // closed.go then lets followers answer, and package peek lets them guess. Packages config and peers are what all of
-// them know of the world, and observe is what the simulator hears.
+// them know of the world, observe is what the simulator hears, and timelist keeps transactions in order.
 //
 // These work beside the data path. They use a shard through package env, and a replica only through an interface:
 //

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math"
@@ -27,10 +28,12 @@ func BenchmarkMerchant(b *testing.B) {
 		b.Run(fmt.Sprint(load.rate, "/", load.delay), func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
+			useHugePages()
 			m := newBenchMerchant(b, load.rate, load.delay)
 			for range 2*load.delay/benchStep + 200 {
 				m.step()
 			}
+			runtime.KeepAlive(bytes.Repeat([]byte{1}, 1<<30)) // a node's heap has been touched before
 			runtime.GC()
 			defer debug.SetGCPercent(debug.SetGCPercent(-1))
 			if *benchMarking {

@@ -39,8 +39,8 @@ type attempt struct {
 }
 
 func (p *Participant) addAttempt(id base.TxnID, a *attempt) *attempt {
-	assert.That(p.attempts.Get(id) == nil, "an attempt is added twice")
-	p.attempts.Set(id, a)
+	isNew := p.attempts.Add(id, a)
+	assert.That(isNew, "an attempt is added twice")
 	return a
 }
 
@@ -62,9 +62,11 @@ func (a *attempt) wait(q *Request) {
 
 // known answers a Prepare or a QueryTxn for an attempt that has been here before, and reports whether it had.
 // Only what is applied counts, since only that is sure to outlive this leader.
-func (p *Participant) known(q *Request) bool {
+func (p *Participant) known(q *Request) bool { return p.knownAs(q, p.attempts.Get(q.Txn)) }
+
+// knownAs is known for a caller that has looked the attempt up, and has nil if there is none.
+func (p *Participant) knownAs(q *Request, a *attempt) bool {
 	at, resolved := p.state.Outcomes.Lookup(q.Txn)
-	a := p.attempts.Get(q.Txn)
 	switch {
 	case resolved && at == 0:
 		p.answer(q, rpc.Reply{Status: rpc.Busy})
@@ -388,7 +390,7 @@ func (p *Participant) OnPrepared(id base.TxnID) {
 		if a.proposedAt != 0 {
 			p.leader.Replicated(a.proposedAt)
 		}
-		p.serveWaiting(a)
+		p.serveWaiting(a, a)
 	}
 }
 
@@ -408,20 +410,20 @@ func (p *Participant) OnResolved(id base.TxnID) {
 		a.prepared = nil
 	}
 	p.recallReaders(a)
-	p.serveWaiting(a)
+	p.serveWaiting(a, nil)
 	if len(p.parked) > 0 {
 		p.Wake()
 	}
 }
 
-func (p *Participant) serveWaiting(a *attempt) {
+func (p *Participant) serveWaiting(a, current *attempt) {
 	waiting := append(make([]*Request, 0, 4), a.waiting...) // a copy, as they may wait here again
 	a.waiting = nil
 	a.firstWaiting[0] = nil
 	for _, q := range waiting {
 		q.answered = false
 		// What has been applied stays true during a lease transfer or a split, so known may answer then too.
-		if q.Kind == rpc.Resolve || !p.known(q) {
+		if q.Kind == rpc.Resolve || !p.knownAs(q, current) {
 			p.Serve(q)
 		}
 		p.server.reuseIfAnswered(q)

@@ -86,11 +86,10 @@ func New(d *directory.Descriptor) *State {
 
 // Resolve applies a command of that kind. The first outcome of an attempt stands.
 func (s *State) Resolve(m *Command, rows Rows) {
-	if _, resolved := s.Outcomes.Lookup(m.Txn); resolved {
+	if !s.Outcomes.Add(m.Txn, m.Time) {
 		probe.Hit("a second outcome is applied")
 		return
 	}
-	s.Outcomes.Set(m.Txn, m.Time)
 	r := s.Records.Take(m.Txn)
 	if r != nil && m.Time != 0 {
 		s.commit(r, m, rows)
@@ -192,20 +191,40 @@ func (s *State) Code(c *codec.Coder) {
 	directory.CodeOptional(&s.Into, c)
 
 	s.codeRecords(c)
-	codec.Slice(c, &s.Outcomes.list, func(o *withTxn[base.Timestamp], c *codec.Coder) {
-		c.Txn(&o.id)
-		codec.Uint(c, &o.value)
-	})
+	s.codeOutcomes(c)
+}
+
+// codeOutcomes codes a list of attempts with their outcomes, in their order.
+func (s *State) codeOutcomes(c *codec.Coder) {
+	if c.Reading() {
+		for range c.Count() {
+			s.Outcomes.Set(codeOutcome(c, base.TxnID{}, 0))
+		}
+		return
+	}
+	count := s.Outcomes.Len()
+	codec.Uint(c, &count)
+	for id, at := range s.Outcomes.All() {
+		codeOutcome(c, id, at)
+	}
+}
+
+func codeOutcome(c *codec.Coder, id base.TxnID, at base.Timestamp) (base.TxnID, base.Timestamp) {
+	c.Txn(&id)
+	codec.Uint(c, &at)
+	return id, at
 }
 
 // codeRecords codes a list of optional records, in any order.
 func (s *State) codeRecords(c *codec.Coder) {
 	if !c.Reading() {
-		codec.Slice(c, &s.Records.list, func(r *withTxn[Record], c *codec.Coder) {
+		count := s.Records.Len()
+		codec.Uint(c, &count)
+		for _, r := range s.Records.All() {
 			present := true
 			c.Bool(&present)
-			c.Put(r.value)
-		})
+			c.Put(r)
+		}
 		return
 	}
 	for range c.Count() {

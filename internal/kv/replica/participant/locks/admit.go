@@ -41,7 +41,7 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 	}
 	for _, stretch := range r.WithoutBlocks().SpanItems {
 		t.eachKeyOf(stretch, func(s *keyState) bool {
-			for _, c := range s.undecided {
+			for _, c := range s.undecided.All() {
 				if c.Writes() {
 					meet(c.prepared)
 				}
@@ -176,7 +176,7 @@ func (t *Table) meetRivals(s *keyState, it *rpc.Item, meet func(*Prepared)) (met
 	if commutes && s.prepared[rpc.Write]+s.prepared[rpc.Read]+s.ordered == 0 {
 		return met // the hot row's case, with no walk through its thousand claims
 	}
-	for _, c := range s.undecided {
+	for _, c := range s.undecided.All() {
 		if conflict(it, c.Item) || conflict(c.Item, it) {
 			meet(c.prepared)
 			met = true

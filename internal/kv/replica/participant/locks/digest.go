@@ -1,8 +1,6 @@
 package locks
 
 import (
-	"slices"
-
 	"regionfast/internal/base"
 	"regionfast/internal/kv/rpc"
 )
@@ -180,5 +178,5 @@ func (t *Table) inUse(owner base.TxnID, it *rpc.Item) bool {
 	if (it.ForUpdate || it.Writes()) && t.keepsOut(s, s.heldBy(owner), owner, rpc.Write) && !s.isHeldJointly(owner, it) {
 		return true
 	}
-	return slices.ContainsFunc(s.undecided, func(c *claim) bool { return conflict(it, c.Item) || conflict(c.Item, it) })
+	return s.undecided.Any(func(c *claim) bool { return conflict(it, c.Item) || conflict(c.Item, it) })
 }

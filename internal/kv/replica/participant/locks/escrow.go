@@ -276,11 +276,15 @@ func (s *keyState) recomputeBounds(except *claim) {
 	for i := range s.escrow {
 		s.escrow[i].floor.set, s.escrow[i].ceiling.set = false, false
 	}
-	for _, claims := range [][]*claim{s.held, s.undecided} {
-		for _, c := range claims {
-			if c != except && c.Mode == rpc.Delta {
-				s.escrow.tighten(c.Delta)
-			}
+	tighten := func(c *claim) {
+		if c != except && c.Mode == rpc.Delta {
+			s.escrow.tighten(c.Delta)
 		}
+	}
+	for _, c := range s.held {
+		tighten(c)
+	}
+	for _, c := range s.undecided.All() {
+		tighten(c)
 	}
 }

@@ -68,20 +68,20 @@ func (s *keyState) isHeldForChange(owner base.TxnID) bool {
 
 // hasCommittingSharer reports whether a record stands for a shared lock, which itself may have been lost since.
 func (s *keyState) hasCommittingSharer() bool {
-	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.Retains })
+	return s.prepared[rpc.Read] > 0 && s.undecided.Any(func(c *claim) bool { return c.Retains })
 }
 
 // hasCommittingLocker reports whether a record stands for an exclusive lock that a speculative run has not really taken.
 func (s *keyState) hasCommittingLocker() bool {
-	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.ForUpdate })
+	return s.prepared[rpc.Read] > 0 && s.undecided.Any(func(c *claim) bool { return c.ForUpdate })
 }
 
 // unfolded reports whether the key state's newest row is yet to be worked out.
-func (s *keyState) unfolded() bool { return s.folded < len(s.decided) }
+func (s *keyState) unfolded() bool { return s.folded < s.decided.Len() }
 
 // beingReplaced reports whether a write that is not a change may commit, or is not yet folded.
 func (s *keyState) beingReplaced() bool {
-	return s.prepared[rpc.Write] > 0 || s.unfolded() && s.decided[s.folded].Mode == rpc.Write
+	return s.prepared[rpc.Write] > 0 || s.unfolded() && s.decidedAt(s.folded).Mode == rpc.Write
 }
 
 // Hold asks for a lock on an item, and returns the row that the answer rests on, and since when the answer
@@ -154,7 +154,7 @@ const maxKeptBytes = 8 << 20
 // unloadIfLarge forgets a row that has just been locked, if its owner has locked much. Nothing counts the memory of
 // rows here, and the gateway has a copy of each row. A row that any record needs is kept, as storage may not have it yet.
 func (t *Table) unloadIfLarge(s *keyState, owner base.TxnID) {
-	onlyLocked := len(s.undecided)+len(s.decided)+s.pins == 0
+	onlyLocked := !s.hasRecords() && s.pins == 0
 	if onlyLocked && len(s.row)*len(t.owners[owner]) > maxKeptBytes {
 		s.loaded = false
 		s.present = false
@@ -164,7 +164,7 @@ func (t *Table) unloadIfLarge(s *keyState, owner base.TxnID) {
 
 func (t *Table) mayVanishOrAppear(s *keyState) bool {
 	flips := func(c *claim) bool { return c.Mode == rpc.Write && (c.Row == nil) != (s.row == nil) }
-	return s.beingReplaced() && (slices.ContainsFunc(s.undecided, flips) || slices.ContainsFunc(s.decided[s.folded:], flips))
+	return s.beingReplaced() && (s.undecided.Any(flips) || s.decided.AnyFrom(s.folded, flips))
 }
 
 func (t *Table) holdDelta(s *keyState, own *claim, owner base.TxnID, it *rpc.Item, at base.Timestamp) (Answer, []byte, base.Timestamp) {

@@ -2,7 +2,6 @@ package locks
 
 import (
 	"math"
-	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/probe"
@@ -120,7 +119,7 @@ func (t *Table) Occupied(id base.TxnID, part rpc.Footprint) []rpc.Conflict {
 			all.refuse(found.Key, found.Outdated && t.isSurelyTaken(found.Key))
 		}
 		t.eachKey(block.Span, func(s *keyState) bool {
-			if len(s.held)+len(s.undecided)+len(s.decided) > 0 && block.Rows.Has(s.key) {
+			if (len(s.held) > 0 || s.hasRecords()) && block.Rows.Has(s.key) {
 				all.refuse(s.key, false)
 			}
 			return len(all.occupied) < maxOccupied
@@ -148,7 +147,7 @@ func (t *Table) isSurelyTaken(key base.Key) bool {
 	deletes := func(c *claim) bool { return c.Mode == rpc.Write && c.Row == nil }
 	mayBeDeleted := false
 	t.eachKey(base.Span{Start: key, End: key.Next()}, func(s *keyState) bool {
-		mayBeDeleted = slices.ContainsFunc(s.undecided, deletes)
+		mayBeDeleted = s.undecided.Any(deletes)
 		return false
 	})
 	row, _ := t.Get(key, base.MaxTimestamp)

@@ -1,8 +1,6 @@
 package locks
 
 import (
-	"slices"
-
 	"regionfast/internal/base"
 	"regionfast/internal/kv/rpc"
 )
@@ -26,5 +24,5 @@ func (s *keyState) isHeldJointly(owner base.TxnID, it *rpc.Item) bool {
 // isCommittingJointly reports whether the key has undecided records, and all of them are joint with an item.
 func (s *keyState) isCommittingJointly(owner base.TxnID, it *rpc.Item) bool {
 	isOther := func(c *claim) bool { return c.Mode != rpc.Exists && !c.isJointWith(owner, it) }
-	return it.Joint && len(s.undecided) > 0 && !slices.ContainsFunc(s.undecided, isOther)
+	return it.Joint && s.undecided.Len() > 0 && !s.undecided.Any(isOther)
 }

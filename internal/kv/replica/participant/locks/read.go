@@ -3,7 +3,6 @@ package locks
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
@@ -13,8 +12,8 @@ import (
 
 // blocksRead reports whether an undecided write may yet commit at or below a timestamp.
 func (s *keyState) blocksRead(at base.Timestamp) bool {
-	for _, c := range s.undecided {
-		if c.preparedAt > at {
+	for preparedAt, c := range s.undecided.All() {
+		if preparedAt > at {
 			break
 		}
 		if c.Writes() {
@@ -26,7 +25,7 @@ func (s *keyState) blocksRead(at base.Timestamp) bool {
 
 // hasDecided reports whether a write that storage may lack has committed at or below a timestamp.
 func (s *keyState) hasDecided(at base.Timestamp) bool {
-	return len(s.decided) > 0 && s.decided[0].prepared.version.Time <= at
+	return s.decided.Len() > 0 && s.decided.At(0).Time <= at
 }
 
 // Readable reports whether every write to the part at or below a timestamp is decided.
@@ -93,8 +92,8 @@ func (t *Table) ReadableFrom(progress *Progress, part rpc.Footprint, at base.Tim
 
 // lastBlocker returns the latest of the records for which blocksRead holds, or nil.
 func (s *keyState) lastBlocker(at base.Timestamp) *Prepared {
-	for _, c := range slices.Backward(s.undecided[:s.undecidedBelow(at+1)]) {
-		if c.Writes() {
+	for i := s.undecided.Through(at) - 1; i >= 0; i-- {
+		if c := s.undecided.At(i).Value; c.Writes() {
 			return c.prepared
 		}
 	}
@@ -104,8 +103,10 @@ func (s *keyState) lastBlocker(at base.Timestamp) *Prepared {
 // ReadableButForDeletions is Readable for spans whose reader leaves out each key that IsUndecided. It reports whether
 // those are all being deleted.
 func (t *Table) ReadableButForDeletions(part rpc.Footprint, at base.Timestamp) bool {
-	leavesRow := func(c *claim) bool { return c.Writes() && (c.Mode != rpc.Write || c.Row != nil) }
-	onlyDeleted := func(s *keyState) bool { return !slices.ContainsFunc(s.undecided[:s.undecidedBelow(at+1)], leavesRow) }
+	leavesRow := func(c *claim) bool {
+		return c.prepared.Time <= at && c.Writes() && (c.Mode != rpc.Write || c.Row != nil)
+	}
+	onlyDeleted := func(s *keyState) bool { return !s.undecided.Any(leavesRow) }
 	mustWait := func(stretch rpc.SpanItem) bool { return !t.eachKeyOf(stretch, onlyDeleted) }
 	return !t.Ingesting(part, at) && !slices.ContainsFunc(part.SpanItems, mustWait)
 }
@@ -130,8 +131,8 @@ func (t *Table) Get(key base.Key, at base.Timestamp) ([]byte, base.Timestamp) {
 func (t *Table) Before(key base.Key, v base.Version) []byte {
 	row := t.stored.Before(key, v)
 	if s, ok := t.keyStates.Get(key); ok {
-		for i := 0; i < len(s.decided) && s.decided[i].prepared.version.Compare(v) < 0; i++ {
-			switch c := s.decided[i]; {
+		for i := 0; i < s.decided.Len() && s.decidedAt(i).prepared.version.Compare(v) < 0; i++ {
+			switch c := s.decidedAt(i); {
 			case i < s.folded:
 				row = c.result
 			case c.Mode == rpc.Delta:
@@ -145,11 +146,12 @@ func (t *Table) Before(key base.Key, v base.Version) []byte {
 }
 
 func (t *Table) rowAt(s *keyState, at base.Timestamp) (row []byte, written base.Timestamp) {
-	seen := sort.Search(len(s.decided), func(i int) bool { return s.decided[i].prepared.version.Time > at })
+	seen := s.decided.Through(at)
 	switch {
 	case seen > 0:
 		t.workOut(s, seen)
-		return s.decided[seen-1].result, s.decided[seen-1].prepared.version.Time
+		newest := s.decided.At(seen - 1)
+		return newest.Value.result, newest.Time
 	case s.loaded && s.written.Time <= at:
 		return s.row, s.written.Time
 	}
@@ -161,11 +163,11 @@ func (t *Table) rowAt(s *keyState, at base.Timestamp) (row []byte, written base.
 // write lands below, since one slow commit can leave thousands of a hot row's changes unfolded.
 func (t *Table) workOut(s *keyState, count int) {
 	for ; s.workedOut < count; s.workedOut++ {
-		switch c := s.decided[s.workedOut]; {
+		switch c := s.decidedAt(s.workedOut); {
 		case c.Mode != rpc.Delta:
 			c.result = c.Row
 		case s.workedOut > s.folded:
-			c.result = c.Delta.Apply(s.decided[s.workedOut-1].result)
+			c.result = c.Delta.Apply(s.decidedAt(s.workedOut - 1).result)
 		default:
 			t.load(s)
 			assert.That(s.written.Compare(c.prepared.version) < 0, "an addition is made to a row that is not older than it")
@@ -264,8 +266,8 @@ func (t *Table) look(
 
 // newest returns when the last decided write to the key state committed.
 func (t *Table) newest(s *keyState) base.Timestamp {
-	if n := len(s.decided); n > 0 {
-		return s.decided[n-1].prepared.version.Time
+	if n := s.decided.Len(); n > 0 {
+		return s.decided.At(n - 1).Time
 	}
 	t.load(s)
 	return s.written.Time
@@ -306,7 +308,7 @@ func (t *Table) changed(stretches []rpc.SpanItem) bool {
 		if stretch.ReadAt == 0 {
 			continue
 		}
-		unchanged := func(s *keyState) bool { return len(s.decided) == 0 || t.newest(s) <= stretch.ReadAt }
+		unchanged := func(s *keyState) bool { return s.decided.Len() == 0 || t.newest(s) <= stretch.ReadAt }
 		if !t.eachKeyOf(stretch, unchanged) {
 			return true
 		}

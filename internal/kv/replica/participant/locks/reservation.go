@@ -27,7 +27,7 @@ func (t *Table) admitBesideReservations(r *state.PreparedTxn) bool {
 // isUnclaimed reports whether no lock and no record names a key of some spans.
 func (t *Table) isUnclaimed(spans []rpc.SpanItem) bool {
 	for _, span := range spans {
-		if !t.eachKeyOf(span, func(s *keyState) bool { return len(s.held)+len(s.undecided)+len(s.decided) == 0 }) {
+		if !t.eachKeyOf(span, func(s *keyState) bool { return len(s.held) == 0 && !s.hasRecords() }) {
 			return false
 		}
 	}

@@ -134,7 +134,7 @@ func (t *Table) CheckSize(r *state.PreparedTxn, limits rpc.SizeLimits) rpc.Statu
 		if g.deltas > maxBacklog || g.deltas > 1 && g.reserved() > limits.ChangedRows()/2 {
 			backlogged = true
 		}
-		if s.unfolded() && r.Time.Sub(s.decided[s.folded].prepared.version.Time) > maxBacklogAge {
+		if s.unfolded() && r.Time.Sub(s.decided.At(s.folded).Time) > maxBacklogAge {
 			backlogged = true
 		}
 	}

@@ -15,7 +15,6 @@ package locks
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
@@ -24,6 +23,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/timelist"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 )
@@ -119,9 +119,9 @@ type keyState struct {
 
 	turn      *claim // see turn.go
 	held      []*claim
-	sharers   int      // those of them that are sharing
-	undecided []*claim // in order of their records' timestamps
-	decided   []*claim // writers, in order of version; the first `folded` of them are
+	sharers   int       // those of them that are sharing
+	undecided claimList // by their records' timestamps
+	decided   claimList // writers, in order of version; the first `folded` of them are
 	folded    int
 	workedOut int    // how many of them have a result, which is at least those
 	prepared  [4]int // undecided, by mode
@@ -130,17 +130,27 @@ type keyState struct {
 	growth    growth
 	pins      int // preloads that keep it
 
-	firstHeld, firstUndecided, firstDecided [1]*claim // room for the only claim that most keys ever have
+	// Room for the only claim that most keys ever have.
+	firstHeld                    [1]*claim
+	firstUndecided, firstDecided [1]timelist.Item[*claim]
 }
+
+// claimList has the timestamps beside the claims, so that a search of a hot row's follows no pointer.
+type claimList = timelist.List[*claim]
+
+// decidedAt returns one of the decided claims.
+func (s *keyState) decidedAt(i int) *claim { return s.decided.At(i).Value }
+
+// hasRecords reports whether any claim is of a record.
+func (s *keyState) hasRecords() bool { return s.undecided.Len()+s.decided.Len() > 0 }
 
 type claim struct {
 	*rpc.Item
-	keyState   *keyState // nil once it has left the key
-	owner      base.TxnID
-	prepared   *Prepared      // nil while only held
-	preparedAt base.Timestamp // its record's, kept here so that a search of a hot row's claims follows no pointer
-	result     []byte         // see workOut
-	sharing    bool           // the lock has been held ever since it was taken for kv.RowLocks.Share
+	keyState *keyState // nil once it has left the key
+	owner    base.TxnID
+	prepared *Prepared // nil while only held
+	result   []byte    // see workOut
+	sharing  bool      // the lock has been held ever since it was taken for kv.RowLocks.Share
 }
 
 // Prepared is a record's claims.
@@ -150,6 +160,7 @@ type Prepared struct {
 	spans           []base.Span       // of the spans: in order, and joined where they overlap
 	members         []row.TableFilter // of the spans, each once
 	version         base.Version
+	size            int // the record's Size, which would take its items from memory again
 	decided, folded bool
 	// AwaitedSince is when something first had to wait for it, if it is a reservation.
 	AwaitedSince time.Duration
@@ -185,8 +196,8 @@ func (t *Table) keyState(key base.Key) *keyState {
 		s.hash = hash
 		s.indexed = true
 		s.held = s.firstHeld[:0]
-		s.undecided = s.firstUndecided[:0]
-		s.decided = s.firstDecided[:0]
+		s.undecided.Use(s.firstUndecided[:])
+		s.decided.Use(s.firstDecided[:])
 		t.keyStates.add(s)
 	}
 	return s
@@ -194,7 +205,7 @@ func (t *Table) keyState(key base.Key) *keyState {
 
 // tidy drops a key state that has no claims. It may then become another key's, so no pointer to it may be kept.
 func (t *Table) tidy(s *keyState) {
-	if len(s.held)+len(s.undecided)+len(s.decided)+s.pins == 0 && s.turn == nil && s.indexed {
+	if len(s.held)+s.pins == 0 && !s.hasRecords() && s.turn == nil && s.indexed {
 		assert.That(s.prepared == [4]int{} && s.ordered == 0 && s.folded == 0, "a key with no claims still counts records")
 		assert.That(s.sharers == 0, "a key with no claims still counts sharers")
 		assert.That(s.escrow.isEmpty(), "a key with no claims still has changes in escrow")
@@ -252,8 +263,8 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 	for i := range r.Items {
 		s := t.keyState(r.Items[i].Key)
 		c := &p.claims[i]
-		*c = claim{Item: &r.Items[i], keyState: s, owner: r.Owner, prepared: p, preparedAt: r.Time}
-		s.undecided = slices.Insert(s.undecided, s.undecidedBelow(r.Time+1), c)
+		*c = claim{Item: &r.Items[i], keyState: s, owner: r.Owner, prepared: p}
+		s.undecided.Insert(s.undecided.Through(r.Time), r.Time, c)
 		s.prepared[c.Mode]++
 		if isOrdered(c.Item) {
 			s.ordered++
@@ -274,7 +285,8 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 			t.Revoke(base.KeyLock(c.Key), r.Owner)
 		}
 	}
-	t.preparedBytes += r.Size()
+	p.size = r.Size()
+	t.preparedBytes += p.size
 	if r.Reserves() {
 		t.reserving = append(t.reserving, p)
 		return p
@@ -294,9 +306,31 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 	return p
 }
 
-// undecidedBelow returns how many of the undecided claims have records below a timestamp.
-func (s *keyState) undecidedBelow(at base.Timestamp) int {
-	return sort.Search(len(s.undecided), func(i int) bool { return s.undecided[i].preparedAt >= at })
+// removeClaim takes a claim that has some timestamp out of a list.
+func removeClaim(list *claimList, at base.Timestamp, c *claim) {
+	i := list.Below(at)
+	for _, other := range list.From(i) {
+		if other == c {
+			break
+		}
+		i++
+	}
+	assert.That(i < list.Len(), "a record's claim is not among its key's, or those are out of order")
+	list.Delete(i)
+}
+
+// addDecided puts a claim that has committed among the others, and returns its place.
+func (s *keyState) addDecided(c *claim) int {
+	v := c.prepared.version
+	place := s.decided.Below(v.Time)
+	for at, other := range s.decided.From(place) {
+		if at > v.Time || other.prepared.version.Compare(v) >= 0 {
+			break
+		}
+		place++
+	}
+	s.decided.Insert(place, v.Time, c)
+	return place
 }
 
 // Decide notes that a record committed at a timestamp that is past, or aborted if that is zero. It
@@ -323,10 +357,7 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 	for i := range p.claims {
 		c := &p.claims[i]
 		s := p.claims[i].keyState
-		first := s.undecidedBelow(p.Time)
-		after := slices.Index(s.undecided[first:], c)
-		assert.That(after >= 0, "a record's claim is not among its key's, or those are out of order")
-		s.undecided = withoutAt(s.undecided, first+after)
+		removeClaim(&s.undecided, p.Time, c)
 		s.prepared[c.Mode]--
 		if isOrdered(c.Item) {
 			s.ordered--
@@ -338,8 +369,7 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 			t.unreserve(s, c.Delta)
 		}
 		if at != 0 && c.Writes() {
-			place, _ := slices.BinarySearchFunc(s.decided, p.version, func(c *claim, v base.Version) int { return c.prepared.version.Compare(v) })
-			s.decided = slices.Insert(s.decided, place, c)
+			place := s.addDecided(c)
 			s.workedOut = min(s.workedOut, max(place, s.folded))
 			if c.Mode == rpc.Delta {
 				s.escrow.commit(c.Delta)
@@ -371,8 +401,8 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 // unblocked appends the records that are now first in line on one of p's keys.
 func (p *Prepared) unblocked(list []*Prepared) []*Prepared {
 	for i := range p.claims {
-		if s := p.claims[i].keyState; s != nil && s.folded < len(s.decided) && s.decided[s.folded].prepared != p {
-			list = append(list, s.decided[s.folded].prepared)
+		if s := p.claims[i].keyState; s != nil && s.unfolded() && s.decidedAt(s.folded).prepared != p {
+			list = append(list, s.decidedAt(s.folded).prepared)
 		}
 	}
 	return list
@@ -382,7 +412,7 @@ func (p *Prepared) unblocked(list []*Prepared) []*Prepared {
 // order, so that whatever prefix of the log survives, storage has no change twice and lacks none.
 func (p *Prepared) foldable() bool {
 	for i := range p.claims {
-		if c, s := &p.claims[i], p.claims[i].keyState; c.Writes() && (s.decided[s.folded] != c || s.blocksRead(p.version.Time)) {
+		if c, s := &p.claims[i], p.claims[i].keyState; c.Writes() && (s.decidedAt(s.folded) != c || s.blocksRead(p.version.Time)) {
 			return false
 		}
 	}
@@ -416,14 +446,14 @@ func (t *Table) materialize(p *Prepared) (changed [][]byte) {
 func (t *Table) Remove(p *Prepared) {
 	p.warm()
 	assert.That(p.decided, "a record is removed while reads must still wait for it")
-	t.preparedBytes -= p.Size()
+	t.preparedBytes -= p.size
 	if len(t.ingesting)+len(t.preloads) > 0 && p.version.Time != 0 {
 		t.ingesting = without(t.ingesting, p)
 		t.noteStored(p)
 	}
 	for i := range p.claims {
 		if c, s := &p.claims[i], p.claims[i].keyState; p.folded && c.Writes() {
-			s.decided = without(s.decided, c)
+			removeClaim(&s.decided, p.version.Time, c)
 			s.folded--
 			s.workedOut--
 			t.tidy(s)
