@@ -220,6 +220,9 @@ func (p Footprint) OutlineIn(room []Item) Footprint {
 // Covers reports whether p names every key of o. Both were cut from one part, so each span of o must
 // lie within one span of p.
 func (p Footprint) Covers(o Footprint) bool {
+	if len(o.SpanItems) == 0 && len(o.Items) > 0 && len(o.Items) == len(p.Items) && &o.Items[0] == &p.Items[0] {
+		return true // a record and the request that made it, whose keys have left the processor's cache since
+	}
 	spans := p.Spans()
 	next := 0 // in p.Items; mostly the two have the same keys
 	for i := range o.Items {

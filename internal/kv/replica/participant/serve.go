@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/assert"
+	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
@@ -27,7 +28,7 @@ const (
 func (p *Participant) Serve(q *Request) {
 	assert.That(!p.stopped, "a request is served after the leader's term")
 	if !releasesLocks(q.Kind) && q.Kind != rpc.Hasten {
-		if q.Empty() || !q.Within(p.state.Descriptor.Span) || q.Kind == rpc.Lock && p.history.isLate(q) {
+		if !q.isFor(p.state.Descriptor) || q.Kind == rpc.Lock && p.history.isLate(q) {
 			p.server.TurnAway(q)
 			return
 		}
@@ -68,6 +69,15 @@ func (p *Participant) Serve(q *Request) {
 	default: // rpc.Request.Code refuses the kinds that do not exist
 		assert.That(false, "nothing serves a request of kind %d", q.Kind)
 	}
+}
+
+// isFor reports whether a request names some keys, and only those of a range.
+func (q *Request) isFor(d *directory.Descriptor) bool {
+	if q.Empty() || q.foundWithin != d && !q.Within(d.Span) {
+		return false
+	}
+	q.foundWithin = d
+	return true
 }
 
 // isLarge reports whether the request's gateway may wait long for its answer. A full page may be the first of hundreds,

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/participant/rowcache"
@@ -21,6 +22,9 @@ type Request struct {
 	Arrived time.Duration // the time of its arrival, or of the last reply that told its gateway to go on waiting
 
 	reusable, answered bool // see spares.go
+
+	// foundWithin has all the request's keys, which then need not be read from memory again after a wait.
+	foundWithin *directory.Descriptor
 
 	// The lock table under which it was last noted as a read, and the timestamp: see readmarks.go.
 	markedIn *locks.Table
