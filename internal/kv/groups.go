@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"regionfast/internal/base"
 )
@@ -17,9 +18,23 @@ type Groups interface {
 	Serve(run func(ctx context.Context, request []byte, member GroupMember) (reply []byte))
 	// Ship has the executor run a transaction, at most once, and returns the reply. If ctx ends, Ship still waits a
 	// little for the reply. After ErrAmbiguous the transaction may yet commit. After any other error it has not run.
-	Ship(ctx context.Context, request []byte) (reply []byte, err error)
+	// It first waits for a credit with the client's ticket, unless that is nil.
+	Ship(ctx context.Context, request []byte, ticket Ticket) (reply []byte, err error)
 	// Hot reports whether this node knows a key to be contended.
 	Hot(base.Key) bool
+}
+
+// Holdup is what the executor says of a transaction that has found it short of room. A wait for a lock, for a group's
+// commit or for any trip is no part of it, since fewer shipments would not make those any shorter.
+type Holdup struct {
+	// Row is the row that too many others wanted. It is empty if the executor was short, and no row of the
+	// transaction stands out.
+	Row base.Key
+	// Queued is how long the transaction waited for its turn at a row, for room in a batch, and for a core. A
+	// gateway is told only of a wait that is too long, or beside a refusal.
+	Queued time.Duration
+	// Refused says that it was turned away: from a long queue, or because too many wait for the row's lock already.
+	Refused bool
 }
 
 // GroupMember is a shipped transaction at the executor, through all its runs. Each run is a Txn with
@@ -43,6 +58,8 @@ type GroupMember interface {
 	// CountMemory has count told how many bytes of rows the member keeps for its later runs. An error ends the run that
 	// has read them.
 	CountMemory(count func(bytes int) error)
+	// HoldsTurn reports whether other members may be waiting for the present run, which therefore must not rest.
+	HoldsTurn() bool
 	// Contended reports whether the transaction has met others, and could not have commuted with them at its gateway.
 	Contended() bool
 }

@@ -56,11 +56,14 @@ type Ticket interface {
 	SetRole(id uint64)
 	// Enter waits for room at this node ahead of the first trip, or fails with ErrOverloaded. Calling it is optional.
 	Enter(ctx context.Context) error
-	// EnterLane waits until the executor of hot rows has room for a transaction, or fails with ErrOverloaded. The number
-	// is the same for all transactions of one kind. Unless it fails, LeaveLane follows the executor's answer.
-	EnterLane(ctx context.Context, statement uint64) error
-	// LeaveLane says whether the executor has refused the transaction as overloaded.
-	LeaveLane(ctx context.Context, refused bool)
+	// ShouldScout reports whether a transaction that has not run must show its rows before it is shipped, since some
+	// row is short at the executor: see Speculation.Scouts. It is true at most once for a transaction.
+	ShouldScout() bool
+	// BeginShipment is for Groups.Ship. It waits until the executor has room for the transaction, or fails with
+	// ErrOverloaded. Unless it fails, NoteRunning follows each word that the shipment is slow, and EndShipment its end.
+	BeginShipment(ctx context.Context) error
+	NoteRunning(held Holdup)
+	EndShipment(ctx context.Context, held Holdup)
 	// Age returns how long ago the transaction first asked for room, or zero if it has not.
 	Age() time.Duration
 	// Release gives up the transaction's room for now, before a wait that costs no node anything.

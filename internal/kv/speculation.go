@@ -22,9 +22,15 @@ type Speculation struct {
 	Corrections []Pair
 	// NotBefore is the timestamp of the catalog. A replica that may lack older commits is not asked.
 	NotBefore base.Timestamp
+	// Scouts makes this a run that only shows Options.Ticket which rows the transaction uses. If Start has agreed,
+	// Commit fails with ErrScouted, so that the transaction can be shipped.
+	Scouts bool
 	// Member, if not nil, makes the transaction the next run of that member of a group. Start must agree.
 	Member GroupMember
 }
+
+// ErrScouted ends a run with Speculation.Scouts. It has not committed.
+var ErrScouted = fmt.Errorf("%w: the run was only to find its rows", ErrWrongAssumption)
 
 // LostSpeculation is the error of a speculative transaction that has to run again. It has not committed.
 type LostSpeculation struct {

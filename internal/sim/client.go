@@ -47,6 +47,7 @@ type order struct {
 	prompt      bool          // never idle between statements
 	limited     bool          // it leaves a queue for a lock that is too long, as SQL's transactions do
 	queuedFor   time.Duration // that it has spent in such queues before it is shipped
+	isCounted   bool          // it takes its gateway's own credit before it runs, and so may be refused
 	inCrowd     bool          // it may be refused for such a queue before it has waited long
 	large       bool          // it may be refused for its size
 
@@ -130,7 +131,7 @@ func (c *cluster) send(n *node, o *order) *call {
 }
 
 // runUntilSettled runs an order as package sql would, but shows the client each conflict of a run that has not guessed.
-func (s *session) runUntilSettled(o *order) error {
+func (s *session) runUntilSettled(o *order) (err error) {
 	speculates := o.speculative && o.staleness == 0
 	policy := kvrun.Policy{Mode: kvrun.ModeOf(o.whole, false)}
 	if speculates {
@@ -142,9 +143,17 @@ func (s *session) runUntilSettled(o *order) error {
 		s.queueing.Deadline.Now = s.process.Now
 	}
 	s.begin()
+	if ships {
+		defer func() { s.ticket.End(err) }()
+		if err := s.enterToShip(o); err != nil {
+			return err
+		}
+	}
 	var next kvrun.Decision
 	for {
-		if ships && policy.ShouldShip(kvrun.Heat{Most: o.shipsFirst}) {
+		contended := ships && policy.ShouldShip(kvrun.Heat{Most: o.shipsFirst})
+		s.scouts = contended && policy.MayScout() && s.ticket.ShouldScout()
+		if contended && !s.scouts {
 			policy.Shipped = true
 			if done, err := s.ship(o, policy.Returnable()); done {
 				return err
@@ -186,7 +195,7 @@ func (s *session) start() time.Duration {
 func (s *session) runIn(o *order, mode kvrun.Mode, decided kvrun.Decision) kvrun.Failure {
 	s.offer = nil
 	if mode.MaySpeculate() {
-		s.offer = &kv.Speculation{Start: s.startSpeculating, Corrections: decided.Corrections}
+		s.offer = &kv.Speculation{Start: s.startSpeculating, Corrections: decided.Corrections, Scouts: s.scouts}
 	}
 	queueing := cmp.Or(s.queueing, &kv.Queueing{Deadline: kv.Deadline{Now: s.process.Now}})
 	queueing.Deadline.BeginRun()
@@ -238,6 +247,7 @@ type session struct {
 	queueing    *kv.Queueing    // or nil
 	exactness   kv.Exactness    // for the next run
 	offer       *kv.Speculation // for the next run, or nil
+	scouts      bool            // the next run does: see kv.Speculation
 	speculated  bool            // the present run has taken up the offer
 	txn         kv.FullTxn
 	retry       base.TxnID // of the last try, if this is another

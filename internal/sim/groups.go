@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -48,6 +49,18 @@ type shipment struct {
 	mayReturn bool          // see kv.Exactness
 }
 
+// enterToShip gives an order that may be shipped its ticket.
+func (s *session) enterToShip(o *order) error {
+	s.ticket = s.db.NewTicket(func() uint64 {
+		o.fingerprint = cmp.Or(o.fingerprint, s.c.rand.Uint64())
+		return o.fingerprint
+	})
+	if !o.isCounted {
+		return nil
+	}
+	return s.ticket.Enter(s.ctx)
+}
+
 // ship reports whether an order has come to its end at the executor, and with what error.
 func (s *session) ship(o *order, mayReturn bool) (done bool, err error) {
 	c := s.c
@@ -62,7 +75,7 @@ func (s *session) ship(o *order, mayReturn bool) (done bool, err error) {
 		}()
 	}
 	c.shipments = append(c.shipments, sent)
-	_, err = s.groups.Ship(s.ctx, binary.AppendUvarint(nil, uint64(len(c.shipments)-1)))
+	_, err = s.groups.Ship(s.ctx, binary.AppendUvarint(nil, uint64(len(c.shipments)-1)), s.ticket)
 	if err == nil {
 		err = sent.err
 	}

@@ -18,7 +18,7 @@ var _ = plant([]plantedBug{
 		"case r.needsAttention(", "case c.sender == nil && r.needsAttention("},
 	{"a gateway counts two copies", "Finding09", "kv/route/replies.go", "votes > len(t.voters)/2", "votes >= len(t.voters)/2"},
 	{"a lost shipment is called not committed", "GroupsWhoseReplies", "kv/ship/ship.go",
-		"return nil, errLost", "return nil, kv.ErrNoExecutor"},
+		"return nil, kv.Holdup{}, errLost", "return nil, kv.Holdup{}, kv.ErrNoExecutor"},
 	{"a gateway waits for an executor with no time", "GroupsLeaveAn", "kv/ship/ship.go",
 		" || !s.cfg.Working(sent.executor)", ""},
 	{"a late answer to a read is ignored", "ReadersOfALargeRow", "kv/route/route.go",

@@ -7,10 +7,6 @@ import "time"
 // come to wait for anything, such as a table that an idle client has locked. So the limiter itself takes such credits
 // back after a time, and no wait needs to know of them.
 
-// shipmentLife is for how long a shipment keeps the gateway's own credit. Its client has then given up, or is a
-// patient one. It keeps that of its lane, which holds back only the same statement.
-const shipmentLife = 2 * CreditLife
-
 // lapses is the tickets whose credits will lapse. A ticket knows its place, so it leaves without touching another.
 type lapses struct {
 	places []lapse
@@ -42,19 +38,11 @@ func (l *lapses) remove(t *Ticket) {
 	}
 }
 
-// isShipping reports whether the ticket's credits are for a shipment. The caller holds the limiter's mutex.
-func (t *Ticket) isShipping() bool {
-	return t.lane != nil && len(t.needs) == 1 && t.needs[0].account == &t.lane.account
-}
-
 // setLapse follows the taking of a ticket's credits.
 func (g *Limiter) setLapse(t *Ticket, now time.Duration) {
-	switch {
-	case len(t.needs) == 0:
+	if len(t.needs) == 0 || t.needs[0].account.scope.kind == rowScope {
 		g.lapses.add(t, now+CreditLife)
-	case t.isShipping():
-		g.lapses.add(t, now+shipmentLife)
-	default:
+	} else {
 		g.lapses.remove(t)
 	}
 }
@@ -75,7 +63,7 @@ func (g *Limiter) takeBackLapsed(now time.Duration) {
 	for i := range g.lapses.places { // which may grow, as others get the credits
 		switch l := g.lapses.places[i]; {
 		case l.ticket == nil || now < l.at:
-		case l.ticket.isShipping():
+		case l.ticket.isShipped: // it keeps its other credit while the executor is short: see NoteRunning
 			g.giveBackOwn(l.ticket, now)
 		default:
 			g.giveBack(l.ticket, now)

@@ -29,7 +29,7 @@ func TestCreditsThatNoCallUsesLapse(t *testing.T) {
 	}{
 		{"running statements", func(ticket *Ticket) { _ = ticket.Enter(ctx) }, CreditLife},
 		{"a retry's statements", kept, CreditLife},
-		{"a shipment", func(ticket *Ticket) { _ = ticket.EnterLane(ctx, 7) }, shipmentLife},
+		{"a shipment", func(ticket *Ticket) { _ = ticket.BeginShipment(ctx) }, CreditLife},
 		{"a call", func(ticket *Ticket) {
 			_ = ticket.Enter(ctx)
 			_ = ticket.Acquire(ctx, nodes)

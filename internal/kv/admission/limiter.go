@@ -22,17 +22,16 @@ type Limiter struct {
 	self base.NodeID
 	host host.Host
 
-	tripToExecutor atomic.Int64 // see SetTripToExecutor
-	expectsRetries atomic.Bool  // refusals is not empty
-	loginsQueue    atomic.Bool  // see SetLoginsQueue
+	expectsRetries atomic.Bool // refusals is not empty
+	loginsQueue    atomic.Bool // see SetLoginsQueue
 
 	mu         sync.Mutex
 	own        account    // for all of this gateway's calls, wherever they go
 	ownPeak    int        // the most own credits in use since takeUse
 	admitted   admissions // since takeUse
 	nodes      map[base.NodeID]*account
-	short      map[Scope]*account // of the ranges and rows that have lately been short
-	lanes      [lanes]lane        // for shipments
+	short      map[Scope]*account // of the ranges that have lately been short
+	rows       rows               // for shipments
 	quick      budget             // for quick refusals
 	refusals   refusals
 	departures departures
@@ -102,10 +101,7 @@ func NewLimiter(self base.NodeID, h host.Host) *Limiter {
 	g.heard.firstTries.period = keepStraysFor
 	g.roles = map[uint64]*role{}
 	g.busiest = &g.noRole
-	for i := range g.lanes {
-		g.lanes[i].limit = unlimited
-		g.lanes[i].scope = RowScope(uint64(i))
-	}
+	g.rows.executor.account = account{scope: RowScope(0), limit: unlimited}
 	return g
 }
 
@@ -206,6 +202,7 @@ func (g *Limiter) setOwnLimit(limit int, delay time.Duration) {
 	g.applyUnread(now)
 	g.takeBackLapsed(now)
 	g.closeLapsed(now)
+	g.rows.closeLapsed(now)
 	g.own.limit = limit
 	g.delay = delay
 	g.serve(&g.own, now)

@@ -24,6 +24,7 @@ type refused struct {
 	firstTry  time.Duration // when it first waited, in this try or an earlier one; zero if it never has
 	lastEnded time.Duration // when its previous try at this gateway ended
 	ranges    []base.Key    // where those of its first call start, if it has got that far
+	row       Scope         // a short row that it uses, or zero
 }
 
 // awaits reports whether a transaction has not been back since a departure.

@@ -26,13 +26,13 @@ type Ticket struct {
 	fingerprint uint64        // identify's answer, or zero until it is needed
 	waited      time.Duration // for credits, in this try
 	enteredAt   time.Duration // when this try first asked for a credit, or zero
-	lane        *lane         // in which it last got a credit
-	shippedAt   time.Duration // when that was
+	shipping    shipping      // see rows.go
 	holding     bool          // the task's own record of holdsOwn || holdsNeeds, unless those have lapsed
 
 	// These are guarded by the limiter's mutex.
 	needs                []need
 	holdsOwn, holdsNeeds bool
+	isShipped            bool     // between BeginShipment and EndShipment
 	dismissed            bool     // its wait has been ended by a quick refusal
 	refusedBy            Scope    // see RefusedBy
 	passed               int      // how many accounts have let it through: the gateway's own first, and then needs
@@ -67,7 +67,13 @@ func (t *Ticket) Requeue() {
 }
 
 // Enter waits for one of the gateway's own credits, so that a transaction can be refused before any work is done for it.
-func (t *Ticket) Enter(ctx context.Context) error { return t.acquire(ctx, nil, nil) }
+// One that has been refused for a short row waits for that row's credit too.
+func (t *Ticket) Enter(ctx context.Context) error {
+	if row := t.shortRow(); row != nil {
+		return t.takeFor(ctx, row)
+	}
+	return t.acquire(ctx, nil, nil)
+}
 
 // Acquire takes the credits for a call to some nodes and their ranges, each of which must be distinct. It waits only for
 // the first call of a transaction. The caller calls Release when the call has ended.
@@ -236,7 +242,9 @@ func (t *Ticket) recall(now time.Duration) {
 	elsewhere := g.heard.take(t.fingerprint, now)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	row := t.row
 	t.refused = g.refusals.take(t.fingerprint, now)
+	t.row = cmp.Or(row, t.row)
 	t.firstTry = earlier(t.firstTry, elsewhere)
 	g.expectsRetries.Store(!g.refusals.isEmpty())
 }
@@ -335,6 +343,7 @@ func (t *Ticket) End(answered bool) {
 	t.leaving = false
 	t.admitted = false
 	t.refused = refused{}
+	t.shipping = shipping{}
 	t.fingerprint = 0
 	t.waited = 0
 	t.enteredAt = 0

@@ -23,8 +23,6 @@ import (
 const (
 	// maxBatchBytes bounds a batch's keys and rows: about 3,000 transfers. Members that do not fit wait for the next.
 	maxBatchBytes = 2 << 20
-	// maxWaitingForEvent bounds the members that wait for one lock, so that there is room left for other rows.
-	maxWaitingForEvent = 2048
 	// A newcomer finds out that its row is crowded only by running, for about 0.1 ms. After maxTurnedAway of those in
 	// one turnAwayPeriod, which is a fifth of a core, all newcomers are turned away before they run.
 	maxTurnedAway, turnAwayPeriod = 20, 10 * time.Millisecond
@@ -59,7 +57,9 @@ type Executor struct {
 	turnedAway      int // newcomers to crowded rows, in the period that ends at the next time
 	turnedAwayUntil time.Duration
 
+	parked  atomic.Int64  // see holdup.go; it rises only under mu
 	joins   atomic.Uint64 // how often a member has joined a group; it changes only under mu
+	use     rowUse
 	outside outsideRows
 	recent  recentRows
 	hot     heat.HotKeys
@@ -123,27 +123,31 @@ func (x *Executor) leave(m *Member) {
 func (x *Executor) mayRun(m *Member) bool {
 	x.mu.RLock()
 	var straggler *group
+	var key base.Key
 	for i := 0; i < len(m.contestedKeys) && straggler == nil; i++ {
-		straggler = x.stragglerThatWrote(m.contestedKeys[i])
+		key = m.contestedKeys[i]
+		straggler = x.stragglerThatWrote(key)
 	}
 	x.mu.RUnlock()
-	return x.waitBehind(m, straggler) == nil
+	return x.waitBehind(m, straggler, key) == nil
 }
 
 // waitBehind ends a member's run unless the straggler is nil, and has its next run wait for that. It waits outside the
 // open batch, so that the members after it on its other rows need not wait too.
-func (x *Executor) waitBehind(m *Member, straggler *group) error {
+func (x *Executor) waitBehind(m *Member, straggler *group, key base.Key) error {
 	if straggler == nil {
 		return nil
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return m.noteStraggler(straggler)
+	return m.noteStraggler(straggler, key)
 }
 
 // noteStraggler is waitBehind for a caller that holds x.mu, and has found one.
-func (m *Member) noteStraggler(straggler *group) error {
-	m.awaited = &straggler.decided
+func (m *Member) noteStraggler(straggler *group, key base.Key) error {
+	if m.park(key, len(straggler.decided.waiters)) {
+		m.awaited = &straggler.decided
+	}
 	m.metOthers = true
 	m.x.lackRoom.Delete(m.firstID.Time)
 	return kv.ErrRunAgain
@@ -189,10 +193,6 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 	x.turns.release(m)
 
 	x.mu.Lock()
-	if len(awaited.waiters) >= maxWaitingForEvent {
-		x.mu.Unlock()
-		return kv.ErrCrowded
-	}
 	awaited.waiters = append(awaited.waiters, m)
 	var err error
 	m.deadline.NoteWork()
@@ -242,7 +242,7 @@ func (x *Executor) lookUp(m *Member, key base.Key) (_ []byte, known bool, _ erro
 	stored, known := x.row(key)
 	m.newest = max(m.newest, x.drawAbove(key))
 	x.mu.RUnlock()
-	return stored, known, x.waitBehind(m, straggler)
+	return stored, known, x.waitBehind(m, straggler, key)
 }
 
 // checkRoomInQueue turns a newcomer away from a row whose queue is too long.
@@ -257,7 +257,7 @@ func (x *Executor) checkRoomInQueue(m *Member, key base.Key) error {
 		x.turnedAwayUntil = now + turnAwayPeriod
 	}
 	x.turnedAway++
-	m.crowdedOut = true
+	m.turnAway(key)
 	m.contended = true
 	return kv.ErrRunAgain
 }
@@ -341,8 +341,11 @@ func (x *Executor) join(m *Member) error {
 		return err
 	} else if !x.makeRoomFor(m) {
 		m.awaited = x.emptied
+		m.lacksRoomSince = cmp.Or(m.lacksRoomSince, x.cfg.Host.Now())
 		return kv.ErrRunAgain
 	}
+	m.noteRoom()
+	x.use.noteJoin()
 	if guard, ok := m.run.guard.(kv.OrderedGuard); ok {
 		guard.TakePlace()
 	}
@@ -378,7 +381,7 @@ func (x *Executor) checkRows(m *Member) (err error) {
 			return true
 		}
 		if straggler := x.stragglerThatWrote(key); straggler != nil {
-			err = m.noteStraggler(straggler)
+			err = m.noteStraggler(straggler, key)
 			return false
 		}
 		if !e.Peeked {

@@ -35,6 +35,7 @@ func (x *Executor) noteUse(m *Member, e *buffer.Entry) {
 	m.misguesses = m.misguesses || e.Inserting && e.Stored != nil
 	if x.isUncommitted(e.Key) {
 		x.heat(row.Key, viewed)
+		x.use.noteMeeting(m, row.Key)
 	} else if !x.hot.Has(heat.Shortened(e.Key)) {
 		return
 	}

@@ -64,6 +64,7 @@ type Member struct {
 	place         place             // in the queues for turns; turns.mu guards it
 
 	overruns, blames, refusals int // see the constants above
+	holdups
 
 	deadline *kv.Deadline // or nil
 
@@ -120,6 +121,7 @@ func (m *Member) takeID() base.TxnID {
 // End follows the member's last run.
 func (m *Member) End() {
 	m.x.leave(m)
+	m.unpark()
 	m.ended.Store(true)
 }
 
@@ -157,25 +159,28 @@ func (m *Member) Next(ctx context.Context) error {
 			m.forgetFetched()
 			isWide = true
 		}
+		began := m.x.cfg.Host.Now()
 		if err := m.x.awaitEvent(ctx, m); err != nil {
 			return err
-		} else if err := m.takeTurnIfSerial(ctx, isWide); err != nil || m.x.mayRun(m) {
+		} else if err := m.takeTurnIfSerial(ctx, isWide, m.x.cfg.Host.Now()-began); err != nil || m.x.mayRun(m) {
 			return err
 		}
 	}
 }
 
-// takeTurnIfSerial takes the turn, unless the next run will have to fetch its rows. If those are wide it takes the turn
-// all the same, or thousands that have waited for one lock would fetch theirs at once.
-func (m *Member) takeTurnIfSerial(ctx context.Context, isWide bool) error {
+// takeTurnIfSerial takes the turn, unless the next run will have to fetch its rows. If those are wide, or a crowd
+// has been parked, it takes the turn all the same, or thousands that have waited for one lock would fetch theirs at once.
+func (m *Member) takeTurnIfSerial(ctx context.Context, isWide bool, waited time.Duration) error {
 	if len(m.fetched) > 0 && m.x.cfg.Host.Now()-m.fetchedAt > maxFetchedAge && !m.x.turns.isHeldBy(m) {
 		m.forgetFetched()
 	}
-	if !m.serial && !isWide {
+	if m.wakesInCrowd(waited) {
+		return m.takeWakingTurn(ctx)
+	} else if !m.serial && !isWide {
 		m.x.turns.release(m)
 		return ctx.Err()
 	}
-	return m.x.turns.take(ctx, m)
+	return m.takeTurn(ctx)
 }
 
 // CountMemory is as in kv.GroupMember.
@@ -221,7 +226,7 @@ func (m *Member) takeTurnToJoin(ctx context.Context) error {
 		}
 	}
 	m.hasQueued = true
-	return m.x.turns.take(ctx, m)
+	return m.takeTurn(ctx)
 }
 
 // joinAndAwait returns the group that the member has joined, if any. It holds the member's catalog meanwhile.

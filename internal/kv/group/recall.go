@@ -154,13 +154,12 @@ func (x *Executor) queueFor(key base.Key, m *Member) {
 		m.lockedOut = true
 		m.recalled.happen()
 		return
+	case !m.park(key, r.waiters()):
+		m.recalled.happen()
+		return
 	case r == nil:
 		r = x.newRecall(func(r *recall) { x.queueAndTry(r, key) })
 		x.await(r, []base.Key{key})
-	case len(r.waiting) >= maxWaitingForEvent:
-		m.crowdedOut = true
-		m.recalled.happen()
-		return
 	}
 	x.enlist(r, m)
 }

@@ -56,6 +56,19 @@ func (t *turns) isHeldBy(m *Member) bool {
 	return m.place.hasTurn()
 }
 
+// isRunningInTime reports whether a member has a turn that nobody may take from it yet.
+func (t *turns) isRunningInTime(m *Member) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return m.place.hasTurn() && t.host.Now() < m.place.takenAt+m.place.length
+}
+
+func (t *turns) hasOthersBehind(key base.Key) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.queues[key]) > 1
+}
+
 func (t *turns) anyWaiting() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -140,6 +153,7 @@ func (t *turns) enter(m *Member, now time.Duration) {
 	}
 	if m.place.behind > 0 {
 		t.waiting++
+		m.busiestRow = m.place.keys[slices.Index(m.place.ahead, slices.Max(m.place.ahead))]
 	}
 }
 

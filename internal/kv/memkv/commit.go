@@ -43,6 +43,9 @@ func (t *txn) commit(ctx context.Context) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	defer t.unlockAll()
+	if t.speculating && t.options.Speculation.Scouts {
+		return kv.ErrScouted
+	}
 	if len(t.log)+len(t.absent)+len(t.barriers)+len(t.blocks) == 0 {
 		return t.validate()
 	}

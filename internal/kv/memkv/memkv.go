@@ -243,14 +243,16 @@ func (db *DB) NewTicket(func() uint64) kv.Ticket { return freeTicket{} }
 
 type freeTicket struct{}
 
-func (freeTicket) Enter(context.Context) error             { return nil }
-func (freeTicket) EnterLane(context.Context, uint64) error { return nil }
-func (freeTicket) SetRole(uint64)                          {}
-func (freeTicket) Age() time.Duration                      { return 0 }
-func (freeTicket) Release()                                {}
-func (freeTicket) LeaveLane(context.Context, bool)         {}
-func (freeTicket) ListMemory(*prefetch.List)               {}
-func (freeTicket) End(error)                               {}
+func (freeTicket) Enter(context.Context) error            { return nil }
+func (freeTicket) BeginShipment(context.Context) error    { return nil }
+func (freeTicket) NoteRunning(kv.Holdup)                  {}
+func (freeTicket) ShouldScout() bool                      { return false }
+func (freeTicket) SetRole(uint64)                         {}
+func (freeTicket) Age() time.Duration                     { return 0 }
+func (freeTicket) Release()                               {}
+func (freeTicket) EndShipment(context.Context, kv.Holdup) {}
+func (freeTicket) ListMemory(*prefetch.List)              {}
+func (freeTicket) End(error)                              {}
 
 // Changes implements kv.Cluster. It returns the whole answer in one page.
 func (db *DB) Changes(_ context.Context, query kv.ChangeQuery) (kv.ChangePage, error) {

@@ -78,7 +78,7 @@ func (f *Failure) lostSpeculation() *kv.LostSpeculation {
 }
 
 func (f *Failure) isMisguess() bool {
-	if errors.Is(f.Err, kv.ErrMissed) || errors.Is(f.Err, kv.ErrInexact) {
+	if errors.Is(f.Err, kv.ErrMissed) || errors.Is(f.Err, kv.ErrInexact) || errors.Is(f.Err, kv.ErrScouted) {
 		return false
 	}
 	return errors.Is(f.Err, kv.ErrWrongAssumption) && f.lostSpeculation() == nil || f.Cause == CannotGuess

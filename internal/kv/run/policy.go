@@ -71,6 +71,8 @@ func (p *Policy) Next(f Failure) Decision {
 	// Neither a wait nor a failure of speculation's own counts as a try, so the next run assumes as a first would.
 	switch {
 	case !d.Again, f.Cause == Migration, f.Cause == Gates:
+	case errors.Is(f.Err, kv.ErrScouted):
+		p.lastErr = nil // the next run is a first one
 	case errors.Is(f.Err, kv.ErrInexact):
 		p.inexact = true
 		p.unfit = !errors.Is(f.Err, kv.ErrUnscheduled)
@@ -137,7 +139,7 @@ func (p *Policy) HasBeenSentBack() bool { return p.Shipped || p.deferrals > 0 }
 
 func (p *Policy) runsAgain(f *Failure) bool {
 	switch {
-	case f.Cause == WritesAfterAll, f.Cause == NeedsRows, f.Cause == Gates:
+	case f.Cause == WritesAfterAll, f.Cause == NeedsRows, f.Cause == Gates, errors.Is(f.Err, kv.ErrScouted):
 		return true
 	case Settled(f.Err):
 		return f.Speculated && MayBeMisled(f.Err)
@@ -193,6 +195,9 @@ func (p *Policy) ShouldShip(heat Heat) bool {
 	}
 	return p.isFirstRun() && (heat.Most || blind)
 }
+
+// MayScout reports whether a transaction that is to be shipped has had no run that could show its rows, and can have one.
+func (p *Policy) MayScout() bool { return p.isFirstRun() && p.Mode == Speculative }
 
 // MetContendedRow reports whether the last run has stopped speculating for a row that others are using.
 func (p *Policy) MetContendedRow() bool {

@@ -1,9 +1,9 @@
 // Package ship carries one-shot transactions from their gateways to the executor of hot rows (see kv.Groups).
 //
 //	gateway --request--> executor    sent once, so it runs at most once
-//	        ----poll--->             after each second of silence, or to cancel
-//	        <--running--
-//	        <---reply---             sent once
+//	        ----poll--->             after half a second and then each second, or to cancel
+//	        <--running--             with a kv.Holdup, if the executor is short of CPU
+//	        <---reply---             sent once; after a last "running" with a kv.Holdup, if it was held up
 //
 // A transaction must never commit twice, whether or not it has an idempotency key. So nothing is sent again, and only
 // the executor's own reply can say that a transaction has not committed. If the request or the reply is lost, or the
@@ -22,19 +22,25 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/admission"
 )
 
 const (
 	// lookEvery is how often a waiting gateway looks at the executor's liveness, and pollEvery how often it asks.
 	lookEvery, pollEvery = 100 * time.Millisecond, time.Second
+	// firstPoll is when it asks first. A shipment that waits for a lock then gives its credits back, as any call does.
+	firstPoll = admission.CreditLife
 	// maxSilence is how long either side goes on without word from the other.
 	maxSilence = 4 * time.Second
 	// grace is how long a cancelled transaction waits to learn what happened: a trip, and two groups' commits.
 	grace = time.Second
 	// drainGrace is how long a drain lets transactions finish: several groups' commits, as for a node's own clients.
 	drainGrace = 2 * time.Second
-	// maxRunning bounds the transactions at the executor: a second's worth at its highest rate. More get 53000.
+	// maxRunning bounds the transactions at the executor, apart from the parked ones: a second's worth at its highest
+	// rate. More get 53000.
 	maxRunning = 4096
+	// longQueueing is the least kv.Holdup.Queued that a gateway is told of. With the trips, its client is about to give up.
+	longQueueing = 250 * time.Millisecond
 	// A node that is not ready is passed over for unreadyFor. A transaction tries at most maxExecutors nodes.
 	unreadyFor, maxExecutors = time.Second, 3
 )
@@ -50,6 +56,10 @@ type Config struct {
 	Running func(base.Process) bool
 	// Working reports whether a process can finish transactions. One that has lost its majority may still answer.
 	Working func(base.Process) bool
+	// Parked returns how many of this executor's transactions have had to wait for a lock or a lost range.
+	Parked func() int
+	// CoreWait returns how long all the steps of a transaction here have lately waited in this node's queues.
+	CoreWait func() time.Duration
 	// Hear takes the keys that an executor has announced as hot.
 	Hear func([]base.Key)
 	// Guarded, if it is set, reports whether this gateway's transactions are to have a witness in another region. Their
@@ -59,7 +69,7 @@ type Config struct {
 }
 
 // Handler runs a shipped transaction. If it returns an error, the transaction has not run.
-type Handler func(ctx context.Context, request []byte) (reply []byte, _ error)
+type Handler func(ctx context.Context, request []byte) (reply []byte, _ kv.Holdup, _ error)
 
 // Service is a node's end of shipping, both as a gateway and as an executor. It is safe for concurrent use.
 type Service struct {
@@ -83,6 +93,9 @@ type shipment struct {
 	signal   host.Signal
 	heardAt  time.Duration // when it was sent, or last said to be running
 	answer   *message      // the executor's last word on it
+	holdup   holdup        // of the latest word that it is running
+	isNews   bool          // its ticket has not been told of that word
+	ticket   kv.Ticket     // or nil
 }
 
 // origin names a shipped transaction.
@@ -156,19 +169,33 @@ func (s *Service) windDown(overdue bool) int {
 
 var errLost = fmt.Errorf("%w: the node that ran it, beside others on a hot row, did not answer", kv.ErrAmbiguous)
 
-// Ship is as in kv.Groups. A node that has restarted is the best executor before it can run transactions. If they all
-// took locks meanwhile, a hot row's queue would outlast that by far. So they go to the next best.
-func (s *Service) Ship(ctx context.Context, body []byte) ([]byte, error) {
+// Ship is as in kv.Groups.
+func (s *Service) Ship(ctx context.Context, body []byte, ticket kv.Ticket) ([]byte, error) {
+	if ticket != nil {
+		if err := ticket.BeginShipment(ctx); err != nil {
+			return nil, err
+		}
+	}
+	reply, held, err := s.shipToBest(ctx, body, ticket)
+	if ticket != nil {
+		ticket.EndShipment(ctx, held)
+	}
+	return reply, err
+}
+
+// shipToBest tries one executor after another. A node that has restarted may be the best before it can run
+// transactions. If they all took locks meanwhile, a hot row's queue would outlast that by far.
+func (s *Service) shipToBest(ctx context.Context, body []byte, ticket kv.Ticket) ([]byte, kv.Holdup, error) {
 	for range maxExecutors {
 		executor, ok := s.cfg.Executor(s.isUnready)
 		if !ok {
 			break
 		}
-		if reply, err := s.shipTo(ctx, executor, body); !errors.Is(err, kv.ErrNoExecutor) {
-			return reply, err
+		if reply, held, err := s.shipTo(ctx, &shipment{executor: executor, ticket: ticket}, body); !errors.Is(err, kv.ErrNoExecutor) {
+			return reply, held, err
 		}
 	}
-	return nil, kv.ErrNoExecutor
+	return nil, kv.Holdup{}, kv.ErrNoExecutor
 }
 
 func (s *Service) isUnready(p base.Process) bool {
@@ -177,11 +204,13 @@ func (s *Service) isUnready(p base.Process) bool {
 	return s.cfg.Host.Now() < s.unready[p.Node]
 }
 
-func (s *Service) shipTo(ctx context.Context, executor base.Process, body []byte) ([]byte, error) {
+func (s *Service) shipTo(ctx context.Context, sent *shipment, body []byte) ([]byte, kv.Holdup, error) {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return nil, kv.Holdup{}, err
 	}
-	sent := &shipment{executor: executor, signal: s.cfg.Host.NewSignal(), heardAt: s.cfg.Host.Now()}
+	executor := sent.executor
+	sent.signal = s.cfg.Host.NewSignal()
+	sent.heardAt = s.cfg.Host.Now()
 	s.mu.Lock()
 	s.lastID++
 	id := s.lastID
@@ -201,30 +230,35 @@ func (s *Service) shipTo(ctx context.Context, executor base.Process, body []byte
 	delete(s.waiting, id)
 	switch answer.Kind {
 	case reply:
-		return answer.Body, nil
+		return answer.Body, kv.Holdup(sent.holdup), nil
 	case unready:
 		if err := ctx.Err(); err != nil { // that may be why, and others must not be sent to a second executor for it
-			return nil, err
+			return nil, kv.Holdup{}, err
 		}
 		s.unready[executor.Node] = s.cfg.Host.Now() + unreadyFor
-		return nil, kv.ErrNoExecutor
+		return nil, kv.Holdup{}, kv.ErrNoExecutor
 	case overloaded:
-		return nil, kv.ErrCrowded
+		return nil, kv.Holdup{Refused: true}, kv.ErrCrowded
 	}
 	s.stats.LostShipments++
-	return nil, errLost
+	return nil, kv.Holdup{}, errLost
 }
 
 // await returns the executor's last word on a shipment, or unknown if there is none in time.
 func (s *Service) await(ctx context.Context, id uint64, sent *shipment) *message {
-	polledAt := s.cfg.Host.Now()
+	pollAt := s.cfg.Host.Now() + firstPoll
 	var cancelledAt time.Duration
 	for {
 		sent.signal.Wait(ctx, lookEvery)
 		s.mu.Lock()
 		answer := sent.answer
 		heardAt := sent.heardAt
+		held, isNews := sent.holdup, sent.isNews
+		sent.isNews = false
 		s.mu.Unlock()
+		if isNews && answer == nil && sent.ticket != nil {
+			sent.ticket.NoteRunning(kv.Holdup(held))
+		}
 
 		now := s.cfg.Host.Now()
 		gaveUp := cancelledAt != 0 && now-cancelledAt > grace || s.life.Err() != nil
@@ -238,8 +272,8 @@ func (s *Service) await(ctx context.Context, id uint64, sent *shipment) *message
 			cancelledAt = now
 			ctx = s.life
 			s.send(sent.executor, &message{Kind: cancel, ID: id})
-		case now-polledAt >= pollEvery:
-			polledAt = now
+		case now >= pollAt:
+			pollAt = now + pollEvery
 			s.send(sent.executor, &message{Kind: poll, ID: id})
 		}
 	}
@@ -289,7 +323,7 @@ func (s *Service) start(from origin, body []byte) {
 	if handler == nil || s.drained {
 		s.send(from.gateway, &message{Kind: unready, ID: from.id})
 		return
-	} else if len(s.running) >= maxRunning {
+	} else if len(s.running)-s.cfg.Parked() >= maxRunning {
 		s.send(from.gateway, &message{Kind: overloaded, ID: from.id})
 		return
 	}
@@ -299,8 +333,12 @@ func (s *Service) start(from origin, body []byte) {
 	s.cfg.Host.Go(func() {
 		defer stop()
 		answer := &message{Kind: reply, ID: from.id}
+		var held kv.Holdup
 		var err error
-		answer.Body, err = handler(ctx, body)
+		answer.Body, held, err = handler(ctx, body)
+		if body := s.report(held); body != nil {
+			s.send(from.gateway, &message{Kind: running, ID: from.id, Body: body})
+		}
 		if errors.Is(err, kv.ErrOverloaded) {
 			answer.Kind = overloaded
 		} else if err != nil {
@@ -323,7 +361,16 @@ func (s *Service) answerPoll(from origin, cancelled bool) {
 	if cancelled {
 		r.cancel()
 	}
-	s.send(from.gateway, &message{Kind: running, ID: from.id})
+	s.send(from.gateway, &message{Kind: running, ID: from.id, Body: s.report(kv.Holdup{})})
+}
+
+// report adds the wait for cores to what has held a transaction up. It returns nil unless that is an overload.
+func (s *Service) report(held kv.Holdup) []byte {
+	held.Queued += s.cfg.CoreWait()
+	if !held.Refused && held.Queued < longQueueing {
+		return nil
+	}
+	return codec.Append(nil, new(holdup(held)))
 }
 
 func (s *Service) takeAnswer(from base.Process, m *message) {
@@ -335,6 +382,11 @@ func (s *Service) takeAnswer(from base.Process, m *message) {
 	if m.Kind != running {
 		sent.answer = m
 		sent.signal.Notify()
+		return
+	}
+	sent.isNews = true
+	if len(m.Body) == 0 || codec.Decode(m.Body, &sent.holdup) != nil {
+		sent.holdup = holdup{}
 	}
 }
 
@@ -373,7 +425,7 @@ const (
 	// guardedRequest is a request, under version.LoansAbroad: see Config.Guarded.
 	guardedRequest kind = 9
 	// From an executor.
-	running    kind = 3
+	running    kind = 3 // its body is empty or a holdup, which older builds pass over
 	reply      kind = 4
 	unready    kind = 5 // it has not run, as this node runs no transactions
 	overloaded kind = 6 // it has not run, as too many others do
@@ -395,4 +447,13 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
 	c.Bytes(&m.Body)
 	codec.Slice(c, &m.Keys, func(key *base.Key, c *codec.Coder) { codec.String(c, key) })
+}
+
+// holdup gives a kv.Holdup its binary form.
+type holdup kv.Holdup
+
+func (h *holdup) Code(c *codec.Coder) {
+	codec.String(c, &h.Row)
+	codec.Uint(c, &h.Queued)
+	c.Bool(&h.Refused)
 }

@@ -3,6 +3,8 @@ package ship
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -49,7 +51,7 @@ func twoServices(t *testing.T) []*Service {
 		up := func(base.Process) bool { return true }
 		services = append(services, New(t.Context(), Config{
 			Self: self, Host: freshHost{began: time.Now()}, Network: &wire{self: self, services: &services},
-			Running: up, Working: up,
+			Running: up, Working: up, Parked: func() int { return 0 }, CoreWait: func() time.Duration { return 0 },
 			Executor: func(passOver func(base.Process) bool) (base.Process, bool) {
 				for _, candidate := range processes {
 					if !passOver(candidate) {
@@ -66,11 +68,11 @@ func twoServices(t *testing.T) []*Service {
 // A node that has just restarted is the best executor before it can run SQL.
 func TestAShipmentGoesToTheNextExecutorIfTheBestIsNotReady(t *testing.T) {
 	services := twoServices(t)
-	if _, err := services[0].Ship(t.Context(), nil); !errors.Is(err, kv.ErrNoExecutor) {
+	if _, err := services[0].Ship(t.Context(), nil, nil); !errors.Is(err, kv.ErrNoExecutor) {
 		t.Errorf("with no node ready: %v", err)
 	}
-	services[1].Serve(func(context.Context, []byte) ([]byte, error) { return []byte("done"), nil })
-	if reply, err := services[1].Ship(t.Context(), nil); string(reply) != "done" {
+	services[1].Serve(func(context.Context, []byte) ([]byte, kv.Holdup, error) { return []byte("done"), kv.Holdup{}, nil })
+	if reply, err := services[1].Ship(t.Context(), nil, nil); string(reply) != "done" {
 		t.Errorf("with the second node ready: %q, %v", reply, err)
 	}
 }
@@ -79,19 +81,19 @@ func TestAShipmentGoesToTheNextExecutorIfTheBestIsNotReady(t *testing.T) {
 func TestACancelledShipmentSendsNoOtherToASecondExecutor(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		services := twoServices(t)
-		services[0].Serve(func(ctx context.Context, _ []byte) ([]byte, error) {
+		services[0].Serve(func(ctx context.Context, _ []byte) ([]byte, kv.Holdup, error) {
 			if host.Sleep(ctx, host.Machine{}, 500*time.Millisecond) != nil { // as for its witnesses
-				return nil, kv.ErrNoExecutor
+				return nil, kv.Holdup{}, kv.ErrNoExecutor
 			}
-			return []byte("first"), nil
+			return []byte("first"), kv.Holdup{}, nil
 		})
-		services[1].Serve(func(context.Context, []byte) ([]byte, error) { return []byte("second"), nil })
+		services[1].Serve(func(context.Context, []byte) ([]byte, kv.Holdup, error) { return []byte("second"), kv.Holdup{}, nil })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if _, err := services[1].Ship(ctx, nil); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := services[1].Ship(ctx, nil, nil); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("the cancelled one: %v", err)
 		}
-		if reply, err := services[1].Ship(t.Context(), nil); string(reply) != "first" {
+		if reply, err := services[1].Ship(t.Context(), nil, nil); string(reply) != "first" {
 			t.Errorf("the next one: %q, %v", reply, err)
 		}
 		time.Sleep(time.Minute) // for the services' tasks to end
@@ -101,16 +103,16 @@ func TestACancelledShipmentSendsNoOtherToASecondExecutor(t *testing.T) {
 func TestADrainedExecutorAnswersAllThatItRunsAndStartsNoMore(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		services := twoServices(t)
-		services[0].Serve(func(ctx context.Context, request []byte) ([]byte, error) {
+		services[0].Serve(func(ctx context.Context, request []byte) ([]byte, kv.Holdup, error) {
 			if takes, _ := time.ParseDuration(string(request)); host.Sleep(ctx, host.Machine{}, takes) != nil {
-				return []byte("withdrawn"), nil
+				return []byte("withdrawn"), kv.Holdup{}, nil
 			}
-			return []byte("committed"), nil
+			return []byte("committed"), kv.Holdup{}, nil
 		})
-		services[1].Serve(func(context.Context, []byte) ([]byte, error) { return []byte("elsewhere"), nil })
+		services[1].Serve(func(context.Context, []byte) ([]byte, kv.Holdup, error) { return []byte("elsewhere"), kv.Holdup{}, nil })
 		replies := make(chan string, 3)
 		ship := func(takes string) {
-			reply, _ := services[1].Ship(t.Context(), []byte(takes))
+			reply, _ := services[1].Ship(t.Context(), []byte(takes), nil)
 			replies <- string(reply)
 		}
 		go ship("1s")
@@ -126,5 +128,94 @@ func TestADrainedExecutorAnswersAllThatItRunsAndStartsNoMore(t *testing.T) {
 				t.Errorf("a reply is %q, not %q", got, want)
 			}
 		}
+	})
+}
+
+// One gateway's shipments all wait for a lock.
+func TestShipmentsThatWaitForALockLeaveRoomForOthers(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		services := twoServices(t)
+		unlocked := make(chan struct{})
+		var parked atomic.Int64
+		services[0].cfg.Parked = func() int { return int(parked.Load()) }
+		services[0].Serve(func(_ context.Context, request []byte) ([]byte, kv.Holdup, error) {
+			if string(request) == "locked row" {
+				parked.Add(1)
+				<-unlocked
+			}
+			return []byte("committed"), kv.Holdup{}, nil
+		})
+		var waiters sync.WaitGroup
+		for range maxRunning {
+			waiters.Go(func() { _, _ = services[1].Ship(t.Context(), []byte("locked row"), nil) })
+		}
+		synctest.Wait()
+		if _, err := services[0].Ship(t.Context(), []byte("free row"), nil); err != nil {
+			t.Errorf("beside them: %v", err)
+		}
+		parked.Store(0)
+		if _, err := services[0].Ship(t.Context(), []byte("free row"), nil); !errors.Is(err, kv.ErrOverloaded) {
+			t.Errorf("beside as many that run: %v", err)
+		}
+		close(unlocked)
+		waiters.Wait()
+		time.Sleep(time.Minute) // for the services' tasks to end
+	})
+}
+
+// toldTicket keeps what it has been told of its latest shipment.
+type toldTicket struct {
+	kv.Ticket
+	held    kv.Holdup
+	running []kv.Holdup
+}
+
+func (*toldTicket) BeginShipment(context.Context) error             { return nil }
+func (t *toldTicket) NoteRunning(held kv.Holdup)                    { t.running = append(t.running, held) }
+func (t *toldTicket) EndShipment(_ context.Context, held kv.Holdup) { t.held = held }
+
+// Each shipment takes two seconds, which is no overload by itself.
+func TestATicketIsToldOnlyOfTheExecutorsOverload(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		long, refusal := kv.Holdup{Row: "a", Queued: time.Second}, kv.Holdup{Row: "b", Refused: true}
+		for _, c := range []struct {
+			held, want kv.Holdup
+			err        error
+		}{
+			{held: kv.Holdup{Row: "a", Queued: longQueueing - 1}},
+			{held: long, want: long},
+			{held: refusal, want: refusal},
+			{err: kv.ErrCrowded, want: kv.Holdup{Refused: true}},
+		} {
+			services := twoServices(t)
+			services[0].Serve(func(context.Context, []byte) ([]byte, kv.Holdup, error) {
+				time.Sleep(2 * time.Second)
+				return nil, c.held, c.err
+			})
+			ticket := &toldTicket{held: kv.Holdup{Row: "untold"}}
+			if _, err := services[1].Ship(t.Context(), nil, ticket); err != c.err || ticket.held != c.want {
+				t.Errorf("for %+v, the ticket was told %+v, and the error is %v", c.held, ticket.held, err)
+			}
+		}
+		time.Sleep(time.Minute) // for the services' tasks to end
+	})
+}
+
+func TestATicketIsToldWhetherASlowShipmentWaitsForCores(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		for _, forCores := range []time.Duration{0, time.Second} {
+			services := twoServices(t)
+			services[0].cfg.CoreWait = func() time.Duration { return forCores }
+			services[0].Serve(func(context.Context, []byte) ([]byte, kv.Holdup, error) {
+				time.Sleep(firstPoll + 3*lookEvery)
+				return nil, kv.Holdup{}, nil
+			})
+			ticket := new(toldTicket)
+			_, err := services[1].Ship(t.Context(), nil, ticket)
+			if want := (kv.Holdup{Queued: forCores}); err != nil || !slices.Equal(ticket.running, []kv.Holdup{want}) {
+				t.Errorf("with a wait of %v for cores, the ticket was told %+v, and the error is %v", forCores, ticket.running, err)
+			}
+		}
+		time.Sleep(time.Minute) // for the services' tasks to end
 	})
 }

@@ -35,8 +35,26 @@ func (t ticket) Enter(ctx context.Context) error {
 	return t.explain(t.c.cfg.Router.Enter(ctx, t.Ticket, t.signal))
 }
 
-func (t ticket) EnterLane(ctx context.Context, statement uint64) error {
-	return t.explain(t.Ticket.EnterLane(ctx, statement))
+func (t ticket) BeginShipment(ctx context.Context) error {
+	return t.explain(t.Ticket.BeginShipment(ctx))
+}
+
+func (t ticket) NoteRunning(held kv.Holdup) { t.Ticket.NoteRunning(admission.Holdup(held)) }
+
+func (t ticket) EndShipment(ctx context.Context, held kv.Holdup) {
+	t.Ticket.EndShipment(ctx, admission.Holdup(held))
+}
+
+// noteShortRows tells the client's ticket if some operations use a row that is short at the executor.
+func (t *Txn) noteShortRows(ops []kv.Op) {
+	if !t.c.cfg.Limiter.HasShortRows() || t.isMember() {
+		return
+	}
+	if given, ok := t.options.Ticket.(ticket); ok {
+		for i := range ops {
+			given.NoteRow(ops[i].Key)
+		}
+	}
 }
 
 // explain turns the limiter's refusal into the error of package kv.

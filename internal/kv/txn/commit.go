@@ -44,6 +44,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return errors.New("the transaction has already ended")
 	} else if t.presumed.failure != nil {
 		return t.presumed.failure
+	} else if offer := t.options.Speculation; offer != nil && offer.Scouts && t.hasPeeked {
+		return kv.ErrScouted
 	} else if t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 		return kv.ErrTooLarge
 	} else if err := t.awaitStores(ctx); err != nil {

@@ -65,6 +65,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		}
 	}
 	t.noteKind(ops)
+	t.noteShortRows(ops)
 	if err := t.avoidLongQueues(ops); err != nil {
 		return err
 	}

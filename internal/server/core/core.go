@@ -245,8 +245,9 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.shipping = ship.New(c.life, ship.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours,
-		Executor: c.chooseExecutor, Running: c.running, Working: c.working, Hear: c.txns.HearOfHotKeys,
-		Guarded: c.clock.GuardsShipments, Guard: c.clock.GuardNextRound,
+		Executor: c.executor, Running: c.running, Working: c.working, Hear: c.txns.HearOfHotKeys,
+		Guarded: c.clock.GuardsShipments, Guard: c.clock.GuardNextRound, Parked: c.txns.Executor().Parked,
+		CoreWait: c.coreWait,
 	})
 	c.catalogLease = cataloglease.New(c.life, cataloglease.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, DB: c.txns,

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/admission"
 )
 
 // Groups returns the node's way to run contended transactions.
@@ -17,21 +18,25 @@ func (c *Core) Groups() kv.Groups { return groups{c} }
 type groups struct{ c *Core }
 
 func (g groups) Serve(run func(context.Context, []byte, kv.GroupMember) []byte) {
-	g.c.shipping.Serve(func(ctx context.Context, request []byte) ([]byte, error) {
+	g.c.shipping.Serve(func(ctx context.Context, request []byte) ([]byte, kv.Holdup, error) {
 		member, err := g.c.txns.Executor().NewMember(ctx)
 		if err != nil {
-			return nil, err
+			return nil, kv.Holdup{}, err
 		}
-		defer member.End()
-		return run(ctx, request, member), nil
+		reply := run(ctx, request, member)
+		member.End()
+		return reply, member.Holdup(), nil
 	})
 }
 
-func (g groups) Ship(ctx context.Context, request []byte) ([]byte, error) {
-	return g.c.shipping.Ship(ctx, request)
+func (g groups) Ship(ctx context.Context, request []byte, ticket kv.Ticket) ([]byte, error) {
+	return g.c.shipping.Ship(ctx, request, ticket)
 }
 
 func (g groups) Hot(key base.Key) bool { return g.c.txns.Hot(key) }
+
+// coreWait is ship.Config.CoreWait.
+func (c *Core) coreWait() time.Duration { return admission.QueuesOfACommit * c.grantor.Delay() }
 
 // reach is a node's claim to be the executor: its round trip to the farthest node, and the shortest claim wins. Each
 // node works out its own and gossips it, so that all gateways compare the same figures, whatever their own links do.
@@ -96,13 +101,6 @@ func (c *Core) executor(passOver func(base.Process) bool) (best base.Process, fo
 			found = true
 		}
 	}
-	return best, found
-}
-
-// chooseExecutor is executor for a shipment that is about to be sent. It tells admission how far that has to go.
-func (c *Core) chooseExecutor(passOver func(base.Process) bool) (base.Process, bool) {
-	best, found := c.executor(passOver)
-	c.limiter.SetTripToExecutor(c.liveness.View().Peers[best.Node].RoundTrip)
 	return best, found
 }
 

@@ -18,7 +18,7 @@ type waitingMember struct {
 	waiting *sync.WaitGroup
 }
 
-func (m *waitingMember) Ship(ctx context.Context, request []byte) ([]byte, error) {
+func (m *waitingMember) Ship(ctx context.Context, request []byte, _ kv.Ticket) ([]byte, error) {
 	return m.engine.runShipped(ctx, request, m), nil
 }
 

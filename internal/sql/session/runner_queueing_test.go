@@ -51,7 +51,7 @@ func TestAClientThatIsRefusedInACrowdKeepsItsAge(t *testing.T) {
 // elusiveExecutor is a kv.Groups that takes long to find that there is no executor.
 type elusiveExecutor struct{ absentExecutor }
 
-func (*elusiveExecutor) Ship(context.Context, []byte) ([]byte, error) {
+func (*elusiveExecutor) Ship(context.Context, []byte, kv.Ticket) ([]byte, error) {
 	time.Sleep(10 * time.Second)
 	return nil, kv.ErrNoExecutor
 }
@@ -78,7 +78,7 @@ type stoppingExecutor struct {
 	nextSpent time.Duration // what the next executor is told
 }
 
-func (e *stoppingExecutor) Ship(ctx context.Context, request []byte) ([]byte, error) {
+func (e *stoppingExecutor) Ship(ctx context.Context, request []byte, _ kv.Ticket) ([]byte, error) {
 	if e.shipments == 0 {
 		e.shipments++
 		time.Sleep(e.queued)
@@ -89,7 +89,7 @@ func (e *stoppingExecutor) Ship(ctx context.Context, request []byte) ([]byte, er
 		return nil, err
 	}
 	e.nextSpent = packed.spent
-	return e.lonelyExecutor.Ship(ctx, request)
+	return e.lonelyExecutor.Ship(ctx, request, nil)
 }
 
 func TestTheTimeAtAnExecutorThatStopsCountsAtTheNext(t *testing.T) {
@@ -112,7 +112,7 @@ type watchedExecutor struct {
 	stalls, resumed int
 }
 
-func (e *watchedExecutor) Ship(ctx context.Context, request []byte) ([]byte, error) {
+func (e *watchedExecutor) Ship(ctx context.Context, request []byte, _ kv.Ticket) ([]byte, error) {
 	return e.engine.runShipped(ctx, request, e), nil
 }
 

@@ -52,7 +52,7 @@ func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
 // crowdedExecutor is a kv.Groups that sends each transaction back, after it has long waited in a crowd.
 type crowdedExecutor struct{ absentExecutor }
 
-func (*crowdedExecutor) Ship(context.Context, []byte) ([]byte, error) {
+func (*crowdedExecutor) Ship(context.Context, []byte, kv.Ticket) ([]byte, error) {
 	return codec.Append(nil, &receipt{fate: sentBack, spent: kv.MaxQueueing + 2*time.Second}), nil
 }
 

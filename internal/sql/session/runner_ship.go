@@ -11,15 +11,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/cespare/xxhash/v2"
-
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/latency"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/frontend"
-	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -106,7 +103,12 @@ func (r *runner) shouldShip() bool {
 	}
 	share := &r.attempt.lastQuery.contention
 	most := share.shipsAll() && !share.hasBeenExact()
-	return r.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: most})
+	a := &r.attempt
+	if !a.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: most}) {
+		return false
+	}
+	a.speculation.offer.Scouts = a.policy.MayScout() && r.ticket.ShouldScout()
+	return !a.speculation.offer.Scouts
 }
 
 // mayShip reports whether the running transaction is of a kind that is shipped, and has not been yet.
@@ -205,12 +207,9 @@ func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt,
 		r.queueing.Deadline.LoseRun()
 		r.queueing.Deadline.Adopt(got.spent)
 	}()
-	if err := r.ticket.EnterLane(ctx, xxhash.Sum64String(r.attempt.lastQuery.text)); err != nil {
-		return got, err
-	}
 	s.presence.committing.Store(true)
 	wait := latency.Begin(ctx, latency.Executor)
-	reply, err := s.engine.config.Groups.Ship(ctx, request)
+	reply, err := s.engine.config.Groups.Ship(ctx, request, r.ticket)
 	wait.End(0)
 	s.presence.committing.Store(false)
 	if err == nil {
@@ -218,11 +217,6 @@ func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt,
 			err = fmt.Errorf("%w: the reply of the node that ran it: %v", kv.ErrAmbiguous, malformed)
 		}
 	}
-	// The executor refuses a transaction either before it runs, or when it comes to a crowded row.
-	// A routine can raise the same code, but must not narrow a lane that others share.
-	crowded := got.err != nil && got.err.Code == sqlerr.InsufficientResources && !got.err.Raised
-	refused := errors.Is(err, kv.ErrOverloaded) || crowded
-	r.ticket.LeaveLane(ctx, refused)
 	return got, err
 }
 

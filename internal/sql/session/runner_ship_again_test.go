@@ -20,7 +20,7 @@ type troubledExecutor struct {
 	troubled int // how many shipments meet that
 }
 
-func (e *troubledExecutor) Ship(ctx context.Context, request []byte) ([]byte, error) {
+func (e *troubledExecutor) Ship(ctx context.Context, request []byte, _ kv.Ticket) ([]byte, error) {
 	e.shipments++
 	config := &e.engine.config
 	defer func(gateways kv.DB) { config.DB = gateways }(config.DB)
@@ -89,8 +89,8 @@ type receiptKeeper struct {
 	receipts []receipt
 }
 
-func (e *receiptKeeper) Ship(ctx context.Context, request []byte) ([]byte, error) {
-	reply, _ := e.lonelyExecutor.Ship(ctx, request)
+func (e *receiptKeeper) Ship(ctx context.Context, request []byte, _ kv.Ticket) ([]byte, error) {
+	reply, _ := e.lonelyExecutor.Ship(ctx, request, nil)
 	var got receipt
 	err := codec.Decode(reply, &got)
 	e.receipts = append(e.receipts, got)

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ type absentExecutor struct{ shipments int }
 func (*absentExecutor) Serve(func(context.Context, []byte, kv.GroupMember) []byte) {}
 func (*absentExecutor) Hot(base.Key) bool                                          { return false }
 
-func (e *absentExecutor) Ship(context.Context, []byte) ([]byte, error) {
+func (e *absentExecutor) Ship(context.Context, []byte, kv.Ticket) ([]byte, error) {
 	e.shipments++
 	return nil, kv.ErrNoExecutor
 }
@@ -102,7 +103,7 @@ type lonelyExecutor struct {
 	unconfirmed error // what Confirm returns
 }
 
-func (e *lonelyExecutor) Ship(ctx context.Context, request []byte) ([]byte, error) {
+func (e *lonelyExecutor) Ship(ctx context.Context, request []byte, _ kv.Ticket) ([]byte, error) {
 	e.shipments++
 	return e.engine.runShipped(ctx, request, e), nil
 }
@@ -111,6 +112,7 @@ func (e *lonelyExecutor) Confirm(context.Context) error { return e.unconfirmed }
 func (*lonelyExecutor) Next(context.Context) error      { return nil }
 func (*lonelyExecutor) Stall() func()                   { return func() {} }
 func (*lonelyExecutor) CountMemory(func(int) error)     {}
+func (*lonelyExecutor) HoldsTurn() bool                 { return false }
 func (*lonelyExecutor) Rehearse()                       {}
 func (*lonelyExecutor) Contended() bool                 { return true }
 
@@ -240,4 +242,38 @@ func TestAFunctionThatReadsAHotRowBeforeItWritesIsShipped(t *testing.T) {
 		}
 	}
 	c.expect("SELECT read_and_pay(0)", "101; SELECT 1")
+}
+
+// scoutingTicket has each transaction scout, as while some row is short.
+type scoutingTicket struct {
+	kv.Ticket
+	hasScouted bool
+}
+
+func (t *scoutingTicket) ShouldScout() bool {
+	should := !t.hasScouted
+	t.hasScouted = true
+	return should
+}
+
+func (t *scoutingTicket) End(error) { t.hasScouted = false }
+
+func TestATransactionThatScoutsAnswersAndCommitsAsIfItHadNot(t *testing.T) {
+	const look = "SELECT * FROM accounts ORDER BY id"
+	var answers [2][]string
+	for i := range answers {
+		c, _ := open(t, append(readingLedger, `CREATE FUNCTION pay_all() RETURNS int LANGUAGE plpgsql AS
+			$$ BEGIN RAISE NOTICE 'once'; PERFORM pay(1, 2, 40); RETURN 1; END $$`)...)
+		if i == 1 {
+			c.runner.ticket = &scoutingTicket{Ticket: c.runner.ticket}
+		}
+		executor := c.shipAll(payAll)
+		answers[i] = []string{c.ask(payAll), c.ask(payAll), c.ask(payAll), c.ask(look)} // the third is declined
+		if executor.shipments < 2 {
+			t.Errorf("%d of two payments were shipped", executor.shipments)
+		}
+	}
+	if !slices.Equal(answers[0], answers[1]) {
+		t.Errorf("without scouting: %q\nwith it: %q", answers[0], answers[1])
+	}
 }
