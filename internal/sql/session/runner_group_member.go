@@ -71,6 +71,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Group
 		client := &frontend.AnswerLog{}
 		s := e.newSession(client)
 		s.runner.member = &membership{GroupMember: member, patience: maxSpeculationTime}
+		s.env.Work = e.config.Scheduler.NewWork(s.bulkLine)
 		s.presence.setRunning(ctx, true)
 		defer s.closeUnlisted()
 		defer s.draws.drawing.End()
@@ -199,6 +200,7 @@ func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
 	s := r.s
 	r.attempt.speculation = speculation{offer: kv.Speculation{Member: r.member.GroupMember}}
 	s.out.lastComplete = -1
+	s.env.Work.Begin()
 	defer r.stopSpeculating()
 	began := time.Now()
 	worked := func() time.Duration { return time.Since(began) - r.attempt.speculation.excused }
