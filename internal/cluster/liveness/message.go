@@ -16,7 +16,7 @@ type Gossip struct {
 	HasRoom         bool           // it has CPU to spare for a lost region's leases
 	Health          health.Report  // what is wrong with it, and the delays by which its active peers judge themselves
 	BacklogAge      time.Duration  // how long the transactions that it admits have waited: see package admission
-	BacklogRate     int            // how many it admits a second, or zero if there is no backlog
+	BacklogRate     int            // always zero, which keeps older builds from yielding to this node
 	Reach           time.Duration  // about the round trip to its farthest peer, or far more while on probation
 	Serving         bool           // its leases are in use by clients
 	StoreBehind     bool           // loads should pause for its store

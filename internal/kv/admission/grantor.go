@@ -32,12 +32,11 @@ const (
 type Grantor struct {
 	Cores float64 // of the node, or zero if that is not known
 
-	grant       atomic.Int64 // perGateway's size, for the shards to read
-	heaviest    atomic.Int64 // the most credits that one gateway has reported in use since the last observation
-	calls       atomic.Int64 // that have come since then
-	backlogAge  atomic.Int64 // see BacklogAge
-	backlogRate atomic.Int64 // see BacklogRate
-	delay       atomic.Int64 // see Delay
+	grant      atomic.Int64 // perGateway's size, for the shards to read
+	heaviest   atomic.Int64 // the most credits that one gateway has reported in use since the last observation
+	calls      atomic.Int64 // that have come since then
+	backlogAge atomic.Int64 // see BacklogAge
+	delay      atomic.Int64 // see Delay
 
 	observedAt      time.Duration
 	samples         [lastingSamples]time.Duration // measurements of the delay, the newest first
@@ -49,16 +48,12 @@ type Grantor struct {
 
 // Others is what a Grantor needs to know of the rest of the cluster.
 type Others struct {
-	Nodes          int
-	Electing       bool // a node that shares ranges with this one has just fallen silent, so elections are to come or under way
-	SlowestBacklog int  // the lowest BacklogRate above zero among the healthy nodes that share ranges with this one
+	Nodes    int
+	Electing bool // a node that shares ranges with this one has just fallen silent, so elections are to come or under way
 }
 
 // BacklogAge returns how long the transactions that this node admits have waited since their first try, on average.
 func (g *Grantor) BacklogAge() time.Duration { return time.Duration(g.backlogAge.Load()) }
-
-// BacklogRate returns how many transactions this node admits a second, or zero if its clients have no backlog.
-func (g *Grantor) BacklogRate() int { return int(g.backlogRate.Load()) }
 
 // Delay returns how long work has lately waited in the node's queues.
 func (g *Grantor) Delay() time.Duration { return time.Duration(g.delay.Load()) }
@@ -96,10 +91,8 @@ func (g *Grantor) Observe(now, delay time.Duration, gate *Limiter, others Others
 	used, admitted := gate.takeUse(g.Cores)
 	g.intake.add(admitted, elapsed)
 	g.backlogAge.Store(int64(g.intake.age))
-	g.backlogRate.Store(int64(g.intake.backlogRate()))
 	most := g.mostOwn(used, admitted.ended, others.Electing)
-	ownDelays := g.delays.times(g.intake.yieldFactor(others.SlowestBacklog))
-	g.own.update(elapsed, ownDelays, used, g.smallestOwnWindow(), g.ownIdleWindow())
+	g.own.update(elapsed, g.delays, used, g.smallestOwnWindow(), g.ownIdleWindow())
 	g.own.size = min(g.own.size, most)
 	gate.setOwnLimit(int(g.own.size), g.delays.lasting)
 }
@@ -162,3 +155,25 @@ func (g *Grantor) Quiet() bool {
 
 // AtItsSmallest reports whether the node's own window is in use, and can hardly shrink further. It is for the same task.
 func (g *Grantor) AtItsSmallest() bool { return g.own.full && g.own.size <= 1.5*smallestOwn }
+
+// admissions sums the transactions that a gateway has admitted, and how long they had waited since their first try.
+type admissions struct {
+	count  int
+	waited time.Duration
+	ended  int // calls
+}
+
+// intake is moving averages of a gateway's admissions.
+type intake struct {
+	age     time.Duration
+	endRate float64 // of calls, a second
+}
+
+// add takes the admissions of the elapsed time.
+func (i *intake) add(a admissions, elapsed time.Duration) {
+	const ageOver, rateOver = time.Second, 250 * time.Millisecond
+	weight := func(over time.Duration) float64 { return 1 - math.Exp(-elapsed.Seconds()/over.Seconds()) }
+	meanAge := a.waited / time.Duration(max(a.count, 1))
+	i.age += time.Duration(weight(ageOver) * float64(meanAge-i.age))
+	i.endRate += weight(rateOver) * (float64(a.ended)/elapsed.Seconds() - i.endRate)
+}

@@ -54,10 +54,6 @@ type delays struct {
 	lasting time.Duration // which shrinks it
 }
 
-func (d delays) times(factor float64) delays {
-	return delays{time.Duration(float64(d.recent) * factor), time.Duration(float64(d.lasting) * factor)}
-}
-
 // update takes the queueing delays, and the most credits that were in use during the elapsed time.
 // The window is never below smallest, and without queues it grows to idle.
 func (w *window) update(elapsed time.Duration, d delays, used, smallest, idle int) {

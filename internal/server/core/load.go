@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -142,21 +141,9 @@ func (c *Core) others() admission.Others {
 	peers := c.liveness.View().Peers
 	others := admission.Others{Nodes: len(peers)}
 	now := c.cfg.Host.Now()
-	oneIsDown := false
 	for _, peer := range peers {
-		if !peer.Active {
-			continue
-		}
-		oneIsDown = oneIsDown || !peer.Live
-		others.Electing = others.Electing || (peer.Overdue || !peer.Live) && now-peer.LastLive < electingFor
-		if rate := peer.Gossip.BacklogRate; rate > 0 && !peer.Gossip.Health.Sick {
-			others.SlowestBacklog = min(cmp.Or(others.SlowestBacklog, rate), rate)
-		}
-	}
-	if oneIsDown {
-		// One survivor has the lost node's clients too, so the backlogs are bound to differ. Yielding to that
-		// survivor would only make its active peers' backlogs last as long as its own.
-		others.SlowestBacklog = 0
+		silent := peer.Overdue || !peer.Live
+		others.Electing = others.Electing || peer.Active && silent && now-peer.LastLive < electingFor
 	}
 	return others
 }

@@ -269,7 +269,7 @@ func (c *Core) gossip() liveness.Gossip {
 		Fit: c.fit(), Draining: c.draining.Load(), Health: c.health.Report(), Membership: c.membership.View().Digest,
 		Published: published, Unreported: unreported, Finished: c.txns.Committer().Finished(),
 		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
-		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
+		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(),
 		Reach: c.reach.get(), Beat: beat, Leg: leg, StoreBehind: c.cfg.Store.Behind(),
 		Serving: c.pacing.serving.Load(), Moving: moving, Transferring: transferring,
 	}
