@@ -153,9 +153,6 @@ func (g *Grantor) Quiet() bool {
 	return max(g.delays.lasting, g.samples[0]) < TargetDelay/4 && max(g.own.peak, g.perGateway.peak) < smallestOwn/2
 }
 
-// AtItsSmallest reports whether the node's own window is in use, and can hardly shrink further. It is for the same task.
-func (g *Grantor) AtItsSmallest() bool { return g.own.full && g.own.size <= 1.5*smallestOwn }
-
 // admissions sums the transactions that a gateway has admitted, and how long they had waited since their first try.
 type admissions struct {
 	count  int

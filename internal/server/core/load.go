@@ -52,7 +52,6 @@ func (c *Core) watchQueues(ctx context.Context) {
 	c.grantor.Cores = c.cfg.Scheduler.Cores()
 	var state overload
 	var cores fullness
-	var disks slowDisks
 	var silentFor, toldAt time.Duration
 	for signal := h.NewSignal(); ctx.Err() == nil; {
 		pause := admission.ObserveEvery
@@ -76,8 +75,7 @@ func (c *Core) watchQueues(ctx context.Context) {
 			})
 		}
 		c.followCores()
-		steering := disks.discount(waits, c.grantor.AtItsSmallest(), pause+now-due)
-		c.grantor.Observe(now, c.steeringDelay(steering, state.strain), c.limiter, c.others())
+		c.grantor.Observe(now, c.steeringDelay(waits), c.limiter, c.others())
 		c.tellScheduler(waits[cpu], &cores)
 		c.reportOverload(&state, waits, pause+now-due)
 		if now-toldAt >= admission.TellStraysEvery {
@@ -227,29 +225,26 @@ func (c *Core) linkWait() time.Duration {
 
 const linkDiscount = 4
 
-// steeringDelay returns the delay by which admission sizes its windows. While most peers have short queues, waits for
-// this node's own cores count half.
-//
-// On a machine that shares its cores, or that is busy with refusals, those waits hardly depend on what is admitted.
-// Shrinking the windows then only adds refusals. And a commit that meets long queues at only one node is still in time.
-func (c *Core) steeringDelay(waits [resources]time.Duration, strain time.Duration) time.Duration {
-	if strain < overloadedAfter/2 {
-		return slices.Max(waits[:]) // if the peers have become slow too, this node may not have heard of it yet
+// longestPlainSync lets a commit wait twice as long for syncs, and still leaves it inside its client's second. It also
+// bounds the queue of a disk whose syncs are slow only because they are so full.
+const longestPlainSync = 250 * time.Millisecond
+
+// steeringDelay returns the delay by which admission sizes its windows: the longest wait, less what syncs take anyway.
+// A sync takes as long for few commits as for many, so holding transactions back would not shorten that part.
+func (c *Core) steeringDelay(waits [resources]time.Duration) time.Duration {
+	if max(waits[disk], waits[replication]) < admission.TargetDelay/4 {
+		return slices.Max(waits[:])
 	}
-	quick := 0
-	slow := 0
+	own := c.health.Report().Measures.Sync
+	syncs := []time.Duration{own}
 	for _, peer := range c.liveness.View().Peers {
-		switch {
-		case !peer.Active || !peer.Live:
-		case peer.Gossip.Health.Measures.Queueing < admission.TargetDelay/2:
-			quick++
-		default:
-			slow++
+		if peer.Active && peer.Live {
+			syncs = append(syncs, peer.Gossip.Health.Measures.Sync)
 		}
 	}
-	if quick > slow {
-		waits[cpu] /= 2
-		waits[oneShard] /= 2
-	}
+	slices.Sort(syncs)
+	waits[disk] -= min(own, longestPlainSync) / 4 // as in Store.SyncWait
+	// An entry waits for the end of a sync that is under way, and then for its own.
+	waits[replication] -= 2 * min(syncs[len(syncs)/2], longestPlainSync) / admission.QueuesOfACommit
 	return slices.Max(waits[:])
 }
