@@ -23,7 +23,7 @@ type transfer struct {
 	payer, payee, amount int64
 }
 
-var retryable = []string{"40001", "40P01", "40003", "53000", "57P01", "57P03"}
+var retryable = []string{"40001", "40P01", "40003", "57P01", "57P03"}
 
 // settle reports whether the transfer was paid. After an error, call it again later with the same id.
 func settle(ctx context.Context, db *pgxpool.Pool, t transfer) (paid bool, err error) {
@@ -40,6 +40,9 @@ func settle(ctx context.Context, db *pgxpool.Pool, t transfer) (paid bool, err e
 			settled = true
 		case err == nil:
 			return paid, nil
+		case errors.As(err, &refusal) && refusal.Code == "53000": // overloaded; the connection is back in the pool
+			pause := min(100*time.Millisecond<<attempt, time.Second)
+			time.Sleep(pause + rand.N(pause))
 		case !errors.As(err, &refusal) || slices.Contains(retryable, refusal.Code):
 			time.Sleep(rand.N(min(10*time.Millisecond<<attempt, time.Second)))
 		case refusal.ConstraintName == "idempotency_key":

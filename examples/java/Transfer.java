@@ -6,7 +6,7 @@ import javax.sql.DataSource;
 import org.postgresql.util.PSQLException;
 
 public record Transfer(UUID id, long payer, long payee, long amount) {
-  static final Set<String> RETRYABLE = Set.of("40001", "40P01", "40003", "53000", "57P01", "57P03");
+  static final Set<String> RETRYABLE = Set.of("40001", "40P01", "40003", "57P01", "57P03");
   static final String USE_KEY = "BEGIN; SELECT set_config('regionfast.idempotency_key', ?, true);";
   static final String DECLINE = USE_KEY + "COMMIT";
   static final String PAY = USE_KEY + """
@@ -30,7 +30,9 @@ public record Transfer(UUID id, long payer, long payee, long amount) {
         continue;
       } catch (PSQLException e) {
         String state = e.getSQLState();
-        if (state.startsWith("08") || RETRYABLE.contains(state)) Thread.sleep((long) (Math.random() * Math.min(10 << n, 1000)));
+        // The connection is back in the pool by now, so a pause after "overloaded" holds up no other payment.
+        if (state.equals("53000")) Thread.sleep((long) ((1 + Math.random()) * Math.min(100 << n, 1000)));
+        else if (state.startsWith("08") || RETRYABLE.contains(state)) Thread.sleep((long) (Math.random() * Math.min(10 << n, 1000)));
         else if (!state.startsWith("23")) throw e;
         else if ("idempotency_key".equals(e.getServerErrorMessage().getConstraint())) settled = true;
         else declined = true; // an overdraft, or no such account

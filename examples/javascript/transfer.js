@@ -2,7 +2,7 @@
 const { Pool, DatabaseError } = require("pg");
 const { setTimeout: sleep } = require("node:timers/promises");
 
-const retryable = ["40001", "40P01", "40003", "53000", "57P01", "57P03"];
+const retryable = ["40001", "40P01", "40003", "57P01", "57P03"];
 
 async function attempt(pool, { id, payer, payee, amount }, declined) {
   const db = await pool.connect();
@@ -39,7 +39,9 @@ async function settle(pool, transfer) {
       if (!declined) return true;
       settled = true;
     } catch (error) {
-      if (!(error instanceof DatabaseError) || retryable.includes(error.code)) await sleep(Math.random() * Math.min(10 * 2 ** n, 1000));
+      // The connection is back in the pool by now, so a pause after "overloaded" holds up no other payment.
+      if (error.code === "53000") await sleep((1 + Math.random()) * Math.min(100 * 2 ** n, 1000));
+      else if (!(error instanceof DatabaseError) || retryable.includes(error.code)) await sleep(Math.random() * Math.min(10 * 2 ** n, 1000));
       else if (error.constraint === "idempotency_key") settled = true;
       else if (error.code.startsWith("23")) declined = true; // an overdraft, or no such account
       else throw error;

@@ -78,7 +78,10 @@ def settle(id: str, payer: int, payee: int, amount: int) -> bool:
         except psycopg.OperationalError as error:
             if error.sqlstate not in RETRYABLE or "authentication failed" in str(error):  # a refused login has no code
                 raise
-            time.sleep(random.uniform(0, min(0.01 * 2**n, 1)))
+            if error.sqlstate == "53000":  # overloaded; the connection is back in the pool
+                time.sleep(random.uniform(1, 2) * min(0.1 * 2**n, 1))
+            else:
+                time.sleep(random.uniform(0, min(0.01 * 2**n, 1)))
     raise TimeoutError(f"transfer {id} is not settled yet")
 
 
