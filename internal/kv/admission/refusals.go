@@ -8,7 +8,8 @@ import (
 
 const (
 	// rememberFor is how long a refused transaction is expected back, at least. It is forgotten within twice that.
-	rememberFor = 3 * time.Second
+	// Its client may pause for two seconds, and then wait for four in a pool that a backlog has filled.
+	rememberFor = 6 * time.Second
 	// maxRemembered bounds each of a memory's two maps, at some 12 MiB.
 	maxRemembered = 100_000
 )
