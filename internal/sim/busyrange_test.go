@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv/replica"
+	"regionfast/internal/server/core"
 	"regionfast/internal/sim/world"
 )
 
@@ -85,12 +86,19 @@ func (m *merchantsLoad) of(payments []*payment, from time.Duration) period {
 // shardsPeak is what the merchant's shard commits a second, which is 290 to 345 by the seed.
 const shardsPeak = 300
 
-// Rules 1 and 2 of docs/architecture/overload.md. On these pools the backlog outnumbers the connections after 3 s.
+// Rules 1, 2 and 6 of docs/architecture/overload.md. On these pools the backlog outnumbers the connections after 3 s.
 func TestABusyAccountHoldsUpNoOtherPaymentAndKeepsItsRate(t *testing.T) {
 	besideAMerchant(t, 200, func(m *merchantsLoad) {
 		const flood = 8 * second
 		from, before := m.Now(), len(m.samples)-1
 		m.rate = 2 * shardsPeak
+		m.Every(100*ms, func() {
+			for _, n := range m.nodes {
+				if reception, why := n.Reception(); reception != core.Welcome && !m.closed {
+					m.fail("%v, which is only busy, turns clients away: %s", n, why)
+				}
+			}
+		})
 		m.pass(flood)
 		kept := float64(m.of(m.merchants, from+second).total()) / (flood - second).Seconds()
 		m.require(kept >= 0.9*shardsPeak, "the merchant kept %.0f a second", kept)

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/kv"
 	kvrun "regionfast/internal/kv/run"
+	"regionfast/internal/server/core"
 	"regionfast/internal/sim/world"
 )
 
@@ -81,7 +82,12 @@ func (p *pool) meet() {
 }
 
 // isRefused reports whether the node ends the clients' connections.
-func (p *pool) isRefused() bool { return p.node.ClientsShouldLeave() || p.sentAway }
+func (p *pool) isRefused() bool { return p.node.clientsShouldLeave() || p.sentAway }
+
+func (n *node) clientsShouldLeave() bool {
+	reception, _ := n.Reception()
+	return reception == core.Leave
+}
 
 type waiter struct {
 	proceed func()

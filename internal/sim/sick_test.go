@@ -210,14 +210,14 @@ func TestClientsLeaveAPoorGatewayOnlyForAHealthyOneInItsRegion(t *testing.T) {
 			patient, other = other, patient
 		}
 		patient.SetDiskFull(true)
-		if patient.ClientsShouldLeave() {
+		if patient.clientsShouldLeave() {
 			c.fail("clients are sent away for a full disk")
 		}
 		patient.SetDiskFull(false)
 		c.sever(live, patient)
-		c.within(recovery, "its clients are sent away", patient.ClientsShouldLeave)
+		c.within(recovery, "its clients are sent away", patient.clientsShouldLeave)
 		c.kill(other)
-		c.within(recovery, "the region's last node takes clients", func() bool { return !patient.ClientsShouldLeave() })
+		c.within(recovery, "the region's last node takes clients", func() bool { return !patient.clientsShouldLeave() })
 	})
 }
 

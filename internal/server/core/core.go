@@ -136,7 +136,7 @@ type Core struct {
 	limiter       *admission.Limiter
 	grantor       admission.Grantor
 	cutOff        atomic.Bool // see seemsCutOff
-	clientsLeave  atomic.Bool // see ClientsShouldLeave
+	clientsLeave  atomic.Bool // see isTooSickForClients
 
 	catalogLease *cataloglease.Lease
 	room         room

@@ -3,12 +3,10 @@ package core
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/health"
-	"regionfast/internal/kv/admission"
 )
 
 // syncTrialNote is written only to give the log something to sync.
@@ -72,60 +70,6 @@ func (c *Core) SetRoom(free, reserve int64) {
 		spent = "its disk has too little room for large deletions"
 	}
 	c.health.Set(health.ReserveSpent, spent)
-}
-
-// ClientsShouldLeave reports whether this node is too sick to be a gateway, and another in its region is well. Its
-// disk does not matter, as no commit waits for the gateway's.
-func (c *Core) ClientsShouldLeave() bool {
-	report := c.health.Report()
-	poorNetwork := report.Has(health.SlowNetwork) || report.Has(health.CannotReplicate)
-	leave := report.Sick && (poorNetwork || report.Has(health.ShortOfCPU))
-	if leave {
-		others := c.otherGateways()
-		queuesMore := betterOffElsewhere(c.clientsLeave.Load(), c.grantor.Delay(), others.queue)
-		leave = others.oneIsWell && (poorNetwork || queuesMore) ||
-			!poorNetwork && health.HasFarLessCPU(report.Measures.Supply, others.leastSupply)
-	}
-	c.clientsLeave.Store(leave)
-	return leave
-}
-
-// betterOffElsewhere decides for the clients of a node that is short of CPU, by its queue and the typical one of the
-// nodes that would get them. It may cope with them once its leases are gone, and after a region's loss the others may
-// have no room. Once they have left it has no queue, so then only the others' counts.
-func betterOffElsewhere(haveLeft bool, ownQueue, othersQueue time.Duration) bool {
-	refuses := ownQueue > admission.TargetDelay*4/5 // admission keeps it from growing much beyond that
-	return othersQueue < admission.TargetDelay/2 && (haveLeft || refuses || health.QueuesFarLonger(ownQueue, othersQueue))
-}
-
-// gateways is how the other fit nodes of this one's region fare.
-type gateways struct {
-	oneIsWell bool // it has no condition at all
-	// These leave out the worst quarter, since among many nodes one or two are slow at any moment.
-	queue, leastSupply time.Duration
-}
-
-func (c *Core) otherGateways() (others gateways) {
-	var queues, supplies []time.Duration
-	cluster := c.cluster.Load()
-	region := cluster.Node(c.cfg.Self.Node).Region
-	for _, id := range cluster.IDs() {
-		n := cluster.Node(id)
-		if n.Region != region || !n.Live || !n.Fit || id == c.cfg.Self.Node {
-			continue
-		}
-		report := c.healthOf(id)
-		others.oneIsWell = others.oneIsWell || len(report.Conditions) == 0
-		queues = append(queues, report.Measures.Queueing)
-		supplies = append(supplies, report.Measures.Supply)
-	}
-	if count := len(queues); count > 0 {
-		slices.Sort(queues)
-		slices.Sort(supplies)
-		others.queue = queues[count-1-count/4]
-		others.leastSupply = supplies[count/4]
-	}
-	return others
 }
 
 // healthOf returns what a node has last published.

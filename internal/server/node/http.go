@@ -16,10 +16,10 @@ import (
 	"sync"
 	"time"
 
-	"regionfast/internal/cluster/health"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
 	"regionfast/internal/server/console"
+	"regionfast/internal/server/core"
 )
 
 const (
@@ -82,21 +82,22 @@ func (n *node) answerReadiness(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, why, http.StatusServiceUnavailable)
 		return
 	}
-	n.answerHealth(w, r, n.member.Load().core.Health().Report())
+	c := n.member.Load().core
+	reception, why := c.Reception()
+	if report := c.Health().Report(); reception == core.Welcome && len(report.Conditions) > 0 {
+		fmt.Fprintf(w, "%s, but in trouble: %s\n", Ready, report.Reasons())
+		return
+	}
+	answerReception(w, r, reception, why)
 }
 
-// answerHealth is the rest of answerReadiness, for a node that serves.
-func (n *node) answerHealth(w http.ResponseWriter, r *http.Request, report health.Report) {
-	switch {
-	case report.Sick:
-		http.Error(w, n.whyNotReady(), http.StatusServiceUnavailable)
-	case report.ClientsAway > 0:
-		const why = "the node has less CPU to spare than the others of its region, and sends some clients to them"
-		http.Error(w, why, noNewSessions(r))
-	case len(report.Conditions) > 0:
-		fmt.Fprintf(w, "%s, but in trouble: %s\n", Ready, report.Reasons())
-	default:
+// answerReception is the rest of answerReadiness, for a node that serves. One whose clients are to leave ends their
+// sessions itself, between transactions, so no proxy should cut them.
+func answerReception(w http.ResponseWriter, r *http.Request, reception core.Reception, why string) {
+	if reception == core.Welcome {
 		fmt.Fprintln(w, Ready)
+	} else {
+		http.Error(w, why, noNewSessions(r))
 	}
 }
 

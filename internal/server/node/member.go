@@ -419,7 +419,8 @@ func (n *node) watch(ctx context.Context, m *member) {
 // steerClients sends clients to the region's other nodes while this one is too sick for them. Few drivers look at
 // /health/ready, but all of them try another host when a connection is refused.
 func (n *node) steerClients(m *member) {
-	leave := m.core.ClientsShouldLeave()
+	reception, _ := m.core.Reception()
+	leave := reception == core.Leave
 	if n.sqlListener.barred.Swap(leave) == leave {
 		return
 	}

@@ -6,8 +6,8 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"regionfast/internal/cluster/health"
 	"regionfast/internal/server/admin"
+	"regionfast/internal/server/core"
 )
 
 func TestAProxyHearsOfADrainBeforeAnyClientIsTurnedAway(t *testing.T) {
@@ -34,14 +34,16 @@ func TestAProxyHearsOfADrainBeforeAnyClientIsTurnedAway(t *testing.T) {
 }
 
 // After a 503 the example's HAProxy cuts all of a node's sessions, even those that are in a transaction or hold a lock.
-func TestANodeThatSendsClientsAwayLetsAProxyKeepItsOtherSessions(t *testing.T) {
+func TestANodeThatIsSickOrSendsClientsAwayLetsAProxyKeepItsSessions(t *testing.T) {
 	for check, want := range map[string]int{
 		"/health/ready?draining=404": http.StatusNotFound, "/health/ready": http.StatusServiceUnavailable,
 	} {
-		answer := httptest.NewRecorder()
-		new(node).answerHealth(answer, httptest.NewRequest(http.MethodGet, check, nil), health.Report{ClientsAway: 1})
-		if answer.Code != want {
-			t.Errorf("%s gives %d, and not %d", check, answer.Code, want)
+		for _, reception := range []core.Reception{core.NoNewClients, core.Leave} {
+			answer := httptest.NewRecorder()
+			answerReception(answer, httptest.NewRequest(http.MethodGet, check, nil), reception, "")
+			if answer.Code != want {
+				t.Errorf("%s gives %d for reception %d, and not %d", check, answer.Code, reception, want)
+			}
 		}
 	}
 }
