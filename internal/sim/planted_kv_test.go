@@ -5,6 +5,8 @@ package sim
 // The bugs that are planted in the packages under kv that have no list of their own.
 var _ = plant([]plantedBug{
 	{"credits never run out", "AFloodIs", "kv/admission/limiter.go", "return a.inUse < a.limit", "return true"},
+	{"a range that lags is not held back", "ABusyAccountHolds", "kv/admission/ranges.go", "if lag >= strainingLag {", "if false {"},
+	{"a backlog keeps its connections", "ABusyAccountHolds", "kv/admission/quick.go", "&& g.quick.take(now)", "&& false"},
 	{"a large value is paid for at the first rate", "LargeValuesDoNotStall", "kv/catchup/flow.go",
 		"l.settleOverdraft(now, a)", ""},
 	{"a snapshot expires while it waits for its turn", "ALargeValueUnderALowCap", "kv/catchup/flow.go",

@@ -24,8 +24,9 @@ const (
 	steeringGain = 0.5
 	// quickestOver is the period in which a shard's quickest commit is looked for.
 	quickestOver = 50 * time.Millisecond
-	// A shard's latest answer counts for answerLife. With too few of those, a commit is taken to need slowestTrip.
-	answerLife, slowestTrip = 5 * time.Second, 250 * time.Millisecond
+	// A shard's latest answer counts for answerLife. With too few of those to compare, a commit is taken to need
+	// slowestTrip, so that only a late one is a sign of overload.
+	answerLife, slowestTrip = 5 * time.Second, CreditLife - strainingLag
 )
 
 // Shards is rpc.Shards: how many shards a node has, among which its ranges are divided by their ids.
