@@ -27,6 +27,7 @@ type conn struct {
 	memory       fixedMemory
 	in           input
 	batch        batch
+	acks         ackDelays
 	server       *Server
 	socket       net.Conn        // beneath TLS
 	raw          syscall.RawConn // of the socket, or nil
@@ -257,10 +258,6 @@ func (c *conn) countInput(message int) error {
 	return c.session.Reading(copies * (c.batch.size + message))
 }
 
-// Linux waits longestAckDelay for an answer to carry its acknowledgement of a request. Once it has waited in vain, as it
-// does for any commit across regions, it acknowledges the next request at once, in a packet of its own.
-const longestAckDelay = 40 * time.Millisecond
-
 var processStart = time.Now()
 
 func (c *conn) run() error {
@@ -281,7 +278,7 @@ func (c *conn) run() error {
 	if err := c.Flush(); err != nil {
 		return err
 	}
-	if c.raw != nil && time.Since(processStart)-began >= longestAckDelay {
+	if c.acks.note(time.Since(processStart)-began) && c.raw != nil {
 		delayAcks(c.raw)
 	}
 	c.shrink()
