@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +17,7 @@ const (
 	// transaction is just not seen whole.
 	maxBatchRequests = 4096
 	maxBatchBytes    = 1 << 20
-	// A connection keeps between batches no more than a few transfers need.
+	// A spare batch keeps no more than a few transfers need.
 	keptRequests = 64
 	keptParams   = 256
 )
@@ -30,7 +31,8 @@ type batch struct {
 	formats  []int16
 }
 
-// spareBatches are those of connections that have ended, so that a short connection need not grow its own.
+// spareBatches are those that have been answered. The last is still in the processor's cache, as a connection's own would
+// not be, and an idle connection has none for the collector to scan.
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) full() bool { return len(b.requests) >= maxBatchRequests || b.size >= maxBatchBytes }
@@ -52,7 +54,17 @@ func emptied[T any](s []T, keep int) []T {
 
 // add appends one message. Its parameters point into body.
 func (b *batch) add(kind byte, body []byte) error {
-	var r frontend.Request
+	b.requests = append(b.requests, frontend.Request{})
+	if err := b.decode(&b.requests[len(b.requests)-1], kind, body); err != nil {
+		b.requests = slices.Delete(b.requests, len(b.requests)-1, len(b.requests))
+		return err
+	}
+	b.size += len(body)
+	return nil
+}
+
+// decode fills an empty request in place, since it is large.
+func (b *batch) decode(r *frontend.Request, kind byte, body []byte) error {
 	f := fields{rest: body}
 	switch kind {
 	case 'Q':
@@ -68,9 +80,9 @@ func (b *batch) add(kind byte, body []byte) error {
 	case 'E':
 		r.Kind, r.Portal, r.MaxRows = frontend.Execute, nameOf(f.cstring()), max(f.int32(), 0)
 	case 'D':
-		r = b.readTarget(&f, frontend.DescribeStatement, frontend.DescribePortal)
+		readTarget(r, &f, frontend.DescribeStatement, frontend.DescribePortal)
 	case 'C':
-		r = b.readTarget(&f, frontend.CloseStatement, frontend.ClosePortal)
+		readTarget(r, &f, frontend.CloseStatement, frontend.ClosePortal)
 	case 'S':
 		r.Kind = frontend.Sync
 	case 'F':
@@ -81,20 +93,18 @@ func (b *batch) add(kind byte, body []byte) error {
 	if f.short || len(f.rest) > 0 {
 		return protocolViolation("invalid format of a message of type %q", kind)
 	}
-	b.requests = append(b.requests, r)
-	b.size += len(body)
 	return nil
 }
 
-func (b *batch) readTarget(f *fields, ifStatement, ifPortal frontend.RequestKind) frontend.Request {
+func readTarget(r *frontend.Request, f *fields, ifStatement, ifPortal frontend.RequestKind) {
 	switch string(f.take(1)) {
 	case "S":
-		return frontend.Request{Kind: ifStatement, Statement: nameOf(f.cstring())}
+		r.Kind, r.Statement = ifStatement, nameOf(f.cstring())
 	case "P":
-		return frontend.Request{Kind: ifPortal, Portal: nameOf(f.cstring())}
+		r.Kind, r.Portal = ifPortal, nameOf(f.cstring())
+	default:
+		f.short = true
 	}
-	f.short = true
-	return frontend.Request{}
 }
 
 func (b *batch) readFormats(f *fields) []int16 {

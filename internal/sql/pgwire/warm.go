@@ -62,7 +62,7 @@ func (c *conn) warmForBatch() {
 		c.memory.objects.Fetch()
 	}
 	requests := c.in.unread()/usualRequestBytes + 2
-	c.warmBatch(requests)
+	prefetch.Slice(c.buf[:cap(c.buf)])
 	prefetch.FreeStack()
 	c.session.Warm(requests)
 }
@@ -70,12 +70,9 @@ func (c *conn) warmForBatch() {
 // warmAfterWait comes when a batch wakes from a trip.
 func (c *conn) warmAfterWait() {
 	c.memory.objects.Fetch()
-	c.warmBatch(len(c.batch.requests))
-}
-
-func (c *conn) warmBatch(requests int) {
 	prefetch.Slice(c.buf[:cap(c.buf)])
-	prefetch.RoomFor(c.batch.requests, requests)
-	prefetch.RoomFor(c.batch.params, requests)
-	prefetch.RoomFor(c.batch.formats, 2*requests)
+	if b := c.batch; b != nil { // it is nil while the session closes
+		prefetch.RoomFor(b.requests, len(b.requests))
+		prefetch.RoomFor(b.params, len(b.params))
+	}
 }
