@@ -75,6 +75,7 @@ type writeSet struct {
 
 	ops       []kv.Op
 	questions []question
+	mostAsked int               // at once; ops and questions are not zero up to there
 	parents   map[base.Key]bool // that rows for a Sink have asked for
 	freed     int               // how many keys holdFreed has asked for
 
@@ -167,6 +168,7 @@ func (c *Context) ask(op kv.Op, q question) {
 	q.input = c.InputRow
 	c.writes.ops = append(c.writes.ops, op)
 	c.writes.questions = append(c.writes.questions, q)
+	c.writes.mostAsked = max(c.writes.mostAsked, len(c.writes.ops))
 }
 
 // rowDone is called between rows.
@@ -333,7 +335,8 @@ func (c *Context) noteMove(table *catalog.Table, from, to base.Key) error {
 }
 
 func (w *writeSet) reset() {
-	*w = writeSet{list: emptied(w.list), ops: emptied(w.ops), questions: emptied(w.questions)}
+	asked := w.mostAsked
+	*w = writeSet{list: emptied(w.list), ops: emptied(w.ops[:asked]), questions: emptied(w.questions[:asked])}
 }
 
 // emptied returns a slice for reuse, unless it has grown large.
@@ -341,6 +344,6 @@ func emptied[T any](s []T) []T {
 	if cap(s) > 32 {
 		return nil
 	}
-	clear(s[:cap(s)])
+	clear(s)
 	return s[:0]
 }

@@ -98,7 +98,7 @@ func (m *sessionMemory) endBatch() {
 	s.account.ReleaseScratch()
 	s.run.Params = nil
 	clear(s.out.row)
-	clear(s.runner.names[:cap(s.runner.names)])
+	s.runner.forgetNames()
 	if cap(s.out.scratch) > streamBytes {
 		s.out.scratch = nil
 		s.out.values = nil

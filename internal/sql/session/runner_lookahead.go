@@ -35,6 +35,11 @@ type binding struct {
 	statement *statement
 }
 
+func (r *runner) forgetNames() {
+	clear(r.names)
+	r.names = r.names[:0]
+}
+
 // planningRequests may plan a statement, and execute none.
 var planningRequests = []frontend.RequestKind{
 	frontend.Parse, frontend.Bind, frontend.DescribeStatement, frontend.DescribePortal,
@@ -47,7 +52,7 @@ func (r *runner) survey(steps []step) shape {
 	found := shape{oneShot: s.txn.untouched() && !s.locks.TxnHasLocked(), implicit: !s.txn.explicit}
 	canAssume := true
 	ended := false
-	r.names = r.names[:0]
+	r.forgetNames()
 	for !ended && found.steps < len(steps) && steps[found.steps].kind != stepReady {
 		step := &steps[found.steps]
 		found.steps++
@@ -141,7 +146,7 @@ func (r *runner) refusedStatement() (refused *statement) {
 	if s.batch.current != nil && s.batch.current.statement != nil {
 		return s.batch.current.statement
 	}
-	r.names = r.names[:0]
+	r.forgetNames()
 	for i := range s.batch.steps {
 		st := &s.batch.steps[i]
 		executed, executes := r.foresee(st)
