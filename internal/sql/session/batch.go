@@ -328,6 +328,12 @@ func (b *batch) runStep(st *step) error {
 	if err := b.checkEncoding(st); err != nil {
 		return err
 	}
+	return b.runInTransaction(st)
+}
+
+// runInTransaction is the rest of runStep. Go's defers are cheap only in a function with few returns.
+func (b *batch) runInTransaction(st *step) error {
+	s := b.s
 	b.beginTransactionTime(st)
 	s.open()
 	b.inQueryBlock = st.kind == stepSimple && !st.alone

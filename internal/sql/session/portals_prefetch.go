@@ -66,6 +66,7 @@ func (ps *portals) warmForStatements() {
 // recentStatements are the named statements that the session has last looked up in its map. A look in that takes five
 // misses in a row, which cannot be asked for ahead.
 type recentStatements struct {
+	ends       [12]uint16 // of the names, which are often long and alike until there
 	names      [12]string // about as many as the transactions of one service have
 	statements [12]*prepared
 	next       int // the place that is used next
@@ -75,15 +76,24 @@ type recentStatements struct {
 const maxRecentName = 128
 
 func (r *recentStatements) find(name string) *prepared {
-	for i := range r.names {
-		if r.names[i] == name {
+	end := endOfName(name)
+	for i := range r.ends {
+		if r.ends[i] == end && r.names[i] == name {
 			return r.statements[i]
 		}
 	}
 	return nil
 }
 
+func endOfName(name string) uint16 {
+	if len(name) < 2 {
+		return 0
+	}
+	return uint16(name[len(name)-2])<<8 | uint16(name[len(name)-1])
+}
+
 func (r *recentStatements) add(name string, p *prepared) {
+	r.ends[r.next] = endOfName(name)
 	r.names[r.next] = name
 	r.statements[r.next] = p
 	r.next = (r.next + 1) % len(r.names)

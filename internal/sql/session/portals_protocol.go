@@ -302,7 +302,7 @@ func (ps *portals) bind(r *frontend.Request) (err error) {
 	if from == nil {
 		return noSuchStatement(r.Statement)
 	}
-	if node := from.statement.node; node.GetFetchStmt() != nil || node.GetExecuteStmt() != nil {
+	if from.statement.namesAnother {
 		// Its rows are those of whatever has the name now. A name that is missing is an error only at the Execute.
 		from.columns, from.returnsRows, _ = ps.s.utilityColumns(from.statement)
 	}

@@ -52,7 +52,7 @@ func (s *Session) runPortal(p *portal, at *step) error {
 	if err := s.portals.startBoundPortals(p); err != nil {
 		return err
 	}
-	if p.statement.node.GetInsertStmt() == nil {
+	if !p.statement.isInsert {
 		s.draws.endDrawing()
 		defer s.draws.endDrawing()
 	}

@@ -53,6 +53,9 @@ type statement struct {
 	contention contentionShare
 
 	housekeeping bool // see txn_housekeeping.go
+	// These spare each run a look at node, which is in no cache by then.
+	isInsert     bool
+	namesAnother bool // it is a FETCH or an EXECUTE
 
 	textBytes int          // of memory, for its source and its tree
 	planBytes atomic.Int64 // and for its plans; statementCache.mu guards changes
@@ -79,6 +82,8 @@ type planned struct {
 func newStatement(source string, parsed parse.Statement) *statement {
 	st := &statement{source: source, text: parsed.Text, node: parsed.Node, class: classUtility}
 	st.housekeeping = isHousekeeping(parsed.Node)
+	st.isInsert = parsed.Node.GetInsertStmt() != nil
+	st.namesAnother = parsed.Node.GetFetchStmt() != nil || parsed.Node.GetExecuteStmt() != nil
 	lower := strings.ToLower(parsed.Text)
 	switch n := parsed.Node.Node.(type) {
 	case *pg.Node_SelectStmt:
