@@ -336,3 +336,8 @@ At 75,000 one machine in us-central had half as much work again as its neighbour
 1. A transfer waits for a far witness before it begins, and those rounds are two fifths of all packets between nodes, one message in each. Fewer and overlapped rounds save both time and CPU.
 2. A node at 400 transfers a second already uses 0.9 cores, and each further transfer costs about 520 µs. So half of the CPU at 75,000 is a fixed cost of packets and wake-ups.
 3. An overload does not hold the peak. Merges ran for 37% of the time in the last step, against 12% before, and the clients opened 7.8 million connections.
+
+## The ninth cluster
+
+**Questions.** Rounds with a far witness now share frames, merges get a share that rises smoothly, and admission throttles ranges and rows. How many packets and how much CPU does that save among 50 nodes, and does an overload now hold the peak?
+The build is d6f5de4e, on machines of the same sizes, with the same steps.
