@@ -341,3 +341,26 @@ At 75,000 one machine in us-central had half as much work again as its neighbour
 
 **Questions.** Rounds with a far witness now share frames, merges get a share that rises smoothly, and admission throttles ranges and rows. How many packets and how much CPU does that save among 50 nodes, and does an overload now hold the peak?
 The build is d6f5de4e, on machines of the same sizes, with the same steps.
+
+Every step passed the ledger's check. These were other machines than the eighth cluster's. One server lost 1.9 cores throughout and was sick, and two more lost about one.
+
+| | The limit | 20,000 offered | 50,000 offered | 75,000 offered | 100,000 offered |
+| --- | --- | --- | --- | --- | --- |
+| Achieved | all | all | all | all | 81,600, and 78,600 of 120,000 |
+| A typical transfer; the slowest 1%, ms | about 70; 153 | 120; 171 | 133; 225 | 154; 766 | 1,741; 37,421 |
+| A local transfer from eu-central; the slowest 1%, ms | 90 | 137; 164 | 146; 183 | 160; 239 | 935; 3,576 |
+| The nodes' CPU for a transfer and its read, µs | 105 | 2,160 | 1,240 | 1,020 | 1,270 |
+| Cores in the node's process | | 0.85; 1.00; 1.07 | 1.26; 1.45; 1.51 | 1.51; 1.76; 1.86 | 2.08; 2.15; 2.19 |
+| Cores in the tunnel's process, at the median | | 0.47 | 0.53 | 0.54 | 0.60 |
+| Cores in the rest of the kernel, by subtraction | | 0.39 | 0.50 | 0.56 | 0.51 |
+| Cores taken by the host | 0 | 0.15; 0.44; 1.84 | 0.12; 0.43; 1.86 | 0.11; 0.48; 1.91 | 0.38; 0.46; 1.56 |
+| Cores waiting for the disk; idle | | 0.08; 1.98 | 0.07; 1.41 | 0.05; 1.11 | 0.03; 0.38 |
+| Packets that a server sends a second, at the median | | 6,470 | 9,712 | 11,635 | 18,665 |
+| Of those, on Live; on Control | | 4,499; 576 | 5,279; 561 | 5,043; 531 | 3,094; 525 |
+
+**Wrong guess: that a third fewer packets between nodes would free half a core.** They freed 0.3 at 20,000 a second, and 0.1 at 75,000. The tunnel takes half a core at 6,000 packets a second, and 0.6 at 18,000, so little of its cost is for each packet.
+The gain is in the tail: eu-central's local p99 fell from 224 to 164 ms, since its nodes now keep to the nearest region's witness.
+
+**Why the last were last: slower machines.** At 75,000 a second the same work took 1.2 cores on some servers and 1.8 on others, whose hosts also took more. The three regions without such a server had a local p99 of 239 to 320 ms, and the other two of 862 and 1,063.
+
+**In the overload, the busy account was starved.** The merchant's transfers waited 19 s at the median, and the others 1.5 s. The clients again made a storm: they opened 6.5 million connections in 35 s, and ran up to 13 s late themselves.
