@@ -68,10 +68,11 @@ type fileIterator struct {
 
 type runIterator struct {
 	*pebble.Iterator
-	space   keyspace
-	key     []byte // the stored key that it is at
-	filters spaceFilters
-	rebound bool // it has yet to be given the bounds
+	space    keyspace
+	key      []byte // the stored key that it is at
+	filters  spaceFilters
+	spanning []*tableFilter // those that SeekPrefixGE is about to ask
+	rebound  bool           // it has yet to be given the bounds
 }
 
 // newIterator reads the last of the set's keyspaces. It holds the set until the iterator is closed.
@@ -144,10 +145,15 @@ func (f *fileIterator) SeekLT(key []byte) bool { return f.seek(true, key, (*pebb
 
 func (f *fileIterator) SeekPrefixGE(key []byte) bool {
 	f.backward, f.err, f.order = false, nil, f.order[:0]
+	for i := range f.runs { // so that the waits for their filters overlap
+		run := &f.runs[i]
+		f.scratch = run.space.appendKey(f.scratch[:0], key)
+		run.spanning = run.filters.appendSpanning(run.spanning[:0], prefixOf(f.scratch))
+	}
 	for i := range f.runs {
 		run := &f.runs[i]
 		f.scratch = run.space.appendKey(f.scratch[:0], key)
-		switch above := run.filters.timeAbove(prefixOf(f.scratch)); {
+		switch above := timeAbove(run.spanning, prefixOf(f.scratch)); {
 		case above == 0:
 		case f.skipsOlder && len(f.order) > 0 && reaches(f.Key(), above):
 			f.skippedBelow = max(f.skippedBelow, above)

@@ -6,6 +6,8 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"regionfast/internal/base/prefetch"
 )
 
 // Most look-ups of a row find nothing in most runs. So the store asks its pinned Bloom filters first (pinned.go), and
@@ -53,15 +55,25 @@ func filtersOf(space keyspace, levels [][]pebble.SSTableInfo, known summaries) (
 	return all
 }
 
-// timeAbove returns a time above that of every version which the keyspace has with a prefix, or zero if there surely is
-// none. The prefix is as Pebble has it.
-func (all spaceFilters) timeAbove(prefix []byte) (above uint64) {
+// appendSpanning appends the tables between whose bounds a prefix lies, and has what their filters say of it fetched from
+// memory. The prefix is as Pebble has it.
+func (all spaceFilters) appendSpanning(tables []*tableFilter, prefix []byte) []*tableFilter {
 	for _, list := range all {
 		i := sort.Search(len(list), func(i int) bool { return bytes.Compare(list[i].last, prefix) >= 0 })
 		for ; i < len(list) && bytes.Compare(list[i].first, prefix) <= 0; i++ {
-			if bits := list[i].bits; bits == nil || filterPolicy.MayContain(pebble.TableFilter, bits, prefix) {
-				above = max(above, list[i].above, 1)
-			}
+			prefetch.Value(lineOf(list[i].bits, prefix))
+			tables = append(tables, &list[i])
+		}
+	}
+	return tables
+}
+
+// timeAbove returns a time above that of every version which some tables have with a prefix, or zero if there surely is
+// none.
+func timeAbove(tables []*tableFilter, prefix []byte) (above uint64) {
+	for _, table := range tables {
+		if table.bits == nil || filterPolicy.MayContain(pebble.TableFilter, table.bits, prefix) {
+			above = max(above, table.above, 1)
 		}
 	}
 	return above
