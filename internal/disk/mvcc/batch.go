@@ -14,6 +14,7 @@ import (
 type Batch struct {
 	store   *Store
 	entries []byte
+	own     []byte // the batch's own memory, while entries is in a spare
 	count   int
 	key     []byte
 	err     error // the first, kept for Commit
@@ -28,7 +29,8 @@ func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
 func (b *Batch) note(err error) { b.err = cmp.Or(b.err, err) }
 
 func (b *Batch) add(kind entryKind, key, value []byte) {
-	if len(b.entries) >= maxKeptBytes && cap(b.entries) < len(spareEntries{}) {
+	if len(b.entries) >= spareFromBytes && cap(b.entries) < len(spareEntries{}) {
+		b.own = b.entries
 		b.entries = append(spares.Get().(*spareEntries)[:0], b.entries...)
 	}
 	b.entries = appendEntry(b.entries, kind, key, value)
@@ -154,8 +156,12 @@ func (b *Batch) Commit() error {
 	return err
 }
 
-// maxKeptBytes is the most memory that an empty batch keeps.
-const maxKeptBytes = 128 << 10
+// A batch moves to a spare from spareFromBytes on. An empty one keeps up to maxKeptBytes, which must be all that doubling
+// can give it below that. Otherwise a shard's would grow from nothing after most commits.
+const (
+	spareFromBytes = 128 << 10
+	maxKeptBytes   = 3 * spareFromBytes
+)
 
 // spareEntries is the memory of a larger one, which would otherwise grow anew for each block of a load.
 type spareEntries [2 << 20]byte
@@ -169,9 +175,12 @@ func (b *Batch) discard() {
 		spares.Put((*spareEntries)(b.entries[:cap(b.entries)]))
 	}
 	if cap(b.entries) > maxKeptBytes || isArena {
+		b.entries = b.own
+	}
+	if cap(b.entries) > maxKeptBytes {
 		b.entries = nil
 	}
-	b.entries = b.entries[:0]
+	b.entries, b.own = b.entries[:0], nil
 	b.count = 0
 }
 
