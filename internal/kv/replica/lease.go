@@ -136,8 +136,11 @@ func (l *leader) paused() bool {
 
 // establish starts serving, once the log is applied and there is time.
 func (l *leader) establish() {
+	if l.txns.Started() { // this follows every entry that is applied, and must not read the clock for each
+		return
+	}
 	now, ok := l.shard.cfg.Clock.Now()
-	if !l.txns.Started() && ok && l.state.AppliedTerm == l.r.term() {
+	if ok && l.state.AppliedTerm == l.r.term() {
 		// Whatever an earlier leader served was past before this one was elected.
 		l.lease.Serve(max(now.Latest, l.state.InheritedMaxServed))
 		l.takeUpRecords(occasion{term: l.r.term()})
