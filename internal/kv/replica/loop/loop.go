@@ -57,6 +57,7 @@ type Loop struct {
 	queuedSince atomic.Int64 // of the oldest in the inbox, or zero
 
 	peers    map[base.NodeID]*Peer
+	recent   [128]*Peer // by the low bits of their nodes. Each message asks for one, and the map is mostly cold
 	peerList []*Peer
 	unsent   []*Peer
 	later    laterReplies

@@ -51,12 +51,17 @@ func (l *Loop) Flush() {
 
 // Peer returns the outboxes for a node, which it makes at the first call.
 func (l *Loop) Peer(node base.NodeID) *Peer {
+	recent := &l.recent[int(node)%len(l.recent)]
+	if *recent != nil && (*recent).Node == node {
+		return *recent
+	}
 	p := l.peers[node]
 	if p == nil {
 		p = &Peer{Node: node, index: len(l.peerList)}
 		l.peers[node] = p
 		l.peerList = append(l.peerList, p)
 	}
+	*recent = p
 	return p
 }
 
