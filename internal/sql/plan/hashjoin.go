@@ -45,7 +45,7 @@ func (b *builder) dwarfs(lookups float64, right *leaf, lookup path, own []*expr)
 	if lookups < minRows {
 		return false
 	}
-	enough := b.breakEven(right.root.(*exec.Scan), lookup, own)
+	enough := b.breakEven(b.scanToLookUp(right.root), lookup, own)
 	return enough > 0 && lookups >= enough
 }
 

@@ -223,7 +223,7 @@ func (b *builder) joinCost(rows float64, left slotSet, l *leaf, conditions []*ex
 		return size, work
 	}
 	if p, ok := b.lookupPath(l, left, conditions, own); ok {
-		scan := l.root.(*exec.Scan)
+		scan := b.scanToLookUp(l.root)
 		perKey := p.rows
 		if !p.point && b.estimates(scan.Table) == nil {
 			perKey = min(perKey, listRows)
@@ -253,6 +253,11 @@ func (b *builder) size(n node, conditions []*expr) (rows, work float64) {
 			return max(p.rows*conditionShare, 1), work
 		}
 		return p.rows, work
+	case *exec.Barrier:
+		if b.scanToLookUp(n) != nil {
+			conditions, _ = divide(conditions, leakproofOver(n.Input))
+			return b.size(n.Input, conditions)
+		}
 	case *exec.Join:
 		left := only(n, makes(n.Left))
 		conditions, _ = divide(conditions, left)
@@ -270,11 +275,28 @@ func (b *builder) size(n node, conditions []*expr) (rows, work float64) {
 	return prefixRows, prefixRows
 }
 
+// scanToLookUp returns the scan of a leaf that could be read for each left row, or nil. A statement that writes looks
+// behind row security for that, since to read the whole table would conflict with all its writers.
+func (b *builder) scanToLookUp(n node) *exec.Scan {
+	if barrier, ok := n.(*exec.Barrier); ok && b.plan.Writes != "" {
+		if filter, ok := barrier.Input.(*exec.Filter); ok {
+			n = filter.Input
+		}
+	}
+	scan, _ := n.(*exec.Scan)
+	return scan
+}
+
 // lookupPath returns how a table is read for each left row, if that beats reading it once.
 func (b *builder) lookupPath(right *leaf, left slotSet, conditions, own []*expr) (path, bool) {
-	scan, ok := right.root.(*exec.Scan)
-	if !ok {
+	scan := b.scanToLookUp(right.root)
+	if scan == nil {
 		return path{}, false
+	} else if barrier, ok := right.root.(*exec.Barrier); ok {
+		policies := conjuncts(barrier.Input.(*exec.Filter).Condition)
+		conditions, _ = divide(conditions, leakproofOver(barrier.Input))
+		own, _ = divide(own, leakproofOver(barrier.Input))
+		conditions, own = slices.Concat(conditions, policies), slices.Concat(own, policies)
 	}
 	p := b.sizedPath(scan, demand{filters: conditions})
 	keyed := len(p.ranges) > 0 && !slices.ContainsFunc(p.ranges, func(r exec.KeyRange) bool {
