@@ -28,6 +28,8 @@ const (
 	maxOverruns, maxBlames = 12, 3
 	// maxRefusals is how many of a member's groups may be refused before its client gets 40001.
 	maxRefusals = 32
+	// After minRefusals, a member whose deadline has passed does not run again.
+	minRefusals = 3
 	// maxFetchedAge is how long a member trusts the rows that it has fetched.
 	maxFetchedAge = time.Second
 	// maxKeptInWait is how many bytes of those it keeps through a wait for a lock or a group, which may be long. A
@@ -89,6 +91,7 @@ type Member struct {
 	joinsBy     time.Duration // after which that keeps no locks for it, unless it has joined
 	wasHeldUp   bool          // other transactions have had its group refused, or have held one of its rows
 	misses      int           // how often a recall has had some of its rows, and has waited in vain for the rest
+	keptLocks   int           // through so many refusals of its groups
 	idsUsed     int
 }
 
@@ -152,6 +155,9 @@ func (m *Member) Stall() (resume func()) {
 // Next is as in kv.GroupMember.
 func (m *Member) Next(ctx context.Context) error {
 	m.serial = m.run != nil && m.run.cameToJoin
+	if m.serial && m.deadline != nil { // a run that has only been too slow is followed by a longer one
+		m.deadline.LoseRun()
+	}
 	m.run = nil
 	m.rehearsing = false
 	for isWide := false; ; {
@@ -287,6 +293,8 @@ func (m *Member) afterFailure(ctx context.Context, g *group) error {
 		return &kv.LostSpeculation{}
 	} else if m.refusals > maxRefusals {
 		return refusal.ErrBusy
+	} else if m.deadline != nil && m.refusals > minRefusals && m.deadline.Left() < 0 {
+		return kv.ErrCrowded
 	}
 	return kv.ErrRunAgain
 }

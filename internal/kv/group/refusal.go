@@ -15,8 +15,12 @@ import (
 // This file deals with a group that has failed. Its members run again, and so do those in the open batch that ran on its
 // writes. If it was refused for some rows, a recall first locks all that its members need: see recall.go.
 
-// changePause follows a group that has met a schema change.
-const changePause = 50 * time.Millisecond
+const (
+	// changePause follows a group that has met a schema change.
+	changePause = 50 * time.Millisecond
+	// maxKeptLocks is through how many refusals in a row a member keeps its locks. Others wait a round longer for each.
+	maxKeptLocks = 3
+)
 
 // noteFailure follows a group's failure. The caller holds x.mu, as for all the methods here.
 func (x *Executor) noteFailure(g *group, now time.Duration) {
@@ -55,6 +59,11 @@ func (x *Executor) dropDependents(failed ...*buffer.Set) {
 	}
 	independent, dependent := divide(x.open.runs, failed)
 	x.replaceOpenBatch(independent)
+	for _, run := range dependent {
+		if run.member.recall != nil { // it needs its locks for one more run
+			run.member.letGo()
+		}
+	}
 	dropped := newGroup()
 	dropped.runs = dependent
 	dropped.announce(errPredecessorFailed)
@@ -90,17 +99,32 @@ func (x *Executor) forgetSpan(g *group, start base.Key) {
 	}
 }
 
-// recallRefused has the members of a refused group wait for the locks of their rows. Any that they had are given up, as
-// those have been lost or were not enough.
+// recallRefused has the members of a refused group wait for the locks of their rows. A member that uses a row for which
+// the group was refused gives up any that it had, as those have been lost or were not enough. The others keep theirs,
+// for which they may have queued for seconds.
 func (x *Executor) recallRefused(g *group, inUse map[base.Key]bool) {
 	x.beCautious()
 	r := x.newRecall(x.tryAndPassOn)
 	for _, run := range g.runs {
 		m := run.member
+		if m.recall != nil && m.keptLocks < maxKeptLocks && !run.usesAny(inUse) {
+			m.keptLocks++
+			m.letGo()
+			continue
+		}
+		m.keptLocks = 0
 		m.leaveRecall()
 		m.wasHeldUp = true
 		m.claimedKeys = x.claimedKeys(run.buf, func(key base.Key) bool { return inUse[key] })
 		m.beginWait()
 		x.enlist(r, m)
 	}
+}
+
+func (r *Run) usesAny(keys map[base.Key]bool) (found bool) {
+	r.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		found = keys[key] && e.IsUsed()
+		return !found
+	})
+	return found
 }
