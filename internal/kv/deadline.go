@@ -66,6 +66,9 @@ func (d *Deadline) Spent() time.Duration { return d.spent }
 // Left returns the rest of MaxQueueing, which is negative once the deadline has passed.
 func (d *Deadline) Left() time.Duration { return MaxQueueing - d.spent }
 
+// Work returns how long the run has worked for, which is what it would cost to lose it.
+func (d *Deadline) Work() time.Duration { return d.work }
+
 // Adopt takes in what Spent has returned for the same transaction on another node.
 func (d *Deadline) Adopt(spent time.Duration) { d.spent = max(d.spent, spent) }
 

@@ -13,6 +13,9 @@ type Queueing struct {
 	// CanShip, if not nil, reports whether the caller would ship the transaction to the executor of hot rows. If so, a
 	// long queue ends the run with ErrLongQueue.
 	CanShip func() bool
+	// MayRejoin says that the caller would ship the transaction, even if that has been sent back before. A queue that
+	// moves, and still keeps it for seconds, then ends the run with ErrStranded.
+	MayRejoin bool
 	// OneShot says that the transaction never waits for its client. While it takes locks, it is no idle holder.
 	OneShot bool
 	// Polled says that the client is rolling this run back, and keeps a mark that it has taken under its locks.
@@ -46,3 +49,6 @@ func (q *Queueing) Reset() {
 
 // ErrLongQueue ends a run that had better be shipped than queue for a lock. It never reaches a client.
 var ErrLongQueue = fmt.Errorf("%w: many transactions wait for one of its rows", ErrConflict)
+
+// ErrStranded is the ErrLongQueue of a run that has queued for seconds, when it could have been in a group.
+var ErrStranded = fmt.Errorf("%w, and it has been among them for seconds", ErrLongQueue)

@@ -18,15 +18,16 @@ import (
 
 // workload is the clients' side of a run.
 type workload struct {
-	txns      []*history.Txn
-	serial    int64
-	hot       []base.Key
-	retries   []*order // under idempotency keys, for any client to send again
-	calls     []*call  // one for each client
-	shipments []*shipment
-	paths     Paths
-	closing   bool
-	habits    [2]kv.Habit // of the Gets and of the Changes of all habitual orders
+	txns        []*history.Txn
+	serial      int64
+	hot         []base.Key
+	retries     []*order // under idempotency keys, for any client to send again
+	calls       []*call  // one for each client
+	shipments   []*shipment
+	paths       Paths
+	closing     bool
+	defersUntil time.Duration // before which executors send all shipments back, as for a table that is locked
+	habits      [2]kv.Habit   // of the Gets and of the Changes of all habitual orders
 }
 
 // order is what a client wants done. It may take several transactions.
@@ -159,7 +160,14 @@ func (s *session) runUntilSettled(o *order) (err error) {
 				return err
 			} else if errors.Is(err, kv.ErrCommutes) {
 				policy.Return(kvrun.Speculative)
+			} else if errors.Is(err, kv.ErrNoExecutor) {
+				policy.Postpone()
+			} else if errors.Is(err, errDeferred) {
+				_ = host.Sleep(s.ctx, s.process, policy.Defer(kvrun.Speculative)) // the next run notices a cancellation
 			}
+		}
+		if o.limited {
+			s.queueing.MayRejoin = ships && policy.MayRejoin()
 		}
 		s.exactness = policy.Exactness()
 		failure := s.runIn(o, policy.Mode, next)

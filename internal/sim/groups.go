@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
 
 	"regionfast/internal/base"
@@ -61,6 +62,9 @@ func (s *session) enterToShip(o *order) error {
 	return s.ticket.Enter(s.ctx)
 }
 
+// errDeferred is as a receipt of package sql that sends a transaction back for a reason that passes.
+var errDeferred = fmt.Errorf("%w: the executor cannot run it yet", kv.ErrWrongAssumption)
+
 // ship reports whether an order has come to its end at the executor, and with what error.
 func (s *session) ship(o *order, mayReturn bool) (done bool, err error) {
 	c := s.c
@@ -105,6 +109,9 @@ func (c *cluster) serveShipments(n *node) {
 }
 
 func (s *session) runAsMember(sent *shipment, member kv.GroupMember) error {
+	if s.c.Now() < s.c.defersUntil {
+		return errDeferred
+	}
 	s.offer = &kv.Speculation{Start: func() bool { return true }, Member: member}
 	s.exactness.MayReturn = sent.mayReturn
 	if sent.order.limited {

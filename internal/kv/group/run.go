@@ -122,6 +122,14 @@ func (r *Run) Overlay(stored []kv.Pair, spans []base.Span, only row.TableFilter)
 	return x.overlay(stored, spans, only)
 }
 
+// HasHadLocks reports whether a recall has locked the member's rows, for which it may have waited long.
+func (r *Run) HasHadLocks() bool {
+	x := r.member.x
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return r.member.hadRecall
+}
+
 // MeetsLockers reports whether members that cannot commute are contending for any of some rows.
 func (r *Run) MeetsLockers(rows []*buffer.Entry) bool {
 	x := r.member.x

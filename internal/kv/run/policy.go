@@ -40,6 +40,7 @@ type Policy struct {
 
 	inexact   bool
 	unfit     bool // for an exact commit, by what it does
+	rejoined  bool // it has been stranded, and has not been postponed since
 	returns   int
 	deferrals int
 	delays    int
@@ -90,6 +91,9 @@ func (p *Policy) Next(f Failure) Decision {
 		// If lost.Contended is not empty, the transaction is shipped, or else its next run queues for locks.
 		d.Corrections = lost.Corrections
 		p.Mode = ModeOf(p.Mode.Assumes(), len(lost.Corrections) > 0)
+	case errors.Is(f.Err, kv.ErrStranded):
+		p.Shipped, p.inexact, p.rejoined = false, true, true
+		p.returns = maxReturns
 	default:
 		p.inexact = p.inexact || p.LeftQueue()
 		d.MaxPause = p.countTry(f.isConflict())
@@ -121,9 +125,10 @@ func (p *Policy) Return(first Mode) {
 
 // Defer follows a shipment that the executor has sent back for a reason that passes. The next run comes after the pause,
 // is like a first, and may be shipped again, so that the transaction does not queue for the hot row's lock by itself.
-// The first pause is zero, since that run waits for a table that is still closed. After maxDeferrals nothing changes.
+// The first pause is zero, since that run waits for a table that is still closed. After maxDeferrals it is Postpone.
 func (p *Policy) Defer(first Mode) (pause time.Duration) {
 	if p.deferrals == maxDeferrals {
+		p.Postpone()
 		return 0
 	}
 	p.Restart(first)
@@ -134,12 +139,21 @@ func (p *Policy) Defer(first Mode) (pause time.Duration) {
 	return pause
 }
 
+// Postpone follows a shipment that no executor can run for now. The next run takes locks, but does not stay in a queue.
+func (p *Policy) Postpone() { p.rejoined = false }
+
+// MayRejoin is kv.Queueing.MayRejoin, for the next run of a transaction that can be shipped. One that the executor
+// sends back for good gets one more chance there, since its reason may have been the holder of a row.
+func (p *Policy) MayRejoin() bool { return !p.rejoined }
+
 // HasBeenSentBack reports whether the transaction has come back from the executor, to take locks or for a while.
 func (p *Policy) HasBeenSentBack() bool { return p.Shipped || p.deferrals > 0 }
 
 func (p *Policy) runsAgain(f *Failure) bool {
 	switch {
-	case f.Cause == WritesAfterAll, f.Cause == NeedsRows, f.Cause == Gates, errors.Is(f.Err, kv.ErrScouted):
+	case f.Cause == WritesAfterAll, f.Cause == NeedsRows, f.Cause == Gates:
+		return true
+	case errors.Is(f.Err, kv.ErrScouted), errors.Is(f.Err, kv.ErrStranded):
 		return true
 	case Settled(f.Err):
 		return f.Speculated && MayBeMisled(f.Err)
@@ -165,7 +179,8 @@ func (p *Policy) countTry(conflict bool) (maxPause time.Duration) {
 // Restart follows a wait for gates. The next run is like a first, and may be shipped again.
 func (p *Policy) Restart(first Mode) {
 	p.Mode = first
-	p.Shipped = false
+	p.Shipped, p.rejoined = false, false
+	p.lost = 0 // or its waits would add up to a reason for locking whole tables
 	p.lastErr, p.lastCause = nil, Plain
 }
 

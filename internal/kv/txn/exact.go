@@ -179,7 +179,7 @@ func (t *Txn) shouldReturn() bool {
 	if !t.options.Exactness.MayReturn || len(c.draws) == 0 || c.needLocks || !t.shares.isEmpty() {
 		return false
 	}
-	return !t.member.MeetsLockers(c.rows)
+	return !t.member.HasHadLocks() && !t.member.MeetsLockers(c.rows)
 }
 
 // DrewInTick is as in kv.DrawOrder.

@@ -26,6 +26,9 @@ const (
 	// crowd is so many turns that they take kv.MaxQueueing at the pace of a healthy WAN. The forecast for a queue
 	// of that length is believed at once.
 	crowd = 40
+	// A whole transaction is stranded if a queue that moves has kept it for strandedAfter. Even a short one can, since
+	// recalls go ahead in it. A recall's turn comes in less.
+	strandedAfter = 1500 * time.Millisecond
 	// briefWait does not count against an interactive transaction, which may go on for hours with many such waits.
 	briefWait = 3 * time.Second
 	// A request that has waited for hurryAfter turns to the holders of its locks, and again after each
@@ -99,6 +102,10 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 	case t.c.heat.LongQueues.IsRecent(now) && t.canShip():
 		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
 		return kv.ErrLongQueue
+	case t.options.Queueing.MayRejoin && deadline.Left() > 0 && deadline.Work() < cheapToRedo:
+		if moved && now-w.sentAt > strandedAfter {
+			return kv.ErrStranded
+		}
 	case isTooLate, reply.Ahead >= crowd && reply.Foreseen > max(deadline.Left(), 0):
 		t.c.overloaded.Add(1)
 		return kv.ErrCrowded

@@ -284,7 +284,7 @@ func (r *runner) chooseTablesToLock(failure error, planned *catalog.Snapshot) {
 // mayBeOfReads reports whether a run may have failed because a row that it had read was written.
 func mayBeOfReads(err error) bool {
 	isOfCatalog := errors.Is(err, catalog.ErrReplan) || errors.Is(err, catalog.ErrOutdated)
-	return errors.Is(err, kv.ErrConflict) && causeOf(err) == run.Plain && !isOfCatalog
+	return errors.Is(err, kv.ErrConflict) && causeOf(err) == run.Plain && !isOfCatalog && !errors.Is(err, kv.ErrLongQueue)
 }
 
 // lender returns the owner of a SECURITY DEFINER routine, if the run is one call of that and nothing else.

@@ -112,10 +112,18 @@ func (r *runner) shouldShip() bool {
 }
 
 // mayShip reports whether the running transaction is of a kind that is shipped, and has not been yet.
-func (r *runner) mayShip() bool {
+func (r *runner) mayShip() bool { return !r.attempt.policy.Shipped && r.isShippable() }
+
+// mayRejoin is kv.Queueing.MayRejoin.
+func (r *runner) mayRejoin() bool {
+	a := &r.attempt
+	return a.portable && !a.final && a.policy.MayRejoin() && r.isShippable()
+}
+
+func (r *runner) isShippable() bool {
 	a := &r.attempt
 	e := r.s.engine
-	suitable := (a.mayAssume && a.repeatable || a.rollsBack) && a.lastQuery != nil && !a.policy.Shipped
+	suitable := (a.mayAssume && a.repeatable || a.rollsBack) && a.lastQuery != nil
 	return suitable && e.config.Groups != nil && !e.groupCommitOff.Load()
 }
 
@@ -177,8 +185,11 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	if errors.Is(err, kv.ErrOverloaded) {
 		a.noteContention(true)
 	}
-	if err != nil {
-		return !errors.Is(err, kv.ErrNoExecutor), err
+	if errors.Is(err, kv.ErrNoExecutor) {
+		a.policy.Postpone()
+		return false, nil
+	} else if err != nil {
+		return true, err
 	}
 	if got.isDeferral() {
 		err := sleep.For(ctx, a.policy.Defer(a.firstMode(s.engine)))
