@@ -156,6 +156,9 @@ type KeySet struct {
 type LockPolicy interface {
 	// LockTimeout returns how long one wait may take before it fails with ErrLockTimeout, or zero for no limit.
 	LockTimeout() time.Duration
+	// HasWaitedOut is told of a holder that is in the way, if there is a timeout. It reports whether an earlier run of
+	// the same transaction has used the timeout up behind that one.
+	HasWaitedOut(holder base.TxnID) bool
 	// Preempts returns the keys whose holders lose their locks to this transaction after a second or two. Such a holder
 	// fails with ErrConflict if it retains the lock or the row is then written, as after a failover.
 	Preempts() []KeySet

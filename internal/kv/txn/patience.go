@@ -33,7 +33,7 @@ func (w *policyWait) check(holder base.TxnID) error {
 		return nil
 	}
 	now := w.t.c.cfg.Host.Now()
-	if timeout := policy.LockTimeout(); timeout > 0 && now-w.began > timeout {
+	if timeout := policy.LockTimeout(); timeout > 0 && (policy.HasWaitedOut(holder) || now-w.began > timeout) {
 		return kv.ErrLockTimeout
 	}
 	if now > w.preemptAt {

@@ -66,6 +66,9 @@ func (b *build) ReadAt() base.Timestamp { return base.Timestamp(b.readAt.Load())
 // LockTimeout implements kv.LockPolicy.
 func (b *build) LockTimeout() time.Duration { return 0 }
 
+// HasWaitedOut is as in kv.LockPolicy.
+func (b *build) HasWaitedOut(base.TxnID) bool { return false }
+
 // Preempts implements kv.LockPolicy. A writer that is idle with the lock of an entry must not hold the build up.
 func (b *build) Preempts() []kv.KeySet {
 	return []kv.KeySet{{Span: b.job.Index.Span(), Only: b.job.Index.TableFilter()}}

@@ -24,6 +24,10 @@ func (p lockPolicy) LockTimeout() time.Duration {
 	return timeout
 }
 
+func (p lockPolicy) HasWaitedOut(holder base.TxnID) bool {
+	return p.s.runner.hasWaitedOut(holder)
+}
+
 // Preempts returns the keys of the tables that the transaction has altered or truncated, and all the gates. All other
 // schema changes wait for it meanwhile, so it must not wait for a client that is idle.
 func (p lockPolicy) Preempts() (sets []kv.KeySet) {

@@ -44,6 +44,7 @@ type attempt struct {
 	policy      run.Policy
 	speculation speculation
 	gateWait    gateWait
+	lockWaits   lockWaits
 	job         batchJob
 
 	lone         bool             // see isLone

@@ -141,6 +141,7 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 		s.draws.endDrawing()
 		a.retry = r.lastEnded
 		r.chooseTablesToLock(err, planned)
+		a.lockWaits.noteLostRun(err)
 		if err := r.prepareRerun(failure.Cause, next, &found, planned); err != nil {
 			return err
 		}
