@@ -13,6 +13,9 @@ import (
 const (
 	// tripRows is the cost of a trip across the WAN: about as many rows as can be read in 50 ms.
 	tripRows = 5000
+	// conflictRows is what it costs a statement that writes to read a whole table, whose writers then make it run again.
+	// That is more than the trips of look-ups through an index.
+	conflictRows = 4 * tripRows
 	// minRows is the least that a table is taken to have. It may grow before it is sampled again, and a plan that reads
 	// a small table whole would conflict with all its writers.
 	minRows = 1000

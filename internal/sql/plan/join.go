@@ -248,6 +248,8 @@ func (b *builder) size(n node, conditions []*expr) (rows, work float64) {
 		work = p.rows + lookupTrips(1, p, p.index.Def == n.Table.Primary && p.search == nil)
 		if b.isAction && !p.selects() { // however small the child is, to read it all would conflict with all its writers
 			work += 1e9
+		} else if b.plan.Writes != "" && !p.selects() {
+			work += conflictRows
 		}
 		if len(conditions) > len(p.used) {
 			return max(p.rows*conditionShare, 1), work

@@ -5,9 +5,9 @@ import "testing"
 // To read the whole table would conflict with all its writers, and in the end would have the statement lock the table.
 func TestAWriteThatJoinsATableWithRowSecurityLooksItsRowsUp(t *testing.T) {
 	const list = "(VALUES (1, 5), (2, 6), (3, 7), (3, 7), (9999, 8)) v (account, amount)"
-	for _, key := range []string{"id", "tenant, id"} {
+	for _, key := range []string{"id)", "tenant, id)", "card, id), UNIQUE (id)"} {
 		admin, db := open(t, "CREATE USER app; CREATE TABLE paid (id bigint); GRANT ALL ON paid TO app",
-			"CREATE TABLE accounts (tenant int, id bigint, balance bigint, card text, PRIMARY KEY ("+key+"))",
+			"CREATE TABLE accounts (tenant int, id bigint, balance bigint, card text, PRIMARY KEY ("+key+")",
 			"INSERT INTO accounts SELECT i % 2, i, 0, CASE i % 2 WHEN 1 THEN '1' ELSE 'secret' END FROM generate_series(1, 500) i",
 			"ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON accounts USING (tenant = 1)",
 			"GRANT ALL ON accounts TO app")
@@ -21,9 +21,18 @@ func TestAWriteThatJoinsATableWithRowSecurityLooksItsRowsUp(t *testing.T) {
 			{"DELETE FROM accounts USING " + list + " WHERE id = account", "DELETE 2"},
 		} {
 			if scanned := cost(db, func() { app.expect(step[0], step[1]) }).Scanned; scanned > 20 {
-				t.Errorf("with the key (%s), %s has scanned %d rows", key, step[0], scanned)
+				t.Errorf("with the key (%s, %s has scanned %d rows", key, step[0], scanned)
 			}
 		}
 		admin.expect("SELECT count(*), sum(balance) FROM accounts", "498|0; SELECT 1")
+	}
+}
+
+func TestAWriteThatJoinsASmallTableLooksItsRowsUpThroughAnIndex(t *testing.T) {
+	c, db := open(t, "CREATE TABLE accounts (token bigint PRIMARY KEY, id bigint UNIQUE, balance bigint)",
+		"INSERT INTO accounts SELECT -i, i, 0 FROM generate_series(1, 500) i", "ANALYZE accounts")
+	const pay = "UPDATE accounts SET balance = balance + amount FROM (VALUES (1, 5), (2, 6)) v (account, amount) WHERE id = account"
+	if scanned := cost(db, func() { c.expect(pay, "UPDATE 2") }).Scanned; scanned > 20 {
+		t.Errorf("it has scanned %d rows", scanned)
 	}
 }
