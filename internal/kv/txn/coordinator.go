@@ -8,7 +8,7 @@
 //	                +--footprint--> commit.Committer      alone
 //	                +--group.Run--> group.Executor        with others that contend for its rows
 //
-// Its mode (mode.go) says where its rows come from: a snapshot and locks (read.go, lock.go), assumptions and replicas
+// Its mode (mode.go) says where its rows come from: a snapshot and locks (read.go, ops.go, lock.go), assumptions and replicas
 // near by (speculate.go), or earlier members of a group (member.go). Package heat says when those bets would be lost,
 // and package waits finds the deadlocks. drew.go, places.go, share.go and exact.go keep serial ids in order.
 package txn
