@@ -36,6 +36,8 @@ func mayLeak(e *expr) bool {
 	case exec.Const, exec.Param, exec.Column, exec.And, exec.Or, exec.Not, exec.IsNull, exec.IsTrue, exec.Any,
 		exec.List:
 		return false
+	case exec.Element: // such as a trigger's NEW.account, which is a parameter in all but name
+		return e.Args[0].Op != exec.Param || e.Args[1].Op != exec.Const
 	case exec.Convert:
 		from := e.Args[0].Type
 		widens := from.IsInteger() && (e.Type.IsInteger() && from.Size <= e.Type.Size || e.Type == types.Numeric)

@@ -36,3 +36,18 @@ func TestAWriteThatJoinsASmallTableLooksItsRowsUpThroughAnIndex(t *testing.T) {
 		t.Errorf("it has scanned %d rows", scanned)
 	}
 }
+
+func TestATriggerLooksUpItsRowUnderRowSecurity(t *testing.T) {
+	admin, db := open(t, "CREATE USER app; CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint)",
+		"INSERT INTO accounts SELECT i, 0 FROM generate_series(1, 500) i; CREATE TABLE inbox (account bigint, amount int)",
+		`CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE accounts SET balance = balance + NEW.amount WHERE id = NEW.account; RETURN NULL; END $$`,
+		"CREATE TRIGGER post AFTER INSERT ON inbox FOR EACH ROW EXECUTE FUNCTION post()",
+		"ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON accounts USING (id % 2 = 1)",
+		"GRANT ALL ON accounts, inbox TO app")
+	app := connectAs(t, admin.engine, "app")
+	if scanned := cost(db, func() { app.must("INSERT INTO inbox VALUES (1, 5), (2, 6)") }).Scanned; scanned > 20 {
+		t.Errorf("it has scanned %d rows", scanned)
+	}
+	admin.expect("SELECT sum(balance) FROM accounts", "5; SELECT 1")
+}
