@@ -64,3 +64,22 @@ func TestATransactionThatIsSentBackHasUsedUpItsTime(t *testing.T) {
 	db.FailCommits(kv.ErrConflict, kv.ErrConflict, kv.ErrConflict)
 	c.expect(pay, "ERROR 40001")
 }
+
+// lateExecutor is a kv.Groups that defers each transaction, after it has long waited in a crowd.
+type lateExecutor struct{ absentExecutor }
+
+func (*lateExecutor) Ship(context.Context, []byte, kv.Ticket) ([]byte, error) {
+	late := deferral()
+	late.spent = kv.MaxQueueing + time.Second
+	return codec.Append(nil, &late), nil
+}
+
+func TestATransactionDoesNotStartAfreshAfterItsDeadline(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		c, _ := open(t, threeRows)
+		const pay = "UPDATE t SET v = v * v"
+		c.shipAll(pay).shipments++
+		c.engine.config.Groups = new(lateExecutor)
+		c.expect(pay, "ERROR 53000")
+	})
+}

@@ -191,7 +191,9 @@ func (r *runner) ship(steps []step) (done bool, err error) {
 	} else if err != nil {
 		return true, err
 	}
-	if got.isDeferral() {
+	if got.isDeferral() && got.spent > kv.MaxQueueing && !r.queueing.Unbounded {
+		return true, kv.ErrCrowded
+	} else if got.isDeferral() {
 		err := sleep.For(ctx, a.policy.Defer(a.firstMode(s.engine)))
 		return err != nil, err
 	} else if got.fate == sentBack || got.fate == returned {
