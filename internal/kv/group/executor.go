@@ -210,7 +210,10 @@ func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 		if m.deadline.NoteQueue(awaited.moves != moves, 0) && !awaited.happened {
 			err = kv.ErrCrowded
 		}
-		moves = awaited.moves
+		if awaited.moves != moves { // so no sharer is idle, and at its gateway the member would queue alone
+			moves = awaited.moves
+			probedAt = x.cfg.Host.Now()
+		}
 	}
 	awaited.waiters = slices.DeleteFunc(awaited.waiters, func(waiter *Member) bool { return waiter == m })
 	defer x.mu.Unlock()

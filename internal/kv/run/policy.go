@@ -19,6 +19,8 @@ const (
 	pausePerMiss, maxMissPauses = 50 * time.Millisecond, 4
 	// After maxReturns a transaction stays at the executor, since it may be too slow ever to commit exactly.
 	maxReturns = 3
+	// The executor may have sent a transaction back for a row's holder. After maxRejoins the reason is taken to last.
+	maxRejoins = 2
 	// The pauses after maxDeferrals add up to 3.75 s, by when an executor that is cut off has been replaced.
 	maxDeferrals, pausePerDeferral = 5, 250 * time.Millisecond
 )
@@ -40,7 +42,7 @@ type Policy struct {
 
 	inexact   bool
 	unfit     bool // for an exact commit, by what it does
-	rejoined  bool // it has been stranded, and has not been postponed since
+	rejoins   int  // since it was last postponed
 	returns   int
 	deferrals int
 	delays    int
@@ -92,7 +94,8 @@ func (p *Policy) Next(f Failure) Decision {
 		d.Corrections = lost.Corrections
 		p.Mode = ModeOf(p.Mode.Assumes(), len(lost.Corrections) > 0)
 	case errors.Is(f.Err, kv.ErrStranded):
-		p.Shipped, p.inexact, p.rejoined = false, true, true
+		p.Shipped, p.inexact = false, true
+		p.rejoins++
 		p.returns = maxReturns
 	default:
 		p.inexact = p.inexact || p.LeftQueue()
@@ -140,11 +143,10 @@ func (p *Policy) Defer(first Mode) (pause time.Duration) {
 }
 
 // Postpone follows a shipment that no executor can run for now. The next run takes locks, but does not stay in a queue.
-func (p *Policy) Postpone() { p.rejoined = false }
+func (p *Policy) Postpone() { p.rejoins = 0 }
 
-// MayRejoin is kv.Queueing.MayRejoin, for the next run of a transaction that can be shipped. One that the executor
-// sends back for good gets one more chance there, since its reason may have been the holder of a row.
-func (p *Policy) MayRejoin() bool { return !p.rejoined }
+// MayRejoin is kv.Queueing.MayRejoin, for the next run of a transaction that can be shipped.
+func (p *Policy) MayRejoin() bool { return p.rejoins < maxRejoins }
 
 // HasBeenSentBack reports whether the transaction has come back from the executor, to take locks or for a while.
 func (p *Policy) HasBeenSentBack() bool { return p.Shipped || p.deferrals > 0 }
@@ -179,7 +181,7 @@ func (p *Policy) countTry(conflict bool) (maxPause time.Duration) {
 // Restart follows a wait for gates. The next run is like a first, and may be shipped again.
 func (p *Policy) Restart(first Mode) {
 	p.Mode = first
-	p.Shipped, p.rejoined = false, false
+	p.Shipped, p.rejoins = false, 0
 	p.lost = 0 // or its waits would add up to a reason for locking whole tables
 	p.lastErr, p.lastCause = nil, Plain
 }
