@@ -60,8 +60,16 @@ func (c *cluster) jobSpan() (base.Span, base.Key) {
 	return span, key
 }
 
+// jobPause is a job's own work, for which the writers of its spans rightly wait. Two long ones in a row would use up the
+// time for a recovery with no fault at all, so one that begins while a recovery is timed is short.
 func (c *cluster) jobPause() statement {
-	return pausing(upTo(c.rand, oneOf(c.rand, 10*ms, 300*ms, 300*ms, 6*second)))
+	length := upTo(c.rand, oneOf(c.rand, 10*ms, 300*ms, 300*ms, 6*second))
+	return func(s *session) error {
+		if c.timingRecovery {
+			return pausing(min(length, 300*ms))(s)
+		}
+		return pausing(length)(s)
+	}
 }
 
 // fencedJob changes all the rows of a span.

@@ -208,6 +208,8 @@ func regionLoss(c *cluster) {
 // mustRecover demands that every range takes a write through some nodes in time, and returns how long that took.
 func (c *cluster) mustRecover(survivors []*node) time.Duration {
 	start := c.Now()
+	c.timingRecovery = true
+	defer func() { c.timingRecovery = false }()
 	ranges := survivors[0].Cluster().Ranges()
 	// A late copy of a Discard would take the probe's row with it, and nobody writes to a dropped table.
 	ranges = slices.DeleteFunc(ranges, func(r kv.RangeStatus) bool { return inTable(r.Span.Start) })

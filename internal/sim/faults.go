@@ -22,6 +22,7 @@ type weather struct {
 	filters         []*filter
 	undo            []*func()
 	recoveries      []time.Duration // from the loss of a region
+	timingRecovery  bool            // mustRecover is waiting
 	wiping          bool            // disks are being lost and rebuilt
 	// Until the cluster has removed a wiped node, it cannot tell that from one that is cut off. Were others to lose
 	// power meanwhile, a range would rightly wait for an operator.
