@@ -224,6 +224,7 @@ These twenty entries explain most of the design, in this order.
 - [The leads on loads, locks, queries and clients](leads-of-statements.md)
 - [An audit of the tests](audit-of-the-tests.md)
 - [Tests that pass in four minutes, and CI in half an hour](time-of-the-tests.md)
+- [CI on a host that steals a third of the CPU](ci-on-a-busy-host.md)
 - [Attacks on read marks, the beat, relays, row blocks and upgrades](attacks-on-read-marks-and-the-beat.md)
 - [A load generator that can be believed](load-generator.md)
 - [Measuring a transfer's cost, and other ledgers](measuring-cost-and-other-ledgers.md)
