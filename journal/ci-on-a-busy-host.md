@@ -25,7 +25,7 @@ All these runs were under the race detector, on a machine that others loaded too
 | --- | --- |
 | Each alone, on two cores beside three busy loops, with pauses | All three passed. The first took 25 s, and 6 s of CPU. |
 | That process's tests, eleven at once, on eight cores beside four busy loops, with pauses | Of about 110, at least six failed before we ended it. The first of the three got `57014`, and the second `40003`. A split got `57P03`, and two clusters did not form in 45 s. |
-| Each test in a process of its own, twelve at once on the same eight cores, with no loops or pauses of ours, and a load average of up to 560 | All 397 passed. |
+| Each test in a process of its own, twelve at once on the same eight cores, with no loops or pauses of ours, and a load average of up to 560 | All 394 passed. |
 | The same without the detector, sixteen at once, with pauses | All 397 passed. |
 
 In the shared process a goroutine waited up to 1.4 s for a processor, and a flush took up to 6 s. A commit that hears nothing for 10 s ends with `40003`,
