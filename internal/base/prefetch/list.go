@@ -13,7 +13,7 @@ type List struct{ objects []object }
 type object struct{ address, bytes uintptr }
 
 // Fetch asks for all the objects.
-func (l *List) Fetch() {
+func (l List) Fetch() {
 	for _, o := range l.objects {
 		lines(o.address, o.bytes)
 	}

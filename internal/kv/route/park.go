@@ -76,8 +76,9 @@ func (c *Call) sleep() {
 	if c.Kind == rpc.Prepare { // its context is the node's, and all would queue for the lock of that one channel
 		ctx = context.Background()
 	}
+	warming := c.warming()
 	c.Signal.Wait(ctx, host.Forever)
-	c.warm()
+	c.warm(warming)
 }
 
 // takeAnswers returns those that have come since it was last called. The Signal will hear of any later ones.

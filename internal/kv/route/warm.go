@@ -11,14 +11,33 @@ import (
 type Warmer interface {
 	// Warm asks the processor for the memory that the task is about to use.
 	Warm()
+	// ClientWarmer returns a function that does so for the memory of the task's client, or nil.
+	ClientWarmer() func()
+}
+
+// warming is how a call's memory is fetched. It is made before the wait and kept on the stack, since afterwards each
+// pointer on the way to it would be a miss of its own.
+type warming struct {
+	warmer Warmer
+	client func()
+}
+
+func (c *Call) warming() warming {
+	if c.Warmer == nil {
+		return warming{}
+	}
+	return warming{c.Warmer, c.Warmer.ClientWarmer()}
 }
 
 // warm comes when the call's task wakes.
-func (c *Call) warm() {
+func (c *Call) warm(w warming) {
 	prefetch.Value(c)
+	if w.client != nil {
+		w.client()
+	}
 	prefetch.Stack()
-	if c.Warmer != nil {
-		c.Warmer.Warm()
+	if w.warmer != nil {
+		w.warmer.Warm()
 	}
 	prefetch.Room(c.items)
 	if c.Kind == rpc.Prepare { // its outcome goes the same way

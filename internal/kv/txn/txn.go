@@ -245,7 +245,7 @@ func (t *Txn) returnBuffer() {
 func (t *Txn) Warm() {
 	prefetch.Value(t)
 	t.buf.Warm()
-	if t.options.Warm != nil {
-		t.options.Warm()
-	}
 }
+
+// ClientWarmer implements route.Warmer.
+func (t *Txn) ClientWarmer() func() { return t.options.Warm }

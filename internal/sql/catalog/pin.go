@@ -431,12 +431,17 @@ func (p *Pin) moveToPresent(ctx context.Context) error {
 		return err
 	}
 	moment := p.momentToWitness()
-	waits := !p.store.lease.Witnessed(moment)
+	var warm func()
+	if p.Client != nil && !p.store.lease.Witnessed(moment) {
+		warm = p.Client.Warmer()
+	}
 	if err := p.store.lease.Witness(ctx, moment); err != nil {
 		return err
 	}
-	if waits && p.Client != nil {
-		p.Client.Warm()
+	if warm != nil {
+		warm()
+		prefetch.Stack()
+		prefetch.FreeStack()
 	}
 	now, err := p.store.lease.Now(ctx)
 	if err != nil {

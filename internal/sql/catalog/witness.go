@@ -25,8 +25,8 @@ type Client interface {
 	// CountsOnCommit reports whether the client gets none of the run's answers until an attempt to commit has
 	// succeeded, or ConfirmWithoutCommit has.
 	CountsOnCommit() bool
-	// Warm follows a wait for witnesses, after which the session may run on another core. It fetches its memory.
-	Warm()
+	// Warmer returns a function that fetches the session's memory, which is cold after a wait for witnesses.
+	Warmer() func()
 	// KeepsSnapshot reports whether the transaction has only read, at a snapshot, and whether it is better off staying
 	// there even if it could move past a schema change.
 	KeepsSnapshot() (may, prefers bool)

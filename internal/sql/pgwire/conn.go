@@ -162,7 +162,6 @@ func (c *conn) converse() error {
 	}
 	c.in.mayGrow = c.countInput
 	c.session.OnListen(c.startListening)
-	c.session.OnWake(c.warmAfterWait)
 	c.session.OnTransactionEnd(func() { c.final = c.Buffered() })
 	for {
 		atRest := !c.session.InTransaction()

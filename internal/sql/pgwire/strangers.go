@@ -173,8 +173,9 @@ func (h *handshaker) endTurn() {
 
 func (h *handshaker) Read(p []byte) (int, error) {
 	h.endTurn()
+	objects := h.c.memory.objects // now, while the way to it is in the cache
 	n, err := h.Conn.Read(p)
-	h.c.memory.objects.Fetch() // before TLS needs its keys
+	objects.Fetch() // before TLS needs its keys
 	return n, err
 }
 

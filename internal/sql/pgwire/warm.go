@@ -41,6 +41,7 @@ func (c *conn) reviewMemory() {
 		m.objects.AddWithParts(c.to, isPartOfStream)
 	}
 	session.ListMemory(c.session, &m.objects)
+	c.session.OnWake(m.objects, c.warmAfterWait)
 }
 
 // isPartOfStream picks a socket's descriptor and the ciphers of TLS, and leaves out settings and certificates.
@@ -67,9 +68,8 @@ func (c *conn) warmForBatch() {
 	c.session.Warm(requests)
 }
 
-// warmAfterWait comes when a batch wakes from a trip.
+// warmAfterWait comes when a batch wakes from a trip, and its fixed memory has been asked for.
 func (c *conn) warmAfterWait() {
-	c.memory.objects.Fetch()
 	prefetch.Slice(c.buf[:cap(c.buf)])
 	if b := c.batch; b != nil { // it is nil while the session closes
 		prefetch.RoomFor(b.requests, len(b.requests))

@@ -31,7 +31,6 @@ type portals struct {
 	fetching       []*cursor          // that the running step reads from
 	made           int                // numbers the named portals
 	unnamedCursors int                // that routines have opened
-	warmClient     func()             // or nil
 }
 
 // portal is a statement with the values of its parameters. A cursor is one too.

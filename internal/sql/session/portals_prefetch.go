@@ -35,17 +35,24 @@ func (s *Session) Warm(requests int) {
 // requestsOfAStatement is a Parse, a Bind, a Describe, an Execute and a Sync.
 const requestsOfAStatement = 5
 
-// OnWake sets a function that fetches the connection's memory and that of ListMemory, in the middle of a batch.
-func (s *Session) OnWake(warm func()) { s.portals.warmClient = warm }
-
-// warmAfterWait is kv.Options.Warm.
-func (ps *portals) warmAfterWait() {
-	s := ps.s
-	if ps.warmClient != nil {
-		ps.warmClient()
-	} else {
-		prefetch.Value(s)
+// OnWake says what to fetch after a wait in the middle of a batch: a list that has had ListMemory, and then whatever a
+// function does. The list is held by value, so that no cold pointer is followed to find it.
+func (s *Session) OnWake(objects prefetch.List, warmClient func()) {
+	s.bound.warm = func() {
+		objects.Fetch()
+		warmClient()
+		s.portals.warmLists()
 	}
+}
+
+// warmAfterWait is kv.Options.Warm until OnWake is called.
+func (ps *portals) warmAfterWait() {
+	prefetch.Value(ps.s)
+	ps.warmLists()
+}
+
+func (ps *portals) warmLists() {
+	s := ps.s
 	prefetch.RoomFor(s.batch.steps, len(s.batch.steps))
 	s.pin.Warm()
 	if !s.presence.committing.Load() {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/exec"
 )
@@ -27,12 +26,8 @@ func (r *runner) Asked() base.Moment {
 // CountsOnCommit implements catalog.Client.
 func (r *runner) CountsOnCommit() bool { return r.member == nil && r.mode().Assumes() }
 
-// Warm implements catalog.Client.
-func (r *runner) Warm() {
-	prefetch.Stack()
-	prefetch.FreeStack()
-	r.s.bound.warm()
-}
+// Warmer implements catalog.Client.
+func (r *runner) Warmer() func() { return r.s.bound.warm }
 
 // askAnew comes before whatever may follow from news that the client, or the transaction, has had since.
 func (r *runner) askAnew() {
