@@ -105,9 +105,7 @@ func (f *flat) slotOf(key base.Key) (*slot, base.Key) {
 	p := prefixOf(key)
 	i := 0
 	for _, level := range slices.Backward(f.levels) {
-		for i *= fanOut; i < len(level) && level[i].less(p); {
-			i++
-		}
+		i = descend(level, i, p)
 		if i == len(level) {
 			return nil, ""
 		}
@@ -123,6 +121,15 @@ func (f *flat) slotOf(key base.Key) (*slot, base.Key) {
 		return nil, ""
 	}
 	return s.slot, s.end
+}
+
+// descend returns the first place in a level that is not below a prefix, given that place in the level above.
+func descend(level []prefix, above int, p prefix) int {
+	i := above * fanOut
+	for i < len(level) && level[i].less(p) {
+		i++
+	}
+	return i
 }
 
 // firstAbove returns the first stretch, from some place on, that ends above a key. That is seldom far.

@@ -3,8 +3,10 @@ package directory
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"regionfast/internal/base"
 )
@@ -43,6 +45,7 @@ func TestTheFlatCopyAnswersAsTheTreeDoes(t *testing.T) {
 			}
 			for range 20 {
 				key := randomKey()
+				m.Warm([]base.Key{start, key, base.MaxKey})
 				got, gotEnd := m.Find(key)
 				if want, wantEnd := m.findInTree(key); got != want || gotEnd != wantEnd {
 					t.Fatalf("seed %d, step %d: %q is in %v to %q, and not %v to %q",
@@ -79,6 +82,29 @@ func BenchmarkFind(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				find(keys[i%len(keys)])
 			}
+		})
+	}
+	// A transfer looks up four ranges and reads their bounds, with other work between one transfer and the next.
+	other := make([]byte, 4<<20)
+	for name, warm := range map[string]func([]base.Key){"four": func([]base.Key) {}, "four warmed": m.Warm} {
+		b.Run(name, func(b *testing.B) {
+			var took []time.Duration
+			for i := 0; b.Loop(); i += 4 {
+				for j := 0; j < len(other); j += 64 {
+					other[j]++
+				}
+				four := keys[i%len(keys):][:4]
+				began := time.Now()
+				warm(four)
+				for _, key := range four {
+					if entry, _ := m.Find(key); !entry.Span.Contains(key) {
+						b.Fatal("the wrong range")
+					}
+				}
+				took = append(took, time.Since(began))
+			}
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)/2]), "ns/op")
 		})
 	}
 }

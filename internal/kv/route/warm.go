@@ -1,6 +1,7 @@
 package route
 
 import (
+	"regionfast/internal/base"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
@@ -43,6 +44,18 @@ func (c *Call) warm(w warming) {
 	if c.Kind == rpc.Prepare { // its outcome goes the same way
 		warmRanges(c.ranges)
 	}
+}
+
+// WarmFor comes before the ranges of a small footprint are looked up.
+func (r *Router) WarmFor(part rpc.Footprint) {
+	if len(part.Items) < 2 || len(part.Items) > directory.MostWarmed {
+		return
+	}
+	var keys [directory.MostWarmed]base.Key
+	for i := range part.Items {
+		keys[i] = part.Items[i].Key
+	}
+	r.cfg.Directory.Warm(keys[:len(part.Items)])
 }
 
 // warmRanges asks for what dispatch will read of the first few ranges, one level at a time.

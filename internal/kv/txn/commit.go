@@ -197,6 +197,7 @@ func (t *Txn) admitPrepares(ctx context.Context) (*route.Call, error) {
 	call.Signal = t.taskSignal()
 	call.Warmer = t
 	call.Footprint = t.footprint(call)
+	t.c.cfg.Router.WarmFor(call.Footprint)
 	t.leaveOutLeasedReads(ctx, call)
 	return call, t.admit(ctx, call)
 }
