@@ -13,9 +13,15 @@ import (
 // says, so that a commit never waits for more than one such slice. journal/tail.md says why they do not run on threads
 // of low priority instead.
 
-// urgentRuns is how many sorted runs give merges their largest share. A store usually has about five, and stops its
-// writers at maxRuns.
-const urgentRuns = 32
+// Their share rises only once the store is Behind. Loads pause from there on, so none can take more of the CPU from
+// transactions by way of the upkeep that it causes.
+const (
+	// urgentRuns is how many sorted runs give merges their largest share. A store usually has about five, and stops its
+	// writers at maxRuns.
+	urgentRuns = 5 * usualRuns
+	// Between these numbers of runs, a merge's pauses fall to nothing.
+	fullPauseRuns, noPauseRuns = 12, 20
+)
 
 // The store's lines of bulk work. A flush frees memory and the log, so it does not queue behind merges.
 var (
@@ -32,9 +38,14 @@ func (p pace) tick() { p.work.Tick(context.Background()) }
 
 func (s *Store) paceFlush() pace { return pace{s.scheduler.NewUpkeep(flushLine, s.flushUrgency)} }
 
-// flushUrgency rises from the two arenas that any flush leaves the store with, until writes are about to wait.
+// flushUrgency rises as the last arena but one fills. After that, writes are about to wait.
 func (s *Store) flushUrgency() priority.Urgency {
-	return max(priority.UrgencyOf(len(s.view.Load().arenas), 2, maxArenas), s.closingUrgency())
+	arenas := s.view.Load().arenas
+	taken := 0
+	if len(arenas) > 0 {
+		taken = (len(arenas)-1)*s.arenaBytes + min(int(arenas[0].size.Load()), s.arenaBytes)
+	}
+	return max(priority.UrgencyOf(taken, (maxArenas-2)*s.arenaBytes, (maxArenas-1)*s.arenaBytes), s.closingUrgency())
 }
 
 func (s *Store) paceMerge() pace { return pace{s.scheduler.NewUpkeep(mergeLine, s.mergeUrgency)} }
@@ -45,12 +56,12 @@ func (s *Store) mergeUrgency() priority.Urgency {
 	if s.flushUrgency() == priority.MostUrgent {
 		return priority.MostUrgent
 	}
-	return priority.UrgencyOf(len(s.view.Load().files.spaces), usualRuns, urgentRuns)
+	return priority.UrgencyOf(len(s.view.Load().files.spaces), behindRuns, urgentRuns)
 }
 
 // pauseAfter returns how long a merge leaves the disk to the log, after a step that took so long.
 func (s *Store) pauseAfter(took time.Duration) time.Duration {
-	behind := priority.UrgencyOf(len(s.view.Load().files.spaces), usualRuns, 2*usualRuns)
+	behind := priority.UrgencyOf(len(s.view.Load().files.spaces), fullPauseRuns, noPauseRuns)
 	return time.Duration(float64(min(took, time.Second)) * float64(priority.MostUrgent-behind))
 }
 

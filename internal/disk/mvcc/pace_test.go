@@ -45,9 +45,15 @@ func TestFlushesMergesAndChecksumsPayForTheirCPU(t *testing.T) {
 	}
 }
 
+// storeWith returns a store whose newest arena is half full.
 func storeWith(arenas, runs int) *Store {
-	s := new(Store)
-	s.view.Store(&view{arenas: make([]*arena, arenas), files: &fileSet{spaces: make([]keyspace, runs)}})
+	s := &Store{arenaBytes: 1 << 20}
+	v := &view{files: &fileSet{spaces: make([]keyspace, runs)}}
+	for range arenas {
+		v.arenas = append(v.arenas, new(arena))
+	}
+	v.arenas[0].size.Store(1 << 19)
+	s.view.Store(v)
 	return s
 }
 
@@ -55,10 +61,13 @@ func TestUpkeepIsUrgentOnlyWhileTheStoreIsBehind(t *testing.T) {
 	for _, c := range []struct {
 		arenas, runs int
 		flush, merge priority.Urgency
-	}{{1, 5, 0, 0}, {2, 5, 0, 0}, {3, 5, 0.5, 0}, {1, maxRuns - 1, 0, 1}, {maxArenas, 5, 1, 1}} {
+	}{{1, 5, 0, 0}, {2, behindRuns, 0, 0}, {3, 5, 0.5, 0}, {1, maxRuns - 1, 0, 1}, {maxArenas, 5, 1, 1}} {
 		s := storeWith(c.arenas, c.runs)
 		if flush, merge := s.flushUrgency(), s.mergeUrgency(); flush != c.flush || merge != c.merge {
 			t.Errorf("%+v: a flush has the urgency %v, and a merge %v", c, flush, merge)
+		}
+		if isUrgent := c.flush+c.merge > 0; s.Behind() != isUrgent {
+			t.Errorf("%+v: loads pause: %t", c, s.Behind())
 		}
 	}
 }
@@ -66,7 +75,7 @@ func TestUpkeepIsUrgentOnlyWhileTheStoreIsBehind(t *testing.T) {
 func TestOneMoreRunGivesMergesOnlyALittleMore(t *testing.T) {
 	for runs := 1; runs < maxRuns; runs++ {
 		before, after := storeWith(1, runs), storeWith(1, runs+1)
-		if rise := after.mergeUrgency() - before.mergeUrgency(); rise < 0 || rise > 0.05 {
+		if rise := after.mergeUrgency() - before.mergeUrgency(); rise < 0 || rise > 0.07 {
 			t.Errorf("after %d runs, the urgency rises by %v", runs, rise)
 		}
 		if fall := before.pauseAfter(time.Second) - after.pauseAfter(time.Second); fall < 0 || fall > time.Second/8 {

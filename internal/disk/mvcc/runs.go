@@ -31,9 +31,9 @@ type sortedRun struct {
 const (
 	// mergeWidth is how many runs are merged at least. Five replicas pay for a merge, and one for a read of each run.
 	mergeWidth = 4
-	// Beyond usualRuns, runs are merged although their sizes are further apart, and merges rest less: see pace.go.
+	// Beyond usualRuns, runs are merged although their sizes are further apart.
 	usualRuns = 8
-	// With more than behindRuns the store asks loads to pause.
+	// With more than behindRuns the store asks loads to pause, and merges get more of the CPU: see pace.go.
 	behindRuns = 3 * usualRuns
 	// maxRuns is how many there may be before a flush waits. A write that stalls holds up every range of a shard, so
 	// slower reads are the lesser evil.
