@@ -232,6 +232,8 @@ These twenty entries explain most of the design, in this order.
 - [What five separate machines showed](separate-machines.md)
 - [The cluster at its real size](full-size.md)
 - [Reading a row that has thousands of pending changes](hot-reads.md)
+- [What one account's payments cost its leaseholder](one-account.md)
+- [The share of flushes and merges rises by degrees, and the shards' profile on 50 machines](upkeep-by-degrees.md)
 - [Rebuilding a node from snapshots](rebuilding.md)
 - [Sending a returning node the rows that have changed](partial-snapshots.md)
 - [What raises p99 while a region catches up](return-tail.md)
