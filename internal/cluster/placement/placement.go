@@ -178,6 +178,15 @@ func pick(region []*Node, lot uint32, taken []base.NodeID) *Node {
 	return region[first]
 }
 
+// KeyOfBucket returns a placement key that picks some bucket in every region that has it, and has at most 256.
+func KeyOfBucket(bucket int) (key uint32) {
+	const buckets = 256
+	for jump(uint64(key), buckets) != bucket%buckets {
+		key++
+	}
+	return key
+}
+
 // jump is the consistent hash of Lamping and Veach (2014): one more bucket moves only its share of keys.
 func jump(key uint64, seats int) (seat int) {
 	key = (key ^ key>>31) * 0x9e3779b97f4a7c15

@@ -203,3 +203,14 @@ func TestALeaverFindsNoHeirWhereTwoRegionsOfThreeHaveOneNode(t *testing.T) {
 		t.Errorf("the range belongs on %v", targets)
 	}
 }
+
+func TestTheKeyOfABucketPicksItInRegionsOfAnySize(t *testing.T) {
+	for bucket := range 52 {
+		key := KeyOfBucket(bucket)
+		for buckets := bucket + 1; buckets <= 256; buckets++ {
+			if got := jump(uint64(key), buckets); got != bucket {
+				t.Fatalf("among %d buckets, the key of bucket %d picks %d", buckets, bucket, got)
+			}
+		}
+	}
+}

@@ -13,12 +13,32 @@ const FirstAttestationKey base.Key = "\xfe"
 // that names a process. No other prepares it, and that one does so above all that may be past. So the commit is above
 // that too, whether its gateway or a recovery settles it.
 type Attestation struct {
-	Seat          uint8 // says which range has the key
+	Seat          uint8 // says which range has the key: see SeatOfBucket
 	Witness       base.Process
 	SharesMachine bool // with the gateway
 }
 
-// AttestationSpan returns the keys for the holder of a clock seat.
+// Each clock seat has a range of attestations for each of the first seatBuckets buckets, which is as many as a byte holds.
+const clockSeats, seatBuckets = 5, 51
+
+// SeatOfBucket returns the Attestation.Seat for a clock seat's range on the nodes of some bucket. That of the first bucket is
+// the clock seat itself.
+func SeatOfBucket(clockSeat, bucket int) uint8 {
+	return uint8(clockSeat + clockSeats*(bucket%seatBuckets))
+}
+
+// ClockSeatOf is the reverse of SeatOfBucket, as to the seat.
+func ClockSeatOf(seat uint8) int { return int(seat % clockSeats) }
+
+// BucketOfAttestations returns the bucket of the range that starts at a key, or false unless an AttestationSpan starts there.
+func BucketOfAttestations(start base.Key) (bucket int, found bool) {
+	if len(start) != 2 || start[:1] != FirstAttestationKey {
+		return 0, false
+	}
+	return int(start[1] / clockSeats), true
+}
+
+// AttestationSpan returns the keys that have some Seat.
 func AttestationSpan(seat uint8) base.Span {
 	return base.Prefix(FirstAttestationKey + base.Key([]byte{seat}))
 }

@@ -42,6 +42,9 @@ func (l *Range) Split(keys []base.Key, pinned bool) {
 	for _, key := range keys {
 		right := l.state.Descriptor.Next()
 		right.ID, right.PlacementKey = state.NewRangeID(s.Config.Host), uint32(s.Config.Host.Random())
+		if bucket, found := rpc.BucketOfAttestations(key); found {
+			right.PlacementKey = placement.KeyOfBucket(bucket)
+		}
 		right.Span.Start = key
 		right.Pinned = pinned
 		halves[len(halves)-1].Span.End = key
