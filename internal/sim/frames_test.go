@@ -116,7 +116,7 @@ func TestFramesForATransfer(t *testing.T) {
 	for _, most := range []struct {
 		abroad            clock.AbroadPolicy
 		frames, onControl float64
-	}{{clock.AbroadNever, 14.0, 0.5}, {clock.AbroadByDefault, 14.0, 1.4}} { // a far witness's answer is a frame
+	}{{clock.AbroadNever, 14.0, 0.5}, {clock.AbroadByDefault, 15.0, 1.4}} { // a far answer is a frame, and an attestation a record
 		f := framesOfALedger(t, 3, 300, ledgerLayout{rangesPerRegion: 12, together: true}, most.abroad)
 		if all, control := f.each(f.all), f.each(f.frames["control"]); all > most.frames || control > most.onControl {
 			t.Errorf("a transfer takes %.1f frames, %.1f of them on Control; the bounds are %+v", all, control, most)

@@ -8,7 +8,8 @@ import (
 )
 
 // A commit need not wait for a round if its two witnesses put their time into records of its own: see rpc.Attestation.
-// This file picks those two, or judges two of its leaseholders. It allows only pairs whose answers would end a round.
+// This file picks those two, or judges two of its leaseholders, of which one may lead an empty range in another region. It
+// allows only pairs whose answers would end a round.
 
 // An Attester is a witness for commits.
 type Attester struct {
@@ -45,25 +46,52 @@ func (s *Service) Attesters(passedOver [Seats]bool) (pair [witnessesNeeded]Attes
 		nodes = append(nodes, pair[i].Process.Node)
 		machines = append(machines, nearest.reply.machine)
 	}
-	return pair, s.rounds.panel.admits(pair) && !s.m.isUnproven(own.Latest) && own.Latest >= s.m.newUntil()
+	return pair, s.rounds.panel.admits(pair) && !s.m.isNewcomer(own.Latest)
+}
+
+// isNewcomer reports whether this process may have taken its first time from machines that had just woken. Only a round
+// knows whom else to ask then.
+func (m *machine) isNewcomer(latest base.Timestamp) bool {
+	return m.isUnproven(latest) || latest < m.newUntil()
+}
+
+// leastFarGain is the least that a far attestation must save a commit, to be worth its record.
+const leastFarGain = 10 * time.Millisecond
+
+// FarAttesterSeat returns a seat of the nearest other region, and some node there, if this node's commits gain by being
+// attested in that region and by a neighbour.
+//
+// A commit that waits for a round has this node's Latest from when the answer came. An attested one has the far node's
+// from when that answer left, and both are waited out. So it gains as much as an answer is behind on its arrival.
+func (s *Service) FarAttesterSeat() (seat int, there base.NodeID, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isGuarded() || !s.tellsLoansAbroad() || len(s.rounds.panel.neighbours) == 0 {
+		return 0, 0, false
+	}
+	seat, there = s.nearestAbroad(s.cfg.Monotonic())
+	gain := s.rounds.machines[there].behind
+	return seat, there, gain >= leastFarGain && gain < widestAttested // more than that comes of a stop
 }
 
 // machineOf says which machine a run of a node is on.
 type machineOf struct {
 	run     uint32
 	machine uint64
+	behind  time.Duration // its last answer was, on its arrival
 }
 
 // noteMachine remembers where a witness runs, unless its time is missing or would keep commits waiting.
 func (s *Service) noteMachine(witness base.Process, answer *timeAnswer) {
 	if own, _ := s.Now(); answer.hasTime && answer.latest.Sub(own.Latest) <= maxRaise {
-		s.rounds.machines[witness.Node] = machineOf{witness.Incarnation, answer.machine}
+		s.rounds.machines[witness.Node] = machineOf{witness.Incarnation, answer.machine, own.Latest.Sub(answer.latest)}
 	} else {
 		delete(s.rounds.machines, witness.Node)
 	}
 }
 
-// CanAttest reports whether two processes in this region are enough as witnesses, and their Attester.SharesMachine.
+// CanAttest reports whether two processes are enough as witnesses, and their Attester.SharesMachine. If it does not know
+// where the second runs, its next search asks.
 func (s *Service) CanAttest(a, b base.Process) (sharesMachine, enough bool) {
 	if a.Node == b.Node || a.Node == s.cfg.Self.Node || b.Node == s.cfg.Self.Node {
 		return false, false
@@ -72,8 +100,14 @@ func (s *Service) CanAttest(a, b base.Process) (sharesMachine, enough bool) {
 	defer s.mu.Unlock()
 	one, knowsOne := s.rounds.machines[a.Node]
 	other, knowsOther := s.rounds.machines[b.Node]
+	own, hasTime := s.Now()
 	switch {
-	case !knowsOne || !knowsOther || one.run != a.Incarnation || other.run != b.Incarnation:
+	case !knowsOther || other.run != b.Incarnation:
+		if s.rounds.panel.abroad.has(b.Node) { // searches come to every neighbour anyway
+			s.rounds.stranger = b.Node
+		}
+		return false, false
+	case !knowsOne || one.run != a.Incarnation || !hasTime || s.m.isNewcomer(own.Latest):
 		return false, false
 	case !s.rounds.panel.admits([witnessesNeeded]Attester{{Process: a}, {Process: b}}):
 		return false, false
@@ -82,8 +116,7 @@ func (s *Service) CanAttest(a, b base.Process) (sharesMachine, enough bool) {
 	case one.machine != s.cfg.Machine || other.machine != s.cfg.Machine:
 		return false, false
 	}
-	own, hasTime := s.Now()
-	return true, hasTime && s.knowsNoOtherMachine(own.Latest)
+	return true, s.knowsNoOtherMachine(own.Latest)
 }
 
 // widestAttested is twice the longest round trip between regions. A commit would have to wait a wider interval out.
@@ -97,7 +130,7 @@ func (s *Service) Attest(sharesMachine bool) (base.Timestamp, bool) {
 	if !ok || now.Latest.Sub(now.Earliest) > widestAttested || sharesMachine && !s.knowsNoOtherMachine(now.Latest) {
 		return 0, false
 	}
-	if s.m.isUnproven(now.Latest) || now.Latest < s.m.newUntil() {
+	if s.m.isNewcomer(now.Latest) {
 		return 0, false
 	}
 	return s.m.abovePast(s.cfg.Monotonic(), now.Latest), true

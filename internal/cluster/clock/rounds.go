@@ -47,6 +47,7 @@ type rounds struct {
 	trip      time.Duration // that the last round took
 	sharing   sharing
 	machines  map[base.NodeID]machineOf // of the nodes that would do as witnesses, by their last answers
+	stranger  base.NodeID               // one that a commit would have had attest, had it been among those; or zero
 
 	askedAt, searchedAt time.Duration
 	searches            int
@@ -218,6 +219,9 @@ func (s *Service) ask(now time.Duration) {
 		r.searchedAt = now
 		r.searches++
 		asked = r.whomToSearch(isStuck, int(s.cfg.Self.Node)+r.searches)
+		if r.stranger != 0 {
+			asked, r.stranger = appendNew(asked, r.stranger), 0
+		}
 	}
 	question := timeQuestion{run: s.cfg.Self.Incarnation, round: number, shared: shared}
 	class := question.class()

@@ -61,7 +61,7 @@ type Call struct {
 	resent      bool
 	wentAsBulk  bool // a request was too large for the Live connection
 
-	attesters []attester // none, or two
+	attesters []attester // none, two, or one beside an attestation
 
 	movedFrom base.NodeID // the last leaseholder that a request has had to leave
 	heardLast base.NodeID // the leaseholder of the last share that was answered

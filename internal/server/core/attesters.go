@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/placement"
@@ -36,13 +37,23 @@ type attesters struct {
 	busy          atomic.Bool
 	restsUntil    [clock.Seats][clock.Seats]atomic.Int64 // see restOf
 	homing        [clock.Seats]atomic.Bool               // the seat's range is being given a home
+	far           atomic.Pointer[farRange]               // or nil
 
 	used, offered, sampledAt time.Duration         // for sampleCPU
 	kept                     [clock.Seats]keptHome // for keepRanges
 }
 
+// A farRange is where this node's commits are attested, if it has neighbours. Each bucket has its own, on its own nodes. So
+// no node attests for a whole region, and the messages ride in frames that are sent anyway. Whoever leads it is the witness.
+type farRange struct {
+	seat   uint8 // see rpc.Attestation
+	key    base.Key
+	region string
+}
+
 // keptHome says when a seat's range was last seen to have the right home.
 type keptHome struct {
+	seat   uint8
 	region string
 	at     time.Duration
 }
@@ -53,8 +64,26 @@ func (a *attesters) Choose(exact bool) (pair [2]rpc.Attestation, found bool) {
 		return pair, false
 	}
 	pair, found = a.nearestThatLead()
-	resting := c.cfg.Host.Now() < time.Duration(a.restOf(pair).Load())
-	return pair, found && !resting && a.isWell(pair[0]) && a.isWell(pair[1])
+	return pair, found && !a.rests(pair) && a.isWell(pair[0]) && a.isWell(pair[1])
+}
+
+func (a *attesters) ChooseFar() (at rpc.Attestation, found bool) {
+	c := a.c
+	far := a.far.Load()
+	if far == nil || a.busy.Load() || c.grantor.Delay() > admission.TargetDelay/2 {
+		return at, false
+	}
+	entry := c.router.RangeOf(far.key)
+	if entry == nil || !entry.Leased || c.cluster.Load().Node(entry.Publisher.Node).Region != far.region {
+		return at, false
+	}
+	at = rpc.Attestation{Seat: far.seat, Witness: entry.Publisher}
+	isItsOwn := entry.Span.Start >= rpc.FirstAttestationKey // a range with rows may be busy, or be one of the commit's
+	return at, isItsOwn && !a.rests([2]rpc.Attestation{at, at}) && a.isWell(at) && c.running(at.Witness)
+}
+
+func (a *attesters) rests(pair [2]rpc.Attestation) bool {
+	return a.c.cfg.Host.Now() < time.Duration(a.restOf(pair).Load())
 }
 
 // nearestThatLead passes over a witness that does not lead its range. One that has been away is heard again long before it
@@ -100,7 +129,8 @@ func (a *attesters) survey(nodes []placement.Node) {
 
 // restOf returns until when a pair is not asked. The pair that replaces a dead witness does not rest for its sake.
 func (a *attesters) restOf(pair [2]rpc.Attestation) *atomic.Int64 {
-	return &a.restsUntil[min(pair[0].Seat, pair[1].Seat)][max(pair[0].Seat, pair[1].Seat)]
+	one, other := rpc.ClockSeatOf(pair[0].Seat), rpc.ClockSeatOf(pair[1].Seat)
+	return &a.restsUntil[min(one, other)][max(one, other)]
 }
 
 func (a *attesters) Missed(pair [2]rpc.Attestation, after time.Duration) {
@@ -123,26 +153,44 @@ func (a *attesters) leads(at rpc.Attestation) bool {
 
 // keepRanges sees to it that the ranges of this node's witnesses have their homes there.
 func (a *attesters) keepRanges() {
-	pair, found := a.wanted([clock.Seats]bool{})
-	if !found {
-		return
-	}
-	now := a.c.cfg.Host.Now()
-	for _, at := range pair {
-		region := a.c.regionOf(at.Witness.Node)
-		entry := a.c.router.RangeOf(at.Key())
-		switch kept := &a.kept[at.Seat]; {
-		case entry == nil || kept.region == region && now < kept.at+reviewHomesEvery:
-		case entry.Home == region && entry.Span == rpc.AttestationSpan(at.Seat):
-			*kept = keptHome{region, now}
-		case a.homing[at.Seat].CompareAndSwap(false, true):
-			a.c.cfg.Host.Go(func() { a.home(at.Seat, region) })
+	if pair, found := a.wanted([clock.Seats]bool{}); found {
+		for _, at := range pair {
+			a.keepHome(at.Seat, a.c.regionOf(at.Witness.Node))
 		}
+	}
+	far := a.wantedFarRange()
+	a.far.Store(far)
+	if far != nil {
+		a.keepHome(far.seat, far.region)
+	}
+}
+
+// wantedFarRange returns nil unless a far attestation would save this node time.
+func (a *attesters) wantedFarRange() *farRange {
+	c := a.c
+	clockSeat, there, found := c.clock.FarAttesterSeat()
+	if !found {
+		return nil
+	}
+	seat := rpc.SeatOfBucket(clockSeat, c.cluster.Load().Node(c.cfg.Self.Node).Bucket)
+	return &farRange{seat, rpc.AttestationSpan(seat).Start, c.regionOf(there)}
+}
+
+func (a *attesters) keepHome(seat uint8, region string) {
+	now := a.c.cfg.Host.Now()
+	span := rpc.AttestationSpan(seat)
+	entry := a.c.router.RangeOf(span.Start)
+	switch kept := &a.kept[rpc.ClockSeatOf(seat)]; {
+	case entry == nil || kept.seat == seat && kept.region == region && now < kept.at+reviewHomesEvery:
+	case entry.Home == region && entry.Span == span:
+		*kept = keptHome{seat, region, now}
+	case a.homing[rpc.ClockSeatOf(seat)].CompareAndSwap(false, true):
+		a.c.cfg.Host.Go(func() { a.home(seat, region) })
 	}
 }
 
 func (a *attesters) home(seat uint8, region string) {
-	defer a.homing[seat].Store(false)
+	defer a.homing[rpc.ClockSeatOf(seat)].Store(false)
 	_ = a.c.Cluster().SetHome(a.c.life, rpc.AttestationSpan(seat), region) // a later commit asks again
 	_ = host.Sleep(a.c.life, a.c.cfg.Host, homeSpreadsIn)
 }

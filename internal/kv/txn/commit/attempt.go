@@ -97,7 +97,9 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		terms.After = 0 // the ids of this gateway's later attempts are not to lie ahead too
 	}
 	a := c.newAttempt(max(now.Latest, terms.After+1))
-	attested := !witnessed && terms.allowAttestations() && c.addAttestations(call, terms.Exact != 0)
+	mayAttest := !witnessed && terms.allowAttestations()
+	hasTwoAttestations := mayAttest && c.addAttestations(call, terms.Exact != 0)
+	attested := hasTwoAttestations || mayAttest && terms.Exact == 0 && c.addFarAttestation(call)
 	signal := call.Signal
 	// Only a commit that is known at once goes on to use this call. Otherwise it is never freed, so whole lasts.
 	outcome := route.NewCall(rpc.Resolve)
@@ -133,10 +135,10 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 			return watch.check(call)
 		},
 	}
-	if attested {
+	if hasTwoAttestations {
 		// Only what follows a refusal needs this round, and that asks again if it has failed. A commit outlasts it.
 		handlers.AfterSending = func() { _ = c.cfg.Clock.Witness(ctx, terms.Began) }
-	} else if !witnessed {
+	} else if !witnessed && !attested {
 		// The highest record gives the timestamp, so only one need wait for the witnesses. The others travel meanwhile.
 		handlers.MayAttest = terms.allowAttestations() && terms.Exact == 0
 		handlers.BeforeLast = func() error {
@@ -181,6 +183,8 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		c.cfg.Host.Go(func() { c.finish(a, whole, nil) })
 		return result, fmt.Errorf("%w: %v", kv.ErrAmbiguous, err)
 	}
+	assert.That(heard.attestations+call.NamedAttesters() >= 2 || c.cfg.Clock.Witnessed(terms.Began),
+		"a commit has had too few witnesses")
 	assert.That(terms.Exact == 0 || heard.at == terms.Exact, "an exact commit has another timestamp")
 	assert.That(terms.Exact != 0 || heard.at > terms.After, "a transaction commits at or below what it has seen")
 	result.Version = base.Version{Time: heard.at, Txn: a.id}

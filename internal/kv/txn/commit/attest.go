@@ -15,7 +15,10 @@ type Attesters interface {
 	// Choose returns two that are enough, or false if a commit had better wait for a round of witnesses.
 	// An exact commit would have to wait for that before it drew its ids, and has many records anyway.
 	Choose(exact bool) (pair [2]rpc.Attestation, found bool)
-	// Missed notes that one of a pair has been refused, or has not come, so long after it was asked for.
+	// ChooseFar returns one in another region, which is to attest beside a leaseholder of this one, or false likewise.
+	ChooseFar() (_ rpc.Attestation, found bool)
+	// Missed notes that one of a pair has been refused, or has not come, so long after it was asked for. A far one is paired
+	// with itself.
 	Missed(pair [2]rpc.Attestation, after time.Duration)
 }
 
@@ -39,7 +42,7 @@ func (c *Committer) RoundTripToAttesters() (_ time.Duration, found bool) {
 	return c.cfg.Router.RoundTripTo(pair[1].Key()), true
 }
 
-// attestationKeys are those of the last pair, which seldom changes.
+// attestationKeys are those of the last pair, which seldom changes. A far attestation is paired with itself.
 type attestationKeys struct {
 	of            [2]rpc.Attestation
 	lower, higher base.Key
@@ -55,14 +58,36 @@ func (c *Committer) addAttestations(call *route.Call, exact bool) bool {
 		return false
 	}
 	probe.Hit("a commit has attestations")
+	keys := c.keysOf(pair)
+	call.AddItems(rpc.Item{Key: keys.lower}, rpc.Item{Key: keys.higher})
+	return true
+}
+
+// addFarAttestation adds one to a prepare that has a near leaseholder for its other witness, and reports whether it has.
+func (c *Committer) addFarAttestation(call *route.Call) bool {
+	if c.cfg.Attesters == nil {
+		return false
+	}
+	far, found := c.cfg.Attesters.ChooseFar()
+	if !found || !call.Within(base.Span{End: rpc.FirstAttestationKey}) {
+		return false
+	}
+	far.SharesMachine, found = c.cfg.Router.ChooseNearAttester(call, far.Witness)
+	if found {
+		probe.Hit("a commit has a far attestation")
+		call.AddItems(rpc.Item{Key: c.keysOf([2]rpc.Attestation{far, far}).lower})
+	}
+	return found
+}
+
+func (c *Committer) keysOf(pair [2]rpc.Attestation) *attestationKeys {
 	keys := c.attestationKeys.Load()
 	if keys == nil || keys.of != pair {
 		one, other := pair[0].Key(), pair[1].Key()
 		keys = &attestationKeys{pair, min(one, other), max(one, other)}
 		c.attestationKeys.Store(keys)
 	}
-	call.AddItems(rpc.Item{Key: keys.lower}, rpc.Item{Key: keys.higher})
-	return true
+	return keys
 }
 
 // noteAwaitedAttestation keeps later commits from waiting for a witness that is slow.
@@ -88,7 +113,7 @@ func (c *Committer) replaceAttesters(call *route.Call, began base.Moment, asked 
 // pairOf returns the attestations of a prepare that has them.
 func pairOf(call *route.Call) [2]rpc.Attestation {
 	items := call.Attestations()
-	return [2]rpc.Attestation{rpc.AttestationOf(items[0].Key), rpc.AttestationOf(items[1].Key)}
+	return [2]rpc.Attestation{rpc.AttestationOf(items[0].Key), rpc.AttestationOf(items[len(items)-1].Key)}
 }
 
 // refusalOf returns the error for a range's share of a prepare. A commit can do without a witness that has no room.
