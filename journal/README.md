@@ -33,7 +33,7 @@ These twenty entries explain most of the design, in this order.
 - [New time zones and expressions without a stop](rolling-expressions.md)
 - [Draining a node behind a proxy](draining-behind-proxies.md)
 - [Time from a majority of regions](time.md)
-- [A machine that stops with its clock](stopped-clocks.md), [witnesses that take part in a commit](attestations.md), [leaseholders as witnesses](near-attesters.md), [a witness in another region](witness-in-another-region.md), and [the margins that came first](stopped-clocks-by-margins.md)
+- [A machine that stops with its clock](stopped-clocks.md), [witnesses that take part in a commit](attestations.md), [leaseholders as witnesses](near-attesters.md), [far attestations](far-attestations.md), [a witness in another region](witness-in-another-region.md), and [the margins that came first](stopped-clocks-by-margins.md)
 - [Leases from support between pairs of nodes](leases.md)
 - [Where a lost region's leases go](spreading-leases.md)
 - [Elections with one candidate](elections.md)

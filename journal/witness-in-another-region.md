@@ -58,3 +58,4 @@ Six random seeds in seven have the default, unless they have no witnesses at all
 
 **What it costs besides the trip.** A round with a far witness shares no frames, and two near leaseholders no longer attest. In the simulator, with three nodes in a region and 300 transfers a second at each,
 a transfer takes 16.5 frames, 6.4 of them on Control. The bounds for near witnesses are 14.0 and 0.5. The loss of the smaller of two regions stops the larger for two seconds.
+[Pairs](shared-rounds.md#rounds-with-a-far-witness) later took those frames back, and [far attestations](far-attestations.md) most of a transfer's wait.
