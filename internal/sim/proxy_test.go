@@ -17,7 +17,7 @@ func withProxy(t *testing.T, script func(c *cluster, gateway, proxy, leaseholder
 		p.nodes = append(p.nodes, world.USWest)
 		p.alwaysUsesProxies = true
 	}
-	runScenario(t, change, func(c *cluster) {
+	runScenario(t, withItsOwnRanges(change), func(c *cluster) {
 		leaseholder := c.pin(world.USEast)
 		c.pass(3 * second) // for the gossip
 		west := c.in(world.USWest)
