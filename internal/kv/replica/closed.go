@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base/probe"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
@@ -388,6 +389,9 @@ func (r *replica) onNamed(from *closingPeer, n wire.RangeUpdate) {
 // closedAt returns the timestamp up to which this replica has applied every prepare that there will ever be.
 func (r *replica) closedAt() base.Timestamp {
 	c := &r.closed
+	if repair.HasLeapt(r.state, c.term) { // what it has applied up to the leader's index may be what an unsafe recovery gave up
+		return c.known
+	}
 	for len(c.soon) > 0 && c.soon[0].index <= r.state.Applied {
 		c.known = max(c.known, c.soon[0].at)
 		c.soon = c.soon[1:]
