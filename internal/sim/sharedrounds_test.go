@@ -86,7 +86,7 @@ func isQuestion(m world.Message) bool { return m.Port == host.ClockPort && m.Dat
 
 // A search finds the time servers first, as it does after any late round. They are then left alone.
 func TestANodeWithAFarWitnessAsksOnlyItsOwnBucketAbroad(t *testing.T) {
-	runScenario(t, stoppable(everyRegionOf(3)), func(c *cluster) {
+	runScenario(t, withItsOwnRanges(stoppable(everyRegionOf(3))), func(c *cluster) {
 		c.pin(world.USEast)
 		c.pass(4 * second)
 		gateway := oneOf(c.rand, c.in(world.USEast)...)
@@ -120,7 +120,7 @@ func TestANodeWithAFarWitnessAsksOnlyItsOwnBucketAbroad(t *testing.T) {
 }
 
 func TestASearchThatTheNearestRegionMissesLeavesNoRoundToAFartherOne(t *testing.T) {
-	runScenario(t, stoppable(everyRegionOf(2)), func(c *cluster) {
+	runScenario(t, withItsOwnRanges(stoppable(everyRegionOf(2))), func(c *cluster) {
 		c.pin(world.EUCentral)
 		c.pass(4 * second)
 		gateway := c.leaseholder("a0")
@@ -134,7 +134,7 @@ func TestASearchThatTheNearestRegionMissesLeavesNoRoundToAFartherOne(t *testing.
 }
 
 func TestAPairIsAskedOnControlWhileLiveIsBroken(t *testing.T) {
-	runScenario(t, stoppable(threeInTheEast), func(c *cluster) {
+	runScenario(t, withItsOwnRanges(stoppable(threeInTheEast)), func(c *cluster) {
 		c.pin(world.USEast)
 		c.pass(4 * second)
 		gateway := c.leaseholder("a0")
