@@ -12,11 +12,11 @@
 //
 // Each node sizes its grant from its own queues (see window). Every gateway gets the same grant, so the gateways
 // that send the most are the first to be held back, which is max-min fairness. A slow node holds back only the
-// transactions that need it.
+// transactions that need it, and so does a busy range (ranges.go) or row (rows.go).
 //
-// A transaction that finds no credit waits in a queue, oldest first, for MaxWait if many others wait too. It is then
-// refused, with none of it sent. If its client sends it again, it keeps the age of its first try (see refusals),
-// at any gateway (see strays.go). Each role has its own queue (see roles.go).
+// A transaction that finds no credit waits in a queue, oldest first, for MaxWait if many others wait too (crowd.go). It
+// is then refused, with none of it sent, or at once if the queue is stuck (quick.go). If its client sends it again, it
+// keeps the age of its first try (refusals.go), at any gateway (strays.go). Each role has its own queue (roles.go).
 //
 // Only a transaction's first call waits. Refusing a later one would waste what the earlier ones cost.
 package admission

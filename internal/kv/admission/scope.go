@@ -33,6 +33,9 @@ func RangeScope(id base.RangeID) Scope { return Scope{rangeScope, uint64(id)} }
 // RowScope is the scope of the shipments that need the row with some hash.
 func RowScope(hash uint64) Scope { return Scope{rowScope, hash} }
 
+// IsNode reports whether the scope is a whole node, which may be the gateway.
+func (s Scope) IsNode() bool { return s.kind <= nodeScope }
+
 // String names the scope for a client.
 func (s Scope) String() string {
 	switch s.kind {

@@ -54,7 +54,7 @@ func (r *Router) Enter(ctx context.Context, ticket *admission.Ticket, signal hos
 	}
 	starts := ticket.RecallRanges()
 	if len(starts) == 0 {
-		return r.overloaded(ticket, ticket.Enter(ctx))
+		return r.Explain(ticket, ticket.Enter(ctx))
 	}
 	probe.Hit("a retry waits for its leaseholders before it runs")
 	c := NewCall(rpc.Prepare)
@@ -68,14 +68,6 @@ func (r *Router) Enter(ctx context.Context, ticket *admission.Ticket, signal hos
 	err := r.admit(ctx, c, ticket)
 	c.LeaveCredits()
 	ticket.KeepForLater()
-	return err
-}
-
-// Overloaded turns the limiter's refusal into the error of package kv.
-func Overloaded(err error) error {
-	if errors.Is(err, admission.ErrRefused) {
-		return kv.ErrOverloaded
-	}
 	return err
 }
 
@@ -101,7 +93,7 @@ func (r *Router) admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 	if c.Repeatable && c.isSmallCommit() {
 		c.abandonableAt = r.cfg.Host.Now() + admission.AnswerWithin - ticket.Age()
 	}
-	return r.overloaded(ticket, err)
+	return r.Explain(ticket, err)
 }
 
 // locate appends the distinct leaseholders of a call's ranges to nodes, and reports whether every range has one that
@@ -193,12 +185,16 @@ func (r *Router) stillUnserved(c *Call) bool {
 	return c.news == r.cfg.Directory.News() && c.unserved != nil && !r.cfg.Answering(c.unserved.Publisher)
 }
 
-// overloaded turns the limiter's refusal of a ticket into the client's error.
-func (r *Router) overloaded(ticket *admission.Ticket, err error) error {
+// Explain turns the limiter's refusal of a ticket into the client's error.
+func (r *Router) Explain(ticket *admission.Ticket, err error) error {
 	if !errors.Is(err, admission.ErrRefused) {
 		return err
 	}
-	return r.refusal(fmt.Sprintf("%v is busy, and many transactions wait for it already", ticket.RefusedBy()))
+	why := fmt.Sprintf("%v is busy, and many transactions wait for it already", ticket.RefusedBy())
+	if !ticket.RefusedBy().IsNode() { // a range or a row is as busy from any other gateway
+		return fmt.Errorf("%w: %s", kv.ErrOverloaded, why)
+	}
+	return r.refusal(why)
 }
 
 // refusal is the error for a call that is given up because too many others are waiting too. Clients answer "overloaded"

@@ -2,6 +2,7 @@ package route
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -139,6 +140,28 @@ func TestAShorthandedNodeSendsOnlyThoseAwayThatItRefuses(t *testing.T) {
 		_, refused := offer(t, r, 1, kv.ErrShorthanded) // no call gives its credit back
 		if want := 1000 - r.cfg.Limiter.Stats().AdmissionWindow; refused != want {
 			t.Errorf("%d were sent away, where %d found no credit", refused, want)
+		}
+	})
+}
+
+// Another region's gateway would find the range as busy, and a pool that left this node would take all its payments along.
+func TestARefusalNamesABusyRangeAndSendsNoClientAway(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		r := limitedRouter(0)
+		r.cfg.Shorthanded = func() bool { return true }
+		limiter := r.cfg.Limiter
+		limiter.SetLoginsQueue(true)
+		var err error
+		var ticket *admission.Ticket
+		for range 100 { // no commit ends
+			ticket = limiter.NewTicket(nil)
+			if err = r.Explain(ticket, ticket.Acquire(t.Context(), []base.NodeID{2}, 7)); err != nil {
+				break
+			}
+			ticket.NoteCommit([]admission.Share{{Node: 2, Range: 7, Took: admission.CreditLife}})
+		}
+		if !errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrShorthanded) || !strings.Contains(err.Error(), "range 7 is busy") {
+			t.Errorf("the refusal is %v", err)
 		}
 	})
 }

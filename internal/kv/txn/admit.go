@@ -62,7 +62,7 @@ func (t ticket) explain(err error) error {
 	if errors.Is(err, admission.ErrRefused) || errors.Is(err, kv.ErrOverloaded) {
 		t.c.overloaded.Add(1)
 	}
-	return route.Overloaded(err)
+	return t.c.cfg.Router.Explain(t.Ticket, err)
 }
 
 func (t ticket) End(err error) {
