@@ -43,9 +43,10 @@ func (b *budget) take(now time.Duration) bool {
 	return true
 }
 
-// affordsQuickRefusal counts one, unless the gateway has no CPU for it. The caller holds the mutex.
+// affordsQuickRefusal counts one, unless the gateway has no CPU for it. A full node is held at about TargetDelay, so it
+// must be well below that. The caller holds the mutex.
 func (g *Limiter) affordsQuickRefusal(now time.Duration) bool {
-	return g.delay < TargetDelay && len(g.own.waiting) == 0 && g.quick.take(now)
+	return g.delay < TargetDelay/2 && len(g.own.waiting) == 0 && g.quick.take(now)
 }
 
 // trimQueue follows a ticket's joining a queue. If that is long and does not move, one of its youngest is refused.

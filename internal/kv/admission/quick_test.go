@@ -40,7 +40,7 @@ func TestQuickRefusalsTakeABoundedShareOfTheGateway(t *testing.T) {
 		cores float64
 		delay time.Duration
 		want  int64
-	}{"one core": {1, 0, 300}, "two cores": {2, 0, 600}, "a gateway that is short itself": {2, 2 * TargetDelay, 0}} {
+	}{"one core": {1, 0, 300}, "two cores": {2, 0, 600}, "a gateway that is short itself": {2, TargetDelay * 3 / 4, 0}} {
 		inBubble(t, func(t *testing.T, h host.Host) {
 			g := NewLimiter(1, h)
 			var clients sync.WaitGroup

@@ -90,7 +90,9 @@ func (t *Ticket) noteAtRange(s Share, node *account, now time.Duration) {
 	if len(g.short) == 0 && s.Took < strainingLag {
 		return
 	}
-	lag := node.shards.of(s.Range).quickest() - node.shards.typical(now)
+	// When all nodes are short, the busiest shard is the slowest without being full. The gateway then has queues too, and
+	// leaves out as much as a commit waits in those, so that the account gets its share of what the grants allow.
+	lag := node.shards.of(s.Range).quickest() - node.shards.typical(now) - 2*QueuesOfACommit*g.delay
 	a := g.short[RangeScope(s.Range)]
 	if lag >= strainingLag {
 		a = g.open(RangeScope(s.Range), now)

@@ -18,16 +18,23 @@ const (
 )
 
 // payBesideARange has 200 clients commit in one range without pause, and one client in each of seven others of the same
-// node, for 10 s. answerAt returns when a commit that reaches a range now is answered. The result is the commits in the
-// busy range, how long the last of them took, and how many transactions had to wait for credits.
-func payBesideARange(answerAt func(id base.RangeID, now time.Duration) time.Duration) (commits int, last time.Duration, waits int64) {
+// node, for 10 s. delay is that of the gateway's own queues, and answerAt returns when a commit that reaches a range now
+// is answered. The result is the commits in the busy range,
+// how long the last of them took, and how many transactions had to wait for credits.
+func payBesideARange(
+	delay time.Duration, answerAt func(id base.RangeID, now time.Duration) time.Duration,
+) (commits int, last time.Duration, waits int64) {
 	const end = 10 * time.Second
 	w := world.New(1)
 	defer w.Close()
 	h := w.Start(1, 0)
 	ctx := context.Background()
 	g := admission.NewLimiter(1, h)
-	host.Every(ctx, h, admission.ObserveEvery, func() { g.TakeGrant(leaseholder, 1000) })
+	var own admission.Grantor
+	host.Every(ctx, h, admission.ObserveEvery, func() {
+		g.TakeGrant(leaseholder, 1000)
+		own.Observe(w.Now(), delay, g, admission.Others{})
+	})
 	client := func(id base.RangeID) {
 		ticket := g.NewTicket(nil)
 		for _ = host.Sleep(ctx, h, time.Duration(h.Random()%uint64(time.Second))); w.Now() < end; ticket.End(true) {
@@ -54,7 +61,7 @@ func payBesideARange(answerAt func(id base.RangeID, now time.Duration) time.Dura
 func TestAFullShardIsKeptBusyWithAShortQueue(t *testing.T) {
 	const perSecond = 200
 	var freeAt time.Duration
-	commits, last, _ := payBesideARange(func(id base.RangeID, now time.Duration) time.Duration {
+	commits, last, _ := payBesideARange(0, func(id base.RangeID, now time.Duration) time.Duration {
 		if id != busyRange {
 			return now
 		}
@@ -77,8 +84,20 @@ func TestWaitsThatAreNoOverloadNarrowNoRange(t *testing.T) {
 			return now.Truncate(turn) + turn
 		},
 	} {
-		if _, _, waits := payBesideARange(answerAt); waits != 0 {
+		if _, _, waits := payBesideARange(0, answerAt); waits != 0 {
 			t.Errorf("with %s, %d transactions waited for credits", cause, waits)
 		}
+	}
+}
+
+func TestWhileAllNodesAreShortTheBusiestRangeIsNotSingledOut(t *testing.T) {
+	_, _, waits := payBesideARange(admission.TargetDelay*9/10, func(id base.RangeID, now time.Duration) time.Duration {
+		if id == busyRange {
+			return now + 400*time.Millisecond
+		}
+		return now + 150*time.Millisecond
+	})
+	if waits != 0 {
+		t.Errorf("%d transactions waited for credits", waits)
 	}
 }
