@@ -27,7 +27,7 @@ network tunnels use about a third. [journal/results](results/2027-01-01.md) has 
 | Keys are looked up first while repeats are common | `kv/txn/repeats.go` | Replicating a repeat |
 | A live gateway's transactions are recovered eight at a time | `kv/txn/recover.go` | A dozen more requests for each slow commit |
 | A commit whose client has hung up is finished | `kv/txn/commit.go` | Aborting what the client is about to resend |
-| Overloaded gateways even out their rates | `kv/admission/fairness.go` | A slow region's cores going to following the others |
+| Overloaded gateways even out their rates | [since deleted](busy-ranges.md#what-was-deleted) | A slow region's cores going to following the others |
 
 **Why a window and not a rate.** A rate must match the capacity to within a few percent, or the queue either empties or
 grows without bound. A window between one and three times the product of capacity and round trip keeps a node busy with

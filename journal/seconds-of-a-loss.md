@@ -100,7 +100,7 @@ Twice the peak for ten seconds, without the change, gave 53 and 67% in the worst
 We take the shared disk for the cause, but the logs were gone. The simulator shows the same with syncs of 200 ms: 418 commits a second of 800 offered, at a third of the CPU, and a growing backlog.
 A sync takes as long for few commits as for many, so the smaller windows gained nothing.
 
-**The choice** (`server/core/slowdisks.go`). If the smallest window has not shortened the waits for disks and replication within half a second, on idle cores, those waits count a quarter until they are short again.
+**The choice,** which has [since been replaced](busy-ranges.md#what-was-deleted). If the smallest window has not shortened the waits for disks and replication within half a second, on idle cores, those waits count a quarter until they are short again.
 The same simulation then commits all 800, with a p99 of 0.7 to 1.5 s. It was not run on real nodes. Syncs of over about half a second still leave the windows at their smallest. A disk that is slow because it is full of work now gets queues that are up to four times as long.
 
 **A client without CPU cannot be helped.** With the generator on the nodes' own eight cores, a loss at 2,500 transfers a second never ended. The generator took 100 to 360 ms to answer an invitation, and spent its time on 5,000 dials

@@ -1,11 +1,15 @@
 # LA4, K59. One account's backlog takes a whole pool
 
-**Status:** open.
+**Status:** fixed. It has not been shown at full size.
 
 **Who found it.** An independent test of the system at its limits.
 
 **How it showed.** A merchant was offered twice its peak for 12 s. Other accounts' transfers waited up to 16 s for a connection of the shared pool, and 0.4 s on a pool of their own.
 
-**Cause.** `kv/admission` holds each refusal for 0.7 s, so that retries stay cheap, and the connection is taken meanwhile. With prompt refusals the others waited under a second, but the refusals used nearly all of the gateways' CPU. [The design](../../busy-accounts.md) has the planned fix.
+**Cause.** `kv/admission` held each refusal for 0.7 s, so that retries stayed cheap, and the connection was taken meanwhile. And the late commits of one range cut the calls to its whole node, where the merchant's retries were always the oldest.
 
-**Test.** `TestARefusalForABusyRowFreesItsConnectionSoon` is expected to fail.
+**Fix.** A range or a row that is short has an account of its own, and a queue that does not move refuses all but its oldest 32 at once. [Busy ranges](../../busy-ranges.md) has the measurements.
+
+**Cost.** A backlog's refusals take up to a fifth of a gateway's CPU, and clients see several times as many of them.
+
+**Test.** `TestABusyAccountHoldsUpNoOtherPaymentAndKeepsItsRate` in `sim`, and `quick_test.go` and `ranges_test.go` in `kv/admission`.
