@@ -19,7 +19,7 @@ fall away between 12 runs and 20. This benchmark shows no gain from that. To get
 
 ## Where the shards' time goes
 
-These are µs for a transfer and its read, from the profiles of all 50 nodes of the eighth cluster at 75,000 a second. It was two minutes into its load. The shards took 335 of about 1,000, and flushes and merges 66.
+These are µs for a transfer and its read, from the profiles of all 50 nodes of the eighth cluster at 75,000 a second. It was under two minutes into its load. The shards took 335 of about 1,000, and flushes and merges 66.
 
 | Work | µs |
 | --- | --- |
