@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,7 +16,7 @@ const (
 	// transaction is just not seen whole.
 	maxBatchRequests = 4096
 	maxBatchBytes    = 1 << 20
-	// A spare batch keeps no more than a few transfers need.
+	// A connection keeps between batches no more than a few transfers need.
 	keptRequests = 64
 	keptParams   = 256
 )
@@ -31,8 +30,7 @@ type batch struct {
 	formats  []int16
 }
 
-// spareBatches are those that have been answered. The last is still in the processor's cache, as a connection's own would
-// not be, and an idle connection has none for the collector to scan.
+// spareBatches are those of connections that have ended, so that a short connection need not grow its own.
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) full() bool { return len(b.requests) >= maxBatchRequests || b.size >= maxBatchBytes }
@@ -54,17 +52,7 @@ func emptied[T any](s []T, keep int) []T {
 
 // add appends one message. Its parameters point into body.
 func (b *batch) add(kind byte, body []byte) error {
-	b.requests = append(b.requests, frontend.Request{})
-	if err := b.decode(&b.requests[len(b.requests)-1], kind, body); err != nil {
-		b.requests = slices.Delete(b.requests, len(b.requests)-1, len(b.requests))
-		return err
-	}
-	b.size += len(body)
-	return nil
-}
-
-// decode fills an empty request in place, since it is large.
-func (b *batch) decode(r *frontend.Request, kind byte, body []byte) error {
+	var r frontend.Request
 	f := fields{rest: body}
 	switch kind {
 	case 'Q':
@@ -80,9 +68,9 @@ func (b *batch) decode(r *frontend.Request, kind byte, body []byte) error {
 	case 'E':
 		r.Kind, r.Portal, r.MaxRows = frontend.Execute, nameOf(f.cstring()), max(f.int32(), 0)
 	case 'D':
-		readTarget(r, &f, frontend.DescribeStatement, frontend.DescribePortal)
+		r = b.readTarget(&f, frontend.DescribeStatement, frontend.DescribePortal)
 	case 'C':
-		readTarget(r, &f, frontend.CloseStatement, frontend.ClosePortal)
+		r = b.readTarget(&f, frontend.CloseStatement, frontend.ClosePortal)
 	case 'S':
 		r.Kind = frontend.Sync
 	case 'F':
@@ -93,18 +81,20 @@ func (b *batch) decode(r *frontend.Request, kind byte, body []byte) error {
 	if f.short || len(f.rest) > 0 {
 		return protocolViolation("invalid format of a message of type %q", kind)
 	}
+	b.requests = append(b.requests, r)
+	b.size += len(body)
 	return nil
 }
 
-func readTarget(r *frontend.Request, f *fields, ifStatement, ifPortal frontend.RequestKind) {
+func (b *batch) readTarget(f *fields, ifStatement, ifPortal frontend.RequestKind) frontend.Request {
 	switch string(f.take(1)) {
 	case "S":
-		r.Kind, r.Statement = ifStatement, nameOf(f.cstring())
+		return frontend.Request{Kind: ifStatement, Statement: nameOf(f.cstring())}
 	case "P":
-		r.Kind, r.Portal = ifPortal, nameOf(f.cstring())
-	default:
-		f.short = true
+		return frontend.Request{Kind: ifPortal, Portal: nameOf(f.cstring())}
 	}
+	f.short = true
+	return frontend.Request{}
 }
 
 func (b *batch) readFormats(f *fields) []int16 {

@@ -26,7 +26,7 @@ type conn struct {
 	output
 	memory       fixedMemory
 	in           input
-	batch        *batch // nil while it waits for the first bytes of one
+	batch        batch
 	acks         ackDelays
 	server       *Server
 	socket       net.Conn        // beneath TLS
@@ -163,6 +163,11 @@ func (c *conn) converse() error {
 	c.in.mayGrow = c.countInput
 	c.session.OnListen(c.startListening)
 	c.session.OnTransactionEnd(func() { c.final = c.Buffered() })
+	c.batch = *spareBatches.Get().(*batch)
+	defer func() {
+		c.batch.reset()
+		spareBatches.Put(new(c.batch))
+	}()
 	for {
 		atRest := !c.session.InTransaction()
 		if atRest && c.server.draining.Load() {
@@ -213,7 +218,6 @@ func (c *conn) gather(idleLimit time.Duration) (last bool, err error) {
 	if _, err := c.awaitMessage(idleLimit); err != nil {
 		return false, err
 	}
-	c.batch = spareBatches.Get().(*batch)
 	c.warmForBatch()
 	for !c.batch.full() {
 		kind, err := c.awaitMessage(idleLimit)
@@ -250,24 +254,13 @@ func (c *conn) gather(idleLimit time.Duration) (last bool, err error) {
 // countInput counts the batch against the node's memory, together with a message that is on its way.
 func (c *conn) countInput(message int) error {
 	const copies = 2 // as it was read, and as strings
-	if c.batch != nil {
-		message += c.batch.size
-	}
-	return c.session.Reading(copies * message)
+	return c.session.Reading(copies * (c.batch.size + message))
 }
 
 var processStart = time.Now()
 
-// endBatch gives up the memory of the requests.
-func (c *conn) endBatch() {
-	c.batch.reset()
-	spareBatches.Put(c.batch)
-	c.batch = nil
-}
-
 func (c *conn) run() error {
 	if len(c.batch.requests) == 0 {
-		c.endBatch()
 		return nil
 	}
 	c.writing.Lock()
@@ -276,7 +269,7 @@ func (c *conn) run() error {
 	c.progress.Add(1)
 	err := c.session.Run(c.ctx, c.batch.requests)
 	c.progress.Add(1)
-	c.endBatch()
+	c.batch.reset()
 	c.in.unpin()
 	if err != nil {
 		return err

@@ -63,16 +63,19 @@ func (c *conn) warmForBatch() {
 		c.memory.objects.Fetch()
 	}
 	requests := c.in.unread()/usualRequestBytes + 2
-	prefetch.Slice(c.buf[:cap(c.buf)])
+	c.warmBatch(requests)
 	prefetch.FreeStack()
 	c.session.Warm(requests)
 }
 
 // warmAfterWait comes when a batch wakes from a trip, and its fixed memory has been asked for.
 func (c *conn) warmAfterWait() {
+	c.warmBatch(len(c.batch.requests))
+}
+
+func (c *conn) warmBatch(requests int) {
 	prefetch.Slice(c.buf[:cap(c.buf)])
-	if b := c.batch; b != nil { // it is nil while the session closes
-		prefetch.RoomFor(b.requests, len(b.requests))
-		prefetch.RoomFor(b.params, len(b.params))
-	}
+	prefetch.RoomFor(c.batch.requests, requests)
+	prefetch.RoomFor(c.batch.params, requests)
+	prefetch.RoomFor(c.batch.formats, 2*requests)
 }

@@ -26,11 +26,3 @@ func TestAStatementTimeoutAllocatesLittle(t *testing.T) {
 		t.Errorf("%v allocations", got)
 	}
 }
-
-// Thousands of idle sessions would each keep 2 KB that every collection scans.
-func TestAnIdleSessionKeepsNoSteps(t *testing.T) {
-	c, _ := open(t, "SELECT 1; SELECT 2")
-	if kept := cap(c.batch.steps); kept != 0 {
-		t.Errorf("it has room for %d steps", kept)
-	}
-}

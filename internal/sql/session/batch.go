@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"regionfast/internal/kv"
@@ -27,7 +26,6 @@ type batch struct {
 	onTransactionEnd func()
 	timer            statementTimer
 	steps            []step
-	borrowed         *[]step // from spareSteps, or nil between batches
 	batchProgress
 }
 
@@ -161,28 +159,17 @@ func (b *batch) run(ctx context.Context, requests []frontend.Request) error {
 	s.presence.viewer.ForgetLocks()
 	s.presence.reportTracked()
 	s.presence.meterBatch(ctx, arrived)
-	b.returnSteps()
+	clear(b.steps)
+	b.steps = b.steps[:0]
+	if cap(b.steps) > 256 {
+		b.steps = nil
+	}
 	s.memory.endBatch()
 	return b.lost
 }
 
-// spareSteps has empty lists. The last to be returned is still in the processor's cache, as a session's own would not be.
-var spareSteps = sync.Pool{New: func() any { return new([]step) }}
-
-func (b *batch) returnSteps() {
-	const keptSteps = 256
-	if cap(b.steps) <= keptSteps {
-		clear(b.steps)
-		*b.borrowed = b.steps[:0]
-		spareSteps.Put(b.borrowed)
-	}
-	b.steps = nil
-	b.borrowed = nil
-}
-
 func (b *batch) divide(requests []frontend.Request) []step {
-	b.borrowed = spareSteps.Get().(*[]step)
-	b.steps = slices.Grow(*b.borrowed, len(requests)+2) // a Sync is two steps
+	b.steps = slices.Grow(b.steps[:0], len(requests)+2) // a Sync is two steps
 	b.encoding = b.s.settings.current.Encoding
 	for i := range requests {
 		r := &requests[i]

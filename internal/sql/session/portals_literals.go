@@ -31,7 +31,7 @@ func (b *batch) querySteps(r *frontend.Request) {
 		if len(b.steps) == first+len(templates) {
 			return
 		}
-		b.steps = slices.Delete(b.steps, first, len(b.steps))
+		b.steps = b.steps[:first]
 	}
 	statements, err := s.memory.parse(r.SQL)
 	for _, st := range statements {

@@ -21,6 +21,7 @@ func (s *Session) Warm(requests int) {
 	for _, p := range s.portals.recent.statements {
 		prefetch.Value(p)
 	}
+	prefetch.RoomFor(s.batch.steps, requests+1)
 	prefetch.RoomFor(s.runner.names, requests/2)
 	prefetch.Room(s.portals.portal.formats)
 	prefetch.Room(s.out.fields)
