@@ -125,6 +125,7 @@ These twenty entries explain most of the design, in this order.
 - [Dividing `kv/txn` by who owns the state](dividing-the-transaction.md)
 - [What a call costs at the gateway](cost-of-the-gateway.md)
 - [The gateway's cost is cold code and cold memory](cold-gateway.md)
+- [A third look at the cost of a client's connection](gateway-third-look.md)
 - [Dividing `sql.Session` by who owns the state](dividing-the-session.md)
 - [The faults of the first outside test, and the tests that guard them](outside-test-faults.md)
 - [Where a failover's seconds go](failover.md)
