@@ -69,6 +69,7 @@ These twenty entries explain most of the design, in this order.
 - [Joint locks: a member is refused once](joint-locks.md)
 - [One busy or locked account should hold up only its own payments](busy-accounts.md), a design that is partly built
 - [A busy range is held back by itself, and its backlog waits at its clients](busy-ranges.md)
+- [One deadline, and no whole transaction left in a queue](one-deadline.md)
 - [What a statement sees under a lock](reads-under-a-lock.md)
 - [A sequence has one holder, and the holder decides](sequences-by-region.md)
 - [Hot rows that have nothing to do with each other commit apart](independent-groups.md)

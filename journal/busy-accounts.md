@@ -7,8 +7,8 @@ This page is a design, and **most of it is only planned**. Paths are under `inte
 | 1. Throttle what is short. | Planned. One trial, in the simulator. | LA1, LA2, the rest of PA2, K59 |
 | 2. A refusal is quick and cheap. | Planned. The same trial, without the bound on CPU. | LA4, K59 |
 | 3. All gateways agree on the executor. | **Built:** one executor, detours, probation. Planned: keeping a successor, and long statements. | PA1, PA2's two executors and EA2 are fixed. LA6 is open. |
-| 4. A whole transaction is never stranded in a queue for locks. | **Built:** shipping again, and turns. Planned: the remaining ways into the queue. | PA3, PA4 and LA3 are fixed. HA2, K71 and K77 are not. |
-| 5. One deadline bounds all waits. | Planned. Nothing has been tried. | K71 |
+| 4. A whole transaction is never stranded in a queue for locks. | **Built:** shipping again, turns, and [leaving any queue](one-deadline.md). | PA3, PA4 and LA3 are fixed. HA2 and K71 are much rarer, but open. K77 is open. |
+| 5. One deadline bounds all waits. | **[Built](one-deadline.md).** Wound-wait was tried, and not kept. | LC1 is fixed. |
 | 6. A healthy node ends no connection. | **Built** before this page: `balance_load` is off by default. Planned: deleting it, and one function. | K81 |
 
 The built steps replace rules, but delete no mechanism. All the deletions are in the planned steps.
@@ -131,28 +131,15 @@ Our guess is that a recall on several rows often wastes its turn, as it lacks th
 
 Counting since the groups' last turn, and not since the recall came, also failed `TestAMemberThatHasQueuedAtItsGatewayHasLessTimeAtTheExecutor`.
 
-**Planned.** These still end in the lock's queue: a sixth deferral, `ErrNoExecutor`, `catalog.ErrUnfinished`, and a member that is blamed or slow too often (`maxBlames`, `maxOverruns`, `maxSlowRuns`).
-Under rule 5, the first two are deferred until the deadline, and `maxDeferrals` goes. The rest must take locks, and wound-wait is for them.
-Deferred payments poll a closed turnstile, which took about 1,300 shipments a second for 300 payments a second. They should wait for it as they do for a gate (`gateWait`).
+**Built: leaving any queue.** See [its own page](one-deadline.md).
 
-The tests are `TestGroupsAndSingleLockersTakeTurns`, and those in `sql/session/runner_ship_again_test.go`. **Shipping again has no simulated test,** since the simulator runs nothing of `sql`. Its own client would have to call `Policy.Defer`.
+**Planned.** Deferred payments poll a closed turnstile, which took about 1,300 shipments a second for 300 payments a second. They should wait for it as they do for a gate (`gateWait`).
 
-## Rule 5. One deadline (planned)
+The tests are `TestGroupsAndSingleLockersTakeTurns`, and those in `sim/stranded_test.go` and `sql/session/runner_ship_again_test.go`.
 
-`kv.Queueing.Spent` is not a clock, so a transaction can wait 45 s. A lost run counts for at most 10 s, the first 10 s of outages are free, and the executor counts only after eight moves.
+## Rule 5. One deadline
 
-- `kv.Queueing` gets a `Deadline` on the host's clock, 20 s after the transaction arrives, in place of `Spent`. `runner.runOneShot` sets it, and it is in the context of every wait: admission, locks, shipments and pauses.
-- It ends in `53000`, or in `40003` once prepares are out. `Queueing.Excuse(d)` alone moves it, for a lock that an idle client holds, and for a migration or a gate.
-- `shipment.spent` and `receipt.spent` carry 20 s less the time left. That is what older builds take them for, so no version is needed.
-- An interactive transaction has a deadline for each statement.
-
-It replaces the counting in `kv/queueing.go` (`NoteSilence`), `kv/txn/queueing.go`, `kv/txn/txn.go`, `kv/run/policy.go` (`LongestLostRun`, `MaxRetryTime`), `kv/group/member.go` (`hasQueuedTooLong`), `sql/session/draws.go` and `runner_ship.go`.
-The forecast that refuses a newcomer to a long queue stays, and compares with the deadline.
-
-**Wound-wait** is to make the deadline rare. A `Lock` gets a flag that says its transaction is whole, behind the cluster's version. An older waiter has the leaseholder revoke the lock of a younger whole holder that has not prepared, through `locks.Table.Revoke`.
-The loser's prepare finds its lock lost, and it runs again with its age, or is shipped. Its client has seen nothing. Interactive holders are never wounded.
-
-**Test.** `crowdWaits` with a limit of 21 s and a storm of faults, and with 10 s for its whole transactions. Assert in `Policy.Next` that no run begins after the deadline.
+**Built,** as `kv.Deadline`. [Its own page](one-deadline.md) says where that differs from the design, and why wound-wait was not kept.
 
 ## Rule 6. A healthy node ends no connection (partly built)
 
@@ -170,8 +157,8 @@ Whether a node should have clients is now decided in `Core.ClientsShouldLeave`, 
 | `fairness.go`, and the rates that it gossips, which stay on the wire as zeros | Nothing. It misses its target, and is off in a loss. |
 | The two discounts, `server/core/slowdisks.go` and the halving in `steeringDelay` | Subtracting the quickest recent sync |
 | Six tests of crowding, and `LoginsQueue` as a seventh | One test |
-| Nine places that count time spent, and `maxDeferrals` | One deadline |
-| `keepsGroupsOut`, `Insist`, `FailForRecall`, and a recall's growing waits | Wound-wait, if it wins |
+| Nine places that count time spent | One deadline. `maxDeferrals` [stays](one-deadline.md). |
+| `keepsGroupsOut`, `Insist`, `FailForRecall`, and a recall's growing waits | Nothing. Wound-wait did not win, so they stay. |
 | Shedding | Nothing, if it gains nothing |
 | Five deciders on clients | One method |
 

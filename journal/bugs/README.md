@@ -39,7 +39,8 @@ These were found in 94960018, and are listed worst first. The page of a bug that
 - [RA3. A DROP makes a returning node fetch the range before it](94960018/ra3-drop-makes-a-node-fetch-a-range.md) (open)
 - [IB1. `FOR KEY SHARE` failed because a payment had changed a balance](94960018/ib1-key-share-fails-beside-payments.md) (partly fixed)
 - [IB2: a statement did not hold the unique key that it freed](94960018/ib2-freed-unique-key-is-not-held.md) (partly fixed)
-- [LC1. A whole transaction waits twice its `lock_timeout` behind `LOCK TABLE`](94960018/lc1-lock-timeout-is-waited-twice.md) (open)
+- [LC1. A whole transaction waits twice its `lock_timeout` behind `LOCK TABLE`](94960018/lc1-lock-timeout-is-waited-twice.md)
+- [K71. Among 150 payers, one attempt in seven takes over 10 s](94960018/k71-payments-lock-whole-tables.md) (partly fixed)
 - [A query of many wide rows through an index is refused](94960018/new-wide-look-ups.md) (open)
 - [K39: any role could delay a REVOKE by six seconds](94960018/k39-any-role-delays-a-revoke.md) (partly fixed)
 
