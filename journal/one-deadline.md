@@ -25,6 +25,7 @@ So the deadline is no bound on the wall clock. Migrations, slow holders and a fa
 ## The ways out of a queue
 
 - A whole transaction that a moving queue has kept for 1.5 s is shipped again (`kv.ErrStranded`), and is not returned for an exact commit. It stays if it has done 2 s of work, or has twice been sent back for good.
+  It also stays under a timeout that its next run would start afresh. At first it did not, and an independent test got `57014` after 7.4 s under a `statement_timeout` of 2.5 s.
   That one rule covers a sixth deferral, `ErrNoExecutor`, an unfinished migration, a returned transaction, and a member that was blamed or slow.
 - A member keeps its locks when its group is refused for a row that it does not use. A member that has had locks is not returned.
 - A sharer is sent back only if its queue has stood for a second.
@@ -70,6 +71,7 @@ No variant is outside the range of the built code, so none is kept. Few whole tr
 
 ## What stands in the way
 
-- A member that needs two rows, both of which interactive clients keep locked, queues for them in turn. Those clients wait for each other in chains. The model above is too mild to show that, so its fourth row deserves a trial on quiet cores.
+- A member that needs two rows, both of which interactive clients keep locked, queues for them in turn. Those clients wait for each other in chains. The model above is too mild to show that, but `TestAWholeTransferDoesNotWait10sBehindChainsOfInteractiveOnes` does.
+  In six seeds of that, 6 to 13 of some 220 transfers took over 10 s. With the fourth variant it was 2 to 13, and with twice its patience 1 to 16.
 - In HA2's load, most groups of over 200 members are refused, for a row that an unshipped transaction has written. Many of those rows are a member's own new key. We guess that a replica has shown it the write of its gateway's lost run.
 - K77 is untouched. Interactive transactions that deadlock still pause their rows, and a gate still stays closed for 4 s.

@@ -13,9 +13,9 @@ type Queueing struct {
 	// CanShip, if not nil, reports whether the caller would ship the transaction to the executor of hot rows. If so, a
 	// long queue ends the run with ErrLongQueue.
 	CanShip func() bool
-	// MayRejoin says that the caller would ship the transaction, even if that has been sent back before. A queue that
-	// moves, and still keeps it for seconds, then ends the run with ErrStranded.
-	MayRejoin bool
+	// MayRejoin, if not nil, reports whether the caller would ship the transaction, even if that has been sent back before.
+	// If so, a queue that moves, and still keeps it for seconds, ends the run with ErrStranded.
+	MayRejoin func() bool
 	// OneShot says that the transaction never waits for its client. While it takes locks, it is no idle holder.
 	OneShot bool
 	// Polled says that the client is rolling this run back, and keeps a mark that it has taken under its locks.
@@ -44,7 +44,7 @@ func (q *Queueing) Bound() *Deadline {
 
 // Reset readies it for the client's next transaction.
 func (q *Queueing) Reset() {
-	*q = Queueing{CanShip: q.CanShip, Deadline: Deadline{Now: q.Deadline.Now}}
+	*q = Queueing{CanShip: q.CanShip, MayRejoin: q.MayRejoin, Deadline: Deadline{Now: q.Deadline.Now}}
 }
 
 // ErrLongQueue ends a run that had better be shipped than queue for a lock. It never reaches a client.

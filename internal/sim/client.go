@@ -141,6 +141,7 @@ func (s *session) runUntilSettled(o *order) (err error) {
 	ships := o.ships && policy.Mode == kvrun.Speculative
 	if o.limited {
 		s.queueing = &kv.Queueing{CanShip: func() bool { return ships && !policy.Shipped }, OneShot: o.whole}
+		s.queueing.MayRejoin = func() bool { return ships && policy.MayRejoin() }
 		s.queueing.Deadline.Now = s.process.Now
 	}
 	s.begin()
@@ -165,9 +166,6 @@ func (s *session) runUntilSettled(o *order) (err error) {
 			} else if errors.Is(err, errDeferred) {
 				_ = host.Sleep(s.ctx, s.process, policy.Defer(kvrun.Speculative)) // the next run notices a cancellation
 			}
-		}
-		if o.limited {
-			s.queueing.MayRejoin = ships && policy.MayRejoin()
 		}
 		s.exactness = policy.Exactness()
 		failure := s.runIn(o, policy.Mode, next)

@@ -102,7 +102,7 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 	case t.c.heat.LongQueues.IsRecent(now) && t.canShip():
 		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
 		return kv.ErrLongQueue
-	case t.options.Queueing.MayRejoin && deadline.Left() > 0 && deadline.Work() < cheapToRedo:
+	case t.mayRejoin(deadline):
 		if moved && now-w.sentAt > strandedAfter {
 			return kv.ErrStranded
 		}
@@ -141,6 +141,11 @@ func (t *Txn) canShip() bool {
 	}
 	queueing := t.options.Queueing
 	return queueing != nil && !queueing.Unbounded && queueing.CanShip != nil && queueing.CanShip()
+}
+
+func (t *Txn) mayRejoin(deadline *kv.Deadline) bool {
+	may := t.options.Queueing.MayRejoin
+	return may != nil && deadline.Left() > 0 && deadline.Work() < cheapToRedo && may()
 }
 
 // avoidLongQueues fails if the transaction can be shipped, and is about to use a row whose lock has a long queue. So it does

@@ -72,6 +72,7 @@ func (r *runner) init(s *Session) {
 	s.pin.Client = r
 	r.boundStart = r.startSpeculating
 	r.queueing.CanShip = r.canShip
+	r.queueing.MayRejoin = r.mayRejoin
 	r.queueing.Deadline.Now = uptime
 	r.ticket = s.engine.config.DB.NewTicket(r.fingerprint)
 }

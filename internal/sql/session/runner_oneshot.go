@@ -96,7 +96,6 @@ func (r *runner) runOneShot(steps []step, found shape) (err error) {
 			a.lockingSince = time.Now()
 		}
 		r.queueing.Deadline.BeginRun()
-		r.queueing.MayRejoin = r.mayRejoin()
 		err := s.batch.runSteps(steps)
 		if err == nil {
 			r.recycle()

@@ -114,10 +114,12 @@ func (r *runner) shouldShip() bool {
 // mayShip reports whether the running transaction is of a kind that is shipped, and has not been yet.
 func (r *runner) mayShip() bool { return !r.attempt.policy.Shipped && r.isShippable() }
 
-// mayRejoin is kv.Queueing.MayRejoin.
+// mayRejoin is kv.Queueing.MayRejoin. A transaction stays in its queue under a timeout that its next run would start afresh.
 func (r *runner) mayRejoin() bool {
 	a := &r.attempt
-	return a.portable && !a.final && a.policy.MayRejoin() && r.isShippable()
+	current := &r.s.settings.current
+	isTimed := current.LockTimeout > 0 || current.StatementTimeout > 0 && a.deadline.IsZero()
+	return !isTimed && a.portable && !a.final && a.policy.MayRejoin() && r.isShippable()
 }
 
 func (r *runner) isShippable() bool {

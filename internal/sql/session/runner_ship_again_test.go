@@ -115,3 +115,50 @@ func TestAMemberThatMeetsALockedTableIsDeferredIfItCanWait(t *testing.T) {
 		}
 	}
 }
+
+// rejoinWatcher is a database that notes, whenever a client's transaction asks for rows, whether it may leave a queue.
+type rejoinWatcher struct {
+	kv.DB
+	mayRejoin *bool
+}
+
+type watchedTxn struct {
+	kv.FullTxn
+	note func()
+}
+
+func (db rejoinWatcher) Begin(options kv.Options) kv.FullTxn {
+	if options.Queueing == nil {
+		return db.DB.Begin(options)
+	}
+	return watchedTxn{db.DB.Begin(options), func() { *db.mayRejoin = options.Queueing.MayRejoin() }}
+}
+
+func (t watchedTxn) Do(ctx context.Context, ops []kv.Op) error {
+	t.note()
+	return t.FullTxn.Do(ctx, ops)
+}
+
+func TestATransactionLeavesNoQueueUnderATimeoutThatWouldStartAfresh(t *testing.T) {
+	const pay = "UPDATE t SET v = v * v WHERE id = 1"
+	for _, test := range []struct {
+		setting, sql string
+		want         bool
+	}{
+		{"statement_timeout = 0", pay + "; " + pay, true},
+		{"statement_timeout = '1h'", pay, true},
+		{"statement_timeout = '1h'", pay + "; " + pay, false},
+		{"lock_timeout = '1h'", pay, false},
+		{"lock_timeout = 0", "BEGIN; SET LOCAL lock_timeout = '1h'; " + pay + "; COMMIT", false},
+	} {
+		c, _ := open(t, threeRows)
+		c.must("SET " + test.setting)
+		mayRejoin := !test.want
+		c.engine.config.Groups = new(absentExecutor)
+		c.engine.config.DB = rejoinWatcher{c.engine.config.DB, &mayRejoin}
+		c.must(test.sql)
+		if mayRejoin != test.want {
+			t.Errorf("with %s, that %s may leave a queue is %v", test.setting, test.sql, mayRejoin)
+		}
+	}
+}

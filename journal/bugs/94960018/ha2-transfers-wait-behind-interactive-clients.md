@@ -15,4 +15,4 @@
 
 **Fix.** [One deadline](../../one-deadline.md) has the fixes of the first three, and what was tried for the fourth.
 
-**Test.** `sim/stranded_test.go`. None in the project shows the fourth cause: a model of it in the simulator had no wait over 5.1 s.
+**Test.** `sim/stranded_test.go`. For the fourth cause, `TestAWholeTransferDoesNotWait10sBehindChainsOfInteractiveOnes` is expected to fail.
