@@ -93,3 +93,9 @@ So an ordinary role pays one trip for each statement that shows it stored rows. 
 ## Tests
 
 `sim/farattesters_test.go` stops the gateway with its region, and with its far witness. In half of the runs the gateway then dies, so that a recovery settles the commit. Five planted bugs each take one rule out.
+One of them at first went unnoticed. The test compared the payment with a commit from 200 ms earlier, and a sound leaseholder's closed timestamp lifts a record above that by itself. It now compares with what another region has just seen as past.
+
+## Left for later
+
+- **A draw in an open transaction** waits for a round, draws at `Latest` from when that ended, and waits that out. It could draw at the witnesses' own answers, which would gain as much as an attestation does. The schedule of a sequence reads the clock in several places, and we did not change it.
+- **The check of a unique key** in an ORM's INSERT needs its leaseholder, since a client may have inserted any value. It already travels while the draw is waited out, so we found no trip to take out that would change no answer.
