@@ -57,11 +57,14 @@ These are simulated: the benchmark's ledger on fifteen nodes, at 3,000 transfers
 
 The third run began while some of its ranges were still moving, which its last three columns show. p99 was 157 ms in all four.
 
+One pair of runs had real processes: ten nodes on four cores of a machine with a load of 240, and one client in us-east that updated three rows of different ranges 120 times. The quickest took 101 ms before and 82 after, and the medians were 128 and 112.
+There us-central and eu-west made their ranges too. An answer that has queued looks further behind, so on a busy host those regions also spend the record, until a search is answered promptly.
+
 ## What it costs
 
 - **A fourth record for three transfers in five.** That is about six more messages for the average transfer, and no more frames. Its CPU was not measured.
 - **A commit that is under way when its far witness is lost waits for that range's failover,** and is then made again. Its records keep readers of its rows waiting as long. A commit that holds a prepare waits only for a search.
-  Later commits hold a prepare, as soon as the witness is overdue or an attestation is 300 ms late. No region of the five is attested in us-east while all are up.
+  Later commits hold a prepare, as soon as the witness is overdue or an attestation is 300 ms late.
 - **Empty ranges:** one for each bucket in each region that attests, and the gaps between them.
 
 ## The other options, and wrong guesses
