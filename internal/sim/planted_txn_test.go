@@ -109,6 +109,7 @@ var _ = plant([]plantedBug{
 	{"a statement's own work counts", "ALongStatementHas", "kv/deadline.go", "d.work += d.endStretch()", "d.spent += d.endStretch()"},
 	{"a deferred payment takes locks", "PaymentsThatAreDeferred", "kv/run/policy.go", "if p.deferrals == maxDeferrals {", "if p.rejoins = maxRejoins; true {\nreturn 0\n} else if false {"},
 	{"a stranded payment stays", "PaymentsThatHaveBeenDeferred", "kv/txn/queueing.go", "moved && now-w.sentAt > strandedAfter", "false"},
+	{"a refusal costs all members their locks", "AMemberKeepsItsLocks", "kv/group/refusal.go", "maxKeptLocks = 3", "maxKeptLocks = 0"},
 	{"whole transactions stay in a long queue", "WholeTransactionsLeave", "kv/txn/queueing.go",
 		"reply.Ahead >= longQueue &&", "false &&"},
 	{"additions stay in groups", "WholeTransactionsLeave", "kv/txn/heat/hot.go", "if viewed {", "if true {"},

@@ -60,8 +60,8 @@ func TestAMemberKeepsItsLocksIfItsGroupIsRefusedForAnothersRow(t *testing.T) {
 			return rewriting("b0")(s)
 		}
 		c.send(executor, shipped(rewriting("a0")))
-		innocent := c.send(executor, shipped(slowLater(5*ms), rewriting("a0")))
-		c.send(executor, shipped(slowLater(5*ms), needingMore, rewriting("a0")))
+		innocent := c.send(executor, shipped(slowLater(30*ms), rewriting("a0")))
+		c.send(executor, shipped(slowLater(30*ms), needingMore, rewriting("a0")))
 		c.pass(second)
 		c.send(executor, teller(5*second, "a0"))
 		refused := executor.Stats().RefusedGroups
