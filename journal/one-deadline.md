@@ -69,6 +69,19 @@ We also tried it in the simulator, with 60 clients whose whole transfers lock tw
 
 No variant is outside the range of the built code, so none is kept. Few whole transactions now hold locks, and the holders that matter are interactive, which cannot be wounded.
 
+## Runs on a starved host
+
+The host then had a load average of 200 to 250, and stole up to 55% of the CPU. The finders' other scripts failed there before the changes as well as after them, so these runs show nothing either way.
+They are all the runs, with the longest wait of a payment. **They must be repeated on quiet cores.**
+
+| Script | Before | This page's changes alone | With rows' accounts too |
+| --- | --- | --- | --- |
+| PA3 | 12.9 s | 12.9 s | 58.3 s beside a second cluster; 21.7 s; 16.0 s. No traced attempt took over 8.5 s, so the rest was retries after `53000`. |
+| PA4 | not run | not run | 26.5 s |
+| LA3 | 37.6 s | 97.8 s beside a second cluster | 97.8 s; 97.9 s beside a second cluster; 18.5 s |
+
+500 fresh seeds from 6890001 passed with `-hot-rows`.
+
 ## What stands in the way
 
 - A member that needs two rows, both of which interactive clients keep locked, queues for them in turn. Those clients wait for each other in chains. The model above is too mild to show that, but `TestAWholeTransferDoesNotWait10sBehindChainsOfInteractiveOnes` does.
