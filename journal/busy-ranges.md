@@ -27,8 +27,10 @@ The timeouts that remained were the 32 waiters of a queue, who counted as few an
 | Build | Seeds | The merchant's commits a second | Others' longest wait, s | The same from the third second on |
 | --- | --- | --- | --- | --- |
 | 8a55074f | 1 | 215 | 11.9 | |
-| **As built, aiming at a lag of 120 ms** | 1 to 10 | 271 to 370 | 0.33 to 0.97 | 0.25 to 0.84 |
+| Aiming at a lag of 120 ms, and cutting by at most half in a round | 1 to 10 | 271 to 370 | 0.33 to 0.97 | 0.25 to 0.84 |
 | Aiming at 150 ms | 1 to 10 | 309 to 374 | 0.33 to 1.49 | 0.28 to 1.14, which failed two seeds |
+| At 120 ms again, after other changes to commits | 1 to 10 | 297 to 368 | 0.41 to 2.26 | the same, which failed one seed |
+| **As built: that, cutting by up to four fifths** | 1 to 10 | 305 to 360 | 0.33 to 0.97 | 0.32 to 0.79 |
 
 Before the discounts went, two of the ten seeds had waits of 1.2 and 1.4 s. The lag takes half a second to show, and the shard's queue grows meanwhile. So the test allows the 4 s of a shared pool for the first two seconds.
 
@@ -56,8 +58,10 @@ LA4 needs seven cores, and we had four. So its four gateways shared two.
 | 8a55074f | 1,332 | | 10.7 |
 | With quick refusals, before rows had accounts | 1,461 | 1,942 | 1.5 |
 | With rows' accounts, three runs beside a whole CI | 0, 243 and 366 | under 100 in the third | 70 in the third; the others did not start |
+| The same, three more | 6, 99 and 106 | did not start | |
 
-In the third of those the nodes stood still for seconds, and got 0.03 to 0.5 cores. We did not show that the host was the cause.
+In the third of those the nodes stood still for seconds, and got 0.03 to 0.5 cores. Run one after the other at that load, 8a55074f had a peak of 369 and the new build one of 258.
+So the host explains most of it, and LA4 has yet to be run on the finished code.
 
 Twice the peak of plain transfers for 8 s, with five nodes on three cores, gave no verdict. In its one calm run the new build committed 10,000 a second after a measured peak of 6,100, and was normal 4 s after the load fell.
 Its other run and both of 8a55074f never recovered, while the nodes got about a quarter of a core each.

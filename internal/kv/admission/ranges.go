@@ -20,8 +20,9 @@ const (
 	aimedLag = 120 * time.Millisecond
 	// strainingLag is a sign of overload, and fewestLate of those within ceilingLife of each other begin the limit.
 	strainingLag = 160 * time.Millisecond
-	// steeringGain is the share by which the limit changes at most in one round of commits.
-	steeringGain = 0.5
+	// steeringGain is the share by which the limit grows in a round of commits that have no lag. A round that lags by far
+	// takes deepestCut off it, so that the queue which has grown before the first sign is gone before clients hang up.
+	steeringGain, deepestCut = 0.5, 0.8
 	// quickestOver is the period in which a shard's quickest commit is looked for.
 	quickestOver = 50 * time.Millisecond
 	// A shard's latest answer counts for answerLife. With too few of those to compare, a commit is taken to need
@@ -108,7 +109,8 @@ func (t *Ticket) noteAtRange(s Share, node *account, now time.Duration) {
 		a.inUse++
 		size++
 	}
-	step := steeringGain * min(max(1-lag.Seconds()/aimedLag.Seconds(), -1), 1)
+	step := steeringGain * min(1-lag.Seconds()/aimedLag.Seconds(), 1)
+	step = max(step, -deepestCut)
 	if step < 0 || float64(a.inUse) >= size/2 {
 		size += step
 	}
