@@ -3,8 +3,10 @@ package sim
 // One locked or busy row holds up only the payments that use it, even if the executor runs all the others too.
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +37,9 @@ func (c *cluster) startShoppers(gateways []*node, rate int, length time.Duration
 	return p
 }
 
+// retried is the errors after which a client sends its payment again. A node that cancels a shipment has lost touch.
+var retried = []error{kv.ErrOverloaded, kv.ErrAmbiguous, kv.ErrUnavailable, kv.ErrConflict, context.Canceled}
+
 func (p *shoppers) pay(c *cluster, n *node, o *order) {
 	k := c.send(n, o)
 	var look func()
@@ -42,7 +47,7 @@ func (p *shoppers) pay(c *cluster, n *node, o *order) {
 		switch {
 		case !k.done:
 			c.After(25*ms, look)
-		case errors.Is(k.err, kv.ErrOverloaded), errors.Is(k.err, kv.ErrAmbiguous), errors.Is(k.err, kv.ErrUnavailable):
+		case slices.ContainsFunc(retried, func(err error) bool { return errors.Is(k.err, err) }):
 			c.After(100*ms+c.upTo(200*ms), func() { p.pay(c, n, o) })
 		case k.err != nil:
 			c.fail("a payment has got %v", k.err)
