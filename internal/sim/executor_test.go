@@ -84,3 +84,57 @@ func TestAFlappingExecutorIsPassedOverUntilItIsSteady(t *testing.T) {
 		c.mustRunGroupsOnlyAt(first, func() { c.payFrom(c.nodes, 2*second) })
 	})
 }
+
+// The former executor comes back with replicas that are out of date, and the two would take the row from each other.
+func TestASuccessorKeepsTheJobWhileItHasHotRows(t *testing.T) {
+	slowtest.Skip(t)
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USWest)
+		first := c.in(world.USEast)[0]
+		others := without(c.nodes, first)
+		c.pass(6 * second)
+		c.payFrom(others, second)
+		payments := c.startShoppers(others, 40, 24*second, c.payingHotRow)
+		c.kill(first)
+		c.pass(8 * second)
+		successor := c.shipments[len(c.shipments)-20].executor
+		c.mustRunGroupsOnlyAt(successor, func() {
+			payments.longest = 0
+			c.start(first)
+			c.pass(17 * second)
+		})
+		if wait := payments.longestWait(c.Now()); wait > second {
+			c.fail("after the return, a payment has waited for %v", wait)
+		}
+		c.pass(6 * second)
+		c.mustRunGroupsOnlyAt(first, func() { c.payFrom(c.nodes, 2*second) })
+	})
+}
+
+// The breaks are too short to end its support, and too far apart to make it sick.
+func TestAnExecutorWhoseLinksKeepBreakingIsPassedOver(t *testing.T) {
+	slowtest.Skip(t)
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USWest)
+		first := c.in(world.USEast)[0]
+		others := without(c.nodes, first)
+		payments := c.startShoppers(others, 20, 20*second, c.payingHotRow)
+		breakLinks := func(times int) {
+			for range times {
+				c.pass(1700 * ms)
+				c.Partition(ids([]*node{first}), ids(others), world.Drop)
+				c.pass(300 * ms)
+				c.Heal()
+			}
+		}
+		breakLinks(6)
+		before := len(c.shipments)
+		breakLinks(4)
+		if slices.ContainsFunc(c.shipments[before:], func(s *shipment) bool { return s.executor == first }) {
+			c.fail("a payment was shipped to the node whose links break")
+		}
+		if wait := payments.longestWait(c.Now()); wait > 10*second {
+			c.fail("a payment has waited for %v", wait)
+		}
+	})
+}

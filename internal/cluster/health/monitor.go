@@ -62,10 +62,12 @@ type Monitor struct {
 	cfg          Config
 	report       atomic.Pointer[Report]
 	shedsClients atomic.Bool
+	unsteady     atomic.Pointer[[]base.NodeID] // see unsteady.go
 
 	mu        sync.Mutex
 	links     map[base.NodeID]*link
 	bulkLinks map[base.NodeID]*link
+	history   map[base.NodeID]*stutters     // see unsteady.go
 	suspects  map[base.NodeID]time.Duration // until when
 	rounds    int
 	broken    []base.NodeID // see Report.BrokenLinks
@@ -148,6 +150,7 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 	readings.CPU, readings.Supply = m.readCPU()
 	m.judge.read(readings)
 	measures := m.judge.measures()
+	m.countUnsteady(peers, measures.Queueing)
 	reference := measures // a node with no peers is as good as any
 	if len(live) > 0 {
 		reference = typical(live)

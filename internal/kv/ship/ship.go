@@ -56,6 +56,9 @@ type Config struct {
 	Running func(base.Process) bool
 	// Working reports whether a process can finish transactions. One that has lost its majority may still answer.
 	Working func(base.Process) bool
+	// Deposed reports whether a process is on probation, and another has its job. What is slow there is withdrawn, since it
+	// would take its rows from the successor, over links that hardly work.
+	Deposed func(base.Process) bool
 	// Parked returns how many of this executor's transactions have had to wait for a lock or a lost range.
 	Parked func() int
 	// CoreWait returns how long all the steps of a transaction here have lately waited in this node's queues.
@@ -246,7 +249,8 @@ func (s *Service) shipTo(ctx context.Context, sent *shipment, body []byte) ([]by
 
 // await returns the executor's last word on a shipment, or unknown if there is none in time.
 func (s *Service) await(ctx context.Context, id uint64, sent *shipment) *message {
-	pollAt := s.cfg.Host.Now() + firstPoll
+	sentAt := s.cfg.Host.Now()
+	pollAt := sentAt + firstPoll
 	var cancelledAt time.Duration
 	for {
 		sent.signal.Wait(ctx, lookEvery)
@@ -262,13 +266,14 @@ func (s *Service) await(ctx context.Context, id uint64, sent *shipment) *message
 
 		now := s.cfg.Host.Now()
 		gaveUp := cancelledAt != 0 && now-cancelledAt > grace || s.life.Err() != nil
+		isStranded := answer == nil && now-sentAt > pollEvery && s.cfg.Deposed(sent.executor)
 		switch {
 		case answer != nil:
 			return answer
 		case gaveUp || now-heardAt > maxSilence || !s.cfg.Running(sent.executor):
 			s.send(sent.executor, &message{Kind: cancel, ID: id})
 			return &message{Kind: unknown}
-		case cancelledAt == 0 && (ctx.Err() != nil || !s.cfg.Working(sent.executor)):
+		case cancelledAt == 0 && (ctx.Err() != nil || isStranded || !s.cfg.Working(sent.executor)):
 			cancelledAt = now
 			ctx = s.life
 			s.send(sent.executor, &message{Kind: cancel, ID: id})

@@ -51,7 +51,8 @@ func twoServices(t *testing.T) []*Service {
 		up := func(base.Process) bool { return true }
 		services = append(services, New(t.Context(), Config{
 			Self: self, Host: freshHost{began: time.Now()}, Network: &wire{self: self, services: &services},
-			Running: up, Working: up, Parked: func() int { return 0 }, CoreWait: func() time.Duration { return 0 },
+			Running: up, Working: up, Deposed: func(base.Process) bool { return false },
+			Parked: func() int { return 0 }, CoreWait: func() time.Duration { return 0 },
 			Executor: func(passOver func(base.Process) bool) (base.Process, bool) {
 				for _, candidate := range processes {
 					if !passOver(candidate) {

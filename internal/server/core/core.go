@@ -247,7 +247,7 @@ func New(cfg Config) (*Core, error) {
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours,
 		Executor: c.executor, Running: c.running, Working: c.working, Hear: c.txns.HearOfHotKeys,
 		Guarded: c.clock.GuardsShipments, Guard: c.clock.GuardNextRound, Parked: c.txns.Executor().Parked,
-		CoreWait: c.coreWait,
+		CoreWait: c.coreWait, Deposed: c.isDeposed,
 	})
 	c.catalogLease = cataloglease.New(c.life, cataloglease.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, DB: c.txns,

@@ -365,7 +365,7 @@ func (c *Core) survey() {
 		return now
 	}
 	c.absences.Mark(nodes, c.cfg.Self.Node, lastLive, now, c.cfg.DeadAfter)
-	c.reach.update(nodes, peers)
+	c.reach.update(now, c.cfg.Self.Node, nodes, peers, c.health.UnsteadyLinks())
 	if !slices.Equal(nodes, c.nodes) || c.cluster.Load() == nil {
 		c.nodes = nodes
 		c.attesters.survey(nodes)
