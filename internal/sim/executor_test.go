@@ -3,6 +3,7 @@ package sim
 // All gateways ship to one executor, whatever their own links do.
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -135,6 +136,83 @@ func TestAnExecutorWhoseLinksKeepBreakingIsPassedOver(t *testing.T) {
 		}
 		if wait := payments.longestWait(c.Now()); wait > 10*second {
 			c.fail("a payment has waited for %v", wait)
+		}
+	})
+}
+
+// flapLinks breaks one link of a node, or all of them, again and again. The node is often the executor of hot rows.
+func flapLinks(c *cluster) {
+	n := c.victim()
+	if count := len(c.shipments); count > 0 && slices.Contains(c.nodes, c.shipments[count-1].executor) && !c.oneIn(3) {
+		n = c.shipments[count-1].executor
+	}
+	others := without(c.nodes, n)
+	if c.oneIn(2) && len(others) > 0 {
+		others = []*node{oneOf(c.rand, others...)}
+	}
+	dead, alive, how := c.upTo(oneOf(c.rand, 300*ms, 2*second)), c.upTo(second), oneOf(c.rand, world.Drop, world.Hold)
+	c.logEvent("the links of %v to %v are dead for %v of every %v (held: %t)", n, others, dead, dead+alive, how == world.Hold)
+	over := false
+	var set func(cut bool)
+	set = func(cut bool) {
+		if over {
+			return
+		}
+		state, lasts := world.Open, alive
+		if cut {
+			state, lasts = how, dead
+		}
+		c.Partition(ids([]*node{n}), ids(others), state)
+		c.After(lasts+10*ms, func() { set(!cut) })
+	}
+	set(true)
+	c.later(func() {
+		c.logEvent("the links of %v are steady again", n)
+		set(false)
+		over = true
+	})
+}
+
+var badLinkSeeds = flag.Uint64("bad-link-seeds", 12, "how many seeds TestSeedsOfHotRowsOnBadLinks runs")
+
+// These are random runs with hot rows, in which half of the faults could make gateways disagree about the executor.
+func TestSeedsOfHotRowsOnBadLinks(t *testing.T) {
+	slowtest.Skip(t)
+	eachSeed(*first, *badLinkSeeds, func(seed uint64) Result {
+		p := randomPlan(seed)
+		p.ships = true
+		for _, each := range slices.Clone(p.programs) {
+			p.programs = append(p.programs, shipping(each), shipping(each))
+		}
+		for range len(p.faults)/4 + 1 {
+			p.faults = append(p.faults, flapLinks, flapLinks, cutLinks, bridge)
+		}
+		p.episodes[0] = storm
+		return run(seed, p)
+	}, func(seed uint64, r Result) bool {
+		if r.Err != nil {
+			t.Errorf("seed %d: %v\n%s", seed, r.Err, r.Events)
+		}
+		return r.Err == nil
+	})
+}
+
+// Each seed has another fault of the executor's links, which lasts for all of the payments.
+func TestNoPaymentWaitsLongUnderAnyOneBadLink(t *testing.T) {
+	slowtest.Skip(t)
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USCentral)
+		executor := c.in(world.USEast)
+		far := []*node{oneOf(c.rand, without(c.nodes, executor...)...)}
+		dead, alive, how := c.upTo(2*second), 200*ms+c.upTo(second), oneOf(c.rand, world.Drop, world.Hold)
+		payments := c.startShoppers(c.nodes, 20, 15*second, c.payingHotRow)
+		for end := c.Now() + 18*second; c.Now() < end; c.pass(dead) {
+			c.Heal()
+			c.pass(alive)
+			c.Partition(ids(executor), ids(far), how)
+		}
+		if wait := payments.longestWait(c.Now()); wait > 10*second {
+			c.fail("with a link to %v that is dead for %v of every %v, a payment has waited for %v", far, dead, dead+alive, wait)
 		}
 	})
 }

@@ -50,7 +50,7 @@ type Config struct {
 	Host    host.Host
 	Direct  host.Network
 	View    func() *liveness.View
-	Broken  func() []base.NodeID                // the peers to which this node's link passes only pings
+	Broken  func() []base.NodeID                // the peers to which this node's link passes only pings, or keeps failing
 	Gossip  func() liveness.Gossip              // this node's
 	Heard   func(base.Process, liveness.Gossip) // called on each greeting
 	Deliver host.Receiver

@@ -9,7 +9,7 @@ import (
 
 // A link may break again and again, and yet too seldom to make its node sick, or to end any support. Each break still
 // loses the shipments of hot rows that are on their way, or holds them up. And that job is far cheaper to move than
-// leases are. So such a link counts as unsteady for the choice of the executor.
+// leases are. So such a link counts as unsteady for the choice of the executor. If it also ends support, gateways go round it.
 
 // countUnsteady takes a round. Unlike the probes, it keeps what it knows of a peer that has been away.
 func (m *Monitor) countUnsteady(peers []Peer, queueing time.Duration) {

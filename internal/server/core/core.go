@@ -215,7 +215,7 @@ func New(cfg Config) (*Core, error) {
 	c.detours = detour.New(detour.Config{
 		Self: cfg.Self, Host: cfg.Host, Direct: monitoredNetwork{c},
 		View: c.liveness.View, Gossip: c.gossip, Deliver: c.Receive, Congested: c.liveness.Congested,
-		Broken: func() []base.NodeID { return c.health.Report().BrokenLinks },
+		Broken: c.linksToAvoid,
 		Allows: func(v version.Version) bool { return cfg.Gate == nil || cfg.Gate.Allows(v) },
 		Heard: func(from base.Process, g liveness.Gossip) {
 			c.liveness.Suspect(from.Node) // it has found their link cut, which this end may not have

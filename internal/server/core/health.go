@@ -83,6 +83,18 @@ func (c *Core) healthOf(node base.NodeID) health.Report {
 	return health.Report{}
 }
 
+// linksToAvoid returns the peers that gateways' traffic is to reach by a detour, even while they answer. A link that is
+// dead for long enough to end support, and keeps coming back, would otherwise lose its detour each time that it does.
+func (c *Core) linksToAvoid() []base.NodeID {
+	avoided := c.health.Report().BrokenLinks
+	for _, peer := range c.health.UnsteadyLinks() {
+		if c.liveness.View().Peers[peer].Shaky && !slices.Contains(avoided, peer) {
+			avoided = append(slices.Clip(avoided), peer)
+		}
+	}
+	return avoided
+}
+
 func (c *Core) answersPings(node base.NodeID) bool { return c.liveness.View().Peers[node].Live }
 
 // suspect has both the pings and the probes try the link to a node that has left something unanswered.
