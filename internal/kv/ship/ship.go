@@ -39,6 +39,8 @@ const (
 	// maxRunning bounds the transactions at the executor, apart from the parked ones: a second's worth at its highest
 	// rate. More get 53000.
 	maxRunning = 4096
+	// While at most fewRunning run, a wait for cores has another cause, such as a busy host, and fewer would not help.
+	fewRunning = 256
 	// longQueueing is the least kv.Holdup.Queued that a gateway is told of. With the trips, its client is about to give up.
 	longQueueing = 250 * time.Millisecond
 	// A node that is not ready is passed over for unreadyFor. A transaction tries at most maxExecutors nodes.
@@ -56,8 +58,8 @@ type Config struct {
 	Running func(base.Process) bool
 	// Working reports whether a process can finish transactions. One that has lost its majority may still answer.
 	Working func(base.Process) bool
-	// Deposed reports whether a process is on probation, and another has its job. What is slow there is withdrawn, since it
-	// would take its rows from the successor, over links that hardly work.
+	// Deposed reports whether a process is sick or on probation, while another can take its job. It then starts nothing,
+	// and what is slow there is withdrawn, as it would take the rows from the successor over links that hardly work.
 	Deposed func(base.Process) bool
 	// Parked returns how many of this executor's transactions have had to wait for a lock or a lost range.
 	Parked func() int
@@ -310,11 +312,12 @@ func (s *Service) Receive(from base.Process, encoded []byte) {
 	} else if m.Kind == guardedRequest {
 		s.cfg.Guard()
 	}
+	isDeposed := (m.Kind == request || m.Kind == guardedRequest) && s.cfg.Deposed(s.cfg.Self)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch m.Kind {
 	case request, guardedRequest:
-		s.start(origin{from, m.ID}, m.Body)
+		s.start(origin{from, m.ID}, m.Body, isDeposed)
 	case poll, cancel:
 		s.answerPoll(origin{from, m.ID}, m.Kind == cancel)
 	default:
@@ -323,9 +326,9 @@ func (s *Service) Receive(from base.Process, encoded []byte) {
 }
 
 // start begins to run a transaction. The caller holds s.mu, as for the next two methods.
-func (s *Service) start(from origin, body []byte) {
+func (s *Service) start(from origin, body []byte, isDeposed bool) {
 	handler := s.handler
-	if handler == nil || s.drained {
+	if handler == nil || s.drained || isDeposed {
 		s.send(from.gateway, &message{Kind: unready, ID: from.id})
 		return
 	} else if len(s.running)-s.cfg.Parked() >= maxRunning {
@@ -341,8 +344,11 @@ func (s *Service) start(from origin, body []byte) {
 		var held kv.Holdup
 		var err error
 		answer.Body, held, err = handler(ctx, body)
-		if body := s.report(held); body != nil {
-			s.send(from.gateway, &message{Kind: running, ID: from.id, Body: body})
+		s.mu.Lock()
+		report := s.report(held)
+		s.mu.Unlock()
+		if report != nil {
+			s.send(from.gateway, &message{Kind: running, ID: from.id, Body: report})
 		}
 		if errors.Is(err, kv.ErrOverloaded) {
 			answer.Kind = overloaded
@@ -370,8 +376,11 @@ func (s *Service) answerPoll(from origin, cancelled bool) {
 }
 
 // report adds the wait for cores to what has held a transaction up. It returns nil unless that is an overload.
+// The caller holds s.mu.
 func (s *Service) report(held kv.Holdup) []byte {
-	held.Queued += s.cfg.CoreWait()
+	if len(s.running)-s.cfg.Parked() > fewRunning {
+		held.Queued += s.cfg.CoreWait()
+	}
 	if !held.Refused && held.Queued < longQueueing {
 		return nil
 	}
@@ -395,7 +404,7 @@ func (s *Service) takeAnswer(from base.Process, m *message) {
 	}
 }
 
-// watch has a transaction cancelled if its gateway stops asking for it. The caller holds s.mu.
+// watch has a transaction cancelled if its gateway stops asking for it, or this node is deposed. The caller holds s.mu.
 func (s *Service) watch(from origin) {
 	s.watched = append(s.watched, from)
 	if len(s.watched) > 1 {
@@ -409,11 +418,12 @@ func (s *Service) watch(from origin) {
 
 // cancelOrphans reports whether any transaction is left to watch.
 func (s *Service) cancelOrphans() bool {
+	isDeposed := s.cfg.Deposed(s.cfg.Self)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.watched = slices.DeleteFunc(s.watched, func(from origin) bool { return s.running[from] == nil })
 	for _, from := range s.watched {
-		if r := s.running[from]; s.cfg.Host.Now()-r.heardAt > maxSilence {
+		if r := s.running[from]; isDeposed || s.cfg.Host.Now()-r.heardAt > maxSilence {
 			r.cancel()
 		}
 	}

@@ -202,21 +202,56 @@ func TestATicketIsToldOnlyOfTheExecutorsOverload(t *testing.T) {
 	})
 }
 
-func TestATicketIsToldWhetherASlowShipmentWaitsForCores(t *testing.T) {
+func TestASlowShipmentIsHeldUpOnlyIfManyWaitForCores(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
-		for _, forCores := range []time.Duration{0, time.Second} {
+		for _, c := range []struct {
+			others         int
+			forCores, want time.Duration
+		}{{fewRunning, 0, 0}, {fewRunning - 1, time.Second, 0}, {fewRunning, time.Second, time.Second}} {
 			services := twoServices(t)
-			services[0].cfg.CoreWait = func() time.Duration { return forCores }
+			services[0].cfg.CoreWait = func() time.Duration { return c.forCores }
 			services[0].Serve(func(context.Context, []byte) ([]byte, kv.Holdup, error) {
-				time.Sleep(firstPoll + 3*lookEvery)
+				time.Sleep(firstPoll + 3*lookEvery + lookEvery/2) // between two looks, as the order at one is by chance
 				return nil, kv.Holdup{}, nil
 			})
+			var others sync.WaitGroup
+			for range c.others {
+				others.Go(func() { _, _ = services[1].Ship(t.Context(), nil, nil) })
+			}
 			ticket := new(toldTicket)
 			_, err := services[1].Ship(t.Context(), nil, ticket)
-			if want := (kv.Holdup{Queued: forCores}); err != nil || !slices.Equal(ticket.running, []kv.Holdup{want}) {
-				t.Errorf("with a wait of %v for cores, the ticket was told %+v, and the error is %v", forCores, ticket.running, err)
+			others.Wait()
+			if err != nil || !slices.Equal(ticket.running, []kv.Holdup{{Queued: c.want}}) {
+				t.Errorf("for %+v, the ticket was told %+v, and the error is %v", c, ticket.running, err)
 			}
 		}
 		time.Sleep(time.Minute) // for the services' tasks to end
 	})
+}
+
+func TestADeposedExecutorGivesUpWhatItRunsAndStartsNoMore(t *testing.T) {
+	for teller, name := range []string{"the executor knows", "the gateway knows"} {
+		faketime.Test(t, func(t *testing.T) {
+			services := twoServices(t)
+			var deposed atomic.Bool
+			services[teller].cfg.Deposed = func(p base.Process) bool { return p.Node == 1 && deposed.Load() }
+			services[0].Serve(func(ctx context.Context, _ []byte) ([]byte, kv.Holdup, error) {
+				deposed.Store(true)
+				if host.Sleep(ctx, host.Machine{}, time.Minute) != nil {
+					return []byte("withdrawn"), kv.Holdup{}, nil
+				}
+				return []byte("committed"), kv.Holdup{}, nil
+			})
+			services[1].Serve(func(context.Context, []byte) ([]byte, kv.Holdup, error) {
+				return []byte("elsewhere"), kv.Holdup{}, nil
+			})
+			if reply, err := services[1].Ship(t.Context(), nil, nil); string(reply) != "withdrawn" {
+				t.Errorf("%s: the one under way got %q, %v", name, reply, err)
+			}
+			if reply, err := services[1].Ship(t.Context(), nil, nil); teller == 0 && string(reply) != "elsewhere" {
+				t.Errorf("%s: the next one got %q, %v", name, reply, err)
+			}
+			time.Sleep(time.Minute) // for the services' tasks to end
+		})
+	}
 }

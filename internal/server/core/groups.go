@@ -63,7 +63,7 @@ func (c *Core) executor(passOver func(base.Process) bool) (best base.Process, fo
 
 // isDeposed is ship.Config.Deposed.
 func (c *Core) isDeposed(p base.Process) bool {
-	if _, reach, _ := c.candidate(p.Node); reach < rankStep {
+	if _, reach, _ := c.candidate(p.Node); reach < rankStep && !c.cluster.Load().Node(p.Node).Sick {
 		return false
 	}
 	best, found := c.executor(func(base.Process) bool { return false })
