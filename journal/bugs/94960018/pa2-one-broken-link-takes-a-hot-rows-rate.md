@@ -1,4 +1,4 @@
-# PA2: one broken link takes a hot row's rate (partly fixed)
+# PA2: one broken link takes a hot row's rate
 
 **Who found it.** An independent test of losses at the system's limits.
 
@@ -6,11 +6,9 @@
 
 **Cause.** The gateway beyond the link chose another executor, and the two took the row from each other. Their late answers then narrowed every gateway's lane to 48.
 
-**Fix.** A gateway reaches the executor by a detour, so there is one.
+**Fix.** A gateway reaches the executor by a detour, so there is one. That alone left the merchant at 465 a second, with waits of 13 to 20 s. So a late answer no longer narrows anything: see [rows' accounts](../../rows-accounts.md).
+A detour also stays round a link that keeps failing, and an executor whose links are lossy gives up its job.
 
-**What is left.** The merchant now takes about 465 a second, and payments wait 13 to 20 s in a fault of 35 s. Lanes still take a late answer for overload. With lanes that late answers never narrow, it took 496 a second and the longest wait was 4.1 s, but that gives up a guard against overload.
-Raft takes no detour, so our guess is that the executor's replicas of the ranges led beyond the link are outdated, and members who read those need extra rounds. [Rule 1 of the design](../../busy-accounts.md) is to end it.
+**Cost.** A payment that has been at such an executor for a second is withdrawn, and gets `40003` if the executor does not answer in another.
 
-**Cost.** None was measured.
-
-**Tests.** `TestOneBrokenLinkLeavesOneExecutor`. `TestALaneIsNotNarrowedByWaitsThatAreNoOverload` is expected to fail.
+**Tests.** `TestOneBrokenLinkLeavesOneExecutor`, `TestNoPaymentWaitsLongUnderAnyOneBadLink`, `TestAnExecutorWhoseLinksKeepBreakingIsPassedOver` and `TestARowIsNotNarrowedByWaitsThatAreNoOverload`.
