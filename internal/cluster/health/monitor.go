@@ -23,6 +23,7 @@ const urgentRound = 150 * time.Millisecond
 type Peer struct {
 	ID        base.NodeID
 	Live      bool          // it answers pings
+	Shaky     bool          // it keeps losing this node's support
 	RoundTrip time.Duration // the bare one, with no queue
 	Breaks    uint32        // how often its answers to pings have stopped for a moment
 	Report    Report        // as it last published

@@ -24,7 +24,11 @@ func (m *Monitor) countUnsteady(peers []Peer, queueing time.Duration) {
 		}
 		history[peer.ID] = s
 		s.note(peer, queueing)
-		if s.breaksIn(remembered) >= tooManyBreaks || slices.Contains(m.broken, peer.ID) {
+		breaks := s.breaksIn(remembered)
+		if peer.Shaky && breaks > 0 { // to end support twice is worse than any short break
+			breaks++
+		}
+		if breaks >= tooManyBreaks || slices.Contains(m.broken, peer.ID) {
 			unsteady = append(unsteady, peer.ID)
 		}
 	}

@@ -115,7 +115,8 @@ func (c *Core) activePeers() (activePeers []health.Peer) {
 	for id, peer := range c.liveness.View().Peers {
 		if peer.Active {
 			activePeers = append(activePeers, health.Peer{
-				ID: id, Live: peer.Live, RoundTrip: peer.RoundTrip, Breaks: peer.Breaks, Report: peer.Gossip.Health,
+				ID: id, Live: peer.Live, Shaky: peer.Shaky, RoundTrip: peer.RoundTrip, Breaks: peer.Breaks,
+				Report: peer.Gossip.Health,
 			})
 		}
 	}
