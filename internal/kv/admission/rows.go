@@ -28,9 +28,9 @@ const (
 	// answersPerCredit timely answers earn a credit. So under overload the executor refuses one shipment in nine, which
 	// shows that its queue is full, and costs it little.
 	answersPerCredit = 8
-	// The executor's account allows at least fewShipments. Long queues narrow a row's to no less than fewForRow, so that
-	// with fewWaiters a small pool is not refused. Refusals narrow it to fewestForRow, which only look for room.
-	fewShipments, fewForRow, fewestForRow = 48, 16, 2
+	// The executor's account allows at least fewShipments, so a small pool is never held back here. The short rows divide
+	// as many among them, down to fewestForRow each. With fewer, a row's rare turns at its lock would go nearly unused.
+	fewShipments, fewestForRow = 48, 6
 	// aimedQueueing is the wait at the executor towards which longer ones narrow an account. aroundQueueing is about
 	// how long a shipment takes besides: a trip, and two rounds of commits.
 	aimedQueueing, aroundQueueing = 200 * time.Millisecond, 300 * time.Millisecond
@@ -132,10 +132,14 @@ func (a *rowAccount) noteTimely(now time.Duration) {
 	}
 }
 
-// noteHoldup narrows the account by one. Halving it at once, as ceiling.note does, would leave the row idle for a
+// noteHoldup narrows an account by one. Halving it at once, as ceiling.note does, would leave the row idle for a
 // while. One sign takes it no further than would have made the wait short enough, and to no less than half. Only a
 // shipment that was sent after that can narrow it further.
-func (a *rowAccount) noteHoldup(held Holdup, sent, now time.Duration) {
+func (r *rows) noteHoldup(a *rowAccount, held Holdup, sent, now time.Duration) {
+	least := fewShipments
+	if a.isOfRow() {
+		least = max(fewShipments/max(len(r.all()), 1), fewestForRow)
+	}
 	width := a.width(now)
 	if sent >= a.signSince {
 		a.signSince = now
@@ -146,12 +150,6 @@ func (a *rowAccount) noteHoldup(held Holdup, sent, now time.Duration) {
 		a.refusedAt = now
 	} else {
 		kept = max(kept, (aimedQueueing+aroundQueueing).Seconds()/(held.Queued+aroundQueueing).Seconds())
-	}
-	least := fewShipments
-	if a.isOfRow() && held.Refused {
-		least = fewestForRow
-	} else if a.isOfRow() {
-		least = fewForRow
 	}
 	if a.ceiling.applies(now) {
 		least = min(least, a.ceiling.limit)
@@ -225,10 +223,13 @@ func (t *Ticket) NoteRunning(held Holdup) {
 	now := g.host.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if held.Queued == 0 {
+	switch {
+	case !t.holdsNeeds:
+	case held.Queued == 0:
+		t.shipping.through.noteTimely(now)
 		g.giveBack(t, now)
-	} else if t.holdsNeeds {
-		t.shipping.through.noteHoldup(held, t.shipping.sentAt, now)
+	default:
+		g.rows.noteHoldup(t.shipping.through, held, t.shipping.sentAt, now)
 	}
 }
 
@@ -259,10 +260,10 @@ func (t *Ticket) EndShipment(ctx context.Context, held Holdup) {
 	case !held.Refused && held.Queued == 0:
 		through.noteTimely(now)
 	case held.Row == "":
-		through.noteHoldup(held, sentAt, now)
+		g.rows.noteHoldup(through, held, sentAt, now)
 	default:
 		t.row = scopeOfRow(held.Row)
-		g.rows.open(t.row, now).noteHoldup(held, sentAt, now)
+		g.rows.noteHoldup(g.rows.open(t.row, now), held, sentAt, now)
 	}
 	t.isShipped = false
 	t.holding = false

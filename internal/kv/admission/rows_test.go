@@ -165,7 +165,7 @@ func fillMerchant(t *testing.T, g *Limiter, identify func() uint64) (tickets []*
 	_ = refused.BeginShipment(t.Context())
 	refused.EndShipment(t.Context(), refusedAtMerchant)
 	refused.End(false)
-	for range fewShipments - 1 {
+	for range fewShipments {
 		ticket := g.NewTicket(nil)
 		if err := beginFor(t, ticket, "merchant"); err != nil {
 			t.Fatal(err)
@@ -225,8 +225,7 @@ func TestASlowShipmentKeepsItsCreditOnlyWhileTheExecutorIsShort(t *testing.T) {
 		if synctest.Wait(); entered.Load() {
 			t.Error("the next one was shipped to an executor that is short")
 		}
-		slow[0].NoteRunning(Holdup{}) // this makes up for the narrowing
-		slow[1].NoteRunning(Holdup{})
+		slow[0].NoteRunning(Holdup{})
 		if synctest.Wait(); !entered.Load() {
 			t.Error("the next one waits behind one that waits for a lock")
 		}
@@ -291,6 +290,24 @@ func TestARowSettlesWhereTheExecutorIsFull(t *testing.T) {
 		clients.Wait()
 		if answered < 50*capacity*8/10 || refused > answered/4 {
 			t.Errorf("of room for %d, %d were answered and %d refused", 50*capacity, answered, refused)
+		}
+	})
+}
+
+// A lock has ended, and all that are shipped behind its waiters are refused. The row is then locked again.
+func TestARowThatWasRefusedStillGathersWaitersForItsLock(t *testing.T) {
+	inBubble(t, func(t *testing.T, h host.Host) {
+		g := NewLimiter(1, h)
+		for range 200 {
+			ticket := g.NewTicket(nil)
+			_ = beginFor(t, ticket, "merchant")
+			ticket.EndShipment(t.Context(), refusedAtMerchant)
+		}
+		began := h.Now()
+		for i := range fewShipments {
+			if err := beginFor(t, g.NewTicket(nil), "merchant"); err != nil || h.Now() != began {
+				t.Fatalf("shipment %d got %v after %v", i, err, h.Now()-began)
+			}
 		}
 	})
 }
