@@ -43,7 +43,8 @@ These are five nodes with the real round trips. Unless a row says otherwise, eac
 | Rows' accounts, and 6,144 parked members | 8.2 | Refused retries filled the core. When the locks ended, all members ran at once, and the executor lost its job. |
 | 4,096 parked, who wake by taking turns | 4.4 | On one core each ran to its end before the next asked for the turn, so no queue formed. |
 | The first one sleeps for 1 ms, so that the others line up | 3.6 | With at least 48 credits for each row and gateway, 5,500 shipments a second were refused, and then all newcomers were. |
-| **Refusals narrow a row to 2** | **0.43** | |
+| Refusals narrow a row to 2 | 0.43 | It failed on real nodes: see below. |
+| **The short rows divide 48 credits, down to 6 each** | **under 1, in ten seeds** | |
 
 We had planned to choose between waiting at the executor and at the gateway. The second was not built: the timeouts, `NOWAIT` and the views of lock waits all live in the member's session.
 
@@ -70,6 +71,7 @@ Slower growth, smaller cuts, and the wait of a member's start as the signal each
 - **All of a shipment's credits lapsed after half a second,** so that no word from the executor was needed. But a choked executor answers nothing, so the gateways went on shipping a window in each half second. Nothing committed for 3 s, and the executor lost its job. [The patch](results/shipments-credits-lapse.patch) takes the first version that had polls back to that.
 - **Only the wait for a turn named a row.** On one core nobody waits for a turn, so a merchant shared the executor's account with everybody, and they waited 8 s. A wait for cores is now laid to a row that one member in eight uses.
 - **Any long wait for a core counted.** On a host with a third of its CPU stolen, that held a row to 200 payments a second on a nearly idle node. It now counts only while over 256 members run.
+- **Refusals narrowed a row to two shipments.** On that host a row stayed there. Beside interactive clients (LA3), each of its rare turns then served a few payments, and they waited 59 and 80 s, where the build before waited 17 s. PA3 waited 15 and 19 s against 10 s.
 - **Probation for lossy links was not enough.** Members stayed at the deposed executor, and requests that TCP had held up began there seconds later. Both took the row from the successor.
 - **A successor that yields after 20 s** was not built. Its handover is the moment with two executors, which is what a lossy node caused again and again.
 
