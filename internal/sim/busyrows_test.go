@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/check/slowtest"
 	"regionfast/internal/kv"
 )
@@ -172,4 +173,20 @@ func TestABusyRowKeepsItsRateAndHoldsUpNoOtherRow(t *testing.T) {
 			c.fail("a payment has waited for %v, so the backlog was not served in order", merchant.longest)
 		}
 	})
+}
+
+// On one core, all members wait in one run queue. journal/rows-accounts.md describes this open bug.
+func TestARowThatFillsTheExecutorsCoreHoldsUpNoOtherRow(t *testing.T) {
+	slowtest.Skip(t)
+	var symptom error
+	runScenarioUnder(t, 1, 1, idleOnOneCore, func(c *cluster) {
+		merchant := c.startShoppers(c.nodes[1:], 1000, 3*second, c.computing(2*ms, "a0"))
+		others := c.startShoppers(c.nodes[1:], 20, 3*second, c.computing(ms, "b0"))
+		c.pass(3 * second)
+		c.within(time.Minute, "all commit", func() bool { return merchant.areDone() && others.areDone() })
+		if others.longest > second {
+			symptom = fmt.Errorf("a payment to another row has waited for %v", others.longest)
+		}
+	})
+	knownbug.Expect(t, "K59", symptom)
 }
