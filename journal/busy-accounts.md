@@ -6,7 +6,7 @@ This page is a design, and **most of it is only planned**. Paths are under `inte
 | --- | --- | --- |
 | 1. Throttle what is short. | Planned. One trial, in the simulator. | LA1, LA2, the rest of PA2, K59 |
 | 2. A refusal is quick and cheap. | Planned. The same trial, without the bound on CPU. | LA4, K59 |
-| 3. All gateways agree on the executor. | **Built:** one executor, detours, probation. Planned: keeping a successor, and long statements. | PA1, PA2's two executors and EA2 are fixed. LA6 is open. |
+| 3. All gateways agree on the executor. | **[Built](rows-accounts.md).** | PA1, PA2, EA2 and LA6 are fixed. |
 | 4. A whole transaction is never stranded in a queue for locks. | **Built:** shipping again, turns, and [leaving any queue](one-deadline.md). | PA3, PA4 and LA3 are fixed. HA2 and K71 are much rarer, but open. K77 is open. |
 | 5. One deadline bounds all waits. | **[Built](one-deadline.md).** Wound-wait was tried, and not kept. | LC1 is fixed. |
 | 6. A healthy node ends no connection. | **Built** before this page: `balance_load` is off by default. Planned: deleting it, and one function. | K81 |
@@ -63,7 +63,7 @@ There are three things that can be short: a node's cores or disk, a range's shar
 - The node's ceiling is cut only if most of the ranges that were used there in the period are late, as on a full link. The trial lacked that.
 - `Store.TakeRequestWaits` (`kv/replica/credits.go`) reports the third quartile of the shards, and not the mean, so that one shard does not shrink the node's grant.
 
-**Rows.** This needs the cluster's version.
+**Rows.** This is built, and LA1 and LA2 are fixed. [Rows' accounts](rows-accounts.md) says where it differs from this plan: it needs no version, and has no `parked` message.
 
 - A row's account replaces the statement's lane. `EnterLane` takes the row's hash in place of the text's. The row is the first of `LostSpeculation.Contended`, or the one that `refused` (`refusals.go`) remembers for a retry, beside its `ranges`.
   A transaction that has met no hot row needs no such credit, even while `contentionShare` ships all runs of its statement.
@@ -102,14 +102,7 @@ The finder's experiment had each gateway pass over the peers that *it* finds `Sh
 
 The tests are in `sim/executor_test.go`.
 
-**Planned: keep a successor.** A former executor still takes the job back as soon as it is fit and off probation, and a first lapse has no probation. That stopped a row for about 3 s, in two runs at half of its peak.
-Add `Gossip.ExecutingSince` behind the cluster's version, which is set while the node has hot rows. Gateways prefer the candidate with the earliest such time, and compare reaches only if there is none.
-The story kills the executor under load, restarts it, and demands that the row never pauses for a second after that.
-
-**Planned: lossy links.** Probation needs support to lapse, so links that are dead for under a second at a time escape it. By reading, `Monitor.probeLinks` (`cluster/health/probes.go`) forgets the peers that are not live, so the node is not found sick either.
-Count those as broken links, and count `Peer.Breaks` in `reach.update`. Neither has been measured with this executor.
-
-**Planned: long statements (LA6).** `Session.bulkLine` lets a member rest unless it holds a turn, which needs a method on `kv.GroupMember`. The story runs members of 5 s on one core, beside plain transfers that must wait under 1 s.
+[Rows' accounts](rows-accounts.md) has the rest: a successor keeps the job, lossy links count for probation, and long members rest.
 
 ## Rule 4. A whole transaction is never stranded
 
