@@ -93,3 +93,22 @@ One still does, for 14.3 s. It drops every message for 100 ms of each 200 ms, in
 A random flap of one link then found that nothing committed while the link between the executor and the row's leaseholder was dead for 1.6 s of every 2 s. The detour ended each time that the link came back. It now stays while the peer is on probation and the link keeps breaking.
 
 **Cost.** After the central node has failed once, the job stays with the second best for as long as any row is hot. A member's trips are longer by the difference of their reaches.
+
+## What was checked
+
+The stories of a successor, of lossy links and of any one bad link pass ten seeds of ten. That of a busy row passes nine: in seed 8 a payment waited 6.3 s, where 6 s is allowed. Our guess is that one gateway's share had drifted low.
+The story of any one bad link failed in seeds 3 and 6 before the detour stayed, and that of lossy links in seed 4 before slow shipments were withdrawn.
+
+The finders' scripts ran on four cores of a machine with a load of 100 to 270, and with 20 to 40% of its CPU stolen. So they show little. These are all their runs, with the longest wait in seconds.
+
+| Bug | Before | Earlier forms | As built |
+| --- | --- | --- | --- |
+| LA1 | 20.2 | 1.9, 2.4 and 1.1 | not run |
+| LA2 | 5.2 | no verdict in three runs, as the machine stalled | not run |
+| PA1 | not run | 2.1 | not run |
+| PA2 | no verdict | 5.5 at 497 a second, and one without a verdict | not run |
+| PA3 | 10.4, which fails | 15.5 and 19.0 | 5.7 |
+| PA4 | not run | 21.3 and 35.7 | 16.7, which fails |
+| LA3 | 16.7, which fails | 80.4 and 58.8 | 21.0, which fails |
+
+LA6's script needs seven cores, and was not run. No peak was measured, and no rolling upgrade was run.
