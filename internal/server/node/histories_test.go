@@ -61,12 +61,23 @@ func awaitOneHistory(t *testing.T, nodes, setAside []*testNode, query, want stri
 	}
 }
 
+// startAndRecover starts a node whose peers refuse it, and has it go on alone. The node calls its peers a moment
+// before it takes commands, so the log alone does not show that it does.
+func (n *testNode) startAndRecover() {
+	n.t.Helper()
+	n.start().awaitLog("cannot reach a node")
+	eventually(n.t, func() error {
+		_, err := n.admin().Status(n.t.Context(), admin.StatusRequest{})
+		return err
+	})
+	ok(n.t, n.admin().Recover(n.t.Context()))
+}
+
 // readAside returns the answer of a folder that a node has set aside.
 func (n *testNode) readAside(query string) (answer string) {
 	reader := newTestNode(n.t, n.Region)
 	reader.Data = n.outgrownFolder()
-	reader.start().awaitLog("cannot reach a node")
-	ok(n.t, reader.admin().Recover(n.t.Context()))
+	reader.startAndRecover()
 	eventually(n.t, func() (err error) {
 		answer, err = reader.query(query)
 		return err

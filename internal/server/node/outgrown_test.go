@@ -224,8 +224,7 @@ func TestAnOutgrownFolderCanBeReadBesideItsCluster(t *testing.T) {
 	}
 	reader := newTestNode(t, "a")
 	reader.Data = nodes[0].outgrownFolder()
-	reader.start().awaitLog("cannot reach a node")
-	ok(t, reader.admin().Recover(t.Context()))
+	reader.startAndRecover()
 	reader.awaitReady().expect(allIDs, "{1,3}")
 	for _, n := range nodes {
 		n.expect(allIDs, "{1,2}")
