@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -97,7 +98,11 @@ func TestAKeyIsHeldAfterManyOthersHaveBeenFreed(t *testing.T) {
 	n := newTestNode(t, "east")
 	n.start().awaitReady()
 	n.run("CREATE TABLE seats (id int PRIMARY KEY, seat int UNIQUE)", "INSERT INTO seats SELECT g, g FROM generate_series(1, 20001) g")
-	n.openSession("BEGIN", "DELETE FROM seats WHERE id > 1", "DELETE FROM seats WHERE id = 1")
+	freer := n.openSession("BEGIN")
+	for above := 19_001; above > 0; above -= 1000 { // at once, they take seconds of CPU under the race detector
+		freer.ends(fmt.Sprintf("DELETE FROM seats WHERE id > %d AND id <= %[1]d + 1000", above), "")
+	}
+	freer.ends("DELETE FROM seats WHERE id = 1", "")
 	var symptom error
 	if _, code := n.openSession("BEGIN", "SET LOCAL lock_timeout = '200ms'").try("INSERT INTO seats VALUES (0, 1)"); code == "23505" {
 		symptom = errors.New("the INSERT did not wait")
