@@ -1,17 +1,17 @@
 # One busy or locked account, or one bad link, should hold up only the payments that must use it
 
-This page is a design, and **most of it is only planned**. Paths are under `internal/`. Names of things that do not exist yet are proposals.
+This page is the design as it was planned. The pages in the table say what was built, and where that differs. Paths are under `internal/`.
 
 | Rule | State | Bugs |
 | --- | --- | --- |
-| 1. Throttle what is short. | Planned. One trial, in the simulator. | LA1, LA2, the rest of PA2, K59 |
-| 2. A refusal is quick and cheap. | Planned. The same trial, without the bound on CPU. | LA4, K59 |
+| 1. Throttle what is short. | **Built,** for [ranges](busy-ranges.md) and rows. | LA1 and LA2 are fixed. K59 has not been run again at full size. |
+| 2. A refusal is quick and cheap. | **[Built](busy-ranges.md#quick-refusals).** | LA4 is fixed in the simulator, and in one run on fewer cores than its case needs. |
 | 3. All gateways agree on the executor. | **[Built](rows-accounts.md).** | PA1, PA2, EA2 and LA6 are fixed. |
 | 4. A whole transaction is never stranded in a queue for locks. | **Built:** shipping again, turns, and [leaving any queue](one-deadline.md). | PA3, PA4 and LA3 are fixed. HA2 and K71 are much rarer, but open. K77 is open. |
 | 5. One deadline bounds all waits. | **[Built](one-deadline.md).** Wound-wait was tried, and not kept. | LC1 is fixed. |
-| 6. A healthy node ends no connection. | **Built** before this page: `balance_load` is off by default. Planned: deleting it, and one function. | K81 |
+| 6. A healthy node ends no connection. | **[Built](busy-ranges.md#shedding-stays-and-stays-off).** Shedding gains a little, so it stays, and is off by default. | K81 and CA3 are fixed. |
 
-The built steps replace rules, but delete no mechanism. All the deletions are in the planned steps.
+The lanes, fairness, the two discounts and the separate counts of late calls are gone.
 
 ## The problem, and how we know
 
@@ -52,7 +52,7 @@ With no ceiling at all, the merchant committed nothing. A grant for each shard g
 
 `checks/run ledger groups overlap` and the seeds 7103 and 7401 must pass at full length. The three ledgers may lose a twentieth of their peaks. None of these has been measured on the built steps.
 
-## Rule 1. Throttle what is short (planned)
+## Rule 1. Throttle what is short
 
 There are three things that can be short: a node's cores or disk, a range's shard, and a row's one core at the executor. Each gets one kind of `admission.account`, and a transaction needs credits only in those that it is known to use.
 
@@ -76,7 +76,7 @@ There are three things that can be short: a node's cores or disk, a range's shar
 The simulator's `session.ship` (`sim/groups.go`) takes no lane today. Move `EnterLane` and `LeaveLane` from `runner.sendShipment` into `ship.Service.Ship` first, or no story can see them.
 `TestALaneIsNotNarrowedByWaitsThatAreNoOverload` is expected to fail until then. `TestLateAnswersAloneNarrowALaneToWhatTheExecutorCanRun` must keep its limits, with an executor that reports `Queued`.
 
-## Rule 2. A refusal is quick and cheap (planned)
+## Rule 2. A refusal is quick and cheap
 
 No message changes. Land it together with rule 1.
 
@@ -134,7 +134,7 @@ The tests are `TestGroupsAndSingleLockersTakeTurns`, and those in `sim/stranded_
 
 **Built,** as `kv.Deadline`. [Its own page](one-deadline.md) says where that differs from the design, and why wound-wait was not kept.
 
-## Rule 6. A healthy node ends no connection (partly built)
+## Rule 6. A healthy node ends no connection
 
 Measure `balance_load` again after rules 1 and 2, on and off alternately, three times each. If the ranges overlap, delete `cluster/health/shedding.go` and its tests. The setting is then accepted and ignored, and the changelog says so.
 
