@@ -97,16 +97,17 @@ A random flap of one link then found that nothing committed while the link betwe
 ## What was checked
 
 The stories of a successor, of lossy links and of any one bad link pass ten seeds of ten. That of a busy row passes nine: in seed 8 a payment waited 6.3 s, where 6 s is allowed. Our guess is that one gateway's share had drifted low.
+Without the executor's reports the three stories of rows fail, and so does that of a successor without its claim. That of lossy links passes seed 1 without their probation, so it does not show that part by itself.
 The story of any one bad link failed in seeds 3 and 6 before the detour stayed, and that of lossy links in seed 4 before slow shipments were withdrawn.
 
 The finders' scripts ran on four cores of a machine with a load of 100 to 270, and with 20 to 40% of its CPU stolen. So they show little. These are all their runs, with the longest wait in seconds.
 
 | Bug | Before | Earlier forms | As built |
 | --- | --- | --- | --- |
-| LA1 | 20.2 | 1.9, 2.4 and 1.1 | not run |
+| LA1 | 20.2 | 1.9, 2.4 and 1.1 | 1.7 |
 | LA2 | 5.2 | no verdict in three runs, as the machine stalled | not run |
 | PA1 | not run | 2.1 | not run |
-| PA2 | no verdict | 5.5 at 497 a second, and one without a verdict | not run |
+| PA2 | no verdict | 5.5 at 497 a second, and one without a verdict | no verdict |
 | PA3 | 10.4, which fails | 15.5 and 19.0 | 5.7 |
 | PA4 | not run | 21.3 and 35.7 | 16.7, which fails |
 | LA3 | 16.7, which fails | 80.4 and 58.8 | 21.0, which fails |
