@@ -52,6 +52,14 @@ In `TestALiveNodeIsDrainedBeforeItIsRemoved` a drain gave up after its 3 s witho
 
 No limit of a test has changed, and nothing is run again after a failure.
 
+## What more stress found
+
+- **A needless `40001`.** `TestEveryReadUnderALockSeesItsLastHolder` failed in one of its cases whenever the transaction took over half a second. A routine validates its answers
+  at most that often. If that found an answer from before a lock outdated, the transaction failed, where the check at the end of the statement would have started the statement again.
+  Both now restart it. `TestARoutineUnderALockSeesItsLastHolderAfterAPause` pauses on purpose. We first took this for a regression, but 8a55074f gives the same error.
+- `TestAKeyIsHeldAfterManyOthersHaveBeenFreed` failed once in a process of its own that got a tenth of a core. Its DELETE of 20,000 rows outlasted the session's 40 s. It now frees them in twenty statements.
+- Two tests told a node to recover as soon as it had logged a refusal, which is a moment before it takes commands.
+
 ## What is left
 
 Bulk work rests after each millisecond, and is credited with only 2 ms of a rest that lasts too long. So on a node whose goroutines wake tens of milliseconds late, a flush

@@ -245,8 +245,13 @@ func (t *Txn) runAndSettle(ctx context.Context, run func() error) error {
 		return err
 	}
 	err := t.settleDoubts(ctx)
-	if errors.Is(err, kv.ErrConflict) && t.view.snapshot < t.view.renewal.floor && t.view.snapshot != 0 {
+	if t.restartMends(err) {
 		return errRestart
 	}
 	return err
+}
+
+// restartMends takes an error of settleDoubts, and reports whether a snapshot above the locks may avoid it.
+func (t *Txn) restartMends(err error) bool {
+	return errors.Is(err, kv.ErrConflict) && t.view.snapshot < t.view.renewal.floor && t.view.snapshot != 0
 }

@@ -111,7 +111,9 @@ func (t *Txn) Validate(ctx context.Context) error {
 		return err
 	}
 	err := t.settleDoubts(ctx)
-	if errors.Is(err, kv.ErrConflict) {
+	if t.inStatement && t.restartMends(err) { // a routine has asked
+		return errRestart
+	} else if errors.Is(err, kv.ErrConflict) {
 		err = t.explain(ctx, err)
 	}
 	return err

@@ -42,6 +42,22 @@ func TestEveryReadUnderALockSeesItsLastHolder(t *testing.T) {
 	}
 }
 
+// After the pause, the routine's own validation finds the outdated answer, before the end of the statement does.
+func TestARoutineUnderALockSeesItsLastHolderAfterAPause(t *testing.T) {
+	const lock = "SELECT FROM rows WHERE id = 1 FOR UPDATE"
+	n := nodeWithRows(t)
+	holder := n.openSession(createEvents, `CREATE FUNCTION find(wanted bigint) RETURNS SETOF events LANGUAGE plpgsql AS $$
+		BEGIN RETURN QUERY SELECT * FROM events WHERE id = wanted; END$$`)
+	reader := n.openSession("BEGIN", `DO $$BEGIN FOR i IN 1..300 LOOP
+		PERFORM FROM rows WHERE id = 10 + i % 50 FOR UPDATE; PERFORM FROM rows WHERE id = -i; END LOOP; END$$`)
+	reader.endsInTurn("", "SELECT * FROM rows WHERE id = 2", "SELECT pg_sleep(1)")
+	holder.ends(lock+"; INSERT INTO events VALUES (1)", "")
+	reader.ends(lock, "")
+	if tag, code := reader.try("SELECT FROM find(1)"); tag != "SELECT 1" {
+		t.Errorf("the routine gave %q and ended with %q", tag, code)
+	}
+}
+
 // The transaction remembers what it has been told of a row. It must not say that again once a lock's holder has changed it.
 func TestNoAnswerFromBeforeALockIsRepeatedUnderIt(t *testing.T) {
 	n := nodeWithRows(t)
