@@ -26,6 +26,7 @@ So the deadline is no bound on the wall clock. Migrations, slow holders and a fa
 
 - A whole transaction that a moving queue has kept for 1.5 s is shipped again (`kv.ErrStranded`), and is not returned for an exact commit. It stays if it has done 2 s of work, or has twice been sent back for good.
   It also stays under a timeout that its next run would start afresh. At first it did not, and an independent test got `57014` after 7.4 s under a `statement_timeout` of 2.5 s.
+  The same test found that whether it may leave was decided only before its run, which can become final meanwhile. That is now asked in the queue.
   That one rule covers a sixth deferral, `ErrNoExecutor`, an unfinished migration, a returned transaction, and a member that was blamed or slow.
 - A member keeps its locks when its group is refused for a row that it does not use. A member that has had locks is not returned.
 - A sharer is sent back only if its queue has stood for a second.
@@ -80,7 +81,8 @@ They are all the runs, with the longest wait of a payment. **They must be repeat
 | PA4 | not run | not run | 26.5 s |
 | LA3 | 37.6 s | 97.8 s beside a second cluster | 97.8 s; 97.9 s beside a second cluster; 18.5 s |
 
-500 fresh seeds from 6890001 passed with `-hot-rows`.
+500 fresh seeds from 6890001 passed with `-hot-rows`. `ledger 7103 groups` passed at full length, with none hung. Of its 46,635 whole attempts, 833 took over 10 s, and 618 of those in its overload.
+Seed 701 at full size, `ledger 7401 all`, and `groups` and `overlap` with seed 1 have not been run.
 
 ## What stands in the way
 
