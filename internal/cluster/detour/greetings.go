@@ -40,11 +40,14 @@ func (n *Network) takeGreeting(from base.Process, via base.NodeID, g greeting) {
 		asked := slices.Contains(g.Gossip.Health.BrokenLinks, n.cfg.Self.Node)
 		ways[from.Node] = way{via: via, run: from.Incarnation, gossip: &g.Gossip, asked: asked, until: n.cfg.Host.Now() + lasts}
 	})
-	if _, isKept := (*n.ways.Load())[from.Node]; !isKept && !g.IsAnswer && n.cfg.Allows(version.AnsweredGreetings) {
+	_, isKept := (*n.ways.Load())[from.Node]
+	if !isKept && !g.IsAnswer && !n.isCongested() && n.cfg.Allows(version.AnsweredGreetings) {
 		n.sendGreeting(via, from.Node, greeting{Gossip: n.cfg.Gossip(), Rounds: g.Rounds, IsAnswer: true})
 	}
 	n.cfg.Heard(from, g.Gossip)
 }
+
+func (n *Network) isCongested() bool { return n.cfg.Congested != nil && n.cfg.Congested() }
 
 // greet sends one round of greetings.
 func (n *Network) greet() {
@@ -57,7 +60,7 @@ func (n *Network) greet() {
 	}
 	n.rounds++
 	turns := 1 + (len(peers)-1)/greetingsPerRound
-	congested := n.cfg.Congested != nil && n.cfg.Congested()
+	congested := n.isCongested()
 	gossip := n.cfg.Gossip()
 	outOfTurn := 0
 	for _, to := range slices.Sorted(maps.Keys(vias)) {
@@ -91,15 +94,34 @@ func (n *Network) chooseVias(peers map[base.NodeID]liveness.Peer) map[base.NodeI
 		vias[to] = []base.NodeID{via}
 	}
 	var scouts []base.NodeID
+	isLateEverywhere := n.isCongested() || areMostOverdue(peers)
 	for to, peer := range peers {
-		if peer.Failing && vias[to] == nil {
+		if peer.Failing && vias[to] == nil && (peer.Watched || !isLateEverywhere) {
 			if scouts == nil {
 				scouts = chooseScouts(peers, broken)
 			}
 			vias[to] = scouts
+			if len(scouts) > 0 && (n.sought[to] || isLateEverywhere) { // they then take turns
+				vias[to] = []base.NodeID{scouts[n.rounds%len(scouts)]}
+			}
 		}
 	}
 	return vias
+}
+
+// areMostOverdue reports whether most of the watched peers are late. No one link is then at fault, and the network may
+// be full before it is known to be congested.
+func areMostOverdue(peers map[base.NodeID]liveness.Peer) bool {
+	watched, overdue := 0, 0
+	for _, peer := range peers {
+		if peer.Watched && peer.Live {
+			watched++
+			if peer.Overdue {
+				overdue++
+			}
+		}
+	}
+	return 2*overdue > watched
 }
 
 // chooseScouts returns a few sound peers, from the nearest to the farthest. Nobody's gossip yet shows a link that has

@@ -14,10 +14,15 @@ That mended only clusters of up to ten nodes, in which all watch each other. In 
 - Those greetings go through four nodes, from the nearest to the farthest. No gossip names a node without replicas, and when a link between regions fails, the shortest way by gossip is a neighbour whose link has failed too.
 - The other end answers. It may not have pinged for many seconds, and so would not have greeted by itself. The answer needs version 26.
 
+The first form greeted through all four at every round. On a full network a node then sent 55 such messages a second, and `TestAFullNetworkIsNotFilledFurther` allows 25. The four now take turns after the first greeting,
+which gave 26. A node that finds most of its watched peers late also greets no passive one early, which gave 18.
+
 We rejected a pause before a gateway's locks are released, since every real death would pay it.
 
-**Cost.** Up to 20 small messages a second to each late peer, for under a second, and as many answers.
+**Cost.** Four small messages, and then five a second, to each late peer, for under a second, and as many answers.
 
-**What is left.** A node that counts itself as congested greets no passive peer. Before `finalize`, greetings are not answered.
+**What is left.** A node that counts itself as congested, or finds most of its watched peers late, greets no passive peer in time. Before `finalize`, greetings are not answered.
+
+A planted bug that left out the answers had not been caught when we stopped its run, so no test has shown that they are needed.
 
 **Tests.** `TestOneBrokenLinkTakesNoLock`, and those of `sim/passivelinks_test.go`.
