@@ -386,3 +386,45 @@ This reader wrote none of these changes, and changed no test. It read the last r
 | `.ci/unread-tests` looks at more paths (b5795aff). | Stricter. It has all the old ones. It still passes over the tests in `examples`, the lint's layouts and `kv/memkv`, and over a change that only adds lines, such as the wait above. |
 | The simulator and `kv/memkv` follow new signatures, and the layout of a key's users has a new hash. | Yes. Only names and comments changed in that layout, and its bytes are encoded as before. |
 | Other test files only gain tests. | Yes |
+
+## From 000baca9 to 517167b1
+
+This reader wrote none of these changes, and changed no test. It read the changes and ran no test, so it has not seen any planted bug caught. It did not read the changed benchmarks. No seed has changed.
+
+### What is looser
+
+| Change | As strict as before? |
+| --- | --- |
+| A batch job's pause that begins while a recovery is timed lasts at most 300 ms, and not 6 s (8d75f038). | **No, but with need.** The workload changed after a failure, in about one seed of 500. The old test was wrong, since two such pauses break the limit of 10 s with no fault. That limit stands, and earlier pauses keep their length. But no job now begins a long pause during a recovery. To subtract the pauses from the time would have kept that case. |
+| `withProxy` runs with only its script's ranges (0c16ff9b). So do three new tests of a pair of witnesses (aea3b09a). | **No.** Their checks and limits are the same, but they now run without the ranges for attestations, which a default cluster makes. So these stories never show a proxied commit with a far attestation, nor a read's time while such a range is split off. The proxies' stories should find their gateway in another way. |
+| The test of a node that sends clients away calls `answerReception`, and not `answerHealth`. CA3's expected failure is merged into it (15894afd). | **No, and without need.** The old tests began with a report of health. The new one is handed the verdict, so it would pass if a sick or shedding node were called welcoming. No test names `NoNewClients` as the result of a report. VA1 is open, and has no test. |
+| `fairness_test.go` is deleted with its code (33bd873b). | **No.** The product no longer evens out gateways' rates, and the changelog says so. `TestAnOverloadedNodeStaysBusyQuickAndFair` and `TestAFarGatewayGetsItsShareOfTheExecutor` keep their limits. |
+| The test of a flood no longer checks that the flood's own tickets are no bystanders (5fe795dd). | **No, and without need.** It could ask `IsInCrowd` of them, as it does of the payment. The payment must still get in. |
+| `TestARoutineCannotNarrowALaneByRaisingItsError` is deleted (46ad8826). | **No, slightly.** Package `ship` now tells the ticket, and its test shows what it passes on. No test now has a routine raise `53000` to show that this counts as no refusal. |
+| `TestAFullNodeHoldsBackOnlyItsOwnTransactions` accepts a refusal at 300 ms or at 700 ms (22c3a46b). | **In part.** No call may wait 5.4 s any more, which is stricter. But any number may now be refused early, and no figure is literal. `quick_test.go` counts the early refusals. |
+| The fixture `definers` grants its routine to a group, and not to each login (0bfaeecb). | **No, on purpose.** Two logins with separate grants are now two services, and a repeat gets `42501`. A new test demands that, and the changelog has the step. |
+
+These tests are new, so nothing is looser than in 000baca9. But they demand less than their names say, or less than when they were first written.
+
+| Test | What it lets pass |
+| --- | --- |
+| `TestABusyAccountHoldsUpNoOtherPaymentAndKeepsItsRate` | Other payments may wait 4 s in the first two seconds of the flood, and 1 s only after that. That is a real delay, and the known issues now state it. The merchant's rate leaves out the first second, and need be only 270 of a peak of 290 to 345. |
+| The planted bug "a late transaction has no time to queue" is dropped (6ffec60a). | Its story did not catch it, so no test is known to guard `leastQueueing`. The other bug that was dropped, of a refusal and its members' locks, is back with a mended story (a71fa562). |
+| The shoppers of `busyrows_test.go` also retry a conflict or a cancellation (36befea5). | A needless `40001` no longer fails those stories. Their limits on waits are the same. |
+| `TestOneMoreRunGivesMergesOnlyALittleMore` | Its bound went from 0.05 to 0.07 with the code (ba84d38d), since the rise now starts later. |
+
+### What is as strict
+
+| Change | As strict as before? |
+| --- | --- |
+| The tests of lanes are ported to rows (46ad8826). | Yes. The loads and limits are the same. The model executor now reports its queue, as the real one does, so a lateness that it does not report narrows nothing. A new test demands just that. The test of refusals is rewritten, and has the same checks for a row, but for the delay of 0.7 s, which was the bug LA4. |
+| A shipment's credit lapses after 0.5 s, and not 1 s. Late commits lower a node's limit if they are in several ranges. | Yes. Both are exact tests of rules that changed. `ranges_test.go` covers one late range. |
+| `TestAKeyIsHeldAfterManyOthersHaveBeenFreed` frees its 20,000 keys in twenty statements (344abce0). | Yes. They are the same keys in one transaction, which is what the limit counts, and the bug must still show. It no longer tries one statement of that size. |
+| LC1's test has a timeout of 6 s, and not 2 s (0878db6d). | Stricter. It was an expected failure. It now forbids a second timeout, and an early one too. It would pass any extra wait of under 6 s, and `-short` skips it. |
+| The tests of the pace of upkeep use degrees of urgency. | Stricter. They keep the old cases at both ends, with the same tolerance, and add cases between. |
+| The expected failures of CA1, CA5, DA9, LA2, LA4, LA6, OA1 to OA8, PA2 and SA9 are plain tests. | Stricter. Each demands the right answer. Those of LA2 and PA2 now tell the code under test what their shipments wait for, so they say little of real nodes. DA9 and OA7 have new expected failures for what is left. |
+| A transfer may take 15.0 frames, and not 18.2, and a read after an INSERT one trip. A key sharer's seven cases are back. | Stricter. |
+| The tests of queueing use `kv.Deadline`. A slow loss in the policy's test costs 10 s, where it took a minute. | Yes. The expected outcomes are the same. |
+| Two tests wait until a node takes commands before `recover`. A rival in `ledgercheck` has its payer's role. | Yes. Only their setup changed. |
+| CI runs fewer tests at once, and each test of a node in its own process. | Yes. The packages and the skipped test are the same. The tests meet less contention by chance. |
+| The tests of shared spare lists are reverted with their code. Other tests, safety rules and planted bugs follow changed code. | Yes. "A long queue refuses nobody" and "a member waits for ever in a crowd" are new mutations under old names. |
