@@ -67,7 +67,7 @@ These twenty entries explain most of the design, in this order.
 - [Where a ruined transaction gets its error](housekeeping-never-fails.md)
 - [Why payments on hot rows waited over 10 s](hot-rows-and-lockers.md)
 - [Joint locks: a member is refused once](joint-locks.md)
-- [One busy or locked account should hold up only its own payments](busy-accounts.md), a design that is partly built
+- [One busy or locked account should hold up only its own payments](busy-accounts.md), the design, and which of its parts are built
 - [A row's account replaces the statement's lane](rows-accounts.md)
 - [A busy range is held back by itself, and its backlog waits at its clients](busy-ranges.md)
 - [One deadline, and no whole transaction left in a queue](one-deadline.md)

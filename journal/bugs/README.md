@@ -14,32 +14,25 @@ These were found in 94960018, and are listed worst first. The page of a bug that
 - [DA6, K10. `recover` dropped the rest of a survivor's log](94960018/da6-recover-drops-a-survivors-log.md) (partly fixed)
 - [K16. A clone of a machine's memory could mix two histories in a place](94960018/k16-a-clone-of-memory-mixed-a-place.md) (partly fixed)
 - [K19. A new process took its time from servers that had stopped](94960018/k19-a-new-process-took-a-stopped-time.md) (partly fixed)
-- [OA1, OA8. An index is wrong after an upgrade switches the rules](94960018/oa1-oa8-index-is-wrong-after-the-switch.md) (open)
-- [OA3, OA6. A statement evaluates by the wrong release's rules](94960018/oa3-oa6-statement-has-the-wrong-rules.md) (open)
-- [OA2, OA4. Restores across `finalize` go wrong](94960018/oa2-oa4-restores-across-finalize.md) (open)
-- [OA7. Unique generated values that all move by one step are not renewed](94960018/oa7-unique-values-are-not-renewed.md) (open)
-- [EA2: one broken link took the locks of a node that was running](94960018/ea2-one-broken-link-takes-a-sessions-lock.md) (partly fixed)
+- [OA7. Unique generated values that all move by one step are not renewed](94960018/oa7-unique-values-are-not-renewed.md) (partly fixed)
+- [EA2: one broken link took the locks of a node that was running](94960018/ea2-one-broken-link-takes-a-sessions-lock.md) (fixed, but for congested networks)
 - [DA9. A poller took a mark under a lost lock](94960018/da9-pollers-mark-under-a-lost-lock.md) (partly fixed)
 - [SA6, K37: a deleted member went on reading after a plain BEGIN](94960018/sa6-deleted-member-reads-after-a-plain-begin.md) (partly fixed)
 - [KC4: the statement page of a busy account always got 40001](94960018/kc4-statement-page-of-a-busy-account-always-fails.md)
-- [SA9: views showed the key of a row that was deleted before the grant](94960018/sa9-lock-waits-shows-a-purged-key.md) (partly fixed)
-- [LA1, LA2. Payments that wait for a locked account stop other accounts' payments](94960018/la1-la2-locked-accounts-stop-others.md) (open)
-- [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md)
-- [LA6. Long statements on a hot row choke the executor](94960018/la6-long-statements-choke-the-executor.md) (open)
-- [PA2: one broken link takes a hot row's rate (partly fixed)](94960018/pa2-one-broken-link-takes-a-hot-rows-rate.md)
-- [HA2. Whole transfers wait behind interactive clients across a loss](94960018/ha2-transfers-wait-behind-interactive-clients.md) (open)
+- [LA1, LA2. Payments that wait for a locked account stop other accounts' payments](94960018/la1-la2-locked-accounts-stop-others.md) (LA1 is fixed. The fix of LA2 is not confirmed on real nodes.)
+- [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md) (The fix of LA4 is not confirmed on real nodes at full load, and K59 is open.)
+- [PA2: one broken link takes a hot row's rate](94960018/pa2-one-broken-link-takes-a-hot-rows-rate.md) (partly fixed).
+  In the latest run on real nodes, on a busy host, the row kept its rate, but payments waited up to 11.2 s.
+- [HA2. Whole transfers wait behind interactive clients across a loss](94960018/ha2-transfers-wait-behind-interactive-clients.md) (partly fixed)
 - [PA5. Leases pile up when all nodes lose CPU during a loss](94960018/pa5-leases-pile-up.md) (open)
 - [HA1. Lost nodes stop a table that is polled under LOCK TABLE](94960018/ha1-lost-nodes-stop-a-polled-table.md) (open)
 - [CA2. A drain cuts transactions after two seconds](94960018/ca2-drain-cuts-transactions.md) (open)
-- [VA1, CA3. The example's HAProxy cuts the sessions of a live node](94960018/va1-ca3-proxy-cuts-a-live-node.md) (open)
+- [VA1, CA3. The example's HAProxy cuts the sessions of a live node](94960018/va1-ca3-proxy-cuts-a-live-node.md) (CA3 is fixed. VA1 is open, and has no test.)
 - [CA6. The examples give up behind PgBouncer](94960018/ca6-examples-give-up-behind-pgbouncer.md) (open)
-- [CA5. A failed creation leaves a slot](94960018/ca5-failed-creation-leaves-a-slot.md) (open)
-- [CA1. The feed sends a statement's additions first](94960018/ca1-feed-sends-additions-first.md) (open)
-- [OA5. The switch of rules closes the past of every table](94960018/oa5-switch-closes-the-past.md) (open)
+- [OA5. The switch of rules closes the past of every table](94960018/oa5-switch-closes-the-past.md) (partly fixed)
 - [RA3. A DROP makes a returning node fetch the range before it](94960018/ra3-drop-makes-a-node-fetch-a-range.md) (open)
 - [IB1. `FOR KEY SHARE` failed because a payment had changed a balance](94960018/ib1-key-share-fails-beside-payments.md) (partly fixed)
 - [IB2: a statement did not hold the unique key that it freed](94960018/ib2-freed-unique-key-is-not-held.md) (partly fixed)
-- [LC1. A whole transaction waits twice its `lock_timeout` behind `LOCK TABLE`](94960018/lc1-lock-timeout-is-waited-twice.md)
 - [K71. Among 150 payers, one attempt in seven takes over 10 s](94960018/k71-payments-lock-whole-tables.md) (partly fixed)
 - [A query of many wide rows through an index is refused](94960018/new-wide-look-ups.md) (open)
 - [K39: any role could delay a REVOKE by six seconds](94960018/k39-any-role-delays-a-revoke.md) (partly fixed)
@@ -127,7 +120,9 @@ The worst comes first, and the others are in order of their IDs. An ID of the fo
 [The first two parts of the fix of K39](5e2a1ea6/kb28-any-role-delays-a-revoke.md) are older.
 
 - [XA1. A returning node paid a transfer twice](94960018/xa1-returning-node-pays-twice.md)
+- [CA1. The feed sends a statement's additions first](94960018/ca1-feed-sends-additions-first.md)
 - [CA4: a half-closed session could not be ended](94960018/ca4-half-closed-session-cannot-be-ended.md)
+- [CA5. A failed creation leaves a slot](94960018/ca5-failed-creation-leaves-a-slot.md)
 - [DA1: an INSERT succeeded on a key that had been committed](94960018/da1-insert-succeeds-on-a-committed-key.md)
 - [DA2. `init` served from one disk](94960018/da2-init-serves-from-one-disk.md)
 - [DA3. A copy of the first node lost commits in silence](94960018/da3-founders-copy-loses-commits-in-silence.md)
@@ -165,9 +160,17 @@ The worst comes first, and the others are in order of their IDs. An ID of the fo
 - [K45: any role could raise its own deadlock_timeout](94960018/k45-any-role-sets-deadlock-timeout.md)
 - [LA3: whole transfers waited out the queue of interactive ones](94960018/la3-whole-transfers-wait-out-the-queue.md)
 - [LA5: payments that waited for a locked row ran the executor out of memory](94960018/la5-waiting-payments-run-the-executor-out-of-memory.md)
+- [LA6. Long statements on a hot row choke the executor](94960018/la6-long-statements-choke-the-executor.md)
+- [LC1. A whole transaction waits twice its `lock_timeout` behind `LOCK TABLE`](94960018/lc1-lock-timeout-is-waited-twice.md)
 - [MA1: a loop over a large table did not spill](94960018/ma1-loop-over-a-table-does-not-spill.md)
+- [NB1. A run that could not be repeated left its queue, and failed](94960018/nb1-final-run-leaves-its-queue.md)
+- [NB2. Leaving a queue started a timeout afresh](94960018/nb2-leaving-a-queue-restarts-a-timeout.md)
 - [A deferrable unique key was not held](94960018/new-deferrable-key-is-not-held.md)
 - [`recover` waited for the oldest members](94960018/new-recover-waited-for-the-oldest-members.md)
+- [A node that returned after `recover` took a later leader's closed timestamp](94960018/new-returning-node-trusts-a-later-closed-timestamp.md)
+- [OA1, OA8. An index is wrong after an upgrade switches the rules](94960018/oa1-oa8-index-is-wrong-after-the-switch.md)
+- [OA2, OA4. Restores across `finalize` go wrong](94960018/oa2-oa4-restores-across-finalize.md)
+- [OA3, OA6. A statement evaluates by the wrong release's rules](94960018/oa3-oa6-statement-has-the-wrong-rules.md)
 - [PA1: a flapping node drew all payments on hot rows](94960018/pa1-flapping-node-draws-hot-payments.md)
 - [PA3 and PA4: payments that were sent back queued for a hot row's lock](94960018/pa3-pa4-payments-sent-back-queue-for-locks.md)
 - [QA1. ROLLBACK TO fails after a migration](94960018/qa1-rollback-to-fails-after-a-migration.md)
@@ -190,9 +193,11 @@ The worst comes first, and the others are in order of their IDs. An ID of the fo
 - [KC1: the definer routines of one owner shared their keys](94960018/kc1-definers-of-one-owner-share-keys.md)
 - [KC2: a true repeat was refused after its routine had changed owners](94960018/kc2-repeat-refused-after-a-change-of-owner.md)
 - [KC5: COPYs inside transaction blocks took several times the node's memory](94960018/kc5-copys-in-a-block-take-thrice-the-memory.md)
+- [KC6: the callers of one definer routine shared their keys](94960018/kc6-callers-of-one-definer-share-keys.md)
 - [SA5, K40: the slow log had the password of a call that failed](94960018/sa5-slow-log-has-a-password.md)
 - [SA7: COPYs that met a duplicate took several times the node's memory](94960018/sa7-copies-with-duplicates-take-thrice-the-memory.md)
 - [SA8: an error's detail was judged by the role that was left after the rollback](94960018/sa8-error-shows-hidden-columns.md)
+- [SA9: views showed the key of a row that was deleted before the grant](94960018/sa9-lock-waits-shows-a-purged-key.md)
 - [SA10: views showed keys of a database that the role could not connect to](94960018/sa10-keys-of-a-closed-database-show.md)
 - [SA11: the audit log's past had a password](94960018/sa11-audit-logs-past-has-a-password.md)
 - [SA12: one role's idle cursors took all the room for spilled rows](94960018/sa12-idle-cursors-take-everybodys-room-to-spill.md)
