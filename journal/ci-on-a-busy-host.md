@@ -13,6 +13,19 @@ The copier now sends another text, and the test is unchanged.
 **A wrong guess.** In our first reproduction the test's blocker held nothing up, which looked like a lost lock. Our copy of the test no longer used
 that connection, so Go's collector had closed it.
 
+### It also gave a hundred commits the time of one
+
+The test later failed in its last wait, for `latest_end_lsn`. We guessed at a stuck worker, or at a backlog of the writer's. But the writer had stopped,
+and a node held the claim. The last error, that the slot was active, is what follows the pause of a worker earlier in the test.
+
+That wait covered the undoing of the parts, and then all 900 MB again, in about a hundred commits in turn. The position moves only with the last of them.
+Of the wait's 120 s this took 75 s on four cores, and about 105 s on two beside three busy loops, with no error and no further change of worker.
+We did not make the old test fail, and the failed run left no logs of its nodes.
+
+Thirty rows of the transaction now take a value from a sequence, and the test waits for each value with the same limit. So a worker that stalls
+still fails it, as does one that keeps starting again. The workload and the comparisons are the same, but the whole may now take longer than 120 s.
+At first we counted only the wide rows, which left 80 s of the work in the first wait. With that version the work took about 165 s on two cores beside six or seven busy loops, and the test passed.
+
 ## The other three stalled together
 
 They were `TestInsertsThatAreHiddenFromALargeReaderStillCommit` (`40003` on a lone node), `TestATransactionOnAHotRowKeepsItsOwnSession` and

@@ -385,7 +385,10 @@ func TestASubscriptionOutlivesItsWorker(t *testing.T) {
 		CREATE TABLE entries (account int, amount int);
 		CREATE TABLE holds (id int PRIMARY KEY, account int REFERENCES accounts)`)
 	p.from.must("CREATE TABLE padded (n text)")
-	p.to.must("CREATE TABLE padded (n int)")
+	// Nobody can see the parts of the large transaction, so 30 of its rows take a value from a sequence as they arrive.
+	p.to.must(`CREATE SEQUENCE arrivals;
+		ALTER TABLE entries ADD CHECK (amount <> 0 OR account % 50000 <> 0 OR nextval('public.arrivals') > 0);
+		CREATE TABLE padded (n int CHECK (n % 500 <> 0 OR nextval('public.arrivals') > 0))`)
 	p.from.must(`INSERT INTO accounts SELECT i, 0 FROM generate_series(0, 99999) i; INSERT INTO holds VALUES (1, 1);
 		CREATE PUBLICATION p FOR ALL TABLES`)
 	stop := p.writeAtRandom(100000, `UPDATE accounts SET balance = balance - 1 WHERE id = #;
@@ -424,6 +427,10 @@ func TestASubscriptionOutlivesItsWorker(t *testing.T) {
 	follower.Kill()
 	p.to.expect("SELECT EXISTS (SELECT FROM entries WHERE amount = 0) = (count(*) = 9000) FROM padded", "t")
 	stop()
+	// The next worker commits about a hundred parts in turn, at the host's pace. It must keep moving.
+	for arrived := 1; arrived <= 30; arrived++ {
+		p.to.await(fmt.Sprint("SELECT last_value >= ", arrived, " FROM arrivals"))
+	}
 	p.compare("accounts", "entries", "holds", "(SELECT n::int FROM padded)")
 	p.check(p.cluster.Crashed())
 }
