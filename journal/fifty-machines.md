@@ -364,3 +364,8 @@ The gain is in the tail: eu-central's local p99 fell from 224 to 164 ms, since i
 **Why the last were last: slower machines.** At 75,000 a second the same work took 1.2 cores on some servers and 1.8 on others, whose hosts also took more. The three regions without such a server had a local p99 of 239 to 320 ms, and the other two of 862 and 1,063.
 
 **In the overload, the busy account was starved.** The merchant's transfers waited 19 s at the median, and the others 1.5 s. The clients again made a storm: they opened 6.5 million connections in 35 s, and ran up to 13 s late themselves.
+
+## The tenth cluster
+
+**Questions.** Whole transactions now have far attestations, and a range is no longer singled out when all nodes are short. Do the attestations shorten a local transfer on separate machines? Which p99 do 15 minutes at 75,000 a second have,
+and how many additions does one account take? The build is 16282f6c, on machines of the same sizes.
