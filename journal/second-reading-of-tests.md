@@ -428,3 +428,9 @@ These tests are new, so nothing is looser than in 000baca9. But they demand less
 | Two tests wait until a node takes commands before `recover`. A rival in `ledgercheck` has its payer's role. | Yes. Only their setup changed. |
 | CI runs fewer tests at once, and each test of a node in its own process. | Yes. The packages and the skipped test are the same. The tests meet less contention by chance. |
 | The tests of shared spare lists are reverted with their code. Other tests, safety rules and planted bugs follow changed code. | Yes. "A long queue refuses nobody" and "a member waits for ever in a crowd" are new mutations under old names. |
+
+## From 517167b1 to e1d7499d
+
+| Change | As strict as before? |
+| --- | --- |
+| `TestASubscriptionOutlivesItsWorker` waits for each thirtieth of its large transaction (e1d7499d). | As strict on rows and on stalls, and **looser on speed:** the whole had 120 s, and each part now has. No promise bounds that time. The failure that led to it was not reproduced, so its cause is inferred. |
