@@ -212,6 +212,7 @@ These twenty entries explain most of the design, in this order.
 - [A recorded test of 7500bf99 under TLS](bugs/5e2a1ea6/test-of-the-core-under-tls.md)
 - [A test of drivers and connectors at 7500bf99](bugs/5e2a1ea6/test-of-drivers-and-connectors.md)
 - [What the first fixes of 5e2a1ea6 cost, and how they were checked](results/2027-01-09-fixes-of-5e2a1ea6.md)
+- [The model after the work on witnesses and busy accounts](results/2027-01-10-speed-after-the-safe-defaults.md)
 - [Where promise 3 is still missed, at fc9ab64e](results/2027-01-09-promise-3.md)
 - [Each target, met or missed, at a1363c0 or earlier](results/targets-at-a1363c0.md)
 - [Bugs, one file each](bugs/README.md), and [those before a1363c0](bugs.md)

@@ -4,8 +4,8 @@ This page is the design as it was planned. The pages in the table say what was b
 
 | Rule | State | Bugs |
 | --- | --- | --- |
-| 1. Throttle what is short. | **Built,** for [ranges](busy-ranges.md) and rows. | LA1 and LA2 are fixed. K59 has not been run again at full size. |
-| 2. A refusal is quick and cheap. | **[Built](busy-ranges.md#quick-refusals).** | LA4 is fixed in the simulator, and in one run on fewer cores than its case needs. |
+| 1. Throttle what is short. | **Built,** for [ranges](busy-ranges.md) and rows. | LA1 and LA2 are fixed. In a general overload of 50 machines [the merchant is starved](fifty-machines.md#the-tenth-cluster). |
+| 2. A refusal is quick and cheap. | **[Built](busy-ranges.md#quick-refusals).** | LA4 is fixed in the simulator, but **not on real nodes,** where others waited 8.7 s. |
 | 3. All gateways agree on the executor. | **[Built](rows-accounts.md).** | PA1, PA2, EA2 and LA6 are fixed. |
 | 4. A whole transaction is never stranded in a queue for locks. | **Built:** shipping again, turns, and [leaving any queue](one-deadline.md). | PA3, PA4 and LA3 are fixed. HA2 and K71 are much rarer, but open. K77 is open. |
 | 5. One deadline bounds all waits. | **[Built](one-deadline.md).** Wound-wait was tried, and not kept. | LC1 is fixed. |

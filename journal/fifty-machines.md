@@ -369,3 +369,39 @@ The gain is in the tail: eu-central's local p99 fell from 224 to 164 ms, since i
 
 **Questions.** Whole transactions now have far attestations, and a range is no longer singled out when all nodes are short. Do the attestations shorten a local transfer on separate machines? Which p99 do 15 minutes at 75,000 a second have,
 and how many additions does one account take? The build is 16282f6c, on machines of the same sizes.
+
+**75,000 a second lasted for seven minutes, and then [collapsed](bugs/94960018/nb4-a-slow-machine-tips-fifty-over.md).** The steps followed each other, with a pause of up to 25 s for the last answers. The ledger passed its check of 67 million transfers.
+
+| Offered | For, s | Achieved | Median, ms | p99, ms | A local transfer's median, ms | The merchant's, ms | CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | 20 | all | 107 | 168 | 102 | 104 | 2,150 |
+| 50,000 | 25 | all | 120 | 197 | 117 | 120 | 1,240 |
+| 75,000 | 300 | all | 137 | 317 | 134 | 138 | 980 |
+| 75,000 | 300 | 71,800 | 174 | 56,295 | 168 | 352 | 1,130 |
+| 75,000 | 300 | 60,900 | 2,159 | 129,106 | 1,446 | 37,618 | 1,440 |
+| 90,000 | 30 | 83,100 | 328 | 25,231 | | | 1,080 |
+
+**The attestations work here.** At 20,000 a second, the local medians of us-east, us-west and eu-central were 90, 89 and 115 ms, where the ninth cluster had 114, 125 and 137. The other two regions were as before.
+A transfer has 3.6 records in place of 3.0, and its CPU did not rise.
+
+**The merchant is still starved in a general overload,** so the mend after the ninth cluster did not work. In the eighth, before ranges were throttled, it waited 1.8 times as long as the others.
+
+### Where the time goes
+
+This is the first step at 75,000 a second, with the median server, the 90th percentile and the worst.
+
+| | The limit | Measured |
+| --- | --- | --- |
+| A typical transfer; the slowest 1%, ms | about 70; 153 | 137; 317 |
+| The nodes' CPU for a transfer and its read, µs | 105 | 980 |
+| Cores in the node's process | | 1.44; 1.72; 1.79 |
+| Cores in the tunnel's process | | 0.57; 0.59; 0.61 |
+| Cores in the rest of the kernel, by subtraction | | 0.57 |
+| Cores taken by the host | 0 | 0.09; 0.25; 1.18 |
+| Cores waiting for the disk; idle, at the median | | 0.05; 1.24 |
+| What slow statements waited for: admission; reads; prepares; the clock | | 1%; 68%; 15%; 16% |
+
+**Why the last were last.** One server in us-east lost over a core to its host, and had 0.4 idle. The merchant's leaseholder had 0.7 to 1.0 idle cores, so it was not the limit.
+
+**One account.** We then dropped the ledger, and ran `--fee` with two million accounts, in steps of 12 s. 10,000 additions a second to the fee account had a p99 of 190 ms, and 16,000 had 183.
+We gave the machines back too early, during a step of 24,000, so **that run's answers were never checked,** and its figures are only a lead.

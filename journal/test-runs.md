@@ -659,3 +659,21 @@ An earlier run of all of CI, on c8b2a015, failed three tests. Two are mended, as
 
 Eight independent tests of the real programs, three of 94960018 and five of the fixes, found 32 faults. Those have the letters EA, FA, GA, HB, IB, JB, KC and LC in [the index](bugs/README.md).
 The fixes had brought in nine of them. The fixes of the IB, JB and KC faults have had no such test yet.
+
+## The checks of 8a55074f
+
+10,000 seeds from 2701200000 passed. All of CI passed once, and then [failed four tests](ci-on-a-busy-host.md) on a host that took a third to a half of the CPU.
+Rolls from 0.1.0 and from 94960018 collapsed at a load average of 200, and lost nothing. A third, from 0.1.0, met its limits going forward, and missed them in its other stages, with a p99 of 318 to 494 ms. None has been repeated on a quiet machine.
+
+## The checks after the work on witnesses and busy accounts
+
+| Check | Result |
+| --- | --- |
+| CI on 57c057e2, at a load average of 250 | It failed `TestPlantedBugsStillFit`, `TestAFullNetworkIsNotFilledFurther` and `TestASubscriptionOutlivesItsWorker`, which are mended. We stopped it during the race detector's step. |
+| The ten reproductions of busy accounts on 517167b1, three at once, while the host took 40% of the CPU | PA1, PA3, PA4, LA1, LA3 and LA6 passed. **PA2 waited 11.2 s, and HA2 11.8 s.** LA2 and LA4 were too slow before their faults to give a verdict. |
+| Seed 94002063 on 8fa1e891 | **A cluster of four nodes in two regions was not whole within a minute.** One node said that too few others answer. The seed passes on later commits, with other timings, and the cause is not known. |
+| `TestPaymentsStayQuickBesideAHalvedNodeThatKeepsItsClients`, seed 5 | **p99 was 321 ms,** and its limit is 300. |
+| `TestABusyRowKeepsItsRate...`, seed 8 | **A payment waited 6.3 s,** and its limit is 6. |
+| An independent test of these changes on real nodes | It found NB1 and NB2, which are fixed, and no wrong answer. One run of `ledgercheck` with 700 payers, on 90a6fcde, left 456 payments unanswered for 45 s, and was not repeated. |
+| 10,000 fresh seeds from 2701300000, on 26df13c3 | **One failed,** which is [NB3](bugs/94960018/nb3-three-nodes-stay-behind-after-a-short-stop.md). |
+| LA2, LA4, PA2 and HA2 again on 16282f6c, on a calm host beside CI | LA2 waited 0.5 s, PA2 4.2 s, and HA2 7.6 s, so those passed. **In LA4 other accounts' transfers waited 8.7 s,** since each of the merchant's tries held a connection for 0.43 s. |

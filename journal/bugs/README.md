@@ -14,15 +14,17 @@ These were found in 94960018, and are listed worst first. The page of a bug that
 - [DA6, K10. `recover` dropped the rest of a survivor's log](94960018/da6-recover-drops-a-survivors-log.md) (partly fixed)
 - [K16. A clone of a machine's memory could mix two histories in a place](94960018/k16-a-clone-of-memory-mixed-a-place.md) (partly fixed)
 - [K19. A new process took its time from servers that had stopped](94960018/k19-a-new-process-took-a-stopped-time.md) (partly fixed)
+- [NB3. Three of four nodes stop briefly, and one stays behind](94960018/nb3-three-nodes-stay-behind-after-a-short-stop.md) (open, and perhaps newer)
+- [NB4. One slow machine tips 50 into a lasting overload](94960018/nb4-a-slow-machine-tips-fifty-over.md) (open, and perhaps newer)
 - [OA7. Unique generated values that all move by one step are not renewed](94960018/oa7-unique-values-are-not-renewed.md) (partly fixed)
 - [EA2: one broken link took the locks of a node that was running](94960018/ea2-one-broken-link-takes-a-sessions-lock.md) (fixed, but for congested networks)
 - [DA9. A poller took a mark under a lost lock](94960018/da9-pollers-mark-under-a-lost-lock.md) (partly fixed)
 - [SA6, K37: a deleted member went on reading after a plain BEGIN](94960018/sa6-deleted-member-reads-after-a-plain-begin.md) (partly fixed)
 - [KC4: the statement page of a busy account always got 40001](94960018/kc4-statement-page-of-a-busy-account-always-fails.md)
-- [LA1, LA2. Payments that wait for a locked account stop other accounts' payments](94960018/la1-la2-locked-accounts-stop-others.md) (LA1 is fixed. The fix of LA2 is not confirmed on real nodes.)
-- [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md) (The fix of LA4 is not confirmed on real nodes at full load, and K59 is open.)
+- [LA1, LA2. Payments that wait for a locked account stop other accounts' payments](94960018/la1-la2-locked-accounts-stop-others.md) (fixed, though LA1's bystanders waited 2.1 s on a busy host, where 1 s is wanted)
+- [LA4, K59. One account's backlog takes a whole pool](94960018/la4-backlog-takes-the-pool.md) (partly fixed: others still waited 8.7 s on real nodes, and K59 is open)
 - [PA2: one broken link takes a hot row's rate](94960018/pa2-one-broken-link-takes-a-hot-rows-rate.md) (partly fixed).
-  In the latest run on real nodes, on a busy host, the row kept its rate, but payments waited up to 11.2 s.
+  On real nodes, on a busy host, the row kept its rate, but payments waited up to 11.2 s. On a calm host they waited 4.2 s.
 - [HA2. Whole transfers wait behind interactive clients across a loss](94960018/ha2-transfers-wait-behind-interactive-clients.md) (partly fixed)
 - [PA5. Leases pile up when all nodes lose CPU during a loss](94960018/pa5-leases-pile-up.md) (open)
 - [HA1. Lost nodes stop a table that is polled under LOCK TABLE](94960018/ha1-lost-nodes-stop-a-polled-table.md) (open)

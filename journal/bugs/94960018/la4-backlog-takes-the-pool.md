@@ -13,3 +13,5 @@
 **Cost.** A backlog's refusals take up to a fifth of a gateway's CPU, and clients see several times as many of them.
 
 **Test.** `TestABusyAccountHoldsUpNoOtherPaymentAndKeepsItsRate` in `sim`, and `quick_test.go` and `ranges_test.go` in `kv/admission`.
+
+**Still open on real nodes.** At 16282f6c, on a calm host, other accounts' transfers waited up to 8.7 s, where 4 s is wanted. Each of the merchant's tries still held a connection for 0.43 s, though the gateways were a third busy. The simulator's story does not show that.
