@@ -677,3 +677,4 @@ Rolls from 0.1.0 and from 94960018 collapsed at a load average of 200, and lost 
 | An independent test of these changes on real nodes | It found NB1 and NB2, which are fixed, and no wrong answer. One run of `ledgercheck` with 700 payers, on 90a6fcde, left 456 payments unanswered for 45 s, and was not repeated. |
 | 10,000 fresh seeds from 2701300000, on 26df13c3 | **One failed,** which is [NB3](bugs/94960018/nb3-three-nodes-stay-behind-after-a-short-stop.md). |
 | LA2, LA4, PA2 and HA2 again on 16282f6c, on a calm host beside CI | LA2 waited 0.5 s, PA2 4.2 s, and HA2 7.6 s, so those passed. **In LA4 other accounts' transfers waited 8.7 s,** since each of the merchant's tries held a connection for 0.43 s. |
+| `regionfast verify` on 16282f6c | Every promise was kept. |

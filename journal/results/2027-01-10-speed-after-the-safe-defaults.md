@@ -28,6 +28,20 @@ No run lasted six minutes, since neither build held 18,000 while young. The tail
 
 We spoiled four other ledgers in these runs. `--function` and `--fee` outlasted our time limits, `--schema mixed` had a wrong flag, and `--schema serial` was timed within its cold start, at a p99 of 0.9 to 3.5 s in both builds.
 
+## Other ledgers on five nodes, at 94960018 and 26df13c3
+
+These had TLS, 200,000 accounts and steps of 10 s, and two ran at once on cores of their own. A region had two cores, or one for `mixed`. `serial` was warmed up for 20 s.
+The cores waited for their host's for 870, 10 and 5 s in the runs of 94960018, and for 94, 10 and 6 s in the others.
+
+| | p99 of 94960018, ms | Of 26df13c3 | CPU of 94960018, µs | Of 26df13c3 |
+| --- | --- | --- | --- | --- |
+| `--schema serial` at 4,000/s, where 165 ms is wanted | 210; 179; 176 | 185; 179; 186 | 1,498; 1,248; 1,272 | 1,330; 1,271; 1,324 |
+| `--function` at 1,500/s | 423; 395; 394 | 395; 393; 394 | 2,070; 1,814; 1,848 | 1,848; 1,890; 1,961 |
+| `--function` at 2,000/s | 709; 399; 398 | 407; 445; 474 | 1,802; 1,478; 1,516 | 1,614; 1,539; 1,694 |
+| `--schema mixed` at 1,000/s | 225; 162; 164 | 164; 162; 163 | 2,317; 1,784; 1,954 | 1,879; 1,827; 1,850 |
+
+In the two quiet pairs, `--function` at 2,000/s takes 4 and 12% more CPU. No peak was searched for. `--fee`, and the model with a longer warm-up, again outlasted our time limits, and have no figures.
+
 ## What stands in the way
 
 - **CPU.** A transfer costs what it did, about 790 µs. The profile of 50 nodes is flat: see [the connections](../gateway-third-look.md) and [the shards](../upkeep-by-degrees.md#where-the-shards-time-goes). The cuts that we found there come to about 2%.

@@ -1,6 +1,6 @@
 # LA4, K59. One account's backlog takes a whole pool
 
-**Status:** fixed. It has not been shown at full size.
+**Status:** partly fixed. The last paragraph says what is left.
 
 **Who found it.** An independent test of the system at its limits.
 
